@@ -1,4 +1,5 @@
 import re
+import shutil
 from pathlib import Path
 
 import nbclient
@@ -69,6 +70,16 @@ def test_columns_can_be_subtracted(town, study):
     for results in [study, study.final, bridge, bridge.project]:
         assert all(kind.kind != "u" for name in results.tables for kind in results.frame(name).dtypes)
     assert "Garden Bridge" in set(bridge.project.links().link_id)
+
+
+def test_a_study_is_looked_at_cancelled_and_verified(study):
+    assert tidewarp.status(study)["gap"] == study.gap
+    tidewarp.cancel(study)
+    assert tidewarp.status(study)["state"] == "finished" and "sequential runs" in tidewarp.verify(study)
+    shutil.copytree(study, "spoilt")
+    Path("spoilt/skims.omx").write_bytes(b"")
+    with pytest.raises(tidewarp.Different, match="skims.omx"):
+        tidewarp.verify("spoilt")
 
 
 def test_the_readme_works_as_it_is_written(capsys):

@@ -9,14 +9,15 @@ Each function runs the `tidewarp` program that is installed with this package, a
 
 from importlib.metadata import version
 
-from .commands import assign, compare, example, import_network, resume, run
-from .errors import BadInput, Interrupted, ResultWarning, Stopped, TidewarpError
+from .commands import assign, cancel, compare, example, import_network, report, resume, run, status, verify
+from .errors import BadInput, Different, Interrupted, ResultWarning, Stopped, TidewarpError
 from .folders import Comparison, Example, Network, Run, Study, open
 
 __version__ = version("tidewarp")
 __all__ = [
     "BadInput",
     "Comparison",
+    "Different",
     "Example",
     "Interrupted",
     "Network",
@@ -26,10 +27,14 @@ __all__ = [
     "Study",
     "TidewarpError",
     "assign",
+    "cancel",
     "compare",
     "example",
     "import_network",
     "open",
+    "report",
     "resume",
     "run",
+    "status",
+    "verify",
 ]

@@ -1,14 +1,15 @@
 """A function for each of the program's commands."""
 
+import json
 import warnings
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Literal, TypeVar, Unpack
+from typing import Any, Literal, TypeVar, Unpack
 
 from . import program
 from .errors import ResultWarning
 from .folders import Comparison, Example, Network, Results, Run, Study, open
-from .options import AssignOptions, CompareOptions, EngineOptions, ImportOptions, ResumeOptions, StrPath
+from .options import AccessOptions, AssignOptions, CompareOptions, EngineOptions, ImportOptions, ResumeOptions, StrPath
 from .progress import Progress
 
 Kind = TypeVar("Kind", bound=Results)
@@ -80,6 +81,27 @@ def resume(
     results = open(folder)
     with_warnings(results)
     return results
+
+
+def status(folder: StrPath, **options: Unpack[AccessOptions]) -> dict[str, Any]:
+    """How far a run, study or comparison has come. Its `state` is `running` only while it is really at work."""
+    return dict(json.loads(program.call("status", [folder], {"json": True, **options}, progress=False)))
+
+
+def cancel(folder: StrPath, *, reason: str | None = None, **options: Unpack[AccessOptions]) -> None:
+    """Stops work that another process began. `resume` can carry it on."""
+    program.call("cancel", [folder], {"reason": reason, **options}, progress=False)
+
+
+def verify(folder: StrPath, *, progress: Progress = True) -> str:
+    """Checks results against the sequential engine, and says what was checked. It raises `Different` if they differ."""
+    return program.call("verify", [folder], {}, progress).strip()
+
+
+def report(folder: StrPath, *, against: StrPath | None = None, geometry: bool = False) -> Path:
+    """Writes a folder's report again, perhaps with its differences from another run, and gives the page's path."""
+    program.call("report", [folder], {"against": against, "geometry": geometry}, progress=False)
+    return Results(folder).report
 
 
 def with_warnings(results: Kind) -> Kind:

@@ -13,6 +13,10 @@ class Stopped(TidewarpError):
     """The work stopped and said why. What was saved stays, and `resume` carries on."""
 
 
+class Different(TidewarpError):
+    """`verify` found that the results are not those of the sequential engine."""
+
+
 class Interrupted(KeyboardInterrupt):
     """Ctrl-C stopped the work in good order. It ends a script as any Ctrl-C does."""
 

@@ -206,6 +206,11 @@ class Run(Results):
         file = self.path / "demand.json"
         return float(json.loads(file.read_bytes())["expansion"]) if self._is_label(file) else 1.0
 
+    @property
+    def unfinished(self) -> int:
+        """The simulated trips that were still under way at the end. Their rows of `trips` count only until then."""
+        return int(self.dataset("trips").count_rows(filter=~pyarrow.dataset.field("finished")))
+
     def links(self) -> pd.DataFrame:
         """A row for each link, with its `total_volume`, which is multiplied by `expansion`.
 

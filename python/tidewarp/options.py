@@ -11,14 +11,20 @@ from typing import Literal, TypedDict
 StrPath = str | os.PathLike[str]
 
 
-class EngineOptions(TypedDict, total=False):
+class AccessOptions(TypedDict, total=False):
+    """How to reach a cluster."""
+
+    cluster: str | Sequence[str]
+    credentials: StrPath
+    wait: str
+
+
+class EngineOptions(AccessOptions, total=False):
     """Where and how to compute. None of these changes a result."""
 
     workers: int
     machines: int
     sequential: bool
-    cluster: str | Sequence[str]
-    credentials: StrPath
     memory: str
     copies: int
     checkpoint_interval: str
@@ -35,6 +41,7 @@ class AssignOptions(EngineOptions, total=False):
 
 class CompareOptions(EngineOptions, total=False):
     seeds: int
+    skim_minutes: int
     iterations: int
     keep_iterations: bool
 

@@ -66,6 +66,8 @@ def test_figures_and_bottlenecks_are_those_of_the_tables(page, one_bridge):
     }.items():
         assert number(figure(page, label).inner_text()) == value
     expect(figure(page, "Mean delay")).to_have_text(f"{round(delay, 1):g} min")
+    (least,) = duckdb.sql(f"SELECT avg(delay_ms) / 6e4 FROM {trips}").fetchall()[0]
+    expect(figure(page, "Mean delay").locator("..")).to_contain_text(f"unfinished: over {round(least, 1):g} min")
 
     shown, expected = rows(page, "Worst bottlenecks"), with_waits(one_bridge)[:12]
     assert [name(row[0]) for row in shown] == [link for link, _ in expected]

@@ -6,7 +6,7 @@ use tidewarp_model::Scenario;
 use tidewarp_results::{Folder, State, Summary};
 use tidewarp_web::report::{ModelReport, Options, Run};
 
-use crate::{Chain, Exit, Models};
+use crate::{Chain, ChainStatus, Exit, Models};
 
 const FOREIGN_CHAIN: &str = "the folder holds a chain of runs that another program began";
 
@@ -67,6 +67,11 @@ pub trait Commands: clap::Subcommand {
     /// The files and folders that such a chain's command writes, as it named them when it started the chain.
     fn chain_outputs(_folder: &Folder) -> anyhow::Result<Vec<String>> {
         Ok(Vec::new())
+    }
+
+    /// What can be told of such a chain, finished or not. `status` calls it.
+    fn chain_status(_folder: &Folder) -> anyhow::Result<ChainStatus> {
+        Ok(ChainStatus { noun: "chain of runs", ..ChainStatus::default() })
     }
 
     /// Writes the report of such a chain again, and returns its path. `report` calls it.

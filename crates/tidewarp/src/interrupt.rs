@@ -29,6 +29,12 @@ impl Interrupt {
         Ok(Self { raised, noticed_at: OnceLock::new() })
     }
 
+    /// Lets another thread do what a first Ctrl-C does.
+    pub fn raiser(&self) -> impl FnOnce() + Send + use<> {
+        let raised = Arc::clone(&self.raised);
+        move || raised.store(true, Ordering::Relaxed)
+    }
+
     pub fn is_raised(&self) -> bool {
         self.raised.load(Ordering::Relaxed)
     }

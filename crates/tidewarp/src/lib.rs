@@ -31,7 +31,7 @@ mod vetting;
 
 use std::process::ExitCode;
 
-pub use chain::{Chain, ChainedRun};
+pub use chain::{Chain, ChainStatus, ChainedRun};
 pub use commands::run::{Launcher, Options as RunOptions};
 pub use exit::Exit;
 pub use hooks::{Commands, Hooks};

@@ -7,7 +7,7 @@ mod import;
 
 use std::path::PathBuf;
 
-use tidewarp::{Chain, Commands, Folder, Models};
+use tidewarp::{Chain, ChainStatus, Commands, Folder, Models};
 use tidewarp_study::Purpose;
 
 #[derive(clap::Subcommand)]
@@ -38,6 +38,10 @@ impl Commands for TrafficCommand {
 
     fn chain_outputs(folder: &Folder) -> anyhow::Result<Vec<String>> {
         Ok(Chain::purpose_in::<Purpose>(folder)?.outputs())
+    }
+
+    fn chain_status(folder: &Folder) -> anyhow::Result<ChainStatus> {
+        Chain::purpose_in::<Purpose>(folder)?.status(folder)
     }
 
     fn report_chain(folder: &Folder, models: &Models) -> anyhow::Result<PathBuf> {

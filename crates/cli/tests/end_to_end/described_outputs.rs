@@ -108,3 +108,25 @@ fn runs_that_end_at_different_times_are_set_against_each_other() {
         assert_eq!(sums.map(|sums| sums.map(|it| it["finished"].as_u64().unwrap()).sum::<u64>()), expected);
     }
 }
+
+#[test]
+fn a_few_unfinished_trips_are_warned_of() {
+    let rig = fork(3000, 600);
+    rig.import("");
+    let ended = rig.start("run roads/scenario.toml --set end=08:05 --sequential --out run").exits_with(0);
+    ended.says("warning: 10 of 600 trips (1.7%) were unfinished");
+}
+
+#[test]
+fn a_report_shows_the_busy_hours_and_lists_only_roads_as_bottlenecks() {
+    let rig = fork(3000, 2000);
+    rig.write("files/node.csv", "node_id,node_type\n1,centroid\n2,\n3,\n4,\n5,\n");
+    rig.import("");
+    rig.ok("run roads/scenario.toml --set end=40:00 --sequential --out run");
+    let traffic = &rig.page("run")["traffic"];
+    assert_eq!(traffic["periods"]["end"], 9 * 3_600_000);
+    let morning = &traffic["mornings"][0];
+    assert!(morning["bottlenecks"].as_array().unwrap().iter().all(|row| row["name"]["id"] != "in"));
+    // The queue grows by 200 in the hour, and takes 400 s to clear.
+    assert!((morning["connector_delay_ms"].as_f64().unwrap() / 3.6e6 - 111.0).abs() < 2.0, "{morning}");
+}

@@ -31,6 +31,7 @@ mod samples;
 mod skims;
 mod stopping;
 mod studies;
+mod study_commands;
 mod study_figures;
 mod unfinished_folders;
 mod unproved_files;

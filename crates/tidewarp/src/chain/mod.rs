@@ -1,9 +1,12 @@
 //! A chain of runs, in which later ones read the tables of earlier ones.
 
+mod cancelling;
 mod in_process;
 mod record;
+mod repeating;
 mod results_folder;
 mod running;
+mod standing;
 
 use std::cell::OnceCell;
 use std::hash::{BuildHasher, RandomState};
@@ -16,6 +19,7 @@ pub use record::ChainedRun;
 use record::{ADOPTED, COPIES, Entry, Place, RECORD, Record, copy_path};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+pub use standing::ChainStatus;
 use tidewarp_client::Error;
 use tidewarp_model::{EarlierRun, Scenario, Table};
 use tidewarp_results::{Folder, Needs, State, Writer, hex, part_name};
@@ -51,6 +55,8 @@ pub struct Chain<'a> {
     resumption: Option<Resumption>,
     /// After `--recompute`, the folder keeps the old record until it is clear that the first run can be made again.
     is_record_held_back: bool,
+    /// For a chain that repeats another.
+    expected: Option<repeating::Expected>,
     access: Access,
     report: AfterRun,
     models: &'a Models,
@@ -197,10 +203,13 @@ impl<'a> Chain<'a> {
     ) -> anyhow::Result<Self> {
         let (interrupt, stopwatch) = (Interrupt::watch()?, Stopwatch::after_seconds(record.wall_s));
         let overrides = request.scenario.overrides.join("\n");
+        let folder = Arc::new(folder);
+        cancelling::watch(&folder, &interrupt);
         Ok(Self {
+            expected: None,
             maker: hex(xxh3_64_with_seed(overrides.as_bytes(), tidewarp_node::identify_build()?)),
             cluster: OnceCell::new(),
-            folder: folder.into(),
+            folder,
             request,
             record,
             is_new: true,
@@ -378,6 +387,7 @@ impl<'a> Chain<'a> {
 
     /// Records a run. If it has been copied, `place` makes its place from the hash of the copy.
     fn enter(&mut self, mut entry: Entry, place: Option<fn(String) -> Place>) -> anyhow::Result<()> {
+        self.expected.iter_mut().try_for_each(|expected| expected.check(&entry))?;
         if let Some(place) = place {
             entry.place = place(entry.read_unchecked(&self.folder)?.1);
         }

@@ -12,12 +12,13 @@ mod runs;
 mod salvage;
 mod status;
 mod verify;
+mod verify_chain;
 mod vet;
 
 use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::earlier_runs::OwnAgent;
-use crate::{Commands, Models};
+use crate::{Chain, Commands, Folder, Models};
 
 /// Runs a discrete-event simulation on many processes and machines, with the results of a sequential run.
 #[derive(Parser)]
@@ -78,13 +79,16 @@ impl<C: Commands> CommandLine<C> {
             Command::Run(options) => run::run(options, &models),
             Command::Resume(options) => resume::resume::<C>(options, &models),
             Command::Credentials(options) => credentials::credentials(&options),
-            Command::Status(options) => status::status(&options, &models),
+            Command::Status(options) => status::status::<C>(&options, &models),
             Command::Follow(options) => follow::follow(&options, &models),
             Command::Cancel(options) => cancel::cancel(&options),
             Command::Runs(options) => runs::runs(&options),
             Command::Delete(options) => delete::delete(&options),
             Command::Salvage(options) => salvage::salvage(&options, &models),
-            Command::Verify(options) => verify::verify(options, &models),
+            Command::Verify(options) => match Folder::at(&options.dir) {
+                folder if Chain::is_in(&folder) => verify_chain::verify::<C>(&folder, &models),
+                _ => verify::verify(options, &models),
+            },
             Command::Vet(options) => vet::vet(&options, &models),
             Command::Own(command) => command.carry_out(&models),
             Command::Report(options) => report::report::<C>(&options, &models),

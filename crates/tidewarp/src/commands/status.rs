@@ -4,13 +4,13 @@ use tidewarp_checkpoint::Outcome;
 use tidewarp_client::{Error, Run, RunStatus};
 use tidewarp_results::Folder;
 
-use crate::Models;
 use crate::distributed::{block_on, missing_files};
 use crate::exit::{Exit, from_client};
 use crate::finish::closing_report;
 use crate::options::{Doubt, Place, Target, folder_knows_more};
 use crate::progress::{Sample, note, say, share_done};
 use crate::request::Request;
+use crate::{Chain, Commands, Models};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -21,9 +21,15 @@ pub struct Options {
     target: Target,
 }
 
-pub fn status(options: &Options, models: &Models) -> anyhow::Result<()> {
+pub fn status<C: Commands>(options: &Options, models: &Models) -> anyhow::Result<()> {
     let target = &options.target;
-    let (text, json) = match target.folder_without_credentials()? {
+    let tell = |(text, json): (String, serde_json::Value)| {
+        say(if options.json { format!("{json:#}") } else { text })
+    };
+    if let Some(folder) = target.chain() {
+        return tell(Chain::status_in::<C>(&folder)?);
+    }
+    let answer = match target.folder_without_credentials()? {
         Some((folder, lack)) => without_cluster(&folder, Exit::BadInput.because(lack), models)?,
         None => block_on(target.ask(Doubt::Tell, async |place| match place {
             Place::Agents(run) => match (of_run(&run, target, models).await, target.idle_folder_of(&run)?) {
@@ -35,7 +41,7 @@ pub fn status(options: &Options, models: &Models) -> anyhow::Result<()> {
             Place::Folder(folder) => of_folder(&folder, models),
         }))?,
     };
-    say(if options.json { format!("{json:#}") } else { text })
+    tell(answer)
 }
 
 async fn of_run(run: &Run, target: &Target, models: &Models) -> anyhow::Result<(String, serde_json::Value)> {

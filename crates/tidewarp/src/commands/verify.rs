@@ -11,8 +11,8 @@ use crate::request::{Request, open_folder};
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// A results folder, of a run that has finished, has stopped or still goes on
-    dir: PathBuf,
+    /// The folder of a run, a study or a comparison that has finished, has stopped or still goes on
+    pub dir: PathBuf,
 }
 
 pub fn verify(options: Options, models: &Models) -> anyhow::Result<()> {

@@ -9,7 +9,7 @@ use tidewarp_credentials::{AUTHORITY_FILE, ClientCredentials, TOKEN_FILE, Token}
 use crate::exit::{Exit, from_client};
 use crate::progress::note;
 
-#[derive(Clone, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 #[command(next_help_heading = "Reaching a cluster")]
 pub struct Access {
     /// Running agents, as https://HOST:PORT. One is enough, since the client learns of the others

@@ -147,6 +147,16 @@ impl Target {
         folder_in(self.target.as_deref())
     }
 
+    /// The target, if it is the folder of a chain of runs and no one run is named.
+    pub fn chain(&self) -> Option<Folder> {
+        self.folder().filter(|folder| self.run.is_none() && crate::Chain::is_in(folder))
+    }
+
+    /// What `--wait` gives.
+    pub fn patience(&self) -> Duration {
+        self.agents.access.wait
+    }
+
     fn find_through(&self, folder: Folder) -> anyhow::Result<Place> {
         let engine = Request::load(&folder)?.engine;
         if let Some(id) = self.run.filter(|_| self.names_another_run(&engine)) {

@@ -1,7 +1,5 @@
 //! Reasons not to take a finished run's figures at face value.
 
-/// The synthetic cities are built to leave under 3% of their trips on the road at the end.
-const MOST_UNFINISHED: f64 = 0.05;
 /// Forced releases for each finished trip. `journal/import-checks.md` has the runs on either side of this.
 const MOST_FORCED: f64 = 0.025;
 
@@ -16,10 +14,10 @@ pub fn warnings(trips: Option<u64>, total: impl Fn(&str) -> u64) -> Vec<String> 
     let unfinished = trips - finished;
     let share = unfinished as f64 / trips.max(1) as f64;
     let mut warnings = Vec::new();
-    if share > MOST_UNFINISHED {
+    if unfinished > 0 {
         warnings.push(format!(
-            "{unfinished} of {trips} trips ({:.0}%) were unfinished at the end, and mean times and delays \
-             leave them out. Set a later `end`.",
+            "{unfinished} of {trips} trips ({:.1}%) were unfinished at the end. Mean times and delays \
+             leave them out, and totals count them only so far. Set a later `end`.",
             100.0 * share
         ));
     }

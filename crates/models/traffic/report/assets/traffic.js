@@ -60,6 +60,11 @@ class TrafficReport {
       finished: total("finished"),
       meanTripMs: total("travel_ms") / total("finished"),
       meanDelayMs: total("delay_ms") / total("finished"),
+      // With the unfinished trips too, as far as they had come.
+      leastMeans: {
+        meanTripMs: (total("travel_ms") + total("unfinished_ms")) / total("departures"),
+        meanDelayMs: (total("delay_ms") + total("unfinished_delay_ms")) / total("departures"),
+      },
       linkDelayMs: periods.length ? sum(periods, (flow) => flow.delay_ms) : NaN,
       // A run gives these only at its end.
       unfinished: isWhole && total("departures") ? total("departures") - total("finished") : NaN,
@@ -102,10 +107,20 @@ class TrafficReport {
     ];
     for (const [label, name, write, remark, sense = -1] of figures) {
       if (Number.isNaN(morning[name]) || (name === "finished" && !morning.departures)) continue;
-      byId("traffic-figures").append(
-        figure(label, write(morning[name]), baseline ? change(name, write, sense) : remark),
-      );
+      const shown = figure(label, write(morning[name]), baseline ? change(name, write, sense) : remark);
+      shown.append(...this.leftOut(name).map((text) => element("div", element("small", text))));
+      byId("traffic-figures").append(shown);
     }
+  }
+
+  /** What a figure lacks, for each run that has unfinished trips. */
+  leftOut(name) {
+    return this.mornings.flatMap(({ unfinished, leastMeans }, isBaseline) => {
+      const trips = `${isBaseline ? "the baseline's " : ""}${format.count(unfinished)} unfinished`;
+      if (!unfinished) return [];
+      if (name in leastMeans) return [`with ${trips}: over ${format.duration(leastMeans[name])}`];
+      return name === "linkDelayMs" ? [`without the last link of ${trips}`] : [];
+    });
   }
 
   showExpansion() {
@@ -150,7 +165,9 @@ class TrafficReport {
       ["Worst from", (row) => format.clock(periods.start + row.worst_period * periods.length)],
       ["Longest queue", (row) => format.count(row.longest_queue)],
     ];
-    const note = `The links on which most time was lost. Choose one to see it at its worst. ${this.originWaits()}`;
+    const lost = this.morning.connector_delay_ms;
+    const connectors = lost ? ` The connectors of zones are left out, with ${format.hours(lost)} vehicle-hours.` : "";
+    const note = `The links on which most time was lost. Choose one to see it at its worst. ${this.originWaits()}${connectors}`;
     table(card(byId("links"), "Worst bottlenecks", note), bottlenecks, columns, {
       visit,
       otherwise: "Nobody was delayed.",

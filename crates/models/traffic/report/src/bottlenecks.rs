@@ -33,24 +33,28 @@ impl<T: Ord> Greatest<T> {
     }
 }
 
-/// A link is charged with the wait for it at its origin too, if that is known.
-pub fn worst(morning: &Morning, map: &Map) -> Vec<Value> {
-    let mut worst = Greatest::new(WORST_LISTED);
+/// A link is charged with the wait for it at its origin too, if that is known. Connectors are no roads that anyone
+/// could widen, so only the sum of their delay is given.
+pub fn worst(morning: &Morning, map: &Map) -> (Vec<Value>, u64) {
+    let (mut worst, mut on_connectors_ms) = (Greatest::new(WORST_LISTED), 0);
+    let connectors = morning.roads.connectors();
+    let mut offer = |link: u32, delay_ms: u64| match connectors.contains(&link) {
+        true => on_connectors_ms += delay_ms,
+        false => worst.offer((delay_ms, link)),
+    };
     let waits = morning.waits().map(|waits| waits.by_link(&morning.roads)).unwrap_or_default();
     morning.links.for_each_delayed(|link, totals| {
         if !waits.contains_key(&link) {
-            worst.offer((totals.delay_ms, link));
+            offer(link, totals.delay_ms);
         }
     });
-    waits
-        .iter()
-        .for_each(|(&link, wait_ms)| worst.offer((morning.links.totals(link).delay_ms + wait_ms, link)));
+    waits.iter().for_each(|(&link, wait_ms)| offer(link, morning.links.totals(link).delay_ms + wait_ms));
     let with_waits = |&(delay_ms, link): &(u64, u32)| {
         let mut row = describe(morning, link, map)?;
         row["delay_ms"] = delay_ms.into();
         Some(row)
     };
-    worst.iter().filter_map(with_waits).collect()
+    (worst.iter().filter_map(with_waits).collect(), on_connectors_ms)
 }
 
 /// The links with the greatest excess of delay in one run over another. A link that the other lacks had none.

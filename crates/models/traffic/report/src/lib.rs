@@ -43,8 +43,7 @@ pub struct Summed(Tallies);
 impl Summed {
     pub fn read(run: &Run, baseline: Option<&Run>) -> Result<Self> {
         let tallies = Tallies::plan(run, baseline, true)?.context("it is not a run of road traffic")?;
-        tallies.read_the_rest()?;
-        Ok(Self(tallies))
+        Ok(Self(tallies.read_the_rest()?.unwrap_or(tallies)))
     }
 
     /// For a run whose waits at origins are known from elsewhere: the milliseconds for each link.
@@ -109,8 +108,7 @@ impl ModelReport for TrafficReport {
     }
 
     fn section(&self) -> Result<Section> {
-        self.tallies.read_the_rest()?;
-        Ok(section(&self.tallies))
+        Ok(section(self.tallies.read_the_rest()?.as_ref().unwrap_or(&self.tallies)))
     }
 
     fn write_files(self: Box<Self>, folder: &Folder) -> Result<Vec<PathBuf>> {

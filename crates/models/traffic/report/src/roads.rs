@@ -1,6 +1,6 @@
 //! A run's road network, generated or imported, under the names that its user knows.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use anyhow::Result;
@@ -79,6 +79,16 @@ impl Roads {
 
     pub fn links(&self) -> impl Iterator<Item = Link> {
         self.network.every_link()
+    }
+
+    /// The links that touch a centroid, unless all do.
+    pub fn connectors(&self) -> HashSet<u32> {
+        let links = self.labels.as_ref().map_or(&[][..], |labels| &labels.links);
+        let touching = (0..)
+            .zip(links)
+            .filter(|(_, link)| [link.from, link.to].iter().any(|&end| self.network.has_centroid_at(end)));
+        let touching = HashSet::from_iter(touching.map(|(number, _)| number));
+        if touching.len() < links.len() { touching } else { HashSet::new() }
     }
 
     /// The link with this number, which ends at `to`.
@@ -185,6 +195,7 @@ trait AnyNetwork: Send + Sync {
     fn every_link(&self) -> Box<dyn Iterator<Item = Link> + '_>;
     fn links_at(&self, intersection: LpId) -> Vec<Link>;
     fn place(&self, intersection: LpId) -> Point;
+    fn has_centroid_at(&self, intersection: LpId) -> bool;
     fn last_tile_position(&self) -> Option<[f32; 2]>;
 }
 
@@ -199,6 +210,10 @@ impl<N: Network> AnyNetwork for N {
 
     fn place(&self, intersection: LpId) -> Point {
         self.location(intersection)
+    }
+
+    fn has_centroid_at(&self, intersection: LpId) -> bool {
+        self.is_centroid(intersection)
     }
 
     fn last_tile_position(&self) -> Option<[f32; 2]> {

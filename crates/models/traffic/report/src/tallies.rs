@@ -1,11 +1,14 @@
 //! Everything that is summed from a traffic run's tables, and from those of the run that it is set against.
 
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::thread;
 
 use anyhow::Result;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
+use tidewarp_model::Time;
+use tidewarp_results::State;
 use tidewarp_web::report::{Run, join};
 
 use crate::link_tally::LinkTally;
@@ -18,6 +21,7 @@ use crate::{bottlenecks, replay};
 
 /// More would only wait for memory.
 const MOST_THREADS: usize = 8;
+const HOUR_MS: Time = 3_600_000;
 
 pub struct Tallies {
     pub map: Map,
@@ -42,21 +46,43 @@ pub struct Morning {
 impl Tallies {
     /// Lays out the map, and reads no rows yet. `None` for a model other than traffic.
     pub fn plan(run: &Run, baseline: Option<&Run>, may_take_long: bool) -> Result<Option<Self>> {
+        Self::plan_until(Time::MAX, run, baseline, may_take_long)
+    }
+
+    fn plan_until(end: Time, run: &Run, baseline: Option<&Run>, may_take_long: bool) -> Result<Option<Self>> {
         let Some(mut roads) = Roads::of(&run.scenario)? else { return Ok(None) };
         let mut other = baseline.map(|baseline| Roads::of(&baseline.scenario)).transpose()?.flatten();
         if let Some(other) = &mut other {
             roads.check_comparable(other)?;
             // Both are summed over the same periods.
             roads.span = roads.span.start.min(other.span.start)..roads.span.end.max(other.span.end);
-            other.span = roads.span.clone();
         }
+        roads.span.end = roads.span.end.min(end);
+        other.iter_mut().for_each(|other| other.span = roads.span.clone());
         let map = Map::of(&std::iter::once(&roads).chain(&other).collect::<Vec<_>>());
         let baseline = baseline.zip(other).map(|(run, roads)| Morning::new(run, roads, &map, may_take_long));
         Ok(Some(Self { subject: Morning::new(run, roads, &map, may_take_long), baseline, map }))
     }
 
-    pub fn read_the_rest(&self) -> Result<()> {
-        self.mornings().try_for_each(|morning| morning.read_while(cores(), &|| true))
+    /// If the roads were empty for most of the span, it gives the sums of the busy hours alone, in finer periods.
+    pub fn read_the_rest(&self) -> Result<Option<Self>> {
+        let read = |tallies: &Self| tallies.mornings().try_for_each(|it| it.read_while(cores(), &|| true));
+        read(self)?;
+        let Some(end) = self.early_end() else { return Ok(None) };
+        let (Morning { run, may_take_long, .. }, baseline) = (&self.subject, self.baseline.as_ref());
+        let busy = Self::plan_until(end, run, baseline.map(|it| &it.run), *may_take_long)?;
+        busy.iter().try_for_each(read)?;
+        Ok(busy)
+    }
+
+    /// The hour by which every trip of a finished run had arrived, if that is in the first half of its span.
+    fn early_end(&self) -> Option<Time> {
+        let (Range { start, end }, mut clear) = (self.subject.roads.span.clone(), 0);
+        for Morning { run, trips, .. } in self.mornings() {
+            run.folder.summary().ok()?.filter(|summary| summary.state == State::Finished)?;
+            clear = clear.max(trips.lock().clear_by()?.next_multiple_of(HOUR_MS));
+        }
+        (clear - start < (end - start) / 2).then_some(clear)
     }
 
     pub fn to_json(&self) -> Value {
@@ -125,12 +151,14 @@ impl Morning {
         let mut json = json!({ "trips": self.trips.lock().to_json(&self.roads, map) });
         json["expansion"] = self.roads.expansion().into();
         json["has_origin_waits"] = self.waits().is_some().into();
-        let mut worst = Vec::new();
+        let mut worst = Default::default();
         thread::scope(|scope| {
             scope.spawn(|| worst = bottlenecks::worst(self, map));
             json["flows"] = self.links.periods_to_json().into();
         });
-        json["bottlenecks"] = worst.into();
+        let (bottlenecks, connector_delay_ms): (Vec<Value>, u64) = worst;
+        json["bottlenecks"] = bottlenecks.into();
+        json["connector_delay_ms"] = connector_delay_ms.into();
         json
     }
 }

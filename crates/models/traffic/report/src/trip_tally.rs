@@ -39,6 +39,9 @@ pub struct TripTally {
 struct PeriodSums {
     departures: u64,
     arrivals: u64,
+    /// What those that departed in it and did not finish had taken, and lost, by the end.
+    unfinished_ms: u64,
+    unfinished_delay_ms: u64,
     /// The rest are of the trips that departed in the period and finished.
     finished: u64,
     travel_ms: u64,
@@ -92,6 +95,8 @@ impl TripTally {
                 self.sums[self.periods.containing(time)].arrivals += 1;
                 self.delay_classes[DELAY_CLASSES_MS.iter().filter(|&&end| delay_ms >= end).count()] += 1;
             } else {
+                sums.unfinished_ms += time.saturating_sub(departure);
+                sums.unfinished_delay_ms += u64::from(delay_ms);
                 ensure!(lps[row] < self.intersections, "it has an intersection that the scenario lacks");
                 *self.stranded.entry(lps[row]).or_default() += 1;
                 self.most_delayed.offer(Unfinished { delay_ms, trip: trips[row], departure, at: lps[row] });
@@ -112,6 +117,8 @@ impl TripTally {
         for (sums, more) in self.sums.iter_mut().zip(other.sums) {
             sums.departures += more.departures;
             sums.arrivals += more.arrivals;
+            sums.unfinished_ms += more.unfinished_ms;
+            sums.unfinished_delay_ms += more.unfinished_delay_ms;
             sums.finished += more.finished;
             sums.travel_ms += more.travel_ms;
             sums.delay_ms += more.delay_ms;
@@ -119,6 +126,13 @@ impl TripTally {
         self.delay_classes.iter_mut().zip(other.delay_classes).for_each(|(count, more)| *count += more);
         other.stranded.into_iter().for_each(|(at, more)| *self.stranded.entry(at).or_default() += more);
         other.most_delayed.iter().for_each(|&trip| self.most_delayed.offer(trip));
+    }
+
+    /// The end of the last period in which a trip arrived, if all did.
+    pub fn clear_by(&self) -> Option<Time> {
+        let last =
+            self.sums.iter().rposition(|sums| sums.arrivals > 0).filter(|_| self.stranded.is_empty())?;
+        Some(self.periods.start + (last as Time + 1) * self.periods.length)
     }
 
     pub fn to_json(&self, roads: &Roads, map: &Map) -> Value {

@@ -16,6 +16,7 @@ mod page;
 mod pair;
 mod project;
 mod runner;
+mod status;
 mod study;
 
 use anyhow::Result;
