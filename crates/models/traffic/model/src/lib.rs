@@ -3,6 +3,7 @@
 //! [`Traffic`] is the model. It sees roads and trips through a [`Network`], so the same rules move vehicles
 //! in a generated city and in an imported one. `docs/reference/traffic.md` describes the rules.
 
+mod choice;
 mod edition;
 mod incident;
 mod network;
@@ -13,10 +14,13 @@ mod settings;
 mod synthetic_city;
 mod warnings;
 
+pub use choice::{Sight, Turn, WayLink};
 pub use edition::Edition;
 pub use incident::{Circle, Incident, capacity_at};
 pub use network::{Departure, Link, MAX_DEGREE, Network, RoadClass, Signal};
-pub use queues::{Traffic, aside_waits_table, delay_tables, incident_waits_table, link_stats_table};
+pub use queues::{
+    Traffic, aside_waits_table, choice_tables, delay_tables, incident_waits_table, link_stats_table,
+};
 pub use sample::Sample;
 pub use settings::Settings;
 pub use synthetic_city::City;

@@ -31,6 +31,11 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// Where the [`crate::choice_tables`] begin, in a run that has them.
+    pub(crate) fn choice_tables(&self) -> usize {
+        self.delay_tables.map_or(0, |first| first + 2)
+    }
+
     pub fn read(root: &Setting) -> Result<Self, ScenarioError> {
         let seed = root.get("seed").integer(0..=u64::MAX)?;
         let (start, end) = (root.get("start").clock()?, root.get("end").clock()?);

@@ -1,6 +1,7 @@
 //! What an intersection remembers. Its cells are an [`Outflow`] for each approach, then a [`Space`] for each
 //! exit, then a [`Head`] for each approach. Free-flowing traffic touches one each of the first two.
-//! A sample has a [`Backlog`] for each approach next. If delays are written, a last cell sums the times of trips.
+//! A sample has a [`Backlog`] for each approach next, and then come the cells of choice at forks. If delays are written, the last
+//! is [`Sums`].
 
 use bytemuck::{Pod, Zeroable};
 use tidewarp_model::Time;
@@ -41,6 +42,11 @@ pub struct Outflow {
 impl Outflow {
     pub const QUEUED: u8 = u8::MAX;
     const TRAVEL_BITS: u32 = 42;
+
+    #[inline(always)]
+    pub fn is_queued(&self) -> bool {
+        self.owed == Self::QUEUED
+    }
 
     /// The time from `now` to the latest exit: positive if that is still to come.
     #[inline]
@@ -122,6 +128,15 @@ impl Head {
     pub const IN_LINE: u8 = 1;
     /// It was refused, but has left the line until its light is green or its headway is over.
     pub const STOOD_DOWN: u8 = 2;
+}
+
+/// Over the whole run.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed(4))]
+pub struct Sums {
+    pub trip_times_ms: u64,
+    /// The vehicles that could have crossed while others waited for their exits. Only a run with choice counts them.
+    pub lost_crossings: u64,
 }
 
 /// How long an approach of a sample has had its queue.

@@ -1,0 +1,41 @@
+//! What the queue model and a network tell each other when drivers may leave their routes at forks.
+
+use tidewarp_model::{LpId, Time};
+
+use crate::Link;
+
+/// A link of a **way**: an exit of a fork, and the links after it that nothing else feeds.
+#[derive(Clone, Copy, Debug)]
+pub struct WayLink {
+    pub fork: LpId,
+    /// Its place among all of that fork's, where each way's links follow each other.
+    pub position: u16,
+    /// The exit with which its way begins.
+    pub way: u16,
+    pub link: Link,
+}
+
+/// What the driver at the head of a fork's approach knows.
+pub struct Sight<'a> {
+    pub fork: LpId,
+    /// The approach, by the intersection and the exit that it comes from.
+    pub came_by: (LpId, u16),
+    pub trip: u32,
+    pub origin: LpId,
+    /// The exit that the route takes.
+    pub exit: u16,
+    /// When the vehicle could cross the stop line.
+    pub ready: Time,
+    /// When it would leave each link of the fork's ways, by [`WayLink::position`].
+    pub leaves: &'a [Time],
+}
+
+/// A driver's leaving of a route.
+pub struct Turn<Route> {
+    pub exit: u16,
+    /// As [`crate::Network::next_exit`] would have left it after giving that exit.
+    pub route: Route,
+    /// How many links of the old route are not driven, and the network's code for those that replace them.
+    pub skipped: u16,
+    pub detour: u64,
+}

@@ -1,0 +1,338 @@
+//! Choice at forks, for a network that [has it](Network::CHOOSES). `journal/choice-at-forks.md` has the reasons.
+//!
+//! A fork alone feeds its ways, so a clock for each of their links (Lindley's recursion) tells exactly when one more vehicle
+//! would come out, unless something beyond holds it up. News from the links' far ends tells of that. Neither acts on the
+//! traffic, and a driver chooses just as the exit begins to matter. So the routes as driven give the same traffic with no choice.
+
+use bytemuck::{Pod, Zeroable, cast};
+use tidewarp_model::ColumnKind::{U32, U64};
+use tidewarp_model::{LpSet, Table, Time};
+
+use super::constants::{Approach, IncidentList};
+use super::event::{Message, News, TRIP_ENDS, Vehicle, Waiting};
+use super::intersection::Intersection;
+use crate::incident::next_opening;
+use crate::{Incident, Network, Settings, Sight, WayLink};
+
+/// An intersection is blocked once its exits have kept so many vehicles from crossing.
+const BLOCKING_CROSSINGS: u64 = 5;
+/// Lost crossings are counted in these parts of one.
+const PARTS: u64 = 256;
+/// A link's hold-ups are averaged over as many vehicles as stand on it, and over this many at least.
+const FEWEST_AVERAGED: u32 = 6;
+/// A link gets a row of volume for a bin in which it uses this part of its capacity.
+const BUSY_PART: u64 = 5;
+
+pub const TOTALS: [&str; 2] = ["turns", "newly_blocked"];
+
+/// - `busy_links` has the vehicles that left a link in a bin, if they were delayed or many.
+/// - `blocked` has a row for each intersection that had a choice, or should have had one.
+/// - `turns` has the turns of each origin's trips: after how many links, and the [`crate::Turn`]'s own fields.
+pub fn choice_tables() -> [Table; 3] {
+    [
+        Table::new("busy_links", &[("from", U32), ("exit", U32), ("volume", U32)]),
+        Table::new("blocked", &[("lost_crossings", U64)]),
+        Table::new("turns", &[("trip", U32), ("links", U32), ("skipped", U32), ("detour", U64)]),
+    ]
+}
+
+/// An intersection's part in choice. Its cells are a [`Clock`] and a [`Heard`] for each of `ways`, and a [`Watch`] for each of
+/// `watched`.
+#[derive(Default)]
+pub struct Post {
+    ways: Vec<(WayLink, Approach)>,
+    /// Its approaches that lie on a way.
+    watched: Vec<WayLink>,
+}
+
+impl Post {
+    /// One for each of a tile's intersections, or none if all would be empty.
+    pub fn of_tile<N: Network>(
+        network: &N,
+        settings: &Settings,
+        lps: &LpSet,
+        incident_lists: &mut Vec<Vec<Incident>>,
+    ) -> Vec<Self> {
+        let mut posts = Vec::new();
+        for way in network.ways(lps) {
+            posts.resize_with(lps.len(), Self::default);
+            if let Some(index) = lps.find(way.fork) {
+                let incidents = IncidentList::intern(network.incidents(&way.link), incident_lists);
+                posts[index]
+                    .ways
+                    .push((way, Approach::new(&way.link, incidents, settings, network.sample())));
+            }
+            if let Some(index) = lps.find(way.link.to) {
+                posts[index].watched.push(way);
+            }
+        }
+        posts
+    }
+
+    pub fn cells(&self) -> usize {
+        2 * self.ways.len() + self.watched.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + size_of_val(&*self.ways) + size_of_val(&*self.watched)
+    }
+}
+
+/// Of the vehicles that a fork has sent to a link: how many they are, and when the last should leave it.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Clock {
+    leaves: Time,
+    sent: u64,
+}
+
+/// A link's latest [`News`], and when its vehicle left.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Heard {
+    left: Time,
+    count: u32,
+    held_ms: u32,
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Watch {
+    /// The vehicles that have left, and how long the next links have lately held up each.
+    left: u32,
+    held_ms: u32,
+    unused: [u32; 2],
+}
+
+/// News is as quick as a vehicle on a short link. On a long one that would make it stale.
+fn news_delay_ms(way: &WayLink) -> Time {
+    way.link.free_flow_ms.min(5000).into()
+}
+
+impl<'b, N: Network> Intersection<'_, 'b, N> {
+    #[inline(always)]
+    fn post(&self) -> Option<&'b Post> {
+        if N::CHOOSES { self.lp.constants.posts.get(self.lp.index()) } else { None }
+    }
+
+    #[inline(always)]
+    fn fork(&self) -> Option<&'b Post> {
+        self.post().filter(|post| !post.ways.is_empty())
+    }
+
+    /// The post's cells come before the last of all.
+    fn post_cell(&self, post: &Post, cell: usize) -> usize {
+        self.lp.cells().len() - 1 - post.cells() + cell
+    }
+
+    /// Holds an approach's first vehicle as it is after its choice, since one in a queue cannot be changed.
+    fn chosen_queue(&self, approach: u16) -> usize {
+        usize::from(self.origin_queue(self.span.exits)) + usize::from(approach)
+    }
+
+    /// The exit and the route of a vehicle that has come to the head of its approach.
+    #[inline(always)]
+    pub fn reconsider(&mut self, approach: u16, exit: u16, vehicle: Vehicle<N::Route>) -> (u16, N::Route) {
+        match self.fork() {
+            Some(post) if exit != TRIP_ENDS => self.offer_turn(post, approach, exit, vehicle),
+            _ => (exit, vehicle.route),
+        }
+    }
+
+    #[inline(never)]
+    fn offer_turn(
+        &mut self,
+        post: &Post,
+        approach: u16,
+        exit: u16,
+        vehicle: Vehicle<N::Route>,
+    ) -> (u16, N::Route) {
+        let (road, Vehicle { trip, origin, links, route, .. }) = (self.approach(approach), vehicle);
+        let ready = self.ready_time(approach, road, exit);
+        let (fork, came_by, leaves) = (self.lp.id(), (road.from, road.exit), &self.foresee(post, ready));
+        let turn =
+            self.model.network.turn(&Sight { fork, came_by, trip, origin, exit, ready, leaves }, route);
+        let Some(turn) = turn.filter(|_| links < u16::MAX) else { return (exit, route) };
+        // It is due after the end, so it never rolls the origin back, which finds it as it closes.
+        let delay = self.model.settings.end - self.now() + self.model.network.least_delay_ms();
+        self.lp.send(
+            origin,
+            delay,
+            Message::Turned { trip, links, skipped: turn.skipped, detour: turn.detour }.pack(),
+        );
+        (turn.exit, turn.route)
+    }
+
+    /// For a vehicle that has chosen on arriving, and must wait as the first of its queue.
+    #[inline(always)]
+    pub fn keep_choice(&mut self, approach: u16, waiting: Waiting<N::Route>) {
+        if self.fork().is_some() {
+            self.lp.push_back(self.chosen_queue(approach), waiting);
+        }
+    }
+
+    /// An approach's first vehicle, which chooses if it has not yet.
+    #[inline(always)]
+    pub fn first_in_queue(&mut self, approach: u16) -> Option<Waiting<N::Route>> {
+        let mut waiting = *self.lp.front(approach.into())?;
+        if self.fork().is_some() {
+            if let Some(&chosen) = self.lp.front(self.chosen_queue(approach)) {
+                return Some(chosen);
+            }
+            (waiting.exit, waiting.vehicle.route) = self.reconsider(approach, waiting.exit, waiting.vehicle);
+            self.keep_choice(approach, waiting);
+        }
+        Some(waiting)
+    }
+
+    #[inline(always)]
+    pub fn pop_first(&mut self, approach: u16) {
+        self.lp.pop_front(approach.into());
+        if self.fork().is_some() {
+            self.lp.pop_front(self.chosen_queue(approach));
+        }
+    }
+
+    /// When a vehicle that reaches one of the ways' links at `time` leaves it, by its clock alone.
+    fn by_clock(&self, post: &Post, position: usize, time: Time) -> Time {
+        let (way, road) = &post.ways[position];
+        let clock: Clock = cast(self.lp.cells()[self.post_cell(post, 2 * position)]);
+        let incidents = self.incidents(road.incidents);
+        let at_end = next_opening(incidents, time) + Time::from(road.free_flow_ms);
+        let crossing = road.next_crossing(incidents, at_end, clock.leaves as i64 - at_end as i64);
+        let next = post.ways.get(position + 1).filter(|(next, _)| next.way == way.way);
+        next.map_or(crossing, |(_, next)| next_opening(self.incidents(next.incidents), crossing))
+    }
+
+    /// [`Sight::leaves`].
+    fn foresee(&self, post: &Post, ready: Time) -> Vec<Time> {
+        let cell = |index| self.lp.cells()[self.post_cell(post, index)];
+        let mut leaves = Vec::with_capacity(post.ways.len());
+        for way in post.ways.chunk_by(|(one, _), (next, _)| one.way == next.way) {
+            // The clocks know all about a link that only its own way holds up.
+            let last: Heard = cast(cell(2 * (leaves.len() + way.len()) - 1));
+            let is_held = last.held_ms > way[way.len() - 1].1.headway_ms / 10;
+            let mut time = ready;
+            for (place, (_, road)) in way.iter().enumerate() {
+                let position = leaves.len();
+                time = self.by_clock(post, position, time);
+                if (is_held || place > 0) && self.incidents(road.incidents).is_empty() {
+                    let (clock, heard): (Clock, Heard) =
+                        (cast(cell(2 * position)), cast(cell(2 * position + 1)));
+                    let ahead =
+                        if place == 0 { (clock.sent as u32).wrapping_sub(heard.count) } else { heard.count };
+                    let headway_ms = road.headway_ms.saturating_add(if is_held { heard.held_ms } else { 0 });
+                    time = time.max(heard.left + (Time::from(ahead) + 1) * Time::from(headway_ms));
+                }
+                leaves.push(time);
+            }
+        }
+        leaves
+    }
+
+    /// For a vehicle that is put on an exit at `time`.
+    #[inline(always)]
+    pub fn advance_clocks(&mut self, exit: u16, mut time: Time) {
+        let Some(post) = self.fork() else { return };
+        for (position, (_, road)) in post.ways.iter().enumerate().filter(|(_, (way, _))| way.way == exit) {
+            time = self.by_clock(post, position, time);
+            let cell = self.post_cell(post, 2 * position);
+            let Clock { leaves, sent } = cast(self.lp.cells()[cell]);
+            let saved_up_ms = self.model.network.sample().map_or(0, |sample| {
+                road.saved_up_ms(self.incidents(road.incidents), sample, time, leaves as i64 - time as i64)
+            });
+            *self.lp.cell_mut(cell) =
+                cast(Clock { leaves: time.saturating_sub(saved_up_ms), sent: sent + 1 });
+        }
+    }
+
+    /// For a vehicle that is about to leave an approach at `time`, having waited so long at its end.
+    #[inline(always)]
+    pub fn watch_leaving(&mut self, approach: u16, waited_ms: u32, time: Time) {
+        if !N::CHOOSES {
+            return;
+        }
+        // One that is booked out as it arrives has waited only for its own link.
+        let held_ms = if self.outflow(approach).is_queued() {
+            self.count_hold_up(approach, waited_ms, time)
+        } else {
+            0
+        };
+        if let Some(post) = self.post()
+            && let Some(index) = post.watched.iter().position(|way| way.link.approach == approach)
+        {
+            self.send_news(post, index, [waited_ms, held_ms], time);
+        }
+    }
+
+    /// Gives the part of the wait that was for the next link.
+    fn count_hold_up(&mut self, approach: u16, waited_ms: u32, time: Time) -> u32 {
+        let (road, arrived) = (self.approach(approach), time.saturating_sub(waited_ms.into()));
+        let last_exit =
+            self.outflow(approach).last_exit_from(time) + i64::from(waited_ms) + self.surcharge_ms(approach);
+        let held_ms =
+            time.saturating_sub(road.next_crossing(self.incidents(road.incidents), arrived, last_exit));
+        if held_ms > 0 {
+            self.sums_mut().lost_crossings += PARTS * held_ms / u64::from(road.headway_ms);
+        }
+        held_ms as u32
+    }
+
+    #[inline(never)]
+    fn send_news(&mut self, post: &Post, index: usize, [waited_ms, held_ms]: [u32; 2], time: Time) {
+        let (way, cell) = (&post.watched[index], self.post_cell(post, 2 * post.ways.len() + index));
+        let (before, standing): (Watch, _) =
+            (cast(self.lp.cells()[cell]), self.queue_length(way.link.approach) as u32);
+        let averaged = u64::from(standing.max(FEWEST_AVERAGED));
+        let held_ms = ((u64::from(before.held_ms) * (averaged - 1) + u64::from(held_ms)) / averaged) as u32;
+        let (left, is_first) = (before.left.wrapping_add(1), way.link.from == way.fork);
+        *self.lp.cell_mut(cell) = cast(Watch { left, held_ms, ..before });
+        // Trips that start along a way can make a queue that the fork did not send.
+        if held_ms > 0 || before.held_ms > 0 || (!is_first && waited_ms > 0) {
+            let news =
+                News { position: way.position, count: if is_first { left } else { standing }, held_ms };
+            self.lp.send(way.fork, time - self.now() + news_delay_ms(way), Message::News(news).pack());
+        }
+    }
+
+    pub fn hear(&mut self, News { position, count, held_ms }: News) {
+        let Some(post) = self.fork() else { return };
+        let left = self.now() - news_delay_ms(&post.ways[usize::from(position)].0);
+        *self.lp.cell_mut(self.post_cell(post, 2 * usize::from(position) + 1)) =
+            cast(Heard { left, count, held_ms });
+    }
+
+    /// For the bin that ends now.
+    pub fn emit_volume(&mut self, approach: u16, mean_ms: u64) {
+        let (road, volume) = (self.approach(approach), self.outflow(approach).volume());
+        if N::CHOOSES
+            && (BUSY_PART * volume * u64::from(road.headway_ms) >= self.model.settings.bin_ms
+                || mean_ms > u64::from(road.free_flow_ms) + u64::from(road.red_ms()) + 1000)
+        {
+            self.lp.emit(self.model.settings.choice_tables(), &[road.from.into(), road.exit.into(), volume]);
+        }
+    }
+
+    /// `total` is where [`TOTALS`] begin.
+    pub fn close_choice(&mut self, total: usize, unhandled: impl Iterator<Item = Message<N::Route>>) {
+        let (table, lost) = (self.model.settings.choice_tables(), self.sums().lost_crossings / PARTS);
+        let is_new = self.fork().is_none() && lost >= BLOCKING_CROSSINGS && self.has_two_ways_on();
+        if is_new || self.fork().is_some() {
+            self.lp.emit(table + 1, &[lost]);
+            self.lp.add_to_total(total + 1, if is_new { lost } else { 0 });
+        }
+        for message in unhandled {
+            if let Message::Turned { trip, links, skipped, detour } = message {
+                self.lp.emit(table + 2, &[trip.into(), links.into(), skipped.into(), detour]);
+                self.lp.add_to_total(total, 1);
+            }
+        }
+    }
+
+    /// Turning back is none.
+    fn has_two_ways_on(&self) -> bool {
+        (0..self.span.approaches)
+            .map(|approach| self.approach(approach))
+            .any(|road| (0..self.span.exits).filter(|&exit| self.exit(exit).to != road.from).count() > 1)
+    }
+}
