@@ -58,6 +58,9 @@ class ImportOptions(TypedDict, total=False):
     gravity: float
     period: str
     profile: Sequence[float]
+    modes: Sequence[str]
+    depart_unit: Literal["hours", "minutes", "seconds", "clock"]
+    day: str
     demand_scale: float
     sample: float
     rounds: int

@@ -25,6 +25,7 @@ mod problem;
 mod profile;
 mod progress;
 mod provenance;
+mod reach;
 mod roads;
 mod routing;
 mod rules;

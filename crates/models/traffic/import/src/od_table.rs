@@ -1,14 +1,16 @@
 //! How the cells of origin-destination tables become whole trips, whatever their order.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use rayon::prelude::*;
 use tidewarp_model::hash::mix;
+use tidewarp_traffic::rules::{Class, ClassId, Classes};
 
 use crate::demand::{Demand, Journey, Reason, Target, Trip};
 use crate::options::Options;
-use crate::problem::{InputError, Located, Place, Result};
+use crate::problem::{Errors, InputError, Located, Place, Result};
 use crate::profile::Profile;
+use crate::reach::Reach;
 use crate::roads::{Roads, id_order};
 use crate::zoning::{ZoneOrder, Zoning};
 
@@ -35,13 +37,27 @@ impl Zone {
     }
 }
 
+/// What some trips have in common besides their zones.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Group {
+    /// `None` for those that are not driven.
+    pub class: Option<ClassId>,
+    /// A position among the profiles.
+    pub profile: u32,
+}
+
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Cell {
-    /// A position among the profiles.
-    profile: u32,
+    group: Group,
     /// The origin and the destination, as [`OdTable::zone`] numbers them.
     ends: [u32; 2],
     parts: u64,
+}
+
+impl Cell {
+    fn is_like(&self, other: &Self) -> bool {
+        (self.group, self.ends) == (other.group, other.ends)
+    }
 }
 
 /// The sum of any number of tables, under the names that they give their zones.
@@ -54,17 +70,73 @@ pub struct OdTable {
     first_uses: Vec<Option<Place>>,
     order: ZoneOrder,
     profiles: Vec<Profile>,
+    classes: Vec<Class>,
     cells: Vec<Cell>,
-    /// That of the table being added.
+    /// These three are of the table being added.
     scale: f64,
+    group: Group,
+    first_cell: usize,
     total: f64,
 }
 
 impl OdTable {
     /// The cells that follow are multiplied by `scale`, and leave by this profile.
     pub fn begin(&mut self, profile: Profile, scale: f64, options: &Options) {
+        self.group = Group { class: Some(0), profile: self.profiles.len() as u32 };
         self.profiles.push(profile);
+        self.first_cell = self.cells.len();
         self.scale = scale * options.demand_scale.unwrap_or(1.0) * options.sample.unwrap_or(1.0);
+    }
+
+    /// That of the table being added.
+    pub fn group(&self) -> Group {
+        self.group
+    }
+
+    pub fn set_class(&mut self, class: ClassId) {
+        self.group.class = Some(class);
+    }
+
+    /// A further profile, which is the table's own until it is set.
+    pub fn reserve_profile(&mut self) -> u32 {
+        self.profiles.push(self.profiles[self.group.profile as usize].clone());
+        self.profiles.len() as u32 - 1
+    }
+
+    pub fn set_profile(&mut self, number: u32, profile: Profile) {
+        self.profiles[number as usize] = profile;
+    }
+
+    /// The number for a class, unless there are too many.
+    pub fn class(&mut self, class: Class) -> Option<ClassId> {
+        let known = self.classes.iter().position(|known| known.name.eq_ignore_ascii_case(&class.name));
+        self.classes.extend(known.is_none().then_some(class));
+        Some(known.unwrap_or(self.classes.len() - 1)).filter(|&at| at < Classes::MOST).map(|at| at as ClassId)
+    }
+
+    /// Numbers the classes that have trips by their names, once every table has been added, and gives them.
+    pub fn settle_classes(&mut self) -> Vec<Class> {
+        let with_trips = Classes::from_iter(self.cells.iter().filter_map(|cell| cell.group.class));
+        let mut classes =
+            Vec::from_iter((0..).zip(self.classes.drain(..)).filter(|&(old, _)| with_trips.has(old)));
+        classes.sort_by(|(_, one), (_, other)| one.name.cmp(&other.name));
+        let mut numbers = [0; Classes::MOST];
+        classes.iter().zip(0..).for_each(|(&(old, _), new)| numbers[usize::from(old)] = new);
+        for class in self.cells.iter_mut().flat_map(|cell| &mut cell.group.class) {
+            *class = numbers[usize::from(*class)];
+        }
+        classes.into_iter().map(|(_, class)| class).collect()
+    }
+
+    pub fn has_vehicles(&self) -> bool {
+        self.cells.iter().any(|cell| cell.group.class.is_some())
+    }
+
+    /// When each period that has vehicles begins.
+    pub fn starts(&self) -> BTreeSet<u32> {
+        let driven =
+            self.cells.chunk_by(|a, b| a.group == b.group).filter(|cells| cells[0].group.class.is_some());
+        driven.map(|cells| self.profiles[cells[0].group.profile as usize].part_of(0).start).collect()
     }
 
     /// The number for a zone's name.
@@ -103,6 +175,10 @@ impl OdTable {
     }
 
     pub fn add(&mut self, ends: [u32; 2], volume: f64, at: &impl Located) -> Result<()> {
+        self.add_to(self.group, ends, volume, at)
+    }
+
+    pub fn add_to(&mut self, group: Group, ends: [u32; 2], volume: f64, at: &impl Located) -> Result<()> {
         let trips = volume * self.scale;
         self.total += trips;
         if self.total > MOST_TRIPS {
@@ -114,16 +190,19 @@ impl OdTable {
             for zone in ends {
                 self.first_uses[zone as usize].get_or_insert_with(|| at.place());
             }
-            self.cells.push(Cell { profile: self.profiles.len() as u32 - 1, ends, parts });
+            self.cells.push(Cell { group, ends, parts });
         }
         Ok(())
     }
 
     /// How many pairs of zones the table being added has more than one cell for.
     pub fn repeated_pairs(&mut self) -> usize {
-        let first = self.cells.partition_point(|cell| cell.profile as usize + 1 < self.profiles.len());
-        self.cells[first..].par_sort_unstable();
-        self.cells[first..].chunk_by(|a, b| a.ends == b.ends).filter(|cells| cells.len() > 1).count()
+        let cells = &mut self.cells[self.first_cell..];
+        cells.par_sort_unstable();
+        cells
+            .chunk_by(Cell::is_like)
+            .filter(|cells| cells.len() > 1 && cells[0].group.class.is_some())
+            .count()
     }
 
     /// The zones must be in an order that does not depend on the tables'. `unknown` makes the error for a
@@ -139,8 +218,10 @@ impl OdTable {
             self.zones.iter().chain(&self.nodes).filter(|&(_, &number)| positions[number as usize].is_none());
         let strays =
             strays.filter_map(|(id, &number)| Some((number, id, self.first_uses[number as usize].clone()?)));
-        if let Some((number, id, place)) = strays.min_by_key(|&(number, ..)| number) {
-            return Err(if self.nodes.get(id) == Some(&number) {
+        let (mut strays, mut errors) = (Vec::from_iter(strays), Errors::default());
+        strays.sort_by_key(|&(number, ..)| number);
+        for (number, id, place) in strays {
+            errors.push(if self.nodes.get(id) == Some(&number) {
                 place.error(
                     format!("no node has the node_id `{id}`"),
                     "correct the node, or the column's heading",
@@ -149,17 +230,18 @@ impl OdTable {
                 unknown(place, id)
             });
         }
+        errors.finish()?;
 
         let mut profiles = self.profiles.clone();
         profiles.sort();
         let ranks =
             Vec::from_iter(self.profiles.iter().map(|own| profiles.partition_point(|other| other < own)));
         for cell in &mut self.cells {
-            cell.profile = ranks[cell.profile as usize] as u32;
+            cell.group.profile = cell.group.class.map_or(0, |_| ranks[cell.group.profile as usize] as u32);
             cell.ends = cell.ends.map(|zone| positions[zone as usize].expect("strays were refused"));
         }
         self.cells.par_sort_unstable();
-        let mut demand = whole_trips(&self.cells, &zones, &profiles);
+        let mut demand = whole_trips(&self.cells, &zones, &profiles, roads);
         demand.zoning = Zoning::of(zones, &positions.into_iter().flatten().collect(), self.order, roads);
         Ok(demand)
     }
@@ -193,25 +275,45 @@ fn number_for(id: &str, numbers: &mut HashMap<String, u32>, first_uses: &mut Vec
 }
 
 /// The cells are sorted, and their ends are positions among the zones.
-fn whole_trips(cells: &[Cell], zones: &[Zone], profiles: &[Profile]) -> Demand {
+fn whole_trips(cells: &[Cell], zones: &[Zone], profiles: &[Profile], roads: &Roads) -> Demand {
     let mut demand = Demand::default();
-    // Rounding the running total, and not each pair, keeps every origin right to within one trip.
-    let mut running_total = PARTS / 2;
-    for alike in cells.chunk_by(|a, b| (a.profile, a.ends) == (b.profile, b.ends)) {
-        let first = running_total / PARTS;
-        running_total += alike.iter().map(|cell| cell.parts).sum::<u64>();
-        let (numbers, Cell { profile, ends, .. }) = (first..running_total / PARTS, &alike[0]);
-        let [origin, destination] = ends.map(|zone| &zones[zone as usize]);
-        if ends[0] != ends[1] {
-            demand.trips.extend(numbers.map(|number| {
-                let pick = |zone: &Zone, draw: u64| zone.nodes[(draw % zone.nodes.len() as u64) as usize];
-                let target = Target::Node(pick(destination, mix(number)));
-                let journey = Journey { origin: pick(origin, number), class: 0, target };
-                Trip { period: profiles[*profile as usize].part_of(number), journey, route: None, leg: None }
-            }));
-        } else if !numbers.is_empty() {
-            demand.skip(Reason::SamePlace, [&origin.id, &destination.id], numbers.end - first, None);
+    for of_class in cells.chunk_by(|a, b| a.group.class == b.group.class) {
+        let has_choices = zones.iter().any(|zone| zone.nodes.len() > 1);
+        let mut reach = of_class[0].group.class.filter(|_| has_choices).map(|class| Reach::of(roads, class));
+        // Rounding the running total, and not each pair, keeps every origin right to within one trip.
+        let mut running_total = PARTS / 2;
+        for alike in of_class.chunk_by(Cell::is_like) {
+            let first = running_total / PARTS;
+            running_total += alike.iter().map(|cell| cell.parts).sum::<u64>();
+            let (numbers, Cell { group, ends, .. }) = (first..running_total / PARTS, &alike[0]);
+            let [origin, destination] = ends.map(|zone| &zones[zone as usize]);
+            match group.class {
+                Some(class) if ends[0] != ends[1] => demand.trips.extend(numbers.map(|number| {
+                    let [origin, target] =
+                        pick_nodes([&origin.nodes, &destination.nodes], number, reach.as_mut());
+                    let journey = Journey { origin, class, target: Target::Node(target) };
+                    Trip {
+                        period: profiles[group.profile as usize].part_of(number),
+                        journey,
+                        route: None,
+                        leg: None,
+                    }
+                })),
+                _ if numbers.is_empty() => {}
+                class => {
+                    let reason = if class.is_some() { Reason::SamePlace } else { Reason::OtherMode };
+                    demand.skip(reason, [&origin.id, &destination.id], numbers.end - first, None);
+                }
+            }
         }
     }
     demand
+}
+
+/// Where a trip starts and ends. Nodes that no road joins are taken only if the zones have no others.
+fn pick_nodes(zones: [&[usize]; 2], trip: u64, reach: Option<&mut Reach>) -> [usize; 2] {
+    let pick = |nodes: &[usize], draw: u64| nodes[(draw % nodes.len() as u64) as usize];
+    let ends = [pick(zones[0], trip), pick(zones[1], mix(trip))];
+    let Some(reach) = reach else { return ends };
+    if reach.joins(ends) { ends } else { reach.joined(zones, [mix(!trip), mix(mix(trip))]).unwrap_or(ends) }
 }

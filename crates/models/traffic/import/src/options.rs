@@ -41,6 +41,32 @@ pub enum Centroids {
     None,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum DepartUnit {
+    /// A whole number stands for all of that hour
+    #[value(aliases = ["hour", "h", "hr"])]
+    Hours,
+    #[value(aliases = ["minute", "min"])]
+    Minutes,
+    #[value(aliases = ["second", "s", "sec"])]
+    Seconds,
+    /// 730 is 07:30
+    #[value(alias = "hhmm")]
+    Clock,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Day {
+    Sunday,
+    Monday,
+    Tuesday,
+    Wednesday,
+    Thursday,
+    Friday,
+    Saturday,
+    Holiday,
+}
+
 #[derive(Clone, Debug, Parser)]
 pub struct Options {
     pub format: Format,
@@ -61,6 +87,15 @@ pub struct Options {
     /// How the trips are shared among equal parts of the period, such as 1,3,4,2
     #[arg(long, value_name = "WEIGHTS", value_delimiter = ',')]
     pub profile: Vec<f64>,
+    /// The modes of a table whose every trip is a vehicle on the road, instead of those that their names suggest
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    pub modes: Vec<String>,
+    /// The unit of a table's times of departure, where they are plain numbers
+    #[arg(long, value_name = "UNIT")]
+    pub depart_unit: Option<DepartUnit>,
+    /// The day whose rules and signal plans apply, in GMNS tables that tell days apart; otherwise Wednesday
+    #[arg(long)]
+    pub day: Option<Day>,
     /// The matrix of trips, in an OMX file that has several
     #[arg(long, value_name = "NAME")]
     pub matrix: Option<String>,

@@ -12,6 +12,10 @@ const GOLDEN_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 pub struct Profile(Vec<(Period, u64)>);
 
 impl Profile {
+    pub fn even(period: Period) -> Self {
+        Self(vec![(period, u64::MAX)])
+    }
+
     /// There is a part for each weight. With no weights, trips leave evenly.
     pub fn new(period: Period, weights: &[f64]) -> Result<Self, &'static str> {
         let weights = if weights.is_empty() { &[1.0] } else { weights };

@@ -24,7 +24,8 @@ pub fn warnings(trips: Option<u64>, total: impl Fn(&str) -> u64) -> Vec<String> 
     if shows_gridlock(forced, finished) {
         warnings.push(format!(
             "The roads were in gridlock: {forced} times a vehicle had to be forced into a full link, so the \
-             delays are not realistic. Lower the demand, or spread it over a longer period."
+             delays are not realistic. Routes that no study has chosen often do this, and `tidewarp assign` \
+             lets drivers avoid the queues. If it has, check the period and the capacities."
         ));
     }
     warnings

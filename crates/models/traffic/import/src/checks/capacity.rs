@@ -14,7 +14,12 @@ const MOST_FOR_A_LANE: f64 = 2700.0;
 /// For a link that is never to hold anything up.
 const UNLIMITED: f64 = 100_000.0;
 const LEAST_MEDIAN: f64 = 100.0;
-const LARGEST_MEDIAN: f64 = 15_000.0;
+/// Five lanes.
+const LARGEST_MEDIAN: f64 = 9000.0;
+/// Capacities are a day's too if three quarters of them are over the first, and a tenth over the second.
+const DAILY_QUANTILES: [(f64, f64); 2] = [(0.25, 4000.0), (0.9, 30_000.0)];
+/// A sketch of fewer links may well give them capacities that are meant never to bind.
+const FEW_LINKS: usize = 20;
 const SCALE_FIX: &str = "find out what unit the capacities are in, and give the --capacity-scale that makes them \
                          vehicles an hour";
 
@@ -110,15 +115,29 @@ pub fn note_guess(per: CapacityPer, notes: &mut Notes) {
 }
 
 pub fn check(roads: &Roads, scale: Option<f64>, place: Place, notes: &mut Notes) -> Result<()> {
-    let capacities = Sample::of(roads.without_connectors().map(|link| link.capacity));
-    let Some(median) = capacities.map(|sample| sample.median()) else { return Ok(()) };
+    let Some(capacities) = Sample::of(roads.without_connectors().map(|link| link.capacity)) else {
+        return Ok(());
+    };
+    let median = capacities.median();
     let problem = format!("the median road carries {median:.0} vehicles an hour");
     if median < LEAST_MEDIAN {
         return notes.doubt(Check::Capacities, place.error(problem, SCALE_FIX));
     }
-    if median > LARGEST_MEDIAN && scale.is_none() {
-        let text = format!("capacities are read as vehicles an hour, although {problem}");
-        notes.guess_unit(Unit::CapacityScale, "1", text);
+    if median > LARGEST_MEDIAN
+        || DAILY_QUANTILES.iter().all(|&(share, most)| capacities.quantile(share) > most)
+    {
+        let problem = format!("{problem}, and a tenth of them {:.0} or more", capacities.quantile(0.9));
+        if capacities.len() >= FEW_LINKS {
+            let fix =
+                format!("{SCALE_FIX}: for those of a day, that is the peak hour's share, often 0.08 to 0.1");
+            return notes.doubt(Check::Capacities, place.error(problem, fix));
+        } else if scale.is_none() {
+            notes.guess_unit(
+                Unit::CapacityScale,
+                "1",
+                format!("capacities are read as vehicles an hour, although {problem}"),
+            );
+        }
     }
     Ok(())
 }

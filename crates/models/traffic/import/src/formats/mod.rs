@@ -4,6 +4,7 @@ mod demand_tables;
 mod gmns;
 mod input;
 mod matsim;
+mod modes;
 mod osm;
 pub mod table;
 mod tntp;

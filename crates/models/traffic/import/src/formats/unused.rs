@@ -5,8 +5,9 @@
 
 use std::path::{Path, PathBuf};
 
-use super::input::{Folder, Input, plain_name};
+use super::input::{Folder, plain_name};
 use super::matsim;
+use super::table::Table;
 use crate::notes::{Notes, file_name};
 use crate::options::{Format, Options};
 use crate::problem::{Place, Result};
@@ -69,11 +70,8 @@ pub fn note_files(folder: &Folder, notes: &mut Notes) {
 
 fn unread_files(folder: &Folder, notes: &Notes) -> Vec<PathBuf> {
     let mut files = folder.named(may_bear_on_traffic);
-    // Many tools write every table of the specification, and leave most with nothing but a heading.
-    let has_rows = |mut input: Input| (0..2).all(|_| input.advance().unwrap_or(true));
     files.retain(|file| {
-        !notes.has_read(file)
-            && (!plain_name(file).ends_with(".csv") || Input::open(file).ok().is_none_or(has_rows))
+        !(notes.has_read(file) || plain_name(file).ends_with(".csv") && Table::is_empty(file))
     });
     files
 }
@@ -106,6 +104,9 @@ pub fn refuse_options(folder: &Folder, options: &Options) -> Result<()> {
         ("--capacity-per", options.capacity_per.is_some(), matches!(format, Gmns | Tntp)),
         ("--centroids", options.centroids.is_some(), matches!(format, Gmns | Tntp)),
         ("--zones", options.zones.is_some(), format == Gmns),
+        ("--day", options.day.is_some(), format == Gmns),
+        ("--modes", !options.modes.is_empty(), has_table),
+        ("--depart-unit", options.depart_unit.is_some(), has_table),
         ("--crs", options.crs.is_some(), format != Osm),
         ("--network", options.network.is_some(), !options.path.is_file()),
         ("--matrix", options.matrix.is_some(), has_table),

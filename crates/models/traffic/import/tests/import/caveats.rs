@@ -84,19 +84,17 @@ fn a_unit_that_the_user_gives_is_no_guess() {
 
 #[test]
 fn what_is_given_and_not_used_reaches_the_results() {
-    let trucks = "mode_types:\n- {mode_type: truck, pce: 2}\ndemand_files:\n- {file_name: demand.csv, mode_type: truck}\n";
     let banned = r#"permlanes="1"><attributes><attribute name="disallowedNextLinks">{"car":[["home"]]}</attribute></attributes></link>"#;
     for (files, text) in [
-        (town_with_links("toll", "2.5"), "`toll` (1 row)"),
+        (town_with_links("grade", "2.5"), "`grade` (1 row)"),
         (town_with_links("unforeseen", "7"), "`unforeseen`"),
         (town_with_links("capacity,capacity", "900,1800"), "`capacity`"),
         (town_with_links("capacity,lanes,VDF_cap", "900,1,1800"), "VDF_cap"),
         (town().with("node.csv", "node_id,ctrl_type\nA,\nB,signal\nC,none\nD,\n"), "`ctrl_type` (1 row)"),
         (town().with("demand.csv", "origin,destination,trips,trucks\nA,D,1,4\n"), "`trucks`"),
-        (town().with("movement.csv", "mvmt_id,node_id\n1,B\n"), "movement.csv (turn bans"),
+        (town().with("lane.csv", "lane_id,link_id\n1,west\n"), "lane.csv (the use of"),
         (town().with("bans.txt", "west bridge\n"), "bans.txt"),
         (town().with("signals/am/timing.csv", "node_id,cycle\nB,90\n"), "not read: signals"),
-        (town().with("settings.yml", trucks), "pce"),
         (town_with_demand("A,D,1\nD,A,4\n"), "4 trips that have no route"),
         (town().edit("link.csv", "bridge,", "west,A,B,true,1,72,900,1,,\nbridge,"), "other figures"),
         (corridor().edit("Corridor_net.tntp", "4 5 0.15 4 0 0", "4 5 0.15 4 0 50"), "`toll` (1 row)"),

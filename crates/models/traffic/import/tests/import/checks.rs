@@ -85,6 +85,18 @@ fn capacities_that_no_road_has_are_refused() {
 }
 
 #[test]
+fn a_days_capacities_are_refused() {
+    let daily = |capacity: fn(u32) -> u32| {
+        let links = (1..=30).map(|node| format!("{node} {} {} 1 1 ;\n", node + 1, capacity(node)));
+        tntp_road(1, |_| String::new()).with("a_net.tntp", String::from_iter(links))
+    };
+    for files in [daily(|_| 10_500), daily(|node| if node % 5 == 0 { 50_000 } else { 7000 })] {
+        assert!(fix_of(&files).contains("--capacity-scale"));
+        assert!(!files.import(&["--capacity-scale", "0.1"]).has_note("median road"));
+    }
+}
+
+#[test]
 fn times_in_hours_or_seconds_are_recognised() {
     for (row, unit, expected) in
         [("2000 6 0.125", "hours", (9656, 450)), ("2000 400 36", "seconds", (400, 36))]
@@ -296,7 +308,7 @@ fn the_chosen_end_cuts_no_trip_off() {
     for seed in ["seed=1", "seed=2", "seed=3"] {
         assert!(import.run_with(seed, "").iter().all(|trip| trip.finished));
     }
-    assert!(import.has_note("gridlock"));
+    assert!(import.has_note("gridlock") && import.has_note("tidewarp assign"));
 }
 
 /// Beside the ring, a long open road makes the trial too large to run whole at first.

@@ -75,6 +75,12 @@ impl Files {
         Ok(Import { summary: summary?, folder })
     }
 
+    /// All that an import says as it refuses them.
+    #[track_caller]
+    pub fn refusal(&self, arguments: &[&str]) -> String {
+        self.try_import(arguments).err().expect("this should be refused").to_string()
+    }
+
     pub fn import(&self, arguments: &[&str]) -> Import {
         self.try_import(arguments).unwrap_or_else(|error| panic!("{error}"))
     }

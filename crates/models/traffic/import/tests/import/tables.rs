@@ -7,7 +7,7 @@ fn trips(demand: impl AsRef<[u8]>, arguments: &[&str]) -> usize {
 }
 
 fn refusal(name: &str, contents: impl AsRef<[u8]>) -> String {
-    town().with(name, contents).try_import(&[]).err().expect("this should be refused").to_string()
+    town().with(name, contents).refusal(&[])
 }
 
 #[test]

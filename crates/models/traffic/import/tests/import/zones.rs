@@ -26,8 +26,44 @@ fn ends(import: &Import) -> Vec<String> {
 #[test]
 fn a_stray_zone_does_not_move_the_others_in_silence() {
     assert_eq!(ends(&street().with("demand.csv", by_zones("1,3,1\n4,4,0")).import(&[])), ["10-30"]);
-    let import = street().with("demand.csv", by_zones("1,3,1\n4,1,1")).import(&[]);
-    assert!(import.has_note("guess: the zones of the demand table are matched to node_id"));
+    let said = street().with("demand.csv", by_zones("1,3,1\n4,1,1\n2,5,1")).refusal(&[]);
+    assert!(
+        said.contains(":3: no node has the zone_id `4`") && said.contains(":4: no node has the zone_id `5`")
+    );
+    assert!(said.contains("--zones"));
+}
+
+#[test]
+fn a_file_of_zones_says_where_they_are() {
+    let unzoned = || street().edit("node.csv", "zone_id", "note").with("demand.csv", by_zones("1,2,1"));
+    let square = |x: u32| format!("\"POLYGON (({x} -9, {0} -9, {0} 9, {x} 9, {x} -9))\"", x + 200);
+    for zones in [
+        "zone_id,activity_nodes\n1,3\n2,9\n".into(),
+        "zone_id,access_node_vector\n1,3;\n2,9;\n".into(),
+        "zone_id,x_coord,y_coord\n1,1550,80\n2,4400,0\n".into(),
+        format!("zone_id,boundary\n1,{}\n2,{}\n", square(1400), square(4400)),
+    ] {
+        assert_eq!(ends(&unzoned().with("zone.csv", &zones).import(&[])), ["3-9"], "{zones}");
+    }
+    let made_up = street().with("syn_zone.csv", "zone_id,activity_nodes\n1,3;4\n2,9\n");
+    let made_up = made_up.with("syn_demand.csv", by_zones("1,2,2"));
+    assert_eq!(ends(&made_up.import(&[])), ["3-9", "4-9"]);
+    assert_eq!(ends(&made_up.with("demand.csv", by_zones("1,2,1")).import(&[])), ["10-20"]);
+    assert!(unzoned().with("zone.csv", "zone_id,activity_nodes\n1,3\n").refusal(&[]).contains("zone_id `2`"));
+    assert!(unzoned().with("zone.csv", "zone_id,activity_nodes\n1,77\n").refusal(&[]).contains("zone.csv:2"));
+}
+
+#[test]
+fn no_trip_is_put_on_a_node_that_leads_nowhere() {
+    let files = street()
+        .edit("node.csv", "\n", "\n31,0,9,1\n32,0,19,1\n33,0,29,3\n34,0,39,3\n35,0,49,3\n")
+        .edit(
+            "link.csv",
+            "\n",
+            "\ndead_end,10,32,0.5,50,true\nsource,33,30,0.5,50,true\nisland,34,35,0.5,50,false\n",
+        )
+        .with("demand.csv", by_zones("1,3,60"));
+    assert_eq!(ends(&files.import(&[])), ["10-30"; 60]);
 }
 
 #[test]

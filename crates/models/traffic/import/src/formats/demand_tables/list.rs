@@ -1,6 +1,7 @@
-//! `demand.toml`: a list of tables, each with its own period and profile.
+//! `demand.toml`: a list of tables, each with its own period, profile and class.
 
-use std::fs;
+use std::collections::BTreeMap;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
@@ -8,6 +9,9 @@ use toml::Spanned;
 
 use super::DemandFile;
 use crate::demand::Period;
+use crate::formats::input::{Input, plain_name};
+use crate::formats::modes::{Definition, Modes};
+use crate::formats::table::parse_span;
 use crate::notes::Notes;
 use crate::problem::{Place, Result};
 use crate::profile::Profile;
@@ -18,6 +22,9 @@ pub const NAME: &str = "demand.toml";
 #[serde(deny_unknown_fields)]
 struct List {
     table: Vec<Spanned<Entry>>,
+    /// The times of the periods that the tables' rows name.
+    #[serde(default)]
+    periods: BTreeMap<String, Spanned<String>>,
 }
 
 #[derive(Deserialize)]
@@ -30,27 +37,86 @@ struct Entry {
     #[serde(default)]
     profile: Vec<f64>,
     scale: Option<f64>,
+    column: Option<String>,
+    class: Option<String>,
+    pce: Option<f64>,
+    occupancy: Option<f64>,
+    vot: Option<f64>,
+}
+
+impl Entry {
+    fn figures(&self) -> [Option<f64>; 3] {
+        [self.pce, self.occupancy, self.vot]
+    }
+
+    /// A table with figures of its own is a class of its own.
+    fn class(&self) -> Option<String> {
+        let stem = || plain_name(&self.file).split('.').next().map(String::from);
+        let implied = || self.column.clone().or(self.matrix.clone()).or_else(stem);
+        self.class.clone().or_else(|| implied().filter(|_| self.figures() != [None; 3]))
+    }
+
+    fn definition(&self) -> Option<Definition> {
+        let [size, occupancy, value_of_time] = self.figures();
+        Some(Definition {
+            names: vec![self.class()?],
+            size,
+            occupancy,
+            value_of_time,
+            ..Definition::default()
+        })
+    }
+
+    fn contradicts(&self, other: &Self) -> bool {
+        let differ = |(one, other): (Option<f64>, Option<f64>)| one.zip(other).is_some_and(|(a, b)| a != b);
+        self.class() == other.class() && self.figures().into_iter().zip(other.figures()).any(differ)
+    }
 }
 
 pub fn read(path: &Path, notes: &mut Notes) -> Result<Vec<DemandFile>> {
-    let text =
-        fs::read_to_string(path).map_err(|error| Place::whole(path).error(error, "check the file's name"))?;
+    let (mut input, mut text) = (Input::open(path)?, String::new());
+    input.read_to_string(&mut text).map_err(|error| input.unreadable(error))?;
     let at = |byte: usize| Place::line(path, text[..byte].matches('\n').count() as u64 + 1);
     let list: List = toml::from_str(&text).map_err(|error| {
-        let fix = "write a [[table]] for each, with a file, and perhaps a matrix, lookup, period, profile and scale";
+        let fix = "write a [[table]] for each, with a file, and perhaps a matrix, lookup, column, period, \
+                   profile, scale, class, pce, occupancy and vot";
         at(error.span().unwrap_or_default().start).error(error.message(), fix)
     })?;
     notes.remark(format!("the demand is what {} lists (--demand)", path.display()));
-    let file = |entry: Spanned<Entry>| {
-        let place = at(entry.span().start);
-        let wrong = |problem| place.clone().error(problem, "correct this table");
-        let Entry { file, matrix, lookup, period, profile, scale } = entry.into_inner();
-        let period = period.map(|text| text.parse()).transpose().map_err(wrong)?;
-        Profile::new(Period::MORNING, &profile).map_err(wrong)?;
-        if scale.is_some_and(|scale| !(scale.is_finite() && scale >= 0.0)) {
+    let period = |text: &str, byte| {
+        let wrong =
+            || at(byte).error(format!("the period is `{text}`"), "write two times, such as 06:30-09:00");
+        parse_span(text).and_then(Period::checked).ok_or_else(wrong)
+    };
+    let named = |(name, text): (&String, &Spanned<String>)| {
+        Ok((name.to_lowercase(), period(text.as_ref(), text.span().start)?))
+    };
+    let periods: BTreeMap<_, _> = list.periods.iter().map(named).collect::<Result<_>>()?;
+    let modes = Modes(list.table.iter().filter_map(|entry| entry.as_ref().definition()).collect());
+    let file = |entry: &Spanned<Entry>| {
+        let (start, entry) = (entry.span().start, entry.as_ref());
+        let wrong = |problem: &str| at(start).error(problem, "correct this table");
+        Profile::new(Period::MORNING, &entry.profile).map_err(wrong)?;
+        if entry.scale.is_some_and(|scale| !(scale.is_finite() && scale >= 0.0)) {
             return Err(wrong("the scale must be 0 or more"));
         }
-        Ok(DemandFile { path: path.with_file_name("").join(file), matrix, lookup, period, profile, scale })
+        entry.class().map(|name| modes.class(&name)).transpose().map_err(|problem| wrong(&problem))?;
+        if list.table.iter().any(|other| other.span().start < start && entry.contradicts(other.as_ref())) {
+            return Err(wrong("an earlier table gives this class another pce, occupancy or vot"));
+        }
+        Ok(DemandFile {
+            path: path.with_file_name("").join(&entry.file),
+            matrix: entry.matrix.clone(),
+            lookup: entry.lookup.clone(),
+            column: entry.column.clone(),
+            period: entry.period.as_deref().map(|text| period(text, start)).transpose()?,
+            profile: entry.profile.clone(),
+            scale: entry.scale,
+            class: entry.class(),
+            modes: modes.clone(),
+            periods: periods.clone(),
+            ..DemandFile::default()
+        })
     };
-    list.table.into_iter().map(file).collect()
+    list.table.iter().map(file).collect()
 }

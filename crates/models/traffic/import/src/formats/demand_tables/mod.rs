@@ -1,19 +1,27 @@
 //! Origin-destination tables, in any of their formats, for a network of any format.
 
 mod columns;
+mod departures;
 mod list;
 mod omx;
+mod square;
+mod vehicles;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
+use tidewarp_traffic::rules::{Class, ClassId, Rules};
+
 use super::input::{Folder, plain_name};
+use super::modes::{Meaning, Modes};
 use super::tntp;
 use crate::demand::Period;
 use crate::notes::{Notes, file_name};
 use crate::od_table::OdTable;
 use crate::options::{Format, Options};
-use crate::problem::{Place, Result};
+use crate::problem::{Located, Place, Result};
 use crate::profile::Profile;
+use columns::Says;
 
 /// A table, and when its trips leave. What is left open is taken from the options.
 #[derive(Clone, Default)]
@@ -22,12 +30,38 @@ pub struct DemandFile {
     /// Of an OMX file: the matrix, and the lookup that names its zones.
     pub matrix: Option<String>,
     pub lookup: Option<String>,
+    /// Of a table with several columns of trips.
+    pub column: Option<String>,
     pub period: Option<Period>,
+    /// How the period was chosen, if that was a guess.
+    pub doubt: Option<&'static str>,
     pub profile: Vec<f64>,
     pub scale: Option<f64>,
+    pub class: Option<String>,
+    /// It is for a tool that passes over a row with no volume.
+    pub may_have_gaps: bool,
+    /// What the names in its rows stand for. Those of the periods are in lower case.
+    pub modes: Modes,
+    pub periods: BTreeMap<String, Period>,
 }
 
 impl DemandFile {
+    fn profile_over(&self, period: Period, options: &Options) -> Result<Profile> {
+        let weights = if self.profile.is_empty() { &options.profile } else { &self.profile };
+        Profile::new(period, weights)
+            .map_err(|problem| Place::whole(&self.path).error(problem, "correct the profile"))
+    }
+
+    fn class_named(&self, name: &str, trips: &mut OdTable, at: &impl Located) -> Result<ClassId> {
+        let class = self
+            .modes
+            .class(name)
+            .map_err(|problem| at.error(problem, "correct that where it is defined"))?;
+        trips
+            .class(class)
+            .ok_or_else(|| at.error(format!("`{name}` is one class too many"), "merge some classes"))
+    }
+
     fn is_omx(&self) -> bool {
         matches!(plain_name(&self.path).rsplit('.').next(), Some("omx" | "h5" | "hdf5"))
     }
@@ -66,41 +100,89 @@ pub fn choose(
     Ok(vec![DemandFile { path, ..DemandFile::default() }])
 }
 
-pub fn read(files: &[DemandFile], options: &Options, notes: &mut Notes) -> Result<OdTable> {
+/// The classes of the trips are added to the rules.
+pub fn read(
+    files: &[DemandFile],
+    options: &Options,
+    rules: &mut Rules,
+    notes: &mut Notes,
+) -> Result<OdTable> {
     refuse_idle_options(files, options)?;
-    let mut trips = OdTable::default();
+    let (mut trips, mut any) = (OdTable::default(), Says::default());
     for file in files {
-        let (name, period) =
-            (file_name(&file.path), file.period.or(options.period).unwrap_or(Period::MORNING));
-        match (file.period, options.period) {
-            (None, None) => notes
-                .guess(format!("the trips of {name} leave in {period}, since nothing says when (--period)")),
-            (Some(_), Some(_)) => {
-                notes.remark(format!("{name} keeps its own period, {period}, in spite of --period"))
-            }
-            _ => {}
+        let says = add(file, options, &mut trips, notes)?;
+        let doubles = |other: &DemandFile| {
+            (&other.path, &other.column) == (&file.path, &file.column)
+                && (says.when && other.period != file.period || says.class && other.class != file.class)
+        };
+        if files.iter().any(doubles) {
+            let problem = "it is listed for several periods or classes, although its rows give their own";
+            return Err(Place::whole(&file.path).error(problem, "list it once, or name it with --demand"));
         }
-        notes.mark_read(&file.path);
-        let weights = if file.profile.is_empty() { &options.profile } else { &file.profile };
-        let profile = Profile::new(period, weights)
-            .map_err(|problem| Place::whole(&file.path).error(problem, "correct the profile"))?;
-        trips.begin(profile, file.scale.unwrap_or(1.0), options);
-        match plain_name(&file.path).rsplit('.').next() {
-            _ if file.is_omx() => omx::read(file, options, &mut trips, notes)?,
-            Some("tntp") => tntp::read_trips(&file.path, &mut trips, notes)?,
-            Some("csv") => columns::read(&file.path, options, &mut trips, notes)?,
-            _ if options.format == Format::Tntp => tntp::read_trips(&file.path, &mut trips, notes)?,
-            _ => columns::read(&file.path, options, &mut trips, notes)?,
-        }
-        let repeated = trips.repeated_pairs();
-        if repeated > 0 {
-            notes.guess(format!(
-                "pairs of zones that {name} gives more than once, whose trips are added up: {repeated}"
-            ));
-        }
+        (any.when, any.class) = (any.when || says.when, any.class || says.class);
+    }
+    let idle = [
+        ("--modes", !options.modes.is_empty() && !any.class),
+        ("--depart-unit", options.depart_unit.is_some() && !any.when),
+    ];
+    if let Some((option, _)) = idle.into_iter().find(|&(_, is_idle)| is_idle) {
+        let problem = format!("{option} would have no effect, since no table has such a column");
+        return Err(Place::whole(&options.path).error(problem, "leave it out"));
+    }
+    if let Some(file) = files.first().filter(|_| !trips.has_vehicles()) {
+        let fix = "export it again, or name another with --demand, or the modes that are driven with --modes";
+        return Err(Place::whole(&file.path).error("the demand has no trips by road", fix));
     }
     omx::note_unused(files, options, notes);
+
+    let classes = trips.settle_classes();
+    let is_plain = |class: &Class| {
+        *class == Class::named(&class.name) && files[0].modes.meaning(&class.name) == Some(Meaning::Cars)
+    };
+    if !matches!(&classes[..], [only] if is_plain(only)) {
+        rules.classes = classes;
+    }
     Ok(trips)
+}
+
+fn add(file: &DemandFile, options: &Options, trips: &mut OdTable, notes: &mut Notes) -> Result<Says> {
+    let (name, period) = (file_name(&file.path), file.period.or(options.period).unwrap_or(Period::MORNING));
+    notes.mark_read(&file.path);
+    trips.begin(file.profile_over(period, options)?, file.scale.unwrap_or(1.0), options);
+    let class = file.class_named(
+        file.class.as_deref().unwrap_or(file.modes.name_for_cars()),
+        trips,
+        &Place::whole(&file.path),
+    )?;
+    trips.set_class(class);
+    let mut says = Says::default();
+    match plain_name(&file.path).rsplit('.').next() {
+        _ if file.is_omx() => omx::read(file, options, trips, notes)?,
+        Some("tntp") => tntp::read_trips(&file.path, trips, notes)?,
+        Some("csv" | "tsv") => says = columns::read(file, options, trips, notes)?,
+        _ if options.format == Format::Tntp => tntp::read_trips(&file.path, trips, notes)?,
+        _ => says = columns::read(file, options, trips, notes)?,
+    }
+    match (file.period, options.period) {
+        _ if says.when => notes.remark(format!("the rows of {name} say when their trips leave")),
+        _ if let Some(doubt) = file.doubt => {
+            notes.guess(format!("the trips of {name} leave in {period}, {doubt} (--period)"))
+        }
+        (None, None) => {
+            notes.guess(format!("the trips of {name} leave in {period}, since nothing says when (--period)"))
+        }
+        (Some(_), Some(_)) => {
+            notes.remark(format!("{name} keeps its own period, {period}, in spite of --period"))
+        }
+        _ => {}
+    }
+    let repeated = if says.one_trip { 0 } else { trips.repeated_pairs() };
+    if repeated > 0 {
+        notes.guess(format!(
+            "pairs of zones that {name} gives more than once, whose trips are added up: {repeated}"
+        ));
+    }
+    Ok(says)
 }
 
 fn refuse_idle_options(files: &[DemandFile], options: &Options) -> Result<()> {

@@ -1,95 +1,170 @@
 //! Which nodes are centroids, when `node_type` does not say.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use petgraph::unionfind::UnionFind;
 
 use super::links::LinkRow;
 use super::settings::{Settings, names_connector};
 use crate::notes::Notes;
-use crate::options::Centroids;
+use crate::od_table::Zone;
+use crate::options::{Centroids, ZoneColumn};
 use crate::roads::{Node, Roads};
 
-pub fn mark(
-    zone_nodes: &BTreeSet<usize>,
-    links: &[LinkRow],
-    settings: &Settings,
-    choice: Option<Centroids>,
-    roads: &mut Roads,
-    notes: &mut Notes,
-) {
-    let centroids: Vec<bool> = match choice {
-        Some(choice) => (0..roads.nodes.len())
-            .map(|node| choice == Centroids::Zones && zone_nodes.contains(&node))
-            .collect(),
-        None => {
-            let first = settings.first_through_node.or_else(|| first_through_node(links, &roads.nodes));
-            let numbered =
-                |node: &Node| node.id.parse().is_ok_and(|id: i64| first.is_some_and(|first| id < first));
-            let connected = only_connectors_touch(zone_nodes, links, settings, roads.nodes.len());
+/// Parts of the names of types of road.
+#[rustfmt::skip]
+const ROADS: [&str; 20] = [
+    "freeway", "highway", "motorway", "expressway", "parkway", "tollway", "interstate", "arterial", "collector", "ramp",
+    "trunk", "primary", "secondary", "tertiary", "residential", "local", "street", "road", "bridge", "tunnel",
+];
+
+pub struct Evidence<'a> {
+    pub zones: &'a [Zone],
+    pub column: ZoneColumn,
+    /// The ids of the nodes that are said to be no centroids.
+    pub junctions: &'a HashSet<String>,
+    pub links: &'a [LinkRow],
+    pub settings: &'a Settings,
+}
+
+impl Evidence<'_> {
+    pub fn mark(&self, choice: Option<Centroids>, roads: &mut Roads, notes: &mut Notes) {
+        let settings = self.settings;
+        let own_nodes = |zone: &Zone| {
+            let has_centroid = zone.nodes.iter().any(|&node| roads.nodes[node].centroid);
+            Vec::from_iter(
+                zone.nodes.iter().copied().filter(|&node| roads.nodes[node].centroid || !has_centroid),
+            )
+        };
+        let zone_nodes = BTreeSet::from_iter(self.zones.iter().flat_map(own_nodes));
+        let centroids: Vec<bool> = match choice {
+            Some(choice) => (0..roads.nodes.len())
+                .map(|node| choice == Centroids::Zones && zone_nodes.contains(&node))
+                .collect(),
+            None => self.infer(&zone_nodes, &roads.nodes),
+        };
+        let count = |was: bool, is: bool| {
             roads
                 .nodes
                 .iter()
-                .zip(connected)
-                .map(|(node, connected)| node.centroid || connected || numbered(node))
-                .collect()
-        }
-    };
-    let count = |was: bool, is: bool| {
-        roads
-            .nodes
-            .iter()
-            .zip(&centroids)
-            .filter(|&(node, &centroid)| (node.centroid, centroid) == (was, is))
-            .count()
-    };
-    let (inferred, overruled) = (count(false, true), count(true, false));
-    let all = inferred + count(true, true);
-    if choice.is_none() && settings.first_through_node.is_none() && inferred > 0 {
-        notes.guess(format!(
+                .zip(&centroids)
+                .filter(|&(node, &centroid)| (node.centroid, centroid) == (was, is))
+                .count()
+        };
+        let (inferred, overruled) = (count(false, true), count(true, false));
+        let all = inferred + count(true, true);
+        if choice.is_none() && settings.first_through_node.is_none() && inferred > 0 {
+            notes.guess(format!(
             "{inferred} nodes are taken for centroids by their links or their numbers, so no route passes through them \
              (--centroids)"
         ));
-    } else if all > 0 {
-        notes.remark(format!("routes do not pass through the {all} nodes that are centroids (--centroids)"));
-    }
-    if overruled > 0 {
-        notes.unused(format!(
+        } else if all > 0 {
+            notes.remark(format!(
+                "routes do not pass through the {all} nodes that are centroids (--centroids)"
+            ));
+        }
+        if overruled > 0 {
+            notes.unused(format!(
             "the node_type of {overruled} centroids, so routes may take short cuts through them (--centroids)"
         ));
+        }
+        roads.nodes.iter_mut().zip(centroids).for_each(|(node, centroid)| node.centroid = centroid);
     }
-    roads.nodes.iter_mut().zip(centroids).for_each(|(node, centroid)| node.centroid = centroid);
-}
 
-/// For each node, whether it has links and all are connectors.
-///
-/// Connectors go by many names. A type is taken for one if it or the settings say so, or if nine in ten of
-/// its links join a zone's node to a node that is not one, while the network has other types too.
-fn only_connectors_touch(
-    zone_nodes: &BTreeSet<usize>,
-    links: &[LinkRow],
-    settings: &Settings,
-    nodes: usize,
-) -> Vec<bool> {
-    let mut counts = HashMap::<(usize, &str), [usize; 3]>::new();
-    for link in links {
-        let zone_ends = link.ends.iter().filter(|end| zone_nodes.contains(end)).count();
-        link.types
+    fn infer(&self, zone_nodes: &BTreeSet<usize>, nodes: &[Node]) -> Vec<bool> {
+        let mut touching = vec![Vec::new(); nodes.len()];
+        for (link, is_connector) in
+            self.links.iter().zip(self.connectors(zone_nodes)).filter(|(link, _)| link.for_cars)
+        {
+            let [from, to] = link.ends;
+            touching[from].push((to, is_connector, link));
+            touching[to].push((from, is_connector, link));
+        }
+        let only_connectors =
+            |node: usize| !touching[node].is_empty() && touching[node].iter().all(|it| it.1);
+        // A zone with no trips shows only in its links. A bend in a connector or a ramp has those too, but it leads on
+        // to a centroid, or runs one way.
+        let may_be_a_zone = |node: usize| {
+            let leads_on = |&(next, ..): &(usize, _, _)| only_connectors(next) || nodes[next].centroid;
+            let runs_both_ways = |&(next, _, link): &(usize, _, &LinkRow)| {
+                link.may_run_both_ways()
+                    || touching[node].iter().any(|it| it.0 == next && it.2.ends != link.ends)
+            };
+            let zones_are_known = self.column == ZoneColumn::ZoneId && !zone_nodes.is_empty();
+            !zones_are_known
+                && !touching[node].iter().any(leads_on)
+                && touching[node].iter().all(runs_both_ways)
+        };
+        // Where every node has the zone that it lies in, the bends of a connector have that of its end.
+        let is_a_bend = |node: usize| {
+            let is_its_end = |next: usize| {
+                next != node
+                    && self.column == ZoneColumn::ZoneId
+                    && nodes[next].zone.is_some()
+                    && nodes[next].zone == nodes[node].zone
+                    && only_connectors(next)
+            };
+            touching[node].iter().any(|it| is_its_end(it.0))
+                && touching[node].iter().any(|it| it.0 != touching[node][0].0)
+        };
+        let has_types = self.links.iter().any(|link| link.types != self.links[0].types);
+        let is_on_a_road = |node: usize| {
+            let links = &touching[node];
+            has_types
+                && links.iter().all(|it| !it.1 && self.is_road(it.2))
+                && links.iter().any(|it| it.0 != links[0].0)
+        };
+        let is_below = |node: &Node, first| node.id.parse().is_ok_and(|id: i64| Some(id) < first);
+        let (stated, likely) = (self.settings.first_through_node, first_through_node(self.links, nodes));
+        let is_centroid = |(number, node): (usize, &Node)| {
+            let by_links = only_connectors(number)
+                && !is_a_bend(number)
+                && (zone_nodes.contains(&number) || may_be_a_zone(number));
+            let by_number = stated.is_none() && is_below(node, likely) && !is_on_a_road(number);
+            node.centroid
+                || is_below(node, stated)
+                || (by_links || by_number) && !self.junctions.contains(&node.id)
+        };
+        nodes.iter().enumerate().map(is_centroid).collect()
+    }
+
+    /// Whether its type or the settings say so.
+    fn is_road(&self, link: &LinkRow) -> bool {
+        self.settings.road_types.contains(&link.types[2])
+            || link.types.iter().any(|name| ROADS.iter().any(|it| name.contains(it)))
+    }
+
+    /// For each link, whether it is a connector.
+    ///
+    /// Connectors go by many names. A type is taken for one if it or the settings say so; or if nothing calls it a road,
+    /// and nine in ten of its links join a zone's node to a node that is not one, while the network has other types too.
+    fn connectors(&self, zone_nodes: &BTreeSet<usize>) -> Vec<bool> {
+        let Self { links, settings, .. } = *self;
+        let mut counts = HashMap::<(usize, &str), [usize; 3]>::new();
+        for link in links {
+            let zone_ends = link.ends.iter().filter(|end| zone_nodes.contains(end)).count();
+            link.types
+                .iter()
+                .enumerate()
+                .for_each(|(column, name)| counts.entry((column, name)).or_default()[zone_ends] += 1);
+        }
+        let is_connector_type = |link: &LinkRow, column: usize| {
+            let name = &link.types[column];
+            let [apart, connecting, within] = counts[&(column, name.as_str())];
+            let all = apart + connecting + within;
+            // A ramp between two freeways is called a connector too, but serves no zone.
+            let is_named = apart < all && (names_connector(name) || settings.connector_types.contains(name));
+            is_named
+                || (all < links.len()
+                    && all >= zone_nodes.len()
+                    && 10 * connecting >= 9 * all
+                    && !self.is_road(link))
+        };
+        links
             .iter()
-            .enumerate()
-            .for_each(|(column, name)| counts.entry((column, name)).or_default()[zone_ends] += 1);
+            .map(|link| link.named_connector || (0..3).any(|column| is_connector_type(link, column)))
+            .collect()
     }
-    let is_connector_type = |(column, name): (usize, &String)| {
-        let [apart, connecting, within] = counts[&(column, name.as_str())];
-        let all = apart + connecting + within;
-        // A ramp between two freeways is called a connector too, but serves no zone.
-        let is_named = apart < all && (names_connector(name) || settings.connector_types.contains(name));
-        is_named || (all < links.len() && all >= zone_nodes.len() && 10 * connecting >= 9 * all)
-    };
-    let mut only_connectors = vec![None; nodes];
-    for link in links {
-        let is_connector = link.named_connector || link.types.iter().enumerate().any(is_connector_type);
-        link.ends.iter().for_each(|&end| *only_connectors[end].get_or_insert(true) &= is_connector);
-    }
-    only_connectors.into_iter().map(|only| only == Some(true)).collect()
 }
 
 /// Networks made from TNTP, or for TAPLite, number each centroid after its zone, before all other nodes, and
@@ -100,32 +175,14 @@ fn first_through_node(links: &[LinkRow], nodes: &[Node]) -> Option<i64> {
     if zones == 0 || nodes[zones..].iter().any(has_zone) {
         return None;
     }
-    let mut parts = Parts((0..nodes.len()).collect());
+    let mut parts = UnionFind::new(nodes.len());
     let ends = || links.iter().map(|link| [link.ends[0].min(link.ends[1]), link.ends[0].max(link.ends[1])]);
-    ends().filter(|&[low, _]| low >= zones).for_each(|[low, high]| parts.join(low, high));
+    ends().filter(|&[low, _]| low >= zones).for_each(|[low, high]| _ = parts.union(low, high));
     let mut entered = vec![None; zones];
     let mut off_the_roads = |[zone, node]: [usize; 2]| {
-        let part = parts.of(node);
+        let part = parts.find(node);
         node >= zones && *entered[zone].get_or_insert(part) == part
     };
     let are_centroids = ends().filter(|&[low, _]| low < zones).all(&mut off_the_roads);
     nodes.get(zones).filter(|_| are_centroids)?.id.parse().ok()
-}
-
-/// The connected parts of a graph: for each node, another of its part, or itself if it stands for the part.
-struct Parts(Vec<usize>);
-
-impl Parts {
-    fn of(&mut self, mut node: usize) -> usize {
-        while self.0[node] != node {
-            self.0[node] = self.0[self.0[node]];
-            node = self.0[node];
-        }
-        node
-    }
-
-    fn join(&mut self, one: usize, other: usize) {
-        let [one, other] = [one, other].map(|node| self.of(node));
-        self.0[one] = other;
-    }
 }

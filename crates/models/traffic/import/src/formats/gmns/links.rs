@@ -3,12 +3,18 @@
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
+use clap::ValueEnum;
+use tidewarp_traffic::rules::{Ban, Classes, Hours};
+
 use super::geometry::{line_string, read_geometry};
+use super::link_rules::{LinkRules, TollColumns, Tolls};
+use super::settings::Settings;
 use super::units::Units;
-use crate::formats::table::{Column, Table};
+use crate::formats::modes::Modes;
+use crate::formats::table::{Column, Table, plain_id};
 use crate::notes::{Kind, Notes};
 use crate::options::{CapacityPer, Options};
-use crate::problem::{Located, Place, Result};
+use crate::problem::{Errors, Located, Place, Result};
 use crate::roads::{Curve, LANE_CAPACITY, Link, Point, Roads, distance_along};
 use crate::units::{LengthUnit, SpeedUnit};
 
@@ -16,17 +22,21 @@ const DEFAULT_METRES_A_SECOND: f64 = 50.0 / 3.6;
 /// A shapefile cuts headings off after ten letters.
 const FROM_NODE: [&str; 3] = ["from_node_id", "from_node", "a_node"];
 const TO_NODE: [&str; 3] = ["to_node_id", "to_node", "b_node"];
-const CAR_USES: [&str; 12] =
-    ["all", "auto", "car", "drive", "sov", "hov", "hov2", "hov3+", "motor", "vehicle", "a", "c"];
 
 /// A row of `link.csv`, in the file's own units.
 pub struct LinkRow {
     place: Place,
-    id: String,
+    pub id: String,
     street: String,
     pub ends: [usize; 2],
     direction: Direction,
+    pub uses: String,
+    /// These two follow from the uses, once the classes are known.
+    pub admitted: Classes,
     pub for_cars: bool,
+    pub tolls: Tolls,
+    /// DTALite bans turns by the nodes that they lead to.
+    barred_nodes: Vec<usize>,
     pub length: Option<f64>,
     pub speed: Option<f64>,
     pub capacity: Option<f64>,
@@ -50,6 +60,8 @@ enum Direction {
     BothWays,
     /// A `dir_flag` of 0 means both ways to some tools, and only that there is no shape to others.
     BothWaysUnlessListed,
+    /// One way, with a `dir_flag` of -1 and no word on which.
+    Flagged,
 }
 
 impl Located for LinkRow {
@@ -61,20 +73,33 @@ impl Located for LinkRow {
 pub fn read(
     path: &Path,
     geometry: Option<&Path>,
+    modes: &Modes,
+    settings: &mut Settings,
     options: &Options,
     roads: &Roads,
     notes: &mut Notes,
 ) -> Result<Vec<LinkRow>> {
     let shapes = geometry.map(|path| read_geometry(path, notes)).transpose()?.unwrap_or_default();
     let (mut table, mut rows) = (Table::open(path, &FROM_NODE, options.decimal_mark)?, Vec::new());
-    let columns = Columns::find(&mut table)?;
-    table.each_row(|table| {
-        rows.push(columns.row(table, &shapes, roads)?);
-        if table.text(columns.uses).is_some_and(is_for_car_pools) {
-            notes.tally(Kind::Guess, "links for car pools only, opened to every car", table);
+    let columns = Columns::find(&mut table, modes)?;
+    table.each_row(|table| columns.row(table, &shapes, roads).map(|row| rows.push(row)))?;
+    settings.long_length = stated_unit(&table, columns.length).or(settings.long_length);
+    settings.speed = stated_unit(&table, columns.speed).or(settings.speed);
+    if table.unit(columns.capacity).is_some_and(|unit| unit.contains("da") || unit.contains("pd"))
+        && options.capacity_scale.is_none()
+    {
+        let fix = "give the --capacity-scale that makes them vehicles an hour";
+        return Err(table.heading_place().error("the capacities are for a day", fix));
+    }
+    if settings.flags_turn_links {
+        let listed: HashSet<[usize; 2]> = rows.iter().map(|row| row.ends).collect();
+        for row in
+            rows.iter_mut().filter(|row| row.direction == Direction::Flagged && !listed.contains(&row.back()))
+        {
+            notes.tally(Kind::Guess, "links that are turned round, as DTALite reads a dir_flag of -1", row);
+            row.ends.reverse();
         }
-        Ok(())
-    })?;
+    }
     table.note_unused(notes);
     // Of rows that repeat an id and its ends, the one that is kept must not depend on their order.
     let figures =
@@ -90,35 +115,91 @@ pub fn read(
     Ok(rows)
 }
 
-pub fn add(rows: &[LinkRow], units: &Units, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
-    let listed: HashSet<[usize; 2]> = rows.iter().map(|row| row.ends).collect();
-    for row in rows {
-        let link = row.link(units, roads, notes)?;
-        let implied =
-            row.direction == Direction::BothWaysUnlessListed && !listed.contains(&[link.to, link.from]);
-        if implied {
-            notes.tally(Kind::Guess, "links that run both ways, by a dir_flag of 0", row);
-        }
-        if row.direction == Direction::BothWays
-            && link.from != link.to
-            && listed.contains(&[link.to, link.from])
-        {
-            notes.tally(Kind::Guess, "links that run both ways, although another row runs against them", row);
-        }
-        let opposite = (implied || row.direction == Direction::BothWays).then(|| Link {
+/// As in `length (km)` or `length_km`.
+fn stated_unit<Unit: ValueEnum>(table: &Table, column: Column) -> Option<Unit> {
+    Unit::from_str(table.unit(column).or(table.heading(column).rsplit('_').next())?, true).ok()
+}
+
+pub fn add(
+    rows: &[LinkRow],
+    units: &Units,
+    rules: &LinkRules,
+    roads: &mut Roads,
+    notes: &mut Notes,
+) -> Result<()> {
+    let (mut errors, mut barred_turns) = (Errors::default(), Vec::new());
+    let mut add = |row: &LinkRow| {
+        let mut link = row.link(units, roads, notes)?;
+        rules.widen_if_it_opens(row, &mut link, units);
+        let opposite = row.stands_for_the_way_back(rows, notes).then(|| Link {
             from: link.to,
             to: link.from,
             shape: link.shape.iter().rev().copied().collect(),
             ..link.clone()
         });
         for link in std::iter::once(link).chain(opposite) {
-            roads.add_link(link, row.for_cars, row, notes)?;
+            let number = roads.links.len();
+            roads.add_link(link, rules.is_ever_driven(row), row, notes)?;
+            if let Some(link) = roads.links.get(number) {
+                rules.add(row, link, number as u32, units, &mut roads.rules)?;
+                let barred = row.barred_nodes.iter().filter(|_| link.to == row.ends[1]);
+                barred_turns.extend(barred.map(|&node| ([link.to, node], number as u32)));
+            }
+        }
+        Ok(())
+    };
+    rows.iter().for_each(|row| _ = errors.keep(add(row)));
+    barred_turns.sort_unstable();
+    for (exit, number) in roads.links.iter().zip(0..) {
+        let later = &barred_turns[barred_turns.partition_point(|(ends, _)| *ends < [exit.from, exit.to])..];
+        for &(_, from) in later.iter().take_while(|(ends, _)| *ends == [exit.from, exit.to]) {
+            roads.rules.bans.push(Ban {
+                links: vec![from, number],
+                classes: Classes::ALL,
+                hours: Hours::ALWAYS,
+            });
         }
     }
-    Ok(())
+    errors.finish()
 }
 
 impl LinkRow {
+    pub fn may_run_both_ways(&self) -> bool {
+        matches!(self.direction, Direction::BothWays | Direction::BothWaysUnlessListed)
+    }
+
+    fn back(&self) -> [usize; 2] {
+        [self.ends[1], self.ends[0]]
+    }
+
+    /// It does not if the way back has a row of its own. The rows are in the order of their ends.
+    fn stands_for_the_way_back(&self, rows: &[Self], notes: &mut Notes) -> bool {
+        let later = &rows[rows.partition_point(|row| row.ends < self.back())..];
+        let against = &later[..later.partition_point(|row| row.ends == self.back())];
+        let is_as_long = |other: &Self| match (self.length, other.length) {
+            (Some(own), Some(other)) => (own - other).abs() <= 0.01 * own,
+            (own, other) => own == other,
+        };
+        let (stands, guess) = match self.direction {
+            Direction::OneWay | Direction::Flagged => return false,
+            Direction::BothWaysUnlessListed if !against.is_empty() => return false,
+            Direction::BothWaysUnlessListed => (true, "links that run both ways, by a dir_flag of 0 or 2"),
+            Direction::BothWays if against.iter().any(|other| other.id == self.id) => return false,
+            Direction::BothWays if !against.iter().any(|other| other.for_cars) => return true,
+            Direction::BothWays
+                if against.iter().any(|other| other.admitted == self.admitted && is_as_long(other)) =>
+            {
+                (
+                    false,
+                    "two-way links whose way back is taken to be the row of the same length that runs against them",
+                )
+            }
+            Direction::BothWays => (true, "links that run both ways, although another row runs against them"),
+        };
+        notes.tally(Kind::Guess, guess, self);
+        stands
+    }
+
     fn link(&self, units: &Units, roads: &Roads, notes: &mut Notes) -> Result<Link> {
         let ([from, to], length_m) = (self.ends, self.length_m(units, roads, notes)?);
         let speed = self.speed.map(|speed| speed * units.speed.metres_a_second());
@@ -196,6 +277,8 @@ struct Columns {
     directed: Column,
     dir_flag: Column,
     uses: Column,
+    tolls: TollColumns,
+    barred_nodes: Column,
     length: Column,
     speed: Column,
     capacity: Column,
@@ -211,16 +294,18 @@ struct Columns {
 }
 
 impl Columns {
-    fn find(table: &mut Table) -> Result<Self> {
+    fn find(table: &mut Table, modes: &Modes) -> Result<Self> {
         Ok(Self {
             id: table.column(&["link_id"]),
             name: table.column(&["name"]),
             ends: table.required_columns([&FROM_NODE, &TO_NODE])?,
             directed: table.column(&["directed"]),
             dir_flag: table.column(&["dir_flag"]),
-            uses: table.column(&["allowed_uses", "allowed_use", "allowed_us"]),
-            length: table.column(&["length"]),
-            speed: table.column(&["free_speed"]),
+            uses: table.column(&["allowed_uses", "allowed_use", "allowed_us", "modes"]),
+            tolls: TollColumns::find(table, modes),
+            barred_nodes: table.column(&["restricted_turn_nodes"]),
+            length: table.column(&["length", "length_m", "length_km", "length_ft"]),
+            speed: table.column(&["free_speed", "free_speed_kph", "free_speed_kmh"]),
             capacity: table.column(&["capacity", "lane_capacity"]),
             lanes: table.column(&["lanes", "number_of_lanes"]),
             miles: table.column(&["vdf_length_mi", "length_in_miles", "length_in_mile", "length_mi"]),
@@ -228,7 +313,8 @@ impl Columns {
             minutes: table.column(&["vdf_fftt", "vdf_fftt1"]),
             link_capacity: table.column(&["link_capacity", "vdf_cap", "vdf_cap1"]),
             curve: [table.column(&["vdf_alpha", "vdf_alpha1"]), table.column(&["vdf_beta", "vdf_beta1"])],
-            types: ["facility_type", "link_type_name", "link_type"].map(|name| table.column(&[name])),
+            types: [&["facility_type", "facility_t"][..], &["link_type_name"], &["link_type"]]
+                .map(|names| table.column(names)),
             geometry: table.column(&["geometry"]),
             geometry_id: table.column(&["geometry_id"]),
         })
@@ -246,19 +332,24 @@ impl Columns {
         // The specification has no such columns, so what cannot be read in them is not an error.
         let extra = |column| row.amount_in(column).ok().flatten();
         let lower = |column| row.id(column).unwrap_or_default().to_lowercase();
+        let barred_nodes =
+            row.text(self.barred_nodes).unwrap_or_default().split([';', ' ']).filter(|id| !id.is_empty());
         Ok(LinkRow {
             place: row.place(),
             id: row.id(self.id).map_or(Ok(""), |_| row.required_id(self.id))?.into(),
             street: row.text(self.name).unwrap_or_default().into(),
             ends: [roads.link_end(from, row)?, roads.link_end(to, row)?],
-            direction: match (lower(self.directed).as_str(), row.id(self.dir_flag)) {
-                ("0" | "false" | "f" | "no" | "n", _) => Direction::BothWays,
-                ("" | "nan" | "none" | "n/a" | "<na>", Some("0")) => Direction::BothWaysUnlessListed,
-                ("" | "nan" | "none" | "n/a" | "<na>", _) => Direction::OneWay,
-                ("1" | "-1" | "true" | "t" | "yes" | "y", _) => Direction::OneWay,
-                (other, _) => return Err(row.error(format!("directed is `{other}`"), "write true or false")),
+            direction: match (row.flag_in(self.directed)?, row.id(self.dir_flag)) {
+                (Some(false), _) => Direction::BothWays,
+                (None, Some("0" | "2")) => Direction::BothWaysUnlessListed,
+                (None, Some("-1")) if self.directed.is_none() => Direction::Flagged,
+                _ => Direction::OneWay,
             },
-            for_cars: row.text(self.uses).is_none_or(allows_cars),
+            uses: row.text(self.uses).unwrap_or_default().into(),
+            admitted: Classes::ALL,
+            for_cars: true,
+            tolls: self.tolls.read(row)?,
+            barred_nodes: barred_nodes.map(|id| roads.link_end(plain_id(id), row)).collect::<Result<_>>()?,
             length: row.amount_in(self.length)?,
             speed: row.amount_in(self.speed)?.filter(|&speed| speed > 0.0),
             capacity: row.amount_in(self.capacity)?,
@@ -277,17 +368,4 @@ impl Columns {
             shape,
         })
     }
-}
-
-/// Those of a link's allowed uses that are kinds of car.
-fn car_uses(uses: &str) -> impl Iterator<Item = String> {
-    uses.split([',', ';', '|', ' ']).map(str::to_lowercase).filter(|name| CAR_USES.contains(&name.as_str()))
-}
-
-fn allows_cars(uses: &str) -> bool {
-    car_uses(uses).next().is_some()
-}
-
-fn is_for_car_pools(uses: &str) -> bool {
-    allows_cars(uses) && car_uses(uses).all(|name| name.starts_with("hov"))
 }

@@ -1,105 +1,108 @@
 //! GMNS, the General Modeling Network Specification, with an origin-destination table beside it.
 
+mod calendar;
 mod centroids;
 mod geometry;
+mod link_rules;
 mod links;
+mod movements;
 mod settings;
+mod signals;
 mod units;
+mod uses;
+mod zone_file;
 mod zones;
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
-use super::demand_tables::{self, DemandFile};
-use super::input::{Folder, is_same_file};
+use super::demand_tables;
+use super::input::Folder;
 use super::table::Table;
 use crate::demand::Demand;
-use crate::notes::{Notes, file_name};
+use crate::notes::Notes;
 use crate::options::Options;
 use crate::problem::{Place, Result};
 use crate::roads::{Node, Roads};
-use settings::Settings;
+use calendar::Calendar;
+use link_rules::LinkRules;
+use movements::Movements;
+use settings::{Periods, Settings};
 use units::Units;
+use uses::Uses;
+
+/// Parts of the values of `node_type` that rule a centroid out.
+const JUNCTIONS: [&str; 7] =
+    ["intersection", "junction", "signal", "merge", "diverge", "roundabout", "shape"];
 
 pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut Notes) -> Result<Demand> {
-    let settings = Settings::read(folder, notes)?;
+    let mut settings = Settings::read(folder, notes)?;
     roads.crs = roads.crs.take().or(settings.crs.clone());
     let no_nodes = || Place::whole(&folder.path).error("found no node.csv", "give a folder of GMNS tables");
-    read_nodes(&table_named(folder, "node").ok_or_else(no_nodes)?, options, roads, notes)?;
+    let junctions = read_nodes(&table_named(folder, "node").ok_or_else(no_nodes)?, options, roads, notes)?;
     roads.sort();
 
+    let mut uses = Uses::read(folder, settings.modes()?, options, notes)?;
+    settings.capacities_are_links = uses.are_lettered();
     let candidates = Vec::from_iter(table_named(folder, "link"));
     let path = folder.choose(options.network.as_deref(), candidates, "link.csv", "--network", notes)?;
-    let links = links::read(&path, table_named(folder, "geometry").as_deref(), options, roads, notes)?;
+    let geometry = table_named(folder, "geometry");
+    let mut links =
+        links::read(&path, geometry.as_deref(), &uses.modes, &mut settings, options, roads, notes)?;
 
-    let mut trips = demand_tables::read(&demand_files(folder, &settings, options, notes)?, options, notes)?;
-    let (mut zones, column) = zones::find(&mut trips, options, roads, notes);
-    let zone_nodes = zones.iter().flat_map(|zone| &zone.nodes).copied().collect();
-    centroids::mark(&zone_nodes, &links, &settings, options.centroids, roads, notes);
-    zones::keep_centroids(&mut zones, roads);
+    let files = settings.demand_files(folder, &uses.modes, options, notes)?;
+    let mut trips = demand_tables::read(&files, options, &mut roads.rules, notes)?;
+    uses.apply(&roads.rules.classes, &mut links, notes)?;
+    let listed = zones::listed(folder, &files, &mut trips, &links, options, roads, notes)?;
+    let (mut zones, column) = zones::find(&mut trips, listed, options, roads, notes);
+    let evidence = centroids::Evidence {
+        zones: &zones,
+        column,
+        junctions: &junctions,
+        links: &links,
+        settings: &settings,
+    };
+    evidence.mark(options.centroids, roads, notes);
 
     let units = Units::settle(&links, &Place::whole(&path), &settings, options, roads, notes)?;
-    links::add(&links, &units, roads, notes)?;
+    let (calendar, periods) =
+        (Calendar::read(folder, options, notes)?, Periods::new(trips.starts(), options));
+    let mut rules = LinkRules::new(&uses, settings.bans_by_type(&uses, &periods)?, settings.tolls_are_cents);
+    if let Some(table) = open_table(folder, "link_tod", &["link_id"], options, notes)? {
+        rules.read_changes(table, &links, &calendar, notes)?;
+    }
+    links::add(&links, &units, &rules, roads, notes)?;
     roads.sort();
+    settings.add_events(&periods, roads, notes)?;
+    if let Some(table) = open_table(folder, "movement", &["ib_link_id"], options, notes)? {
+        let mut movements = Movements::read(table, &uses, roads, notes)?;
+        if let Some(table) = open_table(folder, "movement_tod", &["mvmt_id"], options, notes)? {
+            movements.read_changes(table, &uses, &calendar, notes)?;
+        }
+        movements.add_rules(&uses, roads, notes)?;
+        signals::add(folder, &movements, &calendar, options, roads, notes)?;
+        movements.note_signals_without_plans(roads, notes);
+    }
+    zones::keep_best_nodes(&mut zones, roads);
     zones::place_trips(trips, zones, column, roads)
 }
 
-/// The user's table, or those that the settings list, or else one with a likely name.
-fn demand_files(
+/// A table that the folder need not have, unless it has no rows.
+fn open_table(
     folder: &Folder,
-    settings: &Settings,
+    name: &str,
+    keys: &'static [&'static str],
     options: &Options,
     notes: &mut Notes,
-) -> Result<Vec<DemandFile>> {
-    let mut files = settings.demand_files.clone();
-    if files.is_empty() || demand_tables::are_chosen(folder, options) {
-        let mut usual = Vec::from_iter(table_named(folder, "demand").or(table_named(folder, "od")));
-        let likely = |name: &str| {
-            name.contains("demand") && name.ends_with(".csv") && !settings::FILES.contains(&name)
-        };
-        usual.extend(Vec::from_iter(folder.named(likely).into_iter().filter(|path| !usual.contains(path))));
-        files = demand_tables::choose(folder, usual, "demand.csv", options, notes)?;
-    } else if options.period.is_some() {
-        files.iter_mut().for_each(|file| file.period = None);
-    }
-    let listings = |path: &Path| {
-        Vec::from_iter(settings.demand_files.iter().filter(|file| is_same_file(&file.path, path)))
-    };
-    let listed = |path: &Path| Vec::from_iter(listings(path).iter().filter_map(|file| file.period));
-    for file in files.iter().filter(|file| file.scale.is_none() && demand_tables::are_chosen(folder, options))
-    {
-        if let Some(scale) =
-            listings(&file.path).iter().filter_map(|file| file.scale).find(|&scale| scale != 1.0)
-        {
-            let name = file_name(&file.path);
-            notes.unused(format!("in the settings, the scale_factor of {scale} for {name} (--demand-scale)"));
-        }
-    }
-    let has_own_period =
-        |file: &DemandFile| file.period.is_some() && demand_tables::are_chosen(folder, options);
-    for file in files.iter_mut().filter(|file| options.period.is_none() && !has_own_period(file)) {
-        if let Some((_, error)) =
-            settings.unknown_periods.iter().find(|(path, _)| is_same_file(path, &file.path))
-        {
-            return Err(error.clone());
-        }
-        let mut periods = file.period.map_or_else(|| listed(&file.path), |own| vec![own]);
-        if periods.is_empty() {
-            periods.clone_from(&settings.periods);
-        }
-        periods.dedup();
-        file.period = periods.first().copied();
-        if let [first, _, ..] = periods[..] {
-            let name = file_name(&file.path);
-            notes.guess(format!(
-                "the trips of {name} leave in {first}, the first of the settings' periods (--period)"
-            ));
-        } else if let Some(period) = file.period {
-            let times = file.scale.filter(|&scale| scale != 1.0).map(|scale| format!(", times {scale},"));
-            let (path, times) = (file_name(&file.path), times.unwrap_or_default());
-            notes.remark(format!("by the settings, {path}{times} leaves in {period} (--period)"));
-        }
-    }
-    Ok(files)
+) -> Result<Option<Table>> {
+    let path = table_with_rows(folder, name);
+    path.inspect(|path| notes.mark_read(path))
+        .map(|path| Table::open(&path, keys, options.decimal_mark))
+        .transpose()
+}
+
+fn table_with_rows(folder: &Folder, name: &str) -> Option<PathBuf> {
+    table_named(folder, name).filter(|path| path.exists() && !Table::is_empty(path))
 }
 
 /// A table under its name in the specification, or the plural of that.
@@ -108,20 +111,34 @@ fn table_named(folder: &Folder, table: &str) -> Option<PathBuf> {
     folder.named(|name| names.iter().any(|wanted| wanted == name)).into_iter().next()
 }
 
-fn read_nodes(path: &Path, options: &Options, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
+/// Gives the ids of those that are said to be no centroids.
+fn read_nodes(
+    path: &Path,
+    options: &Options,
+    roads: &mut Roads,
+    notes: &mut Notes,
+) -> Result<HashSet<String>> {
     let mut table = Table::open(path, &["node_id"], options.decimal_mark)?;
     notes.mark_read(path);
     let [id] = table.required_columns([&["node_id"]])?;
-    let [x, y, kind, zone] = ["x_coord", "y_coord", "node_type", "zone_id"].map(|name| table.column(&[name]));
+    let x = table.column(&["x_coord", "x", "longitude", "lon"]);
+    let y = table.column(&["y_coord", "y", "latitude", "lat"]);
+    let [kind, zone, is_centroid] = ["node_type", "zone_id", "is_centroid"].map(|name| table.column(&[name]));
+    let mut junctions = HashSet::new();
     table.each_row(|table| {
+        let (kind, is_centroid) =
+            (table.text(kind).unwrap_or_default().to_lowercase(), table.flag_in(is_centroid)?);
         let node = Node {
             id: table.required_id(id)?.into(),
             position: table.number_in(x)?.zip(table.number_in(y)?).map(Into::into),
-            centroid: table.text(kind).is_some_and(|kind| kind.to_lowercase().contains("centroid")),
+            centroid: is_centroid.unwrap_or(kind.contains("centroid") && !kind.starts_with("no")),
             zone: table.id(zone).map(String::from),
         };
+        if !node.centroid && (is_centroid.is_some() || JUNCTIONS.iter().any(|part| kind.contains(part))) {
+            junctions.insert(node.id.clone());
+        }
         roads.add_node(node, table, notes)
     })?;
     table.note_unused(notes);
-    Ok(())
+    Ok(junctions)
 }

@@ -73,7 +73,7 @@ impl Units {
             })
         });
         let capacity_per =
-            options.capacity_per.map_or_else(|| capacity_per(&rows, options, place, notes), Ok)?;
+            options.capacity_per.map_or_else(|| capacity_per(&rows, settings, options, place, notes), Ok)?;
         Ok(Self { length, speed, map_m, capacity_per, capacity_scale: options.capacity_scale.unwrap_or(1.0) })
     }
 }
@@ -211,6 +211,7 @@ fn may_be_mph(speeds: &Sample) -> bool {
 /// The specification's capacity is for one lane, but many files give the whole link's.
 fn capacity_per(
     rows: &[&LinkRow],
+    settings: &Settings,
     options: &Options,
     place: &Place,
     notes: &mut Notes,
@@ -218,6 +219,14 @@ fn capacity_per(
     let links = rows.iter().filter_map(|row| row.capacity.zip(row.lanes));
     let per = capacity::likely_per(links.clone(), options.capacity_scale, place, notes)?
         .unwrap_or(CapacityPer::Lane);
+    if settings.capacities_are_links && links.clone().any(|(_, lanes)| lanes > 1.0) {
+        notes.guess_unit(
+            Unit::CapacityPer,
+            "link",
+            "capacities are read as the whole link's, as AequilibraE writes them",
+        );
+        return Ok(CapacityPer::Link);
+    }
     if per == CapacityPer::Link {
         capacity::note_guess(per, notes);
     } else if capacity::grow_with_lanes(links) {

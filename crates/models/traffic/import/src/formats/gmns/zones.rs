@@ -1,17 +1,59 @@
 //! The nodes that the zones of an origin-destination table stand for.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
+use super::links::LinkRow;
+use super::{open_table, zone_file};
 use crate::demand::Demand;
+use crate::formats::demand_tables::DemandFile;
+use crate::formats::input::{Folder, plain_name};
 use crate::notes::Notes;
 use crate::od_table::{OdTable, Zone};
 use crate::options::{Options, ZoneColumn};
 use crate::problem::Result;
 use crate::roads::{Roads, id_order};
 
+/// Those that a file of zones places. Path4GMNS makes up `syn_zone.csv` and `syn_demand.csv` together.
+pub fn listed(
+    folder: &Folder,
+    files: &[DemandFile],
+    trips: &mut OdTable,
+    links: &[LinkRow],
+    options: &Options,
+    roads: &Roads,
+    notes: &mut Notes,
+) -> Result<Vec<Zone>> {
+    let wanted = with_trips(trips);
+    let is_made_up = files.iter().any(|file| plain_name(&file.path).starts_with("syn_"));
+    let names = match roads.nodes.iter().any(|node| node.zone.is_some()) {
+        _ if wanted.is_empty() || options.zones.is_some() => &[][..],
+        _ if is_made_up => &["syn_zone", "zone"],
+        true => &["zone"],
+        false => &["zone", "syn_zone"],
+    };
+    let mut on_roads = vec![false; roads.nodes.len()];
+    links.iter().filter(|link| link.for_cars).flat_map(|link| link.ends).for_each(|end| on_roads[end] = true);
+    for name in names {
+        let Some(table) = open_table(folder, name, &["zone_id"], options, notes)? else { continue };
+        let zones = zone_file::read(table, &wanted, &on_roads, roads, notes)?;
+        if !zones.is_empty() {
+            notes.remark(format!("{name}.csv gives the nodes of {} zones (--zones)", zones.len()));
+            trips.order_zones(&Vec::from_iter(zones.iter().map(|zone| zone.id.clone())), None);
+            return Ok(zones);
+        }
+    }
+    Ok(Vec::new())
+}
+
+/// Rows of zeros often name zones that the network lacks, so they are no evidence.
+fn with_trips(trips: &OdTable) -> BTreeSet<String> {
+    trips.zone_names().filter(|name| trips.has_trips(name)).cloned().collect()
+}
+
 /// The zones, in the order of their ids, and the column of `node.csv` that names them.
 pub fn find(
     trips: &mut OdTable,
+    listed: Vec<Zone>,
     options: &Options,
     roads: &Roads,
     notes: &mut Notes,
@@ -19,15 +61,18 @@ pub fn find(
     if options.zones == Some(ZoneColumn::ZoneId) {
         trips.take_nodes_for_zones();
     }
-    // Rows of zeros often name zones that the network lacks, so they are no evidence.
-    let names: BTreeSet<String> = trips.zone_names().filter(|name| trips.has_trips(name)).cloned().collect();
+    let mut names = with_trips(trips);
+    listed.iter().for_each(|zone| _ = names.remove(&zone.id));
     let only_nodes = names.is_empty() && trips.node_names().next().is_some();
-    let column = options.zones.or(only_nodes.then_some(ZoneColumn::NodeId));
-    let column = column.unwrap_or_else(|| likely_column(&names, roads));
+    let is_elsewhere = |zone: &Zone| zone.nodes.iter().all(|&node| roads.nodes[node].id != zone.id);
+    // Where some zones are not the nodes of their names, the rest are not either.
+    let column = options.zones.or(listed.iter().any(is_elsewhere).then_some(ZoneColumn::ZoneId));
+    let column =
+        column.or(only_nodes.then_some(ZoneColumn::NodeId)).unwrap_or_else(|| likely_column(&names, roads));
     let text = format!("the zones of the demand table are matched to {}", heading(column));
     if let Some(doubt) = doubt(&names, column, roads).filter(|_| options.zones.is_none()) {
         notes.guess(format!("{text}, although {doubt}, and give different nodes (--zones)"));
-    } else if options.gravity.is_none() {
+    } else if options.gravity.is_none() && listed.is_empty() {
         notes.remark(format!("{text} (--zones)"));
     }
     let mut zones: Vec<Zone> = match column {
@@ -41,8 +86,9 @@ pub fn find(
             zones.map(|(id, nodes)| Zone { id: id.into(), nodes }).collect()
         }
     };
+    zones.splice(..0, listed);
     zones.sort_by(|a, b| id_order(&a.id).cmp(&id_order(&b.id)));
-    keep_centroids(&mut zones, roads);
+    zones.dedup_by(|a, b| a.id == b.id);
     (zones, column)
 }
 
@@ -66,7 +112,8 @@ fn likely_column(names: &BTreeSet<String>, roads: &Roads) -> ZoneColumn {
     let own_zone =
         |name: &&String| roads.node(name).is_some_and(|node| roads.nodes[node].zone.as_ref() == Some(name));
     let numbered_alike = 2 * names.iter().filter(own_zone).count() > names.len();
-    if as_nodes > as_zones || (as_nodes == as_zones && numbered_alike) {
+    // A few stray names are errors, and must not move every other zone.
+    if (numbered_alike && as_nodes >= as_zones) || (as_nodes > as_zones && 2 * as_zones <= names.len()) {
         ZoneColumn::NodeId
     } else {
         ZoneColumn::ZoneId
@@ -96,9 +143,15 @@ fn nodes_by_zone(roads: &Roads) -> HashMap<&str, Vec<usize>> {
     zones
 }
 
-/// Leaves each zone only its centroids, if it has any.
-pub fn keep_centroids(zones: &mut [Zone], roads: &Roads) {
-    for zone in zones.iter_mut().filter(|zone| zone.nodes.iter().any(|&node| roads.nodes[node].centroid)) {
-        zone.nodes.retain(|&node| roads.nodes[node].centroid);
+/// Leaves each zone only the nodes that roads touch, and of those only its centroids, if it has any.
+pub fn keep_best_nodes(zones: &mut [Zone], roads: &Roads) {
+    let ends = HashSet::<_>::from_iter(roads.links.iter().flat_map(|link| [link.from, link.to]));
+    prefer(zones, |node| ends.contains(&node));
+    prefer(zones, |node| roads.nodes[node].centroid);
+}
+
+fn prefer(zones: &mut [Zone], is_better: impl Fn(usize) -> bool) {
+    for zone in zones.iter_mut().filter(|zone| zone.nodes.iter().any(|&node| is_better(node))) {
+        zone.nodes.retain(|&node| is_better(node));
     }
 }

@@ -90,12 +90,21 @@ pub fn takes_tables(folder: &Folder, options: &Options) -> bool {
 }
 
 /// A network has no zones, so the tables name its nodes.
-fn trips_of_tables(folder: &Folder, options: &Options, roads: &Roads, notes: &mut Notes) -> Result<Demand> {
+fn trips_of_tables(
+    folder: &Folder,
+    options: &Options,
+    roads: &mut Roads,
+    notes: &mut Notes,
+) -> Result<Demand> {
     let tables = demand_tables::choose(folder, Vec::new(), "table of trips", options, notes)?;
     let unknown = |place: Place, id: &str| {
         place.error(format!("there is no node `{id}`"), "on a MATSim network, name each zone by its node")
     };
-    demand_tables::read(&tables, options, notes)?.into_trips(Zone::for_each_node(roads), roads, unknown)
+    demand_tables::read(&tables, options, &mut roads.rules, notes)?.into_trips(
+        Zone::for_each_node(roads),
+        roads,
+        unknown,
+    )
 }
 
 /// The file that the configuration names comes first, and after it the one that holds the most.

@@ -53,5 +53,5 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
         notes.remark(format!("roads left out because cars may not use them: {}", extract.barred_ways));
     }
     notes.remark("the map is © OpenStreetMap contributors, under the Open Database License");
-    zones::place_trips(demand_tables::read(&tables, options, notes)?, folder, roads, notes)
+    zones::place_trips(demand_tables::read(&tables, options, &mut roads.rules, notes)?, folder, roads, notes)
 }

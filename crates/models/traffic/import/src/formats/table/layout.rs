@@ -61,7 +61,11 @@ impl Rows {
     pub fn open(source: &Source, keys: &[&str]) -> Result<Self> {
         let (mut input, mut lines) = (source.open()?, Vec::new());
         let key_in = |headings: &[Heading]| {
-            keys.iter().find_map(|key| headings.iter().position(|heading| same_name(&heading.name, key)))
+            // A lettered zone's row of a matrix is no heading.
+            let has_numbers = headings.iter().any(|heading| heading.label.parse::<f64>().is_ok());
+            keys.iter()
+                .filter(|key| key.len() > 1 || !has_numbers)
+                .find_map(|key| headings.iter().position(|heading| same_name(&heading.name, key)))
         };
         while lines.len() < MOST_TITLE_LINES && input.advance()? {
             lines.push(input.take_line());

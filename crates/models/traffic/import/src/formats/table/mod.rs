@@ -11,10 +11,11 @@ use std::path::Path;
 use bytes::Bytes;
 use tidewarp_model::Time;
 
-use crate::formats::input::Source;
+use crate::formats::input::{Input, Source};
 use crate::notes::{Notes, file_name};
 use crate::problem::{Errors, InputError, Located, Place, Result};
-use layout::{Rows, same_name};
+use layout::Rows;
+pub use layout::{is_total, same_name};
 pub use numbers::DecimalMark;
 use numbers::{Evidence, Number};
 pub use times::parse_span;
@@ -109,6 +110,11 @@ impl Table {
     /// The first of these columns that the table has.
     pub fn column(&mut self, names: &[&str]) -> Column {
         let column = names.iter().find_map(|name| self.headings().position(|own| same_name(own, name)))?;
+        self.take(column)
+    }
+
+    /// A column that was found by other means than its name.
+    pub fn take(&mut self, column: usize) -> Column {
         self.unread.remove(&column);
         Some(column)
     }
@@ -121,6 +127,17 @@ impl Table {
             errors.push(self.heading_place().error(format!("there is no column {}", names[0]), fix));
         }
         errors.finish().and(Ok(columns))
+    }
+
+    /// Many tools write every table of a specification, and leave most with nothing but a heading.
+    pub fn is_empty(path: &Path) -> bool {
+        let has_rows = |mut input: Input| {
+            let lines = std::iter::from_fn(|| {
+                input.advance().map_or(Some(true), |more| more.then(|| !input.text().is_empty()))
+            });
+            lines.filter(|&is_filled| is_filled).nth(1).is_some()
+        };
+        Input::open(path).is_ok_and(|input| !has_rows(input))
     }
 
     /// Calls `read` at each row of data, and gathers the errors of them all.
@@ -159,7 +176,19 @@ impl Table {
     }
 
     pub fn number_in(&self, column: Column) -> Result<Option<f64>> {
-        let (Some(at), Some(text)) = (column, self.text(column)) else { return Ok(None) };
+        self.parse(column, self.text(column))
+    }
+
+    /// An amount, perhaps with the sign of a currency.
+    pub fn price_in(&self, column: Column) -> Result<Option<f64>> {
+        let text = self
+            .text(column)
+            .map(|text| if says_something(text) { text.trim_matches(['$', '€', '£', ' ']) } else { "0" });
+        self.not_negative(column, self.parse(column, text)?)
+    }
+
+    fn parse(&self, column: Column, text: Option<&str>) -> Result<Option<f64>> {
+        let (Some(at), Some(text)) = (column, text) else { return Ok(None) };
         let number = match Number::read(text) {
             Number { with_point: Some(one), with_comma: Some(other) } if one != other => {
                 match self.marks[at].get_or_init(|| self.find_mark(at)).or(self.stated_mark) {
@@ -184,7 +213,11 @@ impl Table {
 
     /// A number that is not negative.
     pub fn amount_in(&self, column: Column) -> Result<Option<f64>> {
-        match self.number_in(column)? {
+        self.not_negative(column, self.number_in(column)?)
+    }
+
+    fn not_negative(&self, column: Column, number: Option<f64>) -> Result<Option<f64>> {
+        match number {
             Some(number) if number < 0.0 => Err(self.wrong(column, "write 0 or more")),
             number => Ok(number),
         }

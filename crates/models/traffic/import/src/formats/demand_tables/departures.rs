@@ -1,0 +1,261 @@
+//! When the rows of a table leave, if they say so themselves.
+//!
+//! What `7` means depends on the other rows, so each text gets a profile at once, and its times at the end.
+
+use std::collections::HashMap;
+
+use tidewarp_model::Time;
+
+use super::DemandFile;
+use crate::demand::Period;
+use crate::formats::table::{Column, Table, parse_span};
+use crate::notes::{Notes, file_name};
+use crate::od_table::OdTable;
+use crate::options::{DepartUnit, Options};
+use crate::problem::{Errors, Located, Place, Result};
+use crate::profile::Profile;
+use crate::units::{HOUR, LATEST};
+
+const SPANS: [&str; 7] =
+    ["time_period", "demand_period", "period", "time_of_day", "tod", "time_window", "interval"];
+#[rustfmt::skip]
+const MOMENTS: [&str; 12] = [
+    "depart", "departure", "departure_time", "depart_time", "dep_time", "deptm", "depart_hour", "departure_hour",
+    "departure_time_in_min", "depart_min", "depart_s", "depart_sec",
+];
+const STARTS: [&str; 7] = ["start_time", "start", "from_time", "begin", "from", "time", "hour"];
+const ENDS: [&str; 4] = ["end_time", "end", "to_time", "to"];
+const MINUTE: Time = HOUR / 60;
+/// More are not minutes, of a day and its night.
+const MOST_MINUTES: f64 = 2880.0;
+
+enum When {
+    Span(Period),
+    Named(String),
+    Moment(Time),
+    Number(f64),
+}
+
+pub struct Departures<'a> {
+    file: &'a DemandFile,
+    options: &'a Options,
+    heading: String,
+    column: Column,
+    end: Column,
+    holds_spans: bool,
+    /// Beside a volume, plain numbers headed `time` are how long the trips take.
+    may_be_durations: bool,
+    unit: Option<DepartUnit>,
+    profiles: HashMap<String, u32>,
+    /// Each with its profile, and the first row that has it.
+    times: Vec<(u32, When, Place)>,
+    largest_volume: f64,
+}
+
+impl<'a> Departures<'a> {
+    /// `taken` are the columns that hold the zones.
+    pub fn find(table: &mut Table, taken: &[Column], file: &'a DemandFile, options: &'a Options) -> Self {
+        let mut first = |names: &[&str]| {
+            names.iter().find_map(|name| table.column(&[name]).filter(|&at| !taken.contains(&Some(at))))
+        };
+        let moment = first(&MOMENTS);
+        let start = moment.or_else(|| first(&STARTS));
+        let end = start.filter(|_| moment.is_none()).and_then(|_| first(&ENDS));
+        let column = start.or_else(|| first(&SPANS));
+        let heading = table.heading(column).to_owned();
+        let stated = table.unit(column).or(heading.rsplit('_').next());
+        let unit = options.depart_unit.or(stated.and_then(|unit| clap::ValueEnum::from_str(unit, true).ok()));
+        let may_be_durations = heading == "time" && options.depart_unit.is_none();
+        let (profiles, times, largest_volume) = Default::default();
+        Self {
+            file,
+            options,
+            heading,
+            column,
+            end,
+            holds_spans: start.is_none(),
+            may_be_durations,
+            unit,
+            profiles,
+            times,
+            largest_volume,
+        }
+    }
+
+    pub fn are_given(&self) -> bool {
+        !self.times.is_empty()
+    }
+
+    pub fn are_moments(&self) -> bool {
+        !self.holds_spans
+    }
+
+    /// A single trip's end is its arrival.
+    pub fn expect_single_trips(&mut self) {
+        (self.end, self.may_be_durations) = (None, false);
+    }
+
+    /// The row's profile.
+    pub fn of(&mut self, row: &Table, volume: f64, trips: &mut OdTable) -> Result<u32> {
+        if self.column.is_none() || (self.may_be_durations && row.number_in(self.column).is_ok()) {
+            return Ok(trips.group().profile);
+        }
+        self.largest_volume = self.largest_volume.max(volume);
+        let text = row.text(self.column).unwrap_or_default();
+        let both = row.text(self.end).map(|end| format!("{text}-{end}"));
+        let text = both.as_deref().unwrap_or(text);
+        if let Some(&profile) = self.profiles.get(text) {
+            return Ok(profile);
+        }
+        let (when, profile) = (self.read(row)?, trips.reserve_profile());
+        self.profiles.insert(text.into(), profile);
+        self.times.push((profile, when, row.place()));
+        Ok(profile)
+    }
+
+    fn read(&self, row: &Table) -> Result<When> {
+        let text = row.id(self.column).unwrap_or_default();
+        if let Some(period) = parse_span(text).and_then(Period::checked) {
+            return Ok(When::Span(period));
+        }
+        if (self.holds_spans && !text.contains(':'))
+            || !text.starts_with(|c: char| c.is_ascii_digit() || c == '-')
+        {
+            return Ok(When::Named(text.to_lowercase()));
+        }
+        let time = |column| -> Result<When> {
+            let text = row.text(column).unwrap_or_default();
+            let is_number = text.chars().all(|c| c.is_ascii_digit() || ".,".contains(c));
+            let looks_like_clock = text.len() == 4 && text.starts_with('0') && !text.contains(['.', ',']);
+            if is_number && !looks_like_clock {
+                return Ok(When::Number(row.amount_in(column)?.ok_or_else(|| row.empty(column))?));
+            }
+            Ok(When::Moment(row.time_in(column)?.unwrap_or_default()))
+        };
+        let start = time(self.column)?;
+        if self.end.is_none() {
+            return Ok(start);
+        }
+        let [start, end] =
+            [start, time(self.end)?].map(|when| match (when, self.unit) {
+                (When::Moment(time), _) => Ok(time),
+                (When::Number(number), Some(unit)) => self.in_unit(number, unit, row),
+                _ => Err(row
+                    .wrong(self.column, "write times such as 07:30, or give their unit with --depart-unit")),
+            });
+        let (start, end) = (start?, end?);
+        let period = Period::checked(start..if end < start { end + 24 * HOUR } else { end });
+        period.map(When::Span).ok_or_else(|| row.wrong(self.end, "write a time after the start"))
+    }
+
+    fn in_unit(&self, number: f64, unit: DepartUnit, at: &impl Located) -> Result<Time> {
+        let time = match unit {
+            DepartUnit::Hours => number * HOUR as f64,
+            DepartUnit::Minutes => number * MINUTE as f64,
+            DepartUnit::Seconds => number * 1000.0,
+            DepartUnit::Clock if number % 100.0 >= 60.0 => f64::MAX,
+            DepartUnit::Clock => (number / 100.0).floor() * HOUR as f64 + number % 100.0 * MINUTE as f64,
+        };
+        let wrong =
+            || at.error(format!("{} is {number}", self.heading), "correct it, or its unit (--depart-unit)");
+        Some(time.round() as Time).filter(|&time| time < LATEST - HOUR).ok_or_else(wrong)
+    }
+
+    /// Gives each profile its times, once every row has been read.
+    pub fn settle(self, trips: &mut OdTable, notes: &mut Notes) -> Result<()> {
+        if self.may_be_durations && !self.are_given() {
+            notes.unused(format!(
+                "the numbers headed `time` in {} (--depart-unit)",
+                file_name(&self.file.path)
+            ));
+        }
+        let (unit, mut errors) = (self.settle_unit(notes)?, Errors::default());
+        let period = |(_, when, place): &(u32, When, Place)| match *when {
+            When::Span(period) => Ok(period),
+            When::Named(ref name) => self.period_named(name, place),
+            When::Moment(time) => Ok(Period::new(time..time)),
+            When::Number(number) => self.in_unit(number, unit, place).map(|time| Period::new(time..time)),
+        };
+        let periods = Vec::from_iter(self.times.iter().filter_map(|time| errors.keep(period(time))));
+        errors.finish()?;
+        let slice = self.slice(&periods, unit, notes);
+        for ((profile, ..), period) in self.times.iter().zip(periods) {
+            let departures = match period.length {
+                0 => Profile::even(Period { length: slice as u32, ..period }),
+                _ => self.file.profile_over(period, self.options)?,
+            };
+            trips.set_profile(*profile, departures);
+        }
+        Ok(())
+    }
+
+    fn numbers(&self) -> impl Iterator<Item = (f64, &Place)> {
+        self.times.iter().filter_map(|(_, when, place)| match *when {
+            When::Number(number) => Some((number, place)),
+            _ => None,
+        })
+    }
+
+    fn settle_unit(&self, notes: &mut Notes) -> Result<DepartUnit> {
+        let (None, Some((largest, place))) = (self.unit, self.numbers().max_by(|a, b| a.0.total_cmp(&b.0)))
+        else {
+            return Ok(self.unit.unwrap_or(DepartUnit::Clock));
+        };
+        let (unit, name) = match largest {
+            _ if self.profiles.keys().all(|text| text.len() == 4)
+                && self.numbers().count() < self.times.len() =>
+            {
+                return Ok(DepartUnit::Clock);
+            }
+            ..=28.0 => (DepartUnit::Hours, "hours"),
+            MOST_MINUTES.. => (DepartUnit::Seconds, "seconds"),
+            _ => {
+                let problem =
+                    format!("{} is {largest}, in a unit that the file does not state", self.heading);
+                return Err(place.error(
+                    problem,
+                    "give --depart-unit minutes, seconds or clock, or write times such as 07:30",
+                ));
+            }
+        };
+        let (heading, file) = (&self.heading, file_name(&self.file.path));
+        notes.guess(format!(
+            "`{heading}` of {file} is read as {name} after midnight, since its largest is {largest} (--depart-unit)"
+        ));
+        Ok(unit)
+    }
+
+    fn period_named(&self, name: &str, place: &Place) -> Result<Period> {
+        let own =
+            self.file.period.or(self.options.period).filter(|_| self.times.len() == 1 || name.is_empty());
+        let defined = self.file.periods.get(name).copied();
+        let period = if self.options.period.is_some() { own.or(defined) } else { defined.or(own) };
+        period.ok_or_else(|| match name {
+            "" => place.error(format!("{} is empty", self.heading), "fill it in, or give --period"),
+            _ => place.error(
+                format!("{} is `{name}`, and nothing says when that is", self.heading),
+                "write times such as 0700_0900, or name them under [periods] in demand.toml, as in AM = \"07:00-09:00\"",
+            ),
+        })
+    }
+
+    /// How long after a moment its trips may leave. A whole hour, or the time of many trips, begins a slice of the day.
+    fn slice(&self, periods: &[Period], unit: DepartUnit, notes: &mut Notes) -> Time {
+        let moments =
+            || periods.iter().filter(|period| period.length == 0).map(|period| Time::from(period.start));
+        let fits = |step: &Time| moments().all(|time| time.is_multiple_of(*step));
+        match [60, 30, 20, 15, 10, 5].map(|minutes| minutes * MINUTE).into_iter().find(fits) {
+            Some(HOUR) if unit == DepartUnit::Hours => HOUR,
+            Some(step) if self.largest_volume > 1.0 && moments().next().is_some() => {
+                notes.guess(format!(
+                    "the trips of each row of {} leave within {} minutes of its `{}`, since it gives no end",
+                    file_name(&self.file.path),
+                    step / MINUTE,
+                    self.heading
+                ));
+                step
+            }
+            _ => 0,
+        }
+    }
+}

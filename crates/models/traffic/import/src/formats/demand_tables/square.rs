@@ -1,0 +1,58 @@
+//! A matrix in a text file: the origins' ids down the first column, and the destinations' along the heading.
+
+use std::collections::HashSet;
+
+use super::columns::{DESTINATIONS, ORIGINS};
+use crate::formats::table::{Table, is_total, plain_id, same_name};
+use crate::od_table::OdTable;
+use crate::problem::{Located, Result};
+
+/// The first word of what may stand above the origins' ids.
+const CORNERS: [&str; 8] = ["", "unnamed", "zone", "zones", "taz", "od", "id", "origins"];
+const IDS_FIX: &str = "give the zones' ids in the first row and in the first column, or head the columns \
+                       o_zone_id, d_zone_id and volume";
+
+/// Whether the headings are the ids of zones, and not the names of columns.
+pub fn fits(table: &Table) -> bool {
+    let headings = Vec::from_iter(table.headings());
+    let zones = Vec::from_iter(headings[1..].iter().filter(|it| !it.is_empty() && !is_total(it)));
+    let corner = headings[0].split('_').next().unwrap_or_default();
+    // Zones may be lettered, and then D comes with C.
+    let names_destinations = |heading: &&&str| {
+        DESTINATIONS.iter().any(|name| same_name(heading, name))
+            && (heading.len() > 1 || !headings.contains(&"c"))
+    };
+    zones.len() > 1
+        && (zones.iter().all(|zone| zone.starts_with(|c: char| c.is_ascii_digit()))
+            || (CORNERS.contains(&corner) || ORIGINS.contains(&corner))
+                && !zones.iter().any(names_destinations))
+}
+
+pub fn read(mut table: Table, trips: &mut OdTable) -> Result<()> {
+    let columns = (1..table.headings().count()).map(|at| (at, plain_id(table.label(at)).to_owned()));
+    let (columns, ids): (Vec<_>, Vec<_>) = columns.filter(|(_, id)| !id.is_empty() && !is_total(id)).unzip();
+    columns.iter().for_each(|&at| _ = table.take(at));
+    let mut destinations = HashSet::new();
+    if let Some(id) = ids.iter().find(|&id| !destinations.insert(id.clone())) {
+        return Err(table.heading_place().error(format!("two columns are for the zone `{id}`"), IDS_FIX));
+    }
+    trips.order_zones(&ids, None);
+    let (zones, mut origins) = (Vec::from_iter(ids.iter().map(|id| trips.zone(id))), HashSet::new());
+    table.each_row(|row| {
+        let id = row.required_id(Some(0))?;
+        if !origins.insert(id.to_owned()) {
+            return Err(row.error(format!("two rows are for the zone `{id}`"), IDS_FIX));
+        }
+        let origin = trips.zone(id);
+        for (&column, &destination) in columns.iter().zip(&zones) {
+            let cell = Some(column).filter(|&column| row.text(Some(column)) != Some("-"));
+            trips.add([origin, destination], row.amount_in(cell)?.unwrap_or(0.0), row)?;
+        }
+        Ok(())
+    })?;
+    // With a number in its corner, it may well be nothing but trips.
+    if table.label(0).starts_with(|c: char| c.is_ascii_digit()) && origins != destinations {
+        return Err(table.heading_place().error("the table has no heading", IDS_FIX));
+    }
+    Ok(())
+}

@@ -1,0 +1,125 @@
+//! Which rows of a table are vehicles on the road, and of what class.
+
+use std::collections::{BTreeMap, HashMap};
+
+use tidewarp_traffic::rules::ClassId;
+
+use super::DemandFile;
+use crate::formats::modes::Meaning;
+use crate::formats::table::{Column, Table};
+use crate::notes::{Notes, file_name};
+use crate::od_table::OdTable;
+use crate::options::Options;
+use crate::problem::{Errors, InputError, Located, Result};
+
+/// How persons travel, and what vehicles are.
+const MODES: [&str; 5] = ["trip_mode", "mode", "main_mode", "travel_mode", "mode_name"];
+const CLASSES: [&str; 9] = [
+    "class",
+    "vehicle_class",
+    "veh_class",
+    "user_class",
+    "vehicle_type",
+    "veh_type",
+    "agent_type",
+    "mode_type",
+    "use",
+];
+
+/// A class, or `None` for a mode that is not driven; and the vehicles that one trip makes.
+type Kind = (Option<ClassId>, f64);
+
+pub struct Vehicles<'a> {
+    file: &'a DemandFile,
+    mode: Column,
+    class: Column,
+    /// The modes that the user says are driven.
+    driven: &'a [String],
+    /// By a row's mode, and then by its class.
+    known: HashMap<String, HashMap<String, Kind>>,
+    unknown_modes: BTreeMap<String, InputError>,
+}
+
+impl<'a> Vehicles<'a> {
+    pub fn find(table: &mut Table, file: &'a DemandFile, options: &'a Options) -> Self {
+        let (mode, class) = (table.column(&MODES), table.column(&CLASSES));
+        Self {
+            file,
+            mode,
+            class,
+            driven: &options.modes,
+            known: HashMap::new(),
+            unknown_modes: BTreeMap::new(),
+        }
+    }
+
+    pub fn are_given(&self) -> bool {
+        self.mode.or(self.class).is_some()
+    }
+
+    /// `heading` is the mode of a column of trips, if it has one.
+    pub fn of(&mut self, row: &Table, heading: Option<&str>, trips: &mut OdTable) -> Result<Kind> {
+        let mode = match heading {
+            None if self.mode.is_some() => row.required_id(self.mode)?,
+            heading => heading.unwrap_or_default(),
+        };
+        let class = row.id(self.class).unwrap_or_default();
+        if mode.is_empty() && class.is_empty() {
+            return Ok((trips.group().class, 1.0));
+        }
+        if let Some(&kind) = self.known.get(mode).and_then(|classes| classes.get(class)) {
+            return Ok(kind);
+        }
+        let kind = self.work_out(row, mode, class, trips)?;
+        self.known.entry(mode.into()).or_default().insert(class.into(), kind);
+        Ok(kind)
+    }
+
+    fn work_out(&mut self, row: &Table, mode: &str, class: &str, trips: &mut OdTable) -> Result<Kind> {
+        let modes = &self.file.modes;
+        let is_driven = match modes.meaning(mode) {
+            _ if !self.driven.is_empty() => {
+                self.driven.iter().any(|name| modes.are_alike(name, mode) || modes.are_alike(name, class))
+            }
+            _ if mode.is_empty() => modes.meaning(class) != Some(Meaning::NoTraffic),
+            // Beside drivers, passengers make no further cars.
+            _ if mode.eq_ignore_ascii_case("passenger") => modes.defines(mode),
+            Some(meaning) => ![Meaning::NoTraffic, Meaning::Buses].contains(&meaning),
+            None if modes.defines(mode) => true,
+            None => {
+                let problem = format!("cannot tell whether trips by the mode `{mode}` are driven");
+                let fix = "list the modes whose trips are vehicles on the road, as in --modes 1,2,taxi";
+                self.unknown_modes.entry(mode.into()).or_insert(row.error(problem, fix));
+                false
+            }
+        };
+        if !is_driven {
+            return Ok((None, 1.0));
+        }
+        let listed = self.file.class.as_deref().unwrap_or_default();
+        let names = if modes.meaning(listed) == Some(Meaning::Cars) {
+            [class, mode, listed]
+        } else {
+            [class, listed, mode]
+        };
+        let name = names.into_iter().find(|name| !name.is_empty()).unwrap_or_default().to_lowercase();
+        let class = self.file.class_named(&name, trips, row)?;
+        // An activity-based model lists the trip of each person in a car.
+        let shares_a_car =
+            row.heading(self.mode) == MODES[0] && matches!(modes.meaning(mode), Some(Meaning::Pools(_)));
+        let persons = modes.class(mode).ok().filter(|_| shares_a_car && self.driven.is_empty());
+        Ok((Some(class), 1.0 / persons.map_or(1.0, |pool| pool.occupancy.max(1.0))))
+    }
+
+    pub fn finish(self, table: &Table, notes: &mut Notes) -> Result<()> {
+        if self.known.values().flat_map(HashMap::values).any(|&(_, each)| each < 1.0) {
+            notes.guess(format!(
+                "the rows of {} are taken for persons' trips, so those of a shared ride make one car together (--modes)",
+                file_name(&table.place().path)
+            ));
+        }
+        let mut errors = Errors::default();
+        self.unknown_modes.into_values().for_each(|error| errors.push(error));
+        errors.finish()
+    }
+}

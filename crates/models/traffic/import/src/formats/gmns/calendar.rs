@@ -1,0 +1,138 @@
+//! When a row of a table holds: by its `time_day`, or by an entry of `time_set_definitions.csv`.
+
+use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
+
+use tidewarp_model::Time;
+use tidewarp_traffic::rules::Hours;
+
+use super::open_table;
+use crate::formats::input::Folder;
+use crate::formats::table::{Column, Table, parse_span};
+use crate::notes::{Kind, Notes};
+use crate::options::{Day, Options};
+use crate::problem::{Located, Place, Result};
+use crate::units::HOUR;
+
+/// In the order of the digits of a `time_day`.
+const DAYS: [&str; 8] =
+    ["sunday", "monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "holiday"];
+const SET_IDS: [&str; 2] = ["timeday_id", "time_set_id"];
+const LAST_MINUTE: Range<Time> = 24 * HOUR - 60_000..24 * HOUR;
+
+type TimeSet = ([bool; 8], Range<Time>);
+
+pub struct Calendar {
+    day: Option<Day>,
+    sets: HashMap<String, Vec<TimeSet>>,
+}
+
+impl Calendar {
+    pub fn read(folder: &Folder, options: &Options, notes: &mut Notes) -> Result<Self> {
+        let mut sets = HashMap::<_, Vec<_>>::new();
+        if let Some(mut table) = open_table(folder, "time_set_definition", &SET_IDS, options, notes)? {
+            let [id, times @ ..] = table.required_columns([&SET_IDS, &["start_time"], &["end_time"]])?;
+            let columns = DAYS.map(|day| table.column(&[day]));
+            table.each_row(|row| {
+                let mut days = [false; 8];
+                for (day, column) in days.iter_mut().zip(columns) {
+                    *day = row.flag_in(column)?.unwrap_or(column.is_none());
+                }
+                let [start, end] = times.map(|column| row.time_in(column)?.ok_or_else(|| row.empty(column)));
+                sets.entry(row.required_id(id)?.into()).or_default().push((days, start?..end?));
+                Ok(())
+            })?;
+        }
+        Ok(Self { day: options.day, sets })
+    }
+
+    pub fn columns(table: &mut Table) -> [Column; 2] {
+        [table.column(&["time_day"]), table.column(&SET_IDS)]
+    }
+
+    /// `None` if the row does not say, and no hours if it is for other days.
+    pub fn hours(
+        &self,
+        row: &Table,
+        [own, set]: [Column; 2],
+        notes: &mut Notes,
+    ) -> Result<Option<Vec<Hours>>> {
+        let fix = "write a digit for each day from Sunday, one for holidays, and two times, as in 01111100_0700_0900";
+        let sets = match (row.text(own), row.id(set)) {
+            (None, None) => return Ok(None),
+            (Some(text), _) => time_day(text)
+                .map(|it| vec![it])
+                .or(self.sets.get(text).cloned())
+                .ok_or_else(|| row.wrong(own, fix))?,
+            (None, Some(id)) => self
+                .sets
+                .get(id)
+                .cloned()
+                .ok_or_else(|| row.wrong(set, "define it in time_set_definitions.csv"))?,
+        };
+        if self.day.is_none() && sets.iter().any(|(days, _)| days[1..6] != [days[1]; 5]) {
+            notes.tally(
+                Kind::Guess,
+                "rules that differ among weekdays, taken as on a Wednesday (--day)",
+                row,
+            );
+        }
+        let today = sets.into_iter().filter(|(days, _)| days[self.day.unwrap_or(Day::Wednesday) as usize]);
+        let daily = |Range { start, end }| {
+            Hours::daily(start as u32, if LAST_MINUTE.contains(&end) { 0 } else { end as u32 })
+        };
+        Ok(Some(today.flat_map(|(_, span)| daily(span)).collect()))
+    }
+
+    pub fn required_hours(&self, row: &Table, columns: [Column; 2], notes: &mut Notes) -> Result<Vec<Hours>> {
+        let missing = || row.error("the row does not say when it holds", "give a time_day or a timeday_id");
+        self.hours(row, columns, notes)?.ok_or_else(missing)
+    }
+}
+
+fn time_day(text: &str) -> Option<TimeSet> {
+    match text.split_once('_') {
+        Some((days, span)) if days.len() >= 7 && days.bytes().all(|digit| b"01".contains(&digit)) => {
+            Some((std::array::from_fn(|day| days.as_bytes().get(day) == Some(&b'1')), parse_span(span)?))
+        }
+        _ => Some(([true; 8], parse_span(text)?)),
+    }
+}
+
+/// What a row of a `_tod` table says, and when.
+pub struct Timed<Value> {
+    pub place: Place,
+    pub hours: Vec<Hours>,
+    pub value: Value,
+}
+
+/// Cuts all time into the hours in which one value holds. `field` gives what a change puts in place of the usual
+/// value, if anything. A change for the whole day gives way to the others, and those must not contradict each other.
+pub fn timeline<'a, Change, Value: Copy + PartialEq>(
+    usual: Value,
+    changes: &'a [Timed<Change>],
+    field: impl Fn(&'a Change) -> Option<Value>,
+) -> Result<Vec<(Hours, Value)>> {
+    let changes = Vec::from_iter(changes.iter().filter_map(|change| Some((change, field(&change.value)?))));
+    let edges = changes.iter().flat_map(|(change, _)| &change.hours).flat_map(|hours| [hours.from, hours.to]);
+    let mut line = Vec::<(Hours, Value)>::new();
+    for from in BTreeSet::from_iter(edges.chain([0]).filter(|&edge| edge < u32::MAX)) {
+        let mut holding = Vec::from_iter(
+            changes.iter().filter(|(it, _)| it.hours.iter().any(|it| it.contains(from.into()))),
+        );
+        if holding.iter().any(|(change, _)| change.hours != [Hours::ALWAYS]) {
+            holding.retain(|(change, _)| change.hours != [Hours::ALWAYS]);
+        }
+        let value = holding.first().map_or(usual, |(_, value)| *value);
+        if let Some((change, _)) = holding.iter().find(|(_, other)| *other != value) {
+            let problem =
+                format!("this row contradicts line {} at some times", holding[0].0.place.line.unwrap_or(0));
+            return Err(change.place.clone().error(problem, "give them times that do not overlap"));
+        }
+        if line.last().is_none_or(|(_, last)| *last != value) {
+            line.last_mut().into_iter().for_each(|(hours, _)| hours.to = from);
+            line.push((Hours { from, to: u32::MAX }, value));
+        }
+    }
+    Ok(line)
+}

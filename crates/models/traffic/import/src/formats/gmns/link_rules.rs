@@ -1,0 +1,213 @@
+//! A link's allowed uses and tolls, and how `link_tod.csv` changes those and its figures through the day.
+
+use std::collections::{HashMap, HashSet};
+
+use tidewarp_traffic::rules::{Ban, Class, Classes, Hours, Rules, Toll, Variation};
+
+use super::calendar::{Calendar, Timed, timeline};
+use super::links::LinkRow;
+use super::units::Units;
+use super::uses::Uses;
+use crate::formats::modes::{Meaning, Modes};
+use crate::formats::table::{Column, Table};
+use crate::notes::Notes;
+use crate::options::CapacityPer;
+use crate::problem::{Located, Result};
+use crate::roads::{LANE_CAPACITY, Link};
+
+/// The toll for every class, and those for single modes, which DTALite heads `toll_truck`.
+#[derive(Default)]
+pub struct Tolls {
+    for_all: Option<f64>,
+    by_mode: Vec<(String, f64)>,
+}
+
+pub struct TollColumns(Column, Vec<(String, Column)>);
+
+impl TollColumns {
+    pub fn find(table: &mut Table, modes: &Modes) -> Self {
+        let mode = |(at, heading): (usize, &str)| {
+            let heading = heading.trim_start_matches("vdf_");
+            let mode = heading.strip_prefix("toll").or(heading.strip_suffix("toll"))?.trim_matches('_');
+            (modes.defines(mode) || modes.meaning(mode).is_some() && !mode.contains('_'))
+                .then(|| (mode.to_owned(), at))
+        };
+        let by_mode = Vec::from_iter(table.headings().enumerate().filter_map(mode));
+        let by_mode = by_mode.into_iter().map(|(mode, at)| (mode, table.take(at))).collect();
+        Self(table.column(&["toll", "vdf_toll"]), by_mode)
+    }
+
+    pub fn read(&self, row: &Table) -> Result<Tolls> {
+        let price = |column| row.price_in(column);
+        let by_mode =
+            self.1.iter().filter_map(|(mode, at)| price(*at).map(|it| Some((mode.clone(), it?))).transpose());
+        Ok(Tolls { for_all: price(self.0)?, by_mode: by_mode.collect::<Result<_>>()? })
+    }
+}
+
+impl Tolls {
+    fn of(&self, class: &Class, modes: &Modes) -> Option<f64> {
+        let kind = |name: &str| {
+            modes.meaning(name).map(|it| if it == Meaning::LoneDrivers { Meaning::Cars } else { it })
+        };
+        let own = self.by_mode.iter().find(|(mode, _)| modes.are_alike(mode, &class.name));
+        let akin =
+            || self.by_mode.iter().find(|(mode, _)| kind(mode).is_some() && kind(mode) == kind(&class.name));
+        own.or_else(akin).map(|&(_, price)| price).or(self.for_all)
+    }
+}
+
+/// A row of `link_tod.csv`, in the units of `link.csv`.
+struct Change {
+    capacity: Option<f64>,
+    lanes: Option<f64>,
+    speed: Option<f64>,
+    admitted: Option<Classes>,
+    tolls: Tolls,
+}
+
+pub struct LinkRules<'a> {
+    uses: &'a Uses,
+    bans_by_type: Vec<(String, Classes, Hours)>,
+    /// In the currency of values of time.
+    toll_unit: f64,
+    changes: HashMap<String, Vec<Timed<Change>>>,
+}
+
+impl<'a> LinkRules<'a> {
+    pub fn new(uses: &'a Uses, bans_by_type: Vec<(String, Classes, Hours)>, tolls_are_cents: bool) -> Self {
+        Self {
+            uses,
+            bans_by_type,
+            toll_unit: if tolls_are_cents { 0.01 } else { 1.0 },
+            changes: HashMap::new(),
+        }
+    }
+
+    pub fn read_changes(
+        &mut self,
+        mut table: Table,
+        links: &[LinkRow],
+        calendar: &Calendar,
+        notes: &mut Notes,
+    ) -> Result<()> {
+        let ([id], when) = (table.required_columns([&["link_id"]])?, Calendar::columns(&mut table));
+        let [_, capacity, lanes, speed, uses] =
+            ["link_tod_id", "capacity", "lanes", "free_speed", "allowed_uses"]
+                .map(|name| table.column(&[name]));
+        let tolls = TollColumns::find(&mut table, &self.uses.modes);
+        let ids = HashSet::<&str>::from_iter(links.iter().map(|link| link.id.as_str()));
+        table.each_row(|row| {
+            let id = row.required_id(id)?;
+            if !ids.contains(id) {
+                return Err(
+                    row.error(format!("there is no link `{id}`"), "correct the link_id, or delete the row")
+                );
+            }
+            let value = Change {
+                capacity: row.amount_in(capacity)?,
+                lanes: row.amount_in(lanes)?,
+                speed: row.amount_in(speed)?.filter(|&speed| speed > 0.0),
+                admitted: row.text(uses).map(|list| self.uses.admitted(list, row)).transpose()?,
+                tolls: tolls.read(row)?,
+            };
+            let hours = calendar.required_hours(row, when, notes)?;
+            if !hours.is_empty() {
+                self.changes.entry(id.into()).or_default().push(Timed { place: row.place(), hours, value });
+            }
+            Ok(())
+        })?;
+        table.note_unused(notes);
+        Ok(())
+    }
+
+    fn changes(&self, row: &LinkRow) -> &[Timed<Change>] {
+        self.changes.get(&row.id).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn is_ever_driven(&self, row: &LinkRow) -> bool {
+        row.for_cars
+            || self.changes(row).iter().any(|it| it.value.admitted.is_some_and(|it| it != Classes::NONE))
+    }
+
+    /// A link that opens only at times, such as a reversible lane, needs figures that its changes can be factors on.
+    pub fn widen_if_it_opens(&self, row: &LinkRow, link: &mut Link, units: &Units) {
+        let opens =
+            self.changes(row).iter().any(|it| it.value.lanes > Some(0.0) || it.value.capacity > Some(0.0));
+        if opens && (link.lanes == 0.0 || link.capacity == 0.0) {
+            link.lanes = link.lanes.max(1.0);
+            link.capacity = link.lanes * LANE_CAPACITY / units.capacity_scale;
+        }
+    }
+
+    /// `link` is what the row has become, and has this number.
+    pub fn add(
+        &self,
+        row: &LinkRow,
+        link: &Link,
+        number: u32,
+        units: &Units,
+        rules: &mut Rules,
+    ) -> Result<()> {
+        let changes = self.changes(row);
+        let by_type = self.bans_by_type.iter().filter(|(kind, ..)| *kind == row.types[2]);
+        let by_use = timeline(row.admitted, changes, |change| change.admitted)?.into_iter();
+        let barred = by_use.map(|(hours, admitted)| (self.uses.all().without(admitted), hours));
+        for (classes, hours) in barred.chain(by_type.map(|&(_, classes, hours)| (classes, hours))) {
+            rules.bans.extend((classes != Classes::NONE).then(|| Ban {
+                links: vec![number],
+                classes,
+                hours,
+            }));
+        }
+
+        let first = rules.tolls.len();
+        for (class, id) in self.uses.classes().iter().zip(0..) {
+            let of = |tolls: &Tolls| tolls.of(class, &self.uses.modes).map(|price| price * self.toll_unit);
+            let classes = Classes::from_iter([id]);
+            for (hours, price) in
+                timeline(of(&row.tolls).unwrap_or(0.0), changes, |change| of(&change.tolls))?
+            {
+                match rules.tolls[first..].iter_mut().find(|toll| (toll.hours, toll.price) == (hours, price))
+                {
+                    Some(toll) => toll.classes = toll.classes.with(classes),
+                    None => rules.tolls.extend((price > 0.0).then_some(Toll {
+                        link: number,
+                        classes,
+                        hours,
+                        price,
+                    })),
+                }
+            }
+        }
+        if changes.is_empty() {
+            return Ok(());
+        }
+
+        // Capacity is varied for each lane, so that its factor and that of the lanes multiply.
+        let lanes = row.lanes.unwrap_or(link.lanes);
+        let for_a_lane = |capacity: f64, lanes: f64| match units.capacity_per {
+            CapacityPer::Lane => capacity,
+            CapacityPer::Link => capacity / lanes.max(1.0),
+        };
+        let base = link.capacity / link.lanes;
+        let usual = row.capacity.map_or(base, |capacity| for_a_lane(capacity, lanes));
+        let of = |hours| Variation::of(number, hours);
+        let capacities =
+            timeline(usual, changes, |it| Some(for_a_lane(it.capacity?, it.lanes.unwrap_or(lanes))))?;
+        let capacities =
+            capacities.into_iter().map(|(hours, it)| Variation { capacity: it / base, ..of(hours) });
+        let widths = timeline(lanes, changes, |change| change.lanes)?.into_iter().map(|(hours, lanes)| {
+            match lanes / link.lanes {
+                0.0 => Variation::closure(number, hours),
+                lanes => Variation { capacity: lanes, lanes, ..of(hours) },
+            }
+        });
+        let own_speed = row.speed.unwrap_or(link.length_m / link.free_flow_s / units.speed.metres_a_second());
+        let speeds =
+            timeline(1.0, changes, |change| Some(change.speed? / own_speed).filter(|it| it.is_normal()))?;
+        let speeds = speeds.into_iter().map(|(hours, speed)| Variation { speed, ..of(hours) });
+        rules.variations.extend(capacities.chain(widths).chain(speeds).filter(|it| *it != of(it.hours)));
+        Ok(())
+    }
+}

@@ -1,0 +1,240 @@
+//! `movement.csv` lists the turns that may be made, so those that it lacks are banned. `movement_tod.csv` changes them.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use tidewarp_traffic::rules::{Ban, Classes, Hours, Penalty};
+
+use super::calendar::{Calendar, Timed, timeline};
+use super::uses::Uses;
+use crate::formats::table::{Column, Table, says_something};
+use crate::notes::{Kind, Notes};
+use crate::problem::{Errors, Located, Result};
+use crate::roads::Roads;
+
+/// Static models ban a turn by a penalty that no driver would accept, or by a negative one.
+const PROHIBITIVE_S: f64 = 9999.0;
+
+/// Who may make a turn, and the seconds that it takes, as far as a row says.
+#[derive(Clone, Copy)]
+struct Terms {
+    admitted: Option<Classes>,
+    penalty_s: Option<f64>,
+}
+
+pub struct MovementRow {
+    pub id: String,
+    /// The lanes that it starts from. Those below 1 are turning bays.
+    pub lanes: Vec<i32>,
+    terms: Terms,
+    changes: Vec<Timed<Terms>>,
+}
+
+#[derive(Default)]
+pub struct Movements {
+    /// The rows for each pair of links, of which there may be one for each lane or use.
+    pub turns: BTreeMap<[u32; 2], Vec<MovementRow>>,
+    /// Each id's turns. It has none if traffic cannot use its links.
+    pub ids: HashMap<String, Vec<[u32; 2]>>,
+    /// The nodes whose movements are said to have signals.
+    signalled: BTreeSet<usize>,
+}
+
+impl Terms {
+    fn columns(table: &mut Table) -> [Column; 2] {
+        ["type", "mvmt_code", "mvmt_txt_id"].iter().for_each(|name| _ = table.column(&[name]));
+        [table.column(&["allowed_uses"]), table.column(&["penalty"])]
+    }
+
+    fn read(row: &Table, [list, penalty]: [Column; 2], uses: &Uses) -> Result<Self> {
+        let admitted = row.text(list).map(|list| uses.admitted(list, row)).transpose()?;
+        Ok(Self { admitted, penalty_s: row.number_in(penalty)? })
+    }
+}
+
+impl MovementRow {
+    pub fn is_driven(&self) -> bool {
+        self.terms.admitted != Some(Classes::NONE) || !self.changes.is_empty()
+    }
+}
+
+impl Movements {
+    pub fn read(mut table: Table, uses: &Uses, roads: &Roads, notes: &mut Notes) -> Result<Self> {
+        let links = table.required_columns([&["ib_link_id"], &["ob_link_id"]])?;
+        let [id, node, first_lane, last_lane] =
+            ["mvmt_id", "node_id", "start_ib_lane", "end_ib_lane"].map(|name| table.column(&[name]));
+        let [control, ..] = ["ctrl_type", "start_ob_lane", "end_ob_lane"].map(|name| table.column(&[name]));
+        let (terms, mut movements) = (Terms::columns(&mut table), Self::default());
+        table.each_row(|row| {
+            let turns = turns_of(row, links, row.id(node), roads)?;
+            let [first, last] = [first_lane, last_lane]
+                .map(|at| row.id(at).and_then(|it| it.parse::<i8>().ok()).map(i32::from));
+            let span = first.map(|first| (first, last.unwrap_or(first)));
+            let lanes =
+                Vec::from_iter(span.into_iter().flat_map(|(a, b)| a.min(b)..=a.max(b)).filter(|&it| it != 0));
+            let (id, control) =
+                (row.id(id).unwrap_or_default(), row.text(control).unwrap_or_default().to_lowercase());
+            if control.contains("signal") {
+                movements.signalled.extend(turns.iter().map(|&[from, _]| roads.links[from as usize].to));
+            } else if says_something(&control) && control != "no_control" && !turns.is_empty() {
+                notes.tally(Kind::Unused, "movements' stop and give-way signs", row);
+            }
+            for &turn in &turns {
+                let (lanes, terms) = (lanes.clone(), Terms::read(row, terms, uses)?);
+                movements.turns.entry(turn).or_default().push(MovementRow {
+                    id: id.into(),
+                    lanes,
+                    terms,
+                    changes: Vec::new(),
+                });
+            }
+            movements.ids.entry(id.into()).or_default().extend(turns);
+            Ok(())
+        })?;
+        table.note_unused(notes);
+        Ok(movements)
+    }
+
+    pub fn note_signals_without_plans(mut self, roads: &Roads, notes: &mut Notes) {
+        for movement in roads.rules.signal_plans.iter().flat_map(|plan| &plan.movements) {
+            self.signalled.remove(&roads.links[movement.links[0] as usize].to);
+        }
+        if !self.signalled.is_empty() {
+            notes.unused(format!(
+                "nodes of movement.csv with signals, but no timing plan: {}",
+                self.signalled.len()
+            ));
+        }
+    }
+
+    pub fn named(&self, id: &str, at: &impl Located) -> Result<Vec<[u32; 2]>> {
+        let unknown =
+            || at.error(format!("there is no movement `{id}`"), "add it to movement.csv, or delete the row");
+        self.ids.get(id).cloned().ok_or_else(unknown)
+    }
+
+    pub fn read_changes(
+        &mut self,
+        mut table: Table,
+        uses: &Uses,
+        calendar: &Calendar,
+        notes: &mut Notes,
+    ) -> Result<()> {
+        let ([id], when) = (table.required_columns([&["mvmt_id"]])?, Calendar::columns(&mut table));
+        ["mvmt_tod_id", "ib_link_id", "ob_link_id"].iter().for_each(|name| _ = table.column(&[name]));
+        let terms = Terms::columns(&mut table);
+        table.each_row(|row| {
+            let (id, value) = (row.required_id(id)?, Terms::read(row, terms, uses)?);
+            let hours = calendar.required_hours(row, when, notes)?;
+            for turn in self.named(id, row)? {
+                for movement in self.turns.get_mut(&turn).into_iter().flatten().filter(|it| it.id == id) {
+                    movement.changes.push(Timed { place: row.place(), hours: hours.clone(), value });
+                }
+            }
+            Ok(())
+        })?;
+        table.note_unused(notes);
+        Ok(())
+    }
+
+    /// A link from which no movement is listed may be left by any exit, since many tables cover only some junctions.
+    pub fn add_rules(&self, uses: &Uses, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
+        let mut exits = vec![Vec::new(); roads.nodes.len()];
+        roads.links.iter().zip(0..).for_each(|(link, number)| exits[link.from].push(number));
+        let approaches = BTreeSet::from_iter(self.turns.keys().map(|&[from, _]| from));
+        let turns_from = |&from: &u32| exits[roads.links[from as usize].to].iter().map(move |&to| [from, to]);
+        let missing =
+            Vec::from_iter(approaches.iter().flat_map(turns_from).filter(|it| !self.turns.contains_key(it)));
+        if !missing.is_empty() {
+            notes.remark(format!("turns that are banned because movement.csv lacks them: {}", missing.len()));
+        }
+        let ban = |turn: &[u32; 2]| Ban { links: turn.into(), classes: Classes::ALL, hours: Hours::ALWAYS };
+        roads.rules.bans.extend(missing.iter().map(ban));
+
+        let nodes = BTreeSet::from_iter(approaches.iter().map(|&link| roads.links[link as usize].to));
+        let is_unlisted = |&number: &u32| {
+            let link = &roads.links[number as usize];
+            let leads_on = exits[link.to].iter().any(|&exit| roads.links[exit as usize].to != link.from);
+            nodes.contains(&link.to)
+                && !approaches.contains(&number)
+                && leads_on
+                && !roads.nodes[link.to].centroid
+        };
+        if let unlisted @ [first, ..] = &Vec::from_iter((0..roads.links.len() as u32).filter(is_unlisted))[..]
+        {
+            notes.guess(format!(
+                "links from which every turn is allowed, since movement.csv lists only the other approaches of their \
+                 nodes: {} (such as `{}`)",
+                unlisted.len(),
+                roads.links[*first as usize].id
+            ));
+        }
+        let mut errors = Errors::default();
+        self.turns.iter().for_each(|(&turn, rows)| _ = errors.keep(add_terms(turn, rows, uses, roads)));
+        errors.finish()
+    }
+}
+
+/// An id may stand for both directions of a road, of which the node picks one.
+fn turns_of(row: &Table, columns: [Column; 2], node: Option<&str>, roads: &Roads) -> Result<Vec<[u32; 2]>> {
+    let [from, to] = columns.map(|column| {
+        let id = row.required_id(column)?;
+        let unknown = || row.error(format!("there is no link `{id}`"), "correct the link, or delete the row");
+        Ok((id, roads.links_named(id).ok_or_else(unknown)?))
+    });
+    let ((from_id, from), (to_id, to)) = (from?, to?);
+    let meet = |&[from, to]: &[usize; 2]| {
+        let at = roads.links[from].to;
+        at == roads.links[to].from && node.is_none_or(|node| roads.nodes[at].id == node)
+    };
+    let turns = from.iter().flat_map(|&from| to.iter().map(move |&to| [from, to])).filter(meet);
+    let turns = Vec::from_iter(turns.map(|turn| turn.map(|link| link as u32)));
+    let is_left_out = || {
+        from.is_empty() || to.is_empty() || roads.left_out.iter().any(|it| it.id == from_id || it.id == to_id)
+    };
+    if turns.is_empty() && !is_left_out() {
+        let at = node.map(|node| format!(" at node `{node}`")).unwrap_or_default();
+        return Err(row.error(
+            format!("link `{from_id}` does not lead to `{to_id}`{at}"),
+            "correct the row, or delete it",
+        ));
+    }
+    Ok(turns)
+}
+
+/// A class may turn while any of the rows admits it, and takes the quickest of those.
+fn add_terms(links: [u32; 2], rows: &[MovementRow], uses: &Uses, roads: &mut Roads) -> Result<()> {
+    let lines = |MovementRow { terms, changes, .. }: &MovementRow| {
+        let admitted = timeline(terms.admitted.unwrap_or(uses.all()), changes, |it| it.admitted)?;
+        Ok((admitted, timeline(terms.penalty_s.unwrap_or(0.0), changes, |it| it.penalty_s)?))
+    };
+    let lines: Vec<_> = rows.iter().map(lines).collect::<Result<_>>()?;
+    let changes = rows.iter().flat_map(|row| &row.changes).flat_map(|change| &change.hours);
+    let edges = BTreeSet::from_iter(changes.chain([&Hours::ALWAYS]).flat_map(|hours| [hours.from, hours.to]));
+    for (&from, &to) in edges.iter().zip(edges.iter().skip(1)) {
+        let mut ways =
+            Vec::from_iter(lines.iter().map(|(admitted, seconds)| (at(admitted, from), at(seconds, from))));
+        ways.retain(|(_, seconds)| (0.0..PROHIBITIVE_S).contains(seconds));
+        ways.sort_by(|one, other| one.1.total_cmp(&other.1));
+        let (hours, mut barred) = (Hours { from, to }, uses.all());
+        for (admitted, seconds) in ways {
+            let (classes, ms) = (barred.without(barred.without(admitted)), (seconds * 1000.0).round() as u32);
+            barred = barred.without(admitted);
+            roads.rules.penalties.extend((ms > 0 && classes != Classes::NONE).then_some(Penalty {
+                links,
+                classes,
+                hours,
+                ms,
+            }));
+        }
+        roads.rules.bans.extend((barred != Classes::NONE).then(|| Ban {
+            links: links.into(),
+            classes: barred,
+            hours,
+        }));
+    }
+    Ok(())
+}
+
+fn at<Value: Copy>(line: &[(Hours, Value)], time: u32) -> Value {
+    line[line.partition_point(|(hours, _)| hours.to <= time)].1
+}

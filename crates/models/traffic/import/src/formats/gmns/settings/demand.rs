@@ -1,0 +1,218 @@
+//! Which tables hold the demand, and what the settings say of them.
+
+use std::collections::BTreeMap;
+
+use super::{FILES, Record, Settings};
+use crate::demand::Period;
+use crate::formats::demand_tables::{self, DemandFile};
+use crate::formats::gmns::table_named;
+use crate::formats::input::{Folder, is_same_file};
+use crate::formats::modes::Modes;
+use crate::notes::{Notes, file_name};
+use crate::options::Options;
+use crate::problem::Result;
+
+/// A profile of departures has a weight for each such time.
+const SLOT_MS: u32 = 300_000;
+
+/// A table of trips by road, and the record that lists it.
+type Listing<'a> = (DemandFile, &'a Record);
+
+impl Settings {
+    /// The user's tables, or those that the settings list, or else one with a likely name.
+    pub fn demand_files(
+        &self,
+        folder: &Folder,
+        modes: &Modes,
+        options: &Options,
+        notes: &mut Notes,
+    ) -> Result<Vec<DemandFile>> {
+        let listings =
+            Vec::from_iter(self.records.iter().filter_map(|it| self.listing(it, folder, modes, notes)));
+        let mut files = Vec::new();
+        if listings.is_empty() || demand_tables::are_chosen(folder, options) {
+            let mut usual =
+                Vec::from_iter(["demand", "od", "trip"].iter().find_map(|name| table_named(folder, name)));
+            let likely =
+                |name: &str| name.contains("demand") && name.ends_with(".csv") && !FILES.contains(&name);
+            usual.extend(Vec::from_iter(
+                folder.named(likely).into_iter().filter(|path| !usual.contains(path)),
+            ));
+            let of_other_modes = folder.named(|name| {
+                self.records.iter().any(|it| it.file_name() == Some(name) && !is_driven(it, modes))
+            });
+            usual.retain(|path| !of_other_modes.contains(path));
+            files = demand_tables::choose(folder, usual, "demand.csv", options, notes)?;
+            files.iter_mut().try_for_each(|file| self.complete(file, &listings, options, notes))?;
+        } else {
+            for (mut file, record) in of_one_tool(listings, modes, options)? {
+                file.period = if options.period.is_some() { None } else { self.known_period(&file, record)? };
+                if let Some(period) = file.period {
+                    let times =
+                        file.scale.filter(|&scale| scale != 1.0).map(|scale| format!(", times {scale},"));
+                    let (name, times) = (file_name(&file.path), times.unwrap_or_default());
+                    notes.remark(format!("by the settings, {name}{times} leaves in {period} (--period)"));
+                    file.profile = self
+                        .profile(record, period)
+                        .filter(|_| options.profile.is_empty())
+                        .unwrap_or_default();
+                }
+                if let Some(mode) = record.mode().filter(|mode| modes.meaning(mode).is_none()) {
+                    let name = file_name(&file.path);
+                    notes.guess(format!(
+                        "the trips of {name}, by the mode `{mode}`, are taken to be driven (--demand)"
+                    ));
+                }
+                files.push(file);
+            }
+        }
+        let has_profile = self
+            .records
+            .iter()
+            .flat_map(Record::keys)
+            .any(|key| key.starts_with("t0") || key.starts_with("t1"));
+        if has_profile && files.iter().all(|file| file.profile.is_empty()) {
+            notes.unused("in the settings, the profile of departures (--profile)");
+        }
+        for file in &mut files {
+            file.modes.0.extend(modes.0.iter().cloned());
+            for (name, period) in self.records.iter().filter_map(|it| it.period_name().zip(it.period())) {
+                file.periods.entry(name.into()).or_insert(period);
+            }
+        }
+        Ok(files)
+    }
+
+    fn listing<'a>(
+        &self,
+        record: &'a Record,
+        folder: &Folder,
+        modes: &Modes,
+        notes: &mut Notes,
+    ) -> Option<Listing<'a>> {
+        let name = record.file_name().filter(|_| record.mode().or(record.period_name()).is_some())?;
+        if !is_driven(record, modes) {
+            notes.unused(format!(
+                "the trips of {name} by the mode `{}`, which is no road traffic",
+                record.mode()?
+            ));
+            folder.named(|other| other == name).iter().for_each(|path| notes.mark_read(path));
+            return None;
+        }
+        let as_written =
+            record.id("file_name").map(|name| folder.path.join(name)).filter(|path| path.is_file());
+        let path = as_written.or(folder.named(|other| other == name).pop());
+        let path =
+            path.filter(|_| record.get(&["format_type"]).is_none_or(|it| ["column", "matrix"].contains(&it)));
+        if path.is_none() {
+            notes.unused(format!(
+                "{name}, which the settings name, but which is missing or not a table of trips (--demand)"
+            ));
+        }
+        let scale = record.amount(&["scale_factor"]).unwrap_or_else(|error| {
+            notes.guess(format!("{name} is not scaled, since its {} (--demand-scale)", error.problem));
+            None
+        });
+        let (period, class) = (self.period_of(record), record.mode().map(String::from));
+        Some((
+            DemandFile { path: path?, period, scale, class, may_have_gaps: true, ..DemandFile::default() },
+            record,
+        ))
+    }
+
+    /// A table must not leave in some other period because the times of its own cannot be read.
+    fn known_period(&self, file: &DemandFile, record: &Record) -> Result<Option<Period>> {
+        let has_periods = self.records.iter().any(|record| record.get(&["time_period"]).is_some());
+        let Some(period) = record.period_name().filter(|_| has_periods && file.period.is_none()) else {
+            return Ok(file.period);
+        };
+        let name = file_name(&file.path);
+        let problem =
+            format!("{name} is for the period `{period}`, which has no time_period that can be read");
+        Err(record
+            .place
+            .clone()
+            .error(problem, "give that period a time_period such as 0600_0900, or give --period"))
+    }
+
+    /// Fills in what the settings say of a table that was chosen by other means.
+    fn complete(
+        &self,
+        file: &mut DemandFile,
+        listings: &[Listing],
+        options: &Options,
+        notes: &mut Notes,
+    ) -> Result<()> {
+        let own =
+            Vec::from_iter(listings.iter().filter(|(listed, _)| is_same_file(&listed.path, &file.path)));
+        let name = file_name(&file.path);
+        let mut scales = own.iter().filter_map(|(listed, _)| listed.scale);
+        if let Some(scale) = scales.find(|&scale| scale != 1.0 && file.scale.is_none()) {
+            notes.unused(format!("in the settings, the scale_factor of {scale} for {name} (--demand-scale)"));
+        }
+        file.class = file.class.take().or(own.first().and_then(|(listed, _)| listed.class.clone()));
+        if options.period.or(file.period).is_some() {
+            return Ok(());
+        }
+        let periods = own.iter().filter_map(|(listed, record)| self.known_period(listed, record).transpose());
+        let mut periods: Vec<Period> = periods.collect::<Result<_>>()?;
+        if periods.is_empty() {
+            periods = self.periods();
+        }
+        periods.dedup();
+        file.period = periods.first().copied();
+        match periods[..] {
+            [] => {}
+            [only] => notes.remark(format!("by the settings, {name} leaves in {only} (--period)")),
+            [..] => file.doubt = Some("the first of the settings' periods"),
+        }
+        Ok(())
+    }
+
+    /// DTALite looks for a key such as `T0705` for each five minutes, and takes 1 where it finds none.
+    fn profile(&self, listing: &Record, period: Period) -> Option<Vec<f64>> {
+        let number = |record: &Record| record.get(&["departure_time_profile_no"]).map(String::from);
+        let wanted = number(listing).or(Some("1".into()));
+        let profile = self.records.iter().find(|it| it.file_name().is_none() && number(it) == wanted)?;
+        let weight = |slot: u32| {
+            let minute = (period.start + slot * SLOT_MS) / 60_000;
+            profile.amount(&[&format!("t{:02}{:02}", minute / 60, minute % 60)])
+        };
+        let weights: Vec<_> = (0..period.length / SLOT_MS).map(weight).collect::<Result<_>>().ok()?;
+        weights
+            .iter()
+            .any(Option::is_some)
+            .then(|| weights.iter().map(|weight| weight.unwrap_or(1.0)).collect())
+    }
+}
+
+fn is_driven(listing: &Record, modes: &Modes) -> bool {
+    listing.mode().and_then(|mode| modes.is_driven(mode)) != Some(false)
+}
+
+/// Each tool reads only its own settings, so several that list the same demand mean it once.
+fn of_one_tool<'a>(listings: Vec<Listing<'a>>, modes: &Modes, options: &Options) -> Result<Vec<Listing<'a>>> {
+    let mut by_source = BTreeMap::<_, Vec<Listing>>::new();
+    listings
+        .into_iter()
+        .for_each(|listing| by_source.entry(&listing.1.place.path).or_default().push(listing));
+    let gist = |listings: &[Listing]| {
+        let of = |(file, record): &Listing| {
+            let class =
+                modes.class(record.mode().unwrap_or("car")).map(|it| (it.kind, it.size, it.occupancy));
+            let period = file.period.filter(|_| options.period.is_none());
+            format!("{:?}", (&file.path, period, file.scale.unwrap_or(1.0), class))
+        };
+        let mut gist = Vec::from_iter(listings.iter().map(of));
+        gist.sort();
+        gist
+    };
+    let (source, chosen) = by_source.pop_last().expect("there are listings");
+    match by_source.values().find(|other| gist(other) != gist(&chosen)) {
+        None => Ok(chosen),
+        Some(other) => Err(other[0].1.place.clone().error(
+            format!("this file and {} list different tables, periods or modes of demand", file_name(source)),
+            "remove the one that you do not mean, or say what the demand is with --demand and --period",
+        )),
+    }
+}

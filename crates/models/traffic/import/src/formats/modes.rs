@@ -1,0 +1,149 @@
+//! What the names of modes, classes and uses mean: by the files' own definitions, and otherwise by common usage.
+
+use tidewarp_traffic::rules::{Class, VehicleKind};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Meaning {
+    MotorTraffic,
+    Cars,
+    LoneDrivers,
+    /// Cars with at least so many persons.
+    Pools(u8),
+    /// Some of the vehicles that may go wherever a car may, such as taxis.
+    SomeCars,
+    Trucks,
+    Buses,
+    /// It takes no room on a road that is open to traffic.
+    NoTraffic,
+}
+
+/// The first line that has a whole name, or else one of its words, gives its meaning. A star stands for any ending.
+const USAGE: [(Meaning, &str); 9] = [
+    (
+        Meaning::NoTraffic,
+        "walk* ped peds pedestrian* foot* bik* ebike* bicycl* cycl* scooter* escooter* transit* pt public* rail* \
+         lightrail metro train* tram* subway ferry lrt brt pnr* knr* driveloc drivelrf driveexp drivehvy drivecom \
+         drivetransit drivetrn carpassenger autopassenger nonmotor* active none closed parking shoulder twltl emergency",
+    ),
+    (Meaning::Buses, "bus buses coach* schoolbus*"),
+    (Meaning::Trucks, "truck* trk* hgv lorry lorries freight heavy* sut mut"),
+    (Meaning::Pools(3), "hov3* sr3* s3 shared3* sharedride3*"),
+    (Meaning::Pools(2), "hov* sr2* s2 shared2* sharedride* carpool*"),
+    (Meaning::LoneDrivers, "sov* da drivealone* drovealone"),
+    (Meaning::SomeCars, "taxi* tnc* ridehail* motorcycle* motorbike* van vans lgv lcv commercial ev av cav"),
+    (Meaning::Cars, "auto autos automobile* car cars cardriver pc passenger passengers"),
+    (Meaning::MotorTraffic, "all any motor* vehicle vehicles drive driving driver gp general*"),
+];
+
+fn usual_meaning(name: &str) -> Option<Meaning> {
+    let name = name.to_lowercase();
+    let words = Vec::from_iter(name.split(|c: char| !c.is_alphanumeric()));
+    let find = |words: &[&str]| {
+        let fits = |pattern: &str| {
+            words.iter().any(|word| {
+                pattern.strip_suffix('*').map_or(*word == pattern, |start| word.starts_with(start))
+            })
+        };
+        USAGE.iter().position(|(_, patterns)| patterns.split(' ').any(fits))
+    };
+    match name.as_str() {
+        "a" | "c" | "p" => Some(Meaning::Cars),
+        "w" | "b" | "ride" => Some(Meaning::NoTraffic),
+        _ if name.contains("truck") => Some(Meaning::Trucks),
+        _ => [find(&[&words.concat()]), find(&words)].into_iter().flatten().min().map(|line| USAGE[line].0),
+    }
+}
+
+/// A mode, a type of agent or a use, as one file defines it.
+#[derive(Clone, Default)]
+pub struct Definition {
+    /// The first is what its class is called.
+    pub names: Vec<String>,
+    pub description: String,
+    pub size: Option<f64>,
+    pub occupancy: Option<f64>,
+    pub value_of_time: Option<f64>,
+}
+
+impl Definition {
+    pub fn is_called(&self, name: &str) -> bool {
+        self.names.iter().any(|own| own.eq_ignore_ascii_case(name))
+    }
+}
+
+/// Where definitions differ, the first counts.
+#[derive(Clone, Default)]
+pub struct Modes(pub Vec<Definition>);
+
+impl Modes {
+    /// Those of this name, and those that share another name with one of them.
+    fn definitions(&self, name: &str) -> Vec<&Definition> {
+        let (mut own, others): (Vec<_>, Vec<_>) = self.0.iter().partition(|it| it.is_called(name));
+        let aliases = Vec::from_iter(own.iter().flat_map(|it| &it.names).filter(|alias| alias.len() > 1));
+        own.extend(others.into_iter().filter(|other| aliases.iter().any(|alias| other.names[0] == **alias)));
+        own
+    }
+
+    pub fn defines(&self, name: &str) -> bool {
+        self.0.iter().any(|it| it.is_called(name))
+    }
+
+    /// The class of a table that names none.
+    pub fn name_for_cars(&self) -> &str {
+        ["car", "auto", "passenger"].into_iter().find(|name| self.defines(name)).unwrap_or("car")
+    }
+
+    pub fn are_alike(&self, name: &str, other: &str) -> bool {
+        name.eq_ignore_ascii_case(other) || self.0.iter().any(|it| it.is_called(name) && it.is_called(other))
+    }
+
+    /// A letter means what it usually does only if no definition says more.
+    pub fn meaning(&self, name: &str) -> Option<Meaning> {
+        let definitions = self.definitions(name);
+        if definitions.iter().find_map(|it| it.size) == Some(0.0) {
+            return Some(Meaning::NoTraffic);
+        }
+        let aliases = definitions.iter().flat_map(|it| &it.names).map(String::as_str);
+        let descriptions = definitions.iter().map(|it| it.description.as_str());
+        let words =
+            Vec::from_iter([name].into_iter().chain(aliases).chain(descriptions).filter(|it| it.len() > 1));
+        if words.is_empty() { usual_meaning(name) } else { words.into_iter().find_map(usual_meaning) }
+    }
+
+    /// Whether trips by this mode are vehicles on the road. Trips by bus are its riders', unless it has a bus's size.
+    pub fn is_driven(&self, name: &str) -> Option<bool> {
+        let is_large = || self.definitions(name).iter().any(|it| it.size > Some(1.0));
+        self.meaning(name).map(|it| it != Meaning::NoTraffic && (it != Meaning::Buses || is_large()))
+    }
+
+    pub fn class(&self, name: &str) -> Result<Class, String> {
+        let definitions = self.definitions(name);
+        let usual = Class::named(definitions.first().map_or(name, |first| &first.names[0]));
+        let (kind, persons) = match self.meaning(name) {
+            Some(Meaning::Trucks) => (VehicleKind::Truck, 1),
+            Some(Meaning::Buses) => (VehicleKind::Bus, 1),
+            Some(Meaning::Pools(persons)) => (VehicleKind::Car, persons),
+            _ => (VehicleKind::Car, 1),
+        };
+        let class = Class {
+            kind,
+            size: definitions.iter().find_map(|it| it.size).unwrap_or(usual.size),
+            occupancy: definitions.iter().find_map(|it| it.occupancy).unwrap_or(persons.into()),
+            value_of_time: definitions.iter().find_map(|it| it.value_of_time),
+            ..usual
+        };
+        let figures = [
+            ("pce", class.size, Class::SIZES),
+            ("occupancy", class.occupancy, Class::OCCUPANCIES),
+            ("value of time", class.money_an_hour(), Class::VALUES_OF_TIME),
+        ];
+        match figures.iter().find(|(_, figure, range)| !range.contains(figure)) {
+            Some((what, figure, range)) => Err(format!(
+                "the {what} of `{name}` is {figure}, and not from {} to {}",
+                range.start(),
+                range.end()
+            )),
+            None => Ok(class),
+        }
+    }
+}
