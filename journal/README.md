@@ -55,6 +55,7 @@ The open ones are listed under the README's [known issues](../README.md#known-is
 | [versions](versions.md) | How do saved runs and a running cluster outlast a change of build? |
 | [lost-record](lost-record.md) | How far had a run got, if etcd has forgotten? |
 | [queue](queue.md) | Where do runs wait, and how many should go at once? |
+| [disk-identity](disk-identity.md) | Whose is a disk, and whose is a record? |
 | [deletion](deletion.md) | How is a run removed from disks that are not there? |
 | [bounds](bounds.md) | What can a client, a model or 600 machines make an agent hold or do? |
 | [security](security.md) | What must one folder of credentials do? |

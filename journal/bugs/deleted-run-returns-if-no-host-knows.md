@@ -17,3 +17,5 @@ hosts. B then has a tombstone and an epoch that nobody else knows, exactly as a 
 So it does if most hosts do know of the deletion, but have no run left to show that they served here. Theirs are then the files of [strays](unlabelled-strays-pass-for-an-upgrade.md).
 
 **The reproducer** is `testing/known-bugs/saving/deleted-run-returns-if-no-host-knows`. `a_deletion_holds_in_an_upgrade_though_no_disk_that_knows_of_it_has_a_run`, in `crates/cli/tests/cluster/two_clusters.rs`, is expected to fail.
+
+**Mended since.** See [disk-identity](../disk-identity.md).

@@ -8,3 +8,5 @@ This bug is open, and no fix is possible without trusting clocks. It is what is 
 A command that needs the newest run does not go by the list, and asks for `--run`.
 
 **The test.** `testing/known-bugs/saving/records-that-never-met-are-listed-by-number` is expected to fail.
+
+**Mended since.** See [disk-identity](../disk-identity.md).

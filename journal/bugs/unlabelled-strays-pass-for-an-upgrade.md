@@ -46,3 +46,5 @@ At `1e2576f` the same three stories all end rightly.
 
 **Tried against it again.** Real upgrades from `bd93a2d` with a host down found the two harms of what was undone. At `886a668` both stories end rightly, and so do those three, and eight upgrades of three or five hosts,
 at once and by machines, with a host down, a new disk, a missed deletion or a missed record. With a power cut before the late host comes, [a new disk still passed for one at home](new-disk-passes-for-one-at-home.md).
+
+**Mended since.** See [disk-identity](../disk-identity.md).

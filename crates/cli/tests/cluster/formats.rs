@@ -10,17 +10,17 @@ use crate::job::{Job, settings, submission};
 use crate::rig::{Cluster, eventually};
 use crate::samples::{copy, copy_as_format_77, files, manifest_in, sample};
 
-fn cluster_on(fill_disk: impl Fn(&Path)) -> (Cluster, String) {
-    let cluster = Cluster::new(2);
+fn cluster_on(cluster: Cluster, fill_disk: impl Fn(&Path)) -> (Cluster, String) {
     (0..2).for_each(|machine| fill_disk(&cluster.data(machine)));
-    let run = manifest_in(&cluster.data(0)).file_name().unwrap().to_str().unwrap()[..16].into();
+    let run = manifest_in(&cluster.data(0).join("saved")).file_name().unwrap().to_str().unwrap()[..16].into();
     (cluster.booted(), run)
 }
 
 #[test]
 fn the_parts_of_every_version_since_1_are_served() {
     for version in 1..=MANIFEST.version {
-        let (cluster, run) = cluster_on(|data| copy(&sample(version).join("data"), data));
+        let (cluster, run) = cluster_on(Cluster::new(2), |data| copy(&sample(version).join("data"), data));
+        crate::moved_disks::adopt(&cluster, "unlabelled");
         let listing =
             eventually("the parts", || cluster.api.json(0, &format!("/runs/{run}/tables/trips/parts")));
         assert_eq!(listing["state"], "finished");
@@ -45,7 +45,9 @@ fn files_of_a_later_version_are_named_once_and_left_untouched() {
 fn assert_left_untouched(fill_disk: impl Fn(&Path), refusal: &str) {
     let original = tempfile::tempdir().unwrap();
     fill_disk(original.path());
-    let (cluster, run) = cluster_on(fill_disk);
+    let mut cluster = Cluster::start(2);
+    cluster.kill_together(0..2);
+    let (cluster, run) = cluster_on(cluster, fill_disk);
     Job::submit(&cluster, &[], &settings()).finish(&cluster);
     for machine in 0..2 {
         let reuse = cluster.api.request(Method::PUT, machine, &format!("/runs/{run}"));

@@ -3,6 +3,7 @@
 //! They need etcd: run `scripts/fetch-etcd.sh` once.
 
 mod api;
+mod changed_hosts;
 mod copies;
 mod disks;
 mod failures;
@@ -14,11 +15,13 @@ mod job;
 mod late_answers;
 mod lineage;
 mod long_lists;
+mod moved_disks;
 mod newest_run;
 mod object_store;
 mod passage;
 mod queue;
 mod rig;
+mod run_order;
 mod salvaging;
 #[path = "../samples/mod.rs"]
 mod samples;

@@ -54,7 +54,7 @@ fn one_agent_of_another_build_gives_way_though_it_was_elected_first() {
     wait_for_coordinator_among(&cluster, &[0]);
     (1..3).for_each(|machine| cluster.boot(machine));
     wait_for_coordinator_among(&cluster, &[1, 2]);
-    eventually("a warning", || cluster.log(0).contains("2 hosts run another build").then_some(()));
+    eventually("a warning", || cluster.log(0).contains("runs another build").then_some(()));
     assert_eq!(Job::submit(&cluster, &[], &settings()).finish(&cluster).statistics.machines, 2);
 }
 
@@ -129,6 +129,7 @@ fn agents_recompute_a_run_that_had_earlier_rules_of_the_road() {
     let cluster = Cluster::new(2);
     (0..2).for_each(|it| copy(&sample_named(&format!("first-edition/machines/{it}")), &cluster.data(it)));
     let cluster = cluster.booted();
+    crate::moved_disks::adopt(&cluster, "unlabelled");
     eventually("the run", || cluster.api.json(0, RUN).filter(|it| it["state"] == "stopped"));
     command(&cluster, Method::POST, &format!("{RUN}/resume"), br#"{"recompute": true}"#.into());
     let has_ended = |it: &Value| it["state"] == "finished" || it["reason"].to_string().contains("again");

@@ -99,3 +99,26 @@ pub struct ErrorBody {
 
 /// Names the cluster that gives an answer, or the one for which a request is meant.
 pub const CLUSTER_HEADER: &str = "tidewarp-cluster";
+
+/// Stands for the cluster of a folder that has no label.
+pub const UNLABELLED: &str = "unlabelled";
+
+/// A run that lies in another cluster's folder, and that its own cluster is not known to have deleted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForeignRun {
+    /// That cluster's id, or [`UNLABELLED`].
+    pub from: String,
+    pub run: String,
+    pub adoption: Adoption,
+    pub machines: Vec<Address>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Adoption {
+    Waiting,
+    Adopted,
+    /// By a run with another scenario.
+    IdTaken,
+    DeletedHere,
+}

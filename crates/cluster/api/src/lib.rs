@@ -4,8 +4,8 @@ mod answers;
 mod requests;
 
 pub use answers::{
-    AgentStatus, CLUSTER_HEADER, ErrorBody, INCOMPLETE_HEADER, PartListing, PartLocation, PartsKept,
-    RunDetails, RunStatus, TableStatus,
+    Adoption, AgentStatus, CLUSTER_HEADER, ErrorBody, ForeignRun, INCOMPLETE_HEADER, PartListing,
+    PartLocation, PartsKept, RunDetails, RunStatus, TableStatus, UNLABELLED,
 };
 pub use requests::{Cancellation, Declaration, Resumption, Submission};
 pub use tidewarp_telemetry::{Overview, TileMap, TimelineRow, Trace};

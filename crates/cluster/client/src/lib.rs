@@ -13,7 +13,7 @@ mod watch;
 pub use agents::{Agents, Trust};
 pub use collect::collect;
 pub use run::{Run, RunList};
-pub use tidewarp_api::{AgentStatus, RunStatus};
+pub use tidewarp_api::{Adoption, AgentStatus, ForeignRun, RunStatus, UNLABELLED};
 pub use watch::{SavedRows, Watch};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]

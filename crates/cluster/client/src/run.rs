@@ -7,8 +7,8 @@ use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewarp_api::{
-    AgentStatus, Cancellation, Declaration, INCOMPLETE_HEADER, Overview, PartsKept, Resumption, RunStatus,
-    Submission, TimelineRow, Trace,
+    AgentStatus, Cancellation, Declaration, ForeignRun, INCOMPLETE_HEADER, Overview, PartsKept, Resumption,
+    RunStatus, Submission, TimelineRow, Trace,
 };
 use tidewarp_checkpoint::{CancelsSeen, CheckpointId, Lineage, Manifest, PieceId, PieceRef, RunId, Settings};
 use tidewarp_format::{MANIFEST, SUBMISSION, TIMELINE, TRACE};
@@ -35,12 +35,26 @@ pub struct RunList {
     pub unheard: Option<String>,
 }
 
+/// An object store has to copy the files. A try that is given up goes on there, and the next takes up from it.
+const LONGEST_ADOPTION: Duration = Duration::from_secs(10);
+
 impl Agents {
     pub async fn runs(&self) -> Result<RunList, Error> {
         let answer = self.ask_with_headers(&Question::get("/runs".into()), self.patience()).await?;
         let unheard = answer.headers.get(INCOMPLETE_HEADER);
         let unheard = unheard.map(|hosts| String::from_utf8_lossy(hosts.as_bytes()).into());
         Ok(RunList { runs: from_json(&answer.body)?, unheard })
+    }
+
+    pub async fn foreign_runs(&self, patience: Duration) -> Result<Vec<ForeignRun>, Error> {
+        from_json(&self.ask(&Question::get("/foreign".into()), patience).await?)
+    }
+
+    /// Takes in another cluster's runs, and gives them all, with any that were refused.
+    pub async fn adopt(&self, from: &str) -> Result<Vec<ForeignRun>, Error> {
+        let question = Question::get(format!("/foreign/{from}/adopt"));
+        let question = Question { method: Method::POST, needs: LONGEST_ADOPTION, ..question };
+        from_json(&self.ask(&question, self.patience()).await?)
     }
 
     /// That of the cluster's present record.

@@ -16,27 +16,28 @@ use anyhow::Context as _;
 use tidewarp_checkpoint::PieceStore;
 use tidewarp_credentials::Credentials;
 use tidewarp_kernel::Catalog;
-use tidewarp_protocol::{Agent, AgentConfig, AgentInput, Brought};
+use tidewarp_protocol::{Agent, AgentConfig, AgentInput};
 use tidewarp_register::Host;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
 
-use crate::agent::moved_disk::ClaimedDisk;
 use crate::agent::{
-    AgentOptions, Builders, Coordination, Driver, Greeting, Handle, Io, Links, LogFormat, Reach, Site,
-    Workers, moved_disk,
+    AgentOptions, Builders, Coordination, Driver, Greeting, Handle, Identity, Io, Links, LogFormat, Reach,
+    Site, Workers,
 };
-use crate::http::{Context, Server};
+use crate::http::{Context, Server, provenance};
 use crate::listener;
 use crate::os::bucket::Bucket;
-use crate::os::disk::RealDisk;
 use crate::os::spool::RealSpool;
 use crate::os::{SharedStorage, build};
+use crate::saved::{AgentInBucket, DataFolder, Home, Volume};
 use crate::transport::net;
 
 /// How long an agent's last life may take to let go of its folder and its port.
 const HANDOVER: Duration = Duration::from_secs(5);
+
+const UNREADABLE: &str = "cannot read what this agent has saved";
 
 /// Serves until the process is killed or gets SIGTERM. It returns only if it cannot start. Workers are started as
 /// this same program with the one argument `worker`, which must lead to [`crate::run_worker`]. Likewise `builder` must
@@ -62,31 +63,18 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     let listener = listener.with_context(|| format!("cannot listen on {}", identity.listen))?;
     let coordination = Coordination::start(&options, &identity, &credentials)?;
 
-    let disk: SharedStorage = match &options.store {
-        Some(url) => {
-            let bucket = Bucket::open(url).context("--store")?.of_agent(&identity.address);
-            bucket.remove_half_written();
-            Arc::new(bucket)
-        }
-        None => Arc::new(RealDisk::inside(&options.data)),
-    };
-    PieceStore(&*disk).remove_leftovers().context("cannot read what this agent has saved")?;
-    let cluster = identity.cluster;
-    // A local run's disks never leave it, and its ports differ at each launch.
-    let (disk, origin, brought, summary): (SharedStorage, _, _, _) = match options.local {
-        Some(_) => (disk.clone(), None, Brought::default(), PieceStore(&*disk).summary(&identity.address)?),
-        None => {
-            let disk = Arc::new(ClaimedDisk::new(disk, cluster));
-            let summary = moved_disk::summary(&*disk, &identity.address, cluster)?;
-            (
-                disk.clone(),
-                moved_disk::origin(&*disk, cluster)?,
-                moved_disk::brought(&*disk, cluster)?,
-                summary,
-            )
-        }
-    };
+    let (disk, home) = open_disk(&options, &identity)?;
+    PieceStore(&*disk).remove_leftovers().context(UNREADABLE)?;
+    let summary = PieceStore(&*disk).summary(&identity.address)?;
+    let provenance = home.as_ref().map(|home| provenance(home, false)).transpose()?.unwrap_or_default();
+    if provenance.has_foreign_runs {
+        tracing::info!(
+            "this machine holds runs that were saved under other hosts; `tidewarp runs` says more"
+        );
+    }
     let config = AgentConfig {
+        clock_origin: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        cluster: home.as_ref().map(|_| identity.cluster),
         address: identity.address.clone(),
         hosts: identity.hosts.clone(),
         incarnation: std::hash::RandomState::new().hash_one(Instant::now()),
@@ -102,7 +90,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         address: config.address.clone(),
         incarnation: config.incarnation,
         build: config.build,
-        cluster: Some(identity.cluster),
+        cluster: identity.cluster,
     };
     let unreadable_runs = PieceStore(&*disk).contents()?.unreadable;
     for (run, unreadable) in &unreadable_runs {
@@ -156,6 +144,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         identity,
         agent: handle.clone(),
         disk: disk.clone(),
+        home: home.clone(),
         unreadable_runs,
         coordination,
         credentials,
@@ -182,24 +171,36 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         });
         io::Result::Ok(())
     })?;
-    if let Some(origin) = origin {
-        transfer.spawn(server.clone().inherit_deletions(origin, moved_disk::past(&summary, &brought)));
-    }
-    if !brought.lineages.is_empty() {
-        transfer.spawn(server.clone().settle_brought_runs());
+    if home.is_some() {
+        transfer.spawn(server.clone().look_for_parent());
     }
     transfer.spawn(server.clone().look_for_leftovers());
     let mut agent = Agent::new(config, summary, Duration::ZERO);
-    agent.handle(Duration::ZERO, AgentInput::Brought(brought));
+    agent.handle(Duration::ZERO, AgentInput::Provenance(provenance));
     main.block_on(async {
         let workers = Workers::new(handle.clone(), site)?;
         let builders = Arc::new(Builders::new(options.local.is_some()));
         let (tasks, transfer) = (tasks.handle().clone(), transfer.handle().clone());
-        let outputs =
-            Io { handle, links, workers, builders, register, server, disk, catalog, tasks, transfer };
+        let outputs = Io { handle, links, workers, builders, register, disk, catalog, tasks, transfer };
         Driver::new(agent, outputs).run(inbox).await;
         Ok(())
     })
+}
+
+fn open_disk(
+    options: &AgentOptions,
+    identity: &Identity,
+) -> anyhow::Result<(SharedStorage, Option<Arc<Home>>)> {
+    let volume: Box<dyn Volume> = match &options.store {
+        Some(url) => Box::new(AgentInBucket(Bucket::open(url).context("--store")?, identity.address.clone())),
+        None => Box::new(DataFolder(options.data.clone())),
+    };
+    // A local run's disks never leave it, and its ports differ at each launch.
+    if options.local.is_some() {
+        return Ok((volume.open(""), None));
+    }
+    let home = Arc::new(Home::open(volume, identity.cluster).context(UNREADABLE)?);
+    Ok((home.clone(), Some(home)))
 }
 
 fn start_logging(format: LogFormat) {

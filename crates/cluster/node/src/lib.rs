@@ -4,7 +4,7 @@
 //! API, and starts processes that call [`run_worker`] or [`run_builder`]. Nothing here decides anything about a run:
 //! it carries bytes, and says when it could not.
 //!
-//! Each module uses only those before it in this list: `os`, `transport`, `worker`, `builder`, `agent`, `http`,
+//! Each module uses only those before it in this list: `os`, `saved`, `transport`, `worker`, `builder`, `agent`, `http`,
 //! `listener`, `agent_main`.
 
 mod agent;
@@ -13,17 +13,16 @@ mod builder;
 mod http;
 mod listener;
 mod os;
+mod saved;
 mod transport;
 mod worker;
 
 pub use agent::AgentOptions;
-pub use agent::ClusterId;
 pub use agent::USUAL_BUDGET;
-pub use agent::brought_runs::has_brought;
-pub use agent::moved_disk::{brought_from, cluster_of, tombstones_set_aside};
 pub use agent_main::run_agent;
 pub use builder::run_builder;
 pub use os::bucket::Bucket;
 pub use os::build::identify as identify_build;
 pub use os::disk::RealDisk;
+pub use saved::{Owner, SavedFolder};
 pub use worker::{end_for_want_of_input, run_worker};

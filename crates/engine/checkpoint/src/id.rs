@@ -1,4 +1,4 @@
-//! The names of machines, runs, epochs and checkpoints.
+//! The names of clusters, machines, runs, epochs and checkpoints.
 
 use std::fmt;
 use std::num::ParseIntError;
@@ -8,10 +8,36 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewarp_model::Scenario;
 use tidewarp_model::hash::mix;
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 /// A machine, named by its agent's `host:port`.
 pub type Address = Arc<str>;
+
+/// Tells one cluster from another that has the same credentials. It comes from the command line alone, so an agent knows
+/// it before it speaks to anyone, whatever its disk holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+impl ClusterId {
+    /// The part of the list of hosts that must not change while any agent runs.
+    pub const FIRST_HOSTS: usize = 5;
+
+    pub fn of(hosts: &[Address], name_in_operators_etcd: Option<&str>) -> Self {
+        let first = hosts[..hosts.len().min(Self::FIRST_HOSTS)].join(",");
+        Self(xxh3_64(format!("{first} {}", name_in_operators_etcd.unwrap_or_default()).as_bytes()))
+    }
+
+    /// Only its own spelling, since a file with another in its name is a user's.
+    pub fn parse(text: &str) -> Option<Self> {
+        u64::from_str_radix(text, 16).ok().map(Self).filter(|id| id.to_string() == text)
+    }
+}
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
 
 /// Chosen at random by the client, so that submitting twice starts one run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

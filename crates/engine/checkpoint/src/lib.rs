@@ -21,7 +21,7 @@ mod tombstone;
 pub use cancels::{Cancels, CancelsSeen};
 pub use disk::Disk;
 pub use holdups::{ByCause, Cause, Holdups, MachineHoldup};
-pub use id::{Address, CheckpointId, EpochId, HistoryId, Lineage, RunId};
+pub use id::{Address, CheckpointId, ClusterId, EpochId, HistoryId, Lineage, RunId};
 pub use manifest::{Demand, Manifest, ManifestSummary, Part, PieceRef, StatePiece, positioned};
 pub use outcome::{Absent, Machines, Outcome, StopReason};
 pub use parcel::{PORTION_BYTES, Parcel, ParcelReader, Spool, Stowed, Unbounded};

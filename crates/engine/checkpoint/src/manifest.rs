@@ -15,6 +15,9 @@ use crate::{
 pub struct Manifest {
     pub id: CheckpointId,
     pub submitted_in: EpochId,
+    /// The Unix time of that on the coordinator's clock, or 0 if it was not noted.
+    #[serde(default)]
+    pub submitted_at_ms: u64,
     /// Some of the later records that saved the run before this one did. Nothing else keeps their order once they are gone.
     #[serde(default)]
     pub saved_under: Vec<Lineage>,
@@ -91,10 +94,10 @@ impl Manifest {
     pub fn summary(&self) -> ManifestSummary {
         ManifestSummary {
             has_moved: false,
-            brought_from: None,
             history: self.history(),
             id: self.id,
             submitted_in: self.submitted_in,
+            submitted_at_ms: self.submitted_at_ms,
             saved_under: self.saved_under.clone(),
             gvt: self.gvt,
             outcome: self.outcome.clone(),
@@ -175,6 +178,7 @@ pub struct ManifestSummary {
     pub history: HistoryId,
     pub id: CheckpointId,
     pub submitted_in: EpochId,
+    pub submitted_at_ms: u64,
     pub saved_under: Vec<Lineage>,
     pub gvt: Time,
     pub outcome: Outcome,
@@ -185,8 +189,6 @@ pub struct ManifestSummary {
     pub demand: Demand,
     /// Whether the disk that has it served under another address then, and so perhaps in another cluster.
     pub has_moved: bool,
-    /// If the disk brought it, and this cluster has not made it its own: the clusters whose deletions hold for it.
-    pub brought_from: Option<Vec<u64>>,
 }
 
 impl ManifestSummary {

@@ -338,6 +338,12 @@ impl PieceStore<'_> {
         self.keep(name, &with_checksum(TOMBSTONES.pack(&Vec::from_iter(tombstones.iter()))))
     }
 
+    /// For a disk that changes hands, since its tombstones would destroy the new owner's runs.
+    pub fn remove_tombstones(self) -> io::Result<()> {
+        let is_tombstone = |name: &&String| *name == TOMBSTONES_FILE || Tombstone::parse(name).is_some();
+        self.0.list()?.iter().filter(is_tombstone).try_for_each(|name| self.0.delete(name))
+    }
+
     /// For a disk that is too full for a file of them, but takes empty files.
     pub fn keep_tombstones_as_names(self, tombstones: &Tombstones) -> io::Result<()> {
         let kept = self.tombstones()?;

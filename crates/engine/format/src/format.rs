@@ -58,11 +58,6 @@ impl Format {
         Self { name, oldest: *reads.start(), version: *reads.end() }
     }
 
-    /// As a build would have it that knew only the oldest version.
-    pub const fn oldest(self) -> Self {
-        Self { version: self.oldest, ..self }
-    }
-
     /// As a build would have it that knew only this version.
     pub const fn only(self, version: u32) -> Self {
         Self { oldest: version, version, ..self }

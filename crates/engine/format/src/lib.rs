@@ -20,17 +20,17 @@ pub const PART: Format = Format::new("part", 0..=1);
 pub const RESULTS: Format = Format::new("results", 0..=2);
 
 /// Raise it whenever [`MANIFEST`] is raised, so that no build takes a published manifest that it cannot read for lost.
-pub const RECORD: Format = Format::new("record", 1..=3);
+pub const RECORD: Format = Format::new("record", 1..=4);
 /// Which hosts run a supervised etcd, as each host saves it.
 pub const VOTERS: Format = Format::new("voters", 0..=1);
-/// Follows [`VOTERS`] and [`SUPERVISOR_REPORT`], where earlier builds do not look.
+/// Follows [`VOTERS`] in its file.
 pub const VOTERS_POSTSCRIPT: Format = Format::new("voters-postscript", 1..=1);
 /// The replacement of a member that is under way, as a supervised etcd holds it.
 pub const REPLACEMENT: Format = Format::new("replacement", 1..=1);
 
 pub const AGENT_GREETING: Format = Format::new("agent-greeting", 1..=1);
 pub const WORKER_GREETING: Format = Format::new("worker-greeting", 3..=3);
-pub const SUPERVISOR_REPORT: Format = Format::new("supervisor-report", 2..=2);
+pub const SUPERVISOR_REPORT: Format = Format::new("supervisor-report", 3..=3);
 
 pub const SUBMISSION: Format = Format::new("submission", 1..=1);
 pub const TIMELINE: Format = Format::new("timeline", 2..=2);

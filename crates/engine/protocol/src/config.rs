@@ -3,17 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::Address;
+use tidewarp_checkpoint::{Address, ClusterId};
 
 #[derive(Clone, Debug)]
 pub struct AgentConfig {
     pub address: Address,
+    /// `None` for the agents of a local run, whose record and disks never leave it.
+    pub cluster: Option<ClusterId>,
     /// The machines to expect. Others may join.
     pub hosts: Vec<Address>,
     /// Random, to tell this process from earlier ones at the same address.
     pub incarnation: u64,
     /// A hash of the program.
     pub build: u64,
+    /// The Unix time at which the agent's own clock read zero. It only orders runs that nothing else does.
+    pub clock_origin: Duration,
     pub cores: u32,
     /// Machines that may fail together share one.
     pub zone: Option<Arc<str>>,

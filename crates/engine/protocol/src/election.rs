@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{Address, CheckpointId, Lineage};
+use tidewarp_checkpoint::{Address, CheckpointId, ClusterId, Lineage};
 
 use crate::coordinator::Coordinator;
 use crate::incumbent::Incumbent;
@@ -40,8 +40,10 @@ pub struct Election {
     next_request: Duration,
     /// Set while it asks the register in vain who coordinates.
     next_hail: Option<Duration>,
-    /// Whether more hosts run some other build than this one.
-    is_outnumbered: bool,
+    /// The record that this machine's disk last worked for, before this process began.
+    last_lineage: Lineage,
+    /// See [`crate::Provenance::parent`].
+    pub parent: Option<ClusterId>,
     /// The coordinator's patience with this agent, while there is an epoch and no challenge has been answered.
     patience: Option<Duration>,
     /// Whether its machine is too sick to coordinate well.
@@ -96,7 +98,7 @@ enum Request {
 }
 
 impl Election {
-    pub fn new(config: AgentConfig) -> Self {
+    pub fn new(config: AgentConfig, last_lineage: Lineage) -> Self {
         let role = Role::Follower { heard_at: None };
         Self {
             config,
@@ -109,7 +111,8 @@ impl Election {
             request: None,
             next_request: Duration::ZERO,
             next_hail: None,
-            is_outnumbered: false,
+            last_lineage,
+            parent: None,
             patience: None,
             is_feeble: false,
             has_had_turn: false,
@@ -147,13 +150,6 @@ impl Election {
     /// Why no agent of this build can coordinate, if the record is the reason.
     pub fn obstacle(&self) -> Option<&UnusableRecord> {
         if let Role::Barred(obstacle) = &self.role { Some(obstacle) } else { None }
-    }
-
-    pub fn set_outnumbered(&mut self, is_outnumbered: bool, outbox: &mut Outbox) {
-        self.is_outnumbered = is_outnumbered;
-        if is_outnumbered && self.coordinator().is_some() {
-            self.resign(outbox);
-        }
     }
 
     /// It gives up office on falling sick, but takes it again if nobody else will.
@@ -303,10 +299,7 @@ impl Election {
 
     /// An agent that has only just started may keep restarting too.
     fn would_do_better(&self, now: Duration) -> bool {
-        self.incumbent.keeps_restarting(now)
-            && now >= timing::BRIEF_LIFE
-            && !self.is_feeble
-            && !self.is_outnumbered
+        self.incumbent.keeps_restarting(now) && now >= timing::BRIEF_LIFE && !self.is_feeble
     }
 
     fn take_value(&mut self, now: Duration, bytes: Option<Bytes>, outbox: &mut Outbox) {
@@ -341,11 +334,16 @@ impl Election {
 
     /// Takes the next step towards replacing the coordinator that the record names.
     fn contend(&mut self, now: Duration, bytes: Option<Bytes>, outbox: &mut Outbox) {
-        let Some(bytes) = bytes else { return self.claim_afresh(now, None, outbox) };
+        let Some(bytes) = bytes else { return self.claim(now, None, self.fresh_record(now), outbox) };
         let record = match Record::decode(&bytes) {
             Ok(record) => record,
             Err(unknown) => return self.bar(unknown),
         };
+        if let Some(owner) =
+            record.cluster.filter(|&it| ![self.config.cluster, self.parent].contains(&Some(it)))
+        {
+            return self.bar(UnusableRecord::OfOtherCluster(owner));
+        }
         if self.obstacle().is_some() {
             self.role = Role::Follower { heard_at: None };
         }
@@ -370,7 +368,7 @@ impl Election {
                 self.claim(now, Some(bytes), record, outbox)
             }
             _ if reach <= record.challenge => self.await_answer(now, bytes),
-            _ if is_known && !self.is_outnumbered => {
+            _ if is_known => {
                 let challenge = Record { challenge: reach, ..record }.encode();
                 outbox.push(AgentOutput::SwapRegister { expected: Some(bytes), new: challenge.clone() });
                 self.request = Some(Request::Challenge(challenge));
@@ -393,9 +391,15 @@ impl Election {
         (self.role, self.leader) = (Role::Barred(obstacle), None);
     }
 
-    fn claim_afresh(&mut self, now: Duration, expected: Option<Bytes>, outbox: &mut Outbox) {
-        let lineage = Lineage::draw(self.config.incarnation ^ now.as_nanos() as u64);
-        self.claim(now, expected, Record::new(lineage), outbox);
+    fn fresh_record(&self, now: Duration) -> Record {
+        Record::new(Lineage::draw(self.config.incarnation ^ now.as_nanos() as u64))
+    }
+
+    /// Only its own record is believed, since another's deletions would destroy runs here. One from before version 4
+    /// names no cluster, and is this one's if the disk has worked for it.
+    fn is_own(&self, record: &Record) -> bool {
+        record.cluster == self.config.cluster
+            || (record.cluster.is_none() && record.lineage() == self.last_lineage)
     }
 
     fn claim(&mut self, now: Duration, expected: Option<Bytes>, old: Record, outbox: &mut Outbox) {
@@ -406,13 +410,20 @@ impl Election {
             () if self.config.is_voter || self.has_had_turn => timing::DEFERENCE,
             () => Duration::ZERO,
         };
-        if !self.is_outnumbered && now >= *self.deferring_since.get_or_insert(now) + deference {
+        if now >= *self.deferring_since.get_or_insert(now) + deference {
+            let old = if self.is_own(&old) { old } else { self.fresh_record(now) };
             self.write_claim(expected, old, outbox);
         }
     }
 
-    fn write_claim(&mut self, expected: Option<Bytes>, old: Record, outbox: &mut Outbox) {
+    fn write_claim(&mut self, expected: Option<Bytes>, mut old: Record, outbox: &mut Outbox) {
+        if old.census != Census::NotTaken {
+            old.guests.clear();
+        } else if !self.config.hosts.contains(&self.config.address) {
+            old.guests.insert(self.config.address.clone());
+        }
         let claim = Record {
+            cluster: self.config.cluster,
             term: old.term.max(self.term).saturating_add(1),
             coordinator: self.config.address.clone(),
             incarnation: self.config.incarnation,
@@ -482,7 +493,8 @@ mod tests {
 
     #[test]
     fn a_guest_hails_the_hosts_while_its_claim_goes_unanswered() {
-        let mut election = Election::new(AgentConfig { address: "guest".into(), ..config() });
+        let mut election =
+            Election::new(AgentConfig { address: "guest".into(), ..config() }, Lineage::UNKNOWN);
         let mut outbox = Outbox::new("guest".into());
         election.tick(Duration::ZERO, &mut outbox);
         election.take_read(Duration::ZERO, Ok(None), &mut outbox);

@@ -42,6 +42,7 @@ pub fn manifest(epoch_number: u32, gvt: Time) -> Manifest {
     Manifest {
         id: CheckpointId { epoch, sequence: gvt as u32 },
         submitted_in: self::epoch(1),
+        submitted_at_ms: 0,
         saved_under: Vec::new(),
         restated_from: None,
         build: BUILD,
@@ -85,6 +86,8 @@ pub fn entry(manifest: &Manifest, standing: Standing) -> Entry {
 pub fn config() -> AgentConfig {
     AgentConfig {
         machine_timeout: crate::MEMBER_SILENCE,
+        cluster: None,
+        clock_origin: std::time::Duration::ZERO,
         is_voter: false,
         memory_bytes: 0,
         budget_bytes: 0,
@@ -107,6 +110,7 @@ pub fn heartbeat() -> AgentHeartbeat {
         epochs: Vec::new(),
         disk_fault: None,
         ailment: None,
+        has_foreign_runs: false,
         tombstones_written: Default::default(),
         echo: Default::default(),
     }

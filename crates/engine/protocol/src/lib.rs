@@ -6,7 +6,6 @@
 
 mod agent;
 mod audience;
-mod brought;
 mod cargo;
 mod command;
 mod config;
@@ -22,6 +21,7 @@ mod message;
 mod model_info;
 mod neighbours;
 mod outbox;
+mod provenance;
 mod reach;
 mod record;
 mod relay;
@@ -35,7 +35,6 @@ mod validation;
 mod worker;
 
 pub use agent::{Agent, AgentInput, CopyStatus, RunList, Usage};
-pub use brought::{Brought, Findings, FormerCluster, Inquiry};
 pub use cargo::{Blocks, Cargo};
 pub use command::{Command, Refusal};
 pub use config::AgentConfig;
@@ -49,6 +48,7 @@ pub use message::{
 pub use model_info::{HeldScenario, ModelInfo, ModelOrder, open_scenario};
 pub use neighbours::neighbours;
 pub use outbox::AgentOutput;
+pub use provenance::Provenance;
 pub use record::{Attempt, Census, Entry, NoAnswer, Record, Standing, Turn, UnusableRecord};
 pub use relay::{
     OVERDUE_BATCH, Origin, Packet, Rank, Relay, RelayFailure, RelayGreeting, Transmit, is_batch_ready,

@@ -27,7 +27,7 @@ pub enum Message {
     LeaderHeartbeat(LeaderHeartbeat),
     /// From a guest that is unsure who coordinates and cannot read the record, to every host. A coordinator answers it too.
     Hail,
-    /// Asks which hosts run the sender's build. It reaches no others.
+    /// Asks which hosts the sender can reach.
     RollCall,
     Present,
     Ping {
@@ -89,6 +89,8 @@ pub struct AgentHeartbeat {
     pub disk_fault: Option<DiskFault>,
     pub ailment: Option<Ailment>,
     pub tombstones_written: TombstoneDigest,
+    /// See [`crate::Provenance`].
+    pub has_foreign_runs: bool,
     /// From the last heartbeat that it had of the coordinator, and so proof that this one is no older.
     pub echo: Stamp,
 }
@@ -165,7 +167,7 @@ pub struct HoldingsUpdate {
     /// The runs of the manifests that its disk has not yet taken, or has failed to read. These may appear there at any time.
     pub writing: Vec<RunId>,
     /// Those that saved its latest manifest, and those that it has been referred to, so that a new record waits for them
-    /// too. Only a first update names them.
+    /// too. Only a first update names them, and the first after the disk has gained runs.
     pub members: Vec<Address>,
     pub tombstones: TombstoneReport,
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidewarp_checkpoint::{Address, EpochId, Manifest, Parcel, PieceId, RunId, StopReason};
 
 use crate::agent::Writes;
-use crate::{Assignment, BlockingTask, Broadcast, Inquiry, Message, Poll, Refusal, ToAgent};
+use crate::{Assignment, BlockingTask, Broadcast, Message, Poll, Refusal, ToAgent};
 
 /// An agent that spreads a piece has about this much on its way at once.
 const SPREAD_BYTES: usize = 32 << 20;
@@ -51,8 +51,6 @@ pub enum AgentOutput {
         expected: Option<Bytes>,
         new: Bytes,
     },
-    /// Each needs exactly one answer, even if some machines give none.
-    Inquire(Inquiry),
     Answer {
         request: u64,
         result: Result<(), Refusal>,

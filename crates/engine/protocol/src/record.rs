@@ -1,12 +1,12 @@
 //! The one record that a cluster keeps in etcd: who coordinates, the epoch, and what each run has published.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{
-    Address, Cancels, CancelsSeen, CheckpointId, Completeness, Demand, EpochId, HistoryId, Lineage, Machines,
-    Manifest, ManifestSummary, Outcome, RunId, StopReason, Tombstone,
+    Address, Cancels, CancelsSeen, CheckpointId, ClusterId, Completeness, Demand, EpochId, HistoryId,
+    Lineage, Machines, Manifest, ManifestSummary, Outcome, RunId, StopReason, Tombstone,
 };
 use tidewarp_format::{RECORD, Unreadable};
 use tidewarp_model::Time;
@@ -39,12 +39,15 @@ pub struct Record {
     /// The deletions that are not yet on the disks, and a few that are.
     pub deleted: BTreeMap<RunId, Tombstone>,
     pub attempts: Vec<Attempt>,
-    /// How many other deletions there have been. It is all that version 2 adds, so version 1 is written until there is one.
+    /// How many other deletions there have been. Version 2 adds it.
     #[serde(skip)]
     pub tombstones_on_disks: u64,
-    /// Whether most hosts run another build, which may not read version 3. The runs' cancels are then left to the disks.
+    /// Whose it is. Version 4 adds this and the next.
     #[serde(skip)]
-    pub is_for_other_builds: bool,
+    pub cluster: Option<ClusterId>,
+    /// The unlisted machines that have coordinated before the census was taken, which must wait for them too.
+    #[serde(skip)]
+    pub guests: BTreeSet<Address>,
 }
 
 /// A coordinator has taken up a run, which has saved nothing since. If the run ends that process, this is the only trace.
@@ -127,11 +130,21 @@ pub enum NoAnswer {
 }
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
-#[error(
-    "the cluster's {0}. It is left untouched, so there can be no coordinator. Run the build that wrote it, or \
-     delete it and the agents will rebuild it from their disks (see docs/reference/formats.md)"
-)]
-pub struct UnusableRecord(Unreadable);
+pub enum UnusableRecord {
+    #[error(
+        "the cluster's {0}. It is left untouched, so there can be no coordinator. Run the build that wrote it, or \
+         delete it and the agents will rebuild it from their disks (see docs/reference/formats.md)"
+    )]
+    Unreadable(#[from] Unreadable),
+    #[error(
+        "the record under this --etcd-name belongs to another cluster, {0}. It is left untouched, so there can be no \
+         coordinator. Give this cluster an --etcd-name of its own, or if it is that cluster under other hosts, start \
+         all of the first five"
+    )]
+    OfOtherCluster(ClusterId),
+}
+
+type Fields = (Record, u64, BTreeMap<usize, Cancels>, Option<ClusterId>, BTreeSet<Address>);
 
 impl Record {
     /// What an empty register stands for.
@@ -140,36 +153,37 @@ impl Record {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, UnusableRecord> {
-        let restore = |(mut record, tombstones_on_disks, cancels): (Self, _, BTreeMap<usize, Cancels>)| {
-            for (position, cancels) in cancels {
-                record.runs.get_mut(position).into_iter().for_each(|entry| entry.cancels = cancels.clone());
-            }
-            Self { tombstones_on_disks, ..record }
-        };
-        let parts = (RECORD.oldest().unpack(bytes).map(|record| (record, 0, BTreeMap::new())))
+        // Each version adds fields at the end.
+        let earlier = (RECORD.only(1).unpack(bytes).map(|record| (record, 0, BTreeMap::new())))
             .or_else(|_| RECORD.only(2).unpack(bytes).map(|(record, count)| (record, count, BTreeMap::new())))
-            .or_else(|_| RECORD.unpack(bytes));
-        match parts.map(restore) {
+            .or_else(|_| RECORD.only(3).unpack(bytes));
+        if let Ok((record, count, cancels)) = earlier {
+            return Ok(Self::from_fields((record, count, cancels, None, BTreeSet::new())));
+        }
+        match RECORD.unpack(bytes).map(Self::from_fields) {
             // A swap names the old value by encoding it again.
             Ok(record) if record.encode() == bytes => Ok(record),
-            Ok(_) => Err(UnusableRecord(RECORD.undecodable("it has other fields"))),
+            Ok(_) => Err(RECORD.undecodable("it has other fields").into()),
             Err(unreadable) if unreadable.is_version_0() => {
-                Err(UnusableRecord(RECORD.undecodable("it is format 0, or is not Tidewarp's")))
+                Err(RECORD.undecodable("it is format 0, or is not Tidewarp's").into())
             }
-            Err(unreadable) => Err(UnusableRecord(unreadable)),
+            Err(unreadable) => Err(unreadable.into()),
         }
     }
 
-    /// In the oldest version that can say it all.
+    fn from_fields((mut record, tombstones_on_disks, cancels, cluster, guests): Fields) -> Self {
+        for (position, cancels) in cancels {
+            if let Some(entry) = record.runs.get_mut(position) {
+                entry.cancels = cancels;
+            }
+        }
+        Self { tombstones_on_disks, cluster, guests, ..record }
+    }
+
     pub fn encode(&self) -> Bytes {
         let cancels = self.runs.iter().map(|entry| &entry.cancels).enumerate();
-        let cancels: BTreeMap<_, _> =
-            cancels.filter(|(_, it)| !self.is_for_other_builds && **it != Cancels::default()).collect();
-        match (self.tombstones_on_disks, cancels.is_empty()) {
-            (0, true) => RECORD.oldest().pack(self).into(),
-            (count, true) => RECORD.only(2).pack(&(self, count)).into(),
-            (count, false) => RECORD.pack(&(self, count, cancels)).into(),
-        }
+        let cancels: BTreeMap<_, _> = cancels.filter(|(_, it)| **it != Cancels::default()).collect();
+        RECORD.pack(&(self, self.tombstones_on_disks, cancels, self.cluster, &self.guests)).into()
     }
 
     pub fn lineage(&self) -> Lineage {
@@ -254,19 +268,6 @@ impl Entry {
         self.history.run
     }
 
-    /// Whether this record set the run going, and no manifest that was `found` was saved since. If it was written for other
-    /// builds, only such a manifest shows whether that was a resumption, which lifts the cancels, or a submission, which does not.
-    pub(crate) fn may_hide_a_resumption(
-        &self,
-        mut found: impl Iterator<Item = EpochId>,
-        present: Lineage,
-    ) -> bool {
-        self.outcome == Outcome::Running
-            && self.decided_in.lineage == present
-            && self.cancels == Cancels::default()
-            && !found.any(|decided_in| decided_in.lineage == present && decided_in >= self.decided_in)
-    }
-
     pub fn is_queued(&self) -> bool {
         self.outcome == Outcome::Running && self.turn == Turn::Queued
     }
@@ -276,7 +277,7 @@ impl Entry {
         (self.standing != Standing::CatchingUp).then_some(self.gvt)
     }
 
-    /// Its own and those found, which the record may have left out. A run that is going has been resumed since any that the
+    /// Its own and those found. A run that is going has been resumed since any that the
     /// record took.
     pub(crate) fn cancels_with<'a>(
         &self,

@@ -31,8 +31,6 @@ pub const ABDICATION: Duration = ms(2500);
 pub const RESIGNATION: Duration = ms(6000);
 /// How long agents may take to leave a deposed coordinator and challenge the next, or to challenge one again.
 pub const SUCCESSION: Duration = ms(9000);
-/// How long hosts have to show which build they run.
-pub const ROLL_CALL: Duration = ms(1000);
 /// A guest with no coordinator asks the hosts for one this often, while the register gives no answer.
 pub const HAIL: Duration = ms(500);
 /// An agent that has heard no coordinator for this long says that it knows none.
@@ -121,8 +119,6 @@ pub const REST_WHILE_SHORT: Duration = ms(1000);
 pub const RESCUE: Duration = ms(3000);
 /// A run that has lacked something for this long gives its place to those that are queued behind it.
 pub const STANDING_ASIDE: Duration = ms(10_000);
-/// An agent of another build greets the coordinator at least this often, as it keeps trying to reach it.
-pub const GREETINGS: Duration = ms(15_000);
 /// A submission that has not begun after this long must give way, if its room is needed.
 pub const SLOW_SUBMISSION: Duration = ms(10_000);
 /// Added to a run's patience while its recoveries leave out a machine that is alive, or the office is contested.

@@ -1,5 +1,6 @@
 //! The command line. Each subcommand has a file of its own.
 
+mod adopt;
 mod cancel;
 mod completions;
 mod credentials;
@@ -50,6 +51,8 @@ enum Command<C: Commands> {
     Runs(runs::Options),
     /// Frees a finished or stopped run's disk space on every machine of a cluster. This cannot be undone
     Delete(delete::Options),
+    /// Takes in the runs on disks that came from another cluster, or that have no cluster's label
+    Adopt(adopt::Options),
     /// Reads results straight from surviving disks, with no cluster, and lists what is missing
     Salvage(salvage::Options),
     /// Checks saved output against a sequential run, and names the first row that differs
@@ -84,6 +87,7 @@ impl<C: Commands> CommandLine<C> {
             Command::Cancel(options) => cancel::cancel(&options),
             Command::Runs(options) => runs::runs(&options),
             Command::Delete(options) => delete::delete(&options),
+            Command::Adopt(options) => adopt::adopt(&options),
             Command::Salvage(options) => salvage::salvage(&options, &models),
             Command::Verify(options) => match Folder::at(&options.dir) {
                 folder if Chain::is_in(&folder) => verify_chain::verify::<C>(&folder, &models),

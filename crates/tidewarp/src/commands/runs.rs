@@ -1,4 +1,5 @@
 use std::ffi::OsString;
+use std::time::Duration;
 
 use anyhow::anyhow;
 use tidewarp_client::{RunList, RunStatus};
@@ -7,6 +8,9 @@ use crate::distributed::block_on;
 use crate::exit::from_client;
 use crate::options::{AgentsOptions, again_if_agents_end, why_incomplete};
 use crate::progress::say;
+
+/// The list does not wait long for a coordinator, which it does not need.
+const FOREIGN_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -22,8 +26,12 @@ pub struct Options {
 
 pub fn runs(options: &Options) -> anyhow::Result<()> {
     let target = options.target.as_deref();
-    let ask = async || options.agents.reach(target)?.runs().await.map_err(from_client);
-    let RunList { runs, unheard } = block_on(again_if_agents_end(target, ask))?;
+    let ask = async || {
+        let agents = options.agents.reach(target)?;
+        let list = agents.runs().await.map_err(from_client)?;
+        Ok((list, agents.foreign_runs(FOREIGN_PATIENCE).await.unwrap_or_default()))
+    };
+    let (RunList { runs, unheard }, foreign) = block_on(again_if_agents_end(target, ask))?;
     if options.json {
         say(serde_json::to_string_pretty(&runs)?)?;
     } else if runs.is_empty() && unheard.is_none() {
@@ -34,5 +42,6 @@ pub fn runs(options: &Options) -> anyhow::Result<()> {
             say(format!("{run}  {state:8}  {note}").trim_end())?;
         }
     }
+    super::adopt::advice(&foreign).into_iter().for_each(crate::progress::note);
     unheard.map_or(Ok(()), |hosts| Err(anyhow!(why_incomplete(&hosts))))
 }

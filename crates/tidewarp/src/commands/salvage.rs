@@ -1,17 +1,14 @@
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use tidewarp_checkpoint::{
-    CheckpointId, Contents, Manifest, Part, PieceKind, PieceRef, PieceStore, RunId, Storage, Tombstones,
-    positioned,
+    CheckpointId, Contents, Manifest, Part, PieceKind, PieceRef, PieceStore, RunId, positioned,
 };
 use tidewarp_format::SCENARIO;
 use tidewarp_model::{Scenario, Table};
-use tidewarp_node::{
-    Bucket, ClusterId, RealDisk, brought_from, cluster_of, has_brought, tombstones_set_aside,
-};
+use tidewarp_node::{Bucket, SavedFolder};
 use tidewarp_results::{Folder, State, Writer, part_name};
 use tidewarp_rows::Tail;
 
@@ -171,83 +168,70 @@ fn copy_rows(
     Ok(missing)
 }
 
-/// One agent's data folder, or every agent's folder in an object store.
-fn storage_at(path: &Path) -> anyhow::Result<Vec<Box<dyn Storage>>> {
-    if let Some(url) = path.to_str().filter(|path| path.contains("://")) {
-        let buckets = Bucket::open(url)?.of_all_agents()?;
-        anyhow::ensure!(!buckets.is_empty(), "no agent has saved anything there");
-        return Ok(buckets.into_iter().map(|bucket| Box::new(bucket) as _).collect());
-    }
-    path.read_dir()?;
-    Ok(vec![Box::new(RealDisk::inside(path))])
+/// Those in one agent's data folder, or every agent's in an object store.
+fn folders_at(path: &Path) -> anyhow::Result<Vec<SavedFolder>> {
+    let Some(url) = path.to_str().filter(|path| path.contains("://")) else {
+        return Ok(SavedFolder::all_in(path)?);
+    };
+    let folders = SavedFolder::all_in_bucket(&Bucket::open(url)?)?;
+    anyhow::ensure!(!folders.is_empty(), "no agent has saved anything there");
+    Ok(folders)
 }
 
-/// What one disk knows to be deleted, and in which cluster.
-struct Deletions {
-    cluster: Option<ClusterId>,
-    tombstones: Tombstones,
+fn survey(path: &Path) -> anyhow::Result<Vec<(SavedFolder, Contents)>> {
+    let read = |folder: SavedFolder| {
+        folder.deleted_by(folder.owner)?;
+        PieceStore(&*folder.storage).contents().map(|contents| (folder, contents))
+    };
+    Ok(folders_at(path)?.into_iter().map(read).collect::<Result<_, _>>()?)
 }
 
-impl Deletions {
-    /// A disk may have missed a deletion, so they hold for the others too, unless those are another cluster's.
-    fn cover(&self, run: RunId, cluster: Option<ClusterId>) -> bool {
-        self.tombstones.contains(run) && self.cluster.zip(cluster).is_none_or(|(own, other)| own == other)
-    }
-}
-
-fn survey(disk: &dyn Storage) -> anyhow::Result<(Contents, Deletions)> {
-    let store = PieceStore(disk);
-    Ok((store.contents()?, Deletions { cluster: cluster_of(disk)?, tombstones: store.tombstones()? }))
-}
-
-struct Disks(Vec<(Box<dyn Storage>, Contents)>);
+struct Disks(Vec<(SavedFolder, Contents)>);
 
 impl Disks {
     /// Passes over folders that cannot be read, since the rest may be enough.
     fn open(paths: &[PathBuf]) -> anyhow::Result<Self> {
-        let (mut disks, mut deletions) = (Vec::new(), Vec::new());
-        for path in paths {
-            let pass_over =
-                |error: &anyhow::Error| note(format_args!("Passing over {}: {error:#}", path.display()));
-            for disk in storage_at(path).inspect_err(pass_over).unwrap_or_default() {
-                if let Ok((contents, deleted)) = survey(&*disk).inspect_err(pass_over) {
-                    disks.push((disk, contents));
-                    deletions.push(deleted);
-                }
-            }
-        }
-        // The hosts may have changed since, and the disks that know of a deletion may have left its cluster.
-        let clusters = deletions
-            .iter()
-            .zip(&disks)
-            .map(|(it, (_, contents))| it.cluster.unwrap_or(ClusterId::unlabelled(contents.epoch.lineage)));
-        for cluster in clusters.collect::<HashSet<_>>() {
-            let set_aside = disks.iter().filter_map(|(disk, _)| tombstones_set_aside(&**disk, cluster).ok());
-            deletions.extend(set_aside.map(|tombstones| Deletions { cluster: Some(cluster), tombstones }));
-        }
-        for ((_, contents), own) in disks.iter_mut().zip(&deletions) {
-            contents.manifests.retain(|&(run, _)| !deletions.iter().any(|it| it.cover(run, own.cluster)));
-        }
-        if disks.is_empty() {
+        let read = |path: &PathBuf| {
+            survey(path)
+                .inspect_err(|error| note(format_args!("Passing over {}: {error:#}", path.display())))
+                .ok()
+        };
+        let readable = Vec::from_iter(paths.iter().filter_map(read));
+        if readable.is_empty() {
             return Err(Exit::BadInput.because("none of the data folders can be read"));
         }
-        let mut disks = Self(disks);
-        (0..disks.0.len()).for_each(|at| disks.pass_over_brought_deletions(at));
+        let mut disks = Self(readable.into_iter().flatten().collect());
+        disks.pass_over_deleted_runs()?;
         Ok(disks)
     }
 
-    /// Until every host has been heard, the agents have only set those deletions aside.
-    fn pass_over_brought_deletions(&mut self, at: usize) {
-        let (disk, contents) = &self.0[at];
-        let lineages: BTreeSet<_> = contents.manifests.iter().map(|(_, id)| id.epoch.lineage).collect();
-        let mut deleted = BTreeSet::new();
-        for lineage in lineages {
-            for former in brought_from(&**disk, lineage).unwrap_or_default() {
-                let known = self.0.iter().filter_map(|(disk, _)| tombstones_set_aside(&**disk, former).ok());
-                known.for_each(|tombstones| deleted.extend(tombstones.iter().map(|it| (it.run, lineage))));
+    /// A disk may have missed a deletion, so each holds for all the folders of its cluster. One with no label may be any's.
+    fn pass_over_deleted_runs(&mut self) -> anyhow::Result<()> {
+        let (mut owners, mut deleted) = (BTreeSet::new(), BTreeSet::new());
+        for (folder, contents) in &self.0 {
+            owners.extend(contents.manifests.iter().map(|(_, id)| folder.owner_of(id.epoch.lineage)));
+            owners.insert(folder.owner);
+        }
+        for (folder, _) in &self.0 {
+            for &owner in &owners {
+                deleted.extend(
+                    folder.deleted_by(owner)?.iter().flat_map(|it| [(owner, it.run), (None, it.run)]),
+                );
             }
         }
-        self.0[at].1.manifests.retain(|&(run, id)| !deleted.contains(&(run, id.epoch.lineage)));
+        for (folder, contents) in &mut self.0 {
+            contents
+                .manifests
+                .retain(|&(run, id)| !deleted.contains(&(folder.owner_of(id.epoch.lineage), run)));
+        }
+        Ok(())
+    }
+
+    /// Two clusters may each have a run with one id. The one that is meant is that which more of these disks have served.
+    fn folders_of_its_cluster(&self, manifest: &Manifest) -> usize {
+        let holders = self.0.iter().filter(|(_, it)| it.manifests.contains(&(manifest.run(), manifest.id)));
+        let owners = holders.map(|(folder, _)| folder.owner_of(manifest.id.epoch.lineage));
+        owners.map(|owner| self.0.iter().filter(|(it, _)| it.owner == owner).count()).max().unwrap_or(0)
     }
 
     /// At least one, with the furthest first. Even one that was never published is true, since everything below a GVT is,
@@ -279,7 +263,7 @@ impl Disks {
         let mut manifests: Vec<_> =
             listed.iter().filter(|(_, other)| Some(*other) == run).filter_map(read).collect();
         manifests.sort_by_key(|manifest| Reverse((manifest.gvt, manifest.id)));
-        let chosen = manifests.iter().find(|manifest| self.is_at_home(manifest)).or(manifests.first());
+        let chosen = manifests.iter().min_by_key(|manifest| Reverse(self.folders_of_its_cluster(manifest)));
         let Some(scenario) = chosen.map(|manifest| manifest.scenario.id.hash) else {
             let none = "these folders hold no intact manifest of the run, so nothing can be salvaged";
             return Err(Exit::Stopped.because(doubts.beside(None).unwrap_or(none.into())));
@@ -288,16 +272,9 @@ impl Disks {
         Ok(manifests)
     }
 
-    /// A disk may have brought another cluster's run with the same id.
-    fn is_at_home(&self, manifest: &Manifest) -> bool {
-        let mut holders =
-            self.0.iter().filter(|(_, it)| it.manifests.contains(&(manifest.run(), manifest.id)));
-        holders.any(|(disk, _)| has_brought(&**disk, manifest).is_ok_and(|is_brought| !is_brought))
-    }
-
     fn manifest(&self, run: RunId, id: CheckpointId, doubts: &mut Doubts) -> Option<Manifest> {
         let holders = self.0.iter().filter(|(_, contents)| contents.manifests.contains(&(run, id)));
-        let copies = holders.map(|(disk, _)| PieceStore(&**disk).manifest(run, id));
+        let copies = holders.map(|(disk, _)| PieceStore(&*disk.storage).manifest(run, id));
         doubts.first_intact(tidewarp_checkpoint::FileId::Manifest(run, id), copies)
     }
 
@@ -367,7 +344,7 @@ impl Disks {
     fn piece(&self, piece: &PieceRef, doubts: &mut Doubts) -> Option<Bytes> {
         let copies = self.0.iter().flat_map(|(disk, contents)| {
             let ids = contents.pieces.iter().filter(|id| id.hash == piece.id.hash);
-            ids.map(|&id| PieceStore(&**disk).piece(id))
+            ids.map(|&id| PieceStore(&*disk.storage).piece(id))
         });
         doubts.first_intact(piece.id, copies)
     }

@@ -95,7 +95,6 @@ impl World<'_> {
                 AgentOutput::Ports(epoch, ports) => self.give_ports(life.machine, epoch, ports),
                 AgentOutput::Poll(epoch, poll) => self.poll_workers(life.machine, epoch, poll),
                 AgentOutput::StopWorkers { epoch, .. } => self.stop_workers(life.machine, Some(epoch), true),
-                AgentOutput::Inquire(_) => unreachable!("no disk has served another cluster"),
                 AgentOutput::TryWorker => self.try_worker(life),
                 AgentOutput::LookAtWorkers(epoch) => self.look_at_workers(life, epoch),
                 AgentOutput::OpenRelayPort(epoch) => {

@@ -46,8 +46,6 @@ pub struct Machine {
     pub writes_hang_until: Duration,
     pub other_build: u64,
     pub other_build_until: Duration,
-    /// When an agent of that build was last seen to run here.
-    pub other_build_seen_at: Option<Duration>,
     pub full_until: Duration,
     /// The failures that its reads meet, and until when.
     pub read_errors: (ReadErrors, Duration),
@@ -133,6 +131,8 @@ impl World<'_> {
             cores: self.plan.cluster.cores,
             zone: self.plan.zone_of(id).map(|zone| zone.to_string().into()),
             machine_timeout: MEMBER_SILENCE,
+            cluster: None,
+            clock_origin: self.now,
             is_voter: id < VOTERS && self.plan.cluster.machines > VOTERS,
             memory_bytes: self.plan.cluster.memory_bytes,
             budget_bytes: self.script.agent_budget(),

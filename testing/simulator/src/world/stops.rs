@@ -23,11 +23,12 @@ impl World<'_> {
     pub(super) fn judge_stop(&mut self, coordinator: MachineId, run: RunId, reason: &StopReason) {
         let subject = &self.plan.subject;
         // A coordinator that is in trouble itself cannot tell what the rest lack. But it must leave the run to them if they
-        // lack nothing.
+        // lack nothing, unless an operator has mixed builds.
         let is_alone = !self.is_sound(&self.machines[coordinator]);
         let (lacks_machines, lacks_a_piece) =
             (self.sound_machines().count() < *self.copies_of(run).end(), self.lacks_a_piece(run));
-        let may_be_wrong = is_alone && (lacks_machines || lacks_a_piece);
+        let is_of_other_build = self.machines[coordinator].runs_other_build();
+        let may_be_wrong = is_of_other_build || is_alone && (lacks_machines || lacks_a_piece);
         let (stop, is_true) = match reason {
             StopReason::Cancelled(note) => {
                 let was_asked = self.checker.cancelled.contains(&run) || run.0 <= self.plan.earlier_runs;
@@ -52,8 +53,7 @@ impl World<'_> {
             StopReason::TooFewMachines { .. } => {
                 let saved_at = self.checker.advanced_at.get(&run).copied().unwrap_or_default();
                 let has_waited = self.now >= saved_at + self.plan.settings.patience;
-                let is_short = lacks_machines || may_be_wrong || self.is_ruling_build_short(coordinator, run);
-                (Stop::TooFewMachines, has_waited && is_short)
+                (Stop::TooFewMachines, has_waited && (lacks_machines || may_be_wrong))
             }
             StopReason::NoHost { .. } => {
                 let mut hosts = self.machines[..self.plan.cluster.machines].iter();
@@ -64,11 +64,7 @@ impl World<'_> {
                 (Stop::TooFewMachines, self.machines.iter().any(was_full) && (lacks_machines || may_be_wrong))
             }
             StopReason::MissingPieces { .. } | StopReason::MissingManifest { .. } => {
-                let is_out_of_reach = self.ruling_build(coordinator).is_some_and(|machines| {
-                    let is_held = |name: String| machines.iter().any(|it| it.disk.holds(&name));
-                    !self.late_enough(run).any(|it| is_whole(it, is_held))
-                });
-                (Stop::MissingPieces, lacks_a_piece || may_be_wrong || is_out_of_reach)
+                (Stop::MissingPieces, lacks_a_piece || may_be_wrong)
             }
             StopReason::RepeatedFailures { .. } => {
                 // Workers die with their agent, and cannot work without their files or their relay.
@@ -79,9 +75,7 @@ impl World<'_> {
                 };
                 (Stop::RepeatedFailures, self.machines.iter().any(crashes) && !self.can_go_on(run))
             }
-            StopReason::OtherBuild if self.machines[coordinator].runs_other_build() => {
-                (Stop::OtherBuild, !self.is_usual_build_ahead())
-            }
+            StopReason::OtherBuild if is_of_other_build => (Stop::OtherBuild, true),
             StopReason::OtherBuild => {
                 (Stop::OtherBuild, self.is_saved_by_other_build(run) || self.needs_other_build(run))
             }

@@ -2,6 +2,7 @@
 
 use std::panic::catch_unwind;
 use std::path::Path;
+use std::sync::Mutex;
 
 use tidewarp_simulator::Case;
 
@@ -26,11 +27,17 @@ fn check(file: &Path) -> Result<(), String> {
 fn every_kept_case_takes_its_path_and_keeps_the_promises() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("cases");
     let files: Vec<_> = folder.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
-    let failures: Vec<_> = std::thread::scope(|scope| {
-        let threads: Vec<_> = files.iter().map(|file| (file, scope.spawn(|| check(file)))).collect();
-        let results = threads.into_iter().map(|(file, thread)| (file.display(), thread.join().unwrap()));
-        results.filter_map(|(file, result)| Some(format!("{file}: {}", result.err()?))).collect()
-    });
+    let (unchecked, failures) = (Mutex::new(files.iter()), Mutex::new(Vec::new()));
+    let take = || unchecked.lock().unwrap().next();
+    let work = || {
+        while let Some(file) = take() {
+            let failure = check(file).err().map(|why| format!("{}: {why}", file.display()));
+            failures.lock().unwrap().extend(failure);
+        }
+    };
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    std::thread::scope(|scope| (0..cores).for_each(|_| _ = scope.spawn(work)));
+    let failures = failures.into_inner().unwrap();
     assert!(
         !files.is_empty() && failures.is_empty(),
         "{}\nreplay with: cargo run -p tidewarp-simulator -- --case FILE",

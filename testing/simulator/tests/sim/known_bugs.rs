@@ -17,13 +17,6 @@ fn a_coordinator_that_hears_few_hosts_keeps_to_its_patience_while_the_register_f
 }
 
 #[test]
-#[should_panic(expected = "stopped for a reason that is not so")]
-fn a_build_that_ties_waits_for_the_other_to_get_over_a_fault() {
-    let case = Case::parse(include_str!("../../open-cases/tied-build-has-had-its-turn.ron")).unwrap();
-    (1..32).for_each(|attempt| _ = case.attempt(attempt, false));
-}
-
-#[test]
 #[should_panic(expected = "failed again and again")]
 fn a_new_fault_that_follows_a_cure_is_given_its_own_tries() {
     Case::parse(include_str!("../../open-cases/new-fault-follows-a-cure.ron")).unwrap().attempt(0, false);
@@ -36,15 +29,9 @@ fn a_run_keeps_its_fit_machines_while_relays_are_filtered() {
 }
 
 #[test]
-#[should_panic(expected = "a list omits run")]
-fn an_incomplete_list_names_a_guest_that_has_held_office() {
-    Case::parse(include_str!("../../open-cases/list-does-not-name-a-guest.ron")).unwrap().attempt(0, false);
-}
-
-#[test]
 #[should_panic(expected = "waits for a fault to end")]
 fn a_run_goes_on_without_a_coordinator_whose_network_is_slow() {
     Case::parse(include_str!("../../open-cases/slow-coordinator-stalls-a-run.ron"))
         .unwrap()
-        .attempt(0, false);
+        .attempt(3722, false);
 }

@@ -32,6 +32,7 @@ pub fn manifest(sequence: u32, gvt: Time, parts: &[u64]) -> Manifest {
         decided_in: Default::default(),
         gvt,
         is_catching_up: false,
+        submitted_at_ms: 0,
         saved_under: Vec::new(),
         restated_from: None,
         cancellation: None,

@@ -19,7 +19,6 @@ use super::builders::Builders;
 use super::handle::{Event, Handle, MOST_EVENTS};
 use super::links::Links;
 use super::workers::{Workers, trial};
-use crate::http::Server;
 use crate::os::SharedStorage;
 use crate::os::host_sample::thread_cpu_ns;
 use crate::os::spool::RealSpool;
@@ -34,7 +33,6 @@ pub(crate) struct Io {
     pub workers: Workers,
     pub builders: Arc<Builders>,
     pub register: Register,
-    pub server: Arc<Server>,
     pub disk: SharedStorage,
     pub catalog: Catalog,
     /// Its blocking threads do the tasks and nothing else.
@@ -181,7 +179,6 @@ impl Driver {
                         })
                     });
                 }
-                AgentOutput::Inquire(inquiry) => drop(io.transfer.spawn(io.server.clone().inquire(inquiry))),
                 AgentOutput::Answer { request, result } => {
                     if let Some(answer) = self.unanswered.remove(&request) {
                         answer.send(result).ok();

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::Address;
+use tidewarp_checkpoint::{Address, ClusterId};
 use tidewarp_credentials::Credentials;
 use tidewarp_format::{AGENT_GREETING, Unreadable};
 use tidewarp_protocol::{AgentInput, Message};
@@ -20,7 +20,6 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
-use super::ClusterId;
 use super::handle::Handle;
 use crate::transport::framing::{self, LARGEST_GREETING};
 use crate::transport::unauthenticated::Admission;
@@ -29,8 +28,6 @@ use crate::transport::{net, parcels};
 const MOST_QUEUED: usize = 16_384;
 /// Small messages that are queued together share a write, up to about one TLS record.
 const BATCH_BYTES: usize = 16 << 10;
-/// Stands for any build whose greeting this one cannot read.
-const UNKNOWN_BUILD: u64 = 0;
 const FIRST_BACK_OFF: Duration = Duration::from_millis(5);
 const LONGEST_BACK_OFF: Duration = Duration::from_millis(160);
 const LONGEST_HANDSHAKE: Duration = Duration::from_secs(5);
@@ -61,9 +58,7 @@ pub(crate) struct Greeting {
     pub address: Address,
     pub incarnation: u64,
     pub build: u64,
-    /// Earlier builds name none.
-    #[serde(default)]
-    pub cluster: Option<ClusterId>,
+    pub cluster: ClusterId,
 }
 
 impl Greeting {
@@ -177,11 +172,7 @@ impl Links {
                     return links.me.send(&mut stream).await;
                 }
             };
-            if links.is_of_other_cluster(&greeting) {
-                return links.me.send(&mut stream).await;
-            }
-            if greeting.build != links.me.build {
-                links.report_other_build(&greeting.address, greeting.build).await;
+            if !links.can_work_with(&greeting) {
                 return links.me.send(&mut stream).await;
             }
             admission.admit();
@@ -202,22 +193,19 @@ impl Links {
         task.join_next().await.transpose()?.unwrap_or(Ok(()))
     }
 
-    /// The state machine is told nothing of such an agent, not even of its build.
-    fn is_of_other_cluster(&self, greeting: &Greeting) -> bool {
-        let is_other = greeting.cluster.is_some() && greeting.cluster != self.me.cluster;
-        if is_other {
+    /// To the state machine, an agent of another cluster or another build is simply down.
+    fn can_work_with(&self, greeting: &Greeting) -> bool {
+        let peer = &greeting.address;
+        if greeting.cluster != self.me.cluster {
             self.warned_of_cluster.call_once(|| {
-                tracing::warn!(peer = %greeting.address, "an agent is of another cluster: its first five hosts or its etcd differ")
+                tracing::warn!(%peer, "an agent is of another cluster: its first five hosts or its etcd differ")
             });
+        } else if greeting.build != self.me.build {
+            self.warned_of_build.call_once(
+                || tracing::warn!(%peer, "an agent runs another build, and cannot work with this one"),
+            );
         }
-        is_other
-    }
-
-    async fn report_other_build(&self, peer: &Address, build: u64) {
-        self.warned_of_build.call_once(
-            || tracing::warn!(%peer, "an agent runs another build, and cannot work with this one"),
-        );
-        self.agent.tell(AgentInput::OtherBuild { peer: peer.clone(), build }).await;
+        (greeting.cluster, greeting.build) == (self.me.cluster, self.me.build)
     }
 
     /// A break is not reported from here: the sender learns of it, and so does our own link if the sender died.
@@ -274,15 +262,8 @@ impl Outbound {
             let mut stream = self.links.connector.connect(tidewarp_credentials::node_name(), socket).await?;
             self.links.me.send(&mut stream).await?;
             let greeting = match Greeting::receive(&mut stream).await? {
-                Ok(greeting) if self.links.is_of_other_cluster(&greeting) => {
-                    return Err(io::Error::other("the peer is of another cluster"));
-                }
-                Ok(greeting) if greeting.build == self.links.me.build => greeting,
-                other => {
-                    let build = other.map_or(UNKNOWN_BUILD, |greeting| greeting.build);
-                    self.links.report_other_build(&self.peer, build).await;
-                    return Err(io::Error::other("the peer runs another build"));
-                }
+                Ok(greeting) if self.links.can_work_with(&greeting) => greeting,
+                _ => return Err(io::Error::other("the peer is of another cluster or another build")),
             };
             // One machine under two names must not pass for two copies.
             if greeting.address != self.peer {

@@ -1,13 +1,10 @@
 //! What the agent's state machine acts through: its links to other agents, its workers and the register.
 
-pub(crate) mod brought_runs;
 mod builders;
-mod cluster_id;
 mod coordination;
 mod driver;
 mod handle;
 mod links;
-pub(crate) mod moved_disk;
 mod options;
 mod recent_parts;
 mod workers;
@@ -15,8 +12,6 @@ mod workers;
 pub(crate) use workers::trial::stand_trial;
 
 pub(crate) use builders::Builders;
-pub use cluster_id::ClusterId;
-pub(crate) use cluster_id::FIRST_HOSTS;
 pub(crate) use coordination::Coordination;
 pub(crate) use driver::{Driver, Io};
 pub(crate) use handle::Handle;

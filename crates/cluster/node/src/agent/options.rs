@@ -5,10 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use tidewarp_checkpoint::Address;
+use tidewarp_checkpoint::{Address, ClusterId};
 use tidewarp_protocol::{MACHINE_SILENCE, MEMBER_SILENCE};
 
-use super::ClusterId;
 use crate::transport::net;
 
 /// An agent's own memory, unless it is given more.

@@ -42,7 +42,6 @@ pub(super) async fn submit(
 ) -> Result<Response, Failure> {
     let first_tried_under =
         first_try.lineage.map(|text| text.parse()).transpose().map_err(Failure::bad_input)?;
-    api.refuse_if_held_back(run).await?;
     // A large one is held only once: as it came until this agent is found to coordinate, and decoded from then on.
     let is_large = request.body.len() > LARGE_SUBMISSION;
     if is_large && let Some(response) = search(&request, || api.pass_on(&request)).await {

@@ -15,7 +15,10 @@ const INTERVAL: Duration = Duration::from_secs(10);
 impl Api {
     pub(super) async fn look_for_leftovers(&self) {
         loop {
-            let scenarios = self.on_disk(scenarios_without_manifests).await.unwrap_or_default();
+            let disk = self.context.disk.clone();
+            let search =
+                tokio::task::spawn_blocking(move || scenarios_without_manifests(&*disk).unwrap_or_default());
+            let scenarios = search.await.unwrap_or_default();
             if !scenarios.is_empty()
                 && let Ok(record) = self.record().await
             {

@@ -1,13 +1,14 @@
 //! The HTTP API, as `docs/reference/http.md` describes it.
 
+mod adoption;
 mod answering;
 mod budget;
-mod clusters;
 mod commands;
 mod failure;
 mod ipc;
 mod leftovers;
 mod metrics;
+mod parentage;
 mod peers;
 mod pieces;
 mod published;
@@ -19,7 +20,6 @@ mod watching;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use crate::os::SharedStorage;
 use axum::Router;
@@ -36,15 +36,20 @@ use tidewarp_format::Unreadable;
 use tokio::runtime::Handle as Runtime;
 
 use self::failure::Failure;
+pub(crate) use self::parentage::provenance;
 use self::server::ConnectionHandle;
 pub(crate) use self::server::Server;
 use crate::agent::{Coordination, Handle, Identity};
+use crate::saved::Home;
+use tidewarp_api::CLUSTER_HEADER;
 
 /// What the API is given by its agent.
 pub(crate) struct Context {
     pub identity: Identity,
     pub agent: Handle,
     pub disk: SharedStorage,
+    /// The same disk, unless the agent is a local run's.
+    pub home: Option<Arc<Home>>,
     /// Runs on that disk that were saved in a format which this build does not serve.
     pub unreadable_runs: BTreeMap<RunId, Unreadable>,
     pub coordination: Coordination,
@@ -64,10 +69,6 @@ struct Api {
     published: published::Memory,
     encoded_parts: stream::Cache,
     open_streams: Gauge,
-    /// Whether the disk has been found to have come alone from another cluster, even if it cannot note that.
-    has_stray_disk: AtomicBool,
-    /// The deletions that the disk has brought, until it is known which of them hold here.
-    held_back: tokio::sync::watch::Sender<tidewarp_checkpoint::Tombstones>,
 }
 
 type Shared = State<Arc<Api>>;
@@ -81,8 +82,6 @@ impl Api {
             encoded_parts: stream::cache(budget.cache_bytes),
             budget,
             open_streams: Gauge::default(),
-            has_stray_disk: AtomicBool::new(false),
-            held_back: Default::default(),
             context,
         })
     }
@@ -108,15 +107,17 @@ fn router(api: Arc<Api>) -> Router {
         .route("/runs/{run}/trace", get(watching::trace))
         .route("/runs/{run}/timeline", get(watching::timeline))
         .route("/pieces/{name}", get(pieces::serve))
-        .route("/tombstones/{cluster}", get(clusters::tombstones_set_aside))
-        .route("/origin", get(clusters::origin))
-        .route("/native/{cluster}", get(clusters::is_native))
+        .route("/foreign", get(adoption::list))
+        .route("/foreign/{from}/adopt", post(adoption::adopt))
+        .route("/disk/origin", get(parentage::origin))
+        .route("/disk/foreign", get(parentage::portions))
+        .route("/disk/adopt", post(adoption::obey))
         .route("/agent", get(watching::agent))
         .route("/metrics", get(metrics::scrape))
         .fallback(async || Failure::not_found("there is no such path"))
         .layer(middleware::from_fn_with_state(api.clone(), answering::blame_full_etcd))
         .layer(middleware::from_fn_with_state(api.clone(), answering::count))
-        .layer(middleware::from_fn_with_state(api.clone(), clusters::demand_own))
+        .layer(middleware::from_fn_with_state(api.clone(), demand_own_cluster))
         .layer(middleware::from_fn_with_state(api.clone(), demand_token));
     // These tell nothing of any run, and so need no token.
     let open = Router::new().route("/health", get(watching::health)).route("/live", get(watching::live_page));
@@ -133,6 +134,18 @@ async fn demand_token(State(api): Shared, request: Request, next: Next) -> Respo
     }
     let headers = [(header::WWW_AUTHENTICATE, "Bearer")];
     (headers, Failure::new(StatusCode::UNAUTHORIZED, "the token is missing or wrong")).into_response()
+}
+
+/// A request that names another cluster was meant for an agent that had this address before.
+async fn demand_own_cluster(State(api): Shared, request: Request, next: Next) -> Response {
+    let own = HeaderValue::try_from(api.context.identity.cluster.to_string()).expect("it is hexadecimal");
+    let mut response = if request.headers().get(CLUSTER_HEADER).is_some_and(|named| *named != own) {
+        Failure::unsure("this agent is of another cluster").into_response()
+    } else {
+        next.run(request).await
+    };
+    response.headers_mut().insert(CLUSTER_HEADER, own);
+    response
 }
 
 /// The run that a request's path names.

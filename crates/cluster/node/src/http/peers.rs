@@ -78,6 +78,10 @@ impl axum::extract::FromRequest<Arc<Api>> for BufferedRequest {
 }
 
 impl BufferedRequest {
+    fn new(method: Method, uri: Uri, body: Bytes) -> Self {
+        Self { method, uri, headers: HeaderMap::new(), body, is_spent: false, _room: None }
+    }
+
     pub(super) fn was_passed_on(&self) -> bool {
         self.headers.contains_key(PASSED_ON)
     }
@@ -133,6 +137,22 @@ impl Api {
         }
     }
 
+    pub(super) async fn post_to(
+        &self,
+        agent: &Address,
+        path: &'static str,
+        body: &impl serde::Serialize,
+    ) -> Result<(), Failure> {
+        let body = serde_json::to_vec(body).expect("plain data always encodes").into();
+        let request = BufferedRequest::new(Method::POST, Uri::from_static(path), body);
+        let problem = match self.ask(&self.pools.passing_on, agent, &request).await {
+            Ok(answer) if answer.status().is_success() => return Ok(()),
+            Ok(answer) => String::from_utf8_lossy(answer.body()).into_owned(),
+            Err(error) => error.root_cause().to_string(),
+        };
+        Err(Failure::unsure(format!("{agent}: {problem}")))
+    }
+
     /// Gets `path` from the first of these agents whose answer passes `check`.
     pub(super) async fn fetch_from_any<T>(
         &self,
@@ -178,14 +198,7 @@ impl Api {
         path: &str,
         take: impl Fn(reqwest::Response) -> Taking + Sync,
     ) -> Option<T> {
-        let request = BufferedRequest {
-            method: Method::GET,
-            uri: path.parse().ok()?,
-            headers: HeaderMap::new(),
-            body: Bytes::new(),
-            is_spent: false,
-            _room: None,
-        };
+        let request = BufferedRequest::new(Method::GET, path.parse().ok()?, Bytes::new());
         let (request, take) = (&request, &take);
         let mut untried = agents.into_iter().filter(|agent| *agent != self.context.identity.address);
         let mut asked = futures_util::stream::FuturesUnordered::new();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use moka::future::Cache;
 use tidewarp_checkpoint::{Address, CheckpointId, Manifest, Outcome, PieceStore, RunId};
 use tidewarp_format::MANIFEST;
-use tidewarp_protocol::{Entry, Holders, NoAnswer, Record, RunList};
+use tidewarp_protocol::{Entry, Holders, NoAnswer, Record, RunList, UnusableRecord};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -112,7 +112,12 @@ impl Api {
             .map_err(Failure::unsure)?;
         let bytes = read.map_err(|error| Failure::unsure(self.context.coordination.explain(error)))?;
         let bytes = bytes.ok_or_else(|| Failure::unsure("the cluster has no record yet"))?;
-        Record::decode(&bytes).map_err(Failure::unsure)
+        let record = Record::decode(&bytes).map_err(Failure::unsure)?;
+        match record.cluster {
+            _ if self.context.local || record.cluster == Some(self.context.identity.cluster) => Ok(record),
+            Some(owner) => Err(Failure::unsure(UnusableRecord::OfOtherCluster(owner))),
+            None => Err(Failure::unsure("the cluster has yet to take over its record")),
+        }
     }
 
     pub(super) async fn manifest(&self, run: RunId, id: CheckpointId) -> Result<Arc<Manifest>, Absence> {

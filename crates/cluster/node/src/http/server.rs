@@ -8,7 +8,6 @@ use axum::Router;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use tidewarp_protocol::Inquiry;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
@@ -17,7 +16,6 @@ use tokio_rustls::TlsAcceptor;
 use super::budget::{Connection, Connections};
 use super::socket::Socket;
 use super::{Api, Context};
-use crate::agent::moved_disk::{Origin, Past};
 use crate::os::courtesy;
 use crate::transport::unauthenticated::Admission;
 
@@ -83,20 +81,12 @@ impl Server {
         tokio::time::timeout(LONGEST_DRAIN, wait).await.ok();
     }
 
-    pub(crate) async fn inquire(self: Arc<Self>, inquiry: Inquiry) {
-        self.api.inquire(inquiry).await;
-    }
-
     pub(crate) async fn look_for_leftovers(self: Arc<Self>) {
         self.api.look_for_leftovers().await;
     }
 
-    pub(crate) async fn settle_brought_runs(self: Arc<Self>) {
-        self.api.settle_brought_runs().await;
-    }
-
-    pub(crate) async fn inherit_deletions(self: Arc<Self>, origin: Origin, past: Past) {
-        self.api.inherit_deletions(origin, past).await;
+    pub(crate) async fn look_for_parent(self: Arc<Self>) {
+        self.api.look_for_parent().await;
     }
 
     pub(crate) async fn serve(&self, socket: TcpStream, admission: Arc<Admission>) -> io::Result<()> {

@@ -103,6 +103,18 @@ impl Bucket {
         Ok(folders.into_iter().map(|folder| Self { folder, ..self.clone() }).collect())
     }
 
+    /// The last part of its path.
+    pub(crate) fn name(&self) -> &str {
+        self.folder.filename().unwrap_or_default()
+    }
+
+    /// Has the store copy those of the files that this folder lacks.
+    pub(crate) fn copy_from(&self, source: &Self, names: &[String]) -> io::Result<()> {
+        let present = std::collections::BTreeSet::from_iter(self.list()?);
+        let mut missing = names.iter().filter(|&name| !present.contains(name));
+        missing.try_for_each(|name| self.wait(self.store.copy(&source.path(name), &self.path(name))))
+    }
+
     fn path(&self, name: &str) -> Path {
         self.folder.clone().join(name)
     }

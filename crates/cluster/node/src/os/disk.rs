@@ -30,9 +30,29 @@ pub struct RealDisk {
 }
 
 impl RealDisk {
+    pub(crate) const FOLDER: &str = "saved";
+
     /// The folder under an agent's data folder that holds its checkpoints.
     pub fn inside(data: impl Into<PathBuf>) -> Self {
-        Self { folder: data.into().join("saved"), seen: Arc::default() }
+        Self::at(data.into().join(Self::FOLDER))
+    }
+
+    pub(crate) fn at(folder: PathBuf) -> Self {
+        Self { folder, seen: Arc::default() }
+    }
+
+    /// Takes in those of the files that it lacks. They are copied only where the file system has no hard links.
+    pub(crate) fn link_from(&self, source: &Self, names: &[String]) -> io::Result<()> {
+        self.create()?;
+        for name in names {
+            match fs::hard_link(source.folder.join(name), self.folder.join(name)) {
+                Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
+                    tidewarp_checkpoint::Storage::put(self, name, &source.read(name)?)?
+                }
+                _ => {}
+            }
+        }
+        File::open(&self.folder)?.sync_all()
     }
 
     fn create(&self) -> io::Result<()> {

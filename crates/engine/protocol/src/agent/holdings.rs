@@ -3,21 +3,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewarp_checkpoint::{
-    Address, CheckpointId, DiskSummary, EpochId, FileId, Flaws, HistoryId, Manifest, ManifestSummary,
-    PieceId, Referral, RunId, Share,
+    Address, CheckpointId, DiskSummary, EpochId, FileId, Flaws, Manifest, ManifestSummary, PieceId, Referral,
+    RunId, Share,
 };
 
 use crate::tombstone_news::TombstoneReport;
-use crate::{Brought, Entry, HeldManifest, HoldingsUpdate, Record, RunHoldings};
+use crate::{Entry, HeldManifest, HoldingsUpdate, Record, RunHoldings};
 
 pub struct Holdings {
     machine: Address,
     runs: BTreeMap<RunId, Run>,
-    brought: Brought,
     /// The latest manifest, and the members that saved it.
     latest: (CheckpointId, Vec<Address>),
     /// Rises with every change, so that a heartbeat need carry only what the coordinator lacks.
     version: u64,
+    /// The version at which it last took in a disk, or a part of one.
+    stocked_at: u64,
 }
 
 #[derive(Default)]
@@ -58,12 +59,9 @@ impl Run {
         share.files.iter().copied().find(|file| self.bad.contains(file))
     }
 
-    fn describe(&self, brought: &Brought) -> RunHoldings {
+    fn describe(&self) -> RunHoldings {
         let describe = |share: &Share| HeldManifest {
-            summary: ManifestSummary {
-                brought_from: brought.origins(&share.manifest),
-                ..share.manifest.clone()
-            },
+            summary: share.manifest.clone(),
             copysets: share.copysets,
             own_copysets: self.bad_file_of(share).map_or(share.own_copysets.clone(), |_| BTreeSet::new()),
         };
@@ -74,39 +72,27 @@ impl Run {
 
 impl Holdings {
     pub fn new(machine: Address, disk: DiskSummary) -> Self {
-        let DiskSummary { shares, latest, in_doubt, referrals, unreadable, .. } = disk;
-        let mut holdings = Self {
-            machine,
-            runs: BTreeMap::new(),
-            brought: Brought::default(),
-            latest: Default::default(),
-            version: 1,
-        };
-        latest.iter().for_each(|manifest| holdings.note_members(manifest));
-        shares.into_iter().for_each(|share| holdings.change(share.manifest.history.run).shares.push(share));
-        in_doubt.into_iter().for_each(|file| _ = holdings.change(file.run()).in_doubt.insert(file));
-        referrals.into_iter().for_each(|referral| holdings.add_referral(referral));
-        unreadable.into_iter().for_each(|run| holdings.change(run).is_unreadable = true);
+        let mut holdings =
+            Self { machine, runs: BTreeMap::new(), latest: Default::default(), version: 0, stocked_at: 0 };
+        holdings.take_in(disk);
         holdings
     }
 
-    pub fn set_brought(&mut self, brought: Brought) {
-        (self.brought, self.version) = (brought, self.version + 1);
-        self.runs.values_mut().for_each(|run| run.changed_at = self.version);
-    }
-
-    /// Whether the disk brought all that it has of the run.
-    pub fn has_brought(&self, run: RunId) -> bool {
-        self.manifests(run).all(|manifest| self.brought.origins(manifest).is_some())
-    }
-
-    /// Those here whose ids are other runs' in the record.
-    pub fn shadowed(&self, record: &Record) -> BTreeSet<HistoryId> {
-        let others = |entry: &Entry| {
-            let entered = entry.history;
-            self.manifests(entered.run).map(|manifest| manifest.history).filter(move |&held| held != entered)
-        };
-        record.runs.iter().flat_map(others).collect()
+    pub fn take_in(&mut self, disk: DiskSummary) {
+        let DiskSummary { shares, latest, in_doubt, referrals, unreadable, .. } = disk;
+        latest.iter().for_each(|manifest| self.note_members(manifest));
+        for share in shares {
+            let run = self.change(share.manifest.history.run);
+            // A run that it knew may have gained pieces that a repair has looked for in vain.
+            run.losses += u32::from(!run.shares.is_empty());
+            run.shares.retain(|known| known.manifest.id != share.manifest.id);
+            run.shares.push(share);
+        }
+        in_doubt.into_iter().for_each(|file| _ = self.change(file.run()).in_doubt.insert(file));
+        referrals.into_iter().for_each(|referral| self.add_referral(referral));
+        unreadable.into_iter().for_each(|run| self.change(run).is_unreadable = true);
+        self.version += 1;
+        self.stocked_at = self.version;
     }
 
     /// For a run that has been deleted, which the coordinator forgets by itself.
@@ -121,8 +107,8 @@ impl Holdings {
         tombstones: TombstoneReport,
     ) -> HoldingsUpdate {
         let changed = self.runs.iter().filter(|(_, run)| run.changed_at > version);
-        let runs = changed.map(|(&id, run)| (id, run.describe(&self.brought))).collect();
-        let members = if version == 0 { self.others_to_await() } else { Vec::new() };
+        let runs = changed.map(|(&id, run)| (id, run.describe())).collect();
+        let members = if version < self.stocked_at { self.others_to_await() } else { Vec::new() };
         writing.extend(
             self.files_in_doubt().filter(|file| matches!(file, FileId::Manifest(..))).map(FileId::run),
         );

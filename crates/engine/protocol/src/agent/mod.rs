@@ -1,6 +1,5 @@
 //! An agent: one for each machine. It supervises workers, keeps pieces, and may be elected to coordinate.
 
-mod builds;
 mod copier;
 mod deleter;
 mod disk_health;
@@ -22,10 +21,9 @@ pub(crate) use parts::Merge;
 pub use vigil::Usage;
 pub(crate) use writes::Writes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use builds::Builds;
 use bytes::Bytes;
 use deleter::Deleter;
 use disk_health::DiskHealth;
@@ -35,9 +33,7 @@ use holdings::Holdings;
 use member::Member;
 use prober::Prober;
 use scrubber::Scrubber;
-use tidewarp_checkpoint::{
-    Address, DiskSummary, EpochId, FileId, HistoryId, PieceId, PieceKind, RunId, Tombstones,
-};
+use tidewarp_checkpoint::{Address, DiskSummary, EpochId, FileId, HistoryId, PieceId, PieceKind, RunId};
 use tidewarp_model::WorkerId;
 
 use crate::coordinator::Holders;
@@ -46,18 +42,17 @@ use crate::message::{DiskFault, Stamp};
 use crate::outbox::Outbox;
 use crate::task::{Task, TaskOutput};
 use crate::{
-    AgentConfig, AgentHeartbeat, AgentOutput, Ailment, Broadcast, Brought, Census, Command, Entry, Findings,
-    LeaderHeartbeat, Message, NoAnswer, Notice, Overview, Record, Refusal, Swapped, TaskResult, TileMap,
+    AgentConfig, AgentHeartbeat, AgentOutput, Ailment, Broadcast, Census, Command, Entry, LeaderHeartbeat,
+    Message, NoAnswer, Notice, Overview, Provenance, Record, Refusal, Swapped, TaskResult, TileMap,
     TimelineRow, ToAgent, ToCoordinator, Trace, UnusableRecord, timing, validation,
 };
 
 #[derive(Clone)]
 pub enum AgentInput {
-    /// What this cluster had deleted under an earlier list of hosts.
-    Inherited(Tombstones),
     /// It replaces what was said before, and must come before the first tick.
-    Brought(Brought),
-    Findings(Findings),
+    Provenance(Provenance),
+    /// What the disk has gained, from its cluster's parent or by adoption.
+    Gained(Box<DiskSummary>),
     /// Scenarios that the disk had without a manifest, and the record as it was read since.
     Leftovers {
         scenarios: Vec<HistoryId>,
@@ -70,11 +65,6 @@ pub enum AgentInput {
     /// A link to the peer broke, or a message for it was dropped.
     LinkBroken {
         peer: Address,
-    },
-    /// Greetings showed that the peer runs another build, so no messages will pass.
-    OtherBuild {
-        peer: Address,
-        build: u64,
     },
     Notice {
         epoch: EpochId,
@@ -143,7 +133,7 @@ pub struct Agent {
     config: AgentConfig,
     outbox: Outbox,
     election: Election,
-    builds: Builds,
+    provenance: Provenance,
     prober: Prober,
     /// The highest epoch that it has ever taken part in.
     epoch: EpochId,
@@ -172,8 +162,8 @@ impl Agent {
     pub fn new(config: AgentConfig, disk: DiskSummary, now: Duration) -> Self {
         Self {
             outbox: Outbox::new(config.address.clone()),
-            election: Election::new(config.clone()),
-            builds: Builds::new(&config),
+            election: Election::new(config.clone(), disk.epoch.lineage),
+            provenance: Provenance::default(),
             epoch: disk.epoch,
             deleter: Deleter::new(disk.tombstones.clone()),
             holdings: Holdings::new(config.address.clone(), disk),
@@ -213,11 +203,24 @@ impl Agent {
             if let Some(task) = self.scrubber.next_task(now, &self.holdings, self.config.incarnation) {
                 self.outbox.push(task.for_epoch(self.epoch));
             }
-            self.builds.tick(now, &mut self.outbox);
-            self.election.set_outnumbered(self.builds.is_outnumbered(), &mut self.outbox);
             self.election.tick(now, &mut self.outbox);
         }
         self.settle(now);
+    }
+
+    fn take_in(&mut self, now: Duration, gained: DiskSummary) {
+        // Tidying takes a piece from a higher epoch for one that is yet to be listed.
+        self.epoch = self.epoch.max(gained.epoch);
+        self.deleter.learn(now, gained.tombstones.iter());
+        let runs = Vec::from_iter(gained.shares.iter().map(|share| share.manifest.history.run));
+        self.holdings.take_in(gained);
+        for run in runs {
+            if self.deleter.is_deleted(run) {
+                self.forget_deleted(run);
+                self.deleter.delete_again(now);
+            }
+        }
+        self.heartbeat.bring_forward(now);
     }
 
     fn forget_deleted(&mut self, run: RunId) {
@@ -256,12 +259,6 @@ impl Agent {
                     coordinator.link_broke(&peer);
                 }
             }
-            AgentInput::OtherBuild { peer, build } => {
-                if let Some(coordinator) = self.election.coordinator_mut() {
-                    coordinator.note_other_build(&peer, build);
-                }
-                self.builds.hear_other(now, peer, build, outbox);
-            }
             AgentInput::Notice { epoch, worker, notice } => {
                 if let Some(member) = member_in(&mut self.members, epoch) {
                     member.hear_worker(now, worker, notice, outbox);
@@ -287,16 +284,11 @@ impl Agent {
                 Some(coordinator) => coordinator.command(now, request, command, outbox),
                 None => outbox.push(AgentOutput::Answer { request, result: Err(Refusal::NotCoordinator) }),
             },
-            AgentInput::Inherited(tombstones) => {
-                self.deleter.learn(now, tombstones.iter());
-                tombstones.iter().for_each(|tombstone| self.forget_deleted(tombstone.run));
+            AgentInput::Provenance(provenance) => {
+                (self.election.parent, self.provenance) = (provenance.parent, provenance);
+                self.heartbeat.bring_forward(now);
             }
-            AgentInput::Brought(brought) => self.holdings.set_brought(brought),
-            AgentInput::Findings(findings) => {
-                if let Some(coordinator) = self.election.coordinator_mut() {
-                    coordinator.take_findings(findings);
-                }
-            }
+            AgentInput::Gained(gained) => self.take_in(now, *gained),
             AgentInput::Leftovers { scenarios, record } => self.discard_leftovers(&scenarios, &record),
             AgentInput::DamageFound { piece } => {
                 // The reader's failure may have been a passing one, which the next scrub will show.
@@ -340,11 +332,8 @@ impl Agent {
         match record.entry(run) {
             _ if self.deleter.is_deleted(run) => Err(NoAnswer::Deleted),
             Some(entry) => self.vouch_for(entry),
-            None => Err(match record.explain_absence(run) {
-                unheard @ NoAnswer::HostsUnheard(_) if self.holdings.has_brought(run) => unheard,
-                _ if self.holdings.unentered(record).any(|held| held == run) => NoAnswer::CensusUnderWay,
-                absence => absence,
-            }),
+            None if self.holdings.unentered(record).any(|held| held == run) => Err(NoAnswer::CensusUnderWay),
+            None => Err(record.explain_absence(run)),
         }
     }
 
@@ -356,7 +345,7 @@ impl Agent {
             Census::Incomplete { unheard } if !unheard.is_empty() => unheard.clone(),
             _ => return Err(NoAnswer::CensusUnderWay),
         };
-        if self.holdings.unentered(record).any(|run| unheard.is_empty() || !self.holdings.has_brought(run)) {
+        if self.holdings.unentered(record).next().is_some() {
             return Err(NoAnswer::CensusUnderWay);
         }
         let kept = record.runs.iter().filter(|entry| !self.deleter.is_deleted(entry.run()));
@@ -364,14 +353,14 @@ impl Agent {
         Ok(RunList { entries, unheard })
     }
 
-    /// Once the record has an entry for every run on the disk, those whose entries are other runs'.
-    pub fn shadowed_runs(&self, record: &Record) -> Option<BTreeSet<HistoryId>> {
-        self.holdings.unentered(record).next().is_none().then(|| self.holdings.shadowed(record))
-    }
-
     /// Only the coordinator knows.
     pub fn holders(&self, run: RunId) -> Option<Holders> {
         Some(self.election.coordinator()?.holders(run))
+    }
+
+    /// The machines that are up, each with whether it has foreign runs. Only the coordinator knows.
+    pub fn machines(&self) -> Option<Vec<(Address, bool)>> {
+        self.election.coordinator()?.machines(self.next_tick)
     }
 
     /// Only the coordinator has an overview, a tile map or a timeline, and only of its latest runs.
@@ -453,11 +442,12 @@ impl Agent {
             disk_fault: self.disk.fault(),
             ailment: self.ailment_told,
             tombstones_written: self.deleter.written(),
+            has_foreign_runs: self.provenance.has_foreign_runs,
             echo: self.echo,
         };
         self.heartbeat.note_sent(now, &heartbeat);
-        let writing =
-            self.outbox.writes.manifests.iter().copied().filter(|&run| !self.deleter.is_deleted(run));
+        let coming = self.outbox.writes.manifests.iter().chain(&self.provenance.undecided);
+        let writing = coming.copied().filter(|&run| !self.deleter.is_deleted(run));
         let holdings = self.holdings.since(self.holdings_told, writing.collect(), self.deleter.report());
         self.outbox.send(leader, Message::AgentHeartbeat(heartbeat, holdings));
     }
@@ -467,10 +457,7 @@ impl Agent {
         match message {
             Message::LeaderHeartbeat(heartbeat) => self.hear_leader(now, from, heartbeat),
             Message::RollCall => outbox.send(from, Message::Present),
-            Message::Present => {
-                self.builds.hear_own(from);
-                self.election.reach.hear(now, from);
-            }
+            Message::Present => self.election.reach.hear(now, from),
             Message::Ping { probe } => outbox.send(from, Message::Pong { probe }),
             Message::Pong { probe } => self.prober.take_pong(probe, from, outbox),
             Message::Probe { probe, timeout, machines } => {

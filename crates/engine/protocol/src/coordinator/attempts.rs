@@ -83,13 +83,11 @@ pub fn spare_those_at_stake(record: &mut Record, roster: &Roster) {
     }
 }
 
-/// A coordinator whose process is still heard from only lost its office, and does not count. Nor does one that greets this
-/// one from another build, and so cannot say which process it is.
+/// A coordinator whose process is still heard from only lost its office, and does not count.
 fn losses(record: &Record, run: RunId, roster: &Roster) -> usize {
     let is_lost = |attempt: &&Attempt| {
         attempt.incarnation != record.incarnation
             && !roster.is_alive_as(&attempt.coordinator, attempt.incarnation)
-            && !roster.runs_other_build(&attempt.coordinator)
     };
     record.attempts.iter().filter(|attempt| attempt.run == run).filter(is_lost).count()
 }
@@ -144,13 +142,5 @@ mod tests {
     #[should_panic(expected = "the wrong run is stopped")]
     fn a_run_is_not_blamed_for_one_that_is_slow_to_end_its_coordinator() {
         assert_eq!(verdicts_after_turns([BROKEN, HEALTHY]), [true, false], "the wrong run is stopped");
-    }
-
-    #[test]
-    fn a_coordinator_that_lives_on_another_build_is_not_counted_as_lost() {
-        let (record, mut roster) = after(&["b", "c", "d", "e", "a"]);
-        assert_eq!(check(&record, HEALTHY, &roster), Err(StopReason::CoordinatorsLost(4)));
-        roster.hear_other_build(&"e".into(), 2);
-        assert_eq!(check(&record, HEALTHY, &roster), Ok(()));
     }
 }

@@ -4,12 +4,10 @@
 //! found here therefore catches up in silence, unless enough disks show that it had reached its end.
 
 mod order;
-mod quarantine;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-pub use quarantine::Quarantine;
 use tidewarp_checkpoint::{
     Cancels, CheckpointId, EpochId, Lineage, ManifestSummary, Outcome, RunId, StopReason,
 };
@@ -20,24 +18,17 @@ use crate::{Census, Entry, Record, Standing, Turn};
 /// Takes in what the machines have lately said of these runs, and names those whose entries have changed.
 pub fn take(now: Duration, record: &mut Record, roster: &mut Roster, runs: BTreeSet<RunId>) -> Vec<RunId> {
     let lineage = record.lineage();
-    let mut brought = Vec::new();
     let revise = |run| {
         let found = Vec::from_iter(from_before(roster, run, lineage));
         let submitted_in = found.first()?.submitted_in;
         let entry = match record.entry(run) {
-            None if found.iter().all(|found| found.brought_from.is_some()) => {
-                brought.push(run);
-                return None;
-            }
             None => first_entry(&found, lineage)?,
-            Some(old) => revised_entry(&with_resumptions(old, roster, lineage), &found, lineage)?,
+            Some(old) => revised_entry(old, &found, lineage)?,
         };
         Some((submitted_in, entry))
     };
     let entries = runs.into_iter().filter_map(revise).collect();
     let changed = enter_in_order(record, roster, entries);
-    roster.quarantine.runs.extend(brought);
-    roster.quarantine.has_heard_all = record.census == Census::Complete;
 
     let awaited = match &record.census {
         Census::NotTaken => &roster.hosts().to_vec(),
@@ -45,9 +36,6 @@ pub fn take(now: Duration, record: &mut Record, roster: &mut Roster, runs: BTree
         Census::Complete => return changed,
     };
     let unheard = roster.take_unheard(awaited, record);
-    if quarantine::holds_up_census(now, roster, &unheard) {
-        return changed;
-    }
     let is_complete = unheard.is_empty() && roster.has_settled(now);
     let census = if is_complete { Census::Complete } else { Census::Incomplete { unheard } };
     if census != record.census {
@@ -114,10 +102,7 @@ fn obey_cancels<'a>(mut entry: Entry, found: impl Iterator<Item = &'a ManifestSu
 fn first_entry(found: &[&ManifestSummary], lineage: Lineage) -> Option<Entry> {
     // Two scenarios under one id come from another cluster's disk, or from a client that used the id again while this run was
     // out of reach.
-    let history = found
-        .iter()
-        .max_by_key(|found| (found.brought_from.is_none(), !found.has_moved, found.submitted_in))?
-        .history;
+    let history = found.iter().max_by_key(|found| (!found.has_moved, found.submitted_in))?.history;
     let found = || found.iter().copied().filter(|found| found.history == history);
     let furthest = found().max_by_key(|found| (found.gvt, found.id))?;
     let mut cancels = Cancels::default();
@@ -145,17 +130,6 @@ fn first_entry(found: &[&ManifestSummary], lineage: Lineage) -> Option<Entry> {
         cancels,
     };
     Some(obey_cancels(entry, found()))
-}
-
-/// A record that was written for other builds has left it to the disks to say which cancels its resumptions have lifted.
-fn with_resumptions(entry: &Entry, roster: &Roster, lineage: Lineage) -> Entry {
-    let mut entry = entry.clone();
-    for own in roster.manifests(entry.run()).filter(|it| it.id.epoch.lineage == lineage) {
-        if entry.outcome == Outcome::Running && !own.cancels.is_in_force() {
-            entry.cancels.merge(&own.cancels, lineage);
-        }
-    }
-    entry
 }
 
 /// Further checkpoints are left for the run's next epoch to take up. Only two things cannot wait for that.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewarp_checkpoint::{
-    Address, Cancels, CancelsSeen, CheckpointId, HistoryId, Outcome, RunId, Settings, StopReason,
+    Address, CancelsSeen, CheckpointId, HistoryId, Outcome, RunId, Settings, StopReason,
 };
 
 use super::confirmation::Confirmation;
@@ -116,7 +116,7 @@ impl Coordinator {
         intent: Intent,
     ) -> Result<Accepted, Refusal> {
         let history = self.known(run)?.history;
-        // A record that was written for other builds has left the cancels to the disks.
+        // The census may have yet to take in what a disk has just shown.
         let is_on_a_disk =
             self.roster.manifests(run).any(|it| it.cancels.are_newer_than(after, self.record.lineage()));
         if is_on_a_disk || self.was_cancelled_since(run, after) {
@@ -130,35 +130,6 @@ impl Coordinator {
 
     fn was_cancelled_since(&self, run: RunId, seen: &CancelsSeen) -> bool {
         self.record.entry(run).is_some_and(|entry| entry.cancels.are_newer_than(seen, self.record.lineage()))
-    }
-
-    /// A record that was written for other builds has left its cancels to the disks.
-    fn recall_cancels(&mut self, now: Duration, run: RunId) -> Result<(), Refusal> {
-        let Some(entry) = self.record.entry(run).filter(|it| it.cancels == Cancels::default()) else {
-            return Ok(());
-        };
-        if self.roster.is_new(now) {
-            return Err(disks_unheard());
-        }
-        let present = self.record.lineage();
-        let own = self.roster.manifests(run).filter(|it| it.id.epoch.lineage == present);
-        let cancels = entry.cancels_with(own.map(|it| &it.cancels), present);
-        if cancels != entry.cancels {
-            self.record.enter(Entry { cancels, ..entry.clone() });
-        }
-        Ok(())
-    }
-
-    /// Whether a disk shows a cancel which such a record may have lifted, and a disk that would tell is yet to be heard. A
-    /// recovery would not go on meanwhile unless it found the resumption.
-    pub(super) fn may_hear_of_a_resumption(&self, now: Duration, run: RunId) -> bool {
-        let found = || self.roster.manifests(run);
-        let is_in_doubt = |entry: &Entry| {
-            (self.roster.is_new(now) && entry.cancels == Cancels::default())
-                || entry.may_hide_a_resumption(found().map(|it| it.decided_in), self.record.lineage())
-        };
-        found().any(|it| it.cancels.is_in_force())
-            && self.record.unfinished().any(|it| it.run() == run && is_in_doubt(it))
     }
 
     fn start(&mut self, now: Duration, history: HistoryId, intent: Intent) -> Result<Accepted, Refusal> {
@@ -195,7 +166,6 @@ impl Coordinator {
         note: String,
         outbox: &mut Outbox,
     ) -> Result<Accepted, Refusal> {
-        self.recall_cancels(now, run)?;
         let is_repeat = self.was_cancelled_since(run, after);
         let is_lifted = self.record.entry(run).is_some_and(|entry| !entry.cancels.is_in_force());
         if is_repeat && (is_lifted || self.jobs.get(&run).is_some_and(|job| !job.is_repair())) {

@@ -97,10 +97,6 @@ impl Coordinator {
 
     /// Makes room in the record, by taking out tombstones that are on enough disks.
     pub(super) fn leave_tombstones_to_disks(&mut self) {
-        // A record that counts tombstones is of a version that earlier builds cannot read.
-        if !self.roster.has_most_hosts_on_its_build() {
-            return;
-        }
         if let Some(excess @ 1..) = self.record.deleted.len().checked_sub(KEPT_IN_THE_RECORD) {
             let digest = self.tombstones.digest();
             let disks = self.roster.alive().iter().filter(|(_, it)| it.tombstones_written == digest).count();

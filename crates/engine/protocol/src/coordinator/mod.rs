@@ -113,6 +113,7 @@ impl Coordinator {
     ) -> Self {
         attempts::forget_own(&mut record);
         let mut roster = Roster::new(now, config, predecessor);
+        roster.mention(&Vec::from_iter(record.guests.iter().cloned()));
         if record.term > 1 {
             roster.note_contest(now);
         }
@@ -154,6 +155,13 @@ impl Coordinator {
 
     pub fn holders(&self, run: RunId) -> Holders {
         self.roster.holders(run)
+    }
+
+    /// The machines that are up, each with whether it has foreign runs. `None` until they have had time to speak.
+    pub fn machines(&self, now: Duration) -> Option<Vec<(Address, bool)>> {
+        let alive =
+            self.roster.alive().into_iter().map(|(machine, it)| (machine.clone(), it.has_foreign_runs));
+        self.roster.is_ready_for_census(now).then(|| alive.collect())
     }
 
     pub fn overviews(&self) -> Vec<Overview> {
@@ -238,10 +246,6 @@ impl Coordinator {
         }
     }
 
-    pub fn note_other_build(&mut self, peer: &Address, build: u64) {
-        self.roster.hear_other_build(peer, build);
-    }
-
     pub fn link_broke(&mut self, peer: &Address) {
         self.jobs.values_mut().for_each(|job| job.stage.link_broke(peer));
     }
@@ -283,7 +287,6 @@ impl Coordinator {
         let is_review_due = std::mem::take(&mut self.is_review_due);
         if is_review_due {
             self.review(now);
-            self.inquire_after_brought_runs(outbox);
         }
         self.face_challenge(now, recorded, has_had_turn);
         let mut next = self.jobs.keys().next().copied();
@@ -347,9 +350,6 @@ impl Coordinator {
             self.leave_tombstones_to_disks();
             self.take_census(now);
         }
-        if self.record.is_for_other_builds == self.roster.has_most_hosts_on_its_build() {
-            self.record.change().is_for_other_builds ^= true;
-        }
         self.serve_queue(now);
         let between_epochs = self.jobs.iter().filter(|(_, job)| job.stage.members().is_none());
         Vec::from_iter(between_epochs.map(|(&run, _)| run)).into_iter().for_each(|run| self.settle(run));
@@ -362,8 +362,6 @@ impl Coordinator {
 
     fn take_census(&mut self, now: Duration) {
         let mut changed = self.roster.take_changed_runs();
-        let deferred = Vec::from_iter(changed.extract_if(.., |&run| self.may_hear_of_a_resumption(now, run)));
-        self.roster.put_back_changed_runs(deferred);
         changed.retain(|&run| self.tombstone(run).is_none());
         self.repairs.is_look_due |= changed.iter().any(|run| !self.jobs.contains_key(run));
         for run in census::take(now, &mut self.record, &mut self.roster, changed) {
@@ -580,12 +578,10 @@ impl Coordinator {
         // A challenger finds only the hosts, so one that finds as many may reach what is lacking here. A tie gets one turn.
         let hosts_to_match = self.roster.reach(&self.record.coordinator) + usize::from(has_had_turn);
         let is_short = self.is_short || self.record.census == Census::NotTaken;
-        // Guests of another build cannot count each other, but they all greet the coordinator.
-        let may_have_more = |reach| reach >= hosts_to_match || self.roster.is_outnumbered();
         let may_do_better = recorded
             .challenge
             .map(|reach| reach as usize)
-            .is_some_and(|reach| reach > self.roster.alive().len() || (is_short && may_have_more(reach)));
+            .is_some_and(|reach| reach > self.roster.alive().len() || (is_short && reach >= hosts_to_match));
         // It counts as a contest even if a write that is due anyway will answer it.
         if may_do_better {
             self.roster.note_contest(now);

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use tidewarp_checkpoint::{Absent, Address, EpochId, ManifestSummary, Outcome, RunId};
 
-use super::census::Quarantine;
 use super::lateness::Lateness;
 use crate::copysets::Rule;
 use crate::message::Trouble;
@@ -15,8 +14,8 @@ use crate::{AgentConfig, AgentHeartbeat, Ailment, Entry, HoldingsUpdate, Record,
 
 pub struct Roster {
     pub build: u64,
-    /// Machines that ran another build when they were last heard, each with that build and that time.
-    other_builds: BTreeMap<Address, (u64, Duration)>,
+    /// See [`AgentConfig::clock_origin`].
+    pub clock_origin: Duration,
     /// The machines that it has learnt of since the census last asked: from their own word, or from another's disk.
     mentioned: BTreeSet<Address>,
     hosts: Vec<Address>,
@@ -34,7 +33,6 @@ pub struct Roster {
     pub changes: u64,
     /// The runs of which some machine has said something that the census has not yet seen.
     changed_runs: BTreeSet<RunId>,
-    pub quarantine: Quarantine,
     /// Epochs that have failed in a row. Each makes the coordinator slower to suspect anyone.
     pub failures: u32,
     /// The machines whose workers have kept failing since the last checkpoint, though their trials pass.
@@ -86,7 +84,7 @@ impl Roster {
     pub fn new(now: Duration, config: &AgentConfig, predecessor: Option<Address>) -> Self {
         Self {
             build: config.build,
-            other_builds: BTreeMap::new(),
+            clock_origin: config.clock_origin,
             mentioned: BTreeSet::new(),
             hosts: config.hosts.clone(),
             guests: BTreeSet::new(),
@@ -98,7 +96,6 @@ impl Roster {
             contested_until: now,
             changes: 0,
             changed_runs: BTreeSet::new(),
-            quarantine: Quarantine::default(),
             failures: 0,
             suspects: BTreeSet::new(),
             machine_timeout: config.machine_timeout,
@@ -115,7 +112,6 @@ impl Roster {
         mut heartbeat: AgentHeartbeat,
         update: Option<HoldingsUpdate>,
     ) {
-        self.other_builds.remove(from);
         self.suspects.extend((heartbeat.ailment == Some(Ailment::Suspect)).then(|| from.clone()));
         let old = self.machines.remove(from);
         if old.is_none() {
@@ -146,7 +142,6 @@ impl Roster {
         let (mut holdings, mut holdings_version, mut writing) =
             same.map(|old| (old.holdings, old.holdings_version, old.writing)).unwrap_or_default();
         if let Some(update) = update.filter(|update| update.since <= holdings_version) {
-            self.quarantine.hear(&update);
             (holdings_version, writing) = (update.version, update.writing);
             self.mentioned.extend(update.members);
             for (run, new) in update.runs {
@@ -168,12 +163,6 @@ impl Roster {
                 writing,
             },
         );
-    }
-
-    pub fn hear_other_build(&mut self, from: &Address, build: u64) {
-        if self.other_builds.insert(from.clone(), (build, self.last_tick)).is_none() {
-            self.mentioned.insert(from.clone());
-        }
     }
 
     /// The census is to take these up when it next asks.
@@ -260,13 +249,8 @@ impl Roster {
         std::mem::take(&mut self.changed_runs)
     }
 
-    pub fn put_back_changed_runs(&mut self, runs: Vec<RunId>) {
-        self.changed_runs.extend(runs);
-    }
-
     /// Has the census look at every run again.
     pub fn forget_census(&mut self) {
-        self.quarantine.has_heard_all = false;
         self.changed_runs.extend(self.machines.values().flat_map(|machine| machine.holdings.keys()));
     }
 
@@ -365,9 +349,6 @@ impl Roster {
     pub fn absent(&self) -> Absent {
         let describe = |address: &Address| match self.machines.get(address).filter(|machine| machine.is_alive)
         {
-            None if self.other_builds.contains_key(address) => {
-                Some(format!("{address} (a different build)").into())
-            }
             None => Some(address.clone()),
             Some(Machine { heartbeat, .. }) => {
                 let fault = heartbeat.disk_fault.as_ref().map(|fault| format!("disk: {fault}"));
@@ -427,28 +408,6 @@ impl Roster {
     /// For a run that has been deleted.
     pub fn forget(&mut self, run: RunId) {
         self.machines.values_mut().for_each(|machine| _ = machine.holdings.remove(&run));
-    }
-
-    /// As far as greetings have shown.
-    pub fn has_most_hosts_on_its_build(&self) -> bool {
-        2 * self.other_builds.keys().filter(|it| self.hosts.contains(it)).count() < self.hosts.len()
-    }
-
-    /// Whether more machines have greeted it from some one other build than it hears on its own.
-    pub fn is_outnumbered(&self) -> bool {
-        let mut machines = BTreeMap::<u64, usize>::new();
-        self.other_builds.values().for_each(|&(build, _)| *machines.entry(build).or_default() += 1);
-        machines.into_values().max().is_some_and(|most| most > self.alive().len())
-    }
-
-    pub fn runs_other_build(&self, machine: &Address) -> bool {
-        self.other_builds.contains_key(machine)
-    }
-
-    /// Or were, no longer ago than `patience`.
-    pub fn up_on_other_builds(&self, patience: Duration) -> impl Iterator<Item = &Address> {
-        let is_recent = move |heard_at| self.last_tick < heard_at + timing::GREETINGS.max(patience);
-        self.other_builds.iter().filter(move |&(_, &(_, at))| is_recent(at)).map(|(machine, _)| machine)
     }
 
     pub fn is_alive_as(&self, machine: &Address, incarnation: u64) -> bool {

@@ -80,13 +80,16 @@ fn a_finished_run_that_is_being_recomputed_can_be_read() {
 }
 
 #[test]
-fn cancels_are_kept_in_a_version_of_their_own_unless_most_hosts_may_not_read_it() {
-    let mut record = Record { runs: vec![entry(&manifest(2, 50), Current)], ..Record::default() };
-    let plain = record.encode();
+fn a_record_keeps_all_that_later_versions_added() {
+    let mut record = Record {
+        runs: vec![entry(&manifest(2, 50), Current)],
+        tombstones_on_disks: 3,
+        cluster: Some(ClusterId(9)),
+        guests: ["guest".into()].into(),
+        ..Record::default()
+    };
     record.runs[0].cancels.add(Lineage(1), 7);
-    assert_eq!(Record::decode(&record.encode()).as_ref(), Ok(&record));
-    assert!(record.encode().starts_with(b"tidewarp record 3\n"));
-    assert_eq!(Record { is_for_other_builds: true, ..record }.encode(), plain);
+    assert_eq!(Record::decode(&record.encode()), Ok(record));
 }
 
 #[test]

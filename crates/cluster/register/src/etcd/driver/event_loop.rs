@@ -270,7 +270,7 @@ fn recall(folder: &Path, fingerprint: u64) -> Result<Option<VoterSet>, Unreadabl
 fn remember(folder: &Path, fingerprint: u64, voter_set: &VoterSet) -> io::Result<()> {
     let draft = folder.join(VOTER_SET_FILE).with_extension("draft");
     let mut file = File::create(&draft)?;
-    let postscript = Postscript { dead: voter_set.dead.clone(), ..Postscript::default() };
+    let postscript = Postscript { dead: voter_set.dead.clone() };
     file.write_all(&postscript.pack_after(VOTERS, &(fingerprint, voter_set)))?;
     file.sync_all()?;
     fs::rename(draft, folder.join(VOTER_SET_FILE))?;

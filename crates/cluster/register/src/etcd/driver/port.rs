@@ -17,7 +17,6 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use super::gate::Caller;
-use super::postscript::Postscript;
 use crate::etcd::supervisor::Report;
 
 /// Ends the name by which a client says whose etcd it wants.
@@ -33,6 +32,8 @@ pub(super) struct Port {
 /// Hosts are named by their positions, which mean nothing to a holder of a different list.
 #[derive(Serialize, Deserialize)]
 struct Envelope {
+    /// The voter set leaves these out, to keep the layout in which it is saved.
+    dead: std::collections::BTreeSet<crate::etcd::supervisor::HostId>,
     fingerprint: u64,
     report: Report,
 }
@@ -74,17 +75,15 @@ impl Port {
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         report: Report,
     ) -> io::Result<Report> {
-        let postscript = Postscript { dead: report.voter_set.dead.clone(), lacks_etcd: report.lacks_etcd };
-        let body =
-            postscript.pack_after(SUPERVISOR_REPORT, &Envelope { fingerprint: self.fingerprint, report });
+        let dead = report.voter_set.dead.clone();
+        let body = SUPERVISOR_REPORT.pack(&Envelope { fingerprint: self.fingerprint, report, dead });
         let length = u16::try_from(body.len()).map_err(io::Error::other)?;
         stream.write_all(&[&length.to_be_bytes()[..], &body].concat()).await?;
         stream.flush().await?;
 
         let mut body = vec![0; stream.read_u16().await?.into()];
         stream.read_exact(&mut body).await?;
-        let unpacked = Postscript::unpack_after::<Envelope>(SUPERVISOR_REPORT, &body);
-        let (mut theirs, postscript) = unpacked.map_err(|unreadable| {
+        let mut theirs: Envelope = SUPERVISOR_REPORT.unpack(&body).map_err(|unreadable| {
             self.warned.call_once(|| {
                 tracing::warn!("another host's {unreadable}; for etcd, such a host counts as down")
             });
@@ -93,7 +92,7 @@ impl Port {
         if theirs.fingerprint != self.fingerprint {
             return Err(io::Error::other("its list of hosts begins differently"));
         }
-        (theirs.report.voter_set.dead, theirs.report.lacks_etcd) = (postscript.dead, postscript.lacks_etcd);
+        theirs.report.voter_set.dead = theirs.dead;
         Ok(theirs.report)
     }
 }

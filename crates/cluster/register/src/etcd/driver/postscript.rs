@@ -1,5 +1,4 @@
-//! What follows a report or a saved voter set. A new version of a report would split the supervisors in the middle of
-//! an upgrade, and so lose the record. Earlier builds stop reading before this, and write none.
+//! What follows a saved voter set. Files from before `ca1633c` have none.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +11,6 @@ use crate::etcd::supervisor::HostId;
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Postscript {
     pub dead: BTreeSet<HostId>,
-    pub lacks_etcd: bool,
 }
 
 impl Postscript {
@@ -35,8 +33,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn builds_with_and_without_it_read_each_other() {
-        let with = Postscript { dead: [3].into(), lacks_etcd: true }.pack_after(VOTERS, &7u64);
+    fn a_file_is_read_with_it_or_without() {
+        let with = Postscript { dead: [3].into() }.pack_after(VOTERS, &7u64);
         assert_eq!(VOTERS.unpack(&with), Ok(7u64));
         let dead_in =
             |bytes| Postscript::unpack_after::<u64>(VOTERS, bytes).map(|(value, it)| (value, it.dead));

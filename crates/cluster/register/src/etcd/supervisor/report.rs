@@ -20,8 +20,6 @@ pub struct Report {
     pub from: HostId,
     #[serde(default)]
     pub zone: Option<String>,
-    /// It goes in a postscript.
-    #[serde(skip)]
     pub lacks_etcd: bool,
     pub voter_set: VoterSet,
     pub standing: Standing,

@@ -10,6 +10,7 @@ use crate::{Entry, Record};
 /// When a run was submitted. A new record may use the numbers of epochs again.
 struct Age {
     submitted_in: EpochId,
+    submitted_at_ms: u64,
     /// The records that the run is known to have come before.
     precedes: BTreeSet<Lineage>,
 }
@@ -19,16 +20,23 @@ impl Age {
         let found = || roster.manifests(entry.run()).filter(|it| it.history == entry.history);
         let submitted_in = found().next().map_or(entry.decided_in, |it| it.submitted_in);
         let later = found().flat_map(ManifestSummary::later_records).chain([present]);
-        Self { submitted_in, precedes: later.filter(|_| submitted_in.lineage != present).collect() }
+        let submitted_at_ms = found().next().map_or(u64::MAX, |it| it.submitted_at_ms);
+        Self {
+            submitted_in,
+            submitted_at_ms,
+            precedes: later.filter(|_| submitted_in.lineage != present).collect(),
+        }
     }
 
     fn is_surely_before(&self, other: &Self) -> bool {
         self.precedes.contains(&other.submitted_in.lineage)
     }
 
-    /// Between two records that nothing orders, the numbers are the best guess.
+    /// Between two records that nothing orders, the clocks decide.
     fn seems_before(&self, other: &Self) -> bool {
-        self.submitted_in < other.submitted_in && !other.is_surely_before(self)
+        let has_other_record = self.submitted_in.lineage != other.submitted_in.lineage;
+        let date = |age: &Self| (has_other_record.then_some(age.submitted_at_ms), age.submitted_in);
+        date(self) < date(other) && !other.is_surely_before(self)
     }
 }
 

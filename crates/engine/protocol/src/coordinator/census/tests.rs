@@ -4,10 +4,7 @@ use super::*;
 use crate::coordinator::Coordinator;
 use crate::fixtures::{FINAL, HISTORY, HOSTS, cancelled, config, entry, epoch, heartbeat, manifest};
 use crate::outbox::Outbox;
-use crate::{
-    Agent, AgentHeartbeat, AgentOutput, Command, Findings, HeldManifest, HoldingsUpdate, NoAnswer, Refusal,
-    RunHoldings,
-};
+use crate::{Agent, AgentHeartbeat, Command, HeldManifest, HoldingsUpdate, NoAnswer, Refusal, RunHoldings};
 
 const NEW: Lineage = Lineage(2);
 
@@ -149,7 +146,7 @@ fn a_guest_that_greets_or_that_a_disk_names_is_unheard_until_it_speaks() {
     let (mut roster, mut record) = (Roster::new(Duration::ZERO, &config(), None), Record::new(NEW));
     let (heartbeat, holdings) = news_of(&manifest(2, 50));
     let naming = HoldingsUpdate { members: vec!["a".into(), "named".into()], ..holdings.clone() };
-    roster.hear_other_build(&"greeting".into(), 2);
+    roster.mention(&["greeting".into()]);
     roster.hear(Duration::ZERO, &"a".into(), heartbeat.clone(), Some(naming));
     let mut check = |roster: &mut Roster, seconds, unheard: &[&str]| {
         take(Duration::from_secs(seconds), &mut record, roster, BTreeSet::new());
@@ -199,17 +196,6 @@ fn a_cancel_overrules_any_resumption_that_is_not_known_to_follow_it() {
     let mut lifted = stopped(20, 50);
     lifted.cancels.add(first, 5);
     assert_eq!(outcome(Record::new(NEW), &[lifted, resumed]), Outcome::Running);
-}
-
-#[test]
-fn a_lifted_cancel_stays_lifted_though_the_record_has_left_that_to_the_disks() {
-    let (mut stale, mut resumed) = (stopped(3, 50), manifest(9, 50));
-    stale.cancels.add(Lineage(11), 5);
-    (resumed.id.epoch.lineage, resumed.cancels) = (NEW, stale.cancels.clone());
-    resumed.cancels.lift(NEW, NEW);
-    let mut record = Record::new(NEW);
-    record.enter(Entry { cancels: Cancels::default(), ..entry(&resumed, Standing::CatchingUp) });
-    assert_eq!(census(record, &[stale, resumed]).runs[0].outcome, Outcome::Running);
 }
 
 #[test]
@@ -290,45 +276,4 @@ fn a_cancel_calls_off_a_submission_that_has_saved_nothing_and_waits_for_one_that
     };
     assert_eq!(answer(None), (Ok(()), 0));
     assert!(matches!(answer(Some(Lineage::UNKNOWN)), (Err(Refusal::NotYet(_)), 1)));
-}
-
-/// The first host has brought a run from cluster 7, and the second has nothing. The third comes a minute later.
-fn after_a_late_third(third: Option<&Manifest>, deleted: &[(u64, RunId)]) -> Record {
-    let mut outbox = Outbox::new("a".into());
-    let mut coordinator = Coordinator::new(Duration::ZERO, &config(), Record::new(NEW), None, &mut outbox);
-    let (heartbeat, mut brought) = news_of(&manifest(9, 50));
-    brought.runs[0].1.manifests[0].summary.brought_from = Some(vec![7]);
-    let empty = HoldingsUpdate { runs: Vec::new(), ..brought.clone() };
-    let third = third.map_or(empty.clone(), |manifest| news_of(manifest).1);
-    let mut hear = |seconds, host: &str, holdings| {
-        let now = Duration::from_secs(seconds);
-        coordinator.hear_agent(now, &host.into(), heartbeat.clone(), holdings);
-        coordinator.review(now + Duration::from_secs(10));
-        coordinator.inquire_after_brought_runs(&mut outbox);
-        let is_inquiring = outbox.outputs.iter().any(|output| matches!(output, AgentOutput::Inquire(_)));
-        (is_inquiring, coordinator.record.runs.len())
-    };
-    assert_eq!([hear(0, "a", brought), hear(0, "b", empty)], [(false, 0); 2]);
-    assert!(hear(60, "c", third).0);
-    assert_ne!(coordinator.record.explain_absence(HISTORY.run), NoAnswer::UnknownRun);
-    coordinator
-        .take_findings(Findings { runs: [HISTORY.run].into(), deleted: deleted.iter().copied().collect() });
-    coordinator.review(Duration::from_secs(71));
-    assert_eq!(coordinator.record.census, Census::Complete);
-    coordinator.record
-}
-
-#[test]
-fn a_brought_run_waits_for_every_host_and_gives_way_to_a_home_run_or_to_its_own_clusters_deletion() {
-    let mut home = manifest(2, 50);
-    home.pieces_mut().for_each(|piece| piece.id.history.scenario += 1);
-    let cases = [
-        (None, 8, (Some(HISTORY), false)),
-        (None, 7, (None, true)),
-        (Some(&home), 7, (Some(home.history()), false)),
-    ];
-    for (third, deleted_in, expected) in cases {
-        let record = after_a_late_third(third, &[(deleted_in, HISTORY.run)]);
-        assert_eq!((record.runs.first().map(|entry| entry.history), !record.deleted.is_empty()), expected);
-    }
 }

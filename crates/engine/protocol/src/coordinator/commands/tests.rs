@@ -1,3 +1,4 @@
+use tidewarp_checkpoint::Cancels;
 use tidewarp_checkpoint::{Lineage, Manifest};
 
 use super::*;
@@ -49,21 +50,6 @@ fn a_run_is_denied_only_once_a_write_has_shown_that_no_successor_has_taken_it() 
 }
 
 #[test]
-fn a_late_cancel_does_not_undo_a_resumption_that_only_the_disks_show() {
-    let (mut coordinator, mut cancels, lineage) =
-        (coordinator(Outcome::Running), Cancels::default(), epoch(2).lineage);
-    assert_eq!(refusal(&mut coordinator, cancel(HISTORY.run, 4)), Some((9, disks_unheard())));
-    cancels.add(lineage, 5);
-    cancels.lift(lineage, lineage);
-    hear_disks(&mut coordinator, cancels);
-    assert_eq!(
-        refusal(&mut coordinator, cancel(HISTORY.run, 4)),
-        Some((11, Refusal::Overtaken(HISTORY.run)))
-    );
-    assert_eq!(refusal(&mut coordinator, cancel(HISTORY.run, 9)), None);
-}
-
-#[test]
 fn a_late_resumption_waits_for_the_disks_that_may_show_a_cancel() {
     let (mut coordinator, mut cancels, run) = (coordinator(cancelled()), Cancels::default(), HISTORY.run);
     let resume =
@@ -90,18 +76,6 @@ fn a_cancel_is_no_repeat_of_one_that_may_have_come_before_it() {
 }
 
 #[test]
-fn a_run_that_is_going_has_been_resumed_since_any_cancel_that_its_record_took() {
-    let (mut coordinator, mut cancels) = (coordinator(Outcome::Running), Cancels::default());
-    cancels.add(epoch(2).lineage, 5);
-    hear_disks(&mut coordinator, cancels);
-    assert_eq!(
-        refusal(&mut coordinator, cancel(HISTORY.run, 4)),
-        Some((11, Refusal::Overtaken(HISTORY.run)))
-    );
-    assert!(!coordinator.record.runs[0].cancels.is_in_force());
-}
-
-#[test]
 fn a_submission_that_waits_for_the_disks_is_not_confirmed_by_its_runs_deletion() {
     let mut coordinator = coordinator(cancelled());
     let (scenario, settings) = Default::default();
@@ -111,25 +85,4 @@ fn a_submission_that_waits_for_the_disks_is_not_confirmed_by_its_runs_deletion()
     }
     coordinator.answer_confirmations(Duration::ZERO);
     assert_eq!(coordinator.answers, [(10, 1, Err(Refusal::Deleted(HISTORY.run)))]);
-}
-
-/// The run was resumed under this record, but the only disk that has been heard shows an earlier record's cancel.
-fn assert_goes_on_at(now: Duration) {
-    let (mut coordinator, mut cancels) = (coordinator(Outcome::Running), Cancels::default());
-    coordinator.record.epoch.lineage = Lineage(2);
-    coordinator.record.runs[0].decided_in = coordinator.record.epoch;
-    cancels.add(epoch(2).lineage, 5);
-    hear_some_disks(&mut coordinator, &HOSTS[..1], cancels);
-    coordinator.take_census(now);
-    assert_eq!(coordinator.record.runs[0].outcome, Outcome::Running, "the cancel has come back");
-}
-
-#[test]
-fn a_lifted_cancel_does_not_win_by_being_heard_first() {
-    assert_goes_on_at(Duration::ZERO);
-}
-
-#[test]
-fn a_lifted_cancel_does_not_win_while_the_disks_with_the_resumption_are_away() {
-    assert_goes_on_at(2 * timing::BRIEF_GRACE);
 }

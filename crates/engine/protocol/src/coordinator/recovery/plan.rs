@@ -101,6 +101,9 @@ pub fn plan_epoch(
         (None, None) => unreachable!("only a run that has work begins at its start"),
     };
     manifest.id = CheckpointId { epoch: findings.epoch, sequence: 0 };
+    if manifest.submitted_in == findings.epoch {
+        manifest.submitted_at_ms = (context.roster.clock_origin + context.now).as_millis() as u64;
+    }
     let known = context.record.runs.iter().flat_map(|entry| context.roster.manifests(entry.run()));
     manifest.saved_under = records_since_submission(&manifest, &findings.manifests, known);
     (manifest.outcome, manifest.cancellation, manifest.cancels) =
@@ -212,6 +215,7 @@ fn first_manifest(
     let manifest = Manifest {
         id: CheckpointId::default(),
         submitted_in: earlier.map_or(findings.epoch, |earlier| earlier.submitted_in),
+        submitted_at_ms: earlier.map_or(0, |earlier| earlier.submitted_at_ms),
         saved_under: Vec::new(),
         restated_from: None,
         build: 0,

@@ -1,0 +1,124 @@
+//! A cluster whose list of hosts changes, and which keeps its disks.
+
+use std::fs;
+
+use reqwest::Method;
+use tidewarp_api::INCOMPLETE_HEADER;
+
+use crate::moved_disks::*;
+use crate::rig::{Cluster, eventually};
+use crate::samples::copy;
+
+/// It is down, and has kept one run and deleted another. The third disk has missed that.
+fn after_a_missed_deletion() -> (Cluster, String) {
+    let mut cluster = Cluster::start(3);
+    finish(&cluster, KEPT);
+    miss_a_deletion(&mut cluster, RUN);
+    let id = switch_off(&mut cluster);
+    (cluster, id)
+}
+
+#[test]
+fn the_disks_keep_their_runs_and_a_deletion_holds_however_late_the_disk_comes_that_knows_of_it() {
+    let (before, _) = after_a_missed_deletion();
+    let mut after = before.beside(3);
+    [0, 2].into_iter().for_each(|machine| move_disk((&before, machine), (&after, machine)));
+    (1..3).for_each(|machine| after.boot(machine));
+    for machine in 1..3 {
+        let ask = || after.api.request(Method::GET, machine, "/runs").send().ok()?.error_for_status().ok();
+        let list = eventually("the list", ask);
+        assert!(list.headers().contains_key(INCOMPLETE_HEADER));
+        assert_eq!(list.text().unwrap(), "[]");
+    }
+    after.boot(0);
+    assert_eq!([KEPT, RUN].map(|run| status_of(&after, run)), [200, 404]);
+    assert!(!has_file(&after, 2, RUN));
+    assert_serves_all_parts(&after, KEPT);
+    delete(&after, KEPT);
+}
+
+#[test]
+fn a_disk_that_joins_later_is_relabelled_and_does_not_bring_back_what_it_missed_the_deletion_of() {
+    let (before, _) = after_a_missed_deletion();
+    let after = before.beside(2);
+    (0..3).for_each(|machine| move_disk((&before, machine), (&after, machine)));
+    let mut after = after.booted();
+    finish(&after, OTHER);
+    after.boot(2);
+    eventually("its files to go", || (!has_file(&after, 2, RUN)).then_some(()));
+    eventually("it to take a copy", || has_file(&after, 2, OTHER).then_some(()));
+    assert_eq!([KEPT, RUN].map(|run| status_of(&after, run)), [200, 404]);
+}
+
+#[test]
+fn among_mostly_new_hosts_a_disk_that_missed_a_deletion_does_not_bring_the_run_back() {
+    let (before, id) = after_a_missed_deletion();
+    let after = before.beside(3);
+    move_disk((&before, 2), (&after, 0));
+    move_disk((&before, 0), (&after, 3));
+    let mut after = after.booted();
+    assert_eq!([KEPT, RUN].map(|run| status_of(&after, run)), [404, 404]);
+    after.boot(3);
+    eventually("the disk that knows", || {
+        after.api.json(0, "/foreign").filter(|it| !it.to_string().contains(RUN))
+    });
+    adopt(&after, &id);
+    assert_eq!([KEPT, RUN].map(|run| status_of(&after, run)), [200, 404]);
+}
+
+#[test]
+fn a_cluster_that_began_with_copies_of_anothers_disks_does_not_take_its_later_deletions() {
+    let mut first = Cluster::start(3);
+    finish(&first, RUN);
+    switch_off(&mut first);
+    let second = first.beside(2);
+    (0..2).for_each(|machine| copy(&first.data(machine).join("saved"), &second.data(machine).join("saved")));
+    let mut second = second.booted();
+    assert_eq!(status_of(&second, RUN), 200);
+
+    let mut first = first.booted();
+    delete(&first, RUN);
+    first.kill(2);
+    move_disk((&first, 2), (&second, 2));
+    second.boot(2);
+    eventually("it to be relabelled", || has_file(&second, 2, "heir-of").then_some(()));
+    finish(&second, OTHER);
+    assert_serves_all_parts(&second, RUN);
+}
+
+fn assert_a_host_can_be_replaced(cluster: Cluster) {
+    let mut cluster = cluster.booted();
+    [RUN, KEPT].iter().for_each(|run| finish(&cluster, run));
+    delete(&cluster, RUN);
+    switch_off(&mut cluster);
+    cluster.add_address();
+    cluster.api.addresses.swap(2, 4);
+    fs::remove_dir_all(cluster.data(2)).unwrap();
+
+    let cluster = cluster.booted();
+    assert_serves_all_parts(&cluster, KEPT);
+    let list = eventually("a list that awaits only the host that was replaced", || {
+        let list = cluster.api.request(Method::GET, 0, "/runs").send().ok()?;
+        (*list.headers().get(INCOMPLETE_HEADER)? == cluster.api.addresses[4]).then_some(list)
+    });
+    assert!(!list.text().unwrap().contains(RUN));
+    finish(&cluster, OTHER);
+}
+
+#[test]
+fn replacing_a_host_needs_no_command() {
+    assert_a_host_can_be_replaced(Cluster::new(3));
+}
+
+#[test]
+fn nor_does_it_with_an_operators_etcd() {
+    assert_a_host_can_be_replaced(Cluster::only_operators_etcd(3));
+}
+
+#[test]
+fn nor_with_an_object_store() {
+    let mut cluster = Cluster::new(3);
+    fs::create_dir(cluster.path("store")).unwrap();
+    cluster.store = Some(format!("file://{}", cluster.path("store").display()));
+    assert_a_host_can_be_replaced(cluster);
+}

@@ -1,0 +1,162 @@
+//! Lists the runs that lie in other clusters' folders, and takes them in at an operator's word.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tidewarp_api::{Adoption, ForeignRun, UNLABELLED};
+use tidewarp_checkpoint::{Address, HistoryId, PieceStore, RunId};
+use tidewarp_protocol::{Agent, AgentInput, NoAnswer};
+
+use super::peers::BufferedRequest;
+use super::{Api, Failure, Shared};
+use crate::saved::{Home, Owner};
+
+const MOST_ASKED_AT_ONCE: usize = 32;
+/// So many ids fit the body of a request.
+const MOST_RUNS_IN_AN_ORDER: usize = 20_000;
+
+/// From the coordinator to a machine: see [`Home::adopt`].
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Order {
+    from: Owner,
+    runs: BTreeSet<RunId>,
+    with_manifests: bool,
+}
+
+struct Found {
+    from: Owner,
+    run: RunId,
+    machines: Vec<Address>,
+    /// An error if the cluster cannot yet tell whether the id is taken.
+    adoption: Result<Adoption, NoAnswer>,
+}
+
+fn name_of(owner: Owner) -> String {
+    owner.map_or(UNLABELLED.into(), |cluster| cluster.to_string())
+}
+
+fn describe(found: Vec<Found>) -> Response {
+    let describe = |Found { from, run, machines, adoption }| ForeignRun {
+        from: name_of(from),
+        run: run.to_string(),
+        adoption: adoption.unwrap_or(Adoption::Waiting),
+        machines,
+    };
+    Json(Vec::from_iter(found.into_iter().map(describe))).into_response()
+}
+
+pub(super) async fn list(State(api): Shared, request: BufferedRequest) -> Result<Response, Failure> {
+    match api.pass_on(&request).await? {
+        Some(response) => Ok(response),
+        None => api.find_foreign_runs().await.map(describe),
+    }
+}
+
+/// It answers 503 until the record lists the runs, and may be repeated.
+pub(super) async fn adopt(
+    State(api): Shared,
+    Path(from): Path<String>,
+    request: BufferedRequest,
+) -> Result<Response, Failure> {
+    if let Some(response) = api.pass_on(&request).await? {
+        return Ok(response);
+    }
+    let mut found = api.find_foreign_runs().await?;
+    found.retain(|it| name_of(it.from) == from);
+    if found.is_empty() {
+        return Err(Failure::not_found(format!("no machine that is up holds a run from {from}")));
+    }
+    if let Some(doubt) = found.iter().find_map(|it| it.adoption.as_ref().err()) {
+        return Err(Failure::unsure(doubt));
+    }
+    // A run that is here already may lack pieces that were on a machine which was down.
+    let wanted = Vec::from_iter(
+        found.iter().filter(|it| matches!(it.adoption, Ok(Adoption::Waiting | Adoption::Adopted))),
+    );
+    // A run is found by its manifests, so those come only once all its pieces have.
+    for with_manifests in [false, true] {
+        for some in wanted.chunks(MOST_RUNS_IN_AN_ORDER) {
+            let order =
+                Order { from: some[0].from, runs: some.iter().map(|it| it.run).collect(), with_manifests };
+            let holders = BTreeSet::from_iter(some.iter().flat_map(|it| it.machines.clone()));
+            let give = |machine| api.give_order(machine, order.clone());
+            stream::iter(holders).map(give).buffer_unordered(MOST_ASKED_AT_ONCE).try_collect::<()>().await?;
+        }
+    }
+    if found.iter().any(|it| it.adoption == Ok(Adoption::Waiting)) {
+        return Err(Failure::unsure("the runs are being entered in the record"));
+    }
+    Ok(describe(found))
+}
+
+pub(super) async fn obey(State(api): Shared, request: BufferedRequest) -> Result<StatusCode, Failure> {
+    let order = serde_json::from_slice(&request.body).map_err(Failure::bad_input)?;
+    api.give_order(api.context.identity.address.clone(), order).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+impl Api {
+    async fn find_foreign_runs(&self) -> Result<Vec<Found>, Failure> {
+        let machines = self.context.agent.inspect(Agent::machines).await;
+        let machines =
+            machines.ok_or_else(|| Failure::unsure("the coordinator has yet to hear from the machines"))?;
+        if machines.iter().all(|(_, has_foreign_runs)| !has_foreign_runs) {
+            return Ok(Vec::new());
+        }
+        // A machine that has none may know that one was deleted.
+        let ask = |(machine, _)| async move {
+            self.portions_of(&machine).await.map(|portions| (machine, portions))
+        };
+        let answers = stream::iter(machines).map(ask).buffered(MOST_ASKED_AT_ONCE).try_collect::<Vec<_>>();
+        let (mut held, mut deleted) = (BTreeMap::<_, (BTreeSet<u64>, Vec<Address>)>::new(), BTreeSet::new());
+        for (machine, portions) in answers.await.map_err(Failure::unsure)? {
+            for portion in portions {
+                deleted.extend(portion.deleted.into_iter().map(|run| (portion.owner, run)));
+                for (run, scenarios) in portion.runs {
+                    let (all, holders) = held.entry((portion.owner, run)).or_default();
+                    all.extend(scenarios);
+                    holders.push(machine.clone());
+                }
+            }
+        }
+        held.retain(|key, _| !deleted.contains(key));
+        let record = self.record().await?;
+        let judge = move |agent: &Agent| {
+            let judge = |((from, run), (scenarios, machines)): (_, (BTreeSet<u64>, _))| {
+                let is_same = |own: HistoryId| scenarios.iter().all(|&scenario| scenario == own.scenario);
+                let adoption = match agent.published(&record, run) {
+                    Ok(entry) if is_same(entry.history) => Ok(Adoption::Adopted),
+                    Err(NoAnswer::UnknownRun) if scenarios.len() <= 1 => Ok(Adoption::Waiting),
+                    Ok(_) | Err(NoAnswer::UnknownRun) => Ok(Adoption::IdTaken),
+                    Err(NoAnswer::Deleted) => Ok(Adoption::DeletedHere),
+                    Err(doubt) => Err(doubt),
+                };
+                Found { from, run, machines, adoption }
+            };
+            held.into_iter().map(judge).collect()
+        };
+        Ok(self.context.agent.inspect(judge).await)
+    }
+
+    async fn give_order(&self, machine: Address, order: Order) -> Result<(), Failure> {
+        if machine != self.context.identity.address {
+            return self.post_to(&machine, "/disk/adopt", &order).await;
+        }
+        let adopt = move |home: &Home| {
+            home.adopt(order.from, &order.runs, order.with_manifests)?;
+            let mut gained = order.with_manifests.then(|| PieceStore(home).summary(&machine)).transpose()?;
+            gained
+                .iter_mut()
+                .for_each(|it| it.shares.retain(|it| order.runs.contains(&it.manifest.history.run)));
+            Ok(gained)
+        };
+        if let Some(gained) = self.at_home(adopt).await.map_err(Failure::unsure)? {
+            self.context.agent.tell(AgentInput::Gained(gained.into())).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,114 @@
+//! One folder of checkpoints, and the empty files that say whose it is.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use tidewarp_checkpoint::{ClusterId, Lineage, PieceStore, TOMBSTONES_FILE, Tombstones, is_stores_name};
+
+use super::{DataFolder, Volume, half_moved};
+use crate::Bucket;
+use crate::os::SharedStorage;
+
+pub(super) const LABEL: &str = "cluster-";
+pub(super) const HEIR_OF: &str = "heir-of-";
+/// What a cluster had deleted when the folder stopped being its own.
+pub(super) const DELETED_BY: &str = "tombstones-of-";
+
+/// `None` for a folder with no label: a local run's, or one from before folders had any.
+pub type Owner = Option<ClusterId>;
+
+pub struct SavedFolder {
+    pub storage: SharedStorage,
+    pub owner: Owner,
+    pub(super) suffix: String,
+    /// Of its files, when it was opened.
+    pub(super) names: Vec<String>,
+}
+
+impl SavedFolder {
+    pub fn all_in(data: &Path) -> io::Result<Vec<Self>> {
+        Self::all_on(&DataFolder(data.into()))
+    }
+
+    /// Those of every agent.
+    pub fn all_in_bucket(bucket: &Bucket) -> io::Result<Vec<Self>> {
+        bucket.of_all_agents()?.into_iter().map(|it| Self::open(Arc::new(it), String::new())).collect()
+    }
+
+    pub(super) fn all_on(volume: &dyn Volume) -> io::Result<Vec<Self>> {
+        let suffixes = BTreeSet::from_iter(volume.suffixes()?);
+        suffixes.into_iter().map(|suffix| Self::open(volume.open(&suffix), suffix)).collect()
+    }
+
+    pub(super) fn open(storage: SharedStorage, suffix: String) -> io::Result<Self> {
+        let mut folder = Self { names: storage.list()?, storage, owner: None, suffix };
+        folder.owner = folder.marks(LABEL).max();
+        Ok(folder)
+    }
+
+    /// Whose the manifests are that this record saved here.
+    pub fn owner_of(&self, record: Lineage) -> Owner {
+        half_moved::origin_of(self, record).or(self.owner)
+    }
+
+    /// What the folder knows that cluster to have deleted.
+    pub fn deleted_by(&self, cluster: Owner) -> io::Result<Tombstones> {
+        let store = PieceStore(&*self.storage);
+        let mut deleted = if cluster == self.owner { store.tombstones()? } else { Tombstones::default() };
+        // A folder loses its label for a moment while its tombstones are set aside.
+        for former in
+            self.marks(DELETED_BY).filter(|&it| cluster == Some(it) || cluster.or(self.owner).is_none())
+        {
+            match store.tombstones_in(&format!("{DELETED_BY}{former}")) {
+                Err(error) if error.leaves_doubt() => return Err(io::Error::other(error)),
+                aside => deleted = deleted.iter().chain(aside.unwrap_or_default().iter()).collect(),
+            }
+        }
+        Ok(deleted)
+    }
+
+    /// Its owner, and the clusters whose deletions it has kept.
+    pub(super) fn clusters_known(&self) -> impl Iterator<Item = Owner> {
+        self.marks(DELETED_BY).map(Some).chain([self.owner])
+    }
+
+    pub(super) fn parent(&self) -> Option<ClusterId> {
+        self.marks(HEIR_OF).find(|&parent| Some(parent) != self.owner)
+    }
+
+    /// Whether its cluster has ever had a run, as far as the folder shows.
+    pub(super) fn has_history(&self) -> bool {
+        let shows_a_run =
+            |it: &String| it == TOMBSTONES_FILE || it.ends_with(".manifest") || it.ends_with(".deleted");
+        self.parent().is_some() || self.names.iter().any(shows_a_run)
+    }
+
+    pub(super) fn is_unused(&self) -> bool {
+        self.owner.is_none() && !self.has_history() && !self.names.iter().any(|name| is_stores_name(name))
+    }
+
+    pub(super) fn marks<'a>(&'a self, kind: &'a str) -> impl Iterator<Item = ClusterId> + 'a {
+        self.names.iter().filter_map(move |name| ClusterId::parse(name.strip_prefix(kind)?))
+    }
+}
+
+/// The cluster's own folder. If a relabelling was cut short it has two, and the relabelled one has all the files.
+pub(super) fn folder_of(folders: &[SavedFolder], cluster: ClusterId) -> Option<&SavedFolder> {
+    folders
+        .iter()
+        .filter(|it| it.owner == Some(cluster))
+        .max_by_key(|it| (it.parent().is_some(), it.has_history()))
+}
+
+/// The suffix of the cluster's own folder, or else of one that nobody uses.
+pub(super) fn suffix_for(folders: &[SavedFolder], cluster: ClusterId) -> String {
+    let numbered = (2..).map(|number| format!("-{cluster}-{number}"));
+    let mut choices = [String::new(), format!("-{cluster}")].into_iter().chain(numbered);
+    let is_free = |suffix: &String| folders.iter().all(|it| it.suffix != *suffix || it.is_unused());
+    match folder_of(folders, cluster) {
+        Some(own) => own.suffix.clone(),
+        None => choices.find(is_free).expect("there is no end to them"),
+    }
+}

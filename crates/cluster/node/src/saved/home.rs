@@ -1,0 +1,218 @@
+//! The folder of the agent's own cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{RwLock, RwLockReadGuard};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewarp_checkpoint::{
+    ClusterId, Parcel, PieceStore, RunId, Storage, TOMBSTONES_FILE, Tombstones, is_stores_name, manifest_name,
+};
+
+use super::folder::{DELETED_BY, HEIR_OF, LABEL, folder_of, suffix_for};
+use super::{Origin, Owner, SavedFolder, Volume, half_moved};
+use crate::os::SharedStorage;
+
+/// It takes no other file until it has its label. An agent must start on a disk that takes none even so, since that may
+/// hold the last copy of something.
+pub(crate) struct Home {
+    cluster: ClusterId,
+    volume: Box<dyn Volume>,
+    place: RwLock<Place>,
+    is_labelled: AtomicBool,
+}
+
+struct Place {
+    suffix: String,
+    storage: SharedStorage,
+}
+
+/// What one machine holds or knows of another cluster.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Portion {
+    pub owner: Owner,
+    /// Each with the scenarios that its pieces name.
+    pub runs: BTreeMap<RunId, BTreeSet<u64>>,
+    pub deleted: BTreeSet<RunId>,
+}
+
+impl Home {
+    pub(crate) fn open(volume: Box<dyn Volume>, cluster: ClusterId) -> io::Result<Self> {
+        let folders = SavedFolder::all_on(&*volume)?;
+        if let Some(own) = folder_of(&folders, cluster) {
+            half_moved::separate(&*volume, own)?;
+        }
+        let suffix = suffix_for(&folders, cluster);
+        volume.remove_half_written(&suffix);
+        let place = Place { storage: volume.open(&suffix), suffix }.into();
+        let home =
+            Self { cluster, volume, place, is_labelled: folder_of(&folders, cluster).is_some().into() };
+        if let Err(error) = home.labelled() {
+            tracing::warn!(%error, "cannot note on the disk which cluster it serves, so it takes no writes yet");
+        }
+        Ok(home)
+    }
+
+    pub(crate) fn origin(&self) -> io::Result<Origin> {
+        let folders = SavedFolder::all_on(&*self.volume)?;
+        let own = folder_of(&folders, self.cluster);
+        let labelled = folders.iter().filter_map(|it| Some((it.owner?, it.has_history())));
+        Ok(Origin {
+            parent: own.and_then(SavedFolder::parent),
+            has_history: own.is_some_and(SavedFolder::has_history),
+            others: labelled.filter(|&(owner, _)| owner != self.cluster).collect(),
+        })
+    }
+
+    /// One for each other cluster that any folder knows of.
+    pub(crate) fn portions(&self) -> io::Result<Vec<Portion>> {
+        let mut portions = BTreeMap::<Owner, Portion>::new();
+        for folder in SavedFolder::all_on(&*self.volume)? {
+            for owner in folder.clusters_known().filter(|&owner| owner != Some(self.cluster)) {
+                let portion = portions.entry(owner).or_insert(Portion { owner, ..Portion::default() });
+                portion.deleted.extend(folder.deleted_by(owner)?.iter().map(|tombstone| tombstone.run));
+            }
+            let Some(portion) = portions.get_mut(&folder.owner) else { continue };
+            let contents = PieceStore(&*folder.storage).contents()?;
+            contents.manifests.iter().for_each(|&(run, _)| _ = portion.runs.entry(run).or_default());
+            for history in contents.pieces.iter().map(|piece| piece.history) {
+                portion
+                    .runs
+                    .entry(history.run)
+                    .and_modify(|scenarios| _ = scenarios.insert(history.scenario));
+            }
+        }
+        Ok(portions.into_values().collect())
+    }
+
+    /// Takes in the pieces of these runs, and perhaps their manifests, by which the cluster then finds them.
+    pub(crate) fn adopt(&self, from: Owner, runs: &BTreeSet<RunId>, with_manifests: bool) -> io::Result<()> {
+        for folder in SavedFolder::all_on(&*self.volume)?.into_iter().filter(|folder| folder.owner == from) {
+            let (contents, place) = (PieceStore(&*folder.storage).contents()?, self.labelled()?);
+            let link = |names: Vec<String>| self.volume.link(&folder.suffix, &place.suffix, &names);
+            let pieces = contents.pieces.iter().filter(|piece| runs.contains(&piece.history.run));
+            link(pieces.map(ToString::to_string).collect())?;
+            let manifests = contents.manifests.iter().filter(|(run, _)| with_manifests && runs.contains(run));
+            if let Some(epoch) = manifests.clone().map(|(_, id)| id.epoch).max() {
+                PieceStore(&*place.storage).keep_epoch(epoch)?;
+                link(manifests.map(|&(run, id)| manifest_name(run, id)).collect())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the parent's folder the home, without the runs that the parent had `deleted`. It may be cut short at any
+    /// point: until the label is renamed the folder is still the parent's, and from then on it has all the home's files.
+    pub(crate) fn inherit(&self, parent: ClusterId, deleted: &Tombstones) -> io::Result<()> {
+        let folders = SavedFolder::all_on(&*self.volume)?;
+        let Some(folder) = folder_of(&folders, parent) else { return Ok(()) };
+        let deleted = deleted.iter().chain(folder.deleted_by(Some(parent))?.iter()).collect();
+        self.volume.remove_half_written(&folder.suffix);
+        retire_deletions(folder, parent, &deleted)?;
+        folder
+            .marks(HEIR_OF)
+            .try_for_each(|earlier| folder.storage.delete(&format!("{HEIR_OF}{earlier}")))?;
+        folder.storage.put(&format!("{HEIR_OF}{parent}"), &[])?;
+
+        let mut place = self.place.write().expect("nothing panics while holding the lock");
+        let mut own = place.storage.list()?;
+        own.retain(|name| is_stores_name(name));
+        self.volume.link(&place.suffix, &folder.suffix, &own)?;
+        folder.storage.move_file(&format!("{LABEL}{parent}"), &self.label())?;
+        let home = Place { suffix: folder.suffix.clone(), storage: folder.storage.clone() };
+        let left = std::mem::replace(&mut *place, home).storage;
+        self.is_labelled.store(true, SeqCst);
+        drop(place);
+        // A file that stays costs only space.
+        own.iter().chain([&self.label()]).for_each(|name| _ = left.delete(name));
+        let store = PieceStore(self);
+        store.remove_runs(&store.tombstones()?)
+    }
+
+    fn label(&self) -> String {
+        format!("{LABEL}{}", self.cluster)
+    }
+
+    fn place(&self) -> RwLockReadGuard<'_, Place> {
+        self.place.read().expect("nothing panics while holding the lock")
+    }
+
+    fn labelled(&self) -> io::Result<RwLockReadGuard<'_, Place>> {
+        let place = self.place();
+        if !self.is_labelled.load(SeqCst) {
+            place.storage.put(&self.label(), &[])?;
+            self.is_labelled.store(true, SeqCst);
+        }
+        Ok(place)
+    }
+}
+
+/// Carries out the parent's deletions in its own folder, and keeps them where they cannot spread.
+fn retire_deletions(folder: &SavedFolder, parent: ClusterId, deleted: &Tombstones) -> io::Result<()> {
+    let (store, aside) = (PieceStore(&*folder.storage), format!("{DELETED_BY}{parent}"));
+    store.remove_leftovers()?;
+    store.remove_runs(deleted)?;
+    // After an earlier try that got as far as the mark, the file may be the home's own.
+    let is_filed = folder.names.iter().any(|name| name == TOMBSTONES_FILE)
+        && !folder.marks(HEIR_OF).any(|it| it == parent);
+    if deleted.count() > 0 && store.keep_tombstones_in(&aside, deleted).is_err() && is_filed {
+        // A full disk can still keep those that it had.
+        folder.storage.move_file(TOMBSTONES_FILE, &aside)?;
+    }
+    store.remove_tombstones()
+}
+
+impl Storage for Home {
+    fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.labelled()?.storage.put(name, bytes)
+    }
+
+    fn put_parcel(&self, name: &str, parcel: &Parcel) -> io::Result<()> {
+        self.labelled()?.storage.put_parcel(name, parcel)
+    }
+
+    fn move_file(&self, from: &str, to: &str) -> io::Result<()> {
+        self.labelled()?.storage.move_file(from, to)
+    }
+
+    fn try_space(&self, bytes: usize) -> io::Result<()> {
+        self.labelled()?.storage.try_space(bytes)
+    }
+
+    /// This is how a full disk gets the room for its label.
+    fn delete(&self, name: &str) -> io::Result<()> {
+        self.place().storage.delete(name)
+    }
+
+    fn get(&self, name: &str) -> io::Result<Bytes> {
+        self.place().storage.get(name)
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Box<dyn io::Read + Send>> {
+        self.place().storage.open_file(name)
+    }
+
+    fn get_start(&self, name: &str, bytes: usize) -> io::Result<Bytes> {
+        self.place().storage.get_start(name, bytes)
+    }
+
+    /// The label may vanish under a living agent like any other file, and is then made again.
+    fn list(&self) -> io::Result<Vec<String>> {
+        let names = self.place().storage.list()?;
+        if !names.contains(&self.label()) && self.is_labelled.swap(false, SeqCst) {
+            self.labelled().map(drop).ok();
+        }
+        Ok(names)
+    }
+
+    fn note_check(&self, name: &str, is_intact: bool) {
+        self.place().storage.note_check(name, is_intact)
+    }
+
+    fn last_check(&self, name: &str) -> Option<bool> {
+        self.place().storage.last_check(name)
+    }
+}

@@ -1,0 +1,22 @@
+//! Whose the files on a machine are.
+//!
+//! A machine keeps one folder for each cluster that it has served, and an empty file in the folder names that cluster.
+//! An agent changes only its own cluster's folder, its [`Home`]. Runs get there from another folder in two ways:
+//!
+//! - If that cluster was this one under other hosts, its *parent*, the folder is relabelled and becomes the home.
+//! - An operator adopts them. Their files are then linked or copied, and the other folder stays as it was.
+//!
+//! In neither case does the other cluster's deletion become this one's. It only keeps that cluster's own run out.
+
+mod folder;
+mod half_moved;
+mod home;
+mod parent;
+#[cfg(test)]
+mod tests;
+mod volume;
+
+pub use folder::{Owner, SavedFolder};
+pub(crate) use home::{Home, Portion};
+pub(crate) use parent::{Origin, Parentage};
+pub(crate) use volume::{AgentInBucket, DataFolder, Volume};

@@ -1,0 +1,93 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+
+use anyhow::ensure;
+use tidewarp_client::{Adoption, ForeignRun, UNLABELLED};
+
+use crate::distributed::block_on;
+use crate::exit::{Exit, from_client};
+use crate::options::AgentsOptions;
+use crate::progress::say;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// A results folder of the cluster's, or an agent's URL
+    #[arg(value_name = "DIR|URL", required_unless_present = "cluster")]
+    target: Option<OsString>,
+    /// The cluster whose runs to take, as `runs` names it, or "unlabelled". Without it, the choices are only listed
+    #[arg(long, value_name = "ID")]
+    from: Option<String>,
+    /// Only lists what would be taken
+    #[arg(long)]
+    dry_run: bool,
+    /// Prints JSON, as `GET /foreign` gives it
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    agents: AgentsOptions,
+}
+
+pub fn adopt(options: &Options) -> anyhow::Result<()> {
+    let source = options.from.as_ref().filter(|_| !options.dry_run);
+    let runs = block_on(async {
+        let agents = options.agents.reach(options.target.as_deref())?;
+        let mut runs = agents.foreign_runs(agents.patience()).await.map_err(from_client)?;
+        if let Some(from) = &options.from {
+            let others = advice(&runs).join("\n");
+            runs.retain(|run| run.from == *from);
+            if runs.is_empty() {
+                let problem = format!("no machine that is up holds a run from {from}\n{others}");
+                return Err(Exit::BadInput.because(problem.trim_end().to_owned()));
+            }
+        }
+        if !options.json {
+            runs.iter().try_for_each(|run| say(describe(run)))?;
+        }
+        match source {
+            Some(from) => agents.adopt(from).await.map_err(from_client),
+            None => Ok(runs),
+        }
+    })?;
+    let with = |adoption| Vec::from_iter(runs.iter().filter(|it| it.adoption == adoption).map(|it| &*it.run));
+    if options.json {
+        say(serde_json::to_string_pretty(&runs)?)?;
+    } else if runs.is_empty() {
+        say("No machine that is up holds another cluster's runs.")?;
+    } else if source.is_some() {
+        let adopted = with(Adoption::Adopted).len();
+        say(format!(
+            "The cluster now has {adopted} of these. The folders that they came from are unchanged."
+        ))?;
+    }
+    let refused = with(Adoption::IdTaken);
+    ensure!(
+        source.is_none() || refused.is_empty(),
+        "another run has the id of {}, so that stays where it is. `salvage` can read it from there",
+        refused.join(", ")
+    );
+    Ok(())
+}
+
+fn describe(ForeignRun { from, run, adoption, machines }: &ForeignRun) -> String {
+    let standing = match adoption {
+        Adoption::Waiting => "can be taken",
+        Adoption::Adopted => "is here already",
+        Adoption::IdTaken => "its id is taken",
+        Adoption::DeletedHere => "deleted here",
+    };
+    format!("{run}  from {from}  {standing:15}  on {}", machines.join(", "))
+}
+
+/// A line for each cluster that has runs to adopt.
+pub(super) fn advice(runs: &[ForeignRun]) -> Vec<String> {
+    let mut holders = BTreeMap::<_, BTreeSet<&str>>::new();
+    for run in runs.iter().filter(|run| matches!(run.adoption, Adoption::Waiting | Adoption::IdTaken)) {
+        holders.entry(&run.from).or_default().extend(run.machines.iter().map(|machine| &**machine));
+    }
+    let advise = |(from, machines): (&String, _)| {
+        let whose = if from == UNLABELLED { "with no cluster's label" } else { "of another cluster" };
+        let machines = Vec::from_iter(machines).join(", ");
+        format!("There are runs {whose} on {machines}. To take them in: tidewarp adopt --from {from}")
+    };
+    holders.into_iter().map(advise).collect()
+}
