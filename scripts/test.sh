@@ -1,25 +1,38 @@
 #!/bin/bash
 # Runs every check of the project, after installing what they need. It expects Debian and Rust.
 #
-#     scripts/test.sh [STAGE...]
+#     scripts/test.sh              every stage
+#     scripts/test.sh quick        those for daily use
+#     scripts/test.sh STAGE...     some of those that `groups` lists below
 #
-# The stages, by default all: lint, scripts, docs, cargo, networks, s3, example, pages, blackbox, systemd, python, known_bugs.
-# A failed stage does not stop the next.
+# A failed stage does not stop the others. Each stage's log goes under target/logs, and is printed if it fails.
 # Python packages and etcd go under .tools, and the pages' screenshots under target/screenshots.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/packages.sh
+source scripts/side-by-side.sh
+
+# A group's share of the cores, and its stages. Only the last may compile: cargo would make the others wait for it.
+groups=(
+    "12 blackbox"
+    "6 cluster s3 pages systemd"
+    "8 cargo networks known_bugs"
+    "6 scripts lint docs example python"
+)
+quick=(cluster cargo scripts lint docs)
 
 # Absolute, so that the example crate builds there too.
 CARGO_TARGET_DIR="$(realpath -m "${CARGO_TARGET_DIR:-target}")"
 export CARGO_TARGET_DIR
 export TIDEWARP="$CARGO_TARGET_DIR/debug/tidewarp"
 example=(--manifest-path examples/parcels/Cargo.toml)
-skipped=77
+logs="$CARGO_TARGET_DIR/logs"
 pinned_rust=1.95.0
+least_nextest=0.9.143
 lints=(-D warnings)
 
-# A new release brings new lints, so only the pinned one may fail the tests with them. This is not left to a
+# A new release brings new lints, so only the pinned one may fail the tests with them, and with another
+# `lint` counts as skipped. This is not left to a
 # rust-toolchain.toml, for which rustup would fetch that release even if it is already there under the name `stable`.
 choose_rust() {
     [[ $(rustc --version) != "rustc $pinned_rust "* ]] || return 0
@@ -48,21 +61,34 @@ prepare() {
     cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
 
     [ -x .tools/python/bin/pip ] || python3 -m venv .tools/python
-    export PATH="$PWD/.tools/python/bin:$PATH:/usr/sbin:/sbin"
+    export PATH="$PWD/.tools/bin:$PWD/.tools/python/bin:$PATH:/usr/sbin:/sbin"
     pip install --quiet --disable-pip-version-check --requirement testing/requirements.txt
     scripts/fetch-etcd.sh
+    printf '%s\n' $least_nextest "$(cargo-nextest --version 2>/dev/null | awk 'NR == 1 { print $2 }')" | sort --version-sort -C ||
+        env -u CARGO_TARGET_DIR cargo install --locked --debug --root .tools cargo-nextest@$least_nextest
     # The example gets the versions that the workspace is tested with.
     cp Cargo.lock examples/parcels/
 }
 
-# Every stage that needs the program asks for it in the same words, so that it is built once.
-cargo_test() { cargo test --workspace --locked --no-fail-fast "$@"; }
+# The program and its tests are built once, on every core, before any stage that needs them.
+stage_build() {
+    cargo metadata --format-version 1 --no-deps --locked >"$CARGO_TARGET_DIR/crates.json" &&
+        cargo-nextest nextest list --workspace --locked --list-type binaries-only --message-format json \
+            >"$CARGO_TARGET_DIR/tests.json"
+}
+
+# rust_tests FILTER [OPTION...]: each test has a process, and as many run at a time as there are cores.
+rust_tests() {
+    cargo-nextest nextest run --cargo-metadata "$CARGO_TARGET_DIR/crates.json" \
+        --binaries-metadata "$CARGO_TARGET_DIR/tests.json" --no-tests fail --filterset "$@"
+}
 
 stage_lint() {
     cargo fmt --all --check &&
         cargo fmt "${example[@]}" --check &&
         cargo clippy --workspace --all-targets --locked -- "${lints[@]}" &&
-        cargo clippy "${example[@]}" --all-targets -- "${lints[@]}"
+        cargo clippy "${example[@]}" --all-targets -- "${lints[@]}" || return
+    [ "${lints[0]}" = -D ] || return $skipped
 }
 
 stage_scripts() {
@@ -75,46 +101,49 @@ stage_scripts() {
 }
 
 stage_docs() {
-    RUSTDOCFLAGS="${lints[*]}" cargo doc --workspace --no-deps --locked && cargo_test --test documents
+    RUSTDOCFLAGS="${lints[*]}" cargo doc --workspace --no-deps --locked &&
+        cargo test --workspace --locked --no-fail-fast --doc &&
+        rust_tests 'binary(documents)'
 }
 
-stage_cargo() { cargo_test; }
+with_agents='binary(cluster) | binary(processes)'
+stage_cluster() { rust_tests "$with_agents"; }
+stage_cargo() { rust_tests "not ($with_agents)"; }
 
 stage_networks() {
     if [ -z "${TIDEWARP_NETWORKS:-}" ]; then
         echo "TIDEWARP_NETWORKS names no folder of published networks: see docs/guide/importing.md"
         return $skipped
     fi
-    cargo_test --test end_to_end -- --ignored --nocapture importing::
+    rust_tests 'binary(end_to_end) & test(importing::)' --run-ignored only --no-capture
 }
 
 # moto stands in for S3. It takes any key.
 stage_s3() (
-    pip install --quiet --disable-pip-version-check --constraint testing/constraints.txt \
-        'moto[s3]' flask flask-cors || return
     port=$(python3 -c 'import socket; s = socket.socket(); s.bind(("127.0.0.1", 0)); print(s.getsockname()[1])')
     moto_server --host 127.0.0.1 --port "$port" >/dev/null 2>&1 &
     trap "kill $!" EXIT
     export AWS_ENDPOINT=http://127.0.0.1:$port AWS_ALLOW_HTTP=true AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=test
     curl --silent --fail --retry 30 --retry-delay 1 --retry-connrefused --output /dev/null \
         --request PUT "$AWS_ENDPOINT/tests" &&
-        TIDEWARP_TEST_STORE=s3://tests/cluster cargo_test --test cluster object_store
+        TIDEWARP_TEST_STORE=s3://tests/cluster rust_tests 'binary(cluster) & test(object_store)'
 )
 
 stage_example() { cargo test "${example[@]}"; }
 
-stage_pages() { cargo_test --quiet --no-run && pytest -q -p no:cacheprovider testing/browser; }
+stage_pages() { pytest -q -p no:cacheprovider testing/browser; }
 
 stage_blackbox() {
     pytest -q -p no:cacheprovider testing/blackbox/tests &&
-        cargo_test --quiet --no-run &&
         testing/blackbox/check.py --binary "$TIDEWARP"
 }
 
-stage_systemd() { cargo_test --quiet --no-run && testing/deployment/systemd.sh; }
+stage_systemd() { testing/deployment/systemd.sh; }
 
 # As a planner would have it: the wheel, in a new virtual environment, on a PATH without Rust.
 stage_python() (
+    # It shares what is compiled already, but its program must not replace the one that other stages are running.
+    export CARGO_BUILD_BUILD_DIR=$CARGO_TARGET_DIR CARGO_TARGET_DIR=$CARGO_TARGET_DIR/wheel
     scripts/wheel.sh --quick || return
     venv=$(mktemp -d)
     trap 'rm -r "$venv"' EXIT
@@ -125,27 +154,27 @@ stage_python() (
 )
 
 # Each reproducer is expected to fail.
-stage_known_bugs() { cargo_test --quiet --no-run && testing/known-bugs/run.py --seconds 300; }
+stage_known_bugs() { testing/known-bugs/run.py --seconds 300; }
 
-[ $# -gt 0 ] || set -- lint scripts docs cargo networks s3 example pages blackbox systemd python known_bugs
-for stage; do
-    declare -F "stage_$stage" >/dev/null || { echo "there is no stage '$stage'" >&2; exit 2; }
+all=" ${groups[*]#* } "
+[ $# -gt 0 ] || set -- $all
+asked=" ${*/#quick/${quick[*]}} "
+for stage in $asked; do
+    [[ $all == *" $stage "* ]] || { echo "there is no stage '$stage', only:$all" >&2; exit 2; }
 done
+chosen=()
+for group in "${groups[@]}"; do
+    stages=$(for stage in ${group#* }; do [[ $asked != *" $stage "* ]] || printf ' %s' "$stage"; done)
+    [ -z "$stages" ] || chosen+=("${group%% *}$stages")
+done
+
 prepare
-
-verdicts=()
-status=0
-for stage; do
-    echo "==== $stage"
-    began=$SECONDS
-    code=0
-    "stage_$stage" || code=$?
-    case $code in
-        0) verdict=passed ;;
-        "$skipped") verdict=skipped ;;
-        *) verdict=FAILED status=1 ;;
-    esac
-    verdicts+=("$(printf '%-10s %-8s %4d s' "$stage" $verdict $((SECONDS - began)))")
-done
-printf '%s\n' "====" "${verdicts[@]}"
-exit $status
+mkdir -p "$logs"
+for stage in build $asked; do rm -f "$logs/$stage".*; done
+if ! [[ $asked =~ ^(\ (scripts|lint|example|python))+\ $ ]]; then
+    echo "Building. Follow each stage in $logs"
+    run_stage build
+    grep -q passed "$logs/build.verdict" || report build
+fi
+run_groups "${chosen[@]}"
+report ${chosen[*]#* }
