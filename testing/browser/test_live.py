@@ -44,15 +44,8 @@ def sign_in(page, token):
     page.get_by_role("button", name="Watch").click()
 
 
-def starved_coordinators(folder):
-    """How often one has left office because its trial got no core, which other work on this machine can cause."""
-    logs = "".join(log.read_text() for log in (folder / "local/logs").iterdir())
-    return len(re.findall(r"sick: .*almost no time on a core.*\n.*no longer coordinating", logs))
-
-
 def test_a_local_run_is_watched_through_a_failure(page, tmp_path):
-    # With three copies every machine is needed, so none is left out if other work starves it.
-    options = ["--workers", "3", "--machines", "3", "--copies", "3", "--out", tmp_path]
+    options = ["--workers", "3", "--machines", "3", "--out", tmp_path]
     with started("run", *ENDLESS, *options, stderr=subprocess.PIPE) as run:
         address = printed_address(run)
         while not (tmp_path / "cluster.json").exists() and run.poll() is None:
@@ -77,11 +70,10 @@ def test_a_local_run_is_watched_through_a_failure(page, tmp_path):
             colours(card(page, "Committed against undone work").locator("canvas"))[(0x1F, 0x6F, 0xB2)] > 1000
         )
 
-        recoveries = figure(page, "Recoveries").inner_text()
-        assert 0 <= int(recoveries) <= starved_coordinators(tmp_path)
+        expect(figure(page, "Recoveries")).to_have_text("0")
         os.kill(cluster()["machines"][2]["worker_pids"][0], signal.SIGKILL)
-        expect(figure(page, "Recoveries")).not_to_have_text(recoveries)
-        ending = re.compile(rf"epoch {r'[0-9]+' if starved_coordinators(tmp_path) else 1} ended: .*exited")
+        expect(figure(page, "Recoveries")).not_to_have_text("0")
+        ending = re.compile(r"epoch 1 ended: .*exited")
         expect(card(page, "Failures and recoveries")).to_contain_text(ending)
 
     expect(page.locator("#state")).to_have_text("No answer")

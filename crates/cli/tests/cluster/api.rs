@@ -28,7 +28,7 @@ fn read_with_pyarrow(cluster: &Cluster, job: &Job, from: usize) -> (Vec<u64>, Va
 
 #[test]
 fn pyarrow_tells_a_stopped_run_from_a_finished_one() {
-    let cluster = Cluster::start(3);
+    let cluster = Cluster::start_debugged(3);
     let (mut job, _hold) = Job::held(&cluster, &settings());
     job.order(&cluster, "cancel", json!({ "reason": "lunch" }));
     let (words, seen) = read_with_pyarrow(&cluster, &job, 0);
@@ -75,10 +75,7 @@ fn a_resumption_that_is_dated_in_the_future_shuts_out_no_later_command() {
 
 #[test]
 fn every_agent_answers_every_question_and_only_with_the_token() {
-    let mut cluster = Cluster::new(3);
-    // Nothing fails here, and an agent that a crowded machine kept silent would have its parts copied again.
-    cluster.flags = &["--machine-timeout", "6000"];
-    let cluster = cluster.booted();
+    let cluster = Cluster::start_debugged(3);
     let (mut job, hold) = Job::held(&cluster, &settings());
     let (api, run) = (&cluster.api, job.path.clone());
     let piece = format!("/pieces/{}", hold.manifest.parts[0][0].piece.id);
@@ -123,11 +120,7 @@ fn every_agent_answers_every_question_and_only_with_the_token() {
     let listing = api.json(follower, &format!("{run}/tables/events/parts")).unwrap();
     let rows = listing["parts"].as_array().unwrap().iter().fold(0, |rows, part| {
         assert_eq!(part["first_row"], json!(rows));
-        // What a machine held while it was left out has been copied once more.
-        assert!(
-            (2..=2 + cluster.starved_machines()).contains(&part["urls"].as_array().unwrap().len()),
-            "{part}"
-        );
+        assert_eq!(part["urls"].as_array().unwrap().len(), 2, "{part}");
         rows + part["rows"].as_u64().unwrap()
     });
     assert_eq!(3 * rows, job.oracle_rows.len() as u64);
@@ -135,8 +128,8 @@ fn every_agent_answers_every_question_and_only_with_the_token() {
 
 #[test]
 fn garbage_and_silence_on_every_port_cost_the_run_nothing() {
-    let cluster = Cluster::start(3);
-    let (mut job, hold) = Job::held(&cluster, &on_every_machine());
+    let cluster = Cluster::start_debugged(3);
+    let (mut job, hold) = Job::held(&cluster, &settings());
     let addresses = cluster.listening_addresses();
     assert!(addresses.len() >= 3 * 4, "{addresses:?}");
     hold.release();

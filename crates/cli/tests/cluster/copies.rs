@@ -38,7 +38,7 @@ fn await_copies(cluster: &Cluster, job: &Job) {
 fn three_zones() -> Cluster {
     let mut cluster = Cluster::only_operators_etcd(5);
     cluster.zones = "aabbc";
-    cluster.booted()
+    cluster
 }
 
 /// With the operator's etcd, an agent's only children are its workers, trials among them.
@@ -52,7 +52,7 @@ fn kill_children(agent: Pid) {
 
 #[test]
 fn zones_whose_workers_die_still_get_copies() {
-    let mut cluster = three_zones();
+    let mut cluster = three_zones().debugged().booted();
     let (mut job, hold) = Job::held(&cluster, &settings());
     hold.release();
     let agents = [2, 3, 4].map(|machine| cluster.agent_pid(machine));
@@ -74,7 +74,7 @@ fn zones_whose_workers_die_still_get_copies() {
 
 #[test]
 fn copies_that_were_made_while_one_zone_was_up_are_spread_again() {
-    let mut cluster = three_zones();
+    let mut cluster = three_zones().booted();
     (2..5).for_each(|machine| cluster.kill(machine));
     let mut job = Job::submit(&cluster, &[], &settings());
     assert!(!has_two_copies_apart(&cluster, &job.finish(&cluster)));

@@ -52,7 +52,7 @@ fn restore(data: &Path, backup: &Path) {
 
 /// With three copies on three machines the run cannot go on until the victim is back and has caught up.
 fn comes_back(spoil: impl FnOnce(&Path, &Path)) {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = Cluster::start_debugged(3);
     let (mut job, first) = Job::held(&cluster, &Settings { copies: 3, ..settings() });
     let victim = cluster.follower();
     let (data, backup) = (cluster.data(victim), back_up(&cluster, victim));
@@ -91,7 +91,7 @@ fn a_machine_comes_back_with_every_file_corrupt() {
 
 #[test]
 fn a_part_that_was_listed_is_never_denied_while_its_run_catches_up() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = Cluster::start_debugged(3);
     let (mut job, mut hold) = Job::held(&cluster, &settings());
     let backups = [0, 1, 2].map(|machine| back_up(&cluster, machine));
     let later = job.manifest(&cluster).parts[0].len() + 1;
@@ -138,7 +138,7 @@ fn a_part_that_rots_after_the_run_is_served_from_its_other_copy_and_repaired() {
 
 #[test]
 fn a_full_disk_takes_its_machine_out() {
-    let cluster = Cluster::start(3);
+    let cluster = Cluster::start_debugged(3);
     let (mut job, hold) = Job::held(&cluster, &settings());
     // Unlike a small file system, a limit on file sizes needs no privilege. Writes fail just the same.
     let no_room = Rlimit { current: Some(0), maximum: Some(0) };
@@ -150,7 +150,7 @@ fn a_full_disk_takes_its_machine_out() {
 
 #[test]
 fn losing_every_holder_of_a_piece_stops_the_run_until_it_is_recomputed() {
-    let mut cluster = Cluster::start(5);
+    let mut cluster = Cluster::start_debugged(5);
     let (mut job, hold) = Job::held(&cluster, &Settings { patience: Duration::from_secs(2), ..settings() });
     let lost = &hold.manifest.parts[0][0].piece;
     cluster.kill_together(Vec::from_iter(lost.holders.iter().map(|holder| cluster.api.machine_at(holder))));

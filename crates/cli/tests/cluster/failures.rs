@@ -6,7 +6,7 @@ use reqwest::Method;
 use rustix::process::{Pid, Signal};
 use tidewarp_checkpoint::{Outcome, Settings};
 
-use crate::job::{ENDLESS, Job, SLOW, command, on_every_machine, settings};
+use crate::job::{ENDLESS, Job, SLOW, command, settings};
 use crate::rig::{Cluster, eventually, signal};
 
 fn is_dead(pid: Pid) -> bool {
@@ -16,7 +16,7 @@ fn is_dead(pid: Pid) -> bool {
 
 #[test]
 fn a_worker_is_killed_and_then_an_agent() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = Cluster::start_debugged(3);
     let (mut job, first) = Job::held(&cluster, &settings());
     signal(first.workers[1], Signal::KILL);
     eventually("a recovery", || (job.manifest(&cluster).id.epoch > first.manifest.id.epoch).then_some(()));
@@ -38,7 +38,7 @@ fn a_worker_is_killed_and_then_an_agent() {
 
 #[test]
 fn worker_processes_serve_later_epochs_and_runs_unless_one_beside_them_has_failed() {
-    let cluster = Cluster::start(3);
+    let cluster = Cluster::start_debugged(3);
     let (mut job, first) = Job::held(&cluster, &settings());
     let siblings = cluster.workers(0);
     signal(siblings[0], Signal::KILL);
@@ -59,7 +59,7 @@ fn worker_processes_serve_later_epochs_and_runs_unless_one_beside_them_has_faile
 
 #[test]
 fn a_worker_that_cannot_be_reset_is_killed() {
-    let cluster = Cluster::start(3);
+    let cluster = Cluster::start_debugged(3);
     let (job, hold) = Job::held(&cluster, &settings());
     job.order(&cluster, "cancel", serde_json::json!({}));
     eventually("the frozen workers' end", || hold.workers.iter().all(|&pid| is_dead(pid)).then_some(()));
@@ -67,7 +67,7 @@ fn a_worker_that_cannot_be_reset_is_killed() {
 
 #[test]
 fn the_coordinator_is_killed() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = Cluster::start_debugged(3);
     let (mut job, hold) = Job::held(&cluster, &settings());
     cluster.kill(cluster.coordinator());
     job.finish_recovered(&cluster, &hold);
@@ -75,7 +75,7 @@ fn the_coordinator_is_killed() {
 
 #[test]
 fn the_operators_etcd_outlives_every_machine_but_one() {
-    let mut cluster = Cluster::with_operators_etcd(2);
+    let mut cluster = Cluster::only_operators_etcd(2).debugged().booted();
     let (mut job, hold) = Job::held(&cluster, &settings());
     let victim = cluster.coordinator();
     cluster.kill(victim);
@@ -87,7 +87,7 @@ fn the_operators_etcd_outlives_every_machine_but_one() {
 
 #[test]
 fn the_coordinator_sleeps_until_it_is_replaced_and_never_answers_from_the_past() {
-    let cluster = Cluster::start(3);
+    let cluster = Cluster::start_debugged(3);
     let (mut job, hold) = Job::held(&cluster, &settings());
     let (sleeper, witness) = (cluster.coordinator(), cluster.follower());
     let published = |machine| cluster.api.json(machine, &job.path)?["published_gvt"].as_u64();
@@ -101,7 +101,7 @@ fn the_coordinator_sleeps_until_it_is_replaced_and_never_answers_from_the_past()
 
 #[test]
 fn a_silent_worker_is_replaced() {
-    let cluster = Cluster::start(3);
+    let cluster = Cluster::start_debugged(3);
     let (mut job, hold) =
         Job::held(&cluster, &Settings { worker_timeout: Duration::from_secs(2), ..settings() });
     hold.workers[1..].iter().for_each(|&worker| signal(worker, Signal::CONT));
@@ -110,7 +110,7 @@ fn a_silent_worker_is_replaced() {
 
 #[test]
 fn a_new_machine_joins_and_gets_work() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = Cluster::start_debugged(3);
     let (mut job, hold) = Job::held(&cluster, &settings());
     cluster.boot(3);
     cluster.wait_until_healthy(3);
@@ -124,13 +124,12 @@ fn a_new_machine_joins_and_gets_work() {
     });
     // The same processes may be serving the new epoch.
     hold.release();
-    let machines = job.finish_recovered(&cluster, &hold).statistics.machines as usize;
-    assert!((4 - cluster.starved_machines()..=4).contains(&machines), "it ended on {machines} machines");
+    assert_eq!(job.finish_recovered(&cluster, &hold).statistics.machines, 4);
 }
 
 #[test]
 fn every_machine_is_killed_at_once() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = Cluster::start_debugged(3);
     let (mut job, hold) = Job::held(&cluster, &settings());
     (0..3).for_each(|machine| cluster.signal_machine(machine, Signal::KILL));
     (0..3).for_each(|machine| cluster.kill(machine));
@@ -175,7 +174,7 @@ fn a_command_that_is_held_up_undoes_no_later_one() {
 
 #[test]
 fn the_operator_declares_most_of_etcd_dead() {
-    let mut cluster = Cluster::start(5);
+    let mut cluster = Cluster::start_debugged(5);
     let (mut job, hold) = Job::held(&cluster, &Settings { copies: 4, ..settings() });
     (0..3).for_each(|machine| cluster.kill(machine));
     assert_eq!(cluster.api.get(3, &job.path), None, "an agent answered without a quorum");
@@ -190,7 +189,7 @@ fn the_operator_declares_most_of_etcd_dead() {
 
 #[test]
 fn one_run_follows_another_and_a_cancelled_one_resumes_on_more_workers() {
-    let cluster = Cluster::start(3);
+    let cluster = Cluster::start_debugged(3);
     let mut first = Job::submit(&cluster, &[SLOW], &settings());
     let hold = first.hold_after(&cluster, 0);
     first.order(&cluster, "cancel", serde_json::json!({ "reason": "lunch" }));
@@ -199,14 +198,14 @@ fn one_run_follows_another_and_a_cancelled_one_resumes_on_more_workers() {
         Outcome::Stopped { reason: tidewarp_checkpoint::StopReason::Cancelled("lunch".into()) }
     );
 
-    let handovers = cluster.starved_coordinators();
-    let second = Job::submit(&cluster, &["seed=6"], &on_every_machine()).finish(&cluster);
-    assert!(second.statistics.recoveries <= cluster.starved_coordinators() - handovers);
+    let second = Job::submit(&cluster, &["seed=6"], &settings()).finish(&cluster);
+    assert_eq!(second.statistics.recoveries, 0);
+    cluster.assert_none_ailed();
 
     first.order(
         &cluster,
         "resume",
-        serde_json::json!({ "settings": Settings { workers: Some(5), ..on_every_machine() } }),
+        serde_json::json!({ "settings": Settings { workers: Some(5), ..settings() } }),
     );
     assert_eq!(first.finish_recovered(&cluster, &hold).statistics.workers, 5);
     assert_eq!(cluster.api.json(1, "/runs").unwrap().as_array().unwrap().len(), 2);

@@ -82,6 +82,7 @@ impl Job {
 
     /// Freezes the workers once more than `gvt` is saved. Whatever the test does next surely lands in mid-run.
     pub fn hold_after(&self, cluster: &Cluster, gvt: u64) -> Hold {
+        assert!(cluster.is_debugged, "its agents would replace frozen workers: see `Cluster::debugged`");
         let workers = eventually("a checkpoint with rows", || {
             let manifest = self.manifest(cluster);
             assert_eq!(manifest.outcome, Outcome::Running, "the run ended before the fault");
@@ -133,13 +134,10 @@ impl Job {
         manifest
     }
 
-    /// [`Self::finish`], for a run that needs every machine, and must not have gone back since it was held.
+    /// [`Self::finish`], for a run that must not have gone back since it was held. Such a test runs alone: see `.config/nextest.toml`.
     pub fn finish_undisturbed(&mut self, cluster: &Cluster, hold: &Hold) {
-        let (before, after) = (&hold.manifest, self.finish(cluster));
-        match cluster.starved_coordinators() {
-            0 => assert_eq!(after.id.epoch, before.id.epoch),
-            handovers => assert!(after.statistics.recoveries <= before.statistics.recoveries + handovers),
-        }
+        assert_eq!(self.finish(cluster).id.epoch, hold.manifest.id.epoch);
+        cluster.assert_none_ailed();
     }
 }
 

@@ -7,7 +7,7 @@ use crate::rig::Cluster;
 
 #[test]
 fn a_run_outlives_every_machine_and_its_disk_and_can_be_salvaged_from_the_store() {
-    let mut cluster = Cluster::new(3);
+    let mut cluster = Cluster::new(3).debugged();
     let on_this_machine = format!("file://{}", cluster.path("store").display());
     let url = std::env::var("TIDEWARP_TEST_STORE").unwrap_or(on_this_machine);
     cluster.store = Some(url.clone());

@@ -4,7 +4,6 @@ use std::fs;
 use std::time::Duration;
 
 use reqwest::{Method, StatusCode};
-use rustix::time::{ClockId, clock_gettime};
 use tidewarp_checkpoint::{Manifest, Outcome, Settings};
 use tidewarp_format::MANIFEST;
 
@@ -54,20 +53,6 @@ fn the_rows_of_one_checkpoint_stay_within_the_budget() {
     assert!(growth < 64, "{growth} MiB");
 }
 
-/// Allows the rig's usual 3 s, on the clock of a thread that is busy meanwhile. That stands still only while the machine
-/// withholds its processors.
-fn promptly<T: Send>(step: impl FnOnce() -> reqwest::Result<T> + Send) -> Result<T, String> {
-    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
-    let began = now();
-    let result = std::thread::scope(|scope| {
-        let step = scope.spawn(step);
-        while !step.is_finished() {}
-        step.join().unwrap().map_err(|error| format!("{error:?}"))
-    })?;
-    let took = now() - began;
-    if took < Duration::from_secs(3) { Ok(result) } else { Err(format!("it took {took:?}")) }
-}
-
 /// It is saved, served by an agent that has it and by one that does not, loaded after a loss, and copied again.
 fn state_stays_within_the_budget(mut cluster: Cluster) {
     let before = peak_mib(&cluster);
@@ -79,13 +64,11 @@ fn state_stays_within_the_budget(mut cluster: Cluster) {
     let stopped = await_manifest(&cluster, 1, |manifest| manifest.outcome != Outcome::Running);
     let piece = &stopped.state[0].piece;
     for machine in 0..3 {
-        let request = || cluster.api.request(Method::GET, machine, &format!("/pieces/{}", piece.id));
-        let download = || {
-            let request = request().timeout(Duration::from_secs(30));
-            let answer = promptly(|| request.send()?.error_for_status())?;
-            promptly(|| answer.bytes())
-        };
-        let bytes = eventually("the state", || download().inspect_err(|error| println!("{error}")).ok());
+        // Only a refusal is tried again. A download that outlasts the rig's 3 s fails the test.
+        let bytes = eventually("the state", || {
+            let answer = cluster.api.request(Method::GET, machine, &format!("/pieces/{}", piece.id)).send();
+            Some(answer.unwrap().error_for_status().ok()?.bytes().unwrap())
+        });
         assert!(piece.id.matches(&bytes) && bytes.len() as u64 > 32 << 20, "{} bytes", bytes.len());
     }
     let (holder, peak) = (cluster.api.machine_at(&piece.holders[0]), peak_mib(&cluster));
@@ -112,7 +95,9 @@ fn so_it_does_on_its_way_to_an_object_store() {
 
 #[test]
 fn a_run_whose_agents_have_room_for_next_to_nothing_recovers_and_gives_the_right_rows() {
-    let mut cluster = cluster_with(&["--memory", "128KiB"]);
+    let mut cluster = Cluster::only_operators_etcd(3).debugged();
+    cluster.flags = &["--memory", "128KiB"];
+    let mut cluster = cluster.booted();
     let (mut job, hold) = Job::held(&cluster, &settings());
     let holder = cluster.api.machine_at(&hold.manifest.state[0].machine);
     lose_with_its_disk(&mut cluster, holder);

@@ -54,7 +54,7 @@ fn cut_the_power(cluster: &mut Cluster) {
 
 #[test]
 fn a_queued_run_outlives_etcd_and_a_run_of_another_size_does_not_wait() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = Cluster::start_debugged(3);
     let (mut first, _hold) = Job::held(&cluster, &one_at_a_time());
     let mut second = Job::submit(&cluster, &["seed=6"], &one_at_a_time());
     Job::submit(&cluster, &["phold.lps=5000", "phold.end=2000000"], &one_at_a_time()).finish(&cluster);
@@ -70,7 +70,7 @@ fn a_queued_run_outlives_etcd_and_a_run_of_another_size_does_not_wait() {
 
 #[test]
 fn runs_on_fewer_machines_each_take_different_ones() {
-    let cluster = Cluster::start(3);
+    let cluster = Cluster::start_debugged(3);
     let apart = Settings { machines: Some(1), ..settings() };
     let (mut first, hold) = Job::held(&cluster, &apart);
     let mut second = Job::submit(&cluster, &[SLOW], &apart);
@@ -83,11 +83,10 @@ fn runs_on_fewer_machines_each_take_different_ones() {
 
 #[test]
 fn a_lone_run_has_every_machine_and_those_that_waited_share_them_out() {
-    let cluster = Cluster::start(4);
-    // With a copy on each, no machine is left out if the tests beside this one starve it.
-    let (mut lone, hold) = Job::held(&cluster, &Settings { copies: 4, ..settings() });
+    let cluster = Cluster::start_debugged(4);
+    let (mut lone, hold) = Job::held(&cluster, &settings());
     let endless = ["seed=6", "seed=7"].map(|seed| Job::submit(&cluster, &[seed, ENDLESS], &settings()));
-    let mut last = Job::submit(&cluster, &["seed=8"], &Settings { copies: 4, ..one_at_a_time() });
+    let mut last = Job::submit(&cluster, &["seed=8"], &one_at_a_time());
     assert_eq!(machines_of(&cluster, &lone).len(), 4);
     assert!(endless.iter().all(|job| state(&cluster, job) == "queued"));
     hold.release();
@@ -102,7 +101,7 @@ fn a_lone_run_has_every_machine_and_those_that_waited_share_them_out() {
 
 #[test]
 fn a_run_that_is_to_be_alone_keeps_later_ones_out_though_machines_are_free() {
-    let cluster = Cluster::start(3);
+    let cluster = Cluster::start_debugged(3);
     let (mut first, hold) = Job::held(&cluster, &Settings { machines: Some(1), ..one_at_a_time() });
     let later = [None, Some(5)]
         .map(|runs_at_once| Job::submit(&cluster, &["seed=6"], &Settings { runs_at_once, ..settings() }));
@@ -114,7 +113,7 @@ fn a_run_that_is_to_be_alone_keeps_later_ones_out_though_machines_are_free() {
 
 #[test]
 fn a_deletion_reaches_a_machine_that_was_away_until_after_etcd_was_lost() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = Cluster::start_debugged(3);
     let overlapping = Settings { runs_at_once: Some(2), ..settings() };
     let (mut kept, hold) = Job::held(&cluster, &overlapping);
     let mut deleted = Job::submit(&cluster, &["seed=6"], &overlapping);
@@ -142,7 +141,7 @@ fn a_deletion_reaches_a_machine_that_was_away_until_after_etcd_was_lost() {
 
 #[test]
 fn a_list_that_may_be_incomplete_says_so_and_cancel_does_not_guess() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = Cluster::start_debugged(3);
     let (mut first, hold) = Job::held(&cluster, &one_at_a_time());
     let mut second = Job::submit(&cluster, &["seed=6"], &one_at_a_time());
     let refusal = client(&cluster, "cancel", &[]);

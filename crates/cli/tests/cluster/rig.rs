@@ -80,12 +80,23 @@ pub struct Cluster {
     pub flags: &'static [&'static str],
     /// Hosts that are listed after these, and never start.
     pub absent_hosts: Vec<String>,
+    pub is_debugged: bool,
     pub folder: TempDir,
 }
 
 impl Cluster {
     pub fn start(hosts: usize) -> Self {
         Self::new(hosts).booted()
+    }
+
+    pub fn start_debugged(hosts: usize) -> Self {
+        Self::new(hosts).debugged().booted()
+    }
+
+    /// Agents that start from now on do not replace a stopped worker at once, so that a test can hold a run.
+    pub fn debugged(mut self) -> Self {
+        self.is_debugged = true;
+        self
     }
 
     /// With one etcd member that is not the agents' own.
@@ -162,6 +173,7 @@ impl Cluster {
             zones: "",
             flags: &[],
             absent_hosts: Vec::new(),
+            is_debugged: false,
             folder,
         }
     }
@@ -179,31 +191,13 @@ impl Cluster {
         fs::read_to_string(self.path(&format!("{machine}.log"))).unwrap_or_default()
     }
 
-    /// How often a coordinator has left office because its trial got no core, which the tests beside this one can cause.
-    /// No machine may have been sick in any other way.
-    pub fn starved_coordinators(&self) -> u64 {
-        let mut handovers = 0;
-        for machine in 0..self.agents.len() {
-            let mut has_excuse = false;
-            for line in self.log(machine).lines() {
-                if line.contains("this machine is sick") {
-                    assert!(line.contains("almost no time on a core"), "{line}");
-                    has_excuse = true;
-                } else if line.contains("no longer coordinating") {
-                    handovers += u64::from(std::mem::take(&mut has_excuse));
-                } else if line.contains("well again") || line.contains("coordinator changed") {
-                    has_excuse = false;
-                }
+    /// No machine has been sick, unless for want of a core.
+    pub fn assert_none_ailed(&self) {
+        for log in (0..self.agents.len()).map(|machine| self.log(machine)) {
+            for line in log.lines().filter(|line| line.contains("this machine is sick")) {
+                assert!(line.contains("almost no time on a core"), "{line}");
             }
         }
-        handovers
-    }
-
-    /// How many machines the tests beside this one have starved. Such a machine is rightly left out of a run that can spare it.
-    pub fn starved_machines(&self) -> usize {
-        (0..self.agents.len())
-            .filter(|&machine| self.log(machine).contains("sick: its workers get almost no time"))
-            .count()
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -221,8 +215,7 @@ impl Cluster {
     fn command_of(&self, program: &Path, subcommand: &str) -> Command {
         let mut command = Command::new(program);
         command.env("TIDEWARP_ETCD", tidewarp_register::find_etcd().unwrap());
-        // The tests hold a run by stopping its workers.
-        command.env("TIDEWARP_DEBUG_WORKERS", "1");
+        command.envs(self.is_debugged.then_some(("TIDEWARP_DEBUG_WORKERS", "1")));
         command.arg(subcommand).env("TIDEWARP_CREDENTIALS", self.path("credentials"));
         command
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-use tidewarp_results::{State, part_name};
+use tidewarp_results::{Folder, State, part_name};
 use tidewarp_rows::count_rows;
 
 use crate::resuming::interrupted_run;
@@ -52,6 +52,11 @@ fn a_stopped_folder_holds_every_saved_row_and_its_tail_gives_way_to_a_part() {
     let salvaged = rig.summary("salvaged");
     if salvaged.salvaged_gvt > stopped.published_gvt {
         assert!(salvaged.rows["events"] >= stopped.rows["events"]);
+        let ahead = files(&rig, "salvaged/events");
+        for (name, bytes) in files(&rig, "out/events").iter().filter(|(name, _)| *name != Folder::TAIL) {
+            assert!(ahead.get(name) == Some(bytes), "{name} was salvaged otherwise");
+        }
+        assert!(rig.start("follow salvaged").wait().stdout.starts_with(&followed));
     } else {
         assert!(files(&rig, "salvaged/events") == files(&rig, "out/events"));
     }
