@@ -17,7 +17,8 @@ run_stage() {
         *) verdict=FAILED ;;
     esac
     read -r wall user system < <(tail -n 1 "$logs/$1.time")
-    printf '%-10s %-8s %4d s on %2d cores (%d)\n' "$1" $verdict "$wall" "$(nproc)" $((user + system)) | tee "$logs/$1.verdict"
+    printf '%-10s %-8s %4d s on %2d cores, %4d s of processor time\n' \
+        "$1" $verdict "$wall" "$(nproc)" $((user + system)) | tee "$logs/$1.verdict"
 }
 
 # start_group CORES STAGE...: as a job, since bash otherwise has a command in the background ignore Ctrl-C, which tests send.

@@ -14,10 +14,10 @@ source scripts/side-by-side.sh
 
 # A group's share of the cores, and its stages. Only the last may compile: cargo would make the others wait for it.
 groups=(
-    "12 blackbox"
-    "6 cluster s3 pages systemd"
+    "9 blackbox"
+    "7 cluster s3 pages systemd"
     "8 cargo networks known_bugs"
-    "6 scripts lint docs example python"
+    "8 scripts lint docs example python"
 )
 quick=(cluster cargo scripts lint docs)
 
@@ -154,7 +154,7 @@ stage_python() (
 )
 
 # Each reproducer is expected to fail.
-stage_known_bugs() { testing/known-bugs/run.py --seconds 300; }
+stage_known_bugs() { testing/known-bugs/run.py --seconds 300 --jobs $((($(nproc) + 1) / 2)); }
 
 all=" ${groups[*]#* } "
 [ $# -gt 0 ] || set -- $all
