@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use reqwest::{Method, StatusCode};
@@ -12,7 +12,7 @@ use tidewarp_checkpoint::{Manifest, Outcome, PieceId, PieceStore, Settings};
 use tidewarp_format::SUBMISSION;
 use tidewarp_model::Scenario;
 use tidewarp_node::RealDisk;
-use tidewarp_results::Folder;
+use tidewarp_results::{Folder, part_name};
 
 use crate::job::{Job, SCENARIO, settings};
 use crate::rig::{Cluster, eventually, signal};
@@ -197,6 +197,51 @@ fn a_command_that_never_saw_the_lost_manifest_reports_no_earlier_gvt() {
     assert!(status.status.success(), "{status:?}");
     let status: serde_json::Value = serde_json::from_slice(&status.stdout).unwrap();
     assert!(status["state"] == "stopped" && status["published_gvt"].as_u64() >= Some(told), "{status}");
+}
+
+#[test]
+fn a_run_that_stops_while_old_disks_catch_up_with_its_folder_counts_the_folders_rows() {
+    let mut cluster = Cluster::start(3);
+    let (scenario, out) = (cluster.path("scenario.toml"), cluster.path("out"));
+    let text = "model = 'phold'\nseed = 1\nphold = { lps = 500, end = 1_000_000_000_000, work_ns = 600_000 }\n\
+                output.tables = ['events']";
+    fs::write(&scenario, text).unwrap();
+    let resume = |cluster: &Cluster| cluster.command("resume").arg(&out).spawn().unwrap();
+    let cut_the_power_at = |part, mut command: Child, cluster: &mut Cluster| {
+        for part in 0..part {
+            eventually("the next part", || out.join("events").join(part_name(part)).exists().then_some(()));
+        }
+        command.kill().and_then(|()| command.wait()).unwrap();
+        cluster.kill_together(0..3);
+    };
+
+    let mut run = cluster.command("run");
+    run.arg(scenario).arg("--out").arg(&out).args(["--checkpoint-interval", "100ms"]);
+    cut_the_power_at(1, run.args(["--cluster", &cluster.api.addresses[0]]).spawn().unwrap(), &mut cluster);
+    let disks = [0, 1, 2].map(|machine| (cluster.data(machine), cluster.path(&format!("old-{machine}"))));
+    for (disk, old) in &disks {
+        fs::create_dir(old).unwrap();
+        assert!(Command::new("cp").arg("-a").arg(disk.join("saved")).arg(old).status().unwrap().success());
+    }
+    let mut cluster = cluster.booted();
+    cut_the_power_at(24, resume(&cluster), &mut cluster);
+    for (disk, old) in &disks {
+        eventually("etcd to leave the disk", || fs::remove_dir_all(disk).ok());
+        fs::rename(old, disk).unwrap();
+    }
+
+    let cluster = cluster.booted();
+    let listed = || cluster.api.json(0, "/runs")?[0]["run"].as_str().map(|run| format!("/runs/{run}"));
+    let path = eventually("the run", listed);
+    let mut command = resume(&cluster);
+    std::thread::sleep(Duration::from_secs(1));
+    signal(Pid::from_child(&command), Signal::TERM);
+    assert_eq!(command.wait().unwrap().code(), Some(3));
+    let followed = cluster.command("follow").arg(&out).output().unwrap().stdout;
+    let held = String::from_utf8(followed).unwrap().lines().count() as u64 - 1;
+    let saved = eventually("the run's rows", || cluster.api.json(0, &path)?["tables"][0]["rows"].as_u64());
+    assert!(saved < held, "the disks had caught up");
+    assert_eq!(Folder::at(&out).summary().unwrap().unwrap().rows["events"], held);
 }
 
 #[test]

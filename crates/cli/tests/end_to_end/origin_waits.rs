@@ -10,6 +10,8 @@ use crate::unproved_files::strip;
 const TABLE: &str = "aside_origin_waits";
 const CROWDED: &str = "city.toml --set city.intersections=400 --set demand.trips=30000";
 const ASIDE: &str = "--set output.aside_waits=true";
+const DAYS: &str =
+    "--set demand.trips=9000000 --set end=500:00 --set demand.profile=[['07:00',1],['500:00',1]]";
 
 fn rig() -> Rig {
     let rig = Rig::new();
@@ -80,14 +82,51 @@ fn a_vast_city_records_them_and_is_loaded_again_only_on_request() {
     assert_eq!(bottlenecks(&rig, "earlier"), bottlenecks(&rig, "new"));
 }
 
+/// It has too many events to be driven again for its report.
+#[test]
+fn a_large_city_has_by_default_the_bottlenecks_that_its_delays_give() {
+    let rig = rig();
+    let run = "run city.toml --set city.intersections=65536 --set demand.trips=1600000 --sequential";
+    let runs = [("plain", ""), ("delays", "--set output.delays=true")]
+        .map(|(out, options)| rig.start(&format!("{run} {options} --out {out}")));
+    runs.into_iter().for_each(|mut run| _ = run.exits_with(0));
+    assert!(bottlenecks(&rig, "plain").is_some_and(|it| it != serde_json::json!([])));
+    assert_eq!(bottlenecks(&rig, "plain"), bottlenecks(&rig, "delays"));
+}
+
+/// Its summary counts the folder's rows, but only the events that the disks have caught up with, and names no GVT.
+#[test]
+fn a_run_that_stopped_while_catching_up_has_them_as_far_as_its_rows_go() {
+    let rig = rig();
+    let interrupt_at = |line: &str, parts| {
+        let mut run = rig.start(line);
+        run.wait_until("there are rows", || (rig.parts("out", "link_stats").len() > parts).then_some(()));
+        run.interrupt();
+    };
+    let options = "--set output.aside_waits=false --workers 2 --checkpoint-interval 100ms";
+    interrupt_at(&format!("run {CROWDED} {DAYS} {options} --out out"), 0);
+    let behind = (rig.json("out/summary.json"), bottlenecks(&rig, "out"));
+    interrupt_at("resume out", rig.parts("out", "link_stats").len() + 1);
+
+    rig.edit("out/summary.json", |summary| {
+        summary["published_gvt"] = Value::Null;
+        ["events_committed", "event_digest"].into_iter().for_each(|key| summary[key] = behind.0[key].clone());
+    });
+    rig.ok("report out");
+    let catching_up = bottlenecks(&rig, "out");
+    fs::remove_file(rig.path("out/summary.json")).unwrap();
+    rig.ok("report out");
+    assert!(catching_up.is_some() && catching_up != behind.1);
+    assert_eq!(catching_up, bottlenecks(&rig, "out"));
+}
+
 #[test]
 fn an_unfinished_run_has_them_as_far_as_it_is_saved() {
     let rig = rig();
-    let days = "--set demand.trips=9000000 --set end=500:00 --set demand.profile=[['07:00',1],['500:00',1]]";
     for (out, engine) in
         [("sequential", "--sequential"), ("workers", "--workers 2 --checkpoint-interval 200ms")]
     {
-        let mut run = rig.start(&format!("run {CROWDED} {days} {engine} --out {out}"));
+        let mut run = rig.start(&format!("run {CROWDED} {DAYS} {engine} --out {out}"));
         run.wait_until("there are waits", || (rig.parts(out, TABLE).len() > 2).then_some(()));
         run.interrupt();
         let recorded = bottlenecks(&rig, out);
