@@ -22,6 +22,7 @@ from record.history import History
 from record.owner import SEEDS, Client, Onlooker, Owner, scenario
 from record.run import wait_for
 from rig.cluster import Cluster
+from rig.disk_storm import DiskStorm
 from rig.storm import Storm
 from rig.trial import ALARMS
 
@@ -50,6 +51,17 @@ def look_in_the_calm(client):
             client.look_up(run, "calm lookup", agent)
 
 
+def await_repairs(cluster):
+    """A loss may go unseen for ten seconds, and its repair begins within two."""
+
+    def are_done():
+        _, metrics = cluster.api.fetch(f"{cluster.coordinator().url}/metrics")
+        return b"\ntidewarp_runs_to_repair 0\n" in metrics
+
+    time.sleep(12)
+    wait_for("the repairs", are_done)
+
+
 def finish_every_run(client):
     def has_finished(run):
         state = client.look_up(run).get("state")
@@ -76,12 +88,14 @@ def play(options, seed, folder):
             is_over = threading.Event()
             threads = [keep_stepping(client, is_over) for client in clients]
             wait_for("the cluster", inspector.list_runs)
-            Storm(cluster, history, draws).blow(50)
+            (DiskStorm if options.disks else Storm)(cluster, history, draws).blow(50)
             is_over.set()
             ended = {it.name: it.agent.returncode for it in cluster.others(*cluster.living())}
             assert not ended, f"agents ended by themselves, with these codes: {ended}"
             wait_for("every command to be answered", lambda: not any(thread.is_alive() for thread in threads))
             look_in_the_calm(inspector)
+            if options.disks:
+                await_repairs(cluster)
         finish_every_run(inspector)
     except Exception:
         history.add("trouble", what=traceback.format_exc(limit=-6))
@@ -128,6 +142,7 @@ def main():
     parser.add_argument("--binary", type=Path, default=PROJECT / "target/release/tidewarp")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1], help="each decides a cluster and its faults")
     parser.add_argument("--rounds", type=int, default=3, help="storms for each cluster, with a calm after each")
+    parser.add_argument("--disks", action="store_true", help="in each storm one disk comes back old or empty")
     parser.add_argument("--out", type=Path, help="keep histories and logs here; those that are there are judged again")
     parser.add_argument("--inside", type=int, help=argparse.SUPPRESS)
     options = parser.parse_args()
