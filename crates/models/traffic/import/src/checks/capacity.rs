@@ -16,8 +16,8 @@ const UNLIMITED: f64 = 100_000.0;
 const LEAST_MEDIAN: f64 = 100.0;
 /// Five lanes.
 const LARGEST_MEDIAN: f64 = 9000.0;
-/// Capacities are a day's too if three quarters of them are over the first, and a tenth over the second.
-const DAILY_QUANTILES: [(f64, f64); 2] = [(0.25, 4000.0), (0.9, 30_000.0)];
+/// Sixteen lanes. A few links that have more may be mistakes, but one in fifty is a freeway with the capacity of a day.
+const WIDEST_ROAD: f64 = 29_000.0;
 /// A sketch of fewer links may well give them capacities that are meant never to bind.
 const FEW_LINKS: usize = 20;
 const SCALE_FIX: &str = "find out what unit the capacities are in, and give the --capacity-scale that makes them \
@@ -114,6 +114,22 @@ pub fn note_guess(per: CapacityPer, notes: &mut Notes) {
     notes.guess_unit(Unit::CapacityPer, name, text);
 }
 
+/// Dead ends are connectors by another name, and a figure such as 99999 stands for no limit.
+fn vast_roads(roads: &Roads) -> usize {
+    let (mut neighbour, mut leads_on) = (vec![None; roads.nodes.len()], vec![false; roads.nodes.len()]);
+    for [node, other] in roads.links.iter().flat_map(|link| [[link.from, link.to], [link.to, link.from]]) {
+        leads_on[node] |= *neighbour[node].get_or_insert(other) != other;
+    }
+    let is_vast = |capacity: f64| {
+        (WIDEST_ROAD..UNLIMITED - 1.0).contains(&capacity)
+            || (UNLIMITED + 1.0..1.9 * UNLIMITED).contains(&capacity)
+    };
+    roads
+        .without_connectors()
+        .filter(|link| leads_on[link.from] && leads_on[link.to] && is_vast(link.capacity))
+        .count()
+}
+
 pub fn check(roads: &Roads, scale: Option<f64>, place: Place, notes: &mut Notes) -> Result<()> {
     let Some(capacities) = Sample::of(roads.without_connectors().map(|link| link.capacity)) else {
         return Ok(());
@@ -123,10 +139,9 @@ pub fn check(roads: &Roads, scale: Option<f64>, place: Place, notes: &mut Notes)
     if median < LEAST_MEDIAN {
         return notes.doubt(Check::Capacities, place.error(problem, SCALE_FIX));
     }
-    if median > LARGEST_MEDIAN
-        || DAILY_QUANTILES.iter().all(|&(share, most)| capacities.quantile(share) > most)
-    {
-        let problem = format!("{problem}, and a tenth of them {:.0} or more", capacities.quantile(0.9));
+    let vast = vast_roads(roads);
+    if median > LARGEST_MEDIAN || (median > MOST_FOR_A_LANE && 50 * vast >= capacities.len()) {
+        let problem = format!("{problem}, and {vast} carry over {WIDEST_ROAD}");
         if capacities.len() >= FEW_LINKS {
             let fix =
                 format!("{SCALE_FIX}: for those of a day, that is the peak hour's share, often 0.08 to 0.1");

@@ -35,6 +35,9 @@ const USAGE: [(Meaning, &str); 9] = [
     (Meaning::MotorTraffic, "all any motor* vehicle vehicles drive driving driver gp general*"),
 ];
 
+/// A name with one of these may mean the opposite of its other words, or more than one of them.
+const NEGATIONS: [&str; 9] = ["no", "not", "non", "except", "but", "and", "or", "notruck", "notrucks"];
+
 fn usual_meaning(name: &str) -> Option<Meaning> {
     let name = name.to_lowercase();
     let words = Vec::from_iter(name.split(|c: char| !c.is_alphanumeric()));
@@ -48,7 +51,10 @@ fn usual_meaning(name: &str) -> Option<Meaning> {
     };
     match name.as_str() {
         "a" | "c" | "p" => Some(Meaning::Cars),
-        "w" | "b" | "ride" => Some(Meaning::NoTraffic),
+        "w" | "b" | "ride" | "non_motorized" | "non-motorized" | "park_and_ride" | "park and ride" => {
+            Some(Meaning::NoTraffic)
+        }
+        _ if name.starts_with(['!', '-']) || words.iter().any(|word| NEGATIONS.contains(word)) => None,
         _ if name.contains("truck") => Some(Meaning::Trucks),
         _ => [find(&[&words.concat()]), find(&words)].into_iter().flatten().min().map(|line| USAGE[line].0),
     }

@@ -62,7 +62,6 @@ fn guesses_reach_the_results() {
             "in step with the lanes",
         ),
         (town().with("settings.yml", "speed_unit: mph"), "state other units"),
-        (town().with("settings.yml", scaled_by("'0,5'")), "scale_factor is `0,5`"),
         (town_with_links("allowed_uses", "hov2"), "car pools"),
         (town_with_demand("A,D,1\nA,D,2\n"), "more than once"),
         (corridor(), "times are read as minutes"),
@@ -97,7 +96,6 @@ fn what_is_given_and_not_used_reaches_the_results() {
         (town().with("signals/am/timing.csv", "node_id,cycle\nB,90\n"), "not read: signals"),
         (town_with_demand("A,D,1\nD,A,4\n"), "4 trips that have no route"),
         (town().edit("link.csv", "bridge,", "west,A,B,true,1,72,900,1,,\nbridge,"), "other figures"),
-        (corridor().edit("Corridor_net.tntp", "4 5 0.15 4 0 0", "4 5 0.15 4 0 50"), "`toll` (1 row)"),
         (corridor().edit("Corridor_net.tntp", "<END", "<DISTANCE FACTOR> 0.04\n<END"), "DISTANCE FACTOR"),
         (ring().edit("network.xml", r#"permlanes="1"></link>"#, banned), "`disallowedNextLinks` (1)"),
         (

@@ -20,7 +20,10 @@ fn two_tools_settings_mean_their_demand_once() {
     let files =
         town_with_demand("A,D,30\n").with("settings.yml", path4gmns("")).with("settings.csv", dtalite);
     assert_eq!(files.import(&[]).summary.trips, 30);
-    let files = files.edit("settings.csv", "0800", "0900");
+    let evening = path4gmns("- {file_name: demand.csv, period: PM, agent_type: a, scale_factor: '0,5'}\n");
+    let files = files.with("settings.yml", evening);
+    assert_eq!(files.import(&[]).summary.trips, 45);
+    let files = files.with("settings.yml", path4gmns("")).edit("settings.csv", "0800", "0900");
     let said = files.refusal(&[]);
     assert!(
         said.contains("settings.csv:6: this file and settings.yml") && said.contains("--period"),
@@ -62,6 +65,8 @@ fn a_road_is_open_to_cars_under_any_of_their_names() {
             String::from_utf8_lossy(files.contents("link.csv"))
         );
     }
+    assert!(bridge_for("no_trucks").refusal(&[]).contains("`no_trucks`"));
+    assert!(bridge_for("miv").with("use_definition.csv", "use,pce\nmiv,1\n").refusal(&[]).contains("`miv`"));
     assert!(bridge_for("bike,miv").refusal(&[]).contains("link.csv:3: allowed_uses has `miv`"));
 }
 
@@ -82,6 +87,13 @@ fn a_node_on_a_road_is_no_centroid() {
     let through_a_zone =
         "a,1,4,0,1,freeway\nb,4,3,0,1,freeway\nc,3,5,0,1,freeway\nd,5,2,0,1,freeway\ne,4,5,0,9,local\n";
     assert_eq!(zoned(through_a_zone).import(&[]).routes(), ["a b c d"]);
+}
+
+#[test]
+fn a_ramp_in_a_zone_is_no_centroid_though_it_is_called_a_connector() {
+    let links =
+        "a,1,4,1,1,freeway\nb,4,5,1,1,connector\nc,5,6,1,1,connector\nd,6,2,1,1,freeway\ne,4,6,1,9,local\n";
+    assert_eq!(zoned(links).edit("node.csv", "4,\n5,\n", "4,3\n5,3\n").import(&[]).routes(), ["a b c d"]);
 }
 
 #[test]

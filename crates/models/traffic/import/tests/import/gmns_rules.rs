@@ -83,6 +83,25 @@ fn a_toll_is_weighed_by_each_classs_value_of_time() {
 }
 
 #[test]
+fn so_is_a_toll_in_tntp() {
+    // The tolled link saves a minute.
+    let slower = |toll: &str, header: &str| {
+        let files = crate::tntp::corridor().edit(
+            "Corridor_net.tntp",
+            "4 5 0.15 4 0 0",
+            &format!("4 5 0.15 4 0 {toll}"),
+        );
+        files.edit("Corridor_net.tntp", "<END", &format!("{header}\n<END")).import(&[]).routes()[0]
+            .contains("4-5-2")
+    };
+    assert_eq!(
+        [slower("0.3", ""), slower("0.4", ""), slower("30", ""), slower("40", "")],
+        [false, true, false, true]
+    );
+    assert_eq!([slower("40", "<TOLL FACTOR> 0.02"), slower("60", "<TOLL FACTOR> 0.02")], [false, true]);
+}
+
+#[test]
 fn a_link_changes_through_the_day() {
     let changed = |files: Files, heading: &str, field: &str| {
         files
@@ -99,6 +118,12 @@ fn a_link_changes_through_the_day() {
         ("lanes", "0", "2", "rbr"),
     ] {
         assert_eq!(ways(&changed(bridge(heading, usual), heading, peak), &[]), expected, "{heading} {usual}");
+    }
+    let periods =
+        "demand_periods:\n- {period: EA, time_period: 0600_0700}\n- {period: AM, time_period: 0700_0900}\n";
+    for (heading, field) in [("VDF_tollauto2", "3"), ("VDF_allowed_uses2", "truck")] {
+        let files = bridge(heading, field).with("demand.csv", THREE_TIMES).with("settings.yml", periods);
+        assert_eq!(ways(&files, &[]), "brb", "{heading}");
     }
     let tolled = || changed(town(), "toll", "2");
     assert_eq!(ways(&tolled(), &["--day", "sunday"]), "bbb");

@@ -50,6 +50,8 @@ fn each_row_leaves_in_its_own_period() {
     for files in [
         rows("time_period", ["0700_0800", "1600_1700"]),
         rows("start,end", ["7:00 AM,8:00 AM", "4:00 PM,5:00 PM"]),
+        with("o,d,07:00-08:00,16:00-17:00\nA,D,2,1\n"),
+        with("o,d,AM_trips,PM_trips,EV_trips,total\nA,D,2,1,,3\n").with("demand.toml", list),
         rows("hour", ["7", "16"]),
         rows("demand_period", ["AM", "pm"]).with("settings.yml", path4gmns("")),
         rows("period", ["AM", "PM"]).with("demand.toml", list),
@@ -92,6 +94,7 @@ fn only_the_modes_that_are_driven_make_traffic() {
     assert_eq!(hours(&list, &["--modes", "shared2free"]), [8, 8]);
     for demand in [
         "o,d,mode,trips\nA,D,car,3\nA,D,truck,2\nA,D,bus,40\nA,D,car passenger,9\nA,D,walk,50\n",
+        &format!("trip_id,trip_count,origin,destination,depart,trip_mode\n{}", "1,4,A,D,7,TAXI\n".repeat(5)),
         "o,d,car_trips,truck_trips,transit,total\nA,D,3,2,40,45\n",
     ] {
         assert_eq!(with(demand).import(&[]).summary.trips, 5, "{demand}");

@@ -23,7 +23,7 @@ const MOMENTS: [&str; 12] = [
     "depart", "departure", "departure_time", "depart_time", "dep_time", "deptm", "depart_hour", "departure_hour",
     "departure_time_in_min", "depart_min", "depart_s", "depart_sec",
 ];
-const STARTS: [&str; 7] = ["start_time", "start", "from_time", "begin", "from", "time", "hour"];
+const STARTS: [&str; 6] = ["start_time", "start", "from_time", "begin", "from", "hour"];
 const ENDS: [&str; 4] = ["end_time", "end", "to_time", "to"];
 const MINUTE: Time = HOUR / 60;
 /// More are not minutes, of a day and its night.
@@ -61,8 +61,17 @@ impl<'a> Departures<'a> {
         let moment = first(&MOMENTS);
         let start = moment.or_else(|| first(&STARTS));
         let end = start.filter(|_| moment.is_none()).and_then(|_| first(&ENDS));
-        let column = start.or_else(|| first(&SPANS));
-        let heading = table.heading(column).to_owned();
+        let (span, time) =
+            (start.is_none().then(|| first(&SPANS)).flatten(), table.headings().position(|it| it == "time"));
+        let like = |parts: &[&str]| {
+            table.headings().position(|heading| parts.iter().any(|part| heading.ends_with(part)))
+        };
+        let span = span.or(like(&["period", "slice", "period_id", "period_name"]));
+        let start = start.or(like(&["depart", "departure", "departure_time", "dep_time"])
+            .or(time)
+            .filter(|_| span.is_none()));
+        let column = start.or(span).and_then(|at| table.take(at));
+        let heading = if column.is_some() { table.heading(column) } else { "the period" }.to_owned();
         let stated = table.unit(column).or(heading.rsplit('_').next());
         let unit = options.depart_unit.or(stated.and_then(|unit| clap::ValueEnum::from_str(unit, true).ok()));
         let may_be_durations = heading == "time" && options.depart_unit.is_none();
@@ -95,21 +104,41 @@ impl<'a> Departures<'a> {
         (self.end, self.may_be_durations) = (None, false);
     }
 
-    /// The row's profile.
-    pub fn of(&mut self, row: &Table, volume: f64, trips: &mut OdTable) -> Result<u32> {
+    /// The row's profile. `heading` is the period of a column of trips, if it has one.
+    pub fn of(
+        &mut self,
+        row: &Table,
+        heading: Option<&str>,
+        volume: f64,
+        trips: &mut OdTable,
+    ) -> Result<u32> {
+        if let Some(name) = heading {
+            return self.profile(name, trips, |_| {
+                let span = parse_span(name).and_then(Period::checked);
+                Ok((span.map_or(When::Named(name.into()), When::Span), row.heading_place()))
+            });
+        }
         if self.column.is_none() || (self.may_be_durations && row.number_in(self.column).is_ok()) {
             return Ok(trips.group().profile);
         }
         self.largest_volume = self.largest_volume.max(volume);
         let text = row.text(self.column).unwrap_or_default();
         let both = row.text(self.end).map(|end| format!("{text}-{end}"));
-        let text = both.as_deref().unwrap_or(text);
+        self.profile(both.as_deref().unwrap_or(text), trips, |this| Ok((this.read(row)?, row.place())))
+    }
+
+    fn profile(
+        &mut self,
+        text: &str,
+        trips: &mut OdTable,
+        read: impl Fn(&Self) -> Result<(When, Place)>,
+    ) -> Result<u32> {
         if let Some(&profile) = self.profiles.get(text) {
             return Ok(profile);
         }
-        let (when, profile) = (self.read(row)?, trips.reserve_profile());
+        let ((when, place), profile) = (read(self)?, trips.reserve_profile());
         self.profiles.insert(text.into(), profile);
-        self.times.push((profile, when, row.place()));
+        self.times.push((profile, when, place));
         Ok(profile)
     }
 

@@ -10,7 +10,7 @@ use toml::Spanned;
 use super::DemandFile;
 use crate::demand::Period;
 use crate::formats::input::{Input, plain_name};
-use crate::formats::modes::{Definition, Modes};
+use crate::formats::modes::{Definition, Meaning, Modes};
 use crate::formats::table::parse_span;
 use crate::notes::Notes;
 use crate::problem::{Place, Result};
@@ -99,6 +99,9 @@ pub fn read(path: &Path, notes: &mut Notes) -> Result<Vec<DemandFile>> {
         Profile::new(Period::MORNING, &entry.profile).map_err(wrong)?;
         if entry.scale.is_some_and(|scale| !(scale.is_finite() && scale >= 0.0)) {
             return Err(wrong("the scale must be 0 or more"));
+        }
+        if entry.class.as_ref().is_some_and(|name| modes.meaning(name) == Some(Meaning::NoTraffic)) {
+            return Err(wrong("this class is no road traffic, by its name or its pce"));
         }
         entry.class().map(|name| modes.class(&name)).transpose().map_err(|problem| wrong(&problem))?;
         if list.table.iter().any(|other| other.span().start < start && entry.contradicts(other.as_ref())) {

@@ -6,6 +6,7 @@ mod list;
 mod omx;
 mod square;
 mod vehicles;
+mod volumes;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

@@ -82,18 +82,32 @@ impl Evidence<'_> {
         }
         let only_connectors =
             |node: usize| !touching[node].is_empty() && touching[node].iter().all(|it| it.1);
+        let runs_both_ways = |node: usize| {
+            let links = &touching[node];
+            let ends = HashSet::<_>::from_iter(links.iter().map(|it| it.2.ends));
+            links.iter().all(|(.., link)| link.may_run_both_ways() || ends.contains(&link.back()))
+        };
         // A zone with no trips shows only in its links. A bend in a connector or a ramp has those too, but it leads on
         // to a centroid, or runs one way.
         let may_be_a_zone = |node: usize| {
             let leads_on = |&(next, ..): &(usize, _, _)| only_connectors(next) || nodes[next].centroid;
-            let runs_both_ways = |&(next, _, link): &(usize, _, &LinkRow)| {
-                link.may_run_both_ways()
-                    || touching[node].iter().any(|it| it.0 == next && it.2.ends != link.ends)
-            };
             let zones_are_known = self.column == ZoneColumn::ZoneId && !zone_nodes.is_empty();
-            !zones_are_known
-                && !touching[node].iter().any(leads_on)
-                && touching[node].iter().all(runs_both_ways)
+            !zones_are_known && !touching[node].iter().any(leads_on) && runs_both_ways(node)
+        };
+        let sole_nodes =
+            HashSet::<_>::from_iter(self.zones.iter().filter(|it| it.nodes.len() == 1).map(|it| it.nodes[0]));
+        let is_on_a_ramp = |node: usize| {
+            let has_links = |end: usize| touching[node].iter().any(|it| it.2.ends[end] == node);
+            !sole_nodes.contains(&node) && has_links(0) && has_links(1) && !runs_both_ways(node)
+        };
+        let mut parts = UnionFind::new(nodes.len());
+        let roads = self.links.iter().filter(|it| {
+            it.for_cars && !it.ends.iter().any(|&end| zone_nodes.contains(&end) && only_connectors(end))
+        });
+        roads.for_each(|link| _ = parts.union(link.ends[0], link.ends[1]));
+        let joins_roads = |node: usize| {
+            let ends = touching[node].iter().map(|it| it.0).filter(|&next| !only_connectors(next));
+            HashSet::<_>::from_iter(ends.map(|next| parts.find(next))).len() > 1
         };
         // Where every node has the zone that it lies in, the bends of a connector have that of its end.
         let is_a_bend = |node: usize| {
@@ -118,7 +132,7 @@ impl Evidence<'_> {
         let (stated, likely) = (self.settings.first_through_node, first_through_node(self.links, nodes));
         let is_centroid = |(number, node): (usize, &Node)| {
             let by_links = only_connectors(number)
-                && !is_a_bend(number)
+                && !(is_a_bend(number) || is_on_a_ramp(number) || joins_roads(number))
                 && (zone_nodes.contains(&number) || may_be_a_zone(number));
             let by_number = stated.is_none() && is_below(node, likely) && !is_on_a_road(number);
             node.centroid

@@ -1,6 +1,6 @@
 //! A link's allowed uses and tolls, and how `link_tod.csv` changes those and its figures through the day.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use tidewarp_traffic::rules::{Ban, Class, Classes, Hours, Rules, Toll, Variation};
 
@@ -16,7 +16,7 @@ use crate::problem::{Located, Result};
 use crate::roads::{LANE_CAPACITY, Link};
 
 /// The toll for every class, and those for single modes, which DTALite heads `toll_truck`.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Tolls {
     for_all: Option<f64>,
     by_mode: Vec<(String, f64)>,
@@ -25,16 +25,30 @@ pub struct Tolls {
 pub struct TollColumns(Column, Vec<(String, Column)>);
 
 impl TollColumns {
-    pub fn find(table: &mut Table, modes: &Modes) -> Self {
+    /// `period` is the number that ends their headings, if any.
+    pub fn find(table: &mut Table, modes: &Modes, period: &str) -> Self {
         let mode = |(at, heading): (usize, &str)| {
-            let heading = heading.trim_start_matches("vdf_");
+            let heading = heading.trim_start_matches("vdf_").strip_suffix(period)?;
+            let heading = heading.strip_suffix("_p").filter(|_| !period.is_empty()).unwrap_or(heading);
             let mode = heading.strip_prefix("toll").or(heading.strip_suffix("toll"))?.trim_matches('_');
-            (modes.defines(mode) || modes.meaning(mode).is_some() && !mode.contains('_'))
+            // In `toll_hov2` the number is no period, and in `VDF_tollhov2` it is.
+            let is_numbered = table.heading(Some(at)).starts_with("vdf_")
+                || table.heading(Some(at)).ends_with(&format!("_p{period}"));
+            let fits = if period.is_empty() {
+                !is_numbered || !mode.ends_with(char::is_numeric)
+            } else {
+                is_numbered
+            };
+            (fits && (modes.defines(mode) || modes.meaning(mode).is_some() && !mode.contains('_')))
                 .then(|| (mode.to_owned(), at))
         };
         let by_mode = Vec::from_iter(table.headings().enumerate().filter_map(mode));
         let by_mode = by_mode.into_iter().map(|(mode, at)| (mode, table.take(at))).collect();
-        Self(table.column(&["toll", "vdf_toll"]), by_mode)
+        Self(table.column(&[&format!("toll{period}"), &format!("vdf_toll{period}")]), by_mode)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none() && self.1.is_empty()
     }
 
     pub fn read(&self, row: &Table) -> Result<Tolls> {
@@ -58,7 +72,8 @@ impl Tolls {
 }
 
 /// A row of `link_tod.csv`, in the units of `link.csv`.
-struct Change {
+#[derive(Clone, Default)]
+pub struct Change {
     capacity: Option<f64>,
     lanes: Option<f64>,
     speed: Option<f64>,
@@ -66,28 +81,49 @@ struct Change {
     tolls: Tolls,
 }
 
+impl LinkRow {
+    pub fn is_ever_driven(&self) -> bool {
+        self.for_cars || self.changes.iter().any(|it| it.value.admitted.is_some_and(|it| it != Classes::NONE))
+    }
+
+    /// A link that opens only at times, such as a reversible lane, needs figures that its changes can be factors on.
+    pub fn widen_if_it_opens(&self, link: &mut Link, units: &Units) {
+        let opens = self.changes.iter().any(|it| it.value.lanes > Some(0.0) || it.value.capacity > Some(0.0));
+        if opens && (link.lanes == 0.0 || link.capacity == 0.0) {
+            link.lanes = link.lanes.max(1.0);
+            link.capacity = link.lanes * LANE_CAPACITY / units.capacity_scale;
+        }
+    }
+}
+
 pub struct LinkRules<'a> {
     uses: &'a Uses,
     bans_by_type: Vec<(String, Classes, Hours)>,
     /// In the currency of values of time.
     toll_unit: f64,
-    changes: HashMap<String, Vec<Timed<Change>>>,
 }
 
 impl<'a> LinkRules<'a> {
     pub fn new(uses: &'a Uses, bans_by_type: Vec<(String, Classes, Hours)>, tolls_are_cents: bool) -> Self {
-        Self {
-            uses,
-            bans_by_type,
-            toll_unit: if tolls_are_cents { 0.01 } else { 1.0 },
-            changes: HashMap::new(),
+        Self { uses, bans_by_type, toll_unit: if tolls_are_cents { 0.01 } else { 1.0 } }
+    }
+
+    /// `periods` are the hours of the settings' periods, in order.
+    pub fn change_by_period(&self, links: &mut [LinkRow], periods: &[Hours]) -> Result<()> {
+        for link in links {
+            for ((uses, tolls), &hours) in std::mem::take(&mut link.by_period).into_iter().zip(periods) {
+                let admitted = uses.map(|list| self.uses.admitted(&list, link)).transpose()?;
+                let value = Change { admitted, tolls, ..Change::default() };
+                link.changes.push(Timed { place: link.place(), hours: vec![hours], value });
+            }
         }
+        Ok(())
     }
 
     pub fn read_changes(
-        &mut self,
+        &self,
         mut table: Table,
-        links: &[LinkRow],
+        links: &mut [LinkRow],
         calendar: &Calendar,
         notes: &mut Notes,
     ) -> Result<()> {
@@ -95,15 +131,14 @@ impl<'a> LinkRules<'a> {
         let [_, capacity, lanes, speed, uses] =
             ["link_tod_id", "capacity", "lanes", "free_speed", "allowed_uses"]
                 .map(|name| table.column(&[name]));
-        let tolls = TollColumns::find(&mut table, &self.uses.modes);
-        let ids = HashSet::<&str>::from_iter(links.iter().map(|link| link.id.as_str()));
+        let tolls = TollColumns::find(&mut table, &self.uses.modes, "");
+        let mut by_id = HashMap::<String, Vec<&mut LinkRow>>::new();
+        links.iter_mut().for_each(|link| by_id.entry(link.id.clone()).or_default().push(link));
         table.each_row(|row| {
             let id = row.required_id(id)?;
-            if !ids.contains(id) {
-                return Err(
-                    row.error(format!("there is no link `{id}`"), "correct the link_id, or delete the row")
-                );
-            }
+            let unknown =
+                || row.error(format!("there is no link `{id}`"), "correct the link_id, or delete the row");
+            let links = by_id.get_mut(id).ok_or_else(unknown)?;
             let value = Change {
                 capacity: row.amount_in(capacity)?,
                 lanes: row.amount_in(lanes)?,
@@ -112,32 +147,13 @@ impl<'a> LinkRules<'a> {
                 tolls: tolls.read(row)?,
             };
             let hours = calendar.required_hours(row, when, notes)?;
-            if !hours.is_empty() {
-                self.changes.entry(id.into()).or_default().push(Timed { place: row.place(), hours, value });
+            for link in links.iter_mut().filter(|_| !hours.is_empty()) {
+                link.changes.push(Timed { place: row.place(), hours: hours.clone(), value: value.clone() });
             }
             Ok(())
         })?;
         table.note_unused(notes);
         Ok(())
-    }
-
-    fn changes(&self, row: &LinkRow) -> &[Timed<Change>] {
-        self.changes.get(&row.id).map_or(&[], Vec::as_slice)
-    }
-
-    pub fn is_ever_driven(&self, row: &LinkRow) -> bool {
-        row.for_cars
-            || self.changes(row).iter().any(|it| it.value.admitted.is_some_and(|it| it != Classes::NONE))
-    }
-
-    /// A link that opens only at times, such as a reversible lane, needs figures that its changes can be factors on.
-    pub fn widen_if_it_opens(&self, row: &LinkRow, link: &mut Link, units: &Units) {
-        let opens =
-            self.changes(row).iter().any(|it| it.value.lanes > Some(0.0) || it.value.capacity > Some(0.0));
-        if opens && (link.lanes == 0.0 || link.capacity == 0.0) {
-            link.lanes = link.lanes.max(1.0);
-            link.capacity = link.lanes * LANE_CAPACITY / units.capacity_scale;
-        }
     }
 
     /// `link` is what the row has become, and has this number.
@@ -149,7 +165,7 @@ impl<'a> LinkRules<'a> {
         units: &Units,
         rules: &mut Rules,
     ) -> Result<()> {
-        let changes = self.changes(row);
+        let changes = &row.changes[..];
         let by_type = self.bans_by_type.iter().filter(|(kind, ..)| *kind == row.types[2]);
         let by_use = timeline(row.admitted, changes, |change| change.admitted)?.into_iter();
         let barred = by_use.map(|(hours, admitted)| (self.uses.all().without(admitted), hours));

@@ -6,8 +6,9 @@ use std::path::Path;
 use clap::ValueEnum;
 use tidewarp_traffic::rules::{Ban, Classes, Hours};
 
+use super::calendar::Timed;
 use super::geometry::{line_string, read_geometry};
-use super::link_rules::{LinkRules, TollColumns, Tolls};
+use super::link_rules::{Change, LinkRules, TollColumns, Tolls};
 use super::settings::Settings;
 use super::units::Units;
 use crate::formats::modes::Modes;
@@ -20,8 +21,8 @@ use crate::units::{LengthUnit, SpeedUnit};
 
 const DEFAULT_METRES_A_SECOND: f64 = 50.0 / 3.6;
 /// A shapefile cuts headings off after ten letters.
-const FROM_NODE: [&str; 3] = ["from_node_id", "from_node", "a_node"];
-const TO_NODE: [&str; 3] = ["to_node_id", "to_node", "b_node"];
+const FROM_NODE: [&str; 2] = ["from_node_id", "from_node"];
+const TO_NODE: [&str; 2] = ["to_node_id", "to_node"];
 
 /// A row of `link.csv`, in the file's own units.
 pub struct LinkRow {
@@ -35,6 +36,9 @@ pub struct LinkRow {
     pub admitted: Classes,
     pub for_cars: bool,
     pub tolls: Tolls,
+    /// DTALite's uses and tolls for each of its periods, in order.
+    pub by_period: Vec<(Option<String>, Tolls)>,
+    pub changes: Vec<Timed<Change>>,
     /// DTALite bans turns by the nodes that they lead to.
     barred_nodes: Vec<usize>,
     pub length: Option<f64>,
@@ -130,7 +134,7 @@ pub fn add(
     let (mut errors, mut barred_turns) = (Errors::default(), Vec::new());
     let mut add = |row: &LinkRow| {
         let mut link = row.link(units, roads, notes)?;
-        rules.widen_if_it_opens(row, &mut link, units);
+        row.widen_if_it_opens(&mut link, units);
         let opposite = row.stands_for_the_way_back(rows, notes).then(|| Link {
             from: link.to,
             to: link.from,
@@ -139,7 +143,7 @@ pub fn add(
         });
         for link in std::iter::once(link).chain(opposite) {
             let number = roads.links.len();
-            roads.add_link(link, rules.is_ever_driven(row), row, notes)?;
+            roads.add_link(link, row.is_ever_driven(), row, notes)?;
             if let Some(link) = roads.links.get(number) {
                 rules.add(row, link, number as u32, units, &mut roads.rules)?;
                 let barred = row.barred_nodes.iter().filter(|_| link.to == row.ends[1]);
@@ -168,7 +172,7 @@ impl LinkRow {
         matches!(self.direction, Direction::BothWays | Direction::BothWaysUnlessListed)
     }
 
-    fn back(&self) -> [usize; 2] {
+    pub fn back(&self) -> [usize; 2] {
         [self.ends[1], self.ends[0]]
     }
 
@@ -278,6 +282,7 @@ struct Columns {
     dir_flag: Column,
     uses: Column,
     tolls: TollColumns,
+    by_period: Vec<(Column, TollColumns)>,
     barred_nodes: Column,
     length: Column,
     speed: Column,
@@ -295,6 +300,13 @@ struct Columns {
 
 impl Columns {
     fn find(table: &mut Table, modes: &Modes) -> Result<Self> {
+        let of_period = |number: u32| {
+            let uses =
+                table.column(&[&format!("vdf_allowed_uses{number}"), &format!("allowed_uses_p{number}")]);
+            (uses, TollColumns::find(table, modes, &number.to_string()))
+        };
+        let mut by_period = Vec::from_iter((1..10).map(of_period));
+        while by_period.pop_if(|(uses, tolls)| uses.is_none() && tolls.is_empty()).is_some() {}
         Ok(Self {
             id: table.column(&["link_id"]),
             name: table.column(&["name"]),
@@ -302,7 +314,8 @@ impl Columns {
             directed: table.column(&["directed"]),
             dir_flag: table.column(&["dir_flag"]),
             uses: table.column(&["allowed_uses", "allowed_use", "allowed_us", "modes"]),
-            tolls: TollColumns::find(table, modes),
+            tolls: TollColumns::find(table, modes, ""),
+            by_period,
             barred_nodes: table.column(&["restricted_turn_nodes"]),
             length: table.column(&["length", "length_m", "length_km", "length_ft"]),
             speed: table.column(&["free_speed", "free_speed_kph", "free_speed_kmh"]),
@@ -334,6 +347,10 @@ impl Columns {
         let lower = |column| row.id(column).unwrap_or_default().to_lowercase();
         let barred_nodes =
             row.text(self.barred_nodes).unwrap_or_default().split([';', ' ']).filter(|id| !id.is_empty());
+        let by_period = self
+            .by_period
+            .iter()
+            .map(|(uses, tolls)| Ok((row.text(*uses).map(String::from), tolls.read(row)?)));
         Ok(LinkRow {
             place: row.place(),
             id: row.id(self.id).map_or(Ok(""), |_| row.required_id(self.id))?.into(),
@@ -349,6 +366,8 @@ impl Columns {
             admitted: Classes::ALL,
             for_cars: true,
             tolls: self.tolls.read(row)?,
+            by_period: by_period.collect::<Result<_>>()?,
+            changes: Vec::new(),
             barred_nodes: barred_nodes.map(|id| roads.link_end(plain_id(id), row)).collect::<Result<_>>()?,
             length: row.amount_in(self.length)?,
             speed: row.amount_in(self.speed)?.filter(|&speed| speed > 0.0),

@@ -67,9 +67,10 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let units = Units::settle(&links, &Place::whole(&path), &settings, options, roads, notes)?;
     let (calendar, periods) =
         (Calendar::read(folder, options, notes)?, Periods::new(trips.starts(), options));
-    let mut rules = LinkRules::new(&uses, settings.bans_by_type(&uses, &periods)?, settings.tolls_are_cents);
+    let rules = LinkRules::new(&uses, settings.bans_by_type(&uses, &periods)?, settings.tolls_are_cents);
+    rules.change_by_period(&mut links, &settings.hours_of_periods(&periods))?;
     if let Some(table) = open_table(folder, "link_tod", &["link_id"], options, notes)? {
-        rules.read_changes(table, &links, &calendar, notes)?;
+        rules.read_changes(table, &mut links, &calendar, notes)?;
     }
     links::add(&links, &units, &rules, roads, notes)?;
     roads.sort();

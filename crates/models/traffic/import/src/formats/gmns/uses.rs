@@ -151,8 +151,16 @@ impl Uses {
         let names = self.names_in(list);
         let admitted =
             self.classes_where(|class| names.is_empty() || names.iter().any(|it| self.admits(it, class)));
+        // A use that is defined beside those of the trips is none of them, whatever it is.
+        let defines_cars = || {
+            let means_cars = |it: &Definition| {
+                matches!(self.modes.meaning(&it.names[0]), Some(Meaning::Cars | Meaning::LoneDrivers))
+            };
+            self.modes.0.iter().any(means_cars)
+                || self.classes.iter().all(|class| self.modes.defines(&class.name))
+        };
         let is_known = |name: &str| {
-            self.modes.defines(name)
+            (self.modes.defines(name) && defines_cars())
                 || self.modes.meaning(name).is_some()
                 || self.groups.contains_key(name)
                 || self.classes.iter().any(|class| self.admits(name, class))
@@ -160,7 +168,7 @@ impl Uses {
         match names.iter().find(|name| !is_known(name) && admitted != self.all()) {
             None => Ok(admitted),
             Some(name) => Err(at.error(
-                format!("allowed_uses has `{name}`, which is neither defined nor a usual name"),
+                format!("allowed_uses has `{name}`, and nothing says which vehicles those are"),
                 "say what it stands for in use_group.csv, under the headings use_group and uses; or write uses such \
                  as auto, sov, hov2, truck, bus, bike and walk",
             )),

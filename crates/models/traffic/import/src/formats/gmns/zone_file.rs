@@ -9,6 +9,7 @@ use crate::od_table::Zone;
 use crate::problem::{Located, Result};
 use crate::roads::{Point, Roads, bounds, distance_along};
 
+pub const IDS: [&str; 4] = ["zone_id", "zone", "taz", "id"];
 const LISTS: [&str; 7] = [
     "activity_nodes",
     "access_node_vector",
@@ -28,7 +29,11 @@ pub fn read(
     roads: &Roads,
     notes: &mut Notes,
 ) -> Result<Vec<Zone>> {
-    let ([id], list) = (table.required_columns([&["zone_id"]])?, table.column(&LISTS));
+    let (id @ Some(_), list) = (table.column(&IDS), table.column(&LISTS)) else {
+        notes.unused("the file of zones, which has no column zone_id");
+        return Ok(Vec::new());
+    };
+    let has_a_row_for_each_node = table.heading(list) == "node_id";
     let centre = [
         table.column(&["x_coord", "centroid_x", "longitude", "x"]),
         table.column(&["y_coord", "centroid_y", "latitude", "y"]),
@@ -39,7 +44,7 @@ pub fn read(
     let map =
         Map { nodes: placed.filter(|&(node, _)| on_roads[node]).collect(), in_degrees: roads.in_degrees() };
 
-    let (mut zones, mut seen) = (Vec::new(), HashMap::new());
+    let (mut zones, mut seen) = (Vec::<Zone>::new(), HashMap::new());
     table.each_row(|row| {
         let id = row.required_id(id)?;
         let listed =
@@ -72,18 +77,22 @@ pub fn read(
         }
         nodes.sort_unstable();
         nodes.dedup();
-        match seen.insert(id.to_owned(), nodes.clone()) {
-            Some(other) if other != nodes => {
-                return Err(row.error(
-                    format!("zone `{id}` appears twice"),
-                    "give each zone one row, with its nodes as in 3;4;7",
-                ));
+        let position = *seen.entry(id.to_owned()).or_insert(zones.len());
+        match zones.get_mut(position) {
+            None => zones.push(Zone { id: id.into(), nodes }),
+            Some(zone) if has_a_row_for_each_node => {
+                zone.nodes =
+                    BTreeSet::from_iter(zone.nodes.iter().copied().chain(nodes)).into_iter().collect();
             }
-            None if !nodes.is_empty() => zones.push(Zone { id: id.into(), nodes }),
-            _ => {}
+            Some(zone) if zone.nodes == nodes => {}
+            Some(_) => {
+                let fix = "give each zone one row, with its nodes as in 3;4;7";
+                return Err(row.error(format!("zone `{id}` appears twice"), fix));
+            }
         }
         Ok(())
     })?;
+    zones.retain(|zone| !zone.nodes.is_empty());
     Ok(zones)
 }
 

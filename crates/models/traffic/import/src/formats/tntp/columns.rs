@@ -46,9 +46,16 @@ impl Columns {
         self.0.iter().position(|name| counts_lanes(name))
     }
 
+    pub fn toll(&self) -> Option<usize> {
+        self.0.iter().position(|name| name == "toll")
+    }
+
     /// Each position among the rest that the import does not read, with its name. A link's type only describes it.
     pub fn unused(&self) -> impl Iterator<Item = (usize, &String)> {
-        self.0.iter().enumerate().filter(|&(at, name)| Some(at) != self.lanes() && !name.contains("type"))
+        self.0
+            .iter()
+            .enumerate()
+            .filter(|&(at, name)| ![self.lanes(), self.toll()].contains(&Some(at)) && !name.contains("type"))
     }
 }
 

@@ -56,11 +56,9 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     net.add_links(units, capacity_per, options.capacity_scale.unwrap_or(1.0), roads, notes)?;
     let unknown =
         |place: Place, id: &str| place.error(format!("zone {id} is not in the network"), "correct the zone");
-    demand_tables::read(&tables, options, &mut roads.rules, notes)?.into_trips(
-        Zone::for_each_node(roads),
-        roads,
-        unknown,
-    )
+    let trips = demand_tables::read(&tables, options, &mut roads.rules, notes)?;
+    net.weigh_tolls(units.1, &mut roads.rules, notes);
+    trips.into_trips(Zone::for_each_node(roads), roads, unknown)
 }
 
 pub fn read_trips(path: &Path, trips: &mut OdTable, notes: &mut Notes) -> Result<()> {

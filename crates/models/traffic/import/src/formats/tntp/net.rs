@@ -3,9 +3,11 @@
 use std::collections::HashMap;
 use std::path::Path;
 
+use tidewarp_traffic::rules::{Classes, Hours, Rules, Toll};
+
 use super::columns::{Columns, FIXED};
 use super::rows::Rows;
-use crate::checks::capacity;
+use crate::checks::{Sample, capacity};
 use crate::formats::table::{note_unused_columns, says_something};
 use crate::notes::{Kind, Notes};
 use crate::options::{CapacityPer, Centroids, Options};
@@ -31,6 +33,7 @@ pub struct NetRow {
     /// Zero in most files.
     pub speed: f64,
     lanes: Option<f64>,
+    toll: f64,
     /// How many fields it has, and those after the fixed ones.
     fields: usize,
     rest: Vec<String>,
@@ -61,6 +64,7 @@ impl NetRow {
             },
             speed: rest.get(2).and_then(|speed| file.amount("the speed", speed).ok()).unwrap_or(0.0),
             lanes: None,
+            toll: 0.0,
             fields: file.fields().count(),
             rest: file.fields().skip(FIXED).map(String::from).collect(),
         })
@@ -111,6 +115,8 @@ impl Net {
             let lanes = columns.lanes().and_then(|at| row.rest.get(at));
             let lanes = lanes.map(|text| row.amount("the count of lanes", text)).transpose()?;
             row.lanes = lanes.filter(|&lanes| lanes > 0.0);
+            let toll = columns.toll().and_then(|at| row.rest.get(at));
+            row.toll = toll.map_or(Ok(0.0), |text| row.amount("the toll", text))?;
         }
         let filled = |at: usize| {
             rows.iter().filter(|row| row.rest.get(at).is_some_and(|text| says_something(text))).count()
@@ -120,17 +126,15 @@ impl Net {
             columns.unused().map(|(at, name)| (name.as_str(), filled(at) as u64)),
             notes,
         );
-        for key in ["TOLL FACTOR", "DISTANCE FACTOR"]
-            .into_iter()
-            .filter(|key| file.declared(key).is_some_and(|factor| factor != 0.0))
-        {
-            notes.unused(format!("<{key}>, since drivers weigh nothing but time"));
+        if file.declared("DISTANCE FACTOR").is_some_and(|factor| factor != 0.0) {
+            notes.unused("<DISTANCE FACTOR>, since drivers weigh nothing but time and tolls");
         }
         // Parallel links are named in this order.
         rows.sort_by_key(|row| {
             (
                 row.ends,
-                [row.time, row.length, row.capacity, row.curve.b, row.lanes.unwrap_or(0.0)].map(f64::to_bits),
+                [row.time, row.length, row.capacity, row.curve.b, row.lanes.unwrap_or(0.0), row.toll]
+                    .map(f64::to_bits),
             )
         });
         match file.declared("NUMBER OF LINKS") {
@@ -209,6 +213,35 @@ impl Net {
         Ok(per)
     }
 
+    /// The money in a unit of the tolls, which the format does not state.
+    fn toll_unit(&self) -> f64 {
+        let tolls = Sample::of(self.rows.iter().map(|row| row.toll));
+        if tolls.is_some_and(|tolls| tolls.median() >= 10.0) { 0.01 } else { 1.0 }
+    }
+
+    /// `<TOLL FACTOR>` is the time that a unit of toll is worth, in a unit of so many seconds.
+    pub fn weigh_tolls(&self, seconds: f64, rules: &mut Rules, notes: &mut Notes) {
+        match self.file.declared("TOLL FACTOR") {
+            _ if rules.tolls.is_empty() => {}
+            Some(factor) if factor > 0.0 => {
+                if rules.classes.is_empty() {
+                    rules.class_named("car");
+                }
+                for class in &mut rules.classes {
+                    class.value_of_time.get_or_insert(self.toll_unit() * 3600.0 / (factor * seconds));
+                }
+            }
+            Some(_) => {
+                notes.unused("the tolls, which a <TOLL FACTOR> of 0 gives no weight");
+                rules.tolls.clear();
+            }
+            None => {}
+        }
+        if self.toll_unit() != 1.0 && !rules.tolls.is_empty() {
+            notes.guess("tolls are read as cents, since most are 10 or more");
+        }
+    }
+
     pub fn add_links(
         &self,
         (length, seconds): (LengthUnit, f64),
@@ -217,6 +250,7 @@ impl Net {
         roads: &mut Roads,
         notes: &mut Notes,
     ) -> Result<()> {
+        let toll_unit = self.toll_unit();
         for parallel in self.rows.chunk_by(|a, b| a.ends == b.ends) {
             for (row, count) in parallel.iter().zip(1..) {
                 let ([tail, head], [from, to]) = (row.ends, row.nodes(roads));
@@ -235,7 +269,10 @@ impl Net {
                     curve: row.curve,
                     shape: Vec::new(),
                 };
+                let (number, price) = (roads.links.len(), row.toll * toll_unit);
                 roads.add_link(link, true, row, notes)?;
+                let toll = Toll { link: number as u32, classes: Classes::ALL, hours: Hours::ALWAYS, price };
+                roads.rules.tolls.extend((price > 0.0 && number < roads.links.len()).then_some(toll));
             }
         }
         Ok(())

@@ -1,7 +1,5 @@
 //! Which tables hold the demand, and what the settings say of them.
 
-use std::collections::BTreeMap;
-
 use super::{FILES, Record, Settings};
 use crate::demand::Period;
 use crate::formats::demand_tables::{self, DemandFile};
@@ -27,8 +25,11 @@ impl Settings {
         options: &Options,
         notes: &mut Notes,
     ) -> Result<Vec<DemandFile>> {
-        let listings =
+        let mut listings =
             Vec::from_iter(self.records.iter().filter_map(|it| self.listing(it, folder, modes, notes)));
+        for (file, record) in &mut listings {
+            file.scale = record.amount(&["scale_factor", "loading_scale_factor"])?;
+        }
         let mut files = Vec::new();
         if listings.is_empty() || demand_tables::are_chosen(folder, options) {
             let mut usual =
@@ -45,7 +46,7 @@ impl Settings {
             files = demand_tables::choose(folder, usual, "demand.csv", options, notes)?;
             files.iter_mut().try_for_each(|file| self.complete(file, &listings, options, notes))?;
         } else {
-            for (mut file, record) in of_one_tool(listings, modes, options)? {
+            for (mut file, record) in of_one_tool(listings, modes, options, notes)? {
                 file.period = if options.period.is_some() { None } else { self.known_period(&file, record)? };
                 if let Some(period) = file.period {
                     let times =
@@ -79,6 +80,11 @@ impl Settings {
             for (name, period) in self.records.iter().filter_map(|it| it.period_name().zip(it.period())) {
                 file.periods.entry(name.into()).or_insert(period);
             }
+            for (id, period) in
+                self.records.iter().filter_map(|it| it.id("demand_period_id").zip(it.period()))
+            {
+                file.periods.entry(id.into()).or_insert(period);
+            }
         }
         Ok(files)
     }
@@ -109,13 +115,9 @@ impl Settings {
                 "{name}, which the settings name, but which is missing or not a table of trips (--demand)"
             ));
         }
-        let scale = record.amount(&["scale_factor"]).unwrap_or_else(|error| {
-            notes.guess(format!("{name} is not scaled, since its {} (--demand-scale)", error.problem));
-            None
-        });
         let (period, class) = (self.period_of(record), record.mode().map(String::from));
         Some((
-            DemandFile { path: path?, period, scale, class, may_have_gaps: true, ..DemandFile::default() },
+            DemandFile { path: path?, period, class, may_have_gaps: true, ..DemandFile::default() },
             record,
         ))
     }
@@ -191,28 +193,36 @@ fn is_driven(listing: &Record, modes: &Modes) -> bool {
 }
 
 /// Each tool reads only its own settings, so several that list the same demand mean it once.
-fn of_one_tool<'a>(listings: Vec<Listing<'a>>, modes: &Modes, options: &Options) -> Result<Vec<Listing<'a>>> {
-    let mut by_source = BTreeMap::<_, Vec<Listing>>::new();
-    listings
-        .into_iter()
-        .for_each(|listing| by_source.entry(&listing.1.place.path).or_default().push(listing));
-    let gist = |listings: &[Listing]| {
-        let of = |(file, record): &Listing| {
-            let class =
-                modes.class(record.mode().unwrap_or("car")).map(|it| (it.kind, it.size, it.occupancy));
-            let period = file.period.filter(|_| options.period.is_none());
-            format!("{:?}", (&file.path, period, file.scale.unwrap_or(1.0), class))
-        };
-        let mut gist = Vec::from_iter(listings.iter().map(of));
-        gist.sort();
-        gist
+fn of_one_tool<'a>(
+    listings: Vec<Listing<'a>>,
+    modes: &Modes,
+    options: &Options,
+    notes: &mut Notes,
+) -> Result<Vec<Listing<'a>>> {
+    let by_source = || listings.chunk_by(|(_, one), (_, other)| one.place.path == other.place.path);
+    let fullest = by_source().rev().max_by_key(|listings| listings.len()).unwrap_or_default();
+    let gist = |(file, record): &Listing| {
+        let class = modes.class(record.mode().unwrap_or("car")).map(|it| (it.kind, it.size));
+        (
+            file.path.clone(),
+            file.period.filter(|_| options.period.is_none()),
+            file.scale.unwrap_or(1.0),
+            class,
+        )
     };
-    let (source, chosen) = by_source.pop_last().expect("there are listings");
-    match by_source.values().find(|other| gist(other) != gist(&chosen)) {
-        None => Ok(chosen),
-        Some(other) => Err(other[0].1.place.clone().error(
-            format!("this file and {} list different tables, periods or modes of demand", file_name(source)),
+    let source = file_name(&fullest[0].1.place.path);
+    if let Some((_, record)) =
+        listings.iter().find(|other| fullest.iter().all(|own| gist(own) != gist(other)))
+    {
+        return Err(record.place.clone().error(
+            format!("this file and {source} list different tables, periods or modes of demand"),
             "remove the one that you do not mean, or say what the demand is with --demand and --period",
-        )),
+        ));
     }
+    if by_source().any(|other| other.len() < fullest.len()) {
+        notes.guess(format!(
+            "the demand is what {source} lists, although other settings list only some of it (--demand)"
+        ));
+    }
+    Ok(fullest.into())
 }

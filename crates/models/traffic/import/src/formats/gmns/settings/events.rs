@@ -36,6 +36,12 @@ impl Settings {
         Hours { from, to: starts.range(period.start + period.length..).next().copied().unwrap_or(u32::MAX) }
     }
 
+    /// With no periods, what holds in the first holds always.
+    pub fn hours_of_periods(&self, periods: &Periods) -> Vec<Hours> {
+        let hours = Vec::from_iter(self.periods().into_iter().map(|period| self.hours_of(period, periods)));
+        if hours.is_empty() { vec![Hours::ALWAYS] } else { hours }
+    }
+
     /// Each type of link that bars some classes, with those classes and the hours.
     pub fn bans_by_type(&self, uses: &Uses, periods: &Periods) -> Result<Vec<(String, Classes, Hours)>> {
         let mut bans = Vec::new();
@@ -45,10 +51,10 @@ impl Settings {
                 list.map(|list| uses.admitted(list, &record.place)).transpose()
             };
             bans.extend(named("agent_type_blocklist")?.map(|classes| (kind.into(), classes, Hours::ALWAYS)));
-            for (period, number) in self.periods().into_iter().zip(1..) {
+            for (hours, number) in self.hours_of_periods(periods).into_iter().zip(1..) {
                 let barred =
                     named(&format!("allowed_uses_p{number}"))?.map(|classes| uses.all().without(classes));
-                bans.extend(barred.map(|classes| (kind.into(), classes, self.hours_of(period, periods))));
+                bans.extend(barred.map(|classes| (kind.into(), classes, hours)));
             }
         }
         Ok(bans)

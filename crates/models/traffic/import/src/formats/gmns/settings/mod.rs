@@ -22,6 +22,7 @@ use crate::units::{LengthUnit, SpeedUnit};
 pub use events::Periods;
 use records::Record;
 
+/// Where they differ on a unit or a mode, the first counts.
 const FILES: [&str; 9] = [
     "settings.yml",
     "settings.yaml",
@@ -56,7 +57,7 @@ pub struct Settings {
 impl Settings {
     pub fn read(folder: &Folder, notes: &mut Notes) -> Result<Self> {
         let mut records = Vec::new();
-        for path in folder.named(|name| FILES.contains(&name)) {
+        for path in FILES.iter().flat_map(|wanted| folder.named(|name| name == *wanted)) {
             // These are other programs' files, and the network may do without them.
             if let Err(error) = records::read(&path, &mut records) {
                 notes.unused(format!("{}, which cannot be read: {}", file_name(&path), error));

@@ -48,7 +48,14 @@ impl Record {
     }
 
     pub fn amount(&self, keys: &[&str]) -> Result<Option<f64>> {
-        self.get(keys).map(|text| self.place.amount(keys[0], text)).transpose()
+        let with_point = |text: &str| {
+            if text.split(',').nth(1).is_some_and(|it| it.len() != 3) {
+                text.replace(',', ".")
+            } else {
+                text.into()
+            }
+        };
+        self.get(keys).map(|text| self.place.amount(keys[0], &with_point(text))).transpose()
     }
 
     /// Whether it is switched on, in the base case.
