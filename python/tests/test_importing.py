@@ -106,16 +106,33 @@ def test_helsinki_agrees_with_another_reader_and_runs(helsinki):
             assert 3600 * link.length_m / link.free_flow_ms == pytest.approx(int(limit), rel=0.01)
         if tags.get("oneway") == "yes":
             assert not link.link_id.endswith("r")
-            assert link.lanes == int(tags.get("lanes:forward", tags.get("lanes", 1)))
+            lanes = int(tags.get("lanes:forward", tags.get("lanes", 1))) - int(tags.get("lanes:psv", 0))
+            assert link.lanes == max(lanes, 1)
     report = run.report.read_text()
     assert "Mannerheimintie" in report and "made up" in report
+
+
+def test_no_trip_in_helsinki_makes_a_banned_turn(helsinki):
+    network = tidewarp.import_network("osm", helsinki, out="city", gravity=2000)
+    run = tidewarp.run(network, out="morning", sequential=True, set={"output.tables": ["events"]})
+    driven = run.frame("events").merge(network.links(), how="left")
+    driven["way"] = driven.link_id.str.split("-").str[0]
+    turns = set(zip(driven.way, driven.to_node_id, driven.groupby("trip").way.shift(-1).fillna("")))
+    met = 0
+    for relation in osmium.FileProcessor(helsinki, osmium.osm.RELATION):
+        ids = {member.role: str(member.ref) for member in relation.members}
+        if (kind := relation.tags.get("restriction")) and ids["to"] in set(driven.way):
+            taken = {to for way, node, to in turns if (way, node) == (ids["from"], ids["via"]) and to}
+            assert taken <= {ids["to"]} if kind.startswith("only") else ids["to"] not in taken, relation.id
+            met += bool(taken)
+    assert met >= 20
 
 
 def test_guesses_and_what_is_not_used_are_listed_and_warned_of(helsinki):
     network = tidewarp.import_network("osm", helsinki, out="city", gravity=200)
     assert any("made-up plan" in guess for guess in network.guesses)
-    assert any("turn bans" in unused and "give-way signs" in unused for unused in network.unused)
-    with pytest.warns(tidewarp.ResultWarning, match="turn bans"):
+    assert any("turning lanes" in unused and "give-way signs" in unused for unused in network.unused)
+    with pytest.warns(tidewarp.ResultWarning, match="turning lanes"):
         tidewarp.run(network, out="morning", sequential=True)
 
 

@@ -13,6 +13,7 @@ use crate::problem::{Place, Result};
 use crate::profile::Profile;
 use crate::roads::{Link, Roads, bounds};
 use crate::routing::Trees;
+use crate::stranded::reached_by_all;
 
 /// Each such time on empty roads makes a place less attractive by a factor of e.
 const DETERRENCE_S: f64 = 600.0;
@@ -67,7 +68,9 @@ fn zones(roads: &Roads) -> Vec<Zone> {
         return centroids;
     }
     let is_street = |link: &&Link| 3.6 * link.length_m <= FASTEST_STREET_KPH * link.free_flow_s;
-    let nodes: BTreeSet<usize> = roads.links.iter().filter(is_street).map(|link| link.from).collect();
+    let reached = reached_by_all(roads);
+    let starts = roads.links.iter().filter(is_street).map(|link| link.from);
+    let nodes: BTreeSet<usize> = starts.filter(|&node| reached[node]).collect();
     let placed = || nodes.iter().filter_map(|&node| Some((node, roads.nodes[node].position?)));
     let [low, high] = bounds(placed().map(|(_, position)| position));
     let across = (nodes.len() / NODES_IN_A_ZONE).isqrt().clamp(2, MOST_ZONES_ACROSS);

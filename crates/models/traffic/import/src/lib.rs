@@ -29,6 +29,7 @@ mod reach;
 mod roads;
 mod routing;
 mod rules;
+mod stranded;
 mod trial;
 mod trip_counts;
 mod units;

@@ -93,7 +93,7 @@ pub struct Options {
     /// The unit of a table's times of departure, where they are plain numbers
     #[arg(long, value_name = "UNIT")]
     pub depart_unit: Option<DepartUnit>,
-    /// The day whose rules and signal plans apply, in GMNS tables that tell days apart; otherwise Wednesday
+    /// The day whose rules and signal plans apply, in files that tell days apart; otherwise Wednesday
     #[arg(long)]
     pub day: Option<Day>,
     /// The matrix of trips, in an OMX file that has several

@@ -83,7 +83,7 @@ fn a_unit_that_the_user_gives_is_no_guess() {
 
 #[test]
 fn what_is_given_and_not_used_reaches_the_results() {
-    let banned = r#"permlanes="1"><attributes><attribute name="disallowedNextLinks">{"car":[["home"]]}</attribute></attributes></link>"#;
+    let steep = r#"permlanes="1"><attributes><attribute name="gradient">0.1</attribute></attributes></link>"#;
     for (files, text) in [
         (town_with_links("grade", "2.5"), "`grade` (1 row)"),
         (town_with_links("unforeseen", "7"), "`unforeseen`"),
@@ -97,7 +97,7 @@ fn what_is_given_and_not_used_reaches_the_results() {
         (town_with_demand("A,D,1\nD,A,4\n"), "4 trips that have no route"),
         (town().edit("link.csv", "bridge,", "west,A,B,true,1,72,900,1,,\nbridge,"), "other figures"),
         (corridor().edit("Corridor_net.tntp", "<END", "<DISTANCE FACTOR> 0.04\n<END"), "DISTANCE FACTOR"),
-        (ring().edit("network.xml", r#"permlanes="1"></link>"#, banned), "`disallowedNextLinks` (1)"),
+        (ring().edit("network.xml", r#"permlanes="1"></link>"#, steep), "`gradient` (1)"),
         (
             ring().edit("plans.xml", r#"<leg mode="car"><route"#, r#"<leg mode="freight"><route"#),
             "freight (1)",

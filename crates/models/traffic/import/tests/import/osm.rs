@@ -5,7 +5,7 @@ use crate::rig::{Files, Import};
 
 const MAIN_ROAD: &str = "highway=primary";
 
-fn map(nodes: &[Node], ways: &[Way], trip: &str) -> Files {
+pub fn map(nodes: &[Node], ways: &[Way], trip: &str) -> Files {
     Files::new("osm")
         .with("map.osm.pbf", extract(nodes, ways))
         .with("demand.csv", format!("origin,destination,trips\n{trip},1\n"))
@@ -19,7 +19,7 @@ pub fn block(tags: &str) -> Files {
 }
 
 /// The lanes along way 10 and against it.
-fn lanes(import: &Import) -> [f64; 2] {
+pub fn lanes(import: &Import) -> [f64; 2] {
     let links = import.text("links.csv");
     [",10-1,", ",10-1r,"].map(|id| {
         let row = links.lines().find(|row| row.contains(id));
@@ -49,8 +49,8 @@ fn cars_keep_off_the_ways_and_directions_that_are_barred_to_them() {
         assert_eq!(import.has_note("cars may not use them: 1"), expected == [0.0; 2], "{tags}");
     }
     assert!(block("access=sometimes").import(&[]).has_note("not used: in the map: rules of access"));
-    let at_times = block("oneway=reversible,access=no,access:conditional=yes @ (06:00-10:00)");
-    assert!(at_times.import(&[]).has_note("not used: in the map: closed roads that may open"));
+    let at_times = block("oneway=reversible,access=no,access:conditional=yes @ (Jun-Aug)");
+    assert!(at_times.import(&[]).has_note("rules for certain dates"));
     assert!(block("motor_vehicle:lanes=no|yes").import(&[]).has_note("rules of access for single lanes"));
 }
 
@@ -115,5 +115,91 @@ fn signals_are_kept_at_slanted_crossings_and_on_split_ways() {
         }
         assert_eq!(signals(&[0.0, 30.0, 180.0], splits_m), 3);
         assert_eq!(signals(&[0.0, 150.0], splits_m), 0, "a bend is no crossing");
+    }
+}
+
+#[test]
+fn lanes_that_are_kept_for_others_are_not_for_cars() {
+    for (tags, expected) in [
+        ("lanes=4,lanes:psv:forward=1,lanes:psv:backward=1", [1.0, 1.0]),
+        ("lanes=6,lanes:bus=2", [2.0, 2.0]),
+        ("lanes=4,lanes:psv=1,lanes:psv:forward=1", [1.0, 2.0]),
+        ("lanes=4,busway=lane", [1.0, 1.0]),
+        ("lanes=4,bus:lanes:backward=|designated", [2.0, 1.0]),
+        ("oneway=yes,lanes=3,lanes:psv=1,psv:lanes=||designated", [2.0, 0.0]),
+        ("oneway=yes,lanes=3,lanes:psv=1,oneway:psv=no", [2.0, 0.0]),
+        ("oneway=yes,lanes=3,hov:lanes=designated|yes|yes", [2.0, 0.0]),
+        ("oneway=yes,lanes=2,vehicle:lanes=yes|no|yes,bicycle:lanes=|designated|", [2.0, 0.0]),
+        ("oneway=yes,lanes=2,access:lanes=no|no,bus:lanes=designated|designated", [0.0, 0.0]),
+    ] {
+        assert_eq!(lanes(&block(tags).import(&[])), expected, "{tags}");
+    }
+}
+
+fn kph(files: &Files) -> u64 {
+    let trip = &files.import(&[]).run("")[0];
+    (3600.0 * trip.distance_m as f64 / (trip.arrive - trip.depart) as f64).round() as u64
+}
+
+#[test]
+fn a_speed_limit_may_be_that_of_the_country() {
+    for (tags, expected) in [
+        ("maxspeed=RO:urban", 50),
+        ("maxspeed=RO:rural", 90),
+        ("maxspeed=DE:zone30", 30),
+        ("maxspeed:type=GB:nsl_single", 97),
+        ("zone:maxspeed=FR:30", 30),
+        ("maxspeed=70,source:maxspeed=DE:urban", 70),
+        ("maxspeed=40 kph", 40),
+    ] {
+        assert_eq!(kph(&block(tags)), expected, "{tags}");
+    }
+    assert!(block("maxspeed=XX:rural").import(&[]).has_note("speed limits that vary or are not understood"));
+}
+
+#[test]
+fn only_the_newest_version_of_a_way_or_a_node_counts() {
+    let nodes = [(1, [0.0, 0.0], ""), (2, [1000.0, 0.0], "version=2"), (2, [500.0, 0.0], "version=1")];
+    let with = |tags: [&str; 2]| {
+        let [one, other] = tags.map(|tags| (10, vec![1, 2], tags));
+        map(&nodes, &[one, other, (11, vec![1, 2], "highway=living_street")], "1,2")
+    };
+    let old = "version=4,highway=primary,maxspeed=70";
+    for (new, expected) in [
+        ("version=5,highway=primary,maxspeed=30", 30),
+        ("version=5,highway=primary,deleted=yes", 15),
+        ("version=5,highway=pedestrian", 15),
+        (old, 70),
+    ] {
+        assert_eq!([kph(&with([old, new])), kph(&with([new, old]))], [expected; 2], "{new}");
+    }
+    assert_eq!(with([old, old]).import(&[]).run("")[0].distance_m, 1000);
+    assert!(
+        with([MAIN_ROAD, "highway=trunk"]).try_import(&[]).err().unwrap().problem.contains("no version says")
+    );
+}
+
+#[test]
+fn a_signal_on_a_side_road_stops_the_main_road_only_if_it_is_the_junctions() {
+    for (main, kind, expected) in [
+        ("highway=trunk,oneway=yes", "", 2),
+        ("highway=trunk,oneway=yes", "traffic_signals=ramp_meter", 0),
+        ("highway=trunk,oneway=yes", "traffic_signals=emergency", 0),
+        ("highway=trunk,oneway=yes", "traffic_signals=blinker", 0),
+        ("highway=trunk,oneway=yes", "traffic_signals:direction=backward", 0),
+        ("highway=motorway", "", 0),
+    ] {
+        let signal = format!("highway=traffic_signals,{kind}");
+        let nodes = [
+            (1, [0.0, 0.0], ""),
+            (2, [900.0, 0.0], ""),
+            (3, [1800.0, 0.0], ""),
+            (4, [880.0, -10.0], &signal),
+            (5, [0.0, -900.0], ""),
+        ];
+        let one_way = "highway=primary,oneway=yes";
+        let ways = [(10, vec![1, 2, 3], main), (11, vec![5, 4, 2], one_way), (12, vec![3, 5, 1], one_way)];
+        let links = map(&nodes, &ways, "1,3").import(&[]).text("links.csv");
+        assert_eq!(links.matches(",true\n").count(), expected, "{main} {kind}");
     }
 }

@@ -5,8 +5,17 @@ pub type Node<'a> = (i64, [f64; 2], &'a str);
 /// Its id, its nodes and its tags.
 pub type Way<'a> = (u64, Vec<i64>, &'a str);
 
+/// Its members as `from=w10,via=n2,to=w11`, and its tags.
+pub type Relation<'a> = (&'a str, &'a str);
+
 pub fn extract(nodes: &[Node], ways: &[Way]) -> Vec<u8> {
-    let mut strings = vec![String::new()];
+    with_relations(nodes, ways, &[])
+}
+
+/// A tag `version` gives an element's version, and a tag `deleted` hides it.
+pub fn with_relations(nodes: &[Node], ways: &[Way], relations: &[Relation]) -> Vec<u8> {
+    let roles = ["", "from", "via", "to"];
+    let mut strings = roles.map(String::from).to_vec();
     let mut tags = |text: &str| {
         let mut numbers = [Vec::new(), Vec::new()];
         for (key, value) in text.split(',').filter_map(|tag| tag.split_once('=')) {
@@ -15,9 +24,12 @@ pub fn extract(nodes: &[Node], ways: &[Way]) -> Vec<u8> {
                 strings.push(text.into());
             }
         }
-        [field(2, &numbers[0]), field(3, &numbers[1])].concat()
+        let version = text.split(',').find_map(|tag| tag.strip_prefix("version=")?.parse().ok());
+        let info =
+            version.map(|version| field(4, &[0x08, version, 0x30, u8::from(!text.contains("deleted"))]));
+        [field(2, &numbers[0]), field(3, &numbers[1]), info.unwrap_or_default()].concat()
     };
-    let mut groups = [Vec::new(), Vec::new()];
+    let mut groups = [Vec::new(), Vec::new(), Vec::new()];
     for &(id, [east, north], text) in nodes {
         let [lat, lon] = [60.0 + north / 111_195.0, 10.0 + east / 55_597.5]
             .map(|degrees| signed((degrees * 1e7).round() as i64));
@@ -34,8 +46,19 @@ pub fn extract(nodes: &[Node], ways: &[Way]) -> Vec<u8> {
             &[vec![0x08], varint(*id), tags(text), field(8, &Vec::from_iter(steps))].concat(),
         ));
     }
+    for (&(members, text), id) in relations.iter().zip(1..) {
+        let (mut lists, mut previous) = ([Vec::new(), Vec::new(), Vec::new()], 0);
+        for (role, member) in members.split(',').filter_map(|member| member.split_once('=')) {
+            let id: i64 = member[1..].parse().unwrap();
+            lists[0].push(roles.iter().position(|&known| known == role).unwrap() as u8);
+            lists[1].extend(signed(id - std::mem::replace(&mut previous, id)));
+            lists[2].push(member.starts_with('w').into());
+        }
+        let members = (8..).zip(&lists).flat_map(|(number, list)| field(number, list)).collect();
+        groups[2].extend(field(4, &[vec![0x08], varint(id), tags(text), members].concat()));
+    }
     let strings = Vec::from_iter(strings.iter().flat_map(|text| field(1, text.as_bytes())));
-    let block = [field(1, &strings), field(2, &groups[0]), field(2, &groups[1])].concat();
+    let block = [field(1, &strings), groups.iter().flat_map(|group| field(2, group)).collect()].concat();
     [blob("OSMHeader", &field(4, b"OsmSchema-V0.6")), blob("OSMData", &block)].concat()
 }
 

@@ -1,4 +1,4 @@
-//! The Open Matrix format: square matrices under `/data` in an HDF5 file, and the zones' ids under `/lookup`.
+//! The Open Matrix format: matrices under `/data` in an HDF5 file, and the zones' ids under `/lookup`.
 
 use std::collections::BTreeSet;
 
@@ -19,57 +19,126 @@ pub fn read(table: &DemandFile, options: &Options, trips: &mut OdTable, notes: &
     let place = Place::whole(&table.path);
     let damaged = |error| place.clone().error(error, "check that this is an OMX file, or export it again");
     let file = H5File::options().no_locking().open(&table.path).map_err(damaged)?;
-    let member = |group, choice: Option<&String>, key| one_of(&file, group, choice, key, &place);
-    let matrix = member("data", table.matrix.as_ref().or(options.matrix.as_ref()), "matrix")?;
-    let (name, matrix) =
-        matrix.ok_or_else(|| place.clone().error("it holds no matrix", "export it again"))?;
-    let size = match matrix.shape().map_err(damaged)?[..] {
-        [rows, columns] if rows == columns && (1..=MOST_ZONES).contains(&rows) => rows,
+    let choice = table.matrix.as_ref().or(options.matrix.as_ref());
+    let name = one_of(&names_in(&file, "data"), choice, "matrix", &place)?;
+    let name = name.ok_or_else(|| place.clone().error("it holds no matrix", "export it again"))?;
+    let matrix = file.dataset(&format!("data/{name}")).map_err(damaged)?;
+    let [rows, columns] = match matrix.shape().map_err(damaged)?[..] {
+        [rows, columns] if [rows, columns].iter().all(|size| (1..=MOST_ZONES).contains(size)) => {
+            [rows, columns]
+        }
         ref shape => {
             let problem = format!("the matrix `{name}` has the shape {shape:?}");
             return Err(place.error(problem, "give one with a row and a column for each zone"));
         }
     };
+    if attribute(&matrix, "pa-format").is_some_and(|flag| flag != 0.0) {
+        let problem =
+            format!("`{name}` is marked as productions and attractions, which say nothing of direction");
+        return Err(place.error(problem, "convert it to origins and destinations"));
+    }
 
-    let lookup = member("lookup", table.lookup.as_ref().or(options.lookup.as_ref()), "lookup")?;
-    let ids = match &lookup {
-        Some((name, lookup)) if lookup.shape().map_err(damaged)? != [size] => {
-            let problem = format!("the lookup `{name}` does not name the matrix's {size} zones");
-            return Err(place.error(problem, "choose another with --lookup"));
-        }
-        Some((_, lookup)) => zone_ids(lookup).map_err(damaged)?,
-        None => {
+    let choice = table.lookup.as_ref().or(options.lookup.as_ref());
+    let mut ids = [Vec::new(), Vec::new()];
+    for (side, size) in [rows, columns].into_iter().enumerate() {
+        let lookup = lookup_for(&file, side, [rows, columns], choice, &place)?;
+        if lookup.is_none() && side == 0 {
             notes
                 .guess(format!("{} has no lookup, so its zones are numbered from 1", file_name(&table.path)));
-            (1..=size).map(|number| number.to_string()).collect()
         }
-    };
-    let mut seen = BTreeSet::new();
-    if let Some(id) = ids.iter().find(|id| !seen.insert(*id)) {
-        let fix = "choose a lookup that gives each zone its own id (--lookup)";
-        return Err(place.error(format!("the lookup names zone {id} twice"), fix));
+        let (name, own) = lookup.unzip();
+        ids[side] = own.unwrap_or_else(|| (1..=size).map(|number| number.to_string()).collect());
+        let mut seen = BTreeSet::new();
+        if let Some(id) = ids[side].iter().find(|id| !seen.insert(*id)) {
+            let fix = "choose a lookup that gives each zone its own id (--lookup)";
+            return Err(place.error(format!("the lookup names zone {id} twice"), fix));
+        }
+        if side == 1 {
+            trips.order_zones(&ids[side], choice.or(name.as_ref()).map(String::as_str));
+        }
     }
-    trips.order_zones(&ids, lookup.as_ref().map(|(name, _)| name.as_str()));
-    let zones: Vec<u32> = ids.iter().map(|id| trips.zone(id)).collect();
+    let zones = ids.each_ref().map(|ids| Vec::from_iter(ids.iter().map(|id| trips.zone(id))));
 
-    let block_rows = BLOCK_CELLS / size;
-    for first in (0..size).step_by(block_rows as usize) {
-        let counts = [block_rows.min(size - first), size];
+    // The attribute may be more precise than the cells.
+    let missing = attribute(&matrix, "NA").map_or(Vec::new(), |value| vec![value, f64::from(value as f32)]);
+    let block_rows = BLOCK_CELLS / columns;
+    for first in (0..rows).step_by(block_rows as usize) {
+        let counts = [block_rows.min(rows - first), columns];
         let volumes = numbers(&matrix, &[first, 0], &counts).map_err(damaged)?;
-        for (cell, volume) in (first * size..).zip(volumes) {
-            let ends = [cell / size, cell % size].map(|zone| zone as usize);
-            if volume.is_nan() {
+        for (cell, volume) in (first * columns..).zip(volumes) {
+            let [row, column] = [cell / columns, cell % columns].map(|zone| zone as usize);
+            if missing.contains(&volume) || volume.is_nan() && missing.iter().any(|value| value.is_nan()) {
+                notes.tally(Kind::Remark, "cells that the matrix marks as empty", &place);
+            } else if volume.is_nan() {
                 notes.tally(Kind::Guess, "cells that are not a number, read as 0", &place);
             } else if volume < 0.0 {
-                let [origin, destination] = ends.map(|zone| &ids[zone]);
-                let problem = format!("`{name}` has {volume} trips from zone {origin} to {destination}");
-                return Err(place.error(problem, "write 0 or more"));
+                let problem =
+                    format!("`{name}` has {volume} trips from zone {} to {}", ids[0][row], ids[1][column]);
+                return Err(
+                    place.error(problem, "write 0 or more, or name that value in the matrix's attribute NA")
+                );
             } else {
-                trips.add(ends.map(|zone| zones[zone]), volume, &place)?;
+                trips.add([zones[0][row], zones[1][column]], volume, &place)?;
             }
         }
     }
     Ok(())
+}
+
+/// The name and the ids of the lookup for the rows, which are side 0, or for the columns. The attribute `DIM` keeps a
+/// lookup to one side.
+fn lookup_for(
+    file: &H5File,
+    side: usize,
+    shape: [u64; 2],
+    choice: Option<&String>,
+    place: &Place,
+) -> Result<Option<(String, Vec<String>)>> {
+    let damaged = |error| place.clone().error(error, "export it again");
+    let (names, what) = (names_in(file, "lookup"), ["rows", "columns"][side]);
+    choice.map(|_| one_of(&names, choice, "lookup", place)).transpose()?;
+    let mut fitting = Vec::new();
+    for name in &names {
+        let lookup = file.dataset(&format!("lookup/{name}")).map_err(damaged)?;
+        let (length, own_side) = (lookup.shape().map_err(damaged)?, attribute(&lookup, "DIM"));
+        let fits = |side: usize| length == [shape[side]] && own_side.is_none_or(|own| own == side as f64);
+        if fits(side) {
+            fitting.push((name.clone(), lookup));
+        } else if !fits(1 - side) && (choice == Some(name) || names.len() == 1) {
+            let problem = format!("the lookup `{name}` does not name the matrix's {} zones", shape[side]);
+            return Err(place.clone().error(problem, "choose another with --lookup"));
+        }
+    }
+    if fitting.iter().any(|(name, _)| Some(name) == choice) {
+        fitting.retain(|(name, _)| Some(name) == choice);
+    }
+    let read = |(name, lookup)| Ok((name, zone_ids(&lookup).map_err(damaged)?));
+    let mut fitting = fitting.into_iter().map(read).collect::<Result<Vec<(String, _)>>>()?;
+    fitting.dedup_by(|(_, one), (_, other)| one == other);
+    one_of(&Vec::from_iter(fitting.iter().map(|(name, _)| name.clone())), None, "lookup", place)?;
+    if fitting.is_empty() && (!names.is_empty() || shape[0] != shape[1]) {
+        let problem = format!("no lookup names the {what} of a matrix with the shape {shape:?}");
+        return Err(place.clone().error(problem, "add one that has their zones"));
+    }
+    Ok(fitting.pop())
+}
+
+/// A number, which some tools write as text.
+fn attribute(dataset: &H5Dataset, name: &str) -> Option<f64> {
+    let name = dataset.attr_names().ok()?.into_iter().find(|own| own.eq_ignore_ascii_case(name))?;
+    let attribute = dataset.attr(&name).ok()?;
+    let whole = || Some(*attribute.read_numeric_as::<i64>().ok()?.first()? as f64);
+    let text = || match attribute.read_strings().ok()?.first()?.trim() {
+        "row" => Some(0.0),
+        "col" => Some(1.0),
+        text => text.parse().ok(),
+    };
+    attribute
+        .read_numeric_as::<f64>()
+        .ok()
+        .and_then(|values| values.first().copied())
+        .or_else(whole)
+        .or_else(text)
 }
 
 /// Lists the matrices that no table takes from the OMX files, which may hold further trips.
@@ -95,29 +164,21 @@ fn names_in(file: &H5File, group: &str) -> Vec<String> {
 }
 
 /// The chosen dataset of a group, or its only one. Guessing among several could take skims for trips.
-fn one_of(
-    file: &H5File,
-    group: &str,
-    choice: Option<&String>,
-    key: &str,
-    place: &Place,
-) -> Result<Option<(String, H5Dataset)>> {
-    let names = names_in(file, group);
+fn one_of(names: &[String], choice: Option<&String>, key: &str, place: &Place) -> Result<Option<String>> {
     let fix = format!("choose among {names:?} with --{key}, or with `{key}` in demand.toml");
-    let name = match (choice, &names[..]) {
-        (None, []) => return Ok(None),
-        (None, [only]) => only,
-        (None, _) => return Err(place.clone().error(format!("it has more than one {key}"), fix)),
-        (Some(name), _) if names.contains(name) => name,
-        (Some(name), _) => return Err(place.clone().error(format!("it has no {key} `{name}`"), fix)),
-    };
-    let dataset = file.dataset(&format!("{group}/{name}"));
-    Ok(Some((name.clone(), dataset.map_err(|error| place.clone().error(error, "export it again"))?)))
+    match (choice, names) {
+        (None, [] | [_]) => Ok(names.first().cloned()),
+        (None, _) => Err(place.clone().error(format!("it has more than one {key}"), fix)),
+        (Some(name), _) if names.contains(name) => Ok(Some(name.clone())),
+        (Some(name), _) => Err(place.clone().error(format!("it has no {key} `{name}`"), fix)),
+    }
 }
 
 fn zone_ids(lookup: &H5Dataset) -> rust_hdf5::Result<Vec<String>> {
     let numbers = numbers(lookup, &[0], &lookup.shape()?);
-    numbers.map(|ids| ids.iter().map(f64::to_string).collect()).or_else(|_| lookup.read_strings())
+    numbers
+        .map(|ids| ids.iter().map(f64::to_string).collect())
+        .or_else(|_| Ok(lookup.read_strings()?.iter().map(|id| id.trim().into()).collect()))
 }
 
 /// The library converts only within floats, and within integers.

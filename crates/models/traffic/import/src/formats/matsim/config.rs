@@ -1,11 +1,11 @@
-//! MATSim's configurations, and the sample that they say the plans are.
+//! MATSim's configurations, and the files that they name.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use super::xml::{Tag, Xml};
-use crate::formats::Factors;
-use crate::formats::input::{is_same_file, plain_name};
+use crate::formats::input::{Folder, plain_name};
 use crate::formats::table::says_something;
 use crate::notes::{Notes, file_name};
 use crate::problem::{Located, Place, Result};
@@ -20,41 +20,120 @@ const UNUSED_PARAMETERS: [(&str, &str); 6] = [
     ("vehiclesFile", "the sizes and speeds of vehicles"),
 ];
 
+#[derive(Default)]
 pub struct Config {
-    path: PathBuf,
-    /// By module, in lower case, and name. Those of a set of parameters have no module.
-    parameters: BTreeMap<[String; 2], (String, Place)>,
+    pub path: PathBuf,
+    /// By module, in lower case, and name.
+    parameters: BTreeMap<[String; 2], Parameter>,
+    sets: Vec<Set>,
+    /// The parameters whose files have been sought.
+    followed: RefCell<BTreeSet<[String; 2]>>,
 }
 
-/// How well a configuration goes with some plans, from the worst to the best.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Fit {
-    NamesOthers,
-    /// It names none, or a file that is not there.
-    Unknown,
-    NamesThem,
+type Parameter = (String, Place);
+
+/// A `<parameterset>`.
+pub struct Set {
+    kind: String,
+    parameters: BTreeMap<String, Parameter>,
+}
+
+impl Set {
+    pub fn number(&self, name: &str) -> Result<Option<f64>> {
+        self.parameters.get(name).map(|(text, place)| place.number(name, text)).transpose()
+    }
 }
 
 impl Config {
     pub fn read(path: &Path) -> Result<Self> {
-        let (mut xml, mut parameters, mut open) = (Xml::open(path)?, BTreeMap::new(), Vec::<String>::new());
+        let (mut xml, mut config) = (Xml::open(path)?, Self { path: path.into(), ..Self::default() });
+        let (mut module, mut open_sets) = (String::new(), Vec::new());
         while let Some(tag) = xml.next_tag()? {
-            let Tag::Open(element) = tag else {
-                open.pop();
-                continue;
-            };
             let name = xml.get("name").unwrap_or_default();
-            if let Some(value) = xml.get("value").filter(|value| !["", "null"].contains(value)) {
-                let module = open.last().cloned().unwrap_or_default();
-                // Its paths may have been written on Windows.
-                parameters.insert([module, name.into()], (value.trim().replace('\\', "/"), xml.place()));
+            match tag {
+                Tag::Open(element) if element == "module" => {
+                    // These have been renamed.
+                    module = name
+                        .to_lowercase()
+                        .replace("planscalcroute", "routing")
+                        .replace("plancalcscore", "scoring");
+                }
+                Tag::Open(element) if element == "parameterset" => {
+                    open_sets.push(config.sets.len());
+                    config.sets.push(Set {
+                        kind: xml.get("type").unwrap_or_default().into(),
+                        parameters: BTreeMap::new(),
+                    });
+                }
+                Tag::Close(element) if element == "parameterset" => drop(open_sets.pop()),
+                Tag::Open(_)
+                    if let Some(value) = xml.get("value").filter(|value| !["", "null"].contains(value)) =>
+                {
+                    // Its paths may have been written on Windows.
+                    let parameter = (value.trim().replace('\\', "/"), xml.place());
+                    match open_sets.last() {
+                        Some(&set) => config.sets[set].parameters.insert(name.into(), parameter),
+                        None => config.parameters.insert([module.clone(), name.into()], parameter),
+                    };
+                }
+                _ => {}
             }
-            open.push(if element == "module" { name.to_lowercase() } else { String::new() });
         }
-        Ok(Self { path: path.into(), parameters })
+        Ok(config)
     }
 
-    fn parameter(&self, module: &str, name: &str) -> Option<&(String, Place)> {
+    pub fn number(&self, module: &str, name: &str) -> Result<Option<f64>> {
+        self.parameter(module, name).map(|(text, place)| place.number(name, text)).transpose()
+    }
+
+    /// The first of this kind that is for the mode, or for no one mode.
+    pub fn set(&self, kind: &str, mode: &str) -> Option<&Set> {
+        self.sets
+            .iter()
+            .find(|set| set.kind == kind && set.parameters.get("mode").is_none_or(|(own, _)| own == mode))
+    }
+
+    pub fn has_module(&self, module: &str) -> bool {
+        self.parameters.keys().any(|[own, _]| own == module)
+    }
+
+    /// The module of the engine that it runs.
+    pub fn engine(&self) -> Option<String> {
+        self.get("controller", "mobsim").or(self.get("controler", "mobsim")).map(str::to_lowercase)
+    }
+
+    /// The file that a parameter names. A run's own configuration stands for the `output` that the run wrote beside it.
+    pub fn file(
+        &self,
+        [module, name]: [&str; 2],
+        output: &str,
+        fix: &str,
+        notes: &mut Notes,
+    ) -> Result<Option<PathBuf>> {
+        self.followed.borrow_mut().insert([module.into(), name.into()]);
+        let Some((value, place)) = self.parameter(module, name) else { return Ok(None) };
+        let namesake = |path: &Path| Folder::around(path).ok()?.named(|name| name == plain_name(path)).pop();
+        let named = self.path.with_file_name("").join(value.trim_start_matches("file://"));
+        let run = plain_name(&self.path)
+            .split_once("output_config")
+            .map(|(run, _)| format!("{run}output_{output}.xml"));
+        let written = run.and_then(|name| namesake(&self.path.with_file_name(name)));
+        let found =
+            written.or(named.is_file().then(|| named.clone())).or_else(|| namesake(&named)).or_else(|| {
+                let beside = namesake(&self.path.with_file_name(file_name(&named)))?;
+                notes.guess(format!(
+                    "{} is read in place of {value}, which is not to be found",
+                    file_name(&beside)
+                ));
+                Some(beside)
+            });
+        let found = found
+            .ok_or_else(|| place.error(format!("{name} names {value}, which is not to be found"), fix))?;
+        notes.mark_read(&found);
+        Ok(Some(found))
+    }
+
+    pub fn parameter(&self, module: &str, name: &str) -> Option<&(String, Place)> {
         self.parameters.get(&[module.into(), name.into()])
     }
 
@@ -65,7 +144,12 @@ impl Config {
     pub fn note_unused(&self, notes: &mut Notes) {
         notes.mark_read(&self.path);
         let is_set = |key: &str| {
-            self.parameters.iter().any(|([_, name], (value, _))| name == key && says_something(value))
+            let mut unfollowed = self
+                .parameters
+                .iter()
+                .filter(|(name, _)| name[0] != "transit" || key == "useTransit")
+                .filter(|(name, _)| !self.followed.borrow().contains(*name));
+            unfollowed.any(|([_, name], (value, _))| name == key && says_something(value))
         };
         let unused = Vec::from_iter(
             UNUSED_PARAMETERS.into_iter().filter(|(key, _)| is_set(key)).map(|(_, what)| what),
@@ -74,90 +158,4 @@ impl Config {
             notes.unused(format!("in {}: {}", file_name(&self.path), unused.join(", ")));
         }
     }
-
-    pub fn fit(&self, plans: &Path) -> Fit {
-        let is_beside = is_same_file(&self.path.with_file_name(file_name(plans)), plans);
-        // A run writes its configuration and its last plans under one prefix.
-        let run = |path: &Path| Some(plain_name(path).split_once("output_")?.0.to_owned());
-        if is_beside && run(plans).is_some() && run(plans) == run(&self.path) {
-            return Fit::NamesThem;
-        }
-        let Some(named) = self.get("plans", "inputPlansFile") else { return Fit::Unknown };
-        let named = self.path.with_file_name("").join(named);
-        match named.is_file() {
-            true if is_same_file(&named, plans) => Fit::NamesThem,
-            true => Fit::NamesOthers,
-            false if is_beside && plain_name(&named) == plain_name(plans) => Fit::NamesThem,
-            false if share_in(&named).zip(share_in(plans)).is_some_and(|(one, other)| one != other) => {
-                Fit::NamesOthers
-            }
-            false => Fit::Unknown,
-        }
-    }
-
-    /// A full configuration has factors for every engine, and only those of the one that it runs mean anything.
-    fn factor(&self, name: &str) -> Result<Option<f64>> {
-        let engine = self.get("controller", "mobsim").or(self.get("controler", "mobsim"));
-        let parameter = match engine.map(str::to_lowercase).as_deref() {
-            None => self.parameter("qsim", name).or(self.parameter("simulation", name)),
-            Some("queuesimulation") => self.parameter("simulation", name),
-            Some(module) => self.parameter(module, name),
-        };
-        let read = |(text, place): &(String, Place)| {
-            text.parse().ok().filter(|factor| Factors::RANGE.contains(factor)).ok_or_else(|| {
-                place.error(format!("{name} is `{text}`"), "write a number such as 0.1, or give --sample")
-            })
-        };
-        parameter.map(read).transpose()
-    }
-}
-
-/// The factors of the configuration that goes with the plans, or else those for the customary `10pct` in their name.
-/// `are_alone` says that they are the folder's only plans, so that a configuration can hardly be for others.
-pub fn sample(configs: &[Config], plans: &Path, are_alone: bool, notes: &mut Notes) -> Result<Factors> {
-    let mut stated = Vec::new();
-    let fit = configs.iter().map(|config| config.fit(plans)).fold(Fit::Unknown, Fit::max);
-    for config in configs.iter().filter(|config| config.fit(plans) == fit) {
-        stated.extend(config.factor("flowCapacityFactor")?.map(|flow| (config, flow)));
-    }
-    let by_name = share_in(plans);
-    let is_theirs = |config: &Config| {
-        fit == Fit::NamesThem || (are_alone && config.get("plans", "inputPlansFile").is_none())
-    };
-    let chosen = stated.first().filter(|&&(config, _)| is_theirs(config) || by_name.is_none());
-    let Some(&(config, flow)) = chosen else {
-        notes.guess(match by_name {
-            Some(share) => format!("by their file's name, the plans are a sample of {share} (--sample)"),
-            None => "the plans are taken for the whole population, since nothing says that they are a sample (--sample)".into(),
-        });
-        return Ok(Factors::for_sample(by_name.unwrap_or(1.0)));
-    };
-    let doubt = if let Some((other, flow)) = stated.iter().find(|&&(_, other)| other != flow) {
-        Some(format!("{} says {flow}", file_name(&other.path)))
-    } else if let Some(share) = by_name.filter(|share| (share / flow - 1.0).abs() > 1e-6) {
-        Some(format!("their file's name says {share}"))
-    } else {
-        (!is_theirs(config)).then(|| "it does not name them".into())
-    };
-    let text = format!("by {}, the plans are a sample of {flow}", file_name(&config.path));
-    match doubt {
-        Some(doubt) => notes.guess(format!("{text}, although {doubt} (--sample)")),
-        None => notes.remark(format!("{text} (--sample)")),
-    }
-    notes.mark_read(&config.path);
-    let storage = config.factor("storageCapacityFactor")?.unwrap_or(1.0);
-    if flow >= 1.0 {
-        return Ok(Factors { flow, storage });
-    }
-    if storage != flow {
-        notes.remark(format!("storage is scaled like flow, and not by {storage} (network.storage_factor)"));
-    }
-    Ok(Factors::for_sample(flow))
-}
-
-fn share_in(plans: &Path) -> Option<f64> {
-    let name = plain_name(plans);
-    let digits = name.split_once("pct")?.0.rsplit(|c: char| !c.is_ascii_digit() && c != '.').next()?;
-    Some(digits.trim_start_matches('.').parse::<f64>().ok()? / 100.0)
-        .filter(|share| Factors::RANGE.contains(share))
 }

@@ -5,21 +5,30 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use tidewarp_model::Time;
+use tidewarp_traffic::rules::ClassId;
 
+use super::config::Config;
+use super::fleet::Fleet;
 use super::nearest::Nearest;
 use super::plans::{Activity, Plan, PlannedLeg, Route};
+use super::teleporting::{Pace, pace};
+use super::uses::Uses;
 use crate::demand::{Demand, Journey, Leg, Period, Reason, Target, Trip};
 use crate::notes::{Kind, Notes};
 use crate::problem::{Located, Place, Result};
-use crate::roads::{Point, Roads};
+use crate::roads::{Point, Roads, distance_along};
 use crate::routing::OneByOne;
 use crate::units::LATEST;
 
 pub struct Legs<'a> {
     demand: Demand,
     persons: HashSet<String>,
-    /// The legs of each mode but the car.
-    other_modes: BTreeMap<String, u64>,
+    /// The legs of each mode that is not driven, and its pace.
+    other_modes: BTreeMap<String, (u64, Option<Pace>)>,
+    config: &'a Config,
+    fleet: &'a mut Fleet,
+    uses: &'a Uses,
+    is_in_degrees: bool,
     roads: &'a Roads,
     notes: &'a mut Notes,
     /// The fastest link from one node to another.
@@ -32,7 +41,13 @@ pub struct Legs<'a> {
 }
 
 impl<'a> Legs<'a> {
-    pub fn new(roads: &'a Roads, notes: &'a mut Notes) -> Self {
+    pub fn new(
+        roads: &'a Roads,
+        config: &'a Config,
+        fleet: &'a mut Fleet,
+        uses: &'a Uses,
+        notes: &'a mut Notes,
+    ) -> Self {
         let mut between = HashMap::new();
         for (number, link) in roads.links.iter().enumerate() {
             let fastest = between.entry([link.from, link.to]).or_insert(number);
@@ -43,16 +58,31 @@ impl<'a> Legs<'a> {
         let left_out = roads.left_out.iter().map(|link| (link.id.as_str(), roads.nodes[link.to].position));
         let (demand, left_out) = (Demand::default(), left_out.collect());
         let (persons, other_modes) = Default::default();
-        Self { demand, persons, other_modes, roads, notes, between, left_out, map: None, router: None }
+        Self {
+            demand,
+            persons,
+            other_modes,
+            config,
+            fleet,
+            uses,
+            is_in_degrees: roads.in_degrees(),
+            roads,
+            notes,
+            between,
+            left_out,
+            map: None,
+            router: None,
+        }
     }
 
     /// `crs` is the coordinate system that the plans state.
     pub fn finish(self, crs: Option<String>) -> Result<Demand> {
         self.map.map_or(Ok(()), |map| map.check([crs.as_deref(), self.roads.crs.as_deref()], self.notes))?;
-        let modes = Vec::from_iter(self.other_modes.iter().map(|(mode, legs)| format!("{mode} ({legs})")));
+        let modes =
+            Vec::from_iter(self.other_modes.iter().map(|(mode, (legs, _))| format!("{mode} ({legs})")));
         if !modes.is_empty() {
             self.notes.unused(format!(
-                "legs that are not by car, even if they use the roads: {}",
+                "legs of modes that are not driven, even if they use the roads: {}",
                 modes.join(", ")
             ));
         }
@@ -70,23 +100,98 @@ impl<'a> Legs<'a> {
         }
         let mut arrival = 0;
         for (index, (planned, ends)) in plan.legs.iter().zip(plan.activities.windows(2)).enumerate() {
-            let Activity { end, duration, .. } = ends[0];
-            let leaves = [end, duration.map(|duration| arrival + duration)].into_iter().flatten().min();
+            let leaves = self.end_of(&ends[0], arrival, plan.is_old)?;
             let depart = leaves.or(planned.depart).filter(|&depart| depart <= LATEST).ok_or_else(|| {
                 ends[0].place.clone().error("this activity never ends", "give it an end_time or a duration")
             })?;
             let depart = depart.max(arrival);
             let leg = Leg { person: plan.person.clone(), number: index as u32 + 1 };
-            let travel = if planned.mode == "car" {
-                self.drive(planned, ends, depart, leg)?
+            let travel = if self.fleet.modes.contains(&planned.mode) {
+                self.drive(&plan, planned, ends, depart, leg)?
             } else {
-                *self.other_modes.entry(planned.mode.clone()).or_default() += 1;
                 self.skip(Reason::OtherMode, ends, leg);
-                planned.travel.unwrap_or(0)
+                self.teleport(planned, ends, index + 1 < plan.legs.len())?
             };
             arrival = (depart + travel).min(LATEST);
         }
         Ok(())
+    }
+
+    /// By `activityDurationInterpretation`. Plans of the oldest format were made when the earlier of the two counted.
+    fn end_of(&mut self, activity: &Activity, arrival: Time, is_old: bool) -> Result<Option<Time>> {
+        let (end, after) = (activity.end, activity.duration.map(|duration| arrival + duration));
+        let earlier = end.into_iter().chain(after).min();
+        Ok(
+            match self
+                .config
+                .parameter("plans", "activityDurationInterpretation")
+                .or(self.config.parameter("vspexperimental", "activityDurationInterpretation"))
+            {
+                Some((rule, _)) if rule == "minOfDurationAndEndTime" => earlier,
+                Some((rule, _)) if rule == "tryEndTimeThenDuration" => end.or(after),
+                // A change of vehicles has only a duration, of nothing.
+                Some((rule, _)) if rule == "endTimeOnly" => end.or(after.filter(|&after| after == arrival)),
+                Some((rule, place)) => {
+                    let fix = "write tryEndTimeThenDuration, minOfDurationAndEndTime or endTimeOnly";
+                    return Err(place.error(format!("activityDurationInterpretation is `{rule}`"), fix));
+                }
+                None if is_old && earlier != end.or(after) => {
+                    let guess = "activities that end after their duration, before their end_time, as plans_v4 used to (activityDurationInterpretation)";
+                    self.notes.tally(Kind::Guess, guess, &activity.place);
+                    earlier
+                }
+                None => end.or(after),
+            },
+        )
+    }
+
+    /// Counts a leg that is not driven, and returns its time if that `matters`.
+    fn teleport(&mut self, planned: &PlannedLeg, ends: &[Activity], matters: bool) -> Result<Time> {
+        if !self.other_modes.contains_key(&planned.mode) {
+            self.other_modes.insert(planned.mode.clone(), (0, pace(self.config, &planned.mode)?));
+        }
+        let (legs, pace) = self.other_modes.get_mut(&planned.mode).expect("it was added above");
+        *legs += 1;
+        if planned.travel.is_some() || !matters {
+            return Ok(planned.travel.unwrap_or(0));
+        }
+        let roads = self.roads;
+        let seconds = match *pace {
+            Some(Pace::Straight(seconds)) => {
+                let line = ends.iter().map(|end| self.position_of(end)).collect::<Option<Vec<_>>>();
+                line.map(|line| seconds * distance_along(&line, self.is_in_degrees))
+            }
+            Some(Pace::LikeACar(factor)) => {
+                let [first, last] =
+                    [0, 1].map(|end| self.link_at(ends[end].link.as_deref(), "car", &ends[end]).ok());
+                first.zip(last).map(|((first, _), (last, _))| match first == last {
+                    true => 0.0,
+                    false => factor * self.fastest_ms(journey(roads, [first, last], 0)) as f64 / 1000.0,
+                })
+            }
+            None => None,
+        };
+        if seconds.is_none() {
+            let guess = "legs that take no time, for want of a trav_time, of places or of their mode's speed";
+            self.notes.tally(Kind::Guess, guess, planned);
+        }
+        Ok((seconds.unwrap_or(0.0) as Time).min(LATEST) * 1000)
+    }
+
+    /// Its own, or else the middle of its link.
+    fn position_of(&self, activity: &Activity) -> Option<Point> {
+        activity.position.or_else(|| {
+            let id = activity.link.as_deref()?;
+            let Some(&link) = self.roads.links_named(id)?.first() else { return *self.left_out.get(id)? };
+            let [from, to] = [self.roads.links[link].from, self.roads.links[link].to]
+                .map(|end| self.roads.nodes[end].position);
+            from.zip(to).map(|(from, to)| [0, 1].map(|axis| from[axis].midpoint(to[axis])))
+        })
+    }
+
+    fn fastest_ms(&mut self, journey: Journey) -> Time {
+        let router = self.router.get_or_insert_with(|| OneByOne::new(self.roads));
+        self.roads.free_flow_ms(&router.route(journey).unwrap_or_default())
     }
 
     fn skip(&mut self, reason: Reason, ends: &[Activity], leg: Leg) {
@@ -98,21 +203,38 @@ impl<'a> Legs<'a> {
         );
     }
 
-    /// Adds a car leg, and returns its time at free flow.
-    fn drive(&mut self, planned: &PlannedLeg, ends: &[Activity], depart: Time, leg: Leg) -> Result<Time> {
+    /// Adds a leg that is driven, and returns its time at free flow.
+    fn drive(
+        &mut self,
+        plan: &Plan,
+        planned: &PlannedLeg,
+        ends: &[Activity],
+        depart: Time,
+        leg: Leg,
+    ) -> Result<Time> {
+        let mode = self.uses.mode_on_links(&planned.mode);
         let listed = match &planned.route {
             Some(Route::Links(ids)) => [ids.split_whitespace().next(), ids.split_whitespace().last()],
             _ => [None, None],
         };
         let [first, last] = [0, 1].map(|end| {
             let named = planned.ends[end].as_deref().or(ends[end].link.as_deref()).or(listed[end]);
-            self.link_at(named, &ends[end])
+            self.link_at(named, mode, &ends[end])
         });
         let ((first, first_moved), (last, last_moved)) = (first?, last?);
         let given = match &planned.route {
             Some(route) if !first_moved && !last_moved => self.given_route(route, [first, last], planned)?,
             _ => None,
         };
+        let given =
+            given.filter(|links| links.iter().all(|&link| self.uses.allow(&self.roads.links[link].id, mode)));
+        for (end, _) in ends.iter().zip([first_moved, last_moved]).filter(|(_, is_moved)| *is_moved) {
+            self.notes.tally(
+                Kind::Guess,
+                "ends of trips without a link for cars, put on the nearest",
+                &end.place,
+            );
+        }
         if given.as_ref().map_or(first == last, Vec::is_empty) {
             self.skip(Reason::SamePlace, ends, leg);
             return Ok(0);
@@ -124,14 +246,10 @@ impl<'a> Legs<'a> {
                 planned,
             );
         }
-        let journey = Journey { origin: self.roads.links[first].to, class: 0, target: Target::Link(last) };
-        let roads = self.roads;
+        let journey = journey(self.roads, [first, last], self.fleet.class_of(plan, planned)?);
         let travel = match &given {
-            Some(links) => roads.free_flow_ms(links),
-            None => {
-                let router = self.router.get_or_insert_with(|| OneByOne::new(roads));
-                roads.free_flow_ms(&router.route(journey).unwrap_or_default())
-            }
+            Some(links) => self.roads.free_flow_ms(links),
+            None => self.fastest_ms(Journey { class: 0, ..journey }),
         };
         let route = given.map(|links| self.demand.add_route(links));
         self.demand.trips.push(Trip {
@@ -145,18 +263,16 @@ impl<'a> Legs<'a> {
     }
 
     /// The link where an activity's car is, and whether that had to be found on the map.
-    fn link_at(&mut self, named: Option<&str>, activity: &Activity) -> Result<(usize, bool)> {
-        if let Some(link) = named.map(|id| self.usable_link(id, &activity.place)).transpose()?.flatten() {
+    fn link_at(&mut self, named: Option<&str>, mode: &str, activity: &Activity) -> Result<(usize, bool)> {
+        let is_open = |link: usize| self.uses.allow(&self.roads.links[link].id, mode);
+        if let Some(link) = named.map(|id| self.usable_link(id, &activity.place)).transpose()?.flatten()
+            && is_open(link)
+        {
             return Ok((link, false));
         }
-        self.notes.tally(
-            Kind::Guess,
-            "ends of trips without a link for cars, put on the nearest",
-            &activity.place,
-        );
         let map = self.map.get_or_insert_with(|| Nearest::new(self.roads));
         let position = activity.position.or_else(|| *self.left_out.get(named?)?);
-        let nearest = position.and_then(|position| map.link(position, &activity.place, self.notes));
+        let nearest = position.and_then(|position| map.link(position, is_open, &activity.place, self.notes));
         let nowhere =
             || activity.place.clone().error("cannot place this activity", "give it a link, or x and y");
         Ok((nearest.ok_or_else(nowhere)?, true))
@@ -211,6 +327,10 @@ impl<'a> Legs<'a> {
         };
         nodes.windows(2).map(step).collect()
     }
+}
+
+fn journey(roads: &Roads, [first, last]: [usize; 2], class: ClassId) -> Journey {
+    Journey { origin: roads.links[first].to, class, target: Target::Link(last) }
 }
 
 const MISMATCH_FIX: &str = "correct the id, or choose the network that these plans were made for (--network)";

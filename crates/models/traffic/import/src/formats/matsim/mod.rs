@@ -1,14 +1,22 @@
 //! MATSim: `network_v1` and `network_v2`, with `plans_v4`, `population_v5` or `population_v6`.
 
+mod changes;
 mod config;
+mod fleet;
 mod legs;
 mod nearest;
 mod network;
 mod plans;
+mod pricing;
+mod sample;
+mod teleporting;
+mod uses;
 mod xml;
 
 use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
+
+use tidewarp_traffic::rules::Class;
 
 use super::input::{Folder, Input, is_same_file, plain_name};
 use super::{Factors, demand_tables};
@@ -19,9 +27,12 @@ use crate::options::Options;
 use crate::problem::{Place, Result};
 use crate::roads::{Roads, id_order, standard_crs};
 use config::Config;
+use fleet::Fleet;
+use uses::Uses;
 use xml::Xml;
 
 const PLANS_ROOTS: [&str; 2] = ["population", "plans"];
+const MISSING_FIX: &str = "put the file there, or take the parameter out";
 
 pub fn read(
     folder: &Folder,
@@ -30,37 +41,88 @@ pub fn read(
     factors: &mut Factors,
     notes: &mut Notes,
 ) -> Result<Demand> {
-    let mut configs = read_configs(folder, notes)?;
+    let (mut configs, none) = (read_configs(folder, notes)?, Config::default());
     let populations = with_root(folder, &PLANS_ROOTS);
-    let plans = (!takes_tables(folder, options)).then(|| {
-        let named = configs.first().and_then(|config| config.get("plans", "inputPlansFile"));
-        let candidates = likeliest_first(populations.clone(), named, &options.demand);
-        folder.choose(options.demand.as_deref(), candidates, "<plans>", "--plans", notes)
-    });
-    let plans = plans.transpose()?;
-    configs.sort_by_cached_key(|config| Reverse(plans.as_ref().map(|plans| config.fit(plans))));
-    configs.iter().take(1).for_each(|config| config.note_unused(notes));
-    let configured = |module, name| configs.first()?.get(module, name);
-
-    let networks = with_root(folder, &["network"]);
-    let networks = likeliest_first(networks, configured("network", "inputNetworkFile"), &options.network);
-    let network = folder.choose(options.network.as_deref(), networks, "a <network>", "--network", notes)?;
-    network::read(&network, options, roads, notes)?;
-    roads.sort();
-    let system_of =
-        |module| standard_crs(configured(module, "inputCRS").or(configured("global", "coordinateSystem"))?);
-    roads.crs = roads.crs.take().or_else(|| system_of("network"));
-
-    let Some(plans) = plans else { return trips_of_tables(folder, options, roads, notes) };
+    if takes_tables(folder, options) {
+        return read_with_tables(folder, configs.first().unwrap_or(&none), options, roads, notes);
+    }
+    let plans = choose(folder, configs.first().unwrap_or(&none), PLANS, &options.demand, notes)?;
+    configs.sort_by_cached_key(|config| Reverse(config.fit(&plans)));
+    let config = configs.first().unwrap_or(&none);
+    if let [first, second, ..] = &configs[..]
+        && first.fit(&plans) == second.fit(&plans)
+        && plain_name(&first.path) != "config.xml"
+    {
+        notes.guess(format!(
+            "of several configurations, only {} was read (call yours config.xml)",
+            file_name(&first.path)
+        ));
+    }
+    let mut fleet = Fleet::of(config, notes)?;
+    let uses = read_network(folder, config, &fleet.modes, options, roads, notes)?;
     if options.sample.is_none() {
         let are_alone = matches!(&populations[..], [only] if is_same_file(only, &plans));
-        *factors = config::sample(&configs, &plans, are_alone, notes)?;
+        *factors = sample::sample(&configs, &plans, are_alone, notes)?;
     }
-    let mut legs = legs::Legs::new(roads, notes);
-    let crs = plans::read(&plans, |plan| legs.add(plan))?;
-    let mut demand = legs.finish(crs.or_else(|| standard_crs(configured("plans", "inputCRS")?)))?;
+    // Activities mostly have places of their own, and one that has none is refused.
+    let facilities =
+        config.file(["facilities", "inputFacilitiesFile"], "facilities", MISSING_FIX, notes).ok().flatten();
+    let facilities = facilities.map(|path| plans::read_facilities(&path)).transpose()?.unwrap_or_default();
+    let mut legs = legs::Legs::new(roads, config, &mut fleet, &uses, notes);
+    let crs = plans::read(&plans, &facilities, |plan| legs.add(plan))?;
+    let mut demand = legs.finish(crs.or_else(|| standard_crs(config.get("plans", "inputCRS")?)))?;
     demand.trips.sort_by_key(|trip| trip.leg.map(|leg| id_order(&demand.legs[leg].person)));
+
+    let numbers = fleet.finish(notes);
+    demand.trips.iter_mut().for_each(|trip| trip.journey.class = numbers[usize::from(trip.journey.class)]);
+    let (classes, modes): (Vec<_>, Vec<_>) = fleet.classes.into_iter().unzip();
+    roads.rules.classes = classes;
+    add_rules(config, &uses, &modes, roads, notes)?;
     Ok(demand)
+}
+
+fn read_network(
+    folder: &Folder,
+    config: &Config,
+    modes: &[String],
+    options: &Options,
+    roads: &mut Roads,
+    notes: &mut Notes,
+) -> Result<Uses> {
+    let path = choose(folder, config, NETWORK, &options.network, notes)?;
+    let uses = network::read(&path, modes, options, roads, notes)?;
+    roads.sort();
+    let system = config.get("network", "inputCRS").or(config.get("global", "coordinateSystem"));
+    roads.crs = roads.crs.take().or_else(|| standard_crs(system?));
+    Ok(uses)
+}
+
+/// `modes` has that of each class.
+fn add_rules(
+    config: &Config,
+    uses: &Uses,
+    modes: &[String],
+    roads: &mut Roads,
+    notes: &mut Notes,
+) -> Result<()> {
+    uses.add_bans(modes, roads, notes);
+    if config.get("network", "timeVariantNetwork").is_some_and(|value| value.eq_ignore_ascii_case("true"))
+        && let Some(path) =
+            config.file(["network", "inputChangeEventsFile"], "change_events", MISSING_FIX, notes)?
+    {
+        changes::read(&path, roads, notes)?;
+    }
+    if let Some(path) = config.file(["roadpricing", "tollLinksFile"], "toll", MISSING_FIX, notes)? {
+        pricing::read(&path, roads, notes)?;
+        for (class, mode) in roads.rules.classes.iter_mut().zip(modes) {
+            class.value_of_time = class.value_of_time.or(pricing::value_of_time(config, mode)?);
+        }
+    }
+    if roads.rules.classes == [Class::named("car")] {
+        roads.rules.classes.clear();
+    }
+    config.note_unused(notes);
+    Ok(())
 }
 
 /// The usual name comes first. A broken file beside a sound one may well be a draft.
@@ -90,30 +152,60 @@ pub fn takes_tables(folder: &Folder, options: &Options) -> bool {
 }
 
 /// A network has no zones, so the tables name its nodes.
-fn trips_of_tables(
+fn read_with_tables(
     folder: &Folder,
+    config: &Config,
     options: &Options,
     roads: &mut Roads,
     notes: &mut Notes,
 ) -> Result<Demand> {
     let tables = demand_tables::choose(folder, Vec::new(), "table of trips", options, notes)?;
-    let unknown = |place: Place, id: &str| {
+    let trips = demand_tables::read(&tables, options, &mut roads.rules, notes)?;
+    if roads.rules.classes.is_empty() {
+        roads.rules.classes.push(Class::named("car"));
+    }
+    let modes = Vec::from_iter(roads.rules.classes.iter().map(|class| class.name.clone()));
+    let uses = read_network(folder, config, &modes, options, roads, notes)?;
+    add_rules(config, &uses, &modes, roads, notes)?;
+    trips.into_trips(Zone::for_each_node(roads), roads, |place: Place, id| {
         place.error(format!("there is no node `{id}`"), "on a MATSim network, name each zone by its node")
-    };
-    demand_tables::read(&tables, options, &mut roads.rules, notes)?.into_trips(
-        Zone::for_each_node(roads),
-        roads,
-        unknown,
-    )
+    })
 }
 
-/// The file that the configuration names comes first, and after it the one that holds the most.
-fn likeliest_first(mut files: Vec<PathBuf>, named: Option<&str>, choice: &Option<PathBuf>) -> Vec<PathBuf> {
-    if choice.is_none() && files.len() > 1 {
-        let named = named.map(|name| plain_name(name.as_ref()));
-        files.sort_by_cached_key(|path| Reverse((Some(plain_name(path)) == named, text_bytes(path))));
+/// One of the two files that every scenario has.
+struct Wanted {
+    /// It also names the option that chooses the file.
+    module: &'static str,
+    parameter: &'static str,
+    roots: &'static [&'static str],
+    noun: &'static str,
+}
+
+const PLANS: Wanted =
+    Wanted { module: "plans", parameter: "inputPlansFile", roots: &PLANS_ROOTS, noun: "<plans>" };
+const NETWORK: Wanted =
+    Wanted { module: "network", parameter: "inputNetworkFile", roots: &["network"], noun: "a <network>" };
+
+/// The user's choice; or else the file that the configuration names; or else the one in the folder that holds the most.
+fn choose(
+    folder: &Folder,
+    config: &Config,
+    wanted: Wanted,
+    choice: &Option<PathBuf>,
+    notes: &mut Notes,
+) -> Result<PathBuf> {
+    let (Wanted { module, parameter, roots, noun }, mut files) = (wanted, Vec::new());
+    if choice.is_none() {
+        let fix = format!("put the file there, or name it with --{module}");
+        if let Some(named) = config.file([module, parameter], module, &fix, notes)? {
+            return Ok(named);
+        }
+        files = with_root(folder, roots);
     }
-    files
+    if files.len() > 1 {
+        files.sort_by_cached_key(|path| Reverse(text_bytes(path)));
+    }
+    folder.choose(choice.as_deref(), files, noun, &format!("--{module}"), notes)
 }
 
 /// File names vary too much to go by, so files are told apart by their outermost element.

@@ -40,9 +40,17 @@ impl Nearest {
         Self { places, links: RTree::bulk_load(lines.collect()), scale, placed: 0, far: 0, first_far: None }
     }
 
-    pub fn link(&mut self, position: Point, place: &Place, notes: &mut Notes) -> Option<usize> {
+    pub fn link(
+        &mut self,
+        position: Point,
+        is_open: impl Fn(usize) -> bool,
+        place: &Place,
+        notes: &mut Notes,
+    ) -> Option<usize> {
         let point = scaled(position, self.scale);
-        let nearest = self.links.nearest_neighbor(point)?;
+        let nearest = self.links.nearest_neighbor(point).filter(|link| is_open(link.data));
+        let nearest =
+            nearest.or_else(|| self.links.nearest_neighbor_iter(point).find(|link| is_open(link.data)))?;
         self.placed += 1;
         if let Some(places) = self.places.as_mut().filter(|places| places.len() < TELLING_PLACES)
             && places.iter().all(|(other, _)| *other != position)

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
+use super::uses::{Uses, lists, modes_for};
 use super::xml::{Tag, Xml};
 use crate::checks::map::MapScale;
 use crate::formats::table::says_something;
@@ -25,7 +26,16 @@ const HARMLESS: [&str; 9] = [
     "surface",
 ];
 
-pub fn read(path: &Path, options: &Options, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
+/// Keeps the links that any of the `driven` modes may use.
+pub fn read(
+    path: &Path,
+    driven: &[String],
+    options: &Options,
+    roads: &mut Roads,
+    notes: &mut Notes,
+) -> Result<Uses> {
+    let driven = Vec::from_iter(driven.iter().flat_map(|mode| modes_for(mode)));
+    let (mut uses, mut last_link) = (Uses::default(), String::new());
     let units =
         (options.length_unit.unwrap_or(LengthUnit::Metres), options.speed_unit.unwrap_or(SpeedUnit::Mps));
     let mut xml = Xml::open(path)?;
@@ -59,8 +69,12 @@ pub fn read(path: &Path, options: &Options, roads: &mut Roads, notes: &mut Notes
                     let problem = format!("link `{}` appears twice, with different ends", link.id);
                     return Err(xml.error(problem, "give each link its own id"));
                 }
-                let for_cars =
-                    xml.get("modes").is_none_or(|modes| modes.split(',').any(|mode| mode.trim() == "car"));
+                let modes = xml.get("modes").unwrap_or("car");
+                let for_cars = driven.iter().any(|mode| lists(modes, mode));
+                last_link.clone_from(&link.id);
+                if for_cars {
+                    uses.add_link(&link.id, modes);
+                }
                 if for_cars && xml.get("permlanes").is_none() {
                     notes.tally(Kind::Guess, "links without a count of lanes, given one", &xml);
                 }
@@ -70,6 +84,9 @@ pub fn read(path: &Path, options: &Options, roads: &mut Roads, notes: &mut Notes
                 if name == "attribute" && xml.get("name") == Some("coordinateReferenceSystem") =>
             {
                 roads.crs = roads.crs.take().or_else(|| standard_crs(xml.text()));
+            }
+            Tag::Close(name) if name == "attribute" && xml.get("name") == Some("disallowedNextLinks") => {
+                uses.add_turns(&last_link, &xml)?
             }
             Tag::Close(name) if name == "attribute" && says_something(xml.text()) => {
                 let may_matter =
@@ -87,7 +104,9 @@ pub fn read(path: &Path, options: &Options, roads: &mut Roads, notes: &mut Notes
     }
     let lengths = roads.links.iter().map(|link| ([link.from, link.to], link.length_m / units.0.metres()));
     let lengths: Vec<_> = lengths.collect();
-    MapScale::measure(roads, &lengths).map_or(Ok(()), |map| map.confirm(units.0, Place::whole(path), notes))
+    MapScale::measure(roads, &lengths)
+        .map_or(Ok(()), |map| map.confirm(units.0, Place::whole(path), notes))?;
+    Ok(uses)
 }
 
 fn link(

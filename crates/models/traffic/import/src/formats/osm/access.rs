@@ -1,11 +1,30 @@
-//! Whether cars may use a way, and in which directions.
+//! Which vehicles may use a way, and in which directions.
 
-use std::collections::HashMap;
+use tidewarp_traffic::rules::{Class, VehicleKind};
+
+use super::conditions::Tags;
 
 /// The most specific of these decides.
 pub const MODES: [&str; 4] = ["motorcar", "motor_vehicle", "vehicle", "access"];
 pub const ONE_WAY_KEYS: [&str; 4] = ["oneway:motorcar", "oneway:motor_vehicle", "oneway:vehicle", "oneway"];
 pub const SIDES: [&str; 2] = ["forward", "backward"];
+const HEAVIEST_VAN_T: f64 = 3.5;
+const SOLID_BARRIERS: [&str; 14] = [
+    "block",
+    "bollard",
+    "bus_trap",
+    "chain",
+    "cycle_barrier",
+    "debris",
+    "fence",
+    "jersey_barrier",
+    "kissing_gate",
+    "log",
+    "planter",
+    "stile",
+    "sump_buster",
+    "wall",
+];
 
 /// From the widest to the narrowest, since a list allows whatever one of its values does.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,13 +52,46 @@ impl Access {
     }
 }
 
-/// Along the way's nodes, and against them.
-pub fn admits_cars(tags: &HashMap<&str, &str>) -> [bool; 2] {
-    SIDES.map(|side| {
-        let rule = |mode: &&str| tags.get(format!("{mode}:{side}").as_str()).or(tags.get(*mode)).copied();
-        // A value that does not speak of all cars leaves them to the more general tag.
-        let mut rules = MODES.iter().filter_map(rule).map(Access::of);
-        rules.find(|&access| access <= Access::Barred) != Some(Access::Barred)
+/// The words that the map has for a class, from the most specific, which decides.
+pub fn modes_of(class: &Class, tags: &Tags) -> Vec<&'static str> {
+    let least_pool = tags.get("hov:minimum").and_then(|persons| persons.parse().ok()).unwrap_or(2.0);
+    match class.kind {
+        VehicleKind::Bus => [&["bus", "psv"], &MODES[1..]].concat(),
+        VehicleKind::Truck => [&["hgv"], &MODES[..]].concat(),
+        VehicleKind::Car if class.occupancy >= least_pool => [&["hov"], &MODES[..]].concat(),
+        VehicleKind::Car => MODES.into(),
+    }
+}
+
+/// Whether a class may go along a way's nodes, or against them, if the tags say.
+pub fn admits(class: &Class, tags: &Tags, side: usize) -> Option<bool> {
+    let tag = |key: &str| tags.get(format!("{key}:{}", SIDES[side]).as_str()).or(tags.get(key)).copied();
+    // A value that does not speak of all such vehicles leaves them to the more general tag.
+    let rule = |mode: &&str| match (*mode, Access::of(tag(mode)?)) {
+        // It says that there is no lane for car pools.
+        ("hov", Access::Barred) => None,
+        (_, access) => (access <= Access::Barred).then_some(access != Access::Barred),
+    };
+    let tonnes = ["maxweight", "maxweightrating", "maxweightrating:hgv"]
+        .map(|key| tag(key)?.trim_end_matches([' ', 't']).parse::<f64>().ok());
+    let modes = modes_of(class, tags);
+    let is_too_heavy =
+        class.kind == VehicleKind::Truck && tonnes.iter().flatten().any(|&most| most <= HEAVIEST_VAN_T);
+    let is_alone = tag("hov") == Some("designated") && !["hov", "bus"].contains(&modes[0]);
+    if is_too_heavy || is_alone {
+        return Some(
+            modes.iter().take(if is_too_heavy { 1 } else { modes.len() - 1 }).find_map(rule) == Some(true),
+        );
+    }
+    modes.iter().find_map(rule)
+}
+
+/// Whether a node has a barrier that a class cannot pass. A gate is open unless its tags say otherwise.
+pub fn is_stopped_at(class: &Class, tags: &Tags) -> bool {
+    tags.get("barrier").is_some_and(|&barrier| {
+        let passes =
+            barrier == "bus_trap" && class.kind == VehicleKind::Bus || !SOLID_BARRIERS.contains(&barrier);
+        !admits(class, tags, 0).unwrap_or(passes)
     })
 }
 

@@ -1,10 +1,15 @@
 //! OpenStreetMap extracts, in the PBF format.
 
 mod access;
+mod conditions;
 mod extract;
+mod lanes;
+mod restrictions;
 mod signals;
+mod speeds;
 mod streets;
 mod tags;
+mod tolls;
 mod unused;
 mod zones;
 
@@ -12,10 +17,11 @@ use super::demand_tables;
 use super::input::Folder;
 use crate::demand::Demand;
 use crate::notes::Notes;
-use crate::options::Options;
+use crate::options::{Day, Options};
 use crate::problem::{Place, Result};
 use crate::roads::{Roads, standard_crs};
 use extract::Extract;
+use tags::Drivers;
 
 pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut Notes) -> Result<Demand> {
     let path = if options.path.is_file() {
@@ -27,31 +33,33 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let usual = folder.named(|name| name == "demand.csv");
     let tables = demand_tables::choose(folder, usual, "demand.csv", options, notes)?;
 
-    let place = Place::whole(&path);
-    let extract = Extract::read(&path).map_err(|error| {
-        place.clone().error(error, "give an extract in the PBF format; `osmium cat` converts other formats")
-    })?;
+    let trips = demand_tables::read(&tables, options, &mut roads.rules, notes)?;
+
+    // A holiday has the rules of a Sunday.
+    let weekday = options.day.unwrap_or(Day::Wednesday) as u32 % 7;
+    let extract = Extract::read(&path, Drivers { rules: &roads.rules, weekday })?;
     roads.crs = standard_crs("4326");
-    streets::add(&extract, &place, roads, notes)?;
+    let links = streets::add(&extract, &Place::whole(&path), roads, notes)?;
+    let of_turns = restrictions::add(&extract.restrictions, &links, roads);
+    tolls::add(&links, &extract, roads, notes);
     roads.sort();
+    let open = Vec::from_iter(extract.ways.iter().filter(|way| way.is_open()));
     notes.guess(format!(
         "{} of {} ways have no speed limit, and {} no count of lanes, so they get the usual ones for their class. \
          So does the capacity of every lane",
-        extract.ways.iter().filter(|way| !way.road.states_speed).count(),
-        extract.ways.len(),
-        extract.ways.iter().filter(|way| !way.road.states_lanes).count(),
+        open.iter().filter(|way| !way.road.states_speed).count(),
+        open.len(),
+        open.iter().filter(|way| !way.road.states_lanes).count(),
     ));
-    let of_ways = extract.ways.iter().flat_map(|way| &way.unused);
-    let tagged = of_ways.chain(extract.nodes.values().flat_map(|node| &node.unused)).copied();
-    let counted =
-        [("turn bans", extract.turn_bans), ("closed roads that may open at times", extract.barred_at_times)];
-    unused::note(
-        tagged.chain(counted.into_iter().flat_map(|(what, count)| std::iter::repeat_n(what, count))),
-        notes,
-    );
-    if extract.barred_ways > 0 {
-        notes.remark(format!("roads left out because cars may not use them: {}", extract.barred_ways));
+    let of_ways = extract.ways.iter().flat_map(|way| &way.road.unused);
+    let of_nodes = extract.nodes.values().flat_map(|node| &node.unused);
+    unused::note(of_ways.chain(of_nodes).copied().chain(of_turns), notes);
+    if open.len() < extract.ways.len() {
+        notes.remark(format!(
+            "roads left out because cars may not use them: {}",
+            extract.ways.len() - open.len()
+        ));
     }
     notes.remark("the map is © OpenStreetMap contributors, under the Open Database License");
-    zones::place_trips(demand_tables::read(&tables, options, &mut roads.rules, notes)?, folder, roads, notes)
+    zones::place_trips(trips, folder, roads, notes)
 }

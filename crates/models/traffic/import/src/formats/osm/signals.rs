@@ -9,10 +9,11 @@ use petgraph::unionfind::UnionFind;
 use tidewarp_model::hash::mix;
 use tidewarp_traffic::Signal;
 
+use super::conditions::Tags;
 use super::extract::Extract;
 use super::streets::Stretch;
 use crate::notes::Notes;
-use crate::roads::{Point, distance_along, metres_per_degree};
+use crate::roads::{Point, distance_along};
 
 const CYCLE_S: u8 = 60;
 /// Two phases share the cycle equally, and each loses 3 s.
@@ -22,12 +23,58 @@ const REACH_M: f64 = 30.0;
 /// Approaches at a smaller angle are carriageways of one road.
 const LEAST_SLANT_DEGREES: f64 = 10.0;
 
+/// Kinds of signal that do not give the roads of a junction their turns.
+const SPECIAL: [&str; 15] = [
+    "blinker",
+    "bridge",
+    "bus_priority",
+    "continuous_green",
+    "crossing",
+    "crossing_only",
+    "cyclist_crossing",
+    "emergency",
+    "level_crossing",
+    "movable_bridge",
+    "pedestrian_crossing",
+    "ramp_meter",
+    "stop",
+    "tram_priority",
+    "tunnel",
+];
+
+pub fn are_special(kinds: &str) -> bool {
+    kinds.split(';').all(|kind| SPECIAL.contains(&kind.trim()))
+}
+
+/// Whether a node has a junction's signals for those who go along its way, and against it.
+pub fn faced(tags: &Tags) -> [bool; 2] {
+    if tags.get("highway") != Some(&"traffic_signals")
+        || tags.get("traffic_signals").is_some_and(|kinds| are_special(kinds))
+    {
+        return [false; 2];
+    }
+    let direction = tags.get("traffic_signals:direction").or(tags.get("direction"));
+    ["backward", "forward"].map(|other| direction != Some(&other))
+}
+
+/// Whether a stretch's traffic faces signals at one of its nodes, and if so whether those face nobody else.
+fn faces_signals(stretch: &Stretch, at: usize, extract: &Extract) -> Option<bool> {
+    let faced = extract.nodes[&stretch.nodes[at]].signals;
+    // Where ways meet, a direction does not say which of them it is of.
+    if at == 0 || at + 1 == stretch.nodes.len() {
+        return faced.contains(&true).then_some(stretch.is_one_way());
+    }
+    faced[stretch.side].then_some(stretch.is_one_way() || !faced[1 - stretch.side])
+}
+
 /// The signal at the end of each stretch.
 pub fn plan(stretches: &[Stretch], extract: &Extract, notes: &mut Notes) -> Vec<Option<Signal>> {
     let mut signals = vec![None; stretches.len()];
     let mut junctions = 0;
     for approaches in approaches_by_junction(stretches, extract) {
-        let headings = Vec::from_iter(approaches.iter().map(|&approach| heading(&stretches[approach])));
+        let headings = Vec::from_iter(
+            approaches.iter().map(|&at| stretches[at].heading_into(stretches[at].nodes.len() - 1)),
+        );
         // Where no roads cross, the signals are for people on foot.
         let Some(crossing) = second_phase(&headings) else { continue };
         junctions += 1;
@@ -71,20 +118,31 @@ fn approaches_by_junction(stretches: &[Stretch], extract: &Extract) -> impl Iter
         .zip(0..)
         .for_each(|(stretch, number)| entering.entry(stretch.ends()[1]).or_default().push(number));
     let has_stop_line = |stretch: &Stretch| {
-        let is_signal = |at: &usize| extract.nodes[&stretch.nodes[*at]].has_signals;
-        let last = (0..stretch.nodes.len()).rev().find(is_signal);
-        last.is_some_and(|at| {
+        let last =
+            (0..stretch.nodes.len()).rev().find_map(|at| Some((at, faces_signals(stretch, at, extract)?)));
+        last.is_some_and(|(at, is_own)| {
             let [before_m, after_m] =
                 [&stretch.shape[..=at], &stretch.shape[at..]].map(|line| distance_along(line, true));
             // On a street that runs both ways, a signal nearer to the start is for the junction there. One at the
             // very start is a stop line at which the way happens to be split.
             let is_split = at == 0 && entering[&stretch.nodes[0]].len() <= 2;
-            after_m <= REACH_M && (after_m <= before_m || is_split || stretch.is_one_way())
+            after_m <= REACH_M && (after_m <= before_m || is_split || is_own)
         })
     };
     let mut signalled: HashSet<i64> =
         stretches.iter().filter(|stretch| has_stop_line(stretch)).map(|stretch| stretch.ends()[1]).collect();
     signalled.extend(beyond_stop_lines(stretches, &entering, extract));
+    // A light on a ramp alone is a meter, whatever its tags say.
+    let is_unlit =
+        |stretch: &&Stretch| stretch.nodes.iter().all(|node| extract.nodes[node].signals == [false; 2]);
+    let motorways = stretches.iter().filter(|stretch| stretch.way.road.is_motorway);
+    let lit: HashSet<i64> = motorways.clone().filter(|it| !is_unlit(it)).map(|it| it.ends()[1]).collect();
+    let goes_on: HashSet<i64> = motorways.clone().map(|stretch| stretch.nodes[0]).collect();
+    for [from, to] in motorways.filter(is_unlit).map(Stretch::ends) {
+        if goes_on.contains(&to) && !lit.contains(&from) && !lit.contains(&to) {
+            signalled.remove(&to);
+        }
+    }
 
     // A node goes by the first stretch that enters it.
     let number = |node: i64| entering[&node][0];
@@ -129,11 +187,11 @@ fn beyond_stop_lines(
         let road = Vec::from_iter(std::iter::successors(Some(last), |later| before(&later.nodes)));
         let (length_m, mut after_m) = (road.iter().map(|stretch| stretch.length_m).sum::<f64>(), 0.0);
         for (count, stretch) in road.iter().enumerate() {
-            if let Some(at) =
-                (1..stretch.nodes.len()).rfind(|&at| extract.nodes[&stretch.nodes[at]].has_signals)
+            if let Some((at, is_own)) =
+                (1..stretch.nodes.len()).rev().find_map(|at| Some((at, faces_signals(stretch, at, extract)?)))
             {
                 after_m += distance_along(&stretch.shape[at..], true);
-                let is_ours = after_m <= REACH_M && (2.0 * after_m <= length_m || stretch.is_one_way());
+                let is_ours = after_m <= REACH_M && (2.0 * after_m <= length_m || is_own);
                 return is_ours
                     .then(|| Vec::from_iter(road[..=count].iter().map(|stretch| stretch.ends()[1])));
             }
@@ -143,11 +201,4 @@ fn beyond_stop_lines(
     };
     let last = stretches.iter().filter(|stretch| !is_split(stretch.ends()[1]));
     last.filter_map(from_stop_line).flatten().collect()
-}
-
-/// Metres east and north along a stretch's last straight piece.
-fn heading(stretch: &Stretch) -> Point {
-    let [before, end] = [2, 1].map(|back| stretch.shape[stretch.shape.len() - back]);
-    let scale = metres_per_degree(end[1]);
-    [0, 1].map(|axis| (end[axis] - before[axis]) * scale[axis])
 }

@@ -1,23 +1,28 @@
 //! Ways, cut into links wherever they meet.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use petgraph::algo::kosaraju_scc;
 use petgraph::graph::DiGraph;
+use tidewarp_traffic::rules::{Ban, Classes, Hours, Variation};
 
 use super::extract::{Extract, Way};
 use super::signals;
-use super::tags::{Direction, SATURATION_FLOW};
+use super::tags::{Direction, Figures, SATURATION_FLOW};
 use crate::notes::Notes;
 use crate::problem::{Place, Result};
-use crate::roads::{Curve, Link, Node, Point, Roads, distance_along};
+use crate::roads::{Curve, Link, Node, Point, Roads, distance_along, metres_per_degree};
 
 /// One direction of a way, from one junction to the next.
 pub struct Stretch<'a> {
     /// The way's id and the stretch's number along it, with an `r` if it runs against the way.
     id: String,
-    way: &'a Way,
-    direction: Direction,
+    pub way: &'a Way,
+    /// 0 along the way's nodes, and 1 against them.
+    pub side: usize,
+    direction: &'a Direction,
+    /// Those whom the way's tags or a barrier keep out.
+    barred: Vec<(Hours, Classes)>,
     /// In the order of travel, as the shape is.
     pub nodes: Vec<i64>,
     pub shape: Vec<Point>,
@@ -32,10 +37,33 @@ impl Stretch<'_> {
     pub fn is_one_way(&self) -> bool {
         self.way.road.directions.contains(&None)
     }
+
+    pub fn is_reverse_of(&self, other: &Self) -> bool {
+        self.nodes.iter().eq(other.nodes.iter().rev())
+    }
+
+    /// Metres east and north along the straight piece that ends at one of its nodes.
+    pub fn heading_into(&self, node: usize) -> Point {
+        let (before, end) = (self.shape[node - 1], self.shape[node]);
+        let scale = metres_per_degree(end[1]);
+        [0, 1].map(|axis| (end[axis] - before[axis]) * scale[axis])
+    }
 }
 
-pub fn add(extract: &Extract, place: &Place, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
+/// Returns the stretches that became links, each with its number.
+pub fn add<'a>(
+    extract: &'a Extract,
+    place: &Place,
+    roads: &mut Roads,
+    notes: &mut Notes,
+) -> Result<Vec<(u32, Stretch<'a>)>> {
     let mut stretches = cut(extract);
+    let everyone = roads.rules.classes_where(|_| true);
+    add_barriers(&mut stretches, extract, notes);
+    let blocked = stretches.extract_if(.., |it| it.barred.contains(&(Hours::ALWAYS, everyone))).count();
+    if blocked > 0 {
+        notes.remark(format!("links left out because a barrier blocks them: {blocked}"));
+    }
     let all = stretches.len();
     keep_largest_network(&mut stretches);
     if stretches.len() < all {
@@ -45,6 +73,7 @@ pub fn add(extract: &Extract, place: &Place, roads: &mut Roads, notes: &mut Note
         ));
     }
     let signals = signals::plan(&stretches, extract, notes);
+    let mut links = Vec::new();
     for (stretch, signal) in stretches.into_iter().zip(signals) {
         for id in stretch.ends() {
             if roads.node(&id.to_string()).is_none() {
@@ -57,30 +86,64 @@ pub fn add(extract: &Extract, place: &Place, roads: &mut Roads, notes: &mut Note
             }
         }
         let [from, to] = stretch.ends().map(|id| roads.link_end(&id.to_string(), place));
-        let Stretch { id, way, direction: Direction { lanes, kph }, shape, length_m, .. } = stretch;
+        let (Stretch { way, length_m, .. }, Figures { lanes, kph }) = (&stretch, stretch.direction.usual);
         let link = Link {
-            id,
+            id: stretch.id.clone(),
             street: way.road.street.clone(),
             from: from?,
             to: to?,
-            length_m,
+            length_m: *length_m,
             free_flow_s: 3.6 * length_m / kph,
             capacity: lanes * signal.map_or(way.road.lane_capacity, |_| SATURATION_FLOW),
             lanes,
             curve: Curve::USUAL,
-            shape,
+            shape: stretch.shape.clone(),
             signal,
         };
+        let number = roads.links.len();
         roads.add_link(link, true, place, notes)?;
+        links.extend((number < roads.links.len()).then_some((number as u32, stretch)));
     }
-    Ok(())
+    for &(link, Stretch { ref barred, direction: Direction { usual, otherwise, .. }, .. }) in &links {
+        roads.rules.bans.extend(barred.iter().map(|&(hours, classes)| Ban {
+            links: vec![link],
+            classes,
+            hours,
+        }));
+        roads.rules.variations.extend(otherwise.iter().map(|&(hours, Figures { lanes, kph })| {
+            let lanes = lanes / usual.lanes;
+            Variation { link, hours, capacity: lanes, speed: kph / usual.kph, lanes }
+        }));
+    }
+    Ok(links)
+}
+
+/// A barrier shuts the road as far as the next link on either side. On a junction it does not say which road.
+fn add_barriers(stretches: &mut [Stretch], extract: &Extract, notes: &mut Notes) {
+    let mut arms = HashMap::<i64, HashSet<i64>>::new();
+    for pair in stretches.iter().flat_map(|stretch| stretch.nodes.windows(2)) {
+        for [node, neighbour] in [[pair[0], pair[1]], [pair[1], pair[0]]] {
+            if !extract.nodes[&node].barred.is_empty() {
+                arms.entry(node).or_default().insert(neighbour);
+            }
+        }
+    }
+    for Stretch { nodes, barred, .. } in stretches {
+        let barriers = nodes.iter().filter(|node| arms.get(node).is_some_and(|arms| arms.len() == 2));
+        barred.extend(barriers.flat_map(|node| &extract.nodes[node].barred));
+    }
+    let unclear = arms.values().filter(|arms| arms.len() > 2).count();
+    if unclear > 0 {
+        notes.unused(format!("barriers that stand on a junction, and so on no one road: {unclear}"));
+    }
 }
 
 fn cut(extract: &Extract) -> Vec<Stretch<'_>> {
     let mut uses = HashMap::<i64, u32>::new();
-    extract.ways.iter().flat_map(|way| &way.nodes).for_each(|&node| *uses.entry(node).or_default() += 1);
+    let ways = extract.ways.iter().filter(|way| way.is_open());
+    ways.clone().flat_map(|way| &way.nodes).for_each(|&node| *uses.entry(node).or_default() += 1);
     let mut stretches = Vec::new();
-    for way in &extract.ways {
+    for way in ways {
         let present = way.nodes.split(|node| !extract.nodes.contains_key(node));
         let pieces = present.flat_map(|nodes| {
             let is_end = |&at: &usize| at == 0 || at + 1 == nodes.len() || uses[&nodes[at]] > 1;
@@ -89,11 +152,20 @@ fn cut(extract: &Extract) -> Vec<Stretch<'_>> {
         });
         for (number, nodes) in (1..).zip(pieces) {
             let sides = [("", nodes.to_vec()), ("r", nodes.iter().rev().copied().collect())];
-            for ((suffix, nodes), direction) in sides.into_iter().zip(way.road.directions) {
-                let Some(direction) = direction else { continue };
+            for (side, (suffix, nodes)) in sides.into_iter().enumerate() {
+                let Some(direction) = &way.road.directions[side] else { continue };
                 let shape: Vec<Point> = nodes.iter().map(|node| extract.nodes[node].position).collect();
                 let (id, length_m) = (format!("{}-{number}{suffix}", way.id), distance_along(&shape, true));
-                stretches.push(Stretch { id, way, direction, nodes, shape, length_m });
+                stretches.push(Stretch {
+                    id,
+                    way,
+                    side,
+                    direction,
+                    barred: direction.barred.clone(),
+                    nodes,
+                    shape,
+                    length_m,
+                });
             }
         }
     }

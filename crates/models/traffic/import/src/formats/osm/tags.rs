@@ -1,11 +1,13 @@
 //! What a way's tags say of it as a road.
 
-use std::collections::HashMap;
+use tidewarp_traffic::rules::{Classes, Hours, Rules, VehicleKind};
 
-use super::access::{self, ONE_WAY_KEYS, SIDES};
+use super::access::{self, MODES, ONE_WAY_KEYS};
+use super::conditions::{Tags, Timetable, joined};
+use super::lanes::Lanes;
+use super::tolls::Charges;
+use super::{speeds, unused};
 
-const KPH_PER_MPH: f64 = 1.609_344;
-const WALKING_KPH: f64 = 7.0;
 /// What a lane passes in an hour of green light, whatever its class.
 pub const SATURATION_FLOW: f64 = 1800.0;
 
@@ -28,25 +30,69 @@ const CLASSES: [(&str, f64, f64, f64); 14] = [
     ("living_street", 15.0, 1.0, 400.0),
 ];
 
+/// Who drives, and when.
+#[derive(Clone, Copy)]
+pub struct Drivers<'a> {
+    /// With all their classes.
+    pub rules: &'a Rules,
+    /// Counted from Sunday.
+    pub weekday: u32,
+}
+
+impl Drivers<'_> {
+    pub fn all(self) -> Classes {
+        self.rules.classes_where(|_| true)
+    }
+
+    pub fn have_pools(self) -> bool {
+        self.rules.classes.iter().any(|class| class.kind == VehicleKind::Car && class.occupancy >= 2.0)
+    }
+
+    pub fn have_trucks(self) -> bool {
+        self.rules.classes.iter().any(|class| class.kind == VehicleKind::Truck)
+    }
+
+    /// The tags of a road or a barrier through the day.
+    pub fn timetable<'t>(self, tags: &Tags<'t>) -> Timetable<'t> {
+        let others = ["hgv", "hov", "bus", "psv", "busway", "oneway", "lanes", "maxspeed", "toll", "charge"];
+        let is_wanted =
+            |key: &str| MODES.iter().chain(&others).any(|&start| key.split(':').next() == Some(start));
+        Timetable::of(tags, self.weekday, is_wanted)
+    }
+}
+
+#[derive(PartialEq)]
 pub struct Road {
     /// Its name or else its number, or nothing.
     pub street: String,
+    pub is_motorway: bool,
     pub lane_capacity: f64,
-    /// Along the way's nodes, and against them. `None` where cars may not go.
+    /// Along the way's nodes, and against them. `None` where nobody may ever go.
     pub directions: [Option<Direction>; 2],
+    pub charges: Charges,
     pub states_speed: bool,
     pub states_lanes: bool,
+    /// What its tags say that the model does without.
+    pub unused: Vec<&'static str>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(PartialEq)]
 pub struct Direction {
+    /// As they are when it is first open.
+    pub usual: Figures,
+    pub otherwise: Vec<(Hours, Figures)>,
+    pub barred: Vec<(Hours, Classes)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Figures {
     pub lanes: f64,
     pub kph: f64,
 }
 
 impl Road {
     /// `None` for paths, car parks and the like.
-    pub fn of(tags: &HashMap<&str, &str>) -> Option<Self> {
+    pub fn of(tags: &Tags, drivers: Drivers) -> Option<Self> {
         let tag = |key: &str| tags.get(key).copied();
         let &(class, usual_kph, usual_lanes, lane_capacity) =
             CLASSES.iter().find(|(class, ..)| Some(*class) == tag("highway"))?;
@@ -54,70 +100,73 @@ impl Road {
             return None;
         }
         let is_one_way = class == "motorway" || matches!(tag("junction"), Some("roundabout" | "circular"));
-        let stated = ONE_WAY_KEYS.into_iter().find_map(|key| access::directions(tag(key)?));
-        let (runs, admits) = (stated.unwrap_or([true, !is_one_way]), access::admits_cars(tags));
-
-        let count =
-            |key: &str| first_value(tag(key)?).parse().ok().filter(|lanes| (1.0..=12.0).contains(lanes));
-        let own_lanes: [Option<f64>; 2] = ["lanes:forward", "lanes:backward"].map(count);
-        // `lanes` counts those in which buses run against a one-way street.
-        let contraflow = |side: usize| {
-            let has_buses = ["oneway:bus", "oneway:psv"].into_iter().any(|key| matches!(tag(key), Some("no" | "-1")))
-                || ["busway", "busway:left", "busway:right"]
-                    .into_iter()
-                    .any(|key| tag(key) == Some("opposite_lane"))
-                || ["bus", "psv"].into_iter().any(|mode| {
-                    matches!(tag(&format!("{mode}:{}", SIDES[side])), Some("yes" | "designated"))
-                })
-                // It is one-way for cars alone.
-                || (tag("oneway:motorcar").is_some() && tag("oneway").is_none_or(|value| value == "no"));
-            let listed =
-                |mode| Some(tag(&format!("{mode}:lanes:{}", SIDES[side]))?.split('|').count() as f64);
-            let stated = ["bus", "psv"]
-                .into_iter()
-                .find_map(|mode| count(&format!("lanes:{mode}:{}", SIDES[side])).or_else(|| listed(mode)));
-            stated.unwrap_or(f64::from(has_buses))
-        };
-        let shared_out = |side: usize| {
-            let total = count("lanes")? - count("lanes:both_ways").unwrap_or(0.0);
-            let others = own_lanes[1 - side].unwrap_or(if runs[1 - side] {
-                total / 2.0
-            } else {
-                contraflow(1 - side)
+        let (timetable, has_pools) = (drivers.timetable(tags), drivers.have_pools());
+        let runs = |tags: &Tags, own: &[&str]| {
+            let own = own.iter().map(|mode| tags.get(format!("oneway:{mode}").as_str()));
+            let mut stated = own.chain(ONE_WAY_KEYS.map(|key| tags.get(key))).flatten();
+            let directions = stated.find_map(|&value| match value {
+                // Outside its hours it is being turned round.
+                "reversible"
+                    if timetable.periods.iter().any(|(_, then)| then.get("oneway") != tags.get("oneway")) =>
+                {
+                    Some([false; 2])
+                }
+                value => access::directions(value),
             });
-            Some((total - others).max(1.0))
+            directions.unwrap_or([true, !is_one_way])
         };
-        let lanes = [0, 1].map(|side| own_lanes[side].or_else(|| shared_out(side)));
-        let limit = |key| speed_kph(tag(key)?);
-        let speeds = ["maxspeed:forward", "maxspeed:backward"].map(|key| limit(key).or(limit("maxspeed")));
-        let direction = |side: usize| Direction {
-            lanes: lanes[side].unwrap_or(usual_lanes),
-            kph: speeds[side].unwrap_or(usual_kph),
-        };
+        let (mut states_speed, mut states_lanes) = (false, false);
+        let directions = [0, 1].map(|side| {
+            let periods = Vec::from_iter(timetable.periods.iter().map(|(hours, tags)| {
+                let lanes = Lanes { tags, runs: runs(tags, &[]), has_pools }.general(side);
+                let kph = speeds::limit_kph(tags, side);
+                (states_speed, states_lanes) = (states_speed | kph.is_some(), states_lanes | lanes.is_some());
+                let barred = drivers.rules.classes_where(|class| {
+                    !runs(tags, &access::modes_of(class, tags))[side]
+                        || access::admits(class, tags, side) == Some(false)
+                        || lanes == Some(0.0) && class.kind != VehicleKind::Bus
+                });
+                let figures =
+                    Figures { lanes: lanes.unwrap_or(usual_lanes).max(1.0), kph: kph.unwrap_or(usual_kph) };
+                (*hours, barred, figures)
+            }));
+            let open = periods.iter().filter(|(_, barred, _)| *barred != drivers.all());
+            let mut otherwise = joined(open.map(|&(hours, _, figures)| (hours, figures)));
+            let (_, usual) = *otherwise.first()?;
+            otherwise.retain(|(_, figures)| *figures != usual);
+            let barred = periods.iter().map(|&(hours, barred, _)| (hours, barred));
+            Some(Direction {
+                usual,
+                otherwise,
+                barred: joined(barred.filter(|(_, barred)| *barred != Classes::NONE)),
+            })
+        });
+        let charges = Charges::of(&timetable, drivers);
+        let doubts = [
+            (timetable.has_other_conditions, unused::OTHER_CONDITIONS),
+            (
+                Lanes { tags, runs: runs(tags, &[]), has_pools }.are_in_doubt(),
+                "rules of access for single lanes, with no direction",
+            ),
+            (
+                tag("oneway") == Some("reversible") && runs(tags, &[]) == [true; 2],
+                "the hours of reversible roads, which are opened both ways",
+            ),
+            (charges.lack_a_price, unused::UNPRICED),
+        ];
+        let mut unused = if directions == [None, None] { Vec::new() } else { unused::of_tags(tags, drivers) };
+        unused.extend(doubts.into_iter().filter(|&(holds, _)| holds).map(|(_, what)| what));
         Some(Self {
             street: tag("name").or(tag("ref")).unwrap_or_default().into(),
+            is_motorway: class == "motorway",
             lane_capacity,
-            directions: [0, 1].map(|side| (runs[side] && admits[side]).then(|| direction(side))),
-            states_speed: speeds.iter().any(Option::is_some),
-            states_lanes: lanes.iter().any(Option::is_some),
+            directions,
+            charges,
+            states_speed,
+            states_lanes,
+            unused,
         })
     }
-}
-
-fn first_value(list: &str) -> &str {
-    list.split(';').next().unwrap_or(list).trim()
-}
-
-/// `None` for a limit that is not a number, such as `none` or `DE:rural`.
-fn speed_kph(limit: &str) -> Option<f64> {
-    let kph = match first_value(limit) {
-        "walk" => WALKING_KPH,
-        limit => match limit.strip_suffix("mph") {
-            Some(mph) => mph.trim().parse::<f64>().ok()? * KPH_PER_MPH,
-            None => limit.trim_end_matches("km/h").trim().parse().ok()?,
-        },
-    };
-    (3.0..=200.0).contains(&kph).then_some(kph)
 }
 
 #[cfg(test)]
@@ -126,8 +175,9 @@ mod tests {
 
     /// The lanes and speed of each direction.
     fn read(tags: &str) -> Option<[Option<(f64, f64)>; 2]> {
-        let road = Road::of(&tags.split(',').filter_map(|tag| tag.split_once('=')).collect())?;
-        Some(road.directions.map(|direction| direction.map(|Direction { lanes, kph }| (lanes, kph.round()))))
+        let drivers = Drivers { rules: &Rules::default(), weekday: 3 };
+        let road = Road::of(&tags.split(',').filter_map(|tag| tag.split_once('=')).collect(), drivers)?;
+        Some(road.directions.map(|direction| direction.map(|it| (it.usual.lanes, it.usual.kph.round()))))
             .filter(|directions| *directions != [None; 2])
     }
 

@@ -3,42 +3,50 @@
 use std::collections::BTreeMap;
 
 use super::access::{self, Access, MODES, ONE_WAY_KEYS, SIDES};
+use super::conditions::Tags;
+use super::tags::Drivers;
+use super::{signals, speeds};
 use crate::notes::Notes;
 
-/// What each tag of a road or of one of its nodes stands for, if it bears on traffic and is not used.
-pub fn of_tags<'a>(tags: impl Iterator<Item = (&'a str, &'a str)>) -> Vec<&'static str> {
-    let meaning = |(key, value): (&str, &str)| match (key, value) {
+pub const GATES: &str = "gates, which are taken to be open";
+pub const UNPRICED: &str = "tolls with no price";
+pub const OTHER_CONDITIONS: &str = "rules for certain dates, weather or vehicles";
+
+/// What each tag of a road or of one of its nodes stands for, if it bears on these drivers and is not used.
+pub fn of_tags(tags: &Tags, drivers: Drivers) -> Vec<&'static str> {
+    let meaning = |(&key, &value): (&&str, &&str)| match (key, value) {
         (_, "no" | "none") => None,
-        ("toll", _) | ("barrier", "toll_booth") => Some("tolls"),
-        ("barrier", "kerb" | "entrance") => None,
-        ("barrier", _) => Some("gates and bollards"),
+        ("barrier", "kerb" | "entrance" | "toll_booth" | "cattle_grid") => None,
+        ("barrier", _) => Some(GATES),
         ("highway", "stop" | "give_way") => Some("stop and give-way signs"),
         ("railway", "level_crossing") => Some("level crossings"),
         ("traffic_calming", _) => Some("traffic calming"),
-        _ if is_rule_of_access(key) => match Access::of(value) {
+        ("traffic_signals", _) => {
+            signals::are_special(value).then_some("ramp meters and other special signals")
+        }
+        ("maxspeed", _) => {
+            speeds::kph(value).is_none().then_some("speed limits that vary or are not understood")
+        }
+        ("maxweight" | "maxheight" | "maxlength" | "maxwidth" | "maxspeed:hgv", _) => {
+            drivers.have_trucks().then_some("limits on the sizes and speeds of trucks")
+        }
+        _ if is_rule_of_access(key) || key == "hgv" && drivers.have_trucks() => match Access::of(value) {
             Access::Open | Access::Barred => None,
             Access::Local | Access::Deliveries => Some("roads that are closed to through traffic"),
             Access::Unknown => Some("rules of access that are not understood"),
         },
         _ if ONE_WAY_KEYS.contains(&key) => match value {
             "alternating" => Some("roads on which the directions take turns"),
-            "reversible" => Some("the hours of reversible roads, which are opened both ways"),
             _ => access::directions(value).is_none().then_some("rules of direction that are not understood"),
         },
-        _ if key.ends_with(":conditional") => Some("rules for certain times"),
-        _ if key.split_once(":lanes").is_some_and(|(mode, _)| MODES.contains(&mode)) => {
-            Some("rules of access for single lanes")
-        }
         _ if key.starts_with("turn:lanes") => Some("turning lanes"),
-        _ if ["hov", "lanes:bus", "lanes:psv", "bus:lanes", "psv:lanes", "busway"]
-            .iter()
-            .any(|start| key.starts_with(start)) =>
-        {
-            Some("lanes for buses or car pools")
+        _ if key.starts_with("hov:lanes") || key.starts_with("lanes:hov") => {
+            drivers.have_pools().then_some("lanes for car pools, which are opened to all")
         }
+        ("hov", "lane") => Some("lanes for car pools, which are opened to all"),
         _ => None,
     };
-    let mut meanings = Vec::from_iter(tags.filter_map(meaning));
+    let mut meanings = Vec::from_iter(tags.iter().filter_map(meaning));
     meanings.sort_unstable();
     meanings.dedup();
     meanings

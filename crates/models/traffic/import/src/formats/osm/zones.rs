@@ -12,6 +12,7 @@ use crate::notes::Notes;
 use crate::od_table::{OdTable, Zone};
 use crate::problem::{Located, Place, Result};
 use crate::roads::{Point, Roads, id_order, metres_per_degree};
+use crate::stranded::reached_by_all;
 
 /// A zone's trips are spread over this many nodes, lest they all queue in one side street.
 const NODES_OF_A_ZONE: usize = 8;
@@ -46,8 +47,12 @@ fn read(mut table: Table, roads: &Roads) -> Result<Vec<Zone>> {
         || roads.nodes.iter().zip(0..).filter_map(|(node, number)| Some((node.position?, number)));
     let [east, north] = metres_per_degree(positions().next().map_or(0.0, |([_, latitude], _)| latitude));
     let flat = |[x, y]: Point| [x * east, y * north];
+    let reached = reached_by_all(roads);
     let nodes = RTree::bulk_load(
-        positions().map(|(position, node)| GeomWithData::new(flat(position), node)).collect(),
+        positions()
+            .filter(|&(_, node): &(_, usize)| reached[node])
+            .map(|(position, node)| GeomWithData::new(flat(position), node))
+            .collect(),
     );
 
     let (mut zones, mut ids) = (Vec::new(), HashSet::new());

@@ -1,0 +1,118 @@
+//! The rules of the road that a map gives.
+
+use crate::osm::{block, map};
+use crate::pbf::{Relation, with_relations};
+use crate::rig::Files;
+
+const DIRECT: &str = "10-1";
+const ROUND: &str = "11-1r";
+
+/// From 1 to 4, ways 10, 11 and 12 are the shortest. Way 21 goes round 11, and 22 round 12, which is longer still.
+fn steps(relations: &[Relation]) -> Files {
+    let places = [[0.0, 0.0], [500.0, 0.0], [500.0, 500.0], [0.0, 500.0], [900.0, 0.0], [250.0, 1500.0]];
+    let nodes = Vec::from_iter((1..).zip(places).map(|(id, place)| (id, place, "")));
+    let ways = [
+        (10, vec![1, 2]),
+        (11, vec![2, 3]),
+        (12, vec![3, 4]),
+        (21, vec![2, 5, 3]),
+        (22, vec![3, 6, 4]),
+        (30, vec![4, 1]),
+    ];
+    let ways = ways.map(|(id, nodes)| (id, nodes, "highway=primary,oneway=yes"));
+    map(&[], &[], "1,4").with("map.osm.pbf", with_relations(&nodes, &ways, relations))
+}
+
+#[test]
+fn turn_restrictions_are_obeyed() {
+    let (left, straight, by_way) =
+        ("from=w10,via=n2,to=w11", "from=w10,via=n2,to=w21", "from=w10,via=w11,to=w12");
+    let (shortest, detour) = ("10-1 11-1 12-1", "10-1 21-1 12-1");
+    for (members, tags, expected) in [
+        (left, "restriction=no_left_turn", detour),
+        (straight, "restriction=only_straight_on", detour),
+        (left, "restriction=only_left_turn", shortest),
+        (by_way, "restriction=no_u_turn", detour),
+        ("from=w21,via=w11,to=w12", "restriction=no_u_turn", shortest),
+        ("from=w10,via=w11,to=w22", "restriction=only_straight_on", "10-1 11-1 22-1"),
+        (left, "restriction:motorcar=no_left_turn", detour),
+        (left, "restriction:hgv=no_left_turn", shortest),
+        (left, "restriction=no_left_turn,except=bicycle;motorcar", shortest),
+        (left, "restriction=no_left_turn,except=psv", detour),
+        (left, "restriction:conditional=no_left_turn @ (Mo-Fr 07:00-09:00)", detour),
+        (left, "restriction:conditional=no_left_turn @ (Sa-Su 07:00-09:00)", shortest),
+        (left, "restriction=no_left_turn,restriction:conditional=none @ (06:00-09:00)", shortest),
+        (left, "restriction=no_left_turn,day_on=Monday,day_off=Friday,hour_on=7,hour_off=18", detour),
+        (left, "restriction=no_left_turn,hour_on=16,hour_off=18", shortest),
+    ] {
+        let import = steps(&[(members, &format!("type=restriction,{tags}"))]).import(&[]);
+        assert_eq!(import.routes(), [expected], "{members} {tags}");
+    }
+    let stray =
+        steps(&[("from=w10,via=n2,to=w99", "type=restriction,restriction=only_right_turn")]).import(&[]);
+    assert!(stray.routes() == [shortest] && stray.has_note("turn restrictions that are unclear"));
+}
+
+#[test]
+fn a_road_is_open_in_its_hours() {
+    for (tags, expected) in [
+        ("motor_vehicle:conditional=no @ (Mo-Fr 06:00-09:00)", [ROUND, DIRECT]),
+        ("access=no,access:conditional=yes @ (06:00-10:00)", [DIRECT, ROUND]),
+        ("oneway=reversible,oneway:conditional=yes @ (06:00-10:00); -1 @ (15:00-19:00)", [DIRECT, ROUND]),
+    ] {
+        let route = |period| block(tags).import(&["--period", period]).routes().remove(0);
+        assert_eq!(["07:00-08:00", "16:00-17:00"].map(route), expected, "{tags}");
+    }
+}
+
+fn with_node(tags: &str) -> Files {
+    let nodes =
+        [(1, [0.0, 0.0], ""), (2, [1000.0, 0.0], ""), (3, [500.0, 2500.0], ""), (4, [500.0, 0.0], tags)];
+    map(&nodes, &[(10, vec![1, 4, 2], "highway=primary"), (11, vec![2, 3, 1], "highway=primary")], "1,2")
+}
+
+#[test]
+fn a_barrier_stops_cars_unless_it_lets_them_through() {
+    for (tags, expected) in [
+        ("barrier=bollard", ROUND),
+        ("barrier=bollard,motor_vehicle=yes", DIRECT),
+        ("barrier=gate", DIRECT),
+        ("barrier=gate,access=private", ROUND),
+    ] {
+        assert_eq!(with_node(tags).import(&[]).routes(), [expected], "{tags}");
+    }
+}
+
+/// The way round takes four minutes more, which are worth 1.33.
+#[test]
+fn a_toll_is_paid_if_it_is_worth_the_time() {
+    for (files, expected) in [
+        (block("toll=yes,charge=1.20 EUR"), DIRECT),
+        (block("toll=yes,charge=1.50 EUR"), ROUND),
+        (block("toll=yes,charge=9 EUR/hgv; 1 EUR/motorcar"), DIRECT),
+        (block("toll=yes,charge=2 EUR/motorcar/km"), ROUND),
+        (block("toll=yes,toll:motorcar=no,charge=9 EUR"), DIRECT),
+        (with_node("barrier=toll_booth,charge=2 USD"), ROUND),
+    ] {
+        assert_eq!(files.import(&[]).routes(), [expected]);
+    }
+    assert!(block("toll=yes").import(&[]).has_note("tolls with no price"));
+    assert!(!block("toll:hgv=yes").import(&[]).has_note("tolls"));
+}
+
+#[test]
+fn each_class_keeps_to_its_own_roads() {
+    for (tags, expected) in [
+        ("hgv=no", [DIRECT, ROUND, DIRECT]),
+        ("maxweight=3.5", [DIRECT, ROUND, DIRECT]),
+        ("motor_vehicle=no,hgv=designated", [ROUND, DIRECT, ROUND]),
+        ("hov=designated", [ROUND, ROUND, DIRECT]),
+        ("access=no,hov=designated,hov:minimum=3", [ROUND; 3]),
+        ("toll:hgv=yes,charge=9 EUR/hgv", [DIRECT, ROUND, DIRECT]),
+        ("hgv:conditional=no @ (Su)", [DIRECT, ROUND, DIRECT]),
+    ] {
+        let demand = "origin,destination,depart,trip_mode\n1,2,07:00,car\n1,2,07:20,truck\n1,2,07:40,hov2\n";
+        let trips = block(tags).with("demand.csv", demand).import(&["--day", "sunday"]).run("");
+        assert_eq!(Vec::from_iter(trips.iter().map(|trip| &trip.route)), expected, "{tags}");
+    }
+}
