@@ -95,6 +95,21 @@ fn a_scenario_that_is_too_deep_or_too_large_is_refused_and_costs_the_agent_nothi
 }
 
 #[test]
+fn a_saved_run_goes_on_under_agents_that_would_refuse_to_build_its_model() {
+    let mut cluster = Cluster::pair(&["--memory", "4GiB"]);
+    let text = format!("{SCENARIO}\n[phold.padding]\nx = [{}1]", "1,".repeat(4 << 20));
+    let overrides = vec!["phold={lps=64,end=1125899906842624}".into()];
+    let scenario = Scenario { overrides, ..unchecked(&text) };
+    let body = SUBMISSION.encode(&Submission { scenario, settings: settings() });
+    assert_eq!(put(&cluster, "/runs/1", body.clone()), (StatusCode::NO_CONTENT, String::new()));
+    cluster.kill_together(0..2);
+    cluster.flags = &["--memory", "64MiB"];
+    let cluster = cluster.booted();
+    assert!(put(&cluster, "/runs/2", body).1.contains("MiB to build"));
+    wait_for_progress(&cluster);
+}
+
+#[test]
 fn a_slow_build_holds_up_no_other_and_ends_with_its_job() {
     let cluster = Cluster::pair(&[]);
     std::thread::scope(|scope| {

@@ -417,9 +417,7 @@ impl Election {
     }
 
     fn write_claim(&mut self, expected: Option<Bytes>, mut old: Record, outbox: &mut Outbox) {
-        if old.census != Census::NotTaken {
-            old.guests.clear();
-        } else if !self.config.hosts.contains(&self.config.address) {
+        if !self.config.hosts.contains(&self.config.address) {
             old.guests.insert(self.config.address.clone());
         }
         let claim = Record {

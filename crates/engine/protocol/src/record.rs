@@ -45,7 +45,7 @@ pub struct Record {
     /// Whose it is. Version 4 adds this and the next.
     #[serde(skip)]
     pub cluster: Option<ClusterId>,
-    /// The unlisted machines that have coordinated before the census was taken, which must wait for them too.
+    /// The unlisted machines that a successor is to wait for: those that are up, or before the census any that has coordinated.
     #[serde(skip)]
     pub guests: BTreeSet<Address>,
 }

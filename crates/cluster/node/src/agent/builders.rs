@@ -32,12 +32,12 @@ const GROWTH_OF_A_FILE: u64 = 4;
 const QUICK_TRIES_AT_ONCE: u64 = 4;
 /// A builder that is blocked uses no processor time. It gets this many seconds by the clock for each that it may use.
 const CLOCK_SECONDS_FOR_EACH: u64 = 10;
-/// A model that was only just within the limits must not stop its run when the coordinator changes.
-const LEEWAY_FOR_A_SAVED_RUN: u64 = 2;
 /// Of the builder of a saved run, which stands still meanwhile.
 const LONGEST_FREEZE_SECONDS: u32 = 3;
 const MOST_TRIES: u32 = 4;
 const REST_AFTER_LOSS: Duration = Duration::from_millis(100);
+/// A saved run's model has been built within the limits before, and a slower or smaller coordinator must not stop it.
+const UNLIMITED: Limits = Limits { bytes: u64::MAX, cpu_seconds: u32::MAX as u64 };
 
 type Built = Result<ModelInfo, StopReason>;
 
@@ -69,11 +69,8 @@ impl Builders {
     /// Dropping the future kills the builder. Gives `None` if this machine lets no builder live, but the run is a saved one.
     /// Its model has been built within the limits before, and so the agent can dare to do it.
     pub(super) async fn build(&self, order: &ModelOrder) -> Option<Built> {
-        let (mut limits, mut losses) = (self.limits(order, 1, LONGEST_BUILD_SECONDS), 0);
-        if order.is_saved {
-            limits.bytes = limits.bytes.saturating_mul(LEEWAY_FOR_A_SAVED_RUN);
-            limits.cpu_seconds *= LEEWAY_FOR_A_SAVED_RUN;
-        }
+        let (limits, mut losses) =
+            (if order.is_saved { UNLIMITED } else { self.limits(order, 1, LONGEST_BUILD_SECONDS) }, 0);
         loop {
             let reason = match self.build_in_turn(order, limits).await {
                 Ok(built) => return Some(built),
@@ -102,7 +99,7 @@ impl Builders {
 
     fn limits(&self, order: &ModelOrder, sharers: u64, cpu_seconds: u64) -> Limits {
         if self.is_local {
-            return Limits { bytes: u64::MAX, cpu_seconds: u32::MAX.into() };
+            return UNLIMITED;
         }
         let (text, files) = match &order.scenario {
             HeldScenario::Submitted(it) => (it.text.len(), it.files.values().map(Bytes::len).sum()),

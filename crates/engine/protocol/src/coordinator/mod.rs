@@ -41,7 +41,6 @@ mod throttle;
 mod triage;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use confirmation::Confirmation;
@@ -113,7 +112,10 @@ impl Coordinator {
     ) -> Self {
         attempts::forget_own(&mut record);
         let mut roster = Roster::new(now, config, predecessor);
-        roster.mention(&Vec::from_iter(record.guests.iter().cloned()));
+        roster.expect(&record.guests);
+        if record.census == Census::NotTaken {
+            roster.mention(&Vec::from_iter(record.guests.iter().cloned()));
+        }
         if record.term > 1 {
             roster.note_contest(now);
         }
@@ -139,8 +141,8 @@ impl Coordinator {
             is_review_due: true,
             messages: 0,
         };
-        for host in &config.hosts {
-            coordinator.send_heartbeat(now, host, coordinator.latest_deletions(host), outbox);
+        for machine in coordinator.roster.known() {
+            coordinator.send_heartbeat(now, machine, coordinator.latest_deletions(machine), outbox);
         }
         coordinator
     }
@@ -289,10 +291,11 @@ impl Coordinator {
             self.review(now);
         }
         self.face_challenge(now, recorded, has_had_turn);
-        let mut next = self.jobs.keys().next().copied();
-        while let Some(run) = next {
+        // Only one can claim an epoch at a time, and that must be the one that has waited longest.
+        let mut turns = Vec::from_iter(self.jobs.iter().map(|(&run, job)| (job.stage.due_since(), run)));
+        turns.sort_unstable();
+        for (_, run) in turns {
             self.advance_job(now, run, is_review_due, has_had_turn, recorded, outbox);
-            next = self.jobs.range((Excluded(run), Unbounded)).next().map(|(&run, _)| run);
         }
         self.spread_recorded_deletions(now, recorded, outbox);
         self.answer_confirmations(now);
@@ -349,6 +352,9 @@ impl Coordinator {
         if self.account_for_tombstones(now) {
             self.leave_tombstones_to_disks();
             self.take_census(now);
+        }
+        if !self.roster.present_guests(now).eq(&self.record.guests) {
+            self.record.change().guests = self.roster.present_guests(now).cloned().collect();
         }
         self.serve_queue(now);
         let between_epochs = self.jobs.iter().filter(|(_, job)| job.stage.members().is_none());

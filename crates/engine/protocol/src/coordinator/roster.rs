@@ -19,7 +19,7 @@ pub struct Roster {
     /// The machines that it has learnt of since the census last asked: from their own word, or from another's disk.
     mentioned: BTreeSet<Address>,
     hosts: Vec<Address>,
-    /// The machines that have been heard from and are not among the hosts.
+    /// The machines that are not among the hosts, and that it or its predecessor has heard from.
     guests: BTreeSet<Address>,
     predecessor: Option<Address>,
     machines: BTreeMap<Address, Machine>,
@@ -165,6 +165,16 @@ impl Roster {
         );
     }
 
+    pub fn expect(&mut self, guests: &BTreeSet<Address>) {
+        self.guests.extend(guests.iter().filter(|guest| !self.hosts.contains(guest)).cloned());
+    }
+
+    /// Those that are up, or that it has yet to give time to speak.
+    pub fn present_guests(&self, now: Duration) -> impl Iterator<Item = &Address> {
+        let is_early = !self.has_waited(now, timing::LONG_GRACE);
+        self.guests.iter().filter(move |&guest| self.machines.get(guest).map_or(is_early, |it| it.is_alive))
+    }
+
     /// The census is to take these up when it next asks.
     pub fn mention(&mut self, machines: &[Address]) {
         self.mentioned.extend(machines.iter().cloned());
@@ -254,12 +264,12 @@ impl Roster {
         self.changed_runs.extend(self.machines.values().flat_map(|machine| machine.holdings.keys()));
     }
 
-    /// Whether every host has been heard from, or has had this long since the last one was. A brief wait is not spent on
+    /// Whether every known machine has been heard from, or has had this long since the last one was. A brief wait is not spent on
     /// the last coordinator, which has most likely failed.
     pub fn is_complete(&self, now: Duration, grace: Duration) -> bool {
         let excused = self.predecessor.as_ref().filter(|_| grace <= timing::BRIEF_GRACE);
         self.has_waited(now, grace)
-            || self.hosts.iter().all(|host| self.machines.contains_key(host) || Some(host) == excused)
+            || self.known().all(|machine| self.machines.contains_key(machine) || Some(machine) == excused)
     }
 
     /// Whether every host has said what it holds, or the rest have had long enough. A list of runs is given as soon as

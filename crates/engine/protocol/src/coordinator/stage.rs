@@ -27,6 +27,11 @@ impl Stage {
         }
     }
 
+    /// From when it may claim an epoch, if it has none.
+    pub fn due_since(&self) -> Option<Duration> {
+        if let Self::Waiting { until } = self { Some(*until) } else { None }
+    }
+
     pub fn members(&self) -> Option<&Members> {
         if let Self::Active(epoch) = self { Some(&epoch.members) } else { None }
     }

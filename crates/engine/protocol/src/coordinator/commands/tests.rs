@@ -86,3 +86,43 @@ fn a_submission_that_waits_for_the_disks_is_not_confirmed_by_its_runs_deletion()
     coordinator.answer_confirmations(Duration::ZERO);
     assert_eq!(coordinator.answers, [(10, 1, Err(Refusal::Deleted(HISTORY.run)))]);
 }
+
+#[test]
+fn submissions_get_their_epochs_in_the_order_of_their_coming() {
+    let (mut coordinator, mut outbox) = (coordinator(Outcome::Finished), Outbox::new("a".into()));
+    hear_disks(&mut coordinator, Cancels::default());
+    let (runs, ms) = ([200, 100, 300].map(RunId), Duration::from_millis);
+    for (at, run) in (0..).zip(runs) {
+        let (scenario, settings) = Default::default();
+        let submit = Command::Submit {
+            history: HistoryId { run, ..HISTORY },
+            scenario,
+            settings,
+            first_tried_under: None,
+        };
+        coordinator.command(ms(at), at, submit, &mut outbox);
+    }
+    for _ in runs {
+        coordinator.advance(ms(5), &coordinator.record.clone(), false, &mut outbox);
+    }
+    assert_eq!(runs.map(|run| coordinator.jobs[&run].stage.epoch()), [3, 4, 5].map(|it| Some(epoch(it))));
+}
+
+#[test]
+fn a_successor_waits_for_the_unlisted_machines_that_its_predecessor_heard() {
+    let (mut first, mut outbox) = (coordinator(Outcome::Running), Outbox::new("a".into()));
+    let hear_guest =
+        |it: &mut Coordinator| it.roster.hear(Duration::ZERO, &"guest".into(), heartbeat(), None);
+    hear_guest(&mut first);
+    first.review(Duration::ZERO);
+
+    let mut second = Coordinator::new(Duration::ZERO, &config(), first.record.clone(), None, &mut outbox);
+    let mut has_begun = |it: &mut Coordinator| {
+        it.advance(Duration::ZERO, &first.record, false, &mut outbox);
+        it.jobs[&HISTORY.run].stage.epoch().is_some()
+    };
+    hear_disks(&mut second, Cancels::default());
+    assert!(!has_begun(&mut second));
+    hear_guest(&mut second);
+    assert!(has_begun(&mut second));
+}
