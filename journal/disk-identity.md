@@ -30,6 +30,10 @@ Files of two clusters are never mixed, and a tombstone never changes cluster.
 | A majority of the first five is enough | Two strangers and one host that is down look just like a cluster that has grown by a host |
 | Put the cluster's id in the etcd key | Changing the hosts and changing them back finds a stale record, like a restored backup |
 
+The first version missed a spare that stands in while a host is mended. When the hosts were changed back, the mended host's old disk showed a history,
+which vetoed the parent, so the newer runs waited for `adopt`. The outside check found that. Folders that name this cluster as their parent now overrule the veto, and the
+cluster's own earlier tombstones hold again.
+
 ## What it costs
 
 The ids that the parent had deleted can be used again. A run that is submitted before all of the first five are up makes the cluster a new one,

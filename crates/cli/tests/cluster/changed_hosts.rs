@@ -122,3 +122,33 @@ fn nor_with_an_object_store() {
     cluster.store = Some(format!("file://{}", cluster.path("store").display()));
     assert_a_host_can_be_replaced(cluster);
 }
+
+fn assert_a_spare_can_stand_in_for_a_while(cluster: Cluster) {
+    let mut cluster = cluster.booted();
+    finish(&cluster, KEPT);
+    miss_a_deletion(&mut cluster, RUN);
+    switch_off(&mut cluster);
+    cluster.add_address();
+    cluster.api.addresses.swap(2, 4);
+    move_disk((&cluster, 2), (&cluster, 4));
+
+    let mut cluster = cluster.booted();
+    digest_of(&cluster, KEPT);
+    finish(&cluster, OTHER);
+    switch_off(&mut cluster);
+    cluster.api.addresses.swap(2, 4);
+    move_disk((&cluster, 4), (&cluster, 2));
+
+    let cluster = cluster.booted();
+    assert_eq!([OTHER, KEPT, RUN].map(|run| status_of(&cluster, run)), [200, 200, 404]);
+}
+
+#[test]
+fn the_hosts_can_be_changed_back() {
+    assert_a_spare_can_stand_in_for_a_while(Cluster::new(3));
+}
+
+#[test]
+fn so_can_they_with_an_operators_etcd() {
+    assert_a_spare_can_stand_in_for_a_while(Cluster::only_operators_etcd(3));
+}

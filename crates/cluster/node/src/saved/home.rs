@@ -60,9 +60,12 @@ impl Home {
         let folders = SavedFolder::all_on(&*self.volume)?;
         let own = folder_of(&folders, self.cluster);
         let labelled = folders.iter().filter_map(|it| Some((it.owner?, it.has_history())));
+        let has_history = own.is_some_and(SavedFolder::has_history);
+        let heir = folders.iter().find(|it| it.parent() == Some(self.cluster) && !has_history);
         Ok(Origin {
+            heir: heir.and_then(|it| it.owner),
             parent: own.and_then(SavedFolder::parent),
-            has_history: own.is_some_and(SavedFolder::has_history),
+            has_history,
             others: labelled.filter(|&(owner, _)| owner != self.cluster).collect(),
         })
     }
@@ -112,9 +115,7 @@ impl Home {
         let deleted = deleted.iter().chain(folder.deleted_by(Some(parent))?.iter()).collect();
         self.volume.remove_half_written(&folder.suffix);
         retire_deletions(folder, parent, &deleted)?;
-        folder
-            .marks(HEIR_OF)
-            .try_for_each(|earlier| folder.storage.delete(&format!("{HEIR_OF}{earlier}")))?;
+        self.recall_deletions(folder)?;
         folder.storage.put(&format!("{HEIR_OF}{parent}"), &[])?;
 
         let mut place = self.place.write().expect("nothing panics while holding the lock");
@@ -128,8 +129,20 @@ impl Home {
         drop(place);
         // A file that stays costs only space.
         own.iter().chain([&self.label()]).for_each(|name| _ = left.delete(name));
+        for earlier in folder.marks(HEIR_OF).filter(|&earlier| earlier != parent) {
+            self.delete(&format!("{HEIR_OF}{earlier}"))?;
+        }
         let store = PieceStore(self);
         store.remove_runs(&store.tombstones()?)
+    }
+
+    /// If the folder was once this cluster's, what this cluster had deleted holds again, unless the id has been used since.
+    fn recall_deletions(&self, folder: &SavedFolder) -> io::Result<()> {
+        let manifests = PieceStore(&*folder.storage).contents()?.manifests;
+        let kept = BTreeSet::from_iter(manifests.into_iter().map(|(run, _)| run));
+        let (earlier, own) = (folder.deleted_by(Some(self.cluster))?, PieceStore(self).tombstones()?);
+        let all: Tombstones = earlier.iter().filter(|it| !kept.contains(&it.run)).chain(own.iter()).collect();
+        if all.count() > own.count() { PieceStore(self).keep_tombstones(&all) } else { Ok(()) }
     }
 
     fn label(&self) -> String {

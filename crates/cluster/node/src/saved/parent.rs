@@ -14,6 +14,8 @@ pub(crate) struct Origin {
     pub has_history: bool,
     /// The same for each of its other folders that has a label.
     pub others: Vec<(ClusterId, bool)>,
+    /// The owner of a folder that was this cluster's until the hosts changed, if the home has no history.
+    pub heir: Option<ClusterId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -29,15 +31,22 @@ impl Parentage {
     /// cluster has a history of its own, so all are waited for.
     pub(crate) fn of(first_hosts: &[Option<Origin>]) -> Self {
         let heard = || first_hosts.iter().flatten();
-        if let Some(parent) = heard().find_map(|origin| origin.parent) {
+        let (unheard, mut votes) = (first_hosts.len() - heard().count(), BTreeMap::<_, usize>::new());
+        let is_majority = |count| 2 * count > first_hosts.len();
+        let support = |cluster| heard().filter(|it| it.parent.or(it.heir) == Some(cluster)).count();
+        // The hosts have been changed back, and those that were left out meanwhile still have the cluster's history.
+        match heard().filter_map(|origin| origin.heir).max_by_key(|&heir| support(heir)) {
+            Some(heir) if is_majority(support(heir)) => return Self::Parent(heir),
+            Some(heir) if is_majority(support(heir) + unheard) => return Self::Undecided,
+            _ => {}
+        }
+        if let Some(parent) = heard().filter_map(|origin| origin.parent).max_by_key(|&it| support(it)) {
             return Self::Parent(parent);
         }
-        let (unheard, mut votes) = (first_hosts.len() - heard().count(), BTreeMap::<_, usize>::new());
         for origin in heard() {
             let clusters = BTreeSet::from_iter(origin.others.iter().map(|&(cluster, _)| cluster));
             clusters.into_iter().for_each(|cluster| *votes.entry(cluster).or_default() += 1);
         }
-        let is_majority = |count| 2 * count > first_hosts.len();
         votes.retain(|_, count| is_majority(*count + unheard));
         if heard().any(|origin| origin.has_history) || (votes.is_empty() && !is_majority(unheard)) {
             return Self::NoParent;

@@ -183,11 +183,15 @@ fn a_parent_needs_most_of_the_first_hosts_and_the_word_of_all() {
         from(&[(THERE, true), (ClusterId(1), true)]),
         Some(Origin { has_history: true, ..Origin::default() }),
     );
-    let heir = Some(Origin { parent: Some(THERE), has_history: true, others: Vec::new() });
+    let heir = Some(Origin { parent: Some(THERE), has_history: true, ..Origin::default() });
+    let back = Some(Origin { heir: Some(THERE), ..old.clone().unwrap() });
     let cases = [
         ([&old, &old, &new], Parent(THERE)),
         ([&typo, &typo, &new], Parent(THERE)),
         ([&heir, &None, &established], Parent(THERE)),
+        ([&back, &back, &established], Parent(THERE)),
+        ([&back, &None, &established], Undecided),
+        ([&back, &established, &established], NoParent),
         ([&old, &old, &None], Undecided),
         ([&old, &None, &new], Undecided),
         ([&None, &None, &new], Undecided),
