@@ -82,6 +82,7 @@ The open ones are listed under the README's [known issues](../README.md#known-is
 | [compiled-networks](compiled-networks.md) | In what form does a real network reach the workers? |
 | [switching-rule](switching-rule.md) | Which drivers change their routes, and what if the network locks up? |
 | [router](router.md) | How are a million fastest routes found in half a second? |
+| [road-rules](road-rules.md) | How are classes, tolls, turn bans and signal plans obeyed, at no cost to a network without them? |
 | [carried-routes](carried-routes.md) | How does a route get from one run to the next, and along with its vehicle? |
 | [comparing-projects](comparing-projects.md) | How is a project's effect told from the noise? |
 | [drift](drift.md) | How does an interval allow for routes that have not settled? |

@@ -25,6 +25,7 @@ mod processes;
 mod reporting;
 mod resuming;
 mod rig;
+mod road_rules;
 mod salvaging;
 #[path = "../samples/mod.rs"]
 mod samples;

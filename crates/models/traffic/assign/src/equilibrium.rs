@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use tidewarp_model::{Scenario, Time, format_clock};
 use tidewarp_traffic::shows_gridlock;
 
-use crate::roads::{Changes, seed_draws_only_departures};
+use crate::changes::Changes;
+use crate::roads::seed_draws_only_departures;
 use crate::router::BIN_MS;
 use crate::schedule::{self, Damping, TRUE_STORAGE};
 use crate::switching::Rule;

@@ -57,13 +57,16 @@ impl<N: BaseNetwork> Model for FirstPlans<N> {
     fn spec(&self) -> ModelSpec {
         ModelSpec {
             totals: vec![Total::new("trips", TotalFormat::Count)],
-            ..planning_spec(self.roads.base.intersections())
+            ..planning_spec(self.roads.intersections())
         }
     }
 
     fn constants(&self, lps: &LpSet) -> Self::TileConstants {
         self.graph.get_or_init(|| Graph::new(&self.roads));
-        (self.roads.base.guide(lps), self.routes.as_ref().map(|run| Plans::read(run, lps.span())))
+        (
+            self.roads.in_base(lps).map(|lps| self.roads.base.guide(&lps)).unwrap_or_default(),
+            self.routes.as_ref().map(|run| Plans::read(run, lps.span())),
+        )
     }
 
     fn constants_bytes((guide, plans): &Self::TileConstants) -> usize {
@@ -71,11 +74,14 @@ impl<N: BaseNetwork> Model for FirstPlans<N> {
     }
 
     fn position(&self, lps: Range<LpId>) -> Option<[f32; 2]> {
-        self.roads.base.tile_position(lps)
+        self.roads.tile_position(lps)
     }
 
     fn start(&self, lp: &mut Context<Self>) {
-        lp.send(lp.id(), 0, 0);
+        // No trip starts at a node that a project adds.
+        if lp.id() < self.roads.base.intersections() {
+            lp.send(lp.id(), 0, 0);
+        }
     }
 
     fn handle(&self, lp: &mut Context<Self>, _: &u8) {

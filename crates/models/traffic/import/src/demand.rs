@@ -136,6 +136,8 @@ pub struct Demand {
     /// The links of each route, in order.
     pub routes: Vec<Vec<usize>>,
     pub legs: Vec<Leg>,
+    /// For each of those, the link at whose end it starts.
+    pub departure_links: Vec<usize>,
     pub skipped: Vec<Skipped>,
     /// The zones of an origin-destination table.
     pub zoning: Zoning,

@@ -40,10 +40,11 @@ impl Incidents {
         Ok(Self { all: read(root, file, edition)?, positions: OnceLock::new() })
     }
 
-    pub fn on(&self, link: &Link, file: &Compiled) -> Vec<Incident> {
+    /// `new_ends` has the positions of those of its ends that a project adds.
+    pub fn on(&self, link: &Link, new_ends: [Option<Point>; 2], file: &Compiled) -> Vec<Incident> {
         let affects = |extent: &Extent| match &extent.circle {
             Some(circle) if link.id >= file.links() => {
-                self.line(link, file).is_some_and(|line| circle.touches(&line))
+                self.line(link, new_ends, file).is_some_and(|line| circle.touches(&line))
             }
             _ => extent.links.contains(&link.id),
         };
@@ -51,7 +52,7 @@ impl Incidents {
     }
 
     /// A link that a project adds runs straight.
-    fn line(&self, link: &Link, file: &Compiled) -> Option<[Point; 2]> {
+    fn line(&self, link: &Link, new_ends: [Option<Point>; 2], file: &Compiled) -> Option<[Point; 2]> {
         let positions = self.positions.get_or_init(|| {
             file.labels()
                 .into_iter()
@@ -60,7 +61,7 @@ impl Incidents {
                 .collect()
         });
         let [from, to] = [link.from, link.to].map(|end| *positions.get(end as usize)?);
-        Some([from?, to?])
+        Some([from.or(new_ends[0])?, to.or(new_ends[1])?])
     }
 }
 

@@ -70,7 +70,7 @@ pub struct StoredLabels {
 }
 
 impl Labels {
-    pub(crate) const TABLES: [&str; 3] = ["intersections.csv", "links.csv", "persons.csv"];
+    pub(crate) const TABLES: [&str; 4] = ["intersections.csv", "links.csv", "persons.csv", "classes.csv"];
 
     /// `None` if the scenario is not an imported one.
     pub fn of(scenario: &Scenario) -> Result<Option<Self>, ScenarioError> {
@@ -96,10 +96,10 @@ impl Labels {
         Ok(Self { crs, intersections, links, legs, zoning, provenance: Provenance::default(), file })
     }
 
-    /// The names and contents of `intersections.csv`, `links.csv` and, for plans, `persons.csv`. The first
+    /// The names and contents of `intersections.csv`, `links.csv`, `persons.csv` for plans, and `classes.csv` for several classes. The first
     /// column of each is the number that a run's tables use.
     pub fn tables(&self) -> Vec<(&'static str, Vec<u8>)> {
-        self.tables_with((0..self.links.len() as u32).map(|link| self.link_row(link)))
+        self.tables_with(&[], (0..self.links.len() as u32).map(|link| self.link_row(link)))
     }
 
     /// A link as it was imported.
@@ -119,9 +119,13 @@ impl Labels {
         }
     }
 
-    /// The same tables, with these links in place of those that were imported.
-    pub fn tables_with(&self, links: impl Iterator<Item = LinkRow>) -> Vec<(&'static str, Vec<u8>)> {
-        let intersections = self.intersections.iter().zip(0_u32..).map(|(intersection, lp)| {
+    /// The same tables, with some more intersections, and these links in place of those that were imported.
+    pub fn tables_with(
+        &self,
+        more: &[IntersectionLabel],
+        links: impl Iterator<Item = LinkRow>,
+    ) -> Vec<(&'static str, Vec<u8>)> {
+        let intersections = self.intersections.iter().chain(more).zip(0_u32..).map(|(intersection, lp)| {
             let (x, y) = intersection.position.map(|[x, y]| (x, y)).unzip();
             (lp, &intersection.id, x, y)
         });
@@ -129,7 +133,12 @@ impl Labels {
         let legs = self.legs.iter().zip(0_u32..).map(|(leg, trip)| (trip, &leg.person, leg.number));
         let persons = (!self.legs.is_empty()).then(|| csv_table("trip,person_id,leg", legs));
         let tables = [csv_table("lp,node_id,x,y", intersections), csv_table(link_headings, links)];
-        Self::TABLES.into_iter().zip(tables.into_iter().chain(persons)).collect()
+        let classes = self.file.rules().map(|rules| rules.classes).unwrap_or_default();
+        let rows =
+            (0_u32..).zip(&classes).map(|(id, it)| (id, &it.name, it.size, it.occupancy, it.money_an_hour()));
+        let classes = (classes.len() > 1).then(|| csv_table("class,class_name,pce,occupancy,vot", rows));
+        let tables = tables.into_iter().map(Some).chain([persons, classes]);
+        Self::TABLES.into_iter().zip(tables).filter_map(|(name, table)| Some((name, table?))).collect()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewarp_model::{LpId, LpSet, Scenario, ScenarioError, Setting, Tiling, Time};
-use tidewarp_traffic::rules::{ClassId, Rulebook};
+use tidewarp_traffic::rules::{ClassId, Rulebook, Rules};
 use tidewarp_traffic::{Departure, Edition, Incident, Link, Network, RoadClass, Sample, Settings, Traffic};
 
 use crate::compiled::{Compiled, LinkRecord, Route};
@@ -124,7 +124,7 @@ impl Network for Imported {
     }
 
     fn incidents(&self, link: &Link) -> Vec<Incident> {
-        let mut incidents = self.incidents.on(link, &self.file);
+        let mut incidents = self.scenarios_incidents(link, [None; 2]);
         incidents.extend(self.rulebook.of(link.id).incidents());
         incidents
     }
@@ -166,6 +166,21 @@ impl Imported {
     /// All that were imported, whether or not they leave within the run.
     pub fn trips(&self) -> u32 {
         self.file.trips().div_ceil(self.thinning)
+    }
+
+    /// With its classes, even if no rule matters.
+    pub fn rules(&self) -> &Rules {
+        self.rulebook.rules()
+    }
+
+    /// Without those that the rules make. `new_ends` has the positions of those of its ends that a project adds.
+    pub fn scenarios_incidents(&self, link: &Link, new_ends: [Option<[f64; 2]>; 2]) -> Vec<Incident> {
+        self.incidents.on(link, new_ends, &self.file)
+    }
+
+    /// The link at whose end a plan's trip starts, by the intersection and the exit that it leaves from.
+    pub fn departure_link(&self, trip: u32) -> Option<(LpId, u16)> {
+        self.file.departure_link(trip).map(|link| (link.from, link.exit))
     }
 
     /// Whether the import was told that no route may use this link.

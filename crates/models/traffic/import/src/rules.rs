@@ -7,7 +7,7 @@ use crate::problem::{Place, Result};
 use crate::roads::Roads;
 
 pub fn settle(roads: &mut Roads, input: &Place, notes: &mut Notes) -> Result<()> {
-    roads.rules.drop_idle();
+    roads.rules.tidy();
     if !roads.rules.are_sound(roads.links.len() as u32) {
         let fix = "check the classes, the tolls, the signal plans and the changes through the day";
         return Err(input.clone().error("a rule of the road has a figure that is out of range", fix));
@@ -35,16 +35,6 @@ pub fn settle(roads: &mut Roads, input: &Place, notes: &mut Notes) -> Result<()>
             Class::USUAL_VALUE_OF_TIME,
             names.join(", ")
         ));
-    }
-    if !roads.rules.signal_plans.is_empty() {
-        notes.unused(format!("signal plans: {}", std::mem::take(&mut roads.rules.signal_plans).len()));
-    }
-    let rules = &roads.rules;
-    if rules.classes.iter().any(|class| class.size != 1.0)
-        || !rules.penalties.is_empty()
-        || rules.variations.iter().any(|variation| variation.speed != 1.0 || variation.lanes != 1.0)
-    {
-        notes.unused("in the queues: vehicles' sizes, turn penalties, and changes of speed and lanes");
     }
     Ok(())
 }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use tidewarp_import::{Imported, Labels, LinkRow};
+use tidewarp_assign::AddedNode;
+use tidewarp_import::{Imported, IntersectionLabel, Labels, LinkRow};
 use tidewarp_model::Scenario;
 use tidewarp_traffic::{Link, Network};
 
@@ -24,7 +25,9 @@ pub fn label_files(scenario: &Scenario) -> Result<Vec<(&'static str, Vec<u8>)>> 
     let imported = labels.links.len() as u32;
     let added = changed.split_off(&imported).into_values();
     let rows = (0..imported).map(|link| changed.remove(&link).unwrap_or_else(|| labels.link_row(link)));
-    Ok(labels.tables_with(rows.chain(added)).into_iter().chain([labels.provenance.file()]).collect())
+    let label = |node: &AddedNode| IntersectionLabel { id: node.id.clone(), position: Some(node.position) };
+    let nodes = Vec::from_iter(roads.added_nodes.iter().map(label));
+    Ok(labels.tables_with(&nodes, rows.chain(added)).into_iter().chain([labels.provenance.file()]).collect())
 }
 
 fn changed_row(link: &Link, roads: &Roads, labels: &Labels, flow_factor: f64) -> LinkRow {

@@ -5,9 +5,10 @@ use std::ops::Range;
 
 use anyhow::Result;
 use serde::Serialize;
-use tidewarp_assign::{BaseNetwork, Changes, Loading};
+use tidewarp_assign::{AddedNode, BaseNetwork, Changes, Loading};
 use tidewarp_import::{Imported, Labels};
 use tidewarp_model::{LpId, Model, Scenario, Time};
+use tidewarp_traffic::rules::Rules;
 use tidewarp_traffic::{City, Link, Network, Traffic};
 use tidewarp_web::report::Incomparable;
 
@@ -22,6 +23,9 @@ pub struct Roads {
     labels: Option<Labels>,
     /// What a project does to it.
     pub(crate) changes: Changes,
+    pub(crate) added_nodes: Vec<AddedNode>,
+    /// Without the project's.
+    pub rules: Rules,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
@@ -44,9 +48,11 @@ impl Roads {
         Ok(if Loading::<N>::accepts(scenario) {
             let loading = Loading::<N>::from_scenario(scenario)?;
             let changes = loading.network.roads.changes.clone();
-            Some(Self { changes, ..Self::new(loading, Labels::of(scenario)?) })
+            let (added_nodes, rules) = (AddedNode::all_in(&changes), loading.network.roads.base.rules());
+            Some(Self { changes, added_nodes, rules, ..Self::new(loading, Labels::of(scenario)?) })
         } else if Traffic::<N>::accepts(scenario) {
-            Some(Self::new(Traffic::<N>::from_scenario(scenario)?, Labels::of(scenario)?))
+            let traffic = Traffic::<N>::from_scenario(scenario)?;
+            Some(Self { rules: traffic.network.rules(), ..Self::new(traffic, Labels::of(scenario)?) })
         } else {
             None
         })
@@ -61,6 +67,8 @@ impl Roads {
             network: Box::new(network),
             labels,
             changes: Changes::new(),
+            added_nodes: Vec::new(),
+            rules: Rules::default(),
         }
     }
 
@@ -101,6 +109,10 @@ impl Roads {
         self.network.place(intersection)
     }
 
+    pub fn is_centroid(&self, intersection: LpId) -> bool {
+        intersection < self.intersections && self.network.has_centroid_at(intersection)
+    }
+
     pub fn middle(&self, link: &Link) -> Point {
         let (from, to) = (self.location(link.from), self.location(link.to));
         [0, 1].map(|axis| (from[axis] + to[axis]) / 2.0)
@@ -125,12 +137,18 @@ impl Roads {
 
     /// Where an intersection lies in the coordinates of [`Self::shape`], if the user said.
     pub fn position(&self, intersection: LpId) -> Option<Point> {
-        self.labels.as_ref()?.intersections[intersection as usize].position
+        let label = self.labels.as_ref()?.intersections.get(intersection as usize);
+        label.map_or_else(|| Some(self.added_node(intersection)?.position), |label| label.position)
+    }
+
+    pub fn added_node(&self, intersection: LpId) -> Option<&AddedNode> {
+        self.added_nodes.iter().find(|node| node.lp == intersection)
     }
 
     pub fn intersection_name(&self, intersection: LpId) -> String {
         let label = self.labels.as_ref().and_then(|labels| labels.intersections.get(intersection as usize));
-        label.map_or_else(|| intersection.to_string(), |label| label.id.clone())
+        let id = label.map(|label| &label.id).or_else(|| Some(&self.added_node(intersection)?.id));
+        id.cloned().unwrap_or_else(|| intersection.to_string())
     }
 
     /// The user's id for a link's number. Both directions of a road may have the same.
@@ -168,7 +186,10 @@ impl Roads {
             return Err(Incomparable("they must have the same `output.bin`, and start whole bins apart"));
         }
         // Generated cities number their intersections alike only if they have as many, in as many columns.
-        let last_tile = |roads: &Self| (roads.intersections, roads.network.last_tile_position());
+        let last_tile = |roads: &Self| {
+            let generated = roads.intersections - roads.added_nodes.len() as u32;
+            (generated, roads.network.tile_position_of(generated - 1))
+        };
         match (&self.labels, &other.labels) {
             (Some(_), Some(_)) => Ok(()),
             (None, None) if last_tile(self) == last_tile(other) => Ok(()),
@@ -196,7 +217,7 @@ trait AnyNetwork: Send + Sync {
     fn links_at(&self, intersection: LpId) -> Vec<Link>;
     fn place(&self, intersection: LpId) -> Point;
     fn has_centroid_at(&self, intersection: LpId) -> bool;
-    fn last_tile_position(&self) -> Option<[f32; 2]>;
+    fn tile_position_of(&self, intersection: LpId) -> Option<[f32; 2]>;
 }
 
 impl<N: Network> AnyNetwork for N {
@@ -216,7 +237,7 @@ impl<N: Network> AnyNetwork for N {
         self.is_centroid(intersection)
     }
 
-    fn last_tile_position(&self) -> Option<[f32; 2]> {
-        self.tile_position(self.intersections() - 1..self.intersections())
+    fn tile_position_of(&self, intersection: LpId) -> Option<[f32; 2]> {
+        self.tile_position(intersection..intersection + 1)
     }
 }

@@ -1,5 +1,6 @@
 //! The whole network in the form that searches want.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync;
 
@@ -27,6 +28,7 @@ pub(crate) struct Ruled {
     /// By arc, the number under which the rules know it.
     pub links: Vec<u32>,
     pub histories: Histories,
+    inside_bans: HashSet<u32>,
 }
 
 /// A link, as a roadmap is told of it.
@@ -64,7 +66,9 @@ impl Roadmap {
             let mut links = vec![u32::MAX; arcs.len()];
             roads.iter().for_each(|road| links[place(road)] = road.link);
             let histories = Histories::new(rulebook.rules(), intersections, &arcs, &links);
-            Ruled { rulebook: rulebook.clone(), links, histories }
+            let inside_bans =
+                rulebook.rules().bans.iter().flat_map(|ban| ban.links.windows(3)).map(|run| run[1]).collect();
+            Ruled { rulebook: rulebook.clone(), links, histories, inside_bans }
         });
         Self { starts, arcs, ruled }
     }
@@ -102,6 +106,11 @@ impl Roadmap {
     pub fn alone_ms(&self, id: ArcId, entered: Time) -> u32 {
         let empty_ms = self.arc(id).empty_ms;
         self.rules_for(id).map_or(empty_ms, |(rulebook, link)| rulebook.of(link).drive_ms(empty_ms, entered))
+    }
+
+    /// Whether a ban of several links passes through an arc. A route can be cut and joined to another only elsewhere.
+    pub fn is_inside_ban(&self, id: ArcId) -> bool {
+        self.ruled.as_ref().is_some_and(|ruled| ruled.inside_bans.contains(&ruled.links[id as usize]))
     }
 
     /// The rules, and the number under which they know an arc, if any bear on routes.

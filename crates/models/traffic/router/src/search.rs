@@ -18,8 +18,10 @@ pub struct Start {
     pub class: ClassId,
     /// The moment from which the clock counts.
     pub depart: Time,
-    /// For a driver who is under way.
+    /// The link at whose end the driver is, if that matters.
     pub came_by: Option<ArcId>,
+    /// Whether the trip begins there. Its first turn may then be banned, but takes no time.
+    pub is_parked: bool,
     /// A ban counts if it is in force within this time of the moment at which the driver expects to meet it.
     pub caution_ms: u32,
 }
@@ -91,7 +93,7 @@ impl Start {
     pub const USUAL_CAUTION_MS: u32 = 60_000;
 
     pub fn new(origin: LpId, class: ClassId, depart: Time) -> Self {
-        Self { origin, class, depart, came_by: None, caution_ms: Self::USUAL_CAUTION_MS }
+        Self { origin, class, depart, came_by: None, is_parked: false, caution_ms: Self::USUAL_CAUTION_MS }
     }
 
     fn vertex(self, ruled: Option<&Ruled>) -> Vertex {
@@ -109,16 +111,23 @@ impl Start {
         (arc, head): (ArcId, LpId),
         clock: &impl Fn(ArcId, u32) -> u32,
     ) -> Option<(Vertex, Reach)> {
-        let Some(Ruled { rulebook, links, histories }) = ruled else {
+        let Some(Ruled { rulebook, links, histories, .. }) = ruled else {
             let elapsed_ms = clock(arc, so_far.elapsed_ms);
             return Some((head, Reach { cost_ms: elapsed_ms, elapsed_ms })).filter(|_| elapsed_ms != NEVER);
         };
         let (link, now) = (links[arc as usize], self.depart + Time::from(so_far.elapsed_ms));
-        let entry = rulebook.entry(histories.links(from), link, self.class, now, self.caution_ms);
+        let behind = histories.links(from);
+        let entry = rulebook.entry(behind, link, self.class, now, self.caution_ms);
         if entry.is_banned {
             return None;
         }
-        let elapsed_ms = clock(arc, so_far.elapsed_ms.saturating_add(entry.penalty_ms));
+        let wait_ms = behind.last().map_or(0, |&last| rulebook.signal_wait_ms([last, link], now));
+        let turn_ms = if self.is_parked && so_far.elapsed_ms == 0 {
+            0
+        } else {
+            wait_ms.saturating_add(entry.penalty_ms)
+        };
+        let elapsed_ms = clock(arc, so_far.elapsed_ms.saturating_add(turn_ms));
         let tolls_ms =
             (so_far.cost_ms - so_far.elapsed_ms).saturating_add(rulebook.worth_ms(entry.toll, self.class));
         let cost_ms = elapsed_ms.saturating_add(tolls_ms);

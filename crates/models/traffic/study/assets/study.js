@@ -79,6 +79,21 @@ function showChanges(changes, places, map) {
   table(card(byId("project"), "What the project changes", note), rows, columns, { visit: (row) => map?.visit(row.at) });
 }
 
+function showAppraisal({ net_benefit: { mean, low, high }, drivers_benefit, base_revenue, project_revenue, classes }) {
+  const money = (amount) => amount.toLocaleString("en-US", { maximumFractionDigits: 0, signDisplay: "exceptZero" });
+  byId("study-figures").append(
+    figure("Net benefit", money(mean), `${money(low)} to ${money(high)}, in money`),
+    figure("Revenue", money(project_revenue - base_revenue), `a transfer; ${money(drivers_benefit)} is left to drivers`),
+  );
+  const change = (field) => (row) => `${hoursText(row.base[field])} → ${hoursText(row.project[field])}`;
+  table(card(byId("project"), "By class", "In the base, and with the project"), classes, [
+    ["Class", (row) => withRemark(row.name, `an hour is worth ${row.vot}`)],
+    ["Vehicle-hours", change("vehicle_hours")],
+    ["Person-hours", change("person_hours")],
+    ["Tolls", change("tolls")],
+  ], { visit: () => {} });
+}
+
 function showComparison({ comparison, effects, changed }) {
   const { project, effect, vehicle_hours_saved: saved, seeds, iterations, base_vehicle_hours } = comparison;
   const work = `${seeds.length} seeds, ${format.counted(iterations, "iteration")} of each case`;
@@ -107,6 +122,7 @@ function showComparison({ comparison, effects, changed }) {
     [...seeds.keys()],
     seeds.map((seed) => sign * seed.vehicle_hours_saved),
   ]);
+  if (comparison.appraisal) showAppraisal(comparison.appraisal);
   Object.assign(report.traffic, { effects, changed });
 }
 

@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use tidewarp_assign::{Changes, LinkChange};
 use tidewarp_report::Roads;
 
+use crate::changed_rules::changed_rules;
+
 /// A terminal gets no more. The page and `comparison.json` have them all.
 const MOST_LINES: usize = 12;
 
@@ -21,8 +23,15 @@ pub struct ChangedLink {
 
 /// `flow_factor` is what a sample's capacities were multiplied by.
 pub fn describe(changes: &Changes, roads: &Roads, flow_factor: f64) -> Vec<ChangedLink> {
+    let mut touched = roads.rules.clone();
+    touched.retain(|link| changes.contains_key(&link));
     let describe = |(&link, after): (&u32, &LinkChange)| {
-        let before = roads.link(link, after.to).map(|before| LinkChange::of(&before));
+        let before = after.added_as.is_none().then(|| roads.link(link, after.to)).flatten();
+        let before = before.map(|before| LinkChange::of(&before));
+        let rules = after.rules.iter().flat_map(|rules| changed_rules(&touched.of_link(link), rules, roads));
+        let mut words =
+            Vec::from_iter(in_words(before.as_ref(), after, flow_factor).into_iter().chain(rules));
+        words.extend(after.loses_signal.then(|| "no longer its usual signal".into()));
         ChangedLink {
             link,
             link_id: after.added_as.clone().unwrap_or_else(|| roads.link_id(link)),
@@ -30,13 +39,13 @@ pub fn describe(changes: &Changes, roads: &Roads, flow_factor: f64) -> Vec<Chang
             to: roads.intersection_name(after.to),
             street: roads.street(link).into(),
             length_m: after.length_m,
-            change: in_words(before.as_ref(), after, flow_factor),
+            change: if words.is_empty() { "left as it was".into() } else { words.join("; ") },
         }
     };
     changes.iter().map(describe).collect()
 }
 
-fn in_words(before: Option<&LinkChange>, after: &LinkChange, flow_factor: f64) -> String {
+fn in_words(before: Option<&LinkChange>, after: &LinkChange, flow_factor: f64) -> Option<String> {
     let figures = |link: &LinkChange| {
         let capacity = 3_600_000.0 / f64::from(link.headway_ms) / flow_factor;
         let kph = 3600.0 * link.length_m / link.free_flow_ms as f32;
@@ -47,19 +56,19 @@ fn in_words(before: Option<&LinkChange>, after: &LinkChange, flow_factor: f64) -
         ]
     };
     let Some(before) = before else {
-        return format!(
+        return Some(format!(
             "added: {}",
             figures(after).map(|(name, new, unit)| format!("{name} {new}{unit}")).join(", ")
-        );
+        ));
     };
     let differing = figures(before).into_iter().zip(figures(after)).filter(|(old, new)| old != new);
     let words = Vec::from_iter(
         differing.map(|((name, old, unit), (_, new, _))| format!("{name} {old} → {new}{unit}")),
     );
     match (after.closed, words.is_empty()) {
-        (true, _) => "closed".into(),
-        (false, true) => "left as it was".into(),
-        (false, false) => words.join(", "),
+        (true, _) => Some("closed".into()),
+        (false, true) => None,
+        (false, false) => Some(words.join(", ")),
     }
 }
 

@@ -10,9 +10,11 @@ use serde::{Deserialize, Serialize};
 use tidewarp::{Chain, Exit, Folder, note};
 use tidewarp_assign::{CutOff, Equilibrium, Iteration};
 
+use crate::appraisal::Appraisal;
 use crate::changed_links::{ChangedLink, listing};
 use crate::interval::{Interval, mean};
 use crate::margins::{CONFIDENCE, Difference, Estimate, Margins, later_half};
+use crate::names::roads_of;
 use crate::pair::Pair;
 use crate::project::Project;
 use crate::runner::ChainRunner;
@@ -59,6 +61,8 @@ pub struct ComparisonRecord {
     pub margins: Margins,
     pub base_vehicle_hours: f64,
     pub project_vehicle_hours: f64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub appraisal: Option<Appraisal>,
     pub iterations: usize,
     pub seeds: Vec<Seed>,
     /// Of the rows of all its runs, in order.
@@ -114,7 +118,9 @@ impl Comparison {
             }
             seeds => seeds?,
         };
-        let record = self.record(seeds, &runner);
+        let classes = roads_of(runner.chain.scenario())?.rules.classes;
+        let appraisal = Appraisal::of(&seeds, &classes, self.study.expansion);
+        let record = ComparisonRecord { appraisal, ..self.record(seeds, &runner) };
         let folder = Folder::clone(runner.chain.folder());
         let cases = (1..).zip(&record.seeds).flat_map(|(seed, Seed { base, project, .. })| {
             [(BASE, base), (PROJECT, project)].map(|(name, case)| (Some((name, seed)), &case.iterations[..]))
@@ -181,6 +187,7 @@ impl Comparison {
             margins,
             base_vehicle_hours: mean(seeds.iter().map(|seed| seed.base.vehicle_hours)),
             project_vehicle_hours: mean(seeds.iter().map(|seed| seed.project.vehicle_hours)),
+            appraisal: None,
             iterations,
             digest: runner.digest(),
             warnings: of_demand.into_iter().chain(warnings.into_iter().flatten()).collect(),
@@ -290,6 +297,7 @@ fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
         ),
     };
     let sample = if sample > 0.0 { format!(", {sample:.1} for the sample") } else { String::new() };
+    let appraisal = record.appraisal.as_ref().map(Appraisal::lines).unwrap_or_default();
     let seeds = Vec::from_iter(record.seeds.iter().map(|seed| in_words(seed.vehicle_hours_saved)));
     format!(
         "The project `{project}` {verdict}\n  \
@@ -297,7 +305,7 @@ fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
          margin   {noise:.1} for noise, {drift:.1} for drift{sample}\n  \
          seeds    {}\n  \
          changes  {}\n  \
-         totals   {base_vehicle_hours:.1} vehicle-hours in the base, {project_vehicle_hours:.1} with the project\n  \
+         totals   {base_vehicle_hours:.1} vehicle-hours in the base, {project_vehicle_hours:.1} with the project{appraisal}\n  \
          work     {iterations} iterations of each case and seed, in {wall_s:.1} s\n  \
          digest   {digest}\n  \
          results  {}",

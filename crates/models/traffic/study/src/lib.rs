@@ -3,7 +3,9 @@
 //! Both are a [`Chain`] of runs. Neither keeps a state of its own to resume from: it is gone through again from
 //! its start, and the chain answers at once for the runs that have finished.
 
+mod appraisal;
 mod changed_links;
+mod changed_rules;
 mod comparison;
 mod counts;
 mod guessed_units;

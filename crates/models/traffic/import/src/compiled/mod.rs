@@ -48,10 +48,13 @@ enum Section {
     LinkIds,
     /// The user's other ids and coordinates, and then the zoning, compressed. Workers never read them.
     Labels,
-    /// The rules of the road, compressed. If there are any, they follow the listed sections, after their own length in 8 bytes.
+    /// The rules of the road, compressed. From here on, each section follows its own length in 8 bytes.
+    /// Earlier versions have none of them.
     Rules,
-    /// A byte for each trip, if there are several classes. It is the rest of the file.
+    /// A byte for each trip, if there are several classes.
     Classes,
+    /// For each trip, if they came from plans, the number of the link at whose end it starts.
+    DepartureLinks,
 }
 
 /// Those whose lengths the header lists.

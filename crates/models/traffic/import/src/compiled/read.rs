@@ -24,7 +24,7 @@ const DAMAGED: &str = "the file is damaged";
 
 #[derive(Clone)]
 pub struct Compiled {
-    sections: [Bytes; Section::Classes as usize + 1],
+    sections: [Bytes; Section::DepartureLinks as usize + 1],
 }
 
 impl Compiled {
@@ -50,11 +50,13 @@ impl Compiled {
             return None;
         }
         let mut sections = Vec::from(header.section_bytes.map(|bytes| file.split_to(bytes as usize)));
-        let rules_bytes = if file.is_empty() { 0 } else { file.try_get_u64_le().ok()? };
-        sections.push((rules_bytes <= file.len() as u64).then(|| file.split_to(rules_bytes as usize))?);
-        sections.push(file);
+        for _ in Section::Rules as usize..=Section::DepartureLinks as usize {
+            let bytes =
+                if header.version < VERSION && file.is_empty() { 0 } else { file.try_get_u64_le().ok()? };
+            sections.push((bytes <= file.len() as u64).then(|| file.split_to(bytes as usize))?);
+        }
         let compiled = Self { sections: sections.try_into().ok()? };
-        compiled.is_whole().then_some(compiled)
+        (file.is_empty() && compiled.is_whole()).then_some(compiled)
     }
 
     /// Whether the offsets rise through their sections, and both ends of each link agree on it.
@@ -204,6 +206,12 @@ impl Compiled {
     #[inline(always)]
     pub fn class_of(&self, trip: u32) -> ClassId {
         self.section(Section::Classes).get(trip as usize).copied().unwrap_or(0)
+    }
+
+    pub fn departure_link(&self, trip: u32) -> Option<LinkRecord> {
+        let is_listed = (trip as usize) < self.count::<u32>(Section::DepartureLinks);
+        let link = is_listed.then(|| self.record(Section::DepartureLinks, trip))?;
+        (link < self.links()).then(|| self.link(link))
     }
 
     pub fn link_ids(&self) -> Result<Vec<String>, &'static str> {

@@ -92,9 +92,10 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
         &compress(&link_ids),
         &compress(&(labels, demand.zoning.renumbered(&graph.lps))),
     ];
-    let packed = compress(&rules);
-    let trailer = [&(packed.len() as u64).to_le_bytes()[..], &packed, &classes];
-    Ok(seal(sections, if rules == Rules::default() { &[] } else { &trailer }))
+    let rules = if rules == Rules::default() { Vec::new() } else { compress(&rules) };
+    let departure_links =
+        Vec::from_iter(trips.iter().filter_map(|trip| Some(numbers[demand.departure_links[trip.leg?]])));
+    Ok(seal(sections, [&rules, &classes, cast_slice(&departure_links)]))
 }
 
 /// The roads under the numbers that the model uses.
@@ -199,8 +200,12 @@ fn compress(value: &impl Serialize) -> Vec<u8> {
     lz4_flex::compress_prepend_size(&postcard::to_stdvec(value).expect("writing to memory cannot fail"))
 }
 
-fn seal(sections: [&[u8]; SECTIONS], trailer: &[&[u8]]) -> Vec<u8> {
-    let body = [&sections, trailer].concat().concat();
+fn seal(sections: [&[u8]; SECTIONS], later: [&[u8]; 3]) -> Vec<u8> {
+    let mut body = sections.concat();
+    for section in later {
+        body.extend((section.len() as u64).to_le_bytes());
+        body.extend(section);
+    }
     let section_bytes = sections.map(|section| section.len() as u64);
     [bytes_of(&Header { magic: MAGIC, version: VERSION, checksum: xxh3_64(&body), section_bytes }), &body]
         .concat()

@@ -8,8 +8,9 @@ use tidewarp_model::hash::mix;
 use tidewarp_router::{ArcId, Landmarks, NEVER, Search, Start};
 use tidewarp_traffic::rules::{Ban, Classes, Hours, Variation};
 
+use super::Errand;
 use super::map::Map;
-use crate::demand::{Demand, Journey, Period, Target, Trip};
+use crate::demand::{Demand, Period, Target, Trip};
 use crate::roads::Roads;
 use crate::units::HOUR;
 
@@ -71,35 +72,45 @@ impl<'a> Lawful<'a> {
     /// Takes from trips the routes that came with them, if those break a ban. Returns how many did.
     pub fn forget_banned_routes(&self, demand: &mut Demand) -> usize {
         let map = self.patient.as_ref().unwrap_or(&self.open);
+        let mut trips = std::mem::take(&mut demand.trips);
         let is_banned = |trip: &&mut Trip| {
-            let start = self.start(trip.journey, trip.period);
+            let start = self.start(self.errand(trip, demand));
             let arcs = trip.route.iter().flat_map(|&route| &demand.routes[route]).map(|&link| map.arcs[link]);
             let clock = clock(map, start.depart, &[]);
             map.roadmap.cost_of(Start { caution_ms: 0, ..start }, arcs, clock).is_none()
         };
-        demand.trips.par_iter_mut().filter(is_banned).filter_map(|trip| trip.route.take()).count()
+        let banned = trips.par_iter_mut().filter(is_banned).filter_map(|trip| trip.route.take()).count();
+        demand.trips = trips;
+        banned
     }
 
-    /// What of a trip's period bears on its route.
-    pub fn period_of(&self, trip: &Trip) -> Period {
-        if self.changes.is_empty() { Period::MORNING } else { trip.period }
+    pub fn errand(&self, trip: &Trip, demand: &Demand) -> Errand {
+        let period = if self.changes.is_empty() { Period::MORNING } else { trip.period };
+        Errand {
+            journey: trip.journey,
+            period,
+            departure_link: trip.leg.map(|leg| demand.departure_links[leg]),
+        }
     }
 
     /// In order, found on all cores. `seconds` has each link's time in traffic.
-    pub fn routes(&self, seconds: &[f64], journeys: &[(Journey, Period)]) -> Vec<Option<Vec<usize>>> {
+    pub fn routes(&self, seconds: &[f64], errands: &[Errand]) -> Vec<Option<Vec<usize>>> {
         let delay_s = |link: usize| (seconds[link] - self.roads.links[link].empty_s()).min(LONGEST_DELAY_S);
         let delays_ms = Vec::from_iter(self.open.links.iter().map(|&link| (1000.0 * delay_s(link)) as u32));
-        let outset = |&place: &usize| (journeys[place].0.origin, journeys[place].0.class, journeys[place].1);
-        let mut order = Vec::from_iter(0..journeys.len());
+        let outset = |&place: &usize| {
+            let Errand { journey, period, departure_link } = errands[place];
+            (journey.origin, journey.class, period, departure_link)
+        };
+        let mut order = Vec::from_iter(0..errands.len());
         order.par_sort_by_key(outset);
         let of_group = |searches: &mut [Search; 2], group: &[usize]| {
-            let ([tree, search], (first, period)) = (searches, journeys[group[0]]);
-            let (start, is_many) = (self.start(first, period), group.len() >= JOURNEYS_WORTH_A_TREE);
+            let [tree, search] = searches;
+            let (start, is_many) = (self.start(errands[group[0]]), group.len() >= JOURNEYS_WORTH_A_TREE);
             if is_many {
                 self.open.roadmap.cheapest_to_all(tree, start, clock(&self.open, start.depart, &delays_ms));
             }
             Vec::from_iter(group.iter().map(|&place| {
-                let target = journeys[place].0.target;
+                let target = errands[place].journey.target;
                 let mut on = |map| self.route(map, search, (start, target), &delays_ms);
                 let open = match target {
                     Target::Node(node) if is_many => {
@@ -130,9 +141,14 @@ impl<'a> Lawful<'a> {
         Some(map.links_of(journey.route(search)).collect())
     }
 
-    fn start(&self, journey: Journey, Period { start, length }: Period) -> Start {
+    fn start(&self, Errand { journey, period: Period { start, length }, departure_link }: Errand) -> Start {
         let start = Start::new(journey.origin as u32, journey.class, (start + length / 2).into());
-        Start { caution_ms: start.caution_ms + length.min(SHORT_PERIOD_MS) / 2, ..start }
+        Start {
+            came_by: departure_link.map(|link| self.open.arcs[link]),
+            is_parked: true,
+            caution_ms: start.caution_ms + length.min(SHORT_PERIOD_MS) / 2,
+            ..start
+        }
     }
 }
 

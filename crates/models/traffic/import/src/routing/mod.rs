@@ -28,6 +28,20 @@ const MOST_TURNS_TO_CONTRACT: usize = 10_000;
 /// With fewer, the volumes would swing from round to round.
 const ORIGINS_IN_A_ROUND: u64 = 300;
 
+/// All that bears on a trip's route.
+#[derive(Clone, Copy, PartialEq)]
+struct Errand {
+    journey: Journey,
+    period: Period,
+    departure_link: Option<usize>,
+}
+
+impl Errand {
+    fn of(journey: Journey) -> Self {
+        Self { journey, period: Period::MORNING, departure_link: None }
+    }
+}
+
 /// How fastest paths are found. That depends only on the input, so that every machine finds the same.
 enum Method<'a> {
     Trees,
@@ -48,20 +62,14 @@ impl<'a> Method<'a> {
         Self::Hierarchy(Router::free_flow(roads).order())
     }
 
-    /// Trips that have the same can share a route.
-    fn errand(&self, trip: &Trip) -> (Journey, Period) {
-        (trip.journey, if let Self::Lawful(lawful) = self { lawful.period_of(trip) } else { Period::MORNING })
+    fn errand(&self, trip: &Trip, demand: &Demand) -> Errand {
+        if let Self::Lawful(lawful) = self { lawful.errand(trip, demand) } else { Errand::of(trip.journey) }
     }
 
     /// The errands are sorted.
-    fn routes(
-        &self,
-        roads: &Roads,
-        seconds: &[f64],
-        errands: &[(Journey, Period)],
-    ) -> Vec<Option<Vec<usize>>> {
+    fn routes(&self, roads: &Roads, seconds: &[f64], errands: &[Errand]) -> Vec<Option<Vec<usize>>> {
         let (times, journeys) =
-            (seconds.iter().copied(), || Vec::from_iter(errands.iter().map(|errand| errand.0)));
+            (seconds.iter().copied(), || Vec::from_iter(errands.iter().map(|errand| errand.journey)));
         match self {
             Self::Trees => Trees::new(roads, times).routes(&journeys()),
             Self::Hierarchy(order) => Router::new(roads, times, Some(order)).routes(&journeys()),
@@ -167,7 +175,7 @@ fn moving_in(round: u64, origins: &[&[usize]]) -> Vec<usize> {
 
 /// Puts trips, which are sorted by journey, on new routes, and frees the routes that nobody is left on.
 fn reroute(roads: &Roads, demand: &mut Demand, trips: &[usize], method: &Method, seconds: &[f64]) {
-    let errand = |trip: &usize| method.errand(&demand.trips[*trip]);
+    let errand = |trip: &usize| method.errand(&demand.trips[*trip], demand);
     let alike: Vec<&[usize]> = trips.chunk_by(|a, b| errand(a) == errand(b)).collect();
     let errands = Vec::from_iter(alike.iter().map(|trips| errand(&trips[0])));
     for (trips, links) in alike.into_iter().zip(method.routes(roads, seconds, &errands)) {
@@ -262,7 +270,7 @@ mod tests {
         let roads = random_roads(60, 170);
         let targets = || (0..60).map(Target::Node).chain((0..10).map(Target::Link));
         let journeys = Vec::from_iter((0..60).flat_map(|origin| {
-            targets().map(move |target| (Journey { origin, class: 0, target }, Period::MORNING))
+            targets().map(move |target| Errand::of(Journey { origin, class: 0, target }))
         }));
         let seconds = Vec::from_iter(roads.links.iter().map(Link::empty_s));
         let [trees, hierarchy] =

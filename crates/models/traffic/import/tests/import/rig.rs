@@ -164,7 +164,10 @@ impl Import {
             finished: finished == 1,
             route: routes[trip as usize].join(" "),
         };
-        let mut trips: Vec<Trip> = tables[0].as_chunks().0.iter().map(trip).collect();
+        let mut trips: Vec<Trip> = tables[0]
+            .chunks(model.spec().tables[0].width())
+            .map(|row| trip(row.first_chunk().unwrap()))
+            .collect();
         assert_eq!(trips.len(), self.summary.trips);
         trips.sort_by_key(|trip| (trip.depart, trip.arrive));
         trips

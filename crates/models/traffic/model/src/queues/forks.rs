@@ -8,11 +8,13 @@ use bytemuck::{Pod, Zeroable, cast};
 use tidewarp_model::ColumnKind::{U32, U64};
 use tidewarp_model::{LpSet, Table, Time};
 
-use super::constants::{Approach, IncidentList};
+use super::constants::{Approach, IncidentList, IncidentLists};
 use super::event::{Message, News, TRIP_ENDS, Vehicle, Waiting};
 use super::intersection::Intersection;
+use super::lanes::main_stop_line;
 use crate::incident::next_opening;
-use crate::{Incident, Network, Settings, Sight, WayLink};
+use crate::rules::Lights;
+use crate::{Network, Settings, Sight, WayLink};
 
 /// An intersection is blocked once its exits have kept so many vehicles from crossing.
 const BLOCKING_CROSSINGS: u64 = 5;
@@ -51,16 +53,17 @@ impl Post {
         network: &N,
         settings: &Settings,
         lps: &LpSet,
-        incident_lists: &mut Vec<Vec<Incident>>,
+        incident_lists: &mut IncidentLists,
     ) -> Vec<Self> {
         let mut posts = Vec::new();
         for way in network.ways(lps) {
             posts.resize_with(lps.len(), Self::default);
             if let Some(index) = lps.find(way.fork) {
-                let incidents = IncidentList::intern(network.incidents(&way.link), incident_lists);
-                posts[index]
-                    .ways
-                    .push((way, Approach::new(&way.link, incidents, settings, network.sample())));
+                let (link, lights) = network
+                    .rulebook()
+                    .map_or((way.link, Lights::NONE), |rulebook| main_stop_line(rulebook, &way.link));
+                let incidents = IncidentList::intern(network.incidents(&link), lights, incident_lists);
+                posts[index].ways.push((way, Approach::new(&link, incidents, settings, network.sample())));
             }
             if let Some(index) = lps.find(way.link.to) {
                 posts[index].watched.push(way);
@@ -133,6 +136,21 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     /// The exit and the route of a vehicle that has come to the head of its approach.
     #[inline(always)]
     pub fn reconsider(&mut self, approach: u16, exit: u16, vehicle: Vehicle<N::Route>) -> (u16, N::Route) {
+        if self.split(approach).is_some() {
+            (exit, vehicle.route)
+        } else {
+            self.choose_at_fork(approach, exit, vehicle)
+        }
+    }
+
+    /// Where a link has several lane groups, a driver chooses before joining one, and not again.
+    #[inline(always)]
+    pub fn choose_at_fork(
+        &mut self,
+        approach: u16,
+        exit: u16,
+        vehicle: Vehicle<N::Route>,
+    ) -> (u16, N::Route) {
         match self.fork() {
             Some(post) if exit != TRIP_ENDS => self.offer_turn(post, approach, exit, vehicle),
             _ => (exit, vehicle.route),
@@ -198,8 +216,11 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         let (way, road) = &post.ways[position];
         let clock: Clock = cast(self.lp.cells()[self.post_cell(post, 2 * position)]);
         let incidents = self.incidents(road.incidents);
-        let at_end = next_opening(incidents, time) + Time::from(road.free_flow_ms);
-        let crossing = road.next_crossing(incidents, at_end, clock.leaves as i64 - at_end as i64);
+        let (entered, rules) =
+            (next_opening(incidents, time), self.model.network.rulebook().map(|it| it.of(road.id)));
+        let at_end = entered
+            + Time::from(rules.map_or(road.free_flow_ms, |it| it.drive_ms(road.free_flow_ms, entered)));
+        let crossing = self.next_crossing(road, at_end, clock.leaves as i64 - at_end as i64);
         let next = post.ways.get(position + 1).filter(|(next, _)| next.way == way.way);
         next.map_or(crossing, |(_, next)| next_opening(self.incidents(next.incidents), crossing))
     }
@@ -224,7 +245,8 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
                     let headway_ms = road.headway_ms.saturating_add(if is_held { heard.held_ms } else { 0 });
                     time = time.max(heard.left + (Time::from(ahead) + 1) * Time::from(headway_ms));
                 }
-                leaves.push(time);
+                // Routes charge the mean wait for a plan's green to the turn.
+                leaves.push(time.saturating_sub(self.lights(road).mean_wait_ms(time).into()).max(ready));
             }
         }
         leaves
@@ -232,17 +254,27 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
 
     /// For a vehicle that is put on an exit at `time`.
     #[inline(always)]
-    pub fn advance_clocks(&mut self, exit: u16, mut time: Time) {
+    pub fn advance_clocks(&mut self, exit: u16, trip: u32, mut time: Time) {
         let Some(post) = self.fork() else { return };
+        let network = &self.model.network;
+        let size = network.rulebook().map_or(1.0, |rulebook| rulebook.class(network.class_of(trip)).size);
         for (position, (_, road)) in post.ways.iter().enumerate().filter(|(_, (way, _))| way.way == exit) {
             time = self.by_clock(post, position, time);
             let cell = self.post_cell(post, 2 * position);
             let Clock { leaves, sent } = cast(self.lp.cells()[cell]);
+            let size_ms = ((size - 1.0) * f64::from(road.headway_ms)) as i64;
             let saved_up_ms = self.model.network.sample().map_or(0, |sample| {
-                road.saved_up_ms(self.incidents(road.incidents), sample, time, leaves as i64 - time as i64)
+                self.for_sample(road, time).saved_up_ms(
+                    self.incidents(road.incidents),
+                    sample,
+                    time,
+                    leaves as i64 - time as i64,
+                )
             });
-            *self.lp.cell_mut(cell) =
-                cast(Clock { leaves: time.saturating_sub(saved_up_ms), sent: sent + 1 });
+            *self.lp.cell_mut(cell) = cast(Clock {
+                leaves: time.saturating_add_signed(size_ms).saturating_sub(saved_up_ms),
+                sent: sent + 1,
+            });
         }
     }
 
@@ -259,7 +291,8 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
             0
         };
         if let Some(post) = self.post()
-            && let Some(index) = post.watched.iter().position(|way| way.link.approach == approach)
+            && let Some(index) =
+                post.watched.iter().position(|way| way.link.approach == self.main_approach(approach))
         {
             self.send_news(post, index, [waited_ms, held_ms], time);
         }
@@ -270,8 +303,7 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         let (road, arrived) = (self.approach(approach), time.saturating_sub(waited_ms.into()));
         let last_exit =
             self.outflow(approach).last_exit_from(time) + i64::from(waited_ms) + self.surcharge_ms(approach);
-        let held_ms =
-            time.saturating_sub(road.next_crossing(self.incidents(road.incidents), arrived, last_exit));
+        let held_ms = time.saturating_sub(self.next_crossing(road, arrived, last_exit));
         if held_ms > 0 {
             self.sums_mut().lost_crossings += PARTS * held_ms / u64::from(road.headway_ms);
         }

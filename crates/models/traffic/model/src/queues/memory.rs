@@ -1,7 +1,7 @@
 //! What an intersection remembers. Its cells are an [`Outflow`] for each approach, then a [`Space`] for each
 //! exit, then a [`Head`] for each approach. Free-flowing traffic touches one each of the first two.
-//! A sample has a [`Backlog`] for each approach next, and then come the cells of choice at forks. If delays are written, the last
-//! is [`Sums`].
+//! With a sample or rules, a [`Backlog`] for each approach is next. Then come the cells of each class, and those of choice at
+//! forks. If delays are written, the last is [`Sums`].
 
 use bytemuck::{Pod, Zeroable};
 use tidewarp_model::Time;
@@ -86,6 +86,11 @@ impl Outflow {
         self.tally % (1 << Self::TRAVEL_BITS)
     }
 
+    pub fn add_tally(&mut self, other: Self) {
+        (self.tally, self.max_queue) =
+            (self.tally.wrapping_add(other.tally), self.max_queue.saturating_add(other.max_queue));
+    }
+
     pub fn begin_bin(&mut self) {
         (self.tally, self.max_queue) = (0, 0);
     }
@@ -139,7 +144,7 @@ pub struct Sums {
     pub lost_crossings: u64,
 }
 
-/// How long an approach of a sample has had its queue.
+/// What lengthens an approach's next headway: how long a sample has had its queue there, and vehicles' sizes.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub struct Backlog {
@@ -147,5 +152,7 @@ pub struct Backlog {
     pub long_waits: u32,
     /// Added to the next vehicle's headway. Once the queue is gone, it takes off all that was added.
     pub surcharge_ms: i32,
-    unused: [u32; 2],
+    /// Added too, for the size of the last vehicle.
+    pub size_ms: i32,
+    unused: u32,
 }

@@ -1,12 +1,18 @@
 //! The rules of the road that a network may have: classes, tolls, bans, penalties, variations and signal plans.
 
 mod class;
+mod edits;
 mod rulebook;
+mod signals;
+mod totals;
 
 pub use class::{Class, ClassId, Classes, VehicleKind};
+pub use edits::{Scoped, lift};
 pub use rulebook::{Entry, LinkRules, MONEY_PARTS, Rulebook};
 use serde::{Deserialize, Serialize};
+pub use signals::{LaneGroup, Lights};
 use tidewarp_model::Time;
+pub use totals::ClassTotals;
 
 const DAY_MS: u32 = 86_400_000;
 
@@ -162,7 +168,12 @@ impl Rules {
 
     /// Whether there are any besides the classes.
     pub fn bear_on_routes(&self) -> bool {
-        self.tolls.len() + self.bans.len() + self.penalties.len() + self.variations.len() > 0
+        self.tolls.len()
+            + self.bans.len()
+            + self.penalties.len()
+            + self.variations.len()
+            + self.signal_plans.len()
+            > 0
     }
 
     /// Whether a run could differ from one without them.
@@ -170,8 +181,17 @@ impl Rules {
         self.bear_on_routes() || self.classes.len() > 1 || self.classes.iter().any(|class| class.size != 1.0)
     }
 
-    /// Drops those that change nothing, so that they cost nothing.
-    pub fn drop_idle(&mut self) {
+    /// Drops those that change nothing, so that they cost nothing. A movement that is never green becomes a ban.
+    pub fn tidy(&mut self) {
+        for SignalPlan { hours, movements, .. } in &mut self.signal_plans {
+            movements.iter_mut().for_each(|movement| movement.greens.retain(|green| green.length_ms > 0));
+            for Movement { links, .. } in Vec::from_iter(movements.extract_if(.., |it| it.greens.is_empty()))
+            {
+                let ban = Ban { links: links.into(), classes: Classes::ALL, hours: *hours };
+                self.bans.extend(movements.iter().all(|other| other.links != links).then_some(ban));
+            }
+        }
+        self.signal_plans.retain(|plan| !plan.movements.is_empty());
         let present = self.classes_where(|_| true);
         let applies =
             |classes: Classes, hours: Hours| present.without(classes) != present && hours.from < hours.to;
@@ -191,12 +211,15 @@ impl Rules {
             .chain(self.variations.iter().map(|variation| variation.hours))
     }
 
-    /// The links of every ban and penalty.
+    /// The links of every ban, penalty and movement.
     pub fn turns(&self) -> impl Iterator<Item = &[u32]> {
         self.bans
             .iter()
             .map(|ban| &ban.links[..])
             .chain(self.penalties.iter().map(|penalty| &penalty.links[..]))
+            .chain(
+                self.signal_plans.iter().flat_map(|plan| &plan.movements).map(|movement| &movement.links[..]),
+            )
     }
 
     /// Whether their figures are in range, and they name only the links of a network that has so many.
@@ -210,7 +233,15 @@ impl Rules {
         let is_variation = |&Variation { link, capacity, speed, lanes, .. }: &Variation| {
             link < links && [capacity, speed, lanes].iter().all(is_amount)
         };
+        let is_movement = |Movement { lanes, greens, .. }: &Movement| {
+            lanes.is_none_or(|lanes| (0.01..=1000.0).contains(&lanes))
+                && greens.iter().map(|green| green.length_ms).min() > Some(0)
+        };
+        let is_plan = |plan: &SignalPlan| {
+            (1..=DAY_MS).contains(&plan.cycle_ms) && plan.movements.iter().all(is_movement)
+        };
         self.classes.len() <= Classes::MOST
+            && self.signal_plans.iter().all(is_plan)
             && self.classes.iter().all(is_class)
             && self.tolls.iter().all(|toll| toll.link < links && is_amount(&toll.price))
             && self.turns().all(|turn| turn.iter().max().is_some_and(|&link| link < links))

@@ -2,6 +2,7 @@
 
 use tidewarp_model::Time;
 
+use super::signals::{LaneGroup, lane_groups};
 use super::{Ban, Class, ClassId, Penalty, Rules, Toll, Variation};
 use crate::Incident;
 
@@ -13,6 +14,9 @@ pub struct Rulebook {
     rules: Rules,
     /// By link, where its part of each list begins; and then where the last one's ends.
     starts: Vec<[u32; 4]>,
+    /// By link, as far as any has a signal plan.
+    lane_groups: Vec<Vec<LaneGroup>>,
+    has_sizes: bool,
 }
 
 /// What the rules hold for a vehicle that enters a link.
@@ -54,11 +58,23 @@ impl Rulebook {
         if rules.classes.is_empty() {
             rules.classes.push(Class::named("car"));
         }
-        Self { rules, starts }
+        let has_sizes = rules.classes.iter().any(|class| class.size != 1.0);
+        Self { has_sizes, lane_groups: lane_groups(&rules.signal_plans), rules, starts }
     }
 
     pub fn rules(&self) -> &Rules {
         &self.rules
+    }
+
+    /// Whether any class is other than one car in size.
+    #[inline(always)]
+    pub fn has_sizes(&self) -> bool {
+        self.has_sizes
+    }
+
+    #[inline(always)]
+    pub fn has_variations(&self) -> bool {
+        !self.rules.variations.is_empty()
     }
 
     #[inline]
@@ -77,6 +93,19 @@ impl Rulebook {
             penalties: &rules.penalties[part(2)],
             variations: &rules.variations[part(3)],
         }
+    }
+
+    /// Those at a link's end, with the main one first. There are none without a signal plan.
+    #[inline]
+    pub fn lane_groups(&self, link: u32) -> &[LaneGroup] {
+        self.lane_groups.get(link as usize).map_or(&[], Vec::as_slice)
+    }
+
+    /// The mean wait of a lone vehicle for a turn's green.
+    #[inline]
+    pub fn signal_wait_ms(&self, [from, to]: [u32; 2], time: Time) -> u32 {
+        let group = self.lane_groups(from).iter().find(|group| group.exits.contains(&to));
+        group.map_or(0, |group| group.lights.mean_wait_ms(time))
     }
 
     /// For a vehicle that has just driven the links `behind`. A ban counts if it is in force within `caution_ms` of `time`.
@@ -113,6 +142,10 @@ impl Rulebook {
 }
 
 impl LinkRules<'_> {
+    pub fn is_empty(self) -> bool {
+        self.tolls.len() + self.bans.len() + self.penalties.len() + self.variations.len() == 0
+    }
+
     /// Its closures and changes of capacity.
     pub fn incidents(self) -> impl Iterator<Item = Incident> {
         let changing = self.variations.iter().filter(|variation| variation.capacity != 1.0);

@@ -6,6 +6,7 @@ mod mornings;
 mod output;
 mod refusals;
 mod roads;
+mod rules;
 mod samples;
 mod speculation;
 mod streets;

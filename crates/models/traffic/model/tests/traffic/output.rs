@@ -1,5 +1,7 @@
 //! A sequential run's tables as typed rows.
 
+use std::collections::HashMap;
+
 use tidewarp_model::Model;
 use tidewarp_traffic::{Network, Traffic};
 
@@ -42,17 +44,19 @@ pub struct Output {
     pub traversals: u64,
     pub trips_finished: u64,
     pub forced_releases: u64,
+    pub totals: HashMap<String, u64>,
 }
 
 impl Output {
     pub fn of<N: Network>(model: &Traffic<N>) -> Self {
         let (outcome, tables) = tidewarp_sequential::run(model).unwrap();
-        let [traversals, trips_finished, forced_releases] = outcome.totals[..].try_into().unwrap();
+        let [traversals, trips_finished, forced_releases] = outcome.totals[..3].try_into().unwrap();
         let mut output = Self {
             events_handled: outcome.events,
             traversals,
             trips_finished,
             forced_releases,
+            totals: model.spec().totals.into_iter().map(|total| total.name).zip(outcome.totals).collect(),
             ..Self::default()
         };
         for (table, words) in model.spec().tables.iter().zip(tables) {
@@ -64,7 +68,10 @@ impl Output {
 
     fn add(&mut self, table: &str, row: &[u64]) {
         match (table, row) {
-            ("trips", &[time, lp, trip, _, destination, depart, links, distance_m, delay_ms, finished]) => {
+            (
+                "trips",
+                &[time, lp, trip, _, destination, depart, links, distance_m, delay_ms, finished, ..],
+            ) => {
                 let finished = finished == 1;
                 self.trips.push(Trip {
                     time,

@@ -1,8 +1,10 @@
 //! A network that a test lays out by hand.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use tidewarp_model::{LpId, Scenario, ScenarioError, Setting, Time};
+use tidewarp_traffic::rules::{ClassId, Rulebook, Rules};
 use tidewarp_traffic::{Departure, Incident, Link, Network, RoadClass, Sample, Settings, Traffic};
 
 use crate::output::Output;
@@ -16,6 +18,8 @@ pub const STORAGE: u64 = 21;
 pub struct Roads {
     pub links: Vec<Link>,
     pub sample: Option<Sample>,
+    /// Trips take its classes in turn.
+    rulebook: Option<Arc<Rulebook>>,
     incidents: Vec<(u32, Incident)>,
     /// In order of time, each with its links.
     trips: Vec<(Time, Vec<u32>)>,
@@ -62,6 +66,11 @@ impl Roads {
         self.incidents.push((link, Incident { from: span.start, to: span.end, capacity }));
     }
 
+    pub fn set_rules(&mut self, rules: Rules) {
+        assert!(rules.are_sound(self.links.len() as u32));
+        self.rulebook = Some(Rulebook::new(rules).into());
+    }
+
     /// Two hours with every table, in which nobody is forced unless the overrides say so.
     pub fn run(&self, overrides: &[&str]) -> Output {
         let text = "model = 'traffic'\nseed = 0\nstart = '00:00'\nend = '02:00'\nqueues.stuck = '3h'\n\
@@ -94,6 +103,16 @@ impl Network for Roads {
         self.sample
     }
 
+    fn rulebook(&self) -> Option<&Arc<Rulebook>> {
+        self.rulebook.as_ref()
+    }
+
+    fn class_of(&self, trip: u32) -> ClassId {
+        self.rulebook
+            .as_ref()
+            .map_or(0, |rulebook| (trip as usize % rulebook.rules().classes.len()) as ClassId)
+    }
+
     fn location(&self, intersection: LpId) -> [f64; 2] {
         [intersection.into(), 0.0]
     }
@@ -107,7 +126,8 @@ impl Network for Roads {
     }
 
     fn incidents(&self, link: &Link) -> Vec<Incident> {
-        self.incidents.iter().filter(|(id, _)| *id == link.id).map(|(_, incident)| *incident).collect()
+        let own = self.incidents.iter().filter(|(id, _)| *id == link.id).map(|(_, incident)| *incident);
+        own.chain(self.rulebook.iter().flat_map(|rulebook| rulebook.of(link.id).incidents())).collect()
     }
 
     fn departure(&self, _: &(), origin: LpId, index: u32) -> Option<Departure<Self::Route>> {

@@ -1,4 +1,4 @@
-//! Skims: the time and distance of the fastest route between every two zones, leaving in the middle of each period.
+//! Skims: the time and distance of each class's cheapest route between every two zones, leaving in the middle of each period.
 //! Trips are spread evenly over the nodes of their zones, so these are means over the pairs of nodes that have a way.
 
 use std::collections::BTreeSet;
@@ -6,8 +6,9 @@ use std::fs::File;
 
 use anyhow::Result;
 use tidewarp::{Folder, LpId, Time};
-use tidewarp_assign::{Search, Start};
+use tidewarp_assign::{Reach, Search, Start};
 use tidewarp_results::Writer;
+use tidewarp_traffic::rules::ClassId;
 
 use super::last_loading::LastLoading;
 use super::omx::OmxFile;
@@ -17,8 +18,11 @@ use super::zones::{Zone, zones};
 /// Only so many are held at once, since a table between nodes has billions.
 const CELLS_AT_A_TIME: usize = 1 << 20;
 
-/// The seconds and the metres, unless there is no way.
-type Cell = Option<[f32; 2]>;
+/// The last two are written only if there are tolls.
+const MEASURES: [&str; 4] = ["time_s", "distance_m", "toll", "cost_s"];
+
+/// `None` if there is no way.
+type Cell = Option<[f32; MEASURES.len()]>;
 
 /// For each period that has one of these minutes, which count from the start.
 pub fn write_skims(
@@ -48,26 +52,47 @@ pub fn write_skims(
 
     let lookup = loading.roads.labels().and_then(|labels| labels.zoning.lookup.as_deref());
     let (omx, zones) = (OmxFile::create(folder, lookup, &numbers)?, &zones);
-    let matrices = |period: Time| {
-        let name = |measure| format!("{measure}_{:02}{:02}", period / 3_600_000, period / 60_000 % 60);
-        Ok((period, [omx.add(&name("time_s"))?, omx.add(&name("distance_m"))?]))
+    let classes = &loading.roads.rules.classes;
+    let has_tolls =
+        loading.router.graph.rules_for(0).is_some_and(|(rulebook, _)| !rulebook.rules().tolls.is_empty());
+    let measures = &MEASURES[..if has_tolls { 4 } else { 2 }];
+    let class_name = |class: ClassId| (classes.len() > 1).then(|| classes[usize::from(class)].name.as_str());
+    let matrices = |(period, class): (Time, ClassId)| {
+        let suffix = class_name(class).map_or(String::new(), |name| format!("_{}", name.replace('/', "%2F")));
+        let name =
+            |measure| format!("{measure}_{:02}{:02}{suffix}", period / 3_600_000, period / 60_000 % 60);
+        Ok((
+            period,
+            class,
+            measures.iter().map(|measure| omx.add(&name(measure))).collect::<Result<Vec<_>>>()?,
+        ))
     };
-    let periods = periods.into_iter().map(matrices).collect::<Result<Vec<_>>>()?;
-    let batches = periods.into_iter().flat_map(|(period, matrices)| {
+    let tables = periods
+        .into_iter()
+        .flat_map(|period| (0..classes.len() as ClassId).map(move |class| (period, class)));
+    let tables = tables.map(matrices).collect::<Result<Vec<_>>>()?;
+    let batches = tables.into_iter().flat_map(|(period, class, matrices)| {
         let blocks = zones.chunks(CELLS_AT_A_TIME.div_ceil(zones.len()));
-        let rows = blocks.flat_map(move |origins| skim(loading, origins, zones, period + period_ms / 2));
+        let rows =
+            blocks.flat_map(move |origins| skim(loading, origins, zones, class, period + period_ms / 2));
         zones.iter().zip(rows).zip(0..).map(move |((origin, row), number)| {
             for (measure, matrix) in matrices.iter().enumerate() {
                 matrix
                     .write_row(number, row.iter().map(|cell| cell.map_or(f32::NAN, |cell| cell[measure])))?;
             }
-            Ok(vec![
+            let mut columns = vec![
                 column("period_start", zones, |_| period as i64),
                 column("origin_zone", zones, |_| origin.id.as_str()),
                 column("destination_zone", zones, |zone| zone.id.as_str()),
-                column("time_s", &row, |cell| cell.map(|[time_s, _]| time_s)),
-                column("distance_m", &row, |cell| cell.map(|[_, distance_m]| distance_m)),
-            ])
+            ];
+            columns.extend(
+                measures
+                    .iter()
+                    .zip(0..)
+                    .map(|(name, place)| column(name, &row, |cell| cell.map(|cell| cell[place]))),
+            );
+            columns.extend(class_name(class).map(|name| column("class_name", zones, |_| name)));
+            Ok(columns)
         })
     });
     let draft = folder.place(format!("{}skims", Folder::DRAFT_PREFIX));
@@ -77,21 +102,27 @@ pub fn write_skims(
 }
 
 /// By origin and destination, found on all cores.
-fn skim(loading: &LastLoading, origins: &[Zone], zones: &[Zone], depart: Time) -> Vec<Vec<Cell>> {
+fn skim(
+    loading: &LastLoading,
+    origins: &[Zone],
+    zones: &[Zone],
+    class: ClassId,
+    depart: Time,
+) -> Vec<Vec<Cell>> {
     let row = |search: &mut Search, origin: &Zone| {
-        let mut sums = vec![([0.0; 2], 0_u32); zones.len()];
+        let mut sums = vec![([0.0; MEASURES.len()], 0_u32); zones.len()];
         for &from in &origin.intersections {
-            loading.router.cheapest_to_all(search, Start::new(from, 0, depart));
+            loading.router.cheapest_to_all(search, Start::new(from, class, depart));
             for (zone, (sums, ways)) in zones.iter().zip(&mut sums) {
                 // Trips within a zone are not driven.
                 let ends = if zone.id == origin.id { &[from][..] } else { &zone.intersections };
-                for way in ends.iter().filter_map(|&to| measure(loading, search, to)) {
+                for way in ends.iter().filter_map(|&to| measure(loading, search, class, to)) {
                     sums.iter_mut().zip(way).for_each(|(sum, figure)| *sum += f64::from(figure));
                     *ways += 1;
                 }
             }
         }
-        let mean = |(sums, ways): ([f64; 2], u32)| {
+        let mean = |(sums, ways): ([f64; MEASURES.len()], u32)| {
             (ways > 0).then(|| sums.map(|sum| (sum / f64::from(ways)) as f32))
         };
         sums.into_iter().map(mean).collect::<Vec<_>>()
@@ -111,7 +142,10 @@ fn skim(loading: &LastLoading, origins: &[Zone], zones: &[Zone], depart: Time) -
 }
 
 /// The way that a search found to an intersection.
-fn measure(loading: &LastLoading, search: &Search, to: LpId) -> Cell {
-    let time_s = search.elapsed_ms(to)? as f32 / 1000.0;
-    Some([time_s, search.route(to).into_iter().fold(0.0, |sum, arc| sum + loading.link(arc).length_m)])
+fn measure(loading: &LastLoading, search: &Search, class: ClassId, to: LpId) -> Cell {
+    let Reach { cost_ms, elapsed_ms } = search.reach(to)?;
+    let distance_m = search.route(to).into_iter().fold(0.0, |sum, arc| sum + loading.link(arc).length_m);
+    let toll = f64::from(cost_ms - elapsed_ms) / 3_600_000.0
+        * loading.roads.rules.classes[usize::from(class)].money_an_hour();
+    Some([elapsed_ms as f32 / 1000.0, distance_m, toll as f32, cost_ms as f32 / 1000.0])
 }

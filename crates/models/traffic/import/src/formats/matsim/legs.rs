@@ -259,6 +259,7 @@ impl<'a> Legs<'a> {
             leg: Some(self.demand.legs.len()),
         });
         self.demand.legs.push(leg);
+        self.demand.departure_links.push(first);
         Ok(travel)
     }
 

@@ -1,0 +1,141 @@
+//! Signal plans, as the lights that each approach's lanes see.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use tidewarp_model::Time;
+
+use super::{Green, Hours, Movement, SignalPlan};
+
+/// The movements of an approach that have the same lights all day. They share one queue.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct LaneGroup {
+    /// The links that it leads to.
+    pub exits: Vec<u32>,
+    /// The most that any of its movements was given.
+    pub lanes: Option<f64>,
+    pub lights: Lights,
+}
+
+/// Where the hours of two overlap, the shorter counts. Outside them all, it is always green.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Lights(Vec<Light>);
+
+#[derive(Clone, Debug, PartialEq)]
+struct Light {
+    hours: Hours,
+    cycle_ms: u32,
+    /// Where each begins and ends within a cycle that begins at midnight. The last may run on into the next.
+    reds: Vec<[u32; 2]>,
+    mean_wait_ms: u32,
+}
+
+/// By link, with the main group first: that with the most lanes, and then the most green.
+pub fn lane_groups(plans: &[SignalPlan]) -> Vec<Vec<LaneGroup>> {
+    let mut movements = BTreeMap::<[u32; 2], (Option<f64>, Lights)>::new();
+    let most = |one: Option<f64>, other: Option<f64>| one.into_iter().chain(other).reduce(f64::max);
+    for plan in plans {
+        let mut greens = BTreeMap::<_, Vec<Green>>::new();
+        for Movement { links, lanes, greens: own } in &plan.movements {
+            greens.entry(*links).or_default().extend(own);
+            let (known, _) = movements.entry(*links).or_default();
+            *known = most(*known, *lanes);
+        }
+        for (links, greens) in greens {
+            movements.entry(links).or_default().1.0.push(Light::new(plan, &greens));
+        }
+    }
+    let mut by_link: Vec<Vec<LaneGroup>> = Vec::new();
+    for ([from, to], (lanes, mut lights)) in movements {
+        lights.0.sort_by_key(|Light { hours, .. }| (hours.to.saturating_sub(hours.from), hours.from));
+        by_link.resize(from as usize + 1, Vec::new());
+        let groups = &mut by_link[from as usize];
+        match groups.iter_mut().find(|group| group.lights == lights) {
+            Some(group) => {
+                group.exits.push(to);
+                group.lanes = most(group.lanes, lanes);
+            }
+            None => groups.push(LaneGroup { exits: vec![to], lanes, lights }),
+        }
+    }
+    let rank = |LaneGroup { exits, lanes, lights }: &LaneGroup| {
+        Reverse((
+            lanes.map(f64::to_bits),
+            lights.green_share(lights.0[0].hours.from.into()).to_bits(),
+            exits.len(),
+        ))
+    };
+    by_link.iter_mut().for_each(|groups| groups.sort_by_key(rank));
+    by_link
+}
+
+impl Light {
+    fn new(&SignalPlan { hours, cycle_ms, offset_ms, .. }: &SignalPlan, greens: &[Green]) -> Self {
+        let span = |green: &Green| {
+            let start = (offset_ms % cycle_ms + green.start_ms % cycle_ms) % cycle_ms;
+            [start, start + green.length_ms.min(cycle_ms)]
+        };
+        let mut greens = Vec::from_iter(greens.iter().map(span));
+        greens.sort_unstable();
+        let (first, mut reds) = (greens[0][0], Vec::new());
+        let mut red_from = greens.iter().map(|[_, end]| end.saturating_sub(cycle_ms)).fold(first, u32::max);
+        for [start, end] in greens.into_iter().chain([[first + cycle_ms; 2]]) {
+            reds.extend((red_from < start).then_some([red_from, start]));
+            red_from = red_from.max(end);
+        }
+        let squares: u64 = reds.iter().map(|[from, to]| u64::from(to - from).pow(2)).sum();
+        Self { hours, cycle_ms, reds, mean_wait_ms: (squares / (2 * u64::from(cycle_ms))) as u32 }
+    }
+
+    fn wait_ms(&self, time: Time) -> u32 {
+        let phase = (time % Time::from(self.cycle_ms)) as u32;
+        let left_of = |&[from, to]: &[u32; 2]| {
+            [phase, phase + self.cycle_ms]
+                .into_iter()
+                .find(|phase| (from..to).contains(phase))
+                .map(|phase| to - phase)
+        };
+        self.reds.iter().find_map(left_of).unwrap_or(0)
+    }
+}
+
+impl Lights {
+    pub const NONE: &Self = &Self(Vec::new());
+
+    #[inline]
+    pub fn is_none(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    #[inline]
+    fn at(&self, time: Time) -> Option<&Light> {
+        self.0.iter().find(|light| light.hours.contains(time))
+    }
+
+    /// The first moment from `time` on at which it is not red.
+    pub fn next_green(&self, mut time: Time) -> Time {
+        loop {
+            let green = time + self.at(time).map_or(0, |light| Time::from(light.wait_ms(time)));
+            let changes = self.0.iter().flat_map(|light| [light.hours.from, light.hours.to]).map(Time::from);
+            match changes.filter(|&change| time < change && change <= green).min() {
+                Some(change) => time = change,
+                None => return green,
+            }
+        }
+    }
+
+    /// That of a lone vehicle which comes at a random moment of the cycle.
+    #[inline]
+    pub fn mean_wait_ms(&self, time: Time) -> u32 {
+        self.at(time).map_or(0, |light| light.mean_wait_ms)
+    }
+
+    /// In a cycle.
+    pub fn red_ms(&self, time: Time) -> u32 {
+        self.at(time).map_or(0, |light| light.reds.iter().map(|[from, to]| to - from).sum())
+    }
+
+    pub fn green_share(&self, time: Time) -> f64 {
+        self.at(time).map_or(1.0, |light| 1.0 - f64::from(self.red_ms(time)) / f64::from(light.cycle_ms))
+    }
+}

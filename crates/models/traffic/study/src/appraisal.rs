@@ -1,0 +1,118 @@
+//! A project's effect on each class, and in money. Tolls are a transfer: what drivers pay, the collector gains.
+
+use serde::{Deserialize, Serialize};
+use tidewarp_assign::Iteration;
+use tidewarp_traffic::rules::{Class, ClassTotals};
+
+use crate::comparison::Seed;
+use crate::interval::{Interval, mean};
+use crate::margins::{Difference, Estimate, later_half};
+
+const HOUR_MS: f64 = 3_600_000.0;
+
+/// Sums of money are in the tolls' unit, for the simulated period.
+#[derive(Serialize, Deserialize)]
+pub struct Appraisal {
+    /// What the time saved is worth. It is the drivers' benefit plus the gain in revenue.
+    pub net_benefit: Interval,
+    pub drivers_benefit: f64,
+    pub base_revenue: f64,
+    pub project_revenue: f64,
+    pub classes: Vec<ClassEffect>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ClassEffect {
+    pub name: String,
+    pub vot: f64,
+    pub base: ClassFigures,
+    pub project: ClassFigures,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ClassFigures {
+    pub trips: f64,
+    pub vehicle_hours: f64,
+    pub person_hours: f64,
+    pub tolls: f64,
+}
+
+impl Appraisal {
+    /// `None` if there is one class and nobody pays, so that vehicle-hours say it all.
+    pub fn of(seeds: &[Seed], classes: &[Class], expansion: f64) -> Option<Self> {
+        let effect = |class: &Class| {
+            let figures = |iterations: fn(&Seed) -> &[Iteration]| {
+                let averaged = || seeds.iter().flat_map(|seed| later_half(iterations(seed)));
+                let mean_of = |field: fn(ClassTotals) -> u64| {
+                    expansion
+                        * mean(
+                            averaged()
+                                .map(|it| field(totals(class, it)) as f64)
+                                .collect::<Vec<_>>()
+                                .into_iter(),
+                        )
+                };
+                let vehicle_hours = mean_of(|it| it.travel_ms) / HOUR_MS;
+                let (trips, tolls) = (mean_of(|it| it.trips_finished), mean_of(|it| it.toll_cents) / 100.0);
+                ClassFigures { trips, vehicle_hours, person_hours: class.occupancy * vehicle_hours, tolls }
+            };
+            let (base, project) =
+                (figures(|seed| &seed.base.iterations), figures(|seed| &seed.project.iterations));
+            ClassEffect { name: class.name.clone(), vot: class.money_an_hour(), base, project }
+        };
+        let effects = Vec::from_iter(classes.iter().map(effect));
+        let sum = |figure: fn(&ClassEffect) -> f64| effects.iter().map(figure).sum::<f64>();
+        let (base_revenue, project_revenue) = (sum(|it| it.base.tolls), sum(|it| it.project.tolls));
+        if classes.len() < 2 && base_revenue + project_revenue == 0.0 {
+            return None;
+        }
+
+        // The interval is that of vehicle-hours, with each class's weighed by its value of time.
+        let hours = sum(|it| it.base.vehicle_hours).max(f64::MIN_POSITIVE);
+        let mean_vot = sum(|it| it.vot * it.base.vehicle_hours) / hours;
+        let weighed = |iterations: &[Iteration]| {
+            Vec::from_iter(iterations.iter().map(|iteration| {
+                let worth = classes
+                    .iter()
+                    .map(|class| totals(class, iteration).travel_ms as f64 * class.money_an_hour());
+                Iteration { travel_ms: (worth.sum::<f64>() / mean_vot).round() as u64, ..iteration.clone() }
+            }))
+        };
+        let differences = |seed: &Seed| {
+            Difference::by_iteration(
+                &weighed(&seed.base.iterations),
+                &weighed(&seed.project.iterations),
+                expansion,
+            )
+        };
+        let estimate = Estimate::of(&Vec::from_iter(seeds.iter().map(differences)));
+        let margins = estimate.margins(expansion, hours / sum(|it| it.base.trips).max(1.0));
+        let Interval { mean, low, high } = margins.around(estimate.mean());
+        let net_benefit = Interval { mean: mean_vot * mean, low: mean_vot * low, high: mean_vot * high };
+        let drivers_benefit = net_benefit.mean - (project_revenue - base_revenue);
+        Some(Self { net_benefit, drivers_benefit, base_revenue, project_revenue, classes: effects })
+    }
+
+    /// For a comparison's closing report. Each begins with a line break.
+    pub fn lines(&self) -> String {
+        let Self { net_benefit: Interval { mean, low, high }, drivers_benefit, .. } = self;
+        let revenue = self.project_revenue - self.base_revenue;
+        let classes = self.classes.iter().map(|ClassEffect { name, vot, base, project }| {
+            format!(
+                "\n    {name}, at {vot} an hour: {:.1} → {:.1} vehicle-hours, {:.0} → {:.0} in tolls",
+                base.vehicle_hours, project.vehicle_hours, base.tolls, project.tolls
+            )
+        });
+        format!(
+            "\n  benefit  {mean:+.0} in money ({low:+.0} to {high:+.0}): {drivers_benefit:+.0} to drivers, {revenue:+.0} in revenue{}",
+            String::from_iter(classes)
+        )
+    }
+}
+
+/// A loading without rules has one class, and no totals but its own.
+fn totals(class: &Class, iteration: &Iteration) -> ClassTotals {
+    let &Iteration { trips, unfinished, travel_ms, .. } = iteration;
+    let of_all = ClassTotals { trips_finished: trips - unfinished, travel_ms, ..ClassTotals::default() };
+    ClassTotals::read(class, |name| iteration.loading.totals.get(name).copied()).unwrap_or(of_all)
+}

@@ -1,0 +1,168 @@
+//! A network while a project is applied to it, and the reading of the names in a project.
+
+use std::collections::{BTreeSet, HashSet};
+
+use tidewarp::{LpId, ScenarioError, Setting};
+use tidewarp_assign::{AddedNode, Changes, LinkChange};
+use tidewarp_import::find_links;
+use tidewarp_report::Roads;
+use tidewarp_traffic::Link;
+use tidewarp_traffic::rules::{Classes, Rules};
+
+use super::figures::{HOUR_MS, whole_ms};
+use crate::guessed_units::GuessedUnits;
+
+pub struct Editor<'a> {
+    pub roads: &'a Roads,
+    pub guessed: GuessedUnits,
+    /// Whether the user vouches for the lengths of added links, whatever the map says.
+    pub trusts_lengths: bool,
+    flow_factor: f64,
+    pub storage_factor: f64,
+    /// The network's and then the project's, before any change.
+    pub links: Vec<Link>,
+    pub added_nodes: Vec<AddedNode>,
+    pub changes: Changes,
+    /// All the network's, and the links whose own may have been changed.
+    rules: Rules,
+    ruled: BTreeSet<u32>,
+}
+
+impl<'a> Editor<'a> {
+    pub fn new(
+        roads: &'a Roads,
+        guessed: GuessedUnits,
+        trusts_lengths: bool,
+        [flow_factor, storage_factor]: [f64; 2],
+    ) -> Self {
+        let (links, rules) = (roads.links().collect(), roads.rules.clone());
+        let (added_nodes, changes, ruled) = Default::default();
+        Self {
+            roads,
+            guessed,
+            trusts_lengths,
+            flow_factor,
+            storage_factor,
+            links,
+            added_nodes,
+            changes,
+            rules,
+            ruled,
+        }
+    }
+
+    pub fn finish(mut self) -> Changes {
+        self.rules.retain(|link| self.ruled.contains(&link));
+        self.rules.tidy();
+        for (&link, change) in self.changes.iter_mut().filter(|(link, _)| self.ruled.contains(link)) {
+            change.rules = Some(self.rules.of_link(link).into());
+        }
+        self.changes
+    }
+
+    pub fn change(&mut self, link: &Link) -> &mut LinkChange {
+        self.changes.entry(link.id).or_insert_with(|| LinkChange::of(link))
+    }
+
+    /// The rules, in order to change those of this link.
+    pub fn rules_of(&mut self, link: &Link) -> &mut Rules {
+        self.change(link);
+        self.ruled.insert(link.id);
+        &mut self.rules
+    }
+
+    /// The lanes that a signal plan gives to a link's movements follow the link's own.
+    pub fn scale_stop_line(&mut self, link: &Link, factor: f64) {
+        let movements = self.rules.signal_plans.iter_mut().flat_map(|plan| &mut plan.movements);
+        for lanes in
+            movements.filter(|it| it.links[0] == link.id && factor != 1.0).filter_map(|it| it.lanes.as_mut())
+        {
+            *lanes = (*lanes * factor).clamp(0.1, 100.0);
+            self.ruled.insert(link.id);
+        }
+    }
+
+    pub fn link_id(&self, link: &Link) -> String {
+        let added = self.changes.get(&link.id).and_then(|change| change.added_as.clone());
+        added.unwrap_or_else(|| self.roads.link_id(link.id))
+    }
+
+    pub fn added_node(&self, intersection: LpId) -> Option<&AddedNode> {
+        self.added_nodes.get(intersection.checked_sub(self.roads.intersections)? as usize)
+    }
+
+    pub fn node_id(&self, intersection: LpId) -> String {
+        self.added_node(intersection)
+            .map_or_else(|| self.roads.intersection_name(intersection), |node| node.id.clone())
+    }
+
+    /// In the user's coordinates, which for a generated city are those of its map.
+    pub fn position(&self, intersection: LpId) -> Option<[f64; 2]> {
+        match self.added_node(intersection) {
+            Some(node) => Some(node.position),
+            None if self.roads.is_imported() => self.roads.position(intersection),
+            None => Some(self.roads.location(intersection)),
+        }
+    }
+
+    /// For each name in a list, one link or the two directions of a road.
+    pub fn roads_named(&self, list: &Setting) -> Result<Vec<Vec<Link>>, ScenarioError> {
+        let items = list.list()?;
+        if items.is_empty() {
+            return Err(list.error("expected a list of link ids"));
+        }
+        let names = items.iter().map(Setting::identifier).collect::<Result<Vec<_>, _>>()?;
+        let links = self.links.iter().map(|link| (*link, self.link_id(link), [link.from, link.to]));
+        let found = find_links(names.clone(), links, |lp| self.node_id(lp));
+        items
+            .iter()
+            .zip(names)
+            .map(|(item, name)| found[&name].clone().map_err(|bad| item.error(bad)))
+            .collect()
+    }
+
+    /// A table's `links`, each once.
+    pub fn links_of(&self, table: &Setting) -> Result<Vec<Link>, ScenarioError> {
+        let (list, mut seen) = (table.get("links"), HashSet::new());
+        let roads = self.roads_named(&list)?;
+        match roads.iter().position(|links| !links.iter().all(|link| seen.insert(link.id))) {
+            Some(place) => Err(list.list()?[place].error("this list names the link twice; expected it once")),
+            None => Ok(roads.concat()),
+        }
+    }
+
+    pub fn find_node(&self, id: &str) -> Option<LpId> {
+        (0..self.roads.intersections + self.added_nodes.len() as u32).find(|&lp| self.node_id(lp) == id)
+    }
+
+    pub fn node(&self, setting: &Setting) -> Result<LpId, ScenarioError> {
+        let id = setting.identifier()?;
+        self.find_node(&id).ok_or_else(|| setting.error(format!("no node has the id {id:?}")))
+    }
+
+    /// All of them if the list is left out.
+    pub fn classes(&self, list: Setting) -> Result<Classes, ScenarioError> {
+        let Some(list) = list.optional() else { return Ok(Classes::ALL) };
+        let class = |item: &Setting| {
+            let name = item.identifier()?;
+            let known = self.rules.classes.iter().position(|class| class.name.eq_ignore_ascii_case(&name));
+            known.map(|class| class as u8).ok_or_else(|| {
+                let names =
+                    Vec::from_iter(self.rules.classes.iter().map(|class| format!("{:?}", class.name)));
+                item.error(format!(
+                    "no trips are of the class {name:?}; expected one of {}",
+                    names.join(", ")
+                ))
+            })
+        };
+        match list.list()?.iter().map(class).collect::<Result<Classes, _>>()? {
+            Classes::NONE => Err(list.error("expected a list of classes")),
+            classes => Ok(classes),
+        }
+    }
+
+    /// For a capacity in vehicles an hour, of the whole population.
+    pub fn headway_ms(&self, capacity: f64) -> u32 {
+        whole_ms(HOUR_MS / (capacity * self.flow_factor))
+    }
+}

@@ -1,0 +1,107 @@
+//! `[[close]]`, `[[widen]]` and `[[change]]`.
+
+use std::ops::RangeInclusive;
+
+use tidewarp::{ScenarioError, Setting};
+use tidewarp_assign::LinkChange;
+use tidewarp_traffic::rules::{Hours, Variation};
+
+use super::editor::Editor;
+use super::figures::{CAPACITIES, SPEEDS, free_flow_ms, hours, one_of, speed, whole_ms};
+use crate::guessed_units::{OF_CAPACITIES, OF_SPEEDS};
+
+const FACTORS: RangeInclusive<f64> = 0.001..=1000.0;
+
+pub fn close(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
+    edit_links(editor, table, |_, link| {
+        link.closed = true;
+        Ok(())
+    })
+}
+
+pub fn widen(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
+    edit_links(editor, table, |_, link| {
+        let (setting, before) = (table.get("lanes").or(1), f64::from(link.lanes));
+        let lanes = before + setting.number(-100.0..=100.0)?;
+        if lanes <= 0.0 {
+            return Err(
+                setting.error(format!("a link has only {before} lanes; to take all away, use [[close]]"))
+            );
+        }
+        set_lanes(link, lanes);
+        Ok(())
+    })
+}
+
+pub fn change(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
+    let number = |key, range| table.get(key).optional().map(|setting| setting.number(range)).transpose();
+    let lanes = number("lanes", 0.5..=100.0)?;
+    let has_capacity = one_of(table, &[("capacity", ()), ("capacity_factor", ())])?.is_some();
+    let has_speed = one_of(table, &[SPEEDS[0], SPEEDS[1], ("speed_factor", 1.0)])?.is_some();
+    if lanes.is_none() && !has_capacity && !has_speed {
+        return Err(
+            table.error("expected speed_kph, speed_mph, speed_factor, capacity, capacity_factor or lanes")
+        );
+    }
+    edit_links(editor, table, |editor, link| {
+        lanes.into_iter().for_each(|lanes| set_lanes(link, lanes));
+        if let Some(capacity) = number("capacity", CAPACITIES)? {
+            editor.guessed.allow(&table.get("capacity"), OF_CAPACITIES)?;
+            link.headway_ms = editor.headway_ms(capacity);
+        }
+        if let Some(factor) = number("capacity_factor", FACTORS)? {
+            link.headway_ms = whole_ms(f64::from(link.headway_ms) / factor);
+        }
+        if let Some((setting, kph)) = speed(table)? {
+            editor.guessed.allow(&setting, OF_SPEEDS)?;
+            link.free_flow_ms = free_flow_ms(link.length_m.into(), kph);
+        }
+        if let Some(factor) = number("speed_factor", FACTORS)? {
+            link.free_flow_ms = whole_ms(f64::from(link.free_flow_ms) / factor);
+        }
+        Ok(())
+    })
+}
+
+fn set_lanes(link: &mut LinkChange, lanes: f64) {
+    let before = f64::from(link.lanes);
+    link.headway_ms = whole_ms(f64::from(link.headway_ms) * before / lanes);
+    link.storage = (f64::from(link.storage) * lanes / before) as u32;
+    link.lanes = lanes as f32;
+}
+
+/// Makes an edit to each of a table's links: for good, or else as a variation in the table's hours.
+fn edit_links(
+    editor: &mut Editor,
+    table: &Setting,
+    edit: impl Fn(&Editor, &mut LinkChange) -> Result<(), ScenarioError>,
+) -> Result<(), ScenarioError> {
+    let hours = hours(table)?;
+    for link in editor.links_of(table)? {
+        let usual = editor.change(&link).clone();
+        let mut edited = usual.clone();
+        edit(editor, &mut edited)?;
+        if hours == Hours::ALWAYS {
+            editor.scale_stop_line(&link, f64::from(edited.lanes) / f64::from(usual.lanes));
+            *editor.change(&link) = edited;
+            continue;
+        }
+        if edited.free_flow_ms < usual.free_flow_ms {
+            return Err(table.error(format!(
+                "this makes `{}` faster for some hours; give it its best speed all day, and lower that in the others",
+                editor.link_id(&link)
+            )));
+        }
+        editor.rules_of(&link).variations.push(Variation {
+            capacity: if edited.closed {
+                0.0
+            } else {
+                f64::from(usual.headway_ms) / f64::from(edited.headway_ms)
+            },
+            speed: f64::from(usual.free_flow_ms) / f64::from(edited.free_flow_ms),
+            lanes: f64::from(edited.lanes) / f64::from(usual.lanes),
+            ..Variation::of(link.id, hours)
+        });
+    }
+    Ok(())
+}

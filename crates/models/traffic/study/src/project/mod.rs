@@ -1,0 +1,113 @@
+//! A project file: changes to a network, in the user's own ids. `docs/reference/projects.md` describes it.
+
+mod additions;
+mod editor;
+mod figures;
+mod links;
+mod rules;
+mod signals;
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use editor::Editor;
+use serde::{Deserialize, Serialize};
+use tidewarp::{Scenario, ScenarioError, Setting};
+use tidewarp_assign::Changes;
+use tidewarp_import::Provenance;
+
+use crate::changed_links::{self, ChangedLink};
+use crate::guessed_units::GuessedUnits;
+use crate::names::{roads_of, sample_factors};
+use crate::study::left_out;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Project {
+    pub name: String,
+    pub changes: Changes,
+    #[serde(default)]
+    pub changed_links: Vec<ChangedLink>,
+    /// The import's guesses that the project confirms, and that its results therefore do not warn of.
+    #[serde(default)]
+    pub confirmed: Vec<String>,
+}
+
+type Edit = fn(&mut Editor, &Setting) -> Result<(), ScenarioError>;
+
+/// The kinds of table in the order in which they take effect, with their keys.
+const TABLES: [(&str, Edit, &str); 9] = [
+    ("node", additions::node, "id x y"),
+    (
+        "add",
+        additions::link,
+        "id from to length_m length_km length_ft length_mi speed_kph speed_mph lanes capacity two_way",
+    ),
+    ("close", links::close, "links from to"),
+    ("widen", links::widen, "links lanes from to"),
+    (
+        "change",
+        links::change,
+        "links lanes capacity capacity_factor speed_kph speed_mph speed_factor from to",
+    ),
+    ("toll", rules::toll, "links cordon price classes from to"),
+    ("restrict", rules::restrict, "links classes allow from to"),
+    ("ban", rules::ban, "links nodes classes penalty lift from to"),
+    ("signal", signals::signal, "node cycle offset greens remove from to"),
+];
+
+impl Project {
+    /// Reads a project for the network of a scenario.
+    pub fn read(path: &Path, scenario: &Scenario) -> Result<Self> {
+        let file = path.display().to_string();
+        let text =
+            std::fs::read_to_string(path).with_context(|| format!("{file}: cannot read the project"))?;
+        // It is read as a scenario is, for errors that name the line and what is allowed.
+        let source = Scenario { file, text: text.into(), ..Scenario::default() };
+        let (root, factors) = (source.root()?, sample_factors(scenario)?);
+        let name = root.get("name").optional().map(|name| name.text()).transpose()?;
+        let (confirm, guesses) = (root.get("confirm"), Provenance::of(scenario)?.caveats.guesses);
+        let (guessed, confirmed) = GuessedUnits::read(&confirm, guesses)?;
+        let trusts_lengths = confirm.get("lengths").or(false).flag()?;
+        // A wrong key is named first, since it is the cause of whatever else would seem to be missing.
+        let mut edits = Vec::new();
+        for (kind, edit, keys) in TABLES {
+            for table in root.get(kind).list()? {
+                keys.split(' ').for_each(|key| drop(table.get(key)));
+                edits.push((edit, table));
+            }
+        }
+        for signal in root.get("signal").list()? {
+            signal
+                .get("greens")
+                .list()?
+                .iter()
+                .for_each(|green| drop(signals::GREEN_KEYS.map(|key| green.get(key))));
+        }
+        root.refuse_unknown_keys()?;
+        if edits.is_empty() {
+            let kinds = TABLES.map(|(kind, ..)| format!("[[{kind}]]"));
+            return Err(root
+                .error(format!("it changes nothing; expected one of {}", kinds.join(", ")))
+                .into());
+        }
+        let roads = roads_of(scenario)?;
+        let mut editor = Editor::new(&roads, guessed, trusts_lengths, factors);
+        edits.iter().try_for_each(|(edit, table)| edit(&mut editor, table))?;
+        additions::refuse_lone_nodes(&editor, &root.get("node").list()?)?;
+        let changes = editor.finish();
+        let name = name.unwrap_or_else(|| path.file_stem().unwrap_or_default().to_string_lossy().into());
+        Ok(Self {
+            name,
+            changed_links: changed_links::describe(&changes, &roads, factors[0]),
+            changes,
+            confirmed,
+        })
+    }
+
+    /// What a comparison must say of the scenario's network and demand.
+    pub(crate) fn warnings(&self, scenario: &Scenario) -> Vec<String> {
+        let mut provenance = Provenance::of(scenario).unwrap_or_default();
+        provenance.caveats.guesses.retain(|guess| !self.confirmed.contains(&guess.text));
+        [provenance.warnings(), left_out(scenario)].concat()
+    }
+}

@@ -1,0 +1,143 @@
+//! `[[toll]]`, `[[restrict]]` and `[[ban]]`. Each replaces what held before for its links, classes and hours.
+
+use tidewarp::{LpId, ScenarioError, Setting};
+use tidewarp_traffic::Link;
+use tidewarp_traffic::rules::{Ban, Classes, Penalty, Toll, lift};
+
+use super::editor::Editor;
+use super::figures::{hours, one_of, short_ms};
+
+/// Real ones have up to four or five.
+const MOST_LINKS_IN_A_TURN: usize = 12;
+
+pub fn toll(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
+    let links = match one_of(table, &[("links", false), ("cordon", true)])? {
+        Some((cordon, true)) => links_into(editor, &cordon)?,
+        _ => editor.links_of(table)?,
+    };
+    let (classes, hours) = (editor.classes(table.get("classes"))?, hours(table)?);
+    let price = table.get("price").number(0.0..=1e9)?;
+    for link in links {
+        let tolls = &mut editor.rules_of(&link).tolls;
+        lift(tolls, |toll| toll.link == link.id, classes, hours);
+        tolls.push(Toll { link: link.id, classes, hours, price });
+    }
+    Ok(())
+}
+
+pub fn restrict(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
+    let (settled, classes) = match one_of(table, &[("classes", false), ("allow", true)])? {
+        Some((allowed, true)) => (Classes::ALL, Classes::ALL.without(editor.classes(allowed)?)),
+        Some((barred, false)) => editor.classes(barred).map(|classes| (classes, classes))?,
+        None => {
+            return Err(
+                table.error("expected `classes` that may not use the links, or the only ones to `allow`")
+            );
+        }
+    };
+    let hours = hours(table)?;
+    for link in editor.links_of(table)? {
+        let bans = &mut editor.rules_of(&link).bans;
+        lift(bans, |ban| ban.links == [link.id], settled, hours);
+        bans.push(Ban { links: vec![link.id], classes, hours });
+    }
+    Ok(())
+}
+
+pub fn ban(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
+    let (turns, classes, hours) =
+        (turns(editor, table)?, editor.classes(table.get("classes"))?, hours(table)?);
+    one_of(table, &[("penalty", ()), ("lift", ())])?;
+    let (penalty, is_lifted) = (table.get("penalty").optional(), table.get("lift").or(false).flag()?);
+    for turn in turns {
+        let links = Vec::from_iter(turn.iter().map(|link| link.id));
+        let rules = editor.rules_of(&turn[turn.len() - 1]);
+        if is_lifted
+            && !rules.bans.iter().any(|it| it.links == links)
+            && !rules.penalties.iter().any(|it| links == it.links)
+        {
+            return Err(table.get("lift").error("this turn has no ban and no penalty to lift"));
+        }
+        lift(&mut rules.bans, |ban| ban.links == links, classes, hours);
+        lift(&mut rules.penalties, |penalty| links == penalty.links, classes, hours);
+        if let Some(penalty) = &penalty {
+            let links = links.try_into().or(Err(penalty.error("only a turn of two links can have one")))?;
+            rules.penalties.push(Penalty { links, classes, hours, ms: short_ms(penalty)? });
+        } else if !is_lifted {
+            rules.bans.push(Ban { links, classes, hours });
+        }
+    }
+    Ok(())
+}
+
+/// Several only where parallel links join its nodes.
+fn turns(editor: &Editor, table: &Setting) -> Result<Vec<Vec<Link>>, ScenarioError> {
+    let expected =
+        "expected the turn's `links` in the order in which they are driven, two or more; or else its `nodes`";
+    let (list, by_nodes) =
+        one_of(table, &[("links", false), ("nodes", true)])?.ok_or_else(|| table.error(expected))?;
+    let steps = if by_nodes {
+        let nodes = list.list()?.iter().map(|node| editor.node(node)).collect::<Result<Vec<_>, _>>()?;
+        let between = |ends: &[LpId]| {
+            let links =
+                Vec::from_iter(editor.links.iter().copied().filter(|link| [link.from, link.to] == ends));
+            let [from, to] = [ends[0], ends[1]].map(|end| editor.node_id(end));
+            (!links.is_empty())
+                .then_some(links)
+                .ok_or_else(|| list.error(format!("no link leads from {from:?} to {to:?}")))
+        };
+        nodes.windows(2).map(between).collect::<Result<_, _>>()?
+    } else {
+        editor.roads_named(&list)?
+    };
+    if !(2..=MOST_LINKS_IN_A_TURN).contains(&steps.len()) {
+        return Err(list.error(expected));
+    }
+    let mut turns = Vec::from_iter(steps[0].iter().map(|&link| vec![link]));
+    for pair in steps.windows(2) {
+        let longer = |turn: &Vec<Link>| {
+            let onward = pair[1].iter().filter(|next| next.from == turn[turn.len() - 1].to);
+            Vec::from_iter(onward.map(|&next| [&turn[..], &[next]].concat()))
+        };
+        turns = turns.iter().flat_map(longer).collect();
+        if turns.is_empty() {
+            let [one, next] = [&pair[0][0], &pair[1][0]].map(|link| editor.link_id(link));
+            return Err(list.error(format!("{one:?} does not lead to {next:?}; {expected}")));
+        }
+    }
+    if turns.iter().any(|turn| turn[0].from != turns[0][0].from) {
+        return Err(list
+            .error("these links can be driven in this order from either end; expected the turn's `nodes`"));
+    }
+    Ok(turns)
+}
+
+/// The links that enter an area, which is given by its nodes or by its corners.
+fn links_into(editor: &Editor, cordon: &Setting) -> Result<Vec<Link>, ScenarioError> {
+    let (mut nodes, mut corners) = (Vec::new(), Vec::new());
+    for item in cordon.list()? {
+        match item.tuple() {
+            Ok([x, y]) => corners.push([x.number(-1e15..=1e15)?, y.number(-1e15..=1e15)?]),
+            Err(_) => nodes.push(editor.node(&item)?),
+        }
+    }
+    let is_inside =
+        |lp| nodes.contains(&lp) || editor.position(lp).is_some_and(|point| encloses(&corners, point));
+    let links = Vec::from_iter(
+        editor.links.iter().copied().filter(|link| is_inside(link.to) && !is_inside(link.from)),
+    );
+    if links.is_empty() {
+        return Err(
+            cordon.error("no link enters it; expected the ids of the nodes inside, or its corners as [x, y]")
+        );
+    }
+    Ok(links)
+}
+
+/// A ray from a point inside crosses an odd number of sides.
+fn encloses(corners: &[[f64; 2]], [x, y]: [f64; 2]) -> bool {
+    let crosses = |(one, next): &(&[f64; 2], &[f64; 2])| {
+        (one[1] > y) != (next[1] > y) && x < one[0] + (y - one[1]) / (next[1] - one[1]) * (next[0] - one[0])
+    };
+    corners.iter().zip(corners.iter().cycle().skip(1)).filter(crosses).count() % 2 == 1
+}
