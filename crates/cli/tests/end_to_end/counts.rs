@@ -20,6 +20,7 @@ fn a_count_is_set_against_its_own_direction() {
     for (counts, expected) in [
         ("link_id,count\nmain,1\n", &[1000.0][..]),
         ("link_id,from_node_id,to_node_id,count\nmain,1,2,1\nmain,2,1,1\n", &[900.0, 100.0]),
+        ("link_id,approach,lane,count\nmain,EB,1,1\nmain,EB,2,1\nmain,WB,1,1\n", &[900.0, 100.0]),
         ("A,B,Volume\n2,1,1\n", &[100.0]),
         ("A,B,dir,count\n1,2,AB,1\n1,2,BA,1\n1,2,Two-way,1\n", &[900.0, 100.0, 1000.0]),
         ("link_id,direction,count\nmain,WB,1\nmain,Eastbound,1\nmain,both,1\n", &[100.0, 900.0, 1000.0]),
@@ -36,6 +37,17 @@ fn a_count_is_set_against_its_own_direction() {
             page["counts"]["counts"].as_array().unwrap().iter().map(|it| it["modelled"].as_f64().unwrap());
         assert_eq!(Vec::from_iter(modelled), expected, "{counts}");
     }
+}
+
+#[test]
+fn lanes_are_added_up_and_a_rate_is_for_its_period() {
+    let rig = study();
+    rig.write(
+        "study/counts.csv",
+        "link_id,lane,from,to,flow (veh/h)\nmain,1,07:00,07:15,400\nmain,2,07:00,07:15,800\n",
+    );
+    rig.ok("report study");
+    assert_eq!(rig.page("study")["counts"]["counts"][0]["counted"], 300.0);
 }
 
 #[test]

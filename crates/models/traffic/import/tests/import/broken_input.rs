@@ -117,9 +117,36 @@ fn mangled_files_are_refused_or_give_a_scenario_that_runs() {
         (ring, "plans.xml"),
         (old_ring, "plans.xml"),
     ];
+    mangle(&cases, 4000);
+}
+
+#[test]
+fn so_are_mangled_rules_and_lists_of_trips() {
+    fn files() -> Files {
+        crate::gmns_signals::signalled()
+            .with("demand.csv", "o,d,depart,mode\nA,D,7:00,car\nA,D,7,truck\nA,B,9-10,walk\n")
+            .with("square.csv", ";A;D\nA;0;1,5\nD;0;0\n")
+            .with(
+                "settings.yml",
+                crate::gmns_dialects::path4gmns("- {file_name: square.csv, period: PM, agent_type: w}"),
+            )
+            .with("link_tod.csv", "link_id,time_day,lanes,toll,free_speed\nbridge,11111111_0700_0900,2,1,9\n")
+            .with("signal_coordination.csv", "timing_plan_id,coord_phase,offset\nday,2,7\n")
+            .with("use_definition.csv", "use,pce,mode_id\ntruck,2,t\n")
+            .with("zone.csv", "zone_id,boundary\nA,\"POLYGON ((-1 -1,1 -1,0 1,-1 -1))\"\n")
+    }
+    let names = "demand.csv square.csv settings.yml link_tod.csv movement.csv signal_timing_plan.csv \
+                 signal_timing_phase.csv signal_coordination.csv use_definition.csv zone.csv";
+    mangle(&Vec::from_iter(names.split(' ').map(|name| (files as fn() -> Files, name))), 1500);
+}
+
+/// Some files, and the name of the one to change.
+type Case<'a> = (fn() -> Files, &'a str);
+
+fn mangle(cases: &[Case], seeds: u64) {
     let splinters = ["", "0", "-", "e300", "e-300", "\n", "\"", ",", " ", "<", "\u{0}", "é", "99"];
     let mut accepted = 0;
-    for seed in 0..4000 {
+    for seed in 0..seeds {
         let draw = |salt: u64, limit: usize| (mix(mix(seed) + salt) % limit as u64) as usize;
         let (files, name) = cases[draw(0, cases.len())];
         let mut contents = files().contents(name).to_vec();
@@ -133,7 +160,10 @@ fn mangled_files_are_refused_or_give_a_scenario_that_runs() {
             accepted += 1;
         }
     }
-    assert!((400..3600).contains(&accepted), "both outcomes should be common, but {accepted} were accepted");
+    assert!(
+        (seeds / 10..seeds * 9 / 10).contains(&accepted),
+        "both outcomes should be common, but {accepted} were accepted"
+    );
 }
 
 #[test]

@@ -41,7 +41,9 @@ fn each_class_keeps_to_the_links_that_allow_it() {
     let grouped =
         |uses| bridge("allowed_uses", uses).with("demand.csv", FOUR_CLASSES).with("use_group.csv", groups);
     assert_eq!([ways(&grouped("auto"), &[]), ways(&grouped("car"), &[])], ["bbbb", "bbbr"]);
-    assert_eq!(ways(&bridge("allowed_uses", "hov"), &[]), "r");
+    for (heading, field) in [("allowed_uses", "hov"), ("facility_type", "HOV"), ("link_type_name", "tram")] {
+        assert_eq!(ways(&bridge(heading, field), &[]), "r");
+    }
 
     let typed = || bridge("link_type", "4").with("demand.csv", FOUR_CLASSES);
     let by_period = "demand_periods:\n- {period: AM, time_period: 0700_0800}\nlink_types:\n- {link_type: 4, allowed_uses_p1: hov}";

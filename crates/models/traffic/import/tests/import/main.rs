@@ -9,6 +9,7 @@ mod demand_tables;
 mod gmns;
 mod gmns_dialects;
 mod gmns_rules;
+mod gmns_signals;
 mod gravity;
 mod matsim;
 mod matsim_configs;

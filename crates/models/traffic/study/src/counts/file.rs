@@ -1,11 +1,13 @@
 //! The rows of a file of counts, in the user's ids.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::path::Path;
 
 use tidewarp::Time;
 use tidewarp_import::{Column, Errors, InputError, Located, Place, Table, parse_span};
+
+use super::HOUR_MS;
 
 const COUNTS: [&str; 9] =
     ["count", "counts", "volume", "obs_volume", "observed", "count_volume", "vehicles", "flow", "vol"];
@@ -15,6 +17,9 @@ const ENDS: [&[&str]; 2] = [
     &["to_node_id", "to_node", "end_node_id", "end_node", "b_node", "b", "j_node", "term_node"],
 ];
 const DIRECTIONS: [&str; 5] = ["direction", "dir", "travel_direction", "travel_dir", "bound"];
+/// These are directions under any heading.
+const BOUNDS: [&str; 8] = ["nb", "sb", "eb", "wb", "northbound", "southbound", "eastbound", "westbound"];
+const HOURLY: [&str; 4] = ["/h", "/hr", "hour", "vph"];
 const CLASSES: [&str; 8] =
     ["class", "vehicle_class", "veh_class", "vehicle_type", "veh_type", "mode", "mode_type", "agent_type"];
 const EVERY_CLASS: [&str; 5] = ["all", "any", "total", "all vehicles", "vehicles"];
@@ -33,6 +38,7 @@ pub struct Row {
     /// The nodes that the counted vehicles drove from and to.
     pub ends: [Option<String>; 2],
     pub direction: Option<String>,
+    lane: Option<String>,
     pub period: Option<Range<Time>>,
     pub vehicles: f64,
     /// What the columns hold that were not read.
@@ -53,7 +59,8 @@ pub fn read(file: &Path, text: &[u8], errors: &mut Errors) -> Result<Vec<Row>, I
         table.headings().position(|heading| words.contains(&bare(heading).as_str()))
     });
     let span = table.column(&["time_period", "period", "interval", "time"]).filter(|_| from.is_none());
-    let known = [link, count, ends[0], ends[1], direction, class, to, span];
+    let lane = table.column(&["lane", "lane_id", "lane_num", "lane_number"]);
+    let known = [lane, link, count, ends[0], ends[1], direction, class, to, span];
     let others = Vec::from_iter((0..table.headings().count()).filter(|&at| !known.contains(&Some(at))));
 
     let mut rows = Vec::new();
@@ -66,13 +73,22 @@ pub fn read(file: &Path, text: &[u8], errors: &mut Errors) -> Result<Vec<Row>, I
             return Err(row.wrong(class, fix));
         }
         let id = |column| row.id(column).map(String::from);
+        let period = period(row, [from, to], span)?;
+        let is_hourly =
+            row.unit(count).is_some_and(|unit| HOURLY.iter().any(|ending| unit.ends_with(ending)));
+        let hours =
+            period.as_ref().filter(|_| is_hourly).map(|it| it.end.abs_diff(it.start) as f64 / HOUR_MS);
+        let is_bound = |&at: &usize| {
+            row.text(Some(at)).is_some_and(|text| BOUNDS.contains(&text.to_lowercase().as_str()))
+        };
         rows.push(Row {
             place: row.place(),
             link_id: id(link),
             ends: ends.map(id),
-            direction: id(direction),
-            period: period(row, [from, to], span)?,
-            vehicles,
+            direction: id(direction.or(others.iter().copied().find(is_bound))),
+            lane: id(lane),
+            period,
+            vehicles: vehicles * hours.unwrap_or(1.0),
             others: others.iter().map(|&at| id(Some(at)).unwrap_or_default()).collect(),
         });
         Ok(())
@@ -90,7 +106,30 @@ pub fn read(file: &Path, text: &[u8], errors: &mut Errors) -> Result<Vec<Row>, I
             return Err(table.heading_place().error(problem, "give that as the columns from and to"));
         }
     }
-    Ok(rows)
+    Ok(with_lanes_added(rows))
+}
+
+/// Rows that differ only in their lane make one count. One for all lanes stays as it is.
+fn with_lanes_added(rows: Vec<Row>) -> Vec<Row> {
+    let (mut counts, mut sums) = (Vec::<Row>::new(), HashMap::<_, Vec<(usize, HashSet<String>)>>::new());
+    for row in rows {
+        if let Some(lane) =
+            row.lane.clone().filter(|lane| !EVERY_CLASS.contains(&lane.to_lowercase().as_str()))
+        {
+            let site = (row.link_id.clone(), row.ends.clone(), row.direction.clone(), row.period.clone());
+            let sums = sums.entry(site).or_default();
+            // A lane that comes again was counted on another day.
+            if let Some(at) =
+                sums.iter_mut().find_map(|(at, lanes)| lanes.insert(lane.clone()).then_some(*at))
+            {
+                counts[at].vehicles += row.vehicles;
+                continue;
+            }
+            sums.push((counts.len(), HashSet::from([lane])));
+        }
+        counts.push(row);
+    }
+    counts
 }
 
 fn period(row: &Table, [from, to]: [Column; 2], span: Column) -> Result<Option<Range<Time>>, InputError> {

@@ -17,10 +17,10 @@ pub fn fits(table: &Table) -> bool {
     let headings = Vec::from_iter(table.headings());
     let zones = Vec::from_iter(headings[1..].iter().filter(|it| !it.is_empty() && !is_total(it)));
     let corner = headings[0].split('_').next().unwrap_or_default();
-    // Zones may be lettered, and then D comes with C.
+    // Zones may be lettered, and then D comes with C, or with no heading for origins.
+    let are_lettered = headings.contains(&"c") || !headings.iter().any(|heading| ORIGINS.contains(heading));
     let names_destinations = |heading: &&&str| {
-        DESTINATIONS.iter().any(|name| same_name(heading, name))
-            && (heading.len() > 1 || !headings.contains(&"c"))
+        DESTINATIONS.iter().any(|name| same_name(heading, name)) && (heading.len() > 1 || !are_lettered)
     };
     zones.len() > 1
         && (zones.iter().all(|zone| zone.starts_with(|c: char| c.is_ascii_digit()))

@@ -18,6 +18,15 @@ const ANY_TRUCK: [&str; 6] = ["truck", "trucks", "trk", "hgv", "freight", "lorry
 /// AequilibraE's modes, unless a project defines more: car, transit, walk and bicycle.
 const USUAL_LETTERS: &str = "ctwb";
 
+const USES_BY_TYPE: [(&str, &str); 3] = [
+    (
+        "none",
+        "rail light_rail tram subway footway footpath sidewalk crosswalk pedestrian steps cycleway bikeway",
+    ),
+    ("bus", "busway"),
+    ("hov", "hov"),
+];
+
 #[derive(Default)]
 pub struct Uses {
     pub modes: Modes,
@@ -73,6 +82,16 @@ impl Uses {
         self.classes = if classes.is_empty() { vec![car.clone()] } else { classes.into() };
         let mut lists = BTreeMap::<String, Vec<&mut LinkRow>>::new();
         for row in rows {
+            let is_its_type =
+                |(_, types): &&(&str, &str)| types.split(' ').any(|it| row.types.iter().any(|own| own == it));
+            if let Some(&(uses, _)) = USES_BY_TYPE.iter().filter(|_| row.uses.is_empty()).find(is_its_type) {
+                notes.tally(
+                    Kind::Guess,
+                    "links with no allowed_uses, given those that their type implies",
+                    row,
+                );
+                row.uses = uses.into();
+            }
             lists.entry(row.uses.clone()).or_default().push(row);
         }
         self.settle_auto(&lists, notes);

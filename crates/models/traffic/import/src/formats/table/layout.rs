@@ -21,7 +21,7 @@ pub struct Heading {
 
 impl Heading {
     fn new(label: &str) -> Self {
-        let lower = label.to_lowercase();
+        let lower = label.trim().to_lowercase();
         let (name, unit) = lower.split_once(['(', '[']).unwrap_or((&lower, ""));
         let words = name.split(|c: char| !c.is_alphanumeric() && c != '+').filter(|word| !word.is_empty());
         Self { label: label.trim().into(), name: Vec::from_iter(words).join("_"), unit: plain_unit(unit) }

@@ -41,9 +41,14 @@ fn on_24_hours(text: &str) -> Option<Time> {
     }
 }
 
-/// Reads `0700_0800`, `7:00 AM - 8:00 AM` and the like. A night runs on into the next day.
+/// Reads `0700_0800`, `7-8`, `7:00 AM - 8:00 AM` and the like. A night runs on into the next day.
 pub fn parse_span(text: &str) -> Option<Range<Time>> {
     let (from, to) = text.split_once(['_', '-', '–']).or_else(|| text.split_once(" to "))?;
+    if let [Ok(start), Ok(end @ ..=30)] = [from, to].map(|hour| hour.trim().parse::<Time>())
+        && to.trim().len() < 3
+    {
+        return (start < end).then(|| start * HOUR..end * HOUR);
+    }
     let (start, end) = (parse_time_of_day(from)?, parse_time_of_day(to)?);
     Some(start..if end < start { end + 24 * HOUR } else { end })
 }
