@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use super::{Check, Sample};
 use crate::caveats::Unit;
 use crate::notes::Notes;
-use crate::options::CapacityPer;
+use crate::options::{CapacityPer, Format, Options};
 use crate::problem::{Place, Result};
 use crate::roads::{Curve, LANE_CAPACITY, Roads};
 
@@ -19,7 +19,7 @@ const LARGEST_MEDIAN: f64 = 9000.0;
 /// Sixteen lanes. A few links that have more may be mistakes, but one in fifty is a freeway with the capacity of a day.
 const WIDEST_ROAD: f64 = 29_000.0;
 /// A sketch of fewer links may well give them capacities that are meant never to bind.
-const FEW_LINKS: usize = 20;
+const FEW_LINKS: usize = 30;
 const SCALE_FIX: &str = "find out what unit the capacities are in, and give the --capacity-scale that makes them \
                          vehicles an hour";
 
@@ -130,7 +130,7 @@ fn vast_roads(roads: &Roads) -> usize {
         .count()
 }
 
-pub fn check(roads: &Roads, scale: Option<f64>, place: Place, notes: &mut Notes) -> Result<()> {
+pub fn check(roads: &Roads, options: &Options, place: Place, notes: &mut Notes) -> Result<()> {
     let Some(capacities) = Sample::of(roads.without_connectors().map(|link| link.capacity)) else {
         return Ok(());
     };
@@ -139,6 +139,10 @@ pub fn check(roads: &Roads, scale: Option<f64>, place: Place, notes: &mut Notes)
     if median < LEAST_MEDIAN {
         return notes.doubt(Check::Capacities, place.error(problem, SCALE_FIX));
     }
+    // The other formats state the time that a capacity is for.
+    if !matches!(options.format, Format::Gmns | Format::Tntp) {
+        return Ok(());
+    }
     let vast = vast_roads(roads);
     if median > LARGEST_MEDIAN || (median > MOST_FOR_A_LANE && 50 * vast >= capacities.len()) {
         let problem = format!("{problem}, and {vast} carry over {WIDEST_ROAD}");
@@ -146,7 +150,7 @@ pub fn check(roads: &Roads, scale: Option<f64>, place: Place, notes: &mut Notes)
             let fix =
                 format!("{SCALE_FIX}: for those of a day, that is the peak hour's share, often 0.08 to 0.1");
             return notes.doubt(Check::Capacities, place.error(problem, fix));
-        } else if scale.is_none() {
+        } else if options.capacity_scale.is_none() {
             notes.guess_unit(
                 Unit::CapacityScale,
                 "1",

@@ -75,7 +75,7 @@ pub fn read(options: &Options, notes: &mut Notes) -> Result<Dataset> {
         Format::Gmns | Format::Tntp => capacity::repair(&mut roads, scale, notes),
     }
     speed::check(&roads, options.format, place.clone(), notes)?;
-    capacity::check(&roads, scale, place, notes)?;
+    capacity::check(&roads, options, place, notes)?;
     if roads.crs.is_none() && roads.in_degrees() {
         notes.remark("the coordinates look like longitudes and latitudes, so the CRS is EPSG:4326 (--crs)");
         roads.crs = standard_crs("4326");

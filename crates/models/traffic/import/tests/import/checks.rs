@@ -94,6 +94,8 @@ fn a_days_capacities_are_refused() {
         assert!(fix_of(&files).contains("--capacity-scale"));
         assert!(!files.import(&["--capacity-scale", "0.1"]).has_note("median road"));
     }
+    let for_a_minute = crate::matsim::ring().edit("network.xml", "12:00:00", "00:01:00");
+    assert!(!for_a_minute.import(&[]).has_note("median road"));
 }
 
 #[test]
