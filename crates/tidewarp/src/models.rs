@@ -4,7 +4,9 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use clap::Parser;
+use tidewarp_checkpoint::Manifest;
 use tidewarp_kernel::{Catalog, Simulation};
+use tidewarp_legacy::rules;
 use tidewarp_model::{Model, ModelSpec, ModelVersion, Scenario, ScenarioError};
 use tidewarp_results::{Folder, Summary};
 use tidewarp_sequential::{Fault, Oracle, Sequential};
@@ -17,11 +19,12 @@ use crate::hooks::{Commands, Hooks, NoCommands, NoHooks};
 use crate::request::{Request, another_scenario};
 
 /// A program's models. A scenario goes to the first that accepts it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Models {
     known: Vec<Known>,
 }
 
+#[derive(Clone)]
 struct Known {
     name: &'static str,
     accepts: fn(&Scenario) -> bool,
@@ -78,6 +81,23 @@ impl Models {
                 ModelVersion::Noted((known.version)(&scenario).map_err(Exit::BadInput.mark())?);
         }
         Ok(scenario)
+    }
+
+    /// The version of its model that a run on agents follows. A scenario that is wrong is left for its model to refuse.
+    pub(crate) fn rules_of(&self, scenario: &Scenario, precedent: Option<&Manifest>) -> ModelVersion {
+        let version = |scenario| self.with_version(scenario).ok().map(|it| it.model_version);
+        let usual = match (precedent.map(|it| it.model_version), scenario.model_version) {
+            (Some(noted @ ModelVersion::Noted(_)), _) | (_, noted @ ModelVersion::Noted(_)) => return noted,
+            (_, asked) => version(scenario.clone()).unwrap_or(asked),
+        };
+        let earlier = self.hooks(scenario).earlier_rules(scenario).into_iter().filter_map(|rules| {
+            version(Scenario { overrides: [&scenario.overrides[..], &[rules]].concat(), ..scenario.clone() })
+        });
+        let has_made = |saved, model_version| {
+            let Ok(model) = self.build(&Scenario { model_version, ..scenario.clone() }) else { return false };
+            model.start_sequential().is_ok_and(|mut run| rules::leads_to(saved, &model.spec(), &mut *run))
+        };
+        precedent.map_or(usual, |saved| rules::by_trial(usual, earlier, |version| has_made(saved, version)))
     }
 
     /// Checks a scenario, and builds its model.

@@ -215,9 +215,8 @@ fn first_edition_on_workers() -> Rig {
 fn an_earlier_builds_run_on_workers_is_recomputed_by_its_own_rules_and_keeps_its_scenario() {
     let rig = first_edition_on_workers();
     let scenario = rig.json("out/run.json")["scenario"].take();
-    rig.start("resume out").exits_with(3).says("a different build");
+    assert!(!rig.start("resume out").exits_with(0).stderr.contains("sequentially"));
     assert_eq!(rig.json("out/run.json")["scenario"], scenario);
-    rig.ok("resume out --recompute");
     assert_eq!(rig.summary("out").digest, "56889e84c77903ca");
 
     fs::remove_file(&rig.parts("out", "link_delays")[0]).unwrap();

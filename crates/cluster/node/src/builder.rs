@@ -3,14 +3,16 @@
 use std::io::{self, BufReader, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
+use tidewarp_checkpoint::Manifest;
 use tidewarp_format::SCENARIO;
 use tidewarp_kernel::Catalog;
-use tidewarp_model::Scenario;
+use tidewarp_model::{ModelVersion, Scenario};
 use tidewarp_protocol::ModelInfo;
 
 use crate::transport::framing::{self, HEADER_BYTES, LARGEST_FRAME};
@@ -36,15 +38,20 @@ pub(crate) struct Order {
     pub budget_bytes: u64,
     /// With its text and its files emptied. If there is none, the saved piece follows instead.
     pub outline: Option<Scenario>,
+    pub precedent: Option<Arc<Manifest>>,
 }
 
 /// Builds one model for the agent that started this process. Standard input is a socket to the agent.
-pub fn run_builder(catalog: Catalog) -> anyhow::Result<()> {
+/// `rules_of` says which version of the model a run follows.
+pub fn run_builder(
+    catalog: Catalog,
+    rules_of: impl Fn(&Scenario, Option<&Manifest>) -> ModelVersion,
+) -> anyhow::Result<()> {
     let mut agent = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     agent.peer_addr().map_err(|_| anyhow!("only an agent can start a builder"))?;
     rustix::thread::set_name(c"tidewarp-build").ok();
-    let Order { limits, budget_bytes, outline } = framing::decode(&receive(&mut agent)?)?;
-    let scenario = match outline {
+    let Order { limits, budget_bytes, outline, precedent } = framing::decode(&receive(&mut agent)?)?;
+    let mut scenario = match outline {
         Some(outline) => fill_in(outline, &mut agent)?,
         None => SCENARIO.decode_from(BufReader::new(&agent))?,
     };
@@ -63,6 +70,7 @@ pub fn run_builder(catalog: Catalog) -> anyhow::Result<()> {
         let Rlimit { current, maximum } = getrlimit(resource);
         setrlimit(resource, Rlimit { current: Some(limit.min(current.unwrap_or(u64::MAX))), maximum })?;
     }
+    scenario.model_version = rules_of(&scenario, precedent.as_deref());
     Ok(agent.write_all(&framing::encode(&ModelInfo::build(&scenario, &catalog, budget_bytes)))?)
 }
 

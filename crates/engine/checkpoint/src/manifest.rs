@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewarp_format::tolerant;
-use tidewarp_model::{ModelSpec, TileId, Time};
+use tidewarp_model::{ModelSpec, ModelVersion, TileId, Time};
 use tidewarp_rows::RowDigest;
 
 use crate::{
@@ -24,7 +24,13 @@ pub struct Manifest {
     /// See [`Manifest::cut_under`]. It is kept for the opening manifests that restate a checkpoint.
     #[serde(default)]
     pub restated_from: Option<Lineage>,
-    /// A hash of the program, since only the same program can read the state.
+    /// The rules that the run follows, whatever its scenario says.
+    #[serde(default = "ModelVersion::unnoted")]
+    pub model_version: ModelVersion,
+    /// Any build whose model has the same can load the state.
+    #[serde(default)]
+    pub state_version: Option<u64>,
+    /// A hash of the program, which alone can load state that has no version.
     pub build: u64,
     pub scenario: PieceRef,
     pub spec: ModelSpec,
@@ -152,7 +158,7 @@ impl Manifest {
     pub fn updated_by(&self, offered: Self) -> Option<Self> {
         let (earlier, later) = if offered.gvt < self.gvt { (&offered, self) } else { (self, &offered) };
         let has_all_parts = earlier.parts.iter().zip(&later.parts).all(|(few, many)| few.len() <= many.len());
-        if self.spec != offered.spec || !self.agrees_with(&offered) || !has_all_parts {
+        if !self.spec.has_output_of(&offered.spec) || !self.agrees_with(&offered) || !has_all_parts {
             return None;
         }
         if offered.gvt >= self.gvt {

@@ -53,7 +53,7 @@ pub enum StopReason {
     MissingManifest { absent: Absent },
     #[error("the run failed again and again, last because {last}{absent}")]
     RepeatedFailures { last: String, absent: Absent },
-    #[error("a different build saved this run; resume it with that, or with --recompute")]
+    #[error("a different build saved this run; `resume` computes it again up to there, and goes on")]
     OtherBuild,
     #[error("the results that were computed again differ from those that were saved")]
     RecomputationDiffers,

@@ -25,8 +25,12 @@ pub use batch::Batch;
 pub use codec::Garbled;
 pub use cut::{Cut, CutSums, Fault};
 pub use stint::{Allowance, Clock};
+use tidewarp_model::hash::mix;
 use tidewarp_model::{Model, ModelSpec, Scenario, ScenarioError, TileId, Time};
 use tidewarp_model::{TileGeometry, TileLoad, WorkerId};
+
+/// Raise it whenever a saved tile is encoded otherwise.
+const STATE_VERSION: u64 = 1;
 
 /// Finds the model for a scenario, among those built into the program.
 pub type Catalog = Arc<dyn Fn(&Scenario) -> Result<Arc<dyn Simulation>, ScenarioError> + Send + Sync>;
@@ -37,6 +41,8 @@ pub trait Simulation: Send + Sync {
     fn map(&self) -> TileGeometry;
     /// What an LP takes before it has any cells, queues or events.
     fn least_bytes_of_an_lp(&self) -> u64;
+    /// Stands for all that the bytes of a saved tile depend on, if the model has a [`Model::STATE_VERSION`].
+    fn state_version(&self) -> Option<u64>;
     /// A kernel with no tiles yet. `owners` gives the worker of every tile.
     fn kernel(self: Arc<Self>, worker: WorkerId, owners: Vec<WorkerId>) -> Box<dyn Kernel>;
 }
@@ -52,6 +58,14 @@ impl<M: Model> Simulation for M {
 
     fn least_bytes_of_an_lp(&self) -> u64 {
         (size_of::<M::State>() + size_of::<Vec<M::Item>>()) as u64
+    }
+
+    fn state_version(&self) -> Option<u64> {
+        // The sizes catch most changes for which nobody raised the number.
+        let sizes =
+            [size_of::<M::State>(), size_of::<M::Event>(), size_of::<M::Cell>(), size_of::<M::Item>()];
+        let declared = STATE_VERSION << 32 | u64::from(M::STATE_VERSION?);
+        Some(sizes.into_iter().fold(mix(declared), |hash, size| mix(hash ^ size as u64)))
     }
 
     fn kernel(self: Arc<Self>, worker: WorkerId, owners: Vec<WorkerId>) -> Box<dyn Kernel> {

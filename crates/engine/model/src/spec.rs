@@ -52,6 +52,11 @@ impl ModelSpec {
         (lps / 256).max(1).ilog2().min(6)
     }
 
+    /// Whether the two can describe one run. Its tiles and its pace are each build's own choice.
+    pub fn has_output_of(&self, other: &Self) -> bool {
+        (self.start, self.end, &self.tables) == (other.start, other.end, &other.tables)
+    }
+
     /// Says what is wrong, if no engine could run it.
     pub fn check(&self) -> Result<(), ScenarioError> {
         let Self { start, end, tile_bits, lps, own_tiles, .. } = *self;

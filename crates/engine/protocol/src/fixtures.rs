@@ -45,6 +45,8 @@ pub fn manifest(epoch_number: u32, gvt: Time) -> Manifest {
         submitted_at_ms: 0,
         saved_under: Vec::new(),
         restated_from: None,
+        model_version: Default::default(),
+        state_version: None,
         build: BUILD,
         scenario: piece(PieceKind::Scenario),
         spec: ModelSpec::new(1, 0..END, 1),

@@ -276,6 +276,7 @@ pub enum Broadcast {
 pub struct Work {
     /// Every member has it on its disk, or is being sent it.
     pub scenario: PieceId,
+    pub model_version: tidewarp_model::ModelVersion,
     pub settings: Settings,
     pub gvt: Time,
     pub workers_per_machine: Vec<u32>,

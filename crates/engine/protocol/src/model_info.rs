@@ -1,12 +1,13 @@
 //! What the coordinator needs to know of a model. This is the only place where a model's own code is run for an agent.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::{Absent, HistoryId, Parcel, PieceId, PieceKind, StopReason};
+use tidewarp_checkpoint::{Absent, HistoryId, Manifest, Parcel, PieceId, PieceKind, StopReason};
 use tidewarp_format::{SCENARIO, Unreadable};
 use tidewarp_kernel::Catalog;
-use tidewarp_model::{ModelSpec, Scenario, TileGeometry};
+use tidewarp_model::{ModelSpec, ModelVersion, Scenario, TileGeometry};
 
 /// What a tile costs the coordinator: its geometry, its owner, its load, and its place in the manifest.
 const BYTES_FOR_A_TILE: u64 = 256;
@@ -56,11 +57,15 @@ pub struct ModelOrder {
     pub budget_bytes: u64,
     /// Whether the scenario came from the disks, and not from a client.
     pub is_saved: bool,
+    /// What shows best which rules the run has followed, if it has any checkpoint.
+    pub precedent: Option<Arc<Manifest>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ModelInfo {
     pub spec: ModelSpec,
+    pub model_version: ModelVersion,
+    pub state_version: Option<u64>,
     pub map: TileGeometry,
     pub least_bytes_of_an_lp: u64,
 }
@@ -82,7 +87,13 @@ impl ModelInfo {
                     budget_bytes >> 20
                 )));
             }
-            Ok(Self { spec, map: simulation.map(), least_bytes_of_an_lp: simulation.least_bytes_of_an_lp() })
+            Ok(Self {
+                spec,
+                model_version: scenario.model_version,
+                state_version: simulation.state_version(),
+                map: simulation.map(),
+                least_bytes_of_an_lp: simulation.least_bytes_of_an_lp(),
+            })
         };
         catch_unwind(AssertUnwindSafe(build)).unwrap_or_else(|panic| {
             let text =
@@ -100,8 +111,6 @@ impl ModelInfo {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use super::*;
 
     #[test]

@@ -98,7 +98,11 @@ impl<C: Commands> CommandLine<C> {
             Command::Report(options) => report::report::<C>(&options, &models),
             Command::Completions(options) => completions::completions(&options, Self::command()),
             Command::Agent(options) => tidewarp_node::run_agent(options, models.into_catalog(None)),
-            Command::Builder => tidewarp_node::run_builder(models.into_catalog(None)),
+            Command::Builder => {
+                tidewarp_node::run_builder(models.clone().into_catalog(None), |scenario, precedent| {
+                    models.rules_of(scenario, precedent)
+                })
+            }
             Command::Worker => tidewarp_node::run_worker(|url, credentials| {
                 models.into_catalog(Some(OwnAgent::at(url, credentials)))
             }),

@@ -173,11 +173,11 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
             .reason
             .as_ref()
             .is_some_and(|it| it.starts_with(&StopReason::RecomputationDiffers.to_string()));
-        if !(differs && options.recompute && models.has_earlier_rules(&request.scenario)) {
+        if !(differs && models.has_earlier_rules(&request.scenario)) {
             return Ok(summary);
         }
         note(format_args!(
-            "The workers know only this build's rules. Trying those of earlier builds, sequentially."
+            "The agents could not tell which rules the run had. Trying those of earlier builds, sequentially."
         ));
         simulate(&*models.build_for(&mut request.scenario, Some(&summary))?, Some(&summary))
     };

@@ -35,6 +35,8 @@ pub fn manifest(sequence: u32, gvt: Time, parts: &[u64]) -> Manifest {
         submitted_at_ms: 0,
         saved_under: Vec::new(),
         restated_from: None,
+        model_version: Default::default(),
+        state_version: None,
         cancellation: None,
         cancels: Default::default(),
         state: Vec::new(),

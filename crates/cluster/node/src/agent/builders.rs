@@ -200,7 +200,14 @@ fn spawn() -> io::Result<(tokio::process::Child, UnixStream)> {
 }
 
 async fn converse(socket: &mut UnixStream, order: &ModelOrder, limits: Limits) -> io::Result<Built> {
-    let start = |outline| framing::encode(&Order { limits, budget_bytes: order.budget_bytes, outline });
+    let start = |outline| {
+        framing::encode(&Order {
+            limits,
+            budget_bytes: order.budget_bytes,
+            outline,
+            precedent: order.precedent.clone(),
+        })
+    };
     let Scenario { model, model_version, file, text, overrides, files, .. } = match &order.scenario {
         HeldScenario::Submitted(scenario) => scenario,
         HeldScenario::Saved(_, piece) => {

@@ -144,7 +144,7 @@ impl LocalWorkers {
                 epoch: self.epoch,
                 worker,
                 slot: worker - self.workers.start,
-                scenario: Scenario::default(),
+                scenario: Scenario { model_version: self.work.model_version, ..Scenario::default() },
                 settings: settings.clone(),
                 gvt: *gvt,
                 machines: self.machines.clone(),

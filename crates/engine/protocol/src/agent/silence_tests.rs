@@ -23,6 +23,7 @@ fn complaint(
 ) -> (String, Duration) {
     let (tree, outbox) = (Tree::new(["a".into()].into(), [vec![0]].into()), &mut Outbox::new("a".into()));
     let work = Work {
+        model_version: Default::default(),
         scenario: manifest(1, 0).scenario.id,
         settings: Settings { worker_timeout, ..Settings::default() },
         gvt: 0,

@@ -330,6 +330,7 @@ mod tests {
         let (mut manifest, machine) = (manifest(1, 0), Address::from("a"));
         manifest.settings.worker_timeout = Duration::from_secs(2);
         let work = Work {
+            model_version: Default::default(),
             scenario: manifest.scenario.id,
             settings: manifest.settings.clone(),
             gvt: 0,

@@ -262,6 +262,7 @@ mod tests {
     fn gvt_does_not_pass_work_that_was_undone_while_it_was_held_back() {
         let (start, now) = (manifest(1, 0), Duration::ZERO);
         let work = Work {
+            model_version: Default::default(),
             scenario: start.scenario.id,
             settings: start.settings,
             gvt: 0,

@@ -364,6 +364,7 @@ mod tests {
     fn traced_run() -> Telemetry {
         let (mut telemetry, manifest) = (Telemetry::default(), manifest(1, 0));
         let work = Work {
+            model_version: Default::default(),
             scenario: manifest.scenario.id,
             settings: Settings { trace: true, ..Settings::default() },
             gvt: 0,

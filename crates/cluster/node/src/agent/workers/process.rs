@@ -93,7 +93,8 @@ impl WorkerProcess {
     ) -> io::Result<Option<String>> {
         let (epoch, worker) = (assignment.epoch, assignment.worker);
         let Opened { outline, text, files } = scenario.open(&self.agent.spool).await?;
-        assignment.scenario = outline.clone();
+        assignment.scenario =
+            Scenario { model_version: assignment.scenario.model_version, ..outline.clone() };
         let mut process = self.pool.take(assignment.settings.memory).await?;
         let listed = process.child.id().map(|pid| self.agent.worker_pids.list(pid, epoch, worker));
         let (mut socket, theirs) = UnixStream::pair()?;

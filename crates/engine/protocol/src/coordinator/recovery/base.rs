@@ -12,13 +12,15 @@ use tidewarp_checkpoint::{
 use tidewarp_model::Time;
 
 use crate::coordinator::context::EpochEnd;
-use crate::{Entry, Standing};
+use crate::{Entry, ModelInfo, Standing};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Goal {
     /// A submission, which enters the record with this standing.
     Begin(Standing),
     GoOn,
+    /// To go on, from the model's start if nothing is missing but this build cannot load the state.
+    Resume,
     /// To go on, from the model's start if there is nothing better.
     Recompute,
     /// To restore copies and record the outcome, with no workers.
@@ -54,6 +56,24 @@ pub enum NoBase {
     MissingManifest,
     MissingPieces(Vec<PieceRef>),
     OtherBuild,
+}
+
+/// Who would load the state, which is the model's raw memory.
+#[derive(Clone, Copy)]
+pub struct Loader<'a> {
+    pub build: u64,
+    /// No work starts until it has been built, and the base is then chosen again.
+    pub model: Option<&'a ModelInfo>,
+}
+
+impl Loader<'_> {
+    fn may_load(self, saved: &Manifest) -> bool {
+        match saved.state_version {
+            _ if saved.state.is_empty() => true,
+            None => saved.build == self.build,
+            version => self.model.is_none_or(|it| it.state_version == version && it.spec == saved.spec),
+        }
+    }
 }
 
 /// The checkpoints that were found, by the part that each can play.
@@ -96,14 +116,13 @@ pub fn choose(
     entry: Option<&Entry>,
     manifests: &[Arc<Manifest>],
     is_held: impl Fn(&PieceId) -> bool,
-    build: u64,
+    loader: Loader,
 ) -> Result<Base, NoBase> {
-    // Saved state is the model's raw memory, which only the same program can be trusted to read.
     let offered = manifests.iter().find(|it| entry.is_some_and(|entry| entry.manifest == it.id));
     let is_readable = |manifest: &Manifest| match goal {
         Goal::Repair => true,
         Goal::Hold if offered.is_some_and(|it| !it.state.is_empty() && it.build == manifest.build) => true,
-        _ => manifest.state.is_empty() || manifest.build == build,
+        _ => loader.may_load(manifest),
     };
     let choices = Choices::among(manifests, entry, is_readable, &is_held);
     let has_scenario = manifests.iter().any(|manifest| is_held(&manifest.scenario.id));
@@ -124,7 +143,9 @@ pub fn choose(
         }
         (_, Some(best)) if may_go_on_from(best) => (Some(best), Outcome::Running),
         (Goal::Begin(_), _) => (None, Outcome::Running),
-        (Goal::Recompute, best) if has_scenario => {
+        (Goal::Recompute | Goal::Resume, best)
+            if has_scenario && (goal == Goal::Recompute || choices.shortage() == NoBase::OtherBuild) =>
+        {
             if standing == Standing::Current {
                 standing = Standing::Recomputing;
             }

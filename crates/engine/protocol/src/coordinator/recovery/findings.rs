@@ -7,12 +7,12 @@ use tidewarp_checkpoint::{
     Address, CheckpointId, EpochId, HistoryId, Manifest, Outcome, PieceId, Settings, StopReason,
 };
 
-use super::base::{self, Base, Goal};
+use super::base::{self, Base, Goal, Loader};
 use super::enrolment::Needs;
 use crate::coordinator::census;
 use crate::coordinator::context::{EpochEnd, JobContext};
 use crate::coordinator::roster::Roster;
-use crate::model_info::HeldScenario;
+use crate::model_info::{HeldScenario, ModelInfo};
 use crate::tree::Tree;
 use crate::{Entry, Inventory, Standing, ToAgent, Turn, copysets};
 
@@ -117,13 +117,20 @@ impl Findings {
         Some(Settings { copies, ..latest.settings.clone() })
     }
 
-    pub fn choose_base(&self, goal: Goal, entry: Option<&Entry>, roster: &Roster) -> Result<Base, EpochEnd> {
+    pub fn choose_base(
+        &self,
+        goal: Goal,
+        entry: Option<&Entry>,
+        model: Option<&ModelInfo>,
+        roster: &Roster,
+    ) -> Result<Base, EpochEnd> {
         let is_held = |piece: &PieceId| self.holders.contains_key(piece);
         let choices = match goal {
             Goal::Repair => &base::open_to_repair(entry, &self.manifests, is_held, self.epoch.lineage),
             _ => &self.manifests,
         };
-        base::choose(goal, entry, choices, is_held, roster.build).map_err(|why| why.ending(roster.absent()))
+        base::choose(goal, entry, choices, is_held, Loader { build: roster.build, model })
+            .map_err(|why| why.ending(roster.absent()))
     }
 
     /// The entry of a run that was found on the disks, has all the pieces of its last checkpoint in reach, and has too few

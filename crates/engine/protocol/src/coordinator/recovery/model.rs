@@ -1,9 +1,10 @@
 //! Gets a run's scenario from the disks if need be, and has its model built.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{EpochId, Manifest, PieceKind, StopReason};
-use tidewarp_model::Scenario;
+use tidewarp_model::{ModelVersion, Scenario};
 
 use super::findings::Findings;
 use crate::coordinator::context::{EpochEnd, JobContext};
@@ -44,6 +45,10 @@ impl Model {
         }
     }
 
+    pub fn info(&self) -> Option<&ModelInfo> {
+        if let Self::Built(_, Ok(info)) | Self::Saved(info) = self { Some(info) } else { None }
+    }
+
     /// Of what has been built.
     pub fn bytes(&self) -> u64 {
         if let Self::Built(_, Ok(info)) = self { info.bytes() } else { 0 }
@@ -52,17 +57,23 @@ impl Model {
     /// Has a scenario that is at hand built while the epoch's machines are enrolled.
     pub fn build_early(&mut self, epoch: EpochId, context: &mut JobContext) {
         if let Self::Unbuilt(scenario) = self {
-            *self = Self::start_building(scenario.clone(), false, epoch, context);
+            *self = Self::start_building(scenario.clone(), false, None, epoch, context);
         }
     }
 
     fn start_building(
         scenario: HeldScenario,
         is_saved: bool,
+        precedent: Option<Arc<Manifest>>,
         epoch: EpochId,
         context: &mut JobContext,
     ) -> Self {
-        let order = ModelOrder { scenario: scenario.clone(), budget_bytes: context.budget_bytes, is_saved };
+        let order = ModelOrder {
+            scenario: scenario.clone(),
+            budget_bytes: context.budget_bytes,
+            is_saved,
+            precedent,
+        };
         context.outbox.push(Task::BuildModel(order).for_epoch(epoch));
         Self::Building { epoch, scenario }
     }
@@ -91,7 +102,10 @@ impl Model {
             (Self::Built(_, Err(reason)), _) => return Err(EpochEnd::Fatal(reason.clone())),
             (Self::Building { epoch, .. }, _) if *epoch == current => {}
             (Self::Unbuilt(scenario) | Self::Building { scenario, .. }, _) | (_, Some(scenario)) => {
-                *self = Self::start_building(scenario.clone(), is_saved, current, context);
+                let found = findings.manifests.iter();
+                let precedent = found.max_by_key(|it| (it.model_version != ModelVersion::Unnoted, it.gvt));
+                *self =
+                    Self::start_building(scenario.clone(), is_saved, precedent.cloned(), current, context);
             }
             (Self::Fetching { epoch, deadline }, None) if *epoch == current => {
                 if context.now > *deadline {

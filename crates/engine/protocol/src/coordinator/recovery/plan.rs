@@ -121,6 +121,8 @@ pub fn plan_epoch(
             manifest.machines_planned = new.machines.unwrap_or(u32::MAX).min(working as u32);
         }
         (manifest.settings, manifest.build) = (launch.settings.clone(), context.roster.build);
+        (manifest.model_version, manifest.state_version) =
+            (launch.info.model_version, launch.info.state_version);
     } else if let Some(settings) =
         resumed_with.cloned().or_else(|| findings.settings(context.record.entry(manifest.run())))
     {
@@ -218,6 +220,8 @@ fn first_manifest(
         submitted_at_ms: earlier.map_or(0, |earlier| earlier.submitted_at_ms),
         saved_under: Vec::new(),
         restated_from: None,
+        model_version: launch.info.model_version,
+        state_version: None,
         build: 0,
         scenario: scenario.into(),
         spec: spec.clone(),
@@ -281,6 +285,7 @@ fn share_out(
     settings.worker_timeout *= (1 + slow_failures).min(GREATEST_TIMEOUT_FACTOR);
     let work = Work {
         scenario: manifest.scenario.id,
+        model_version: manifest.model_version,
         settings,
         gvt: manifest.gvt,
         workers_per_machine,

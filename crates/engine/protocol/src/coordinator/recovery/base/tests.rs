@@ -4,6 +4,9 @@ use Standing::*;
 use super::*;
 use crate::fixtures::{BUILD, FINAL, cancelled, entry, manifest};
 
+const SAME: Loader = Loader { build: BUILD, model: None };
+const OTHER: Loader = Loader { build: BUILD + 1, model: None };
+
 /// The GVT of the base and of what is ahead, and the standing; or what is lacking.
 type Choice = Result<(Option<Time>, Option<Time>, Standing), &'static str>;
 
@@ -17,11 +20,11 @@ fn choose_among(
     entry: &Entry,
     whole: &[Time],
     broken: &[Time],
-    build: u64,
+    loader: Loader,
 ) -> Result<Base, NoBase> {
     let manifests: Vec<_> = whole.iter().chain(broken).map(|&gvt| Arc::new(at(gvt))).collect();
     let is_listed = |id: &PieceId| whole.iter().any(|&gvt| at(gvt).pieces().any(|piece| piece.id == *id));
-    choose(goal, Some(entry), &manifests, |id| id.kind == PieceKind::Scenario || is_listed(id), build)
+    choose(goal, Some(entry), &manifests, |id| id.kind == PieceKind::Scenario || is_listed(id), loader)
 }
 
 fn summarise(choice: Result<Base, NoBase>) -> Choice {
@@ -54,7 +57,7 @@ fn a_run_goes_on_from_the_furthest_whole_checkpoint_unless_more_was_published() 
         (Recompute, Current, &[], &[], Err("manifest")),
     ];
     for (goal, standing, whole, broken, expected) in cases {
-        let choice = choose_among(goal, &entry(&at(50), standing), whole, broken, BUILD);
+        let choice = choose_among(goal, &entry(&at(50), standing), whole, broken, SAME);
         assert_eq!(summarise(choice), expected, "{goal:?} {standing:?} {whole:?} {broken:?}");
     }
 }
@@ -77,7 +80,7 @@ fn a_repair_never_goes_back_and_calls_nothing_finished_that_is_not() {
         (&finished, &[50], &[], None),
     ];
     for (entry, whole, broken, expected) in cases {
-        let base = choose_among(Repair, entry, whole, broken, BUILD).ok();
+        let base = choose_among(Repair, entry, whole, broken, SAME).ok();
         let choice = base.map(|base| (base.manifest.unwrap().gvt, base.outcome));
         assert_eq!(choice, expected, "{entry:?} {whole:?} {broken:?}");
     }
@@ -89,13 +92,7 @@ fn a_new_record_does_not_leave_a_stopped_runs_checkpoint_for_a_broken_one_that_t
     let choice = |stopped_in| {
         let stop = Manifest { outcome: cancelled(), ..manifest(stopped_in, 50) };
         let is_held = |id: &PieceId| stop.pieces().any(|piece| piece.id == *id);
-        summarise(choose(
-            Repair,
-            Some(&found),
-            &[stop.clone().into(), manifest(2, 70).into()],
-            is_held,
-            BUILD,
-        ))
+        summarise(choose(Repair, Some(&found), &[stop.clone().into(), manifest(2, 70).into()], is_held, SAME))
     };
     assert_eq!(choice(3), Ok((Some(50), Some(70), CatchingUp)));
     assert_eq!(
@@ -112,7 +109,7 @@ fn nor_while_a_host_is_late_or_after_it_has_restated_the_broken_one() {
     let restated = Manifest { outcome: cancelled(), id: manifest(4, 70).id, ..manifest(2, 70) };
     for (further, is_whole) in [(manifest(2, 70), false), (restated, true)] {
         let is_held = |id: &PieceId| is_whole && stop.pieces().any(|piece| piece.id == *id);
-        let choice = choose(Repair, Some(&found), &[stop.clone().into(), further.into()], is_held, BUILD);
+        let choice = choose(Repair, Some(&found), &[stop.clone().into(), further.into()], is_held, SAME);
         assert_eq!(summarise(choice), Ok((Some(50), Some(70), CatchingUp)));
     }
 }
@@ -120,16 +117,18 @@ fn nor_while_a_host_is_late_or_after_it_has_restated_the_broken_one() {
 #[test]
 fn another_build_may_repair_or_recompute_but_not_load() {
     let stopped = Entry { outcome: cancelled(), ..entry(&at(50), Current) };
-    let choice = |goal| summarise(choose_among(goal, &stopped, &[50], &[], BUILD + 1));
+    let choice = |goal| summarise(choose_among(goal, &stopped, &[50], &[], OTHER));
     assert_eq!(choice(GoOn), Err("build"));
     assert_eq!(choice(Repair), Ok((Some(50), None, Current)));
     assert_eq!(choice(Recompute), Ok((None, Some(50), Recomputing)));
+    assert_eq!(choice(Resume), choice(Recompute));
+    assert_eq!(summarise(choose_among(Resume, &stopped, &[], &[50], OTHER)), Err("pieces"));
 }
 
 #[test]
 fn another_build_keeps_the_checkpoint_that_a_queued_run_offers() {
     for standing in [Current, CatchingUp] {
-        let choice = choose_among(Hold, &entry(&at(50), standing), &[50], &[], BUILD + 1);
+        let choice = choose_among(Hold, &entry(&at(50), standing), &[50], &[], OTHER);
         assert_eq!(summarise(choice), Ok((Some(50), None, standing)));
     }
 }
@@ -150,7 +149,7 @@ fn a_stopped_run_takes_up_a_restated_checkpoint_only_if_an_earlier_record_made_i
 fn a_submission_begins_at_the_start_with_the_standing_that_it_was_given() {
     for standing in [Current, CatchingUp] {
         assert_eq!(
-            summarise(choose(Begin(standing), None, &[], |_| false, BUILD)),
+            summarise(choose(Begin(standing), None, &[], |_| false, SAME)),
             Ok((None, None, standing))
         );
     }
