@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tidewarp_checkpoint::{Outcome, Part};
 use tidewarp_client::{Agents, Error, Run, Trust};
 use tidewarp_credentials::ClientCredentials;
-use tidewarp_model::{EarlierRuns, Scenario};
+use tidewarp_model::{EarlierRuns, RowKeys, RowSource, Scenario, Table};
 use tidewarp_rows::{PartReader, PartStore};
 use tokio::runtime::{Builder, Runtime};
 
@@ -30,6 +30,23 @@ pub fn earlier_runs(files: BTreeMap<String, Bytes>, agent: Option<OwnAgent>) -> 
 /// Lets a model be run from the scenario of a results folder, which holds all that it reads.
 pub fn with_attached_runs(scenario: Scenario) -> Scenario {
     Scenario { earlier_runs: earlier_runs(scenario.files.clone(), None), ..scenario }
+}
+
+/// Admits only the runs with these ids, and is not for reading.
+pub struct OnlyRuns(pub Vec<String>);
+
+impl RowSource for OnlyRuns {
+    fn admits(&self, run: &str) -> bool {
+        self.0.iter().any(|id| id == run)
+    }
+
+    fn has(&self, _: &str, _: &Table) -> Result<bool, String> {
+        Err("a model may not read while it is built".into())
+    }
+
+    fn read(&self, run: &str, table: &Table, _: RowKeys, _: &mut dyn FnMut(&[u64])) -> Result<(), String> {
+        self.has(run, table).map(drop)
+    }
 }
 
 /// How a worker reaches the agent that started it.

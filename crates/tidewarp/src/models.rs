@@ -4,16 +4,16 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use clap::Parser;
-use tidewarp_checkpoint::Manifest;
+use tidewarp_checkpoint::{Manifest, RunId};
 use tidewarp_kernel::{Catalog, Simulation};
 use tidewarp_legacy::rules;
-use tidewarp_model::{Model, ModelSpec, ModelVersion, Scenario, ScenarioError};
+use tidewarp_model::{EarlierRuns, Model, ModelSpec, ModelVersion, RowSource, Scenario, ScenarioError};
 use tidewarp_results::{Folder, Summary};
 use tidewarp_sequential::{Fault, Oracle, Sequential};
 use tidewarp_web::report::Run;
 
 use crate::commands::CommandLine;
-use crate::earlier_runs::{OwnAgent, earlier_runs, with_attached_runs};
+use crate::earlier_runs::{OnlyRuns, OwnAgent, earlier_runs, with_attached_runs};
 use crate::exit::{self, Exit};
 use crate::hooks::{Commands, Hooks, NoCommands, NoHooks};
 use crate::request::{Request, another_scenario};
@@ -65,9 +65,29 @@ impl Models {
     pub fn open_run(&self, folder: &Folder) -> anyhow::Result<Run> {
         let scenario = Request::load_for(folder, self)?.scenario;
         let spec = self.build(&scenario)?.spec();
+        self.check_inputs(folder, &scenario)?;
         check_tables(folder, folder.summary().ok().flatten().as_ref(), &spec)?;
         folder.check_rows(&spec)?;
         Ok(Run { spec, folder: folder.clone(), scenario: with_attached_runs(scenario) })
+    }
+
+    /// Refuses a folder's scenario, which is otherwise sound, if it reads a run whose tables did not come with it.
+    pub(crate) fn check_inputs(&self, folder: &Folder, scenario: &Scenario) -> anyhow::Result<()> {
+        let attached =
+            OnlyRuns(scenario.files.keys().filter_map(|key| Some(key.split_once('/')?.0.into())).collect());
+        // Most scenarios have nothing like an id, and need not be built again.
+        let texts = scenario.overrides.iter().map(String::as_str).chain([&*scenario.text]);
+        let mut words = texts.flat_map(|text| text.split(|letter: char| !letter.is_ascii_alphanumeric()));
+        if !words.any(|word| {
+            word.parse::<RunId>().is_ok_and(|id| id.to_string() == word) && !attached.admits(word)
+        }) {
+            return Ok(());
+        }
+        let alone = Scenario { earlier_runs: EarlierRuns(Some(Arc::new(attached))), ..scenario.clone() };
+        match self.find(scenario).map(|known| (known.build)(&alone)) {
+            Some(Err(_)) => Err(another_scenario(folder, Folder::REQUEST)),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn hooks(&self, scenario: &Scenario) -> &'static dyn Hooks {

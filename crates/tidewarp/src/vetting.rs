@@ -50,6 +50,7 @@ pub fn vet(folder: &Folder, spec: &ModelSpec, tables: &[Table], models: &Models)
     let (path, scenario) = (folder.path().display(), Request::load(folder)?.scenario);
     // `follow` can read a cluster's run of a model that only another program has.
     if let Ok(model) = models.build(&scenario) {
+        models.check_inputs(folder, &scenario)?;
         note(format_args!("{path} has no checksums, so its rows are being computed again to check them."));
         return by_the_best_rules(folder, spec, Subject::Tables(tables), (&scenario, &*model), models);
     }
@@ -81,6 +82,7 @@ pub fn check_scenario(folder: &Folder, models: &Models) -> anyhow::Result<()> {
     }
     // Only the program that has the model can tell, and no other can make anything of the scenario.
     let Ok(model) = models.build(&scenario) else { return Ok(()) };
+    models.check_inputs(folder, &scenario)?;
     let (path, spec) = (folder.path().display(), model.spec());
     note(format_args!("{path} has no fingerprint of its scenario, so its rows are being computed again."));
     let is_own = match folder.summary_of_all_rows()?.filter(|summary| !summary.rows.is_empty()) {
@@ -94,6 +96,17 @@ pub fn check_scenario(folder: &Folder, models: &Models) -> anyhow::Result<()> {
         }
     };
     if is_own { Ok(()) } else { Err(another_scenario(folder, Folder::REQUEST)) }
+}
+
+/// Refuses a folder whose rows this build would not give again, whatever proof they have.
+pub fn check_rows_recur(
+    folder: &Folder,
+    scenario: &Scenario,
+    model: &dyn AnyModel,
+    models: &Models,
+) -> anyhow::Result<()> {
+    let spec = model.spec();
+    by_the_best_rules(folder, &spec, Subject::Scenario, (scenario, model), models)?.doubt().map(drop)
 }
 
 /// Whether checksums or the summary's digest show that the files are the run's.

@@ -1,12 +1,15 @@
 //! Results that earlier builds made, under other rules of the road.
 
 use std::fs;
+use std::path::Path;
+use std::time::Duration;
 
+use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 use tidewarp_results::part_name;
 
 use crate::fork::fork;
 use crate::rig::Rig;
-use crate::samples::{copy, sample_named};
+use crate::samples::{copy, files, sample_named};
 use crate::unproved_files::strip;
 
 /// A tenth of the trips, whose queue on `main` reaches the fork.
@@ -229,6 +232,7 @@ fn an_earlier_builds_run_on_workers_is_recomputed_by_its_own_rules_and_keeps_its
 fn so_is_one_that_has_no_copy_left_of_a_part() {
     let rig = Rig::new();
     copy(&sample_named("first-edition-sample"), &rig.path("out"));
+    rig.start("verify out").exits_with(4).says("trips row 48 differs");
     rig.ok("resume out --recompute --wait 5s");
     assert_eq!(rig.summary("out").digest, "203b46a7344eafee");
     rig.ok("verify out");
@@ -294,13 +298,66 @@ fn a_comparison_that_an_earlier_build_left_treats_both_cases_alike() {
     }
 }
 
+/// The same after a real kill, with no options, in one of the last iterations, which alone count towards the effect.
+#[test]
+fn so_does_one_that_was_killed_between_the_halves_of_an_iteration() {
+    let rig = Rig::new();
+    fs::create_dir(rig.path("files")).unwrap();
+    rig.write("files/config.csv", "long_length,speed\nmeter,kph\n");
+    rig.write("files/node.csv", "node_id,x_coord,y_coord\nA,0,0\nB,3000,0\nC,6000,0\nD,1500,2598\n");
+    let links = "in,A,B,2700\nneck,B,C,900\nside,B,D,1800\nspare,D,A,1800\n".replace('\n', ",3000,1,60\n");
+    rig.write(
+        "files/link.csv",
+        &format!("link_id,from_node_id,to_node_id,capacity,length,lanes,free_speed\n{links}"),
+    );
+    rig.write("files/demand.csv", "o_node_id,d_node_id,volume\nA,C,1500\nA,D,1100\n");
+    rig.import("--sample 0.1 --accept demand");
+    rig.assign("--set queues.edition=1 --no-report", "study");
+    rig.write("widen.toml", "[[widen]]\nlinks = ['spare']\n");
+    let command =
+        rig.start("compare study --project widen.toml --seeds 3 --sequential --no-report --out effect");
+    let process = command.process();
+    loop {
+        assert!(process.is_alive(), "no late iteration was seen half done");
+        std::thread::sleep(Duration::from_millis(1));
+        process.signal(Signal::STOP);
+        waitpid(Pid::from_raw(process.0 as i32), WaitOptions::UNTRACED).unwrap();
+        let record = rig.json("effect/chain-record.json");
+        let last = record["runs"].as_array().and_then(|runs| runs.last()?["name"].as_str()).unwrap_or("");
+        if (18..=20).any(|iteration| last.contains(&format!("-project-0{iteration}"))) {
+            break;
+        }
+        process.signal(Signal::CONT);
+    }
+    drop(command);
+    forget_edition(&rig, "effect/chain.json");
+    rig.ok("resume effect");
+    assert_eq!(rig.json("effect/comparison.json")["vehicle_hours_saved"]["mean"], 0.0);
+}
+
+/// The folder is finished, but its agents are back where the earlier build left them, and have lost that state.
+fn folder_ahead_of_its_agents() -> Rig {
+    let rig = first_edition_on_workers();
+    rig.ok("resume out");
+    for name in ["machines", "local"] {
+        fs::remove_dir_all(rig.path("out").join(name)).ok();
+    }
+    let is_agents = |name: &Path| name.starts_with("machines") || name.starts_with("local");
+    for (name, bytes) in files(&sample_named("first-edition")) {
+        if is_agents(&name) && name.extension().is_none_or(|it| it != "state") {
+            fs::create_dir_all(rig.path("out").join(name.parent().unwrap())).unwrap();
+            fs::write(rig.path("out").join(name), bytes).unwrap();
+        }
+    }
+    rig
+}
+
 #[test]
 fn a_run_that_stops_behind_its_folder_counts_the_folders_rows() {
-    let rig = first_edition_on_workers();
-    rig.ok("resume out --recompute");
+    let rig = folder_ahead_of_its_agents();
     let whole = rig.summary("out");
     fs::remove_file(rig.path("out/summary.json")).unwrap();
-    rig.start("resume out").exits_with(3);
+    rig.start("resume out --patience 1s").exits_with(3);
     let stopped = rig.summary("out");
     assert_eq!((stopped.rows, stopped.digest), (whole.rows, whole.digest.clone()));
     rig.ok("verify out");
@@ -312,12 +369,11 @@ fn a_run_that_stops_behind_its_folder_counts_the_folders_rows() {
 #[test]
 #[should_panic(expected = "it counts too few")]
 fn a_run_that_stops_behind_a_folder_with_no_checksums_counts_its_rows_too() {
-    let rig = first_edition_on_workers();
-    rig.ok("resume out --recompute");
+    let rig = folder_ahead_of_its_agents();
     let rows = rig.summary("out").rows;
     for name in [".tidewarp-checksums", "summary.json"] {
         fs::remove_file(rig.path("out").join(name)).unwrap();
     }
-    rig.start("resume out").exits_with(3);
+    rig.start("resume out --patience 1s").exits_with(3);
     assert_eq!(rig.summary("out").rows, rows, "it counts too few");
 }

@@ -67,11 +67,17 @@ fn the_finished_results_of_version_0_are_read_but_its_data_is_refused_by_name() 
 }
 
 #[test]
-fn an_unfinished_run_of_version_0_is_not_resumed() {
+fn an_unfinished_run_of_version_0_is_resumed_only_if_it_comes_out_the_same() {
     let rig = Rig::new();
     copy(&sample(0), &rig.path("."));
+    let results = rig.results("results");
     fs::remove_file(rig.path("results/summary.json")).unwrap();
-    let before = files(&rig.path("results"));
-    rig.start("resume results").exits_with(2).says("is format 0");
-    assert_eq!(files(&rig.path("results")), before);
+    rig.copy("results", "other");
+    rig.ok("resume results");
+    rig.assert_results("results", &results);
+
+    rig.edit_overrides("other/run.json", |all| all.push("seed=8".into()));
+    let before = files(&rig.path("other"));
+    rig.start("resume other").exits_with(1).says("differs");
+    assert_eq!(files(&rig.path("other")), before);
 }

@@ -22,6 +22,7 @@ mod pacing;
 mod parts;
 mod ports;
 mod processes;
+mod releases;
 mod reporting;
 mod resuming;
 mod rig;

@@ -566,14 +566,20 @@ fn a_chains_run_whose_inputs_are_not_its_requests_is_refused() {
     rig.start("report study/final").exits_with(2).says("put back the folder's own");
 }
 
-/// This bug is open, and is among the README's known issues.
 #[test]
-#[should_panic(expected = "did not come with the scenario")]
 fn a_chains_run_with_the_files_of_a_plain_one_is_refused() {
     let rig = Rig::new();
     rig.ok("example town");
     rig.ok("assign town/scenario.toml --iterations 1 --sequential --no-report --out study");
     rig.ok("run town/scenario.toml --sequential --no-report --out plain");
     fs::copy(rig.path("plain/scenario-files.bin"), rig.path("study/final/scenario-files.bin")).unwrap();
-    rig.start("verify study/final").exits_with(2);
+    strip(&rig, "plain");
+    rig.edit_overrides("plain/run.json", |_| ());
+    rig.copy("study/final/run.json", "plain/run.json");
+    for command in ["verify", "report", "resume"] {
+        for out in ["study/final", "plain"] {
+            rig.start(&format!("{command} {out}")).exits_with(2).says("put back the folder's own");
+        }
+    }
+    ["report study", "resume study"].iter().for_each(|line| drop(rig.start(line).exits_with(2)));
 }

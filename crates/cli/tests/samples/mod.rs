@@ -1,5 +1,6 @@
 //! A data folder and a results folder from each version, all of one run. `regenerate.sh` makes them. `first-edition` is a
 //! run on two workers in which `bd93a2d` was interrupted. So is `first-edition-sample`, which has lost a part for good.
+//! Each archive holds one of everything that a release stores, as `record_release.py` had it do.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -14,6 +15,28 @@ pub fn sample(version: u32) -> PathBuf {
 
 pub fn sample_named(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples").join(name)
+}
+
+pub fn unpack(release: &str, to: &Path) {
+    let mut tar = std::process::Command::new("tar");
+    tar.args(["--no-same-owner", "-xf"]).arg(sample_named(&format!("{release}.tar.xz")));
+    assert!(tar.current_dir(to).status().unwrap().success());
+}
+
+/// Makes a test for each release, of each of these functions of its name.
+#[macro_export]
+macro_rules! for_each_release {
+    ([$($release:ident),*], $tests:tt) => {$(
+        mod $release {
+            $crate::for_each_release!($release, $tests);
+        }
+    )*};
+    ($release:ident, [$($test:ident),*]) => {$(
+        #[test]
+        fn $test() {
+            super::$test(stringify!($release).rsplit('_').next().unwrap());
+        }
+    )*};
 }
 
 /// Everything under a folder, by its path from there.

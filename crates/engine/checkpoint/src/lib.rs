@@ -31,8 +31,8 @@ pub use share::{CopysetId, FileId, Share};
 pub use statistics::{Counters, SaveTimes, Statistics};
 pub use storage::Storage;
 pub use store::{
-    Completeness, Contents, DiskSummary, Flaws, PieceStore, StoreError, TOMBSTONES_FILE, is_stores_name,
-    manifest_name,
+    Completeness, Contents, DiskSummary, Flaws, PieceStore, StoreError, TOMBSTONES_FILE, has_checksum,
+    is_stores_name, manifest_name, with_checksum,
 };
 pub use tidewarp_settings::{Pacing, Settings};
 pub use tombstone::{Tombstone, TombstoneDigest, Tombstones};

@@ -452,14 +452,14 @@ fn epoch_name(epoch: EpochId) -> String {
     format!("{}-{}{EPOCH}", epoch.number, epoch.lineage)
 }
 
-fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
+pub fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes.extend(xxh3_128(&bytes).to_le_bytes());
     bytes
 }
 
 /// Every version of a manifest ends in the same kind of checksum, so that damage to the version itself is known for what
 /// it is.
-fn has_checksum(bytes: &[u8]) -> bool {
+pub fn has_checksum(bytes: &[u8]) -> bool {
     bytes.split_last_chunk().is_some_and(|(body, checksum)| xxh3_128(body).to_le_bytes() == *checksum)
 }
 

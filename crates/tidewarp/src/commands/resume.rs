@@ -17,7 +17,7 @@ use crate::models::check_tables;
 use crate::options::{Access, EngineOptions};
 use crate::progress::note;
 use crate::request::{Engine, Request};
-use crate::vetting::check_scenario;
+use crate::vetting::{check_rows_recur, check_scenario};
 use crate::{Chain, Commands, Models, sequential};
 
 const SALVAGED: &str = "salvaged results cannot be resumed; resume the run's own folder";
@@ -44,7 +44,7 @@ pub fn resume<C: Commands>(options: Options, models: &Models) -> anyhow::Result<
     carry_on::<C>(options, models).map_err(Exit::stop_if_full)
 }
 
-fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()> {
+fn carry_on<C: Commands>(mut options: Options, models: &Models) -> anyhow::Result<()> {
     let mut folder = Writer::reopen(&options.dir).map_err(Exit::BadInput.mark())?;
     if Chain::is_in(&folder) {
         let mut request = Chain::request_of(&folder)?;
@@ -67,16 +67,28 @@ fn carry_on<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()
     let model = models.build_for(&mut scenario, earlier.as_ref())?;
     let spec = model.spec();
     check_tables(&folder, earlier.as_ref(), &spec)?;
+    if !matches!(request.engine, Engine::Cluster { .. }) {
+        models.check_inputs(&folder, &scenario)?;
+    }
     let whole = match earlier.clone().filter(|earlier| earlier.is_complete(&spec)) {
         Some(earlier) if folder.append_finished_parts(&spec.tables, &earlier)? => Some(earlier.finished()),
         _ => None,
     };
-    if whole.is_none() && folder.version_of(Folder::REQUEST)? == Some(0) {
-        return Err(Exit::BadInput.because(format!(
-            "{} is format 0, which this build reads but cannot add to; resume it with the build that began it, \
-             or `salvage` its data folders with a build of commit d2a2f1a",
-            options.dir.display()
-        )));
+    if whole.is_none()
+        && !matches!(request.engine, Engine::Salvaged)
+        && folder.version_of(Folder::REQUEST)? == Some(0)
+    {
+        // Its parts end wherever a checkpoint did, so no others can follow them.
+        note("The run was saved in format 0, so it is computed again from its start, sequentially.");
+        request.engine = Engine::Sequential;
+        options.engine.check_sequential()?;
+        (options.access.cluster, options.dead) = Default::default();
+        check_rows_recur(&folder, &scenario, &*model, models)?;
+        for table in &spec.tables {
+            if !folder.file_names(&table.name)?.is_empty() {
+                folder.set_aside(table.name.as_ref())?;
+            }
+        }
     }
     let is_local = matches!(request.engine, Engine::Local { .. });
     if whole.is_none()

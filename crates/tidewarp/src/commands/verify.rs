@@ -19,40 +19,54 @@ pub fn verify(options: Options, models: &Models) -> anyhow::Result<()> {
     let folder = open_folder(&options.dir)?;
     let scenario = Request::load(&folder)?.scenario;
     let model = models.build(&scenario)?;
-    let difference = match compare(&folder, &*model) {
-        Err(error) if Exit::of(&error) == Some(Exit::Different) => error,
-        verdict => return say(verdict?),
+    models.check_inputs(&folder, &scenario)?;
+    let mut furthest = match compare(&folder, &*model)? {
+        Ok(verdict) => return say(verdict),
+        Err(difference) => difference,
     };
+    // The rules that give the most of its rows are those that made it.
     for (rules, model) in models.earlier_models_for(&folder, &model.spec(), &scenario)? {
-        match compare(&folder, &*model) {
-            Err(error) if Exit::of(&error) == Some(Exit::Different) => {}
-            verdict => {
-                return say(format!("{} It follows the rules of an earlier build, {rules}.", verdict?));
+        match compare(&folder, &*model)? {
+            Ok(verdict) => {
+                return say(format!("{verdict} It follows the rules of an earlier build, {rules}."));
             }
+            Err(difference) if difference.equal_rows > furthest.equal_rows => furthest = difference,
+            Err(_) => {}
         }
     }
-    Err(difference)
+    Err(Exit::Different.because(furthest.description))
 }
 
-fn compare(folder: &Folder, model: &dyn AnyModel) -> anyhow::Result<String> {
+struct Difference {
+    equal_rows: u64,
+    description: String,
+}
+
+fn compare(folder: &Folder, model: &dyn AnyModel) -> anyhow::Result<Result<String, Difference>> {
     let spec = model.spec();
     let mut verifier = Verifier::new(folder, &spec)?;
     let mut oracle = model.start_sequential()?;
     let mut progress = Progress::new(&spec);
-    let with_code = |why| match why {
-        Unverified::Difference(difference) => Exit::Different.because(difference),
-        Unverified::Unread(error @ Error::UnknownVersion { .. }) => Exit::BadInput.mark()(error),
-        Unverified::Unread(error) => error.into(),
-    };
-    while verifier.step(&mut *oracle).map_err(with_code)? {
+    loop {
+        match verifier.step(&mut *oracle) {
+            Ok(true) => {}
+            Ok(false) => break,
+            Err(Unverified::Difference(description)) => {
+                return Ok(Err(Difference { equal_rows: verifier.rows(), description }));
+            }
+            Err(Unverified::Unread(error @ Error::UnknownVersion { .. })) => {
+                return Err(Exit::BadInput.mark()(error));
+            }
+            Err(Unverified::Unread(error)) => return Err(error.into()),
+        }
         let outcome = oracle.outcome();
         progress.show(Sample { gvt: outcome.gvt, committed: outcome.events, efficiency: 1.0 });
     }
     drop(progress);
     let rows = HumanCount(verifier.rows());
-    Ok(if verifier.is_finished_run() {
+    Ok(Ok(if verifier.is_finished_run() {
         format!("All {rows} rows, both digests and the model's totals equal those of a sequential run.")
     } else {
         format!("The run is not finished. Its {rows} rows equal the first rows of a sequential run.")
-    })
+    }))
 }

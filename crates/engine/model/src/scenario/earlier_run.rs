@@ -44,6 +44,11 @@ impl EarlierRun {
 
 /// For engines: where the rows of earlier runs come from.
 pub trait RowSource: Send + Sync {
+    /// Whether a scenario may name this run.
+    fn admits(&self, _run: &str) -> bool {
+        true
+    }
+
     fn has(&self, run: &str, table: &Table) -> Result<bool, String>;
 
     fn read(

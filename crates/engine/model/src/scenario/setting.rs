@@ -151,7 +151,8 @@ impl<'a> Setting<'a> {
         let is_plain =
             |name: &str| name.chars().all(|letter| letter.is_ascii_alphanumeric() || letter == '-');
         self.expect_text("the name of a run", |name| {
-            is_plain(name).then(|| self.scenario.earlier_runs.named(name))
+            let is_admitted = self.scenario.earlier_runs.0.as_ref().is_none_or(|source| source.admits(name));
+            (is_plain(name) && is_admitted).then(|| self.scenario.earlier_runs.named(name))
         })
     }
 

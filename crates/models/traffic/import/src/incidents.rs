@@ -88,6 +88,12 @@ fn read(root: &Setting, file: &Compiled, edition: Edition) -> Result<Vec<(Incide
         labels.as_ref().map_or_else(|_| lp.to_string(), |labels| labels.intersections[lp as usize].id.clone())
     };
     let links = |table: &Setting| {
+        if is_circle(table)
+            && edition == Edition::Original
+            && tidewarp_legacy::network::is_first(&root.file(crate::network::FILE_KEY)?)
+        {
+            return links_in_share_of_map(table, file);
+        }
         if is_circle(table) {
             return links_in_circle(table, labels.as_ref().map_err(|&problem| damaged(problem))?, edition);
         }
@@ -120,13 +126,27 @@ fn links_named(
     Ok(numbers)
 }
 
+/// As on a synthetic city: those whose middle is in the circle.
+fn links_in_share_of_map(table: &Setting, file: &Compiled) -> Result<Extent, ScenarioError> {
+    let circle = tidewarp_traffic::Circle::read(table)?;
+    let size =
+        [0, 1].map(|axis| (0..file.intersections()).map(|lp| file.location(lp)[axis]).fold(0.0, f64::max));
+    let is_inside = |&link: &u32| {
+        let [tail, head] = [file.link(link).from, file.link(link).to].map(|lp| file.location(lp));
+        circle.contains([0, 1].map(|axis| (tail[axis] + head[axis]) / 2.0), size)
+    };
+    Ok(Extent { links: (0..file.links()).filter(is_inside).collect(), circle: None })
+}
+
 /// The radius is in metres if the coordinates are degrees, and otherwise in their own unit.
 fn links_in_circle(table: &Setting, labels: &Labels, edition: Edition) -> Result<Extent, ScenarioError> {
     let coordinate = |key| table.get(key).number(-1e15..=1e15);
     let (centre, radius) = ([coordinate("x")?, coordinate("y")?], table.get("radius").number(0.0..=1e15)?);
     let positions = || labels.intersections.iter().filter_map(|node| node.position);
     let in_degrees = labels.crs.as_deref().is_some_and(|crs| match edition {
-        Edition::First => ["EPSG:4326", "EPSG:4269", "EPSG:4258", "OGC:CRS84"].contains(&crs),
+        Edition::Original | Edition::First => {
+            ["EPSG:4326", "EPSG:4269", "EPSG:4258", "OGC:CRS84"].contains(&crs)
+        }
         _ => is_in_degrees(crs, positions()),
     });
     let circle =

@@ -5,7 +5,9 @@ use tidewarp_model::{ModelVersion, Scenario, ScenarioError, Setting};
 /// Each is named for what it added to the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Edition {
-    First = 1,
+    Original,
+    /// With rules for samples, and a project leaves alone how origins merge. Imported trips no longer park on their last link.
+    First,
     /// With the table of that name, and a project's cut holds up the trips that park too. On an imported network, trips
     /// before the start are left out, and an incident's circle covers added links and knows more systems of degrees.
     IncidentWaits,
@@ -14,7 +16,8 @@ pub enum Edition {
 }
 
 impl Edition {
-    const ALL: [Self; 4] = [Self::First, Self::IncidentWaits, Self::PlacesGivenBack, Self::HeadwaysRepaid];
+    const ALL: [Self; 5] =
+        [Self::Original, Self::First, Self::IncidentWaits, Self::PlacesGivenBack, Self::HeadwaysRepaid];
 
     /// The last that runs did not note.
     const LAST_UNNOTED: Self = Self::HeadwaysRepaid;
@@ -26,7 +29,10 @@ impl Edition {
 
     pub(crate) fn read(root: &Setting) -> Result<Self, ScenarioError> {
         let known = Self::ALL[0] as u32..=Self::ALL[Self::ALL.len() - 1] as u32;
-        let usual = root.model_version().among(known.clone(), Self::LAST_UNNOTED as u32)?;
+        let is_original = root.model_version() == ModelVersion::Unnoted
+            && root.file("network").is_ok_and(|file| tidewarp_legacy::network::has_original_rules(&file));
+        let unnoted = if is_original { Self::Original } else { Self::LAST_UNNOTED };
+        let usual = root.model_version().among(known.clone(), unnoted as u32)?;
         let number = root.get("queues").get("edition").or(usual).integer(known.clone())?;
         Ok(Self::ALL[(number - known.start()) as usize])
     }
@@ -44,9 +50,10 @@ impl Edition {
             (Self::PlacesGivenBack, is_sample),
             (Self::IncidentWaits, is_sample),
             (Self::First, was_read_otherwise || has_incident_waits || has(root.get("project"))),
+            (Self::Original, has(root.get("project"))),
         ];
-        let differing =
-            editions.into_iter().filter(|&(_, differs)| differs && !has(root.get("queues").get("edition")));
+        let is_known = has(root.get("queues").get("edition")) || Self::read(&root) == Ok(Self::Original);
+        let differing = editions.into_iter().filter(|&(_, differs)| differs && !is_known);
         differing.map(|(edition, _)| format!("queues.edition={}", edition as u8)).collect()
     }
 }

@@ -59,7 +59,7 @@ impl Sample {
     pub(crate) fn spare_places(self, link: &Link, edition: Edition) -> u8 {
         // One more for each vehicle that was let out early, where that is not repaid.
         let early = match edition {
-            Edition::First | Edition::IncidentWaits => return 0,
+            Edition::Original | Edition::First | Edition::IncidentWaits => return 0,
             Edition::PlacesGivenBack => (SAVED_HEADWAYS * (1.0 - self.share)).round() as u32,
             Edition::HeadwaysRepaid => 0,
         };

@@ -69,7 +69,7 @@ pub struct Loader<'a> {
 impl Loader<'_> {
     fn may_load(self, saved: &Manifest) -> bool {
         match saved.state_version {
-            _ if saved.state.is_empty() => true,
+            _ if saved.state.is_empty() => saved.gvt == saved.spec.start || saved.is_final(),
             None => saved.build == self.build,
             version => self.model.is_none_or(|it| it.state_version == version && it.spec == saved.spec),
         }

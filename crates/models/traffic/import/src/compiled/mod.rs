@@ -25,7 +25,7 @@ const MAGIC: [u8; 7] = *b"TWROADS";
 /// It is a digit, and follows the magic in every version.
 const VERSION: u8 = b'9';
 /// Before 9 no file has rules, and before 8 no link is barred. They differ in nothing else.
-const EARLIEST_VERSION: u8 = b'7';
+const EARLIEST_VERSION: u8 = b'6';
 
 #[derive(Clone, Copy)]
 enum Section {

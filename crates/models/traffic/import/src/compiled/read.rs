@@ -29,6 +29,7 @@ pub struct Compiled {
 
 impl Compiled {
     pub fn open(file: Bytes) -> Result<Self, String> {
+        let file = tidewarp_legacy::network::upgrade(file).ok_or(DAMAGED)?;
         match file.strip_prefix(&MAGIC) {
             Some([EARLIEST_VERSION..=VERSION, ..]) => Self::check(file).ok_or_else(|| DAMAGED.into()),
             Some([other, ..]) => Err(format!(

@@ -1,0 +1,183 @@
+//! What each release stored is opened, verified and carried on, with no option.
+
+use std::fs;
+
+use tidewarp_checkpoint::Manifest;
+use tidewarp_format::MANIFEST;
+
+use crate::for_each_release;
+use crate::rig::Rig;
+use crate::samples::{files, manifest_in, unpack};
+
+for_each_release!(
+    [of_d2a2f1a, of_bd93a2d, of_ca1633c],
+    [
+        finished_runs_are_read_and_mended,
+        unfinished_runs_are_carried_on,
+        disks_are_salvaged,
+        an_import_is_run_and_studied
+    ]
+);
+for_each_release!(
+    [studies_of_bd93a2d, studies_of_ca1633c],
+    [finished_ones_keep_their_figures, unfinished_ones_are_carried_on]
+);
+
+fn rig_with(release: &str) -> Rig {
+    let rig = Rig::new();
+    unpack(release, &rig.path("."));
+    rig
+}
+
+fn finished_runs_are_read_and_mended(release: &str) {
+    let rig = rig_with(release);
+    for (out, table) in [
+        ("city-finished", "trips"),
+        ("roads-finished", "trips"),
+        ("sample-finished", "trips"),
+        ("phold-finished", "events"),
+    ] {
+        let (results, parts) = (rig.results(out), files(&rig.path(out).join(table)));
+        assert!(rig.ok(&format!("verify {out}")).contains("both digests"));
+        for command in ["status", "report", "resume"] {
+            rig.ok(&format!("{command} {out}"));
+        }
+        assert!(files(&rig.path(out).join(table)) == parts);
+        fs::remove_file(&rig.parts(out, table)[0]).unwrap();
+        rig.ok(&format!("resume {out}"));
+        rig.assert_results(out, &results);
+    }
+}
+
+fn unfinished_runs_are_carried_on(release: &str) {
+    let rig = rig_with(release);
+    for out in [
+        "city-stopped",
+        "city-killed",
+        "city-cancelled",
+        "roads-stopped",
+        "sample-stopped",
+        "phold-stopped",
+        "weeks-sequential",
+    ] {
+        let model = out.split_once('-').unwrap().0;
+        let table = if model == "phold" { "events" } else { "link_stats" };
+        let follow = format!("follow {out} --table {table}");
+        let saved = rig.start(&follow).exits_with(3).stdout;
+        assert!(!rig.ok(&format!("verify {out}")).contains("Its 0 rows"));
+        rig.ok(&format!("report {out}"));
+        rig.ok(&format!("resume {out}"));
+        assert!(rig.ok(&follow).starts_with(&saved), "{out}");
+        assert!(rig.ok(&format!("verify {out}")).contains("both digests"));
+        if model != "weeks" {
+            rig.assert_results(out, &rig.results(&format!("{model}-finished")));
+        }
+    }
+}
+
+fn disks_are_salvaged(release: &str) {
+    let rig = rig_with(release);
+    let before = files(&rig.path("cluster"));
+    let salvage = |name: &str| {
+        let run = rig.json(&format!("cluster/{name}/run.json"))["engine"]["cluster"]["job"]["run"].take();
+        let run: tidewarp_checkpoint::RunId = serde_json::from_value(run).unwrap();
+        rig.start(&format!(
+            "salvage cluster/data-0 cluster/data-1 cluster/data-2 --run {run} --out saved-{name}"
+        ))
+    };
+    for name in ["roads-finished", "city-cancelled", "phold-running"] {
+        salvage(name).exits_with(0);
+        assert!(!rig.ok(&format!("verify saved-{name}")).contains("Its 0 rows"));
+        rig.ok(&format!("report saved-{name}"));
+    }
+    rig.assert_results("saved-roads-finished", &rig.results("roads-finished"));
+    if release != "49da2ab" {
+        salvage("city-deleted").exits_with(3).says("nothing can be salvaged");
+    }
+    assert!(files(&rig.path("cluster")) == before);
+}
+
+/// A new run gets the present rules.
+fn an_import_is_run_and_studied(release: &str) {
+    let rig = rig_with(release);
+    rig.ok("run roads/scenario.toml --workers 2 --out again");
+    assert!(rig.json("again/run.json")["scenario"]["model_version"].as_u64() >= Some(4));
+    rig.ok("verify again");
+    let plans = |out: &str| {
+        let trips = rig.ok(&format!("follow {out} --table trips"));
+        let headings = Vec::from_iter(trips.lines().next().unwrap().split(','));
+        let is_planned =
+            |(heading, _): &(&&str, &str)| ["trip", "origin", "destination", "depart"].contains(heading);
+        let plan = |row: &str| {
+            Vec::from_iter(headings.iter().zip(row.split(',')).filter(is_planned).map(|it| it.1.to_owned()))
+        };
+        std::collections::BTreeSet::from_iter(trips.lines().skip(1).map(plan))
+    };
+    assert!(plans("again").len() == 960 && plans("again").iter().all(|plan| plan.len() == 4));
+    assert!(plans("again") == plans("roads-finished"));
+    rig.assign("--iterations 3", "new-study");
+    rig.ok("verify new-study/final");
+}
+
+fn finished_ones_keep_their_figures(release: &str) {
+    let rig = rig_with(release);
+    for (out, figure, runs) in [
+        ("study", "/vehicle_hours", &["final"][..]),
+        ("comparison", "/vehicle_hours_saved/mean", &["base", "project"]),
+    ] {
+        let figures = || {
+            ["/digest", figure]
+                .map(|key| rig.json(&format!("{out}/{out}.json")).pointer(key).cloned().unwrap())
+        };
+        let before = figures();
+        for command in ["report", "resume", "report"] {
+            rig.ok(&format!("{command} {out}"));
+            assert_eq!(figures(), before, "{command} {out}");
+        }
+        runs.iter().for_each(|run| assert!(rig.ok(&format!("verify {out}/{run}")).contains("both digests")));
+    }
+    rig.ok("compare study --project project.toml --seeds 2 --iterations 4 --sequential --out again");
+    assert!(rig.json("again/comparison.json")["vehicle_hours_saved"]["mean"].as_f64() > Some(0.0));
+}
+
+fn unfinished_ones_are_carried_on(release: &str) {
+    let rig = rig_with(release);
+    let hours = |out: &str| rig.json(&format!("{out}/study.json"))["vehicle_hours"].as_f64().unwrap();
+    for out in ["study-stopped", "study-killed"] {
+        let ids = || {
+            let record = rig.json(&format!("{out}/chain-record.json"));
+            Vec::from_iter(record["runs"].as_array().unwrap().iter().map(|run| run["id"].clone()))
+        };
+        let done = ids();
+        rig.ok(&format!("resume {out}"));
+        assert!(ids().starts_with(&done[..5]), "{out} began again");
+        assert!((hours(out) / hours("study") - 1.0).abs() < 0.1, "{} against {}", hours(out), hours("study"));
+        rig.ok(&format!("verify {out}/final"));
+    }
+    for out in ["comparison-stopped", "comparison-killed"] {
+        rig.ok(&format!("resume {out}"));
+        assert!(
+            rig.json(&format!("{out}/comparison.json"))["vehicle_hours_saved"]["mean"].as_f64() > Some(0.0)
+        );
+        ["base", "project"].iter().for_each(|run| drop(rig.ok(&format!("verify {out}/{run}"))));
+    }
+}
+
+/// If the results differ, or a worker cannot load its tiles, raise the model's or the kernel's `STATE_VERSION`. Then renew
+/// the sample, with `samples/record_release.py PROGRAM state`.
+#[test]
+fn state_that_another_build_saved_under_this_version_is_loaded() {
+    let rig = rig_with("state");
+    for model in ["city", "roads", "sample", "phold"] {
+        let out = format!("{model}-stopped");
+        let manifest = || -> Manifest {
+            MANIFEST.decode(&fs::read(manifest_in(&rig.path(&out).join("machines/0"))).unwrap()).unwrap()
+        };
+        let saved = manifest();
+        assert!(saved.state_version.is_some() && !saved.state.is_empty());
+        rig.ok(&format!("resume {out}"));
+        rig.assert_results(&out, &rig.results(&format!("{model}-finished")));
+        let Manifest { state_version, spec, .. } = manifest();
+        assert_eq!((state_version, spec), (saved.state_version, saved.spec), "the sample needs renewing");
+    }
+}

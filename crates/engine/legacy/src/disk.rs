@@ -1,0 +1,90 @@
+//! Shows a data folder of format 0 as the present build would have written it, and changes nothing there.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewarp_checkpoint::{Storage, has_checksum, is_stores_name, manifest_name, with_checksum};
+use tidewarp_format::{MANIFEST, SCENARIO};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::format_0::{self, OldManifest};
+
+type SharedStorage = Arc<dyn Storage + Send + Sync>;
+
+struct Translation {
+    disk: SharedStorage,
+    /// By their present names.
+    files: BTreeMap<String, File>,
+    old_manifests: Vec<String>,
+}
+
+enum File {
+    Renamed(String),
+    Rewritten(Bytes),
+}
+
+/// `None` if the files with these names include no manifest of format 0.
+pub fn translate(disk: &SharedStorage, names: &[String]) -> io::Result<Option<SharedStorage>> {
+    let (mut files, mut old_manifests) = (BTreeMap::new(), Vec::new());
+    let names = Vec::from_iter(names.iter().filter(|name| !is_stores_name(name)));
+    let pieces = BTreeMap::from_iter(names.iter().filter_map(|&name| Some((hash_in(name)?, name))));
+    for &name in names.iter().filter(|name| name.ends_with(".manifest")) {
+        let Some(old) =
+            Some(disk.get(name)?).filter(|it| has_checksum(it)).and_then(|it| OldManifest::decode(&it))
+        else {
+            continue;
+        };
+        let scenario = pieces.get(&old.scenario_hash()).map(|name| disk.get(name)).transpose()?;
+        let scenario = scenario.filter(|it| xxh3_128(it) == old.scenario_hash());
+        // Every machine was given the scenario. Without it, the run's files cannot be given their names.
+        let Some(scenario) = scenario.and_then(|bytes| format_0::scenario(&bytes)) else { continue };
+        let piece = SCENARIO.encode(&scenario);
+        let manifest = old.upgrade(&scenario, &piece);
+        for id in manifest.pieces().map(|piece| piece.id) {
+            files.extend(pieces.get(&id.hash).map(|&name| (id.to_string(), File::Renamed(name.clone()))));
+        }
+        files.insert(manifest.scenario.id.to_string(), File::Rewritten(piece.into()));
+        let sealed = with_checksum(MANIFEST.encode(&manifest));
+        files.insert(manifest_name(manifest.run(), manifest.id), File::Rewritten(sealed.into()));
+        old_manifests.push(name.clone());
+    }
+    Ok((!files.is_empty()).then(|| Arc::new(Translation { disk: disk.clone(), files, old_manifests }) as _))
+}
+
+/// A piece was named `RUN-EPOCH-SEQUENCE-HASH.KIND`.
+fn hash_in(name: &str) -> Option<u128> {
+    u128::from_str_radix(name.split(['-', '.']).nth(3)?, 16).ok()
+}
+
+impl Storage for Translation {
+    fn list(&self) -> io::Result<Vec<String>> {
+        let others = self.disk.list()?.into_iter().filter(|name| !self.old_manifests.contains(name));
+        Ok(others.chain(self.files.keys().cloned()).collect())
+    }
+
+    fn get(&self, name: &str) -> io::Result<Bytes> {
+        match self.files.get(name) {
+            Some(File::Rewritten(bytes)) => Ok(bytes.clone()),
+            Some(File::Renamed(old)) => self.disk.get(old),
+            None => self.disk.get(name),
+        }
+    }
+
+    fn get_start(&self, name: &str, bytes: usize) -> io::Result<Bytes> {
+        if self.files.contains_key(name) { self.get(name) } else { self.disk.get_start(name, bytes) }
+    }
+
+    fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.disk.put(name, bytes)
+    }
+
+    fn move_file(&self, from: &str, to: &str) -> io::Result<()> {
+        self.disk.move_file(from, to)
+    }
+
+    fn delete(&self, name: &str) -> io::Result<()> {
+        self.disk.delete(name)
+    }
+}
