@@ -17,8 +17,8 @@ fn cluster_on(cluster: Cluster, fill_disk: impl Fn(&Path)) -> (Cluster, String) 
 }
 
 #[test]
-fn the_parts_of_every_version_since_1_are_served() {
-    for version in 1..=MANIFEST.version {
+fn the_parts_of_every_version_are_served() {
+    for version in 0..=MANIFEST.version {
         let (cluster, run) = cluster_on(Cluster::new(2), |data| copy(&sample(version).join("data"), data));
         crate::moved_disks::adopt(&cluster, "unlabelled");
         let listing =
@@ -33,8 +33,15 @@ fn the_parts_of_every_version_since_1_are_served() {
 }
 
 #[test]
-fn files_of_version_0_are_named_once_and_left_untouched() {
-    assert_left_untouched(|data| copy(&sample(0).join("data"), data), ".manifest is format 0");
+fn files_of_version_0_in_a_clusters_own_folder_are_converted() {
+    let mut cluster = Cluster::start(2);
+    cluster.kill_together(0..2);
+    let (cluster, run) = cluster_on(cluster, |data| copy(&sample(0).join("data"), data));
+    let digest = crate::moved_disks::digest_of(&cluster, &run);
+    assert!(
+        fs::read_to_string(sample(0).join("results/summary.json")).unwrap().contains(&digest.to_string())
+    );
+    crate::salvaging::assert_salvages(cluster, &run);
 }
 
 #[test]

@@ -10,7 +10,10 @@ use crate::for_each_release;
 use crate::rig::{Cluster, eventually};
 use crate::samples::{files, unpack};
 
-for_each_release!([of_ca1633c], [runs_cancels_and_deletions_outlive_an_upgrade]);
+for_each_release!(
+    [of_49da2ab, of_d2a2f1a, of_bd93a2d, of_ca1633c],
+    [runs_cancels_and_deletions_outlive_an_upgrade]
+);
 
 fn json(cluster: &Cluster, name: &str) -> Value {
     serde_json::from_slice(&fs::read(cluster.path(name)).unwrap()).unwrap()
@@ -59,7 +62,9 @@ fn runs_cancels_and_deletions_outlive_an_upgrade(release: &str) {
         runs.push("city-queued");
         let deleted = id("city-deleted");
         let answer = cluster.api.request(Method::GET, 2, &format!("/runs/{deleted}")).send().unwrap();
-        assert!(answer.text().unwrap().contains("has been deleted"));
+        // An adoption only leaves it out, since a deletion holds in its own cluster alone.
+        assert_eq!(answer.status(), 404);
+        assert_eq!(answer.text().unwrap().contains("has been deleted"), has_labels);
         let names = || fs::read_dir(cluster.data(2).join("saved")).unwrap().map(|it| it.unwrap().file_name());
         let is_gone = || !has_labels || !names().any(|name| name.to_string_lossy().starts_with(&deleted));
         eventually("the disk that missed the deletion to free the run", || is_gone().then_some(()));

@@ -85,11 +85,9 @@ fn a_record_that_cannot_be_read_is_left_untouched_and_named() {
     let mut job = Job::submit(&cluster, &[], &settings());
     job.finish(&cluster);
     let readable = record(&cluster, None);
-    let format_0 = fs::read(sample(0).join("record")).unwrap();
-    let records: [(&[u8], _); 3] = [
+    let records: [(&[u8], _); 2] = [
         (b"tidewarp record 77\nanything at all", "record is format 77, and this build reads up to "),
         (b"not a record", "record cannot be decoded"),
-        (&format_0, "record cannot be decoded by this build: it is format 0"),
     ];
     for (bytes, refusal) in records {
         record(&cluster, Some(bytes));
@@ -112,8 +110,8 @@ fn a_record_that_cannot_be_read_is_left_untouched_and_named() {
 }
 
 #[test]
-fn a_cluster_goes_on_from_the_record_of_every_version_since_1() {
-    for version in 1..=RECORD.version {
+fn a_cluster_goes_on_from_the_record_of_every_version() {
+    for version in 0..=RECORD.version {
         let cluster = Cluster::only_operators_etcd(2);
         record(&cluster, Some(&fs::read(sample(version).join("record")).unwrap()));
         let cluster = cluster.booted();

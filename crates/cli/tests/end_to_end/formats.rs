@@ -8,8 +8,8 @@ use crate::rig::Rig;
 use crate::samples::{copy, copy_as_format_77, files, manifest_in, sample};
 
 #[test]
-fn every_version_since_1_is_salvaged_verified_and_reported() {
-    for version in 1..=MANIFEST.version {
+fn every_version_is_salvaged_verified_and_reported() {
+    for version in 0..=MANIFEST.version {
         let rig = Rig::new();
         copy(&sample(version), &rig.path("."));
         rig.ok("salvage data --out salvaged");
@@ -52,18 +52,6 @@ fn a_later_results_folder_is_refused_by_name_and_left_untouched() {
         rig.start(&format!("{command} results")).exits_with(2).says("run.json is format 77, and this build");
     }
     assert_eq!(files(&rig.path("results")), before);
-}
-
-#[test]
-fn the_finished_results_of_version_0_are_read_but_its_data_is_refused_by_name() {
-    let rig = Rig::new();
-    copy(&sample(0), &rig.path("."));
-    for command in ["verify", "report", "resume"] {
-        rig.ok(&format!("{command} results"));
-    }
-    let refusal = rig.start("salvage data --out salvaged").exits_with(2);
-    refusal.says("is format 0, and this build needs at least 1; salvage it with a build of commit d2a2f1a");
-    assert_eq!(files(&rig.path("data")), files(&sample(0).join("data")));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use crate::rig::Rig;
 use crate::samples::{files, manifest_in, unpack};
 
 for_each_release!(
-    [of_d2a2f1a, of_bd93a2d, of_ca1633c],
+    [of_49da2ab, of_d2a2f1a, of_bd93a2d, of_ca1633c],
     [
         finished_runs_are_read_and_mended,
         unfinished_runs_are_carried_on,
@@ -64,7 +64,8 @@ fn unfinished_runs_are_carried_on(release: &str) {
         let table = if model == "phold" { "events" } else { "link_stats" };
         let follow = format!("follow {out} --table {table}");
         let saved = rig.start(&follow).exits_with(3).stdout;
-        assert!(!rig.ok(&format!("verify {out}")).contains("Its 0 rows"));
+        let has_no_part = (release, out) == ("49da2ab", "weeks-sequential");
+        assert_eq!(rig.ok(&format!("verify {out}")).contains("Its 0 rows"), has_no_part);
         rig.ok(&format!("report {out}"));
         rig.ok(&format!("resume {out}"));
         assert!(rig.ok(&follow).starts_with(&saved), "{out}");

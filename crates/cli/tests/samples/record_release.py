@@ -132,8 +132,8 @@ def local_runs():
         break_off(f"run {scenario} {SLOWLY}", f"{model}-stopped")
     if NAME != "state":
         break_off(f"run city.toml {SLOWLY}", "city-killed", signal.SIGKILL)
-        # The first release wrote so few rows only as it stopped.
-        is_due = has_parts if NAME != "49da2ab" else lambda out: read(f"{out}/run.json") and not time.sleep(0.15)
+        # The first release made no part of so few rows.
+        is_due = has_parts if NAME != "49da2ab" else lambda _: not time.sleep(0.3)
         break_off(f"run city.toml {FOR_WEEKS} --sequential", "weeks-sequential", is_due=is_due)
         break_off(f"run city.toml {SLOWLY}", "city-cancelled", "cancel" if knows("cancel") else signal.SIGINT)
 

@@ -123,7 +123,11 @@ impl Folder {
     /// misleads readers that skip by it.
     pub(crate) fn is_as_written(&self, table: &Table, words: &[u64], bytes: &[u8]) -> bool {
         // Builds from before there were marks may have laid the same rows out in another way.
-        let is_older = |length| length != bytes.len() && self.has_marks().is_ok_and(|has_marks| !has_marks);
+        let is_older = |length| {
+            length != bytes.len()
+                && (self.has_marks().is_ok_and(|has_marks| !has_marks)
+                    || tidewarp_rows::has_no_version(bytes))
+        };
         encode_part(table, words).is_ok_and(|part| part.parquet == bytes || is_older(part.parquet.len()))
     }
 

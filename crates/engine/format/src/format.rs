@@ -46,7 +46,11 @@ impl Unreadable {
 
     /// The build that can `salvage` a run of this version.
     pub fn reader(&self) -> &'static str {
-        if self.is_version_0() { "a build of commit d2a2f1a" } else { "a later build" }
+        if self.is_version_0() {
+            "this build, given a disk that has the run's scenario too"
+        } else {
+            "a later build"
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Shows a data folder of format 0 as the present build would have written it, and changes nothing there.
+//! Shows a data folder of format 0 as the present build would have written it.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,11 +13,13 @@ use crate::format_0::{self, OldManifest};
 
 type SharedStorage = Arc<dyn Storage + Send + Sync>;
 
-struct Translation {
+/// Reading through it changes nothing on the disk.
+pub struct Translation {
     disk: SharedStorage,
     /// By their present names.
     files: BTreeMap<String, File>,
     old_manifests: Vec<String>,
+    old_pieces: Vec<String>,
 }
 
 enum File {
@@ -26,31 +28,49 @@ enum File {
 }
 
 /// `None` if the files with these names include no manifest of format 0.
-pub fn translate(disk: &SharedStorage, names: &[String]) -> io::Result<Option<SharedStorage>> {
-    let (mut files, mut old_manifests) = (BTreeMap::new(), Vec::new());
+pub fn translate(disk: &SharedStorage, names: &[String]) -> io::Result<Option<Translation>> {
+    let (mut files, mut old_manifests, mut old_pieces) = (BTreeMap::new(), Vec::new(), Vec::new());
     let names = Vec::from_iter(names.iter().filter(|name| !is_stores_name(name)));
-    let pieces = BTreeMap::from_iter(names.iter().filter_map(|&name| Some((hash_in(name)?, name))));
     for &name in names.iter().filter(|name| name.ends_with(".manifest")) {
         let Some(old) =
             Some(disk.get(name)?).filter(|it| has_checksum(it)).and_then(|it| OldManifest::decode(&it))
         else {
             continue;
         };
+        let of_run = names.iter().filter(|other| other.split('-').next() == name.split('-').next());
+        let pieces = BTreeMap::from_iter(of_run.filter_map(|&name| Some((hash_in(name)?, name))));
         let scenario = pieces.get(&old.scenario_hash()).map(|name| disk.get(name)).transpose()?;
         let scenario = scenario.filter(|it| xxh3_128(it) == old.scenario_hash());
         // Every machine was given the scenario. Without it, the run's files cannot be given their names.
         let Some(scenario) = scenario.and_then(|bytes| format_0::scenario(&bytes)) else { continue };
         let piece = SCENARIO.encode(&scenario);
+        old_pieces.push(pieces[&old.scenario_hash()].clone());
         let manifest = old.upgrade(&scenario, &piece);
         for id in manifest.pieces().map(|piece| piece.id) {
-            files.extend(pieces.get(&id.hash).map(|&name| (id.to_string(), File::Renamed(name.clone()))));
+            if let Some(&name) = pieces.get(&id.hash) {
+                files.insert(id.to_string(), File::Renamed(name.clone()));
+                old_pieces.push(name.clone());
+            }
         }
         files.insert(manifest.scenario.id.to_string(), File::Rewritten(piece.into()));
         let sealed = with_checksum(MANIFEST.encode(&manifest));
         files.insert(manifest_name(manifest.run(), manifest.id), File::Rewritten(sealed.into()));
         old_manifests.push(name.clone());
     }
-    Ok((!files.is_empty()).then(|| Arc::new(Translation { disk: disk.clone(), files, old_manifests }) as _))
+    Ok((!files.is_empty()).then(|| Translation { disk: disk.clone(), files, old_manifests, old_pieces }))
+}
+
+impl Translation {
+    /// Makes the disk hold what is shown. It may be cut short, since nothing old goes until all that is new is there.
+    pub fn apply(&self) -> io::Result<()> {
+        let (manifests, pieces): (Vec<_>, Vec<_>) =
+            self.files.keys().partition(|name| name.ends_with(".manifest"));
+        pieces.into_iter().chain(manifests).try_for_each(|name| self.disk.put(name, &self.get(name)?))?;
+        self.old_manifests.iter().try_for_each(|name| self.disk.delete(name))?;
+        // A file that stays costs only space.
+        self.old_pieces.iter().for_each(|name| _ = self.disk.delete(name));
+        Ok(())
+    }
 }
 
 /// A piece was named `RUN-EPOCH-SEQUENCE-HASH.KIND`.

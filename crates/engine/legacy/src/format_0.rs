@@ -30,7 +30,7 @@ pub(crate) fn scenario(bytes: &[u8]) -> Option<Scenario> {
     })
 }
 
-/// Whether these bytes are a cluster's record. All that is of use in one is on the disks too.
+/// Whether these bytes are a cluster's record.
 pub fn is_record(bytes: &[u8]) -> bool {
     matches!(postcard::take_from_bytes::<OldRecord>(bytes), Ok((_, [])))
 }
@@ -156,6 +156,7 @@ impl OldManifest {
         Manifest {
             id,
             submitted_in: id.epoch,
+            submitted_at_ms: Default::default(),
             saved_under: Vec::new(),
             restated_from: None,
             model_version: ModelVersion::Unnoted,

@@ -153,11 +153,7 @@ impl Record {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, UnusableRecord> {
-        // Each version adds fields at the end.
-        let earlier = (RECORD.only(1).unpack(bytes).map(|record| (record, 0, BTreeMap::new())))
-            .or_else(|_| RECORD.only(2).unpack(bytes).map(|(record, count)| (record, count, BTreeMap::new())))
-            .or_else(|_| RECORD.only(3).unpack(bytes));
-        if let Ok((record, count, cancels)) = earlier {
+        if let Some((record, count, cancels)) = tidewarp_legacy::record::fields(bytes) {
             return Ok(Self::from_fields((record, count, cancels, None, BTreeSet::new())));
         }
         match RECORD.unpack(bytes).map(Self::from_fields) {
@@ -165,7 +161,8 @@ impl Record {
             Ok(record) if record.encode() == bytes => Ok(record),
             Ok(_) => Err(RECORD.undecodable("it has other fields").into()),
             Err(unreadable) if unreadable.is_version_0() => {
-                Err(RECORD.undecodable("it is format 0, or is not Tidewarp's").into())
+                let lineage = tidewarp_legacy::record::lineage_after_format_0(bytes);
+                lineage.map(Self::new).ok_or_else(|| RECORD.undecodable("it is not Tidewarp's").into())
             }
             Err(unreadable) => Err(unreadable.into()),
         }

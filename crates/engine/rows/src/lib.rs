@@ -28,7 +28,7 @@ pub use part_sizes::{PartSizes, most_rows};
 pub use read::{ROWS_IN_A_BATCH, batch_words, count_rows, count_rows_in, read_batches, read_words};
 pub use slice::{BlockIndex, Slice};
 pub use tail::Tail;
-pub use version::version_metadata;
+pub use version::{has_no_version, version_metadata};
 
 /// What a table is ordered by. Rows with equal keys stay in their order of emission.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

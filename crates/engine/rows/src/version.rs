@@ -12,6 +12,11 @@ pub fn version_metadata() -> KeyValue {
     KeyValue::new(KEY.into(), PART.version.to_string())
 }
 
+/// Whether a file is of format 0.
+pub fn has_no_version(parquet: &[u8]) -> bool {
+    !parquet.windows(KEY.len()).rev().any(|bytes| bytes == KEY.as_bytes())
+}
+
 pub(crate) fn check(file: &FileMetaData) -> Result<(), RowsError> {
     let entry = file.key_value_metadata().into_iter().flatten().find(|entry| entry.key == KEY);
     let version = entry.and_then(|entry| entry.value.as_deref()).map_or(Ok(0), str::parse);

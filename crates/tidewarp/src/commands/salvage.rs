@@ -45,6 +45,7 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     let manifest = &manifests[0];
     let spec = &manifest.spec;
     let scenario = disks.scenario(&manifest.scenario, &mut doubts)?;
+    let scenario = scenario.map(|it| Scenario { model_version: manifest.model_version, ..it });
     let request = scenario.clone().map(|scenario| Request { engine: Engine::Salvaged, scenario });
     let needs = request.as_ref().map(|request| request.needs(models, &AfterRun { no_report: true }));
     let mut needs = needs.transpose()?.unwrap_or_default();

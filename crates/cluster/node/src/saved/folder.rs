@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidewarp_checkpoint::{ClusterId, Lineage, PieceStore, TOMBSTONES_FILE, Tombstones, is_stores_name};
+use tidewarp_legacy::disk::{Translation, translate};
 
 use super::{DataFolder, Volume, half_moved};
 use crate::Bucket;
@@ -25,6 +26,8 @@ pub struct SavedFolder {
     pub(super) suffix: String,
     /// Of its files, when it was opened.
     pub(super) names: Vec<String>,
+    /// If it has runs in format 0. This is then its `storage` too.
+    pub(super) translation: Option<Arc<Translation>>,
 }
 
 impl SavedFolder {
@@ -43,7 +46,11 @@ impl SavedFolder {
     }
 
     pub(super) fn open(storage: SharedStorage, suffix: String) -> io::Result<Self> {
-        let mut folder = Self { names: storage.list()?, storage, owner: None, suffix };
+        let names = storage.list()?;
+        // Runs that cannot be translated now are refused by name, as those of any unknown format are.
+        let translation = translate(&storage, &names).ok().flatten().map(Arc::new);
+        let storage = translation.clone().map_or(storage, |it| it as SharedStorage);
+        let mut folder = Self { names, storage, owner: None, suffix, translation };
         folder.owner = folder.marks(LABEL).max();
         Ok(folder)
     }

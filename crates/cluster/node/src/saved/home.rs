@@ -44,6 +44,9 @@ impl Home {
         let folders = SavedFolder::all_on(&*volume)?;
         if let Some(own) = folder_of(&folders, cluster) {
             half_moved::separate(&*volume, own)?;
+            if let Some(Err(error)) = own.translation.as_ref().map(|it| it.apply()) {
+                tracing::warn!(%error, "cannot convert the runs in format 0, and will try again at the next start");
+            }
         }
         let suffix = suffix_for(&folders, cluster);
         volume.remove_half_written(&suffix);
@@ -95,7 +98,12 @@ impl Home {
     pub(crate) fn adopt(&self, from: Owner, runs: &BTreeSet<RunId>, with_manifests: bool) -> io::Result<()> {
         for folder in SavedFolder::all_on(&*self.volume)?.into_iter().filter(|folder| folder.owner == from) {
             let (contents, place) = (PieceStore(&*folder.storage).contents()?, self.labelled()?);
-            let link = |names: Vec<String>| self.volume.link(&folder.suffix, &place.suffix, &names);
+            let link = |names: Vec<String>| match folder.translation {
+                Some(_) => {
+                    names.iter().try_for_each(|name| place.storage.put(name, &folder.storage.get(name)?))
+                }
+                None => self.volume.link(&folder.suffix, &place.suffix, &names),
+            };
             let pieces = contents.pieces.iter().filter(|piece| runs.contains(&piece.history.run));
             link(pieces.map(ToString::to_string).collect())?;
             let manifests = contents.manifests.iter().filter(|(run, _)| with_manifests && runs.contains(run));
