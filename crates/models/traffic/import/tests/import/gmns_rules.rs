@@ -173,6 +173,18 @@ fn a_turn_that_the_movements_lack_is_banned() {
 }
 
 #[test]
+fn an_approach_with_no_movement_leads_nowhere_if_nearly_all_others_have_one() {
+    for (others, expected) in [(1, "b"), (9, "r")] {
+        let each = |row: &str| String::from_iter((0..others).map(|number| format!("side{number},{row}\n")));
+        let files = town().edit("link.csv", "ring2,", &(each("E,B,true,2,36,1800,1,,") + "ring2,"));
+        assert_eq!(
+            ways(&files.with("movement.csv", format!("ib_link_id,ob_link_id\n{}", each("bridge"))), &[]),
+            expected
+        );
+    }
+}
+
+#[test]
 fn an_event_in_the_settings_holds_for_all_the_trips_of_its_period() {
     let both_periods = || {
         let settings = path4gmns("- {file_name: demand.csv, period: PM, agent_type: a}\n");

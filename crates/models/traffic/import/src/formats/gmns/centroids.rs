@@ -91,8 +91,13 @@ impl Evidence<'_> {
         // to a centroid, or runs one way.
         let may_be_a_zone = |node: usize| {
             let leads_on = |&(next, ..): &(usize, _, _)| only_connectors(next) || nodes[next].centroid;
+            let has_its_own_road = |&(next, ..): &(usize, _, _)| {
+                zone_nodes.contains(&next) && touching[next].iter().any(|it| !only_connectors(it.0))
+            };
+            let is_needed =
+                touching[node].iter().any(leads_on) && !touching[node].iter().all(has_its_own_road);
             let zones_are_known = self.column == ZoneColumn::ZoneId && !zone_nodes.is_empty();
-            !zones_are_known && !touching[node].iter().any(leads_on) && runs_both_ways(node)
+            !zones_are_known && !is_needed && runs_both_ways(node)
         };
         let sole_nodes =
             HashSet::<_>::from_iter(self.zones.iter().filter(|it| it.nodes.len() == 1).map(|it| it.nodes[0]));

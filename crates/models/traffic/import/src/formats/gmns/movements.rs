@@ -136,11 +136,10 @@ impl Movements {
         Ok(())
     }
 
-    /// A link from which no movement is listed may be left by any exit, since many tables cover only some junctions.
     pub fn add_rules(&self, uses: &Uses, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
         let mut exits = vec![Vec::new(); roads.nodes.len()];
         roads.links.iter().zip(0..).for_each(|(link, number)| exits[link.from].push(number));
-        let approaches = BTreeSet::from_iter(self.turns.keys().map(|&[from, _]| from));
+        let approaches = self.covered_approaches(&exits, roads, notes);
         let turns_from = |&from: &u32| exits[roads.links[from as usize].to].iter().map(move |&to| [from, to]);
         let missing =
             Vec::from_iter(approaches.iter().flat_map(turns_from).filter(|it| !self.turns.contains_key(it)));
@@ -150,6 +149,15 @@ impl Movements {
         let ban = |turn: &[u32; 2]| Ban { links: turn.into(), classes: Classes::ALL, hours: Hours::ALWAYS };
         roads.rules.bans.extend(missing.iter().map(ban));
 
+        let mut errors = Errors::default();
+        self.turns.iter().for_each(|(&turn, rows)| _ = errors.keep(add_terms(turn, rows, uses, roads)));
+        errors.finish()
+    }
+
+    /// The links from which no other turns are allowed. A table that has nearly every approach of its nodes means that
+    /// the rest lead nowhere. Another says nothing of them.
+    fn covered_approaches(&self, exits: &[Vec<u32>], roads: &Roads, notes: &mut Notes) -> BTreeSet<u32> {
+        let mut approaches = BTreeSet::from_iter(self.turns.keys().map(|&[from, _]| from));
         let nodes = BTreeSet::from_iter(approaches.iter().map(|&link| roads.links[link as usize].to));
         let is_unlisted = |&number: &u32| {
             let link = &roads.links[number as usize];
@@ -159,18 +167,18 @@ impl Movements {
                 && leads_on
                 && !roads.nodes[link.to].centroid
         };
-        if let unlisted @ [first, ..] = &Vec::from_iter((0..roads.links.len() as u32).filter(is_unlisted))[..]
-        {
+        let unlisted = Vec::from_iter((0..roads.links.len() as u32).filter(is_unlisted));
+        if 9 * unlisted.len() <= approaches.len() {
+            approaches.extend(unlisted);
+        } else {
             notes.guess(format!(
                 "links from which every turn is allowed, since movement.csv lists only the other approaches of their \
                  nodes: {} (such as `{}`)",
                 unlisted.len(),
-                roads.links[*first as usize].id
+                roads.links[unlisted[0] as usize].id
             ));
         }
-        let mut errors = Errors::default();
-        self.turns.iter().for_each(|(&turn, rows)| _ = errors.keep(add_terms(turn, rows, uses, roads)));
-        errors.finish()
+        approaches
     }
 }
 
