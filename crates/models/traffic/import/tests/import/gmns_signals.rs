@@ -16,3 +16,65 @@ pub fn signalled() -> Files {
         )
         .with("signal_phase_mvmt.csv", "timing_phase_id,mvmt_id\np2,1\n")
 }
+
+/// The seconds that cars wait which reach B 5, 22, 35 and 57 s after a full minute of this hour.
+fn waits(files: Files, hour: u32) -> Vec<u64> {
+    let times = ["00:25", "10:42", "20:55", "31:17"].map(|time| format!("A,D,{hour}:{time}\n"));
+    let trips = files.with("demand.csv", format!("o,d,depart\n{}", times.concat())).import(&[]).run("");
+    trips.iter().map(|trip| (trip.arrive - trip.depart - 200_000) / 1000).collect()
+}
+
+#[test]
+fn a_car_waits_for_the_green_of_its_movement() {
+    assert_eq!(waits(signalled(), 7), [0, 38, 25, 3]);
+    assert_eq!(waits(signalled().edit("signal_phase_mvmt.csv", "p2", "p4"), 7), [20, 3, 0, 28]);
+    assert_eq!(waits(signalled().edit("signal_phase_mvmt.csv", "p2,1", "p2,1\np4,1"), 7), [0; 4]);
+}
+
+#[test]
+fn phases_run_side_by_side_in_their_rings() {
+    // Phase 6 follows phase 5, beside phase 2, and is green from 10 s to 20 s.
+    for rows in ["p5,day,5,5,,5,1,2,1\np6,day,6,10,,5,1,2,2\np4,", "p5,day,5,5,,5,,,\np6,day,6,10,,5,,,\np4,"]
+    {
+        let files = signalled().edit("signal_timing_phase.csv", "p4,", rows).edit(
+            "signal_phase_mvmt.csv",
+            "p2",
+            "p6",
+        );
+        assert_eq!(waits(files, 7), [5, 48, 35, 13]);
+    }
+}
+
+#[test]
+fn actuated_greens_share_the_cycle_by_their_longest() {
+    let files = signalled().edit("signal_timing_phase.csv", "20,,", "5,40,").edit(
+        "signal_timing_phase.csv",
+        "30,,",
+        "5,60,",
+    );
+    assert!(files.import(&[]).has_note("guess: actuated"));
+    assert_eq!(waits(files, 7), [0, 38, 25, 3]);
+}
+
+#[test]
+fn an_offset_moves_the_greens() {
+    for row in ["2,begin_of_green,20", "2,begin_of_yellow,40", "4,begin_of_green,45"] {
+        let offsets = format!("timing_plan_id,controller_id,coord_phase,coord_ref_to,offset\nday,B,{row}\n");
+        assert_eq!(waits(signalled().with("signal_coordination.csv", offsets), 7), [15, 0, 0, 23], "{row}");
+    }
+}
+
+#[test]
+fn each_plan_holds_in_its_own_hours() {
+    let files = || {
+        signalled()
+            .edit(
+                "signal_timing_plan.csv",
+                "60\n",
+                "60\npeak,B,01111100_0700_0900,60\nsunday,B,10000000_0700_0900,90\n",
+            )
+            .edit("signal_timing_phase.csv", "p4,", "q2,peak,2,40,,5,1,1,1\nq4,peak,4,10,,5,2,1,1\np4,")
+            .edit("signal_phase_mvmt.csv", "p2,1", "p2,1\nq2,1")
+    };
+    assert_eq!([waits(files(), 7), waits(files(), 9)], [[0, 0, 0, 3], [0, 38, 25, 3]]);
+}
