@@ -1,5 +1,7 @@
 //! What a process asks of the operating system for itself and its children.
 
+mod mounts;
+
 use std::fs::read_to_string;
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -7,6 +9,7 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::time::Duration;
 
+pub use mounts::file_system_of;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 
 /// This very program, even if its file has since been replaced.
@@ -120,11 +123,10 @@ pub fn release_free_memory() {
     }
 }
 
-/// The memory of the machine, or of the container if that has less. It is 0 if the system does not say.
+/// The memory of the machine, or of the control group if that has less. It is 0 if the system does not say.
 pub fn machine_bytes() -> u64 {
     let total = bytes_in(&read_to_string("/proc/meminfo").unwrap_or_default(), "MemTotal:");
-    let limit = read_to_string("/sys/fs/cgroup/memory.max").ok().and_then(|text| text.trim().parse().ok());
-    total.min(limit.unwrap_or(u64::MAX))
+    total.min(mounts::memory_limit().unwrap_or(u64::MAX))
 }
 
 /// How many processes the system has killed for want of memory since it started, in any container.

@@ -18,6 +18,7 @@ const FEWEST_EVENTS_FOR_A_WORKER: u64 = 250_000;
 const FEWEST_LPS_FOR_A_WORKER: u32 = 256;
 /// A few workers must hold as large a model as many do, so they get larger budgets, up to this in all.
 const MOST_BYTES_SHARED: u64 = 8 << 30;
+const LEAST_BUDGET: u64 = 32 << 20;
 
 /// Whatever is left out keeps its default, or on `resume` the value that the run had.
 #[derive(Clone, clap::Args)]
@@ -156,10 +157,12 @@ impl EngineOptions {
             None => (model.spec().lps / FEWEST_LPS_FOR_A_WORKER).into(),
         };
         let workers = self.workers.unwrap_or(worthwhile.max(2).min(cores.into()) as u32);
-        let share =
-            (tidewarp_process::machine_bytes() / 2).min(MOST_BYTES_SHARED) / u64::from(workers.max(1));
-        let usual = Settings::default();
-        self.settings(&Settings { workers: Some(workers), memory: usual.memory.max(share), ..usual })
+        let (usual, share) = (Settings::default(), |bytes| bytes / u64::from(workers.max(1)));
+        let memory = match tidewarp_process::machine_bytes() {
+            0 => usual.memory,
+            all => share(all / 2).clamp(LEAST_BUDGET, usual.memory.max(share(MOST_BYTES_SHARED))),
+        };
+        self.settings(&Settings { workers: Some(workers), memory, ..usual })
     }
 
     /// On a cluster, `--machines` is a setting too.
