@@ -45,6 +45,11 @@ pub trait Storage {
         None
     }
 
+    /// Whether a store that guards against decay by itself last listed a file just as it had been read or written.
+    fn vouches_for(&self, _name: &str) -> bool {
+        false
+    }
+
     /// Finds out whether this many bytes can be written.
     fn try_space(&self, bytes: usize) -> io::Result<()> {
         let name = draft_name(SPACE);

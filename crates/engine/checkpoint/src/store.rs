@@ -226,15 +226,19 @@ impl PieceStore<'_> {
     }
 
     /// Of `files` it reads only those that are not listed or have been written to. It takes about so many bytes of
-    /// `unread`, and reads them all.
+    /// `unread`, and reads all that the storage does not vouch for.
     pub fn scrub(self, files: &[FileId], unread: &mut Vec<FileId>, mut bytes: usize) -> Flaws {
         let mut flaws = Flaws::default();
+        // If the listing fails, each file is read.
+        let listed = BTreeSet::from_iter(self.0.list().unwrap_or_default());
         while let Some(file) = unread.pop_if(|_| bytes > 0) {
+            let name = file.to_string();
+            if self.0.vouches_for(&name) && self.0.last_check(&name) == Some(true) {
+                continue;
+            }
             let size = flaws.sift(file, self.verify(file)).unwrap_or(0);
             bytes = bytes.saturating_sub(size.max(LEAST_READ));
         }
-        // If the listing fails, each file is read.
-        let listed = BTreeSet::from_iter(self.0.list().unwrap_or_default());
         let is_suspect = |name: String| !listed.contains(&name) || self.0.last_check(&name) == Some(false);
         for &file in files.iter().filter(|file| is_suspect(file.to_string())) {
             flaws.sift(file, self.verify(file));

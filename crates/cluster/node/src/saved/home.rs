@@ -233,6 +233,10 @@ impl Storage for Home {
         self.place().storage.note_check(name, is_intact)
     }
 
+    fn vouches_for(&self, name: &str) -> bool {
+        self.place().storage.vouches_for(name)
+    }
+
     fn last_check(&self, name: &str) -> Option<bool> {
         self.place().storage.last_check(name)
     }
