@@ -39,3 +39,14 @@ pub struct Declaration {
     /// See [`Resumption::dead`].
     pub dead: Vec<String>,
 }
+
+impl Declaration {
+    /// For the hosts that it names, to show that they are alive.
+    pub const TIME_TO_ANSWER: std::time::Duration = std::time::Duration::from_secs(1);
+
+    pub fn refusal(host: &str) -> String {
+        format!(
+            "{host} still answers, and to declare it dead could split the cluster; switch it off, or do not name it"
+        )
+    }
+}

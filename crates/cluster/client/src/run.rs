@@ -70,6 +70,21 @@ impl Agents {
         self.learn(&agent.hosts);
         Ok(agent)
     }
+
+    /// A client may reach hosts that the agent which it asks is cut off from.
+    async fn check_none_answers(&self, names: &[String]) -> Result<(), Error> {
+        let hosts = self.agent().await?.hosts;
+        let is_named = |host: &str| {
+            let bare = host.rsplit_once(':').map_or(host, |(name, _)| name.trim_matches(['[', ']']));
+            names.iter().any(|name| name == host || name.trim_matches(['[', ']']) == bare)
+        };
+        let question = &Question { needs: Declaration::TIME_TO_ANSWER, ..Question::get("/agent".into()) };
+        let checks = hosts.iter().filter(|host| is_named(host)).map(|host| async move {
+            let answer = self.ask_only(host, question).await;
+            answer.map_or(Ok(()), |_| Err(Error::Refused(Declaration::refusal(host))))
+        });
+        futures_util::future::try_join_all(checks).await.map(drop)
+    }
 }
 
 /// One run on one cluster.
@@ -100,12 +115,13 @@ impl Run {
     /// `dead` names hosts whose etcd members are gone for good.
     pub async fn resume(&self, settings: &Settings, recompute: bool, dead: &[String]) -> Result<(), Error> {
         if !dead.is_empty() {
+            self.agents.check_none_answers(dead).await?;
             let body = serde_json::to_vec(&Declaration { dead: dead.into() }).map_err(Error::local)?;
             let body = Some(("application/json", body.into()));
             let question = Question {
                 method: Method::POST,
                 body,
-                needs: COMMAND_NEEDS,
+                needs: COMMAND_NEEDS + Declaration::TIME_TO_ANSWER,
                 ..Question::get("/dead".into())
             };
             self.ask_if_known(&question).await?;

@@ -7,11 +7,11 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tidewarp_api::{Cancellation, Declaration, Resumption, Submission};
+use tidewarp_api::{AgentStatus, Cancellation, Declaration, Resumption, Submission};
 use tidewarp_checkpoint::{Address, CancelsSeen, HistoryId, RunId};
 use tidewarp_format::SUBMISSION;
 use tidewarp_protocol::{Command, Refusal};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::peers::BufferedRequest;
 use super::published::retry_while_unsure;
@@ -199,6 +199,12 @@ impl Api {
             return Err(Failure::bad_input(format!("{other} is not one of the cluster's hosts")));
         }
         if !hosts.is_empty() && !request.was_passed_on() {
+            let addresses = hosts.iter().map(|&host| identity.hosts[host].clone()).collect();
+            let search = self.fetch_from_any(addresses, "/agent", |body| serde_json::from_slice(&body).ok());
+            if let Ok(Some(AgentStatus { address, .. })) = timeout(Declaration::TIME_TO_ANSWER, search).await
+            {
+                return Err(Failure::new(StatusCode::CONFLICT, Declaration::refusal(&address)));
+            }
             self.context.coordination.declare_dead(&hosts).await.map_err(Failure::unsure)?;
         }
         let address =
