@@ -17,7 +17,7 @@ def browser():
 @pytest.fixture
 def page(browser, request):
     """A test fails if its page throws, opens a dialog, or tries to load anything from elsewhere."""
-    page, faults = browser.new_page(viewport={"width": 1400, "height": 900}, ignore_https_errors=True), []
+    page, faults = browser.new_page(viewport={"width": 1400, "height": 900}), []
     page.set_default_timeout(HANG_MS)
     page.on("pageerror", faults.append)
     page.on("dialog", lambda dialog: (faults.append(dialog.message), dialog.dismiss()))

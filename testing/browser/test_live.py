@@ -104,13 +104,16 @@ def test_a_cluster_is_watched_over_tls_from_one_run_to_the_next(page, tmp_path):
         cluster = ["--cluster", f"https://{hosts[0]}", "--credentials", credentials]
         tidewarp("run", PHOLD, *cluster, "--out", tmp_path / "first")
 
-        page.goto(f"https://{hosts[1]}/live#token={(credentials / 'token').read_text().strip()}")
+        watch = stack.enter_context(started("watch", *cluster, stderr=subprocess.PIPE))
+        address, token_file = re.match(r"live page: (\S+) \(its token is in (.*)\)", next(watch.stderr)).groups()
+        with open(token_file) as token:
+            page.goto(f"{address}token={token.read().strip()}")
         expect(page.locator("#state")).to_have_text("Finished")
         expect(figure(page, "Progress")).to_have_text("100%")
         assert "token" not in page.url
 
         with started("run", *ENDLESS, *cluster, "--out", tmp_path / "second", stderr=subprocess.PIPE) as run:
-            assert printed_address(run).startswith(f"https://{hosts[0]}/live#run=")
+            assert re.match(r"http://127\.0\.0\.1:\d+/live#run=", printed_address(run))
             expect(page.locator("#state")).to_have_text("Running")
             expect(figure(page, "Workers")).to_have_text("2")
             tidewarp("cancel", *cluster, "--reason", "wrong seed")

@@ -39,7 +39,8 @@ pub fn page(body: &str, json: &str, scripts: &[&str]) -> String {
 }
 
 /// The page that watches a run. It holds no data, and asks its agent for everything with the token.
-pub fn live_page() -> String {
+/// One that `is_relayed` is served by a command, which turns to other agents by itself.
+pub fn live_page(is_relayed: bool) -> String {
     let scripts = [include_str!("../assets/live/tiles.js"), include_str!("../assets/live/live.js")];
-    page(include_str!("../assets/live/live.html"), "null", &scripts)
+    page(include_str!("../assets/live/live.html"), &is_relayed.to_string(), &scripts)
 }

@@ -19,7 +19,7 @@ impl Machines {
     }
 
     /// With an etcd that is not the agents' own, so that no loss of theirs can take the record with it.
-    fn with_operators_etcd(rig: &Rig) -> (Self, Running) {
+    pub fn with_operators_etcd(rig: &Rig) -> (Self, Running) {
         let hosts = Self::new_hosts();
         let [clients, peers] = [2379, 2380].map(|port| format!("http://{}:{port}", hosts[0]));
         let options = format!(
@@ -31,14 +31,14 @@ impl Machines {
         (Self::start_on(rig, hosts, &format!("--etcd {clients}")), rig.start_as(etcd, &options))
     }
 
-    fn new_hosts() -> [String; 3] {
+    pub fn new_hosts() -> [String; 3] {
         static CLUSTERS: AtomicU8 = AtomicU8::new(0);
         let [.., high, low] = std::process::id().to_be_bytes();
         let first = 3 * CLUSTERS.fetch_add(1, Ordering::Relaxed);
         [1, 2, 3].map(|host| format!("127.{}.{low}.{}", high | 0x80, first + host))
     }
 
-    fn start_on(rig: &Rig, hosts: [String; 3], options: &str) -> Self {
+    pub fn start_on(rig: &Rig, hosts: [String; 3], options: &str) -> Self {
         rig.ok("credentials keys");
         let common = format!("--hosts {} --credentials keys {options}", hosts.join(","));
         let agent = |host| rig.start(&format!("agent {common} --address {host} --data {host}"));

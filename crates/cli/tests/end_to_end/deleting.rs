@@ -84,3 +84,23 @@ fn a_studys_last_run_is_kept_while_the_study_needs_it() {
     rig.ok("resume study");
     rig.ok("delete study/final");
 }
+
+#[test]
+fn tombstones_that_cannot_be_read_are_filled_anew_but_only_while_others_have_them() {
+    let rig = Rig::new();
+    let mut machines = Machines::start(&rig);
+    rig.ok(&format!("run {PHOLD} --workers 2 --copies 3 {} --out out", machines.through(0)));
+    rig.ok("delete out");
+    let file = rig.path(&machines.hosts[2]).join("saved/tombstones");
+    let (tombstones, line) =
+        (fs::read(&file).unwrap(), crate::hosting::agent_line(&machines.hosts, 2, &machines.hosts[2]));
+    let spoil = || fs::remove_file(&file).and_then(|()| fs::create_dir(&file)).unwrap();
+    machines.agents.truncate(2);
+    spoil();
+    rig.start(&line).wait_until("they are back", || fs::read(&file).ok().filter(|now| *now == tombstones));
+
+    drop(machines);
+    spoil();
+    rig.start(&line).exits_with(1).says("cannot read the file `tombstones`");
+    assert!(file.is_dir());
+}

@@ -15,6 +15,7 @@ mod following;
 mod foreign_folders;
 mod fork;
 mod formats;
+mod hosting;
 mod importing;
 mod late_options;
 mod origin_waits;
@@ -30,6 +31,7 @@ mod road_rules;
 mod salvaging;
 #[path = "../samples/mod.rs"]
 mod samples;
+mod secrets;
 mod skims;
 mod stopping;
 mod studies;

@@ -259,7 +259,7 @@ impl Running {
         self.exits_with(3).says("interrupted");
     }
 
-    fn complaints(&self) -> String {
+    pub fn complaints(&self) -> String {
         fs::read_to_string(&self.stderr).unwrap()
     }
 }

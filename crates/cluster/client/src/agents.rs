@@ -138,6 +138,11 @@ impl Agents {
         Some(format!("{}://{}{path}", self.0.trust.scheme(), self.roster().known.first()?))
     }
 
+    /// The answer to a `GET` of this path, if some agent gives one soon.
+    pub async fn glance(&self, path: &str) -> Result<Bytes, Error> {
+        self.ask(&Question::get(path.into()), NOTABLE_DELAY).await
+    }
+
     /// Adds machines that the cluster has named, to turn to if the present ones are lost.
     pub(crate) fn learn<'a>(&self, machines: impl IntoIterator<Item = &'a Address>) {
         // On loopback, a port that an earlier agent had may now be anyone's, and must not get the token.

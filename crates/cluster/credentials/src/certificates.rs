@@ -26,9 +26,9 @@ pub(crate) fn new_authority() -> Result<Identity, Error> {
 }
 
 /// Follows the authority's certificate with a new one for the same name and key.
-pub(crate) fn restate(authority: &Identity) -> Result<Identity, Error> {
+pub(crate) fn restate(authority: &Identity) -> Result<String, Error> {
     let again = authority_params().self_signed(&KeyPair::from_pem(&authority.key)?)?.pem();
-    Ok(Identity { certificate: format!("{}\n{again}", authority.certificate), key: authority.key.clone() })
+    Ok(format!("{}\n{again}", authority.certificate))
 }
 
 /// A certificate for both ends of a connection, valid for `hosts` and for loopback.

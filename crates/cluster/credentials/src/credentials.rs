@@ -29,7 +29,7 @@ impl Credentials {
     }
 
     /// New credentials, in memory only. `hosts` are names or addresses, with or without a port.
-    /// Tidewarp's own connections ignore them; etcd, curl and browsers check them.
+    /// Tidewarp's own connections ignore them; etcd and curl check them.
     pub fn generate(hosts: &[impl AsRef<str>]) -> Result<Self, Error> {
         let authority = certificates::new_authority()?;
         let node = certificates::issue(&authority, hosts)?;
@@ -46,9 +46,11 @@ impl Credentials {
         )
     }
 
-    /// The same for a member of etcd, which also checks the dates of the authority. Earlier builds began those in 1975.
-    pub fn for_etcd(&self, hosts: &[impl AsRef<str>]) -> Result<Self, Error> {
-        Self { authority: certificates::restate(&self.authority)?, ..self.clone() }.for_hosts(hosts)
+    /// All that a member of etcd needs, as PEM: the authority's certificate, its own, and its key.
+    pub fn for_etcd(&self) -> Result<[String; 3], Error> {
+        let Identity { certificate, key } = self.node.clone();
+        // etcd also checks the dates of the authority. Earlier builds began those in 1975.
+        Ok([certificates::restate(&self.authority)?, certificate, key])
     }
 
     pub fn load(path: &Path) -> Result<Self, Error> {
@@ -70,6 +72,12 @@ impl Credentials {
                 (TOKEN_FILE, &format!("{}\n", self.token.reveal())),
             ],
         )
+    }
+
+    /// Makes a folder for clients who may only read.
+    pub fn save_for_readers(&self, path: &Path) -> Result<(), Error> {
+        let token = format!("{}\n", self.token.for_readers().reveal());
+        folder::write(path, &[(AUTHORITY_FILE, &self.authority.certificate), (TOKEN_FILE, &token)])
     }
 
     fn assemble(authority: Identity, node: Identity, token: Token) -> Result<Self, Error> {

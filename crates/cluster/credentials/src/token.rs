@@ -1,5 +1,6 @@
 //! The secret that a client of the API presents.
 
+use ring::hmac;
 use ring::rand::{SecureRandom, SystemRandom};
 use subtle::ConstantTimeEq;
 
@@ -15,7 +16,18 @@ impl Token {
     pub fn random() -> Self {
         let mut secret = [0; 32];
         SystemRandom::new().fill(&mut secret).expect("the system supplies random bytes");
+        Self::spelling(&secret)
+    }
+
+    fn spelling(secret: &[u8]) -> Self {
         Self(secret.iter().map(|byte| format!("{byte:02x}")).collect())
+    }
+
+    /// The token that only reads. It follows from this one, so agents need no further file, but does not lead back to it.
+    pub fn for_readers(&self) -> Self {
+        Self::spelling(
+            hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, self.0.as_bytes()), b"read-only").as_ref(),
+        )
     }
 
     /// Ignores surrounding white space, such as a file's last newline.

@@ -5,10 +5,9 @@
 //! - **transfer** threads serve the bulk lanes and the API, and their blocking threads do the work that blocks;
 //! - **background** threads, which give way to workers, stream rows to readers.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::hash::BuildHasher;
 use std::io::{self, IsTerminal};
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -30,8 +29,8 @@ use crate::http::{Context, Server, provenance};
 use crate::listener;
 use crate::os::bucket::Bucket;
 use crate::os::spool::RealSpool;
-use crate::os::{SharedStorage, build};
-use crate::saved::{AgentInBucket, DataFolder, Home, Volume};
+use crate::os::{SharedStorage, build, data_folder};
+use crate::saved::{AgentInBucket, DataFolder, Home, Volume, unreadable_tombstones};
 use crate::transport::net;
 
 /// How long an agent's last life may take to let go of its folder and its port.
@@ -54,7 +53,8 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         // Its own name only, so that no handshake grows with the list of hosts.
         credentials = credentials.for_hosts(&[&identity.address])?;
     }
-    let _lock = claim(&options.data).with_context(|| format!("cannot take {}", options.data.display()))?;
+    let _lock = take_data_folder(&options, &identity.address)
+        .with_context(|| format!("cannot take {}", options.data.display()))?;
     let listener = if options.listener_on_stdin {
         net::inherit_listener(identity.listen)
     } else {
@@ -64,6 +64,10 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     let coordination = Coordination::start(&options, &identity, &credentials)?;
 
     let (disk, home) = open_disk(&options, &identity)?;
+    if home.is_some() {
+        unreadable_tombstones::set_aside_if_others_serve(&*disk, &identity, &credentials)
+            .context(UNREADABLE)?;
+    }
     PieceStore(&*disk).remove_leftovers().context(UNREADABLE)?;
     let summary = PieceStore(&*disk).summary(&identity.address)?;
     let provenance = home.as_ref().map(|home| provenance(home, false)).transpose()?.unwrap_or_default();
@@ -215,16 +219,19 @@ fn start_logging(format: LogFormat) {
     }
 }
 
-/// Two agents on one folder would count one disk as two copies.
-fn claim(data: &Path) -> io::Result<File> {
-    fs::create_dir_all(data)?;
-    let folder = File::open(data)?;
-    match retry_while(io::ErrorKind::WouldBlock, || Ok(folder.try_lock()?)) {
-        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-            Err(io::Error::other("another agent has it"))
-        }
-        locked => locked.map(|()| folder),
+fn take_data_folder(options: &AgentOptions, address: &str) -> anyhow::Result<File> {
+    // Whoever can read what an agent saves needs no token.
+    rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
+    let (saved, is_on_cluster) = (options.data.join("saved"), options.local.is_none());
+    if is_on_cluster && options.store.is_none() {
+        data_folder::check_is_own_disk(&saved)?;
     }
+    let lock = data_folder::lock(&options.data, HANDOVER)?;
+    if is_on_cluster {
+        data_folder::claim(&options.data, address)?;
+    }
+    data_folder::make_private(&saved);
+    Ok(lock)
 }
 
 fn retry_while<T>(obstacle: io::ErrorKind, attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {

@@ -45,6 +45,7 @@ async fn route(
         Some(lane) => {
             net::retransmit_soon(&socket);
             net::discard_on_close(&socket);
+            net::probe_while_idle(&socket)?;
             socket.read_u8().await?;
             links.accept(lane, socket, admission.clone()).await
         }

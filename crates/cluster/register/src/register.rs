@@ -92,7 +92,7 @@ impl Register {
         }
     }
 
-    /// Whether etcd is known to have filled its quota. It then serves reads, and refuses every write.
+    /// Whether etcd is known to be at or near its quota. It then serves reads, but is given no writes.
     pub async fn is_full(&self) -> bool {
         matches!(&self.0.backend, Backend::Etcd(etcd) if etcd.is_full().await)
     }

@@ -15,6 +15,7 @@ mod status;
 mod verify;
 mod verify_chain;
 mod vet;
+mod watch;
 
 use clap::{CommandFactory, Parser, Subcommand};
 
@@ -45,6 +46,8 @@ enum Command<C: Commands> {
     Status(status::Options),
     /// Prints a table's saved rows from any position, and waits for more
     Follow(follow::Options),
+    /// Serves a cluster's live page to this machine's browser, until it is interrupted
+    Watch(watch::Options),
     /// Stops a run. What is saved stays, and `resume` can carry on from there
     Cancel(cancel::Options),
     /// Lists a cluster's queued, running, finished and stopped runs
@@ -85,6 +88,7 @@ impl<C: Commands> CommandLine<C> {
             Command::Status(options) => status::status::<C>(&options, &models),
             Command::Follow(options) => follow::follow(&options, &models),
             Command::Cancel(options) => cancel::cancel(&options),
+            Command::Watch(options) => watch::watch(&options),
             Command::Runs(options) => runs::runs(&options),
             Command::Delete(options) => delete::delete(&options),
             Command::Adopt(options) => adopt::adopt(&options),

@@ -1,13 +1,11 @@
 //! The agents that a command has its runs carried out by: its own on this machine, or a cluster's.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use tidewarp_checkpoint::{Address, RunId};
 use tidewarp_client::{Agents, Error, Run, Watch, collect};
-use tidewarp_credentials::TOKEN_FILE;
 use tidewarp_results::{Summary, Writer};
 
 use super::follower::{Order, RunFollower};
@@ -16,6 +14,7 @@ use super::{ClusterFile, Runtime, live_page};
 use crate::exit::{Exit, from_client};
 use crate::interrupt::{self, Interrupt};
 use crate::options::Access;
+use crate::progress::note;
 use crate::request::{Engine, Job, Request};
 
 /// How long after Ctrl-C a request that is on its way is waited for.
@@ -32,7 +31,6 @@ pub struct Cluster {
     folder: Arc<Writer>,
     /// They last as long as this does.
     local: Option<LocalCluster>,
-    token_file: PathBuf,
     /// What to tell a user whose command has lost touch with a run.
     advice: String,
 }
@@ -43,31 +41,33 @@ impl Cluster {
         let job = engine.job().context("this run has no agents")?.clone();
         // It keeps a few connections to every agent.
         tidewarp_process::allow_many_files()?;
-        let (agents, local, token_file, advice) = match engine {
+        let (agents, local, advice) = match engine {
             Engine::Cluster { urls, credentials, .. } => {
                 let advice = "the run may still be going on, and `tidewarp resume` attends to it again";
-                (access.cluster_agents(urls, credentials)?, None, credentials.join(TOKEN_FILE), advice.into())
+                (access.cluster_agents(urls, credentials)?, None, advice.into())
             }
             Engine::Local { machines, .. } => {
                 let local = LocalCluster::start(folder, *machines, &job)?;
                 let advice = format!("the agents' logs are in {}", LocalCluster::logs(folder).display());
                 let agents = access.local_agents(&local.run_urls(), local.token())?;
-                (agents, Some(local), folder.path().join(ClusterFile::NAME), advice)
+                (agents, Some(local), advice)
             }
             Engine::Sequential | Engine::Salvaged => unreachable!("they have no job"),
         };
         let (access, folder) = (access.clone(), folder.clone());
-        Ok(Self { job, runtime: Runtime::new()?, agents, access, folder, local, token_file, advice })
+        Ok(Self { job, runtime: Runtime::new()?, agents, access, folder, local, advice })
     }
 
     /// Tells the user where to watch a run.
     pub fn announce(&self, run: RunId) {
-        live_page::announce(
-            &self.agents,
-            run,
-            &self.token_file,
-            self.local.as_ref().map(LocalCluster::token),
-        );
+        let Some((local, url)) = self.local.as_ref().zip(self.agents.url("/live")) else {
+            let serve = async { live_page::open(self.agents.clone(), Some(run), 0).await.map(tokio::spawn) };
+            if let Err(error) = self.runtime.block_on(serve) {
+                note(format_args!("warning: there is no live page: {error}"));
+            }
+            return;
+        };
+        live_page::announce(&url, Some(run), local.token(), &self.folder.path().join(ClusterFile::NAME));
     }
 
     /// Starts or resumes a run, and stays with it to its end.

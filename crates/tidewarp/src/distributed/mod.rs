@@ -3,7 +3,7 @@
 mod cluster;
 mod cluster_file;
 mod follower;
-mod live_page;
+pub mod live_page;
 mod local;
 mod monitor;
 mod summary;

@@ -8,6 +8,8 @@ const RATE_SPAN_MS = 4000;
 /** How much of a tile's earlier load still counts after each poll. */
 const LOAD_MEMORY = 0.6;
 const MOST_SAMPLES = 2400;
+/** Whether a command serves the page, and not an agent. */
+const IS_RELAYED = JSON.parse(byId("data").textContent);
 
 class Refusal extends Error {
   constructor(status, message) {
@@ -236,10 +238,12 @@ function showSilence(error, dashboard) {
   const addresses = dashboard?.samples.at(-1)?.overview.machines.map(({ address }) => address) ?? [];
   const link = (address) =>
     Object.assign(element("a", address), { href: `//${address}/live#run=${dashboard.run}` });
-  const others = addresses.filter((address) => address !== location.host).slice(0, 3);
+  const others = addresses.filter((address) => !IS_RELAYED && address !== location.host).slice(0, 3);
   const cause = error.status
     ? `The agent says: ${error.message}.`
-    : "The agent does not answer; those of a local run end with it.";
+    : IS_RELAYED
+      ? "The command that served this page does not answer; `tidewarp watch` serves another."
+      : "The agent does not answer; those of a local run end with it.";
   const ways = others.flatMap((address, index) => [index ? ", " : " Other agents: ", link(address)]);
   warn(cause, dashboard ? " What is shown is the last that was heard." : "", ...ways);
 }

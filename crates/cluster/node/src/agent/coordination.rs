@@ -22,6 +22,7 @@ impl Coordination {
         credentials: &Credentials,
     ) -> anyhow::Result<Self> {
         let unsupervised = |register| Ok(Self { register, is_one_of_few_voters: false, supervision: None });
+        Supervision::remove_left_keys(&options.data.join("etcd"));
         if let Some(folder) = &options.local {
             return unsupervised(Register::file(folder)?);
         }

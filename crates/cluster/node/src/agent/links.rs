@@ -210,11 +210,18 @@ impl Links {
 
     /// A break is not reported from here: the sender learns of it, and so does our own link if the sender died.
     async fn read(self: Arc<Self>, from: Address, mut stream: server::TlsStream<TcpStream>) {
-        if self.me.send(&mut stream).await.is_ok() {
-            while let Ok(message) = parcels::receive(&mut stream, &self.agent.spool).await {
-                self.agent.traffic.messages_received.inc();
-                self.agent.tell(AgentInput::Message { from: from.clone(), message }).await;
-            }
+        let Ok(()) = self.me.send(&mut stream).await else { return };
+        let error = loop {
+            let message = match parcels::receive(&mut stream, &self.agent.spool).await {
+                Ok(message) => message,
+                Err(error) => break error,
+            };
+            self.agent.traffic.messages_received.inc();
+            self.agent.tell(AgentInput::Message { from: from.clone(), message }).await;
+        };
+        if net::shows_absence(&error) {
+            // Our own links would never notice while they are idle.
+            self.with_peer(&from, |peer| peer.heard_from.send_replace(None));
         }
     }
 }

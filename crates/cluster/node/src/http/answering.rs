@@ -67,7 +67,7 @@ pub(super) async fn blame_full_etcd(State(api): Shared, request: Request, next: 
     if response.status() == StatusCode::SERVICE_UNAVAILABLE
         && api.context.coordination.is_operators_etcd_full().await
     {
-        let cause = "etcd has filled its quota, and takes no writes. Run `etcdctl compact`, `etcdctl defrag` and \
+        let cause = "etcd has filled its quota, or all but the fifth that is left to its other users. Run `etcdctl compact`, `etcdctl defrag` and \
                      `etcdctl alarm disarm` (see docs/guide/cluster.md)";
         return Failure::unsure(cause).into_response();
     }

@@ -126,7 +126,12 @@ fn router(api: Arc<Api>) -> Router {
 
 async fn demand_token(State(api): Shared, request: Request, next: Next) -> Response {
     let presented = request.headers().get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
-    if presented.is_some_and(|presented| api.context.credentials.token().accepts_header(presented)) {
+    let (token, presented) = (api.context.credentials.token(), presented.unwrap_or_default());
+    let is_readers = token.for_readers().accepts_header(presented);
+    if is_readers && !request.method().is_safe() {
+        return Failure::new(StatusCode::FORBIDDEN, "this token only reads").into_response();
+    }
+    if is_readers || token.accepts_header(presented) {
         if let Some(handle) = request.extensions().get::<ConnectionHandle>() {
             handle.admit(&api.budget.connections);
         }

@@ -23,7 +23,7 @@ pub(super) async fn health(State(api): Shared) -> Result<&'static str, Failure> 
 }
 
 pub(super) async fn live_page() -> Html<String> {
-    Html(tidewarp_web::live_page())
+    Html(tidewarp_web::live_page(false))
 }
 
 pub(super) async fn agent(State(api): Shared) -> Json<AgentStatus> {

@@ -14,7 +14,8 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{
-    ClientConfigKey, GetOptions, GetRange, MultipartUpload, ObjectStore, ObjectStoreExt, RetryConfig,
+    ClientConfigKey, GetOptions, GetRange, MultipartUpload, ObjectStore, ObjectStoreExt, PutResult,
+    RetryConfig,
 };
 use reqwest::Url;
 use tidewarp_checkpoint::{Parcel, Storage, is_stores_name};
@@ -44,8 +45,10 @@ pub struct Bucket {
     is_on_this_machine: bool,
     runtime: Arc<Runtime>,
     upload_room: Arc<Semaphore>,
-    /// Whether each object was intact. A store tells nothing cheaply of a later write, so that is found only by reading.
+    /// Whether each object was intact.
     checked: Arc<Mutex<BTreeMap<Path, bool>>>,
+    /// Each object's ETag when it was last read or written, and whether the last listing showed the same.
+    tags: Arc<Mutex<BTreeMap<Path, (String, bool)>>>,
 }
 
 impl Bucket {
@@ -73,6 +76,7 @@ impl Bucket {
             runtime: runtime.into(),
             upload_room: Semaphore::new(UPLOAD_BYTES).into(),
             checked: Arc::default(),
+            tags: Arc::default(),
         })
     }
 
@@ -82,7 +86,7 @@ impl Bucket {
     }
 
     /// In a folder on this machine, an object is written as `NAME#NUMBER` and then renamed, and no listing shows such a file.
-    /// Nothing else may be writing.
+    /// Nothing else may be writing. The folder is closed to other users too.
     pub(crate) fn remove_half_written(&self) {
         let is_staged = |file: &fs::DirEntry| {
             // Agents also keep empty files under other names. The rest may be a user's.
@@ -91,6 +95,7 @@ impl Bucket {
             name.rsplit_once('#').is_some_and(|(name, end)| end.parse::<u64>().is_ok() && is_own(name))
         };
         let folder = self.is_on_this_machine.then(|| LocalFileSystem::new().path_to_filesystem(&self.folder));
+        folder.iter().flatten().for_each(|folder| super::data_folder::make_private(folder));
         let files = folder.into_iter().flatten().flat_map(fs::read_dir).flatten().flatten();
         for file in files.filter(is_staged) {
             fs::remove_file(file.path()).ok();
@@ -119,14 +124,20 @@ impl Bucket {
         self.folder.clone().join(name)
     }
 
-    fn send_parts(&self, upload: &mut dyn MultipartUpload, mut rest: Parcel) -> io::Result<()> {
+    fn put_whole(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        let answer = self.upload(bytes.len(), self.uploader.put(&self.path(name), bytes.into()))?;
+        self.note_tag(self.path(name), answer.e_tag);
+        Ok(())
+    }
+
+    fn send_parts(&self, upload: &mut dyn MultipartUpload, mut rest: Parcel) -> io::Result<PutResult> {
         let length = rest.len();
         let part_bytes = PART_BYTES.max(length.div_ceil(MOST_PARTS));
         for _ in 0..length.div_ceil(part_bytes) {
             let part = rest.split_to(part_bytes).into_bytes()?;
             self.upload(part.len(), async { upload.put_part(part.into()).await })?;
         }
-        self.upload(part_bytes, upload.complete()).map(drop)
+        self.upload(part_bytes, upload.complete())
     }
 
     fn upload<T>(
@@ -143,7 +154,19 @@ impl Bucket {
     fn download(&self, path: &Path, from: u64) -> io::Result<Chunks> {
         let options =
             GetOptions { range: (from > 0).then_some(GetRange::Offset(from)), ..GetOptions::default() };
-        self.wait(async { Ok(self.store.get_opts(path, options).await?.into_stream().fuse().boxed()) })
+        let answer = self.wait(self.store.get_opts(path, options))?;
+        self.note_tag(path.clone(), answer.meta.e_tag.clone());
+        let _context = self.runtime.enter();
+        Ok(answer.into_stream().fuse().boxed())
+    }
+
+    /// A file system does not guard against decay.
+    fn note_tag(&self, path: Path, tag: Option<String>) {
+        self.tags().extend(tag.filter(|_| !self.is_on_this_machine).map(|tag| (path, (tag, false))));
+    }
+
+    fn tags(&self) -> MutexGuard<'_, BTreeMap<Path, (String, bool)>> {
+        self.tags.lock().expect("nothing panics while holding the lock")
     }
 
     fn checked(&self) -> MutexGuard<'_, BTreeMap<Path, bool>> {
@@ -209,21 +232,19 @@ impl Read for Download {
 
 impl Storage for Bucket {
     fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.upload(bytes.len(), self.uploader.put(&self.path(name), bytes.to_vec().into())).map(drop)
+        self.put_whole(name, Bytes::copy_from_slice(bytes))
     }
 
     fn put_parcel(&self, name: &str, parcel: &Parcel) -> io::Result<()> {
         let _room = self.runtime.block_on(self.upload_room.acquire_many(parcel.len().min(PART_BYTES) as u32));
         if parcel.len() <= PART_BYTES {
-            return self
-                .upload(
-                    parcel.len(),
-                    self.uploader.put(&self.path(name), parcel.clone().into_bytes()?.into()),
-                )
-                .map(drop);
+            return self.put_whole(name, parcel.clone().into_bytes()?);
         }
         let mut upload = self.upload(0, self.uploader.put_multipart(&self.path(name)))?;
-        self.send_parts(&mut *upload, parcel.clone()).inspect_err(|_| drop(self.upload(0, upload.abort())))
+        let sent = self.send_parts(&mut *upload, parcel.clone());
+        let answer = sent.inspect_err(|_| drop(self.upload(0, upload.abort())))?;
+        self.note_tag(self.path(name), answer.e_tag);
+        Ok(())
     }
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn Read + Send>> {
@@ -244,11 +265,18 @@ impl Storage for Bucket {
 
     fn list(&self) -> io::Result<Vec<String>> {
         let objects = self.wait(self.store.list_with_delimiter(Some(&self.folder)))?.objects;
+        for object in &objects {
+            if let Some((tag, is_unchanged)) = self.tags().get_mut(&object.location) {
+                *is_unchanged =
+                    object.e_tag.as_ref().is_some_and(|it| it.trim_matches('"') == tag.trim_matches('"'));
+            }
+        }
         Ok(objects.iter().filter_map(|object| object.location.filename()).map(Into::into).collect())
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {
         self.checked().remove(&self.path(name));
+        self.tags().remove(&self.path(name));
         self.wait(self.store.delete(&self.path(name)))
     }
 
@@ -268,6 +296,10 @@ impl Storage for Bucket {
         }
     }
 
+    fn vouches_for(&self, name: &str) -> bool {
+        self.tags().get(&self.path(name)).is_some_and(|&(_, is_unchanged)| is_unchanged)
+    }
+
     fn last_check(&self, name: &str) -> Option<bool> {
         self.checked().get(&self.path(name)).copied()
     }
@@ -278,7 +310,10 @@ mod tests {
     use std::io::{BufRead, BufReader, Write};
     use std::net::{TcpListener, TcpStream};
     use std::os::unix::fs::MetadataExt;
+    use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
     use std::thread;
+
+    use tidewarp_checkpoint::{FileId, HistoryId, PieceId, PieceKind, PieceStore, RunId};
 
     use super::*;
 
@@ -343,6 +378,35 @@ mod tests {
             thread::sleep(LONGEST_RETRY + Duration::from_secs(1));
         });
         assert_eq!(bucket.get("piece").unwrap(), b"abcd"[..]);
+    }
+
+    #[test]
+    fn a_scrub_downloads_an_object_again_only_if_the_store_shows_a_change() {
+        static DOWNLOADS: AtomicU32 = AtomicU32::new(0);
+        static IS_REPLACED: AtomicBool = AtomicBool::new(false);
+        fn piece() -> FileId {
+            FileId::Piece(PieceId::of(HistoryId { run: RunId(1), scenario: 1 }, PieceKind::Part, b"good"))
+        }
+        let bucket = bucket_served_by(|head, stream| {
+            let (tag, contents) = if IS_REPLACED.load(SeqCst) { ("f", "evil") } else { ("e", "good") };
+            let body = if head.contains("list-type") {
+                format!(
+                    "<ListBucketResult><Contents><Key>folder/{}</Key><Size>4</Size><ETag>\"{tag}\"</ETag>\
+                     <LastModified>2027-01-04T00:00:00Z</LastModified></Contents></ListBucketResult>",
+                    piece()
+                )
+            } else {
+                DOWNLOADS.fetch_add(1, SeqCst);
+                contents.into()
+            };
+            begin_answer(stream, "200 OK", body.len());
+            stream.get_mut().write_all(body.as_bytes()).unwrap();
+        });
+        let pass = || PieceStore(&bucket).scrub(&[piece()], &mut vec![piece()], 1).bad;
+        assert_eq!([pass(), pass(), pass()].concat(), []);
+        assert_eq!(DOWNLOADS.load(SeqCst), 1);
+        IS_REPLACED.store(true, SeqCst);
+        assert!(pass().contains(&piece()));
     }
 
     #[test]

@@ -14,6 +14,7 @@ mod home;
 mod parent;
 #[cfg(test)]
 mod tests;
+pub(crate) mod unreadable_tombstones;
 mod volume;
 
 pub use folder::{Owner, SavedFolder};

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::os::fd::AsFd;
 use std::time::Duration;
 
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tidewarp_protocol::LEAST_RETRANSMISSION_TIME;
 
 /// Hundreds of peers may dial at the same moment. The system lowers this to its own limit.
@@ -43,6 +43,18 @@ pub(crate) fn tune(socket: &impl AsFd, patience: Duration) -> io::Result<()> {
 /// The system would otherwise keep what a peer has not taken for minutes after the socket is closed, with no limit of ours on it.
 pub(crate) fn discard_on_close(socket: &impl AsFd) {
     SockRef::from(socket).set_linger(Some(Duration::ZERO)).ok();
+}
+
+/// Breaks an idle connection once its peer has been out of reach for over a minute. A machine that loses its power closes nothing.
+pub(crate) fn probe_while_idle(socket: &impl AsFd) -> io::Result<()> {
+    let probes = TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
+    SockRef::from(socket).set_tcp_keepalive(&probes.with_retries(9))
+}
+
+/// Whether this is how [`probe_while_idle`] breaks a connection.
+pub(crate) fn shows_absence(error: &io::Error) -> bool {
+    use io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
+    matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable)
 }
 
 /// For both ends of a connection between agents.

@@ -86,6 +86,35 @@ async fn another_users_history_is_kept_until_the_operator_asks_for_compaction() 
 }
 
 #[tokio::test]
+async fn an_etcd_that_nobody_compacts_is_never_filled() {
+    let (folder, address) = (tempfile::tempdir().unwrap(), format!("{}.1", loopback_subnet()));
+    let _etcd = etcd(folder.path(), "http", &address, &["--quota-backend-bytes=8000000"]);
+    let url = format!("http://{address}:7403");
+    let register = Register::etcd(&[&url], &EtcdTls::default(), "ours", History::Keep).unwrap();
+    until_true(async || register.read().await.is_ok()).await;
+    let write = async |count: u32| {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+        register.swap(register.read().await?, count.to_le_bytes().repeat(5000).into()).await
+    };
+    // While it has no other user, no history is lost by compacting it.
+    for count in 0..600 {
+        write(count).await.unwrap();
+    }
+    let put = async || ask(&url, "put", r#"{"key": "eA==", "value": "b2xk"}"#).await;
+    put().await;
+    for count in 0..600 {
+        write(count).await.ok();
+    }
+    assert!(write(0).await.unwrap_err().to_string().contains("quota") && register.is_full().await);
+    let answer: serde_json::Value = serde_json::from_str(&put().await).unwrap();
+    let revision = answer["header"]["revision"].as_str().expect("its other user can still write");
+    assert!(ask(&url, "range", r#"{"key": "eA==", "revision": 602}"#).await.contains("b2xk"));
+
+    ask(&url, "compaction", &format!(r#"{{"revision": {revision}}}"#)).await;
+    until_true(async || write(0).await.is_ok()).await;
+}
+
+#[tokio::test]
 async fn mutual_tls_lets_in_only_the_holder_of_a_certificate() {
     let (folder, address) = (tempfile::tempdir().unwrap(), format!("{}.1", loopback_subnet()));
     Credentials::create(folder.path(), &[&address]).unwrap();

@@ -34,6 +34,22 @@ impl Endpoint {
         if let Some(channel) = open { Ok(channel) } else { self.connect().await }
     }
 
+    /// Only etcd's metrics tell it.
+    pub async fn quota_bytes(&self) -> Option<f64> {
+        let mut http = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+        match &self.tls {
+            Some(tls) => http = http.use_preconfigured_tls(ClientConfig::clone(tls)),
+            // The library builds TLS settings even if it never uses them, and panics without a provider.
+            None => _ = Arc::unwrap_or_clone(tidewarp_credentials::provider()).install_default(),
+        }
+        let url = format!("{}://{}/metrics", if self.tls.is_some() { "https" } else { "http" }, self.address);
+        let request =
+            http.tls_certs_only([]).build().ok()?.get(url).timeout(std::time::Duration::from_secs(10));
+        let metrics = request.send().await.ok()?.text().await.ok()?;
+        let quota = metrics.lines().find_map(|line| line.strip_prefix("etcd_server_quota_backend_bytes "))?;
+        quota.parse().ok().filter(|&bytes| bytes > 0.0)
+    }
+
     pub async fn connect(&self) -> Result<Channel> {
         let socket = TcpStream::connect(&self.address).await.map_err(Error::unreachable)?;
         socket.set_nodelay(true).map_err(Error::unreachable)?;

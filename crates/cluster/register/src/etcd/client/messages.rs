@@ -22,6 +22,7 @@ methods! {
     Put => "KV/Put" -> ();
     Transaction => "KV/Txn" -> TransactionResponse;
     Compact => "KV/Compact" -> ();
+    GrantLease => "Lease/LeaseGrant" -> ();
     Status => "Maintenance/Status" -> StatusResponse;
     ListMembers => "Cluster/MemberList" -> ListMembersResponse;
     AddMember => "Cluster/MemberAdd" -> ();
@@ -45,6 +46,9 @@ pub struct RangeResponse {
 pub struct Entry {
     #[prost(int64, tag = 3)]
     pub modified: i64,
+    /// How often the key has been written.
+    #[prost(int64, tag = 4)]
+    pub version: i64,
     #[prost(bytes = "bytes", tag = 5)]
     pub value: Bytes,
 }
@@ -105,6 +109,12 @@ pub struct Compact {
 }
 
 #[derive(Message)]
+pub struct GrantLease {
+    #[prost(int64, tag = 1)]
+    pub seconds: i64,
+}
+
+#[derive(Message)]
 pub struct Status {}
 
 #[derive(Message)]
@@ -112,6 +122,8 @@ pub struct StatusResponse {
     /// Among them are the alarms of all members.
     #[prost(string, repeated, tag = 8)]
     pub errors: Vec<String>,
+    #[prost(int64, tag = 9)]
+    pub bytes_in_use: i64,
 }
 
 #[derive(Message)]

@@ -8,13 +8,13 @@ mod channel;
 pub(crate) mod messages;
 mod settings;
 
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 pub(crate) use channel::{Channel, Endpoint};
-use messages::{Compact, Entry, Put, Status, Transaction};
+use messages::{Compact, Entry, GrantLease, Put, Status, Transaction};
 pub use settings::EtcdTls;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -31,11 +31,15 @@ const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(25);
 const REVISIONS_KEPT: i64 = 256;
 /// What a write to a supervised etcd is to weigh, on average.
 const MEAN_WRITE_BYTES: usize = 8 << 10;
+/// Of an operator's etcd. The rest is left to its other users, since at the quota it refuses everybody's writes.
+const SHARE_OF_QUOTA: f64 = 0.8;
+const QUOTA_INTERVAL: Duration = Duration::from_secs(60);
 const FILLER_KEY: Bytes = Bytes::from_static(b"/tidewarp/filler");
 
 /// What becomes of old values. etcd compacts all keys or none, so this decides for its other users too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum History {
+    /// Unless every write that the etcd has ever taken was to this record.
     Keep,
     Compact,
     /// For an etcd with no other users: it is compacted, and its log is kept small too.
@@ -48,6 +52,8 @@ pub(crate) struct EtcdRegister {
     history: History,
     last_winner: Mutex<Option<(usize, Channel)>>,
     compacted_at: AtomicI64,
+    /// Kept current from the first need of it on.
+    quota_bytes: OnceLock<watch::Receiver<f64>>,
 }
 
 impl EtcdRegister {
@@ -66,7 +72,14 @@ impl EtcdRegister {
 
     pub fn new(endpoints: watch::Receiver<Vec<Endpoint>>, cluster_name: &str, history: History) -> Self {
         let key = format!("/tidewarp/{cluster_name}/record").into();
-        Self { endpoints, key, history, last_winner: Mutex::new(None), compacted_at: AtomicI64::new(0) }
+        Self {
+            endpoints,
+            key,
+            history,
+            last_winner: Mutex::new(None),
+            compacted_at: AtomicI64::new(0),
+            quota_bytes: OnceLock::new(),
+        }
     }
 
     pub async fn read(&self, deadline: Instant) -> Result<Option<Bytes>> {
@@ -76,16 +89,27 @@ impl EtcdRegister {
     pub async fn swap(&self, expected: Option<Bytes>, new: Bytes, deadline: Instant) -> Result<Swap> {
         loop {
             let (channel, entry) = self.race(deadline).await?;
+            // An etcd's first write is revision 2.
+            let is_only_writer = entry.as_ref().is_some_and(|entry| entry.modified == entry.version + 1);
+            let may_compact = self.history != History::Keep || is_only_writer;
             let (modified, value) = entry.map_or((0, None), |entry| (entry.modified, Some(entry.value)));
             if value != expected {
                 return Ok(Swap::Conflict(value));
+            }
+            if self.history != History::Flush && self.lacks_room(&channel).await {
+                if !may_compact {
+                    // etcd counts what a compaction freed only after further writes. A lease is one that leaves nothing.
+                    by(deadline, channel.call(GrantLease { seconds: 1 })).await?.ok();
+                    return Err(Error::unreachable("etcd is near its quota, and must be compacted"));
+                }
+                by(deadline, channel.call(Compact { revision: modified })).await?.ok();
             }
             let write = channel.call(Transaction::put_if_unchanged(self.key.clone(), modified, new.clone()));
             if by(deadline, write).await??.succeeded {
                 if self.history == History::Flush {
                     thin_out_log(&channel, new.len());
                 }
-                if self.history != History::Keep {
+                if may_compact {
                     self.compact_if_due(channel, modified);
                 }
                 return Ok(Swap::Done);
@@ -95,8 +119,15 @@ impl EtcdRegister {
 
     pub async fn is_full(&self) -> bool {
         let Some((_, channel)) = self.last_winner.lock().unwrap().clone() else { return false };
-        let status = timeout(HEAD_START, channel.call(Status {})).await;
-        status.is_ok_and(|it| it.is_ok_and(|it| it.errors.iter().any(|error| error.contains("NOSPACE"))))
+        self.lacks_room(&channel).await
+    }
+
+    async fn lacks_room(&self, channel: &Channel) -> bool {
+        let quota_bytes =
+            *self.quota_bytes.get_or_init(|| watch_quota(self.endpoints.borrow().clone())).borrow();
+        let Ok(Ok(status)) = timeout(HEAD_START, channel.call(Status {})).await else { return false };
+        status.bytes_in_use as f64 > SHARE_OF_QUOTA * quota_bytes
+            || status.errors.iter().any(|error| error.contains("NOSPACE"))
     }
 
     /// Reads from whichever member answers first, starting with the one that did last time.
@@ -146,6 +177,23 @@ impl EtcdRegister {
             });
         }
     }
+}
+
+/// It is infinite until some member has said.
+fn watch_quota(endpoints: Vec<Endpoint>) -> watch::Receiver<f64> {
+    let (sender, receiver) = watch::channel(f64::INFINITY);
+    tokio::spawn(async move {
+        while !sender.is_closed() {
+            for endpoint in &endpoints {
+                if let Some(bytes) = endpoint.quota_bytes().await {
+                    sender.send_replace(bytes);
+                    break;
+                }
+            }
+            sleep(QUOTA_INTERVAL).await;
+        }
+    });
+    receiver
 }
 
 /// Each member keeps the last 5,000 writes in memory, whatever their size, and no setting changes that. So a large write

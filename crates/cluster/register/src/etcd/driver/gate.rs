@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::ServerConfig;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, Join, Take};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -60,6 +61,9 @@ pub(super) async fn keep(
 
 async fn admit(socket: TcpStream, tls: Arc<ServerConfig>) -> io::Result<Caller> {
     socket.set_nodelay(true)?;
+    // A machine that loses its power closes nothing.
+    let probes = TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
+    SockRef::from(&socket).set_tcp_keepalive(&probes)?;
     let (reader, writer) = socket.into_split();
     let rationed = tokio::io::join(reader.take(MOST_STRANGERS_BYTES), writer);
     let mut caller = TlsAcceptor::from(tls).accept(rationed).await?;

@@ -13,7 +13,7 @@ mod sockets;
 
 use std::fs::File;
 use std::net::{IpAddr, TcpListener};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -71,7 +71,7 @@ impl SupervisionSettings {
 
     /// With a certificate that names this host, since etcd checks the name that it dials.
     fn member_credentials(&self) -> Result<Credentials> {
-        Ok(self.credentials.for_etcd(&Vec::from_iter(self.me.map(|me| &self.hosts[me].name)))?)
+        Ok(self.credentials.for_hosts(&Vec::from_iter(self.me.map(|me| &self.hosts[me].name)))?)
     }
 }
 
@@ -100,7 +100,7 @@ impl Supervision {
         settings.await_end_of_last_member()?;
         let private_folder = PrivateFolder::prepare(
             &settings.folder.join(PRIVATE_FOLDER),
-            &settings.member_credentials()?,
+            &settings.member_credentials()?.for_etcd()?,
             listeners.as_ref().map(|[_, peers]| peers),
         )?;
 
@@ -128,6 +128,13 @@ impl Supervision {
         };
         thread::Builder::new().name("etcd-supervisor".into()).spawn(supervise).map_err(Error::unreachable)?;
         Ok(Self { settings, register, view, declarations })
+    }
+
+    /// Earlier builds left the cluster's keys in a supervisor's folder. [`Self::start`] removes them too.
+    pub fn remove_left_keys(folder: &Path) {
+        for name in ["ca.key", "node.key", "token"] {
+            std::fs::remove_file(folder.join(PRIVATE_FOLDER).join(name)).ok();
+        }
     }
 
     pub fn register(&self) -> Register {

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use tidewarp_credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
+use tidewarp_credentials::{AUTHORITY_FILE, CERTIFICATE_FILE};
 use tidewarp_process::die_with_this_thread;
 
 use super::SupervisionSettings;
@@ -90,7 +90,7 @@ impl MemberProcess {
         command.args(["--initial-advertise-peer-urls", &urls(me)?.join(",")]);
         command.arg(format!("--listen-peer-urls=unix://{PEER_SOCKET}"));
         command.args(["--peer-trusted-ca-file", AUTHORITY_FILE]);
-        command.args(["--peer-cert-file", CERTIFICATE_FILE, "--peer-key-file", KEY_FILE]);
+        command.args(["--peer-cert-file", CERTIFICATE_FILE, "--peer-key-file", &private.key_path()]);
         command
             .args(["listen", "advertise"].map(|verb| format!("--{verb}-client-urls=unix://{CLIENT_SOCKET}")));
         let log = settings.folder.join("etcd.log");

@@ -1,0 +1,108 @@
+//! What other users of a machine, and those who are only to watch, can get at.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use reqwest::Method;
+
+use crate::cluster::Machines;
+use crate::deleting::id_of;
+use crate::rig::{PHOLD, Rig, SLOWLY, poll};
+
+fn files_under(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    entries.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+#[test]
+fn no_data_folder_gets_a_key_or_keeps_one_that_an_earlier_build_left() {
+    for has_own_etcd in [true, false] {
+        let (rig, hosts) = (Rig::new(), Machines::new_hosts());
+        let left = rig.path(&hosts[0]).join("etcd/private/ca.key");
+        fs::create_dir_all(left.parent().unwrap()).and_then(|()| fs::write(&left, "PRIVATE KEY")).unwrap();
+        if !has_own_etcd {
+            let absent_etcd = format!("--etcd http://{}:2379", hosts[0]);
+            let _machines = Machines::start_on(&rig, hosts, &absent_etcd);
+            poll(|| (!left.exists()).then_some(())).unwrap();
+            continue;
+        }
+        let machines = Machines::start_on(&rig, hosts, "");
+        rig.ok(&format!("run {PHOLD} --workers 2 {} --out out", machines.through(0)));
+        let token = fs::read_to_string(rig.path("keys/token")).unwrap();
+        for file in machines.hosts.iter().flat_map(|host| files_under(&rig.path(host))) {
+            let text = String::from_utf8_lossy(&fs::read(&file).unwrap_or_default()).into_owned();
+            assert!(!text.contains("PRIVATE KEY") && !text.contains(token.trim()), "{file:?}");
+        }
+    }
+}
+
+#[test]
+fn only_the_agents_user_can_read_what_it_saves_even_in_a_folder_that_was_open() {
+    for has_store in [false, true] {
+        let (rig, hosts) = (Rig::new(), Machines::new_hosts());
+        let folder_of = |host: &String| {
+            rig.path(if has_store { format!("store/{host}:7400") } else { format!("{host}/saved") })
+        };
+        let folders = hosts.each_ref().map(folder_of);
+        fs::create_dir_all(&folders[0]).unwrap();
+        fs::set_permissions(&folders[0], Permissions::from_mode(0o755)).unwrap();
+        let store = format!("--store file://{}", rig.path("store").display());
+        let machines = Machines::start_on(&rig, hosts, if has_store { &store } else { "" });
+        rig.ok(&format!("run {PHOLD} --workers 3 --copies 3 {} --out out", machines.through(0)));
+        drop(machines);
+        for path in folders.iter().flat_map(|folder| files_under(folder)).chain(folders.clone()) {
+            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+        }
+    }
+}
+
+#[test]
+fn a_readers_credentials_show_everything_and_change_nothing() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    rig.ok(&format!("run {PHOLD} --workers 2 {} --out out", machines.through(0)));
+    rig.ok("credentials readers --read-only-from keys");
+    assert_eq!(files_under(&rig.path("readers")).len(), 2);
+    let (id, access) = (id_of(&rig, "out"), machines.through(1).replace("keys", "readers"));
+    assert!(rig.ok(&format!("follow {access}")) == rig.ok("follow out"));
+    for line in [format!("delete {id}"), "cancel".into(), format!("run {PHOLD} --out other")] {
+        rig.start(&format!("{line} {access}")).exits_with(2).says("this token only reads");
+    }
+    rig.start("resume out --copies 3 --credentials readers").exits_with(2).says("this token only reads");
+    let list = rig.ok(&format!("runs {access}"));
+    assert!(list.contains(&id) && list.lines().count() == 1, "{list}");
+}
+
+#[test]
+fn the_command_serves_a_clusters_live_page_on_loopback_under_a_token_of_its_own() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    let endless = "--set phold.end=1000000000000";
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} {endless} {} --out out", machines.through(0)));
+    rig.wait_for_parts(&mut run, "out", 1);
+    let (id, clusters_token) = (id_of(&rig, "out"), fs::read_to_string(rig.path("keys/token")).unwrap());
+    Arc::unwrap_or_clone(tidewarp_credentials::provider()).install_default().ok();
+    let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    for mut command in [rig.start(&format!("watch {}", machines.through(1))), rig.start("watch out"), run] {
+        let line =
+            poll(|| Some(command.complaints().split_once("live page: ")?.1.split_once(")\n")?.0.to_owned()));
+        let (origin, rest) = line.as_ref().unwrap().split_once("/live").unwrap();
+        assert!(origin.starts_with("http://127.0.0.1:"), "{origin}");
+        let token = fs::read_to_string(rest.split_once("its token is in ").unwrap().1).unwrap();
+        let ask = |method, path: &str, token: &str| {
+            let answer =
+                http.request(method, format!("{origin}{path}")).bearer_auth(token.trim()).send().unwrap();
+            (answer.status().as_u16(), answer.text().unwrap())
+        };
+        assert!(ask(Method::GET, "/live", "none").1.starts_with("<!doctype html>"));
+        assert!(ask(Method::GET, &format!("/runs/{id}"), &token).1.contains("running"));
+        command.wait_until("it shows tiles", || {
+            (ask(Method::GET, &format!("/runs/{id}/tiles"), &token).0 == 200).then_some(())
+        });
+        assert_eq!(ask(Method::GET, "/runs", &clusters_token).0, 401);
+        assert_eq!(ask(Method::GET, &format!("/runs/{id}/manifest"), &token).0, 404);
+        assert_eq!(ask(Method::POST, &format!("/runs/{id}/cancel"), &token).0, 405);
+    }
+}
