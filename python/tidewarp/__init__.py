@@ -9,6 +9,7 @@ Each function runs the `tidewarp` program that is installed with this package, a
 
 from importlib.metadata import version
 
+from .clusters import adopt, delete, runs, salvage
 from .commands import assign, cancel, compare, example, import_network, report, resume, run, status, verify
 from .errors import BadInput, Different, Interrupted, ResultWarning, Stopped, TidewarpError
 from .folders import Comparison, Example, Network, Run, Study, open
@@ -26,15 +27,19 @@ __all__ = [
     "Stopped",
     "Study",
     "TidewarpError",
+    "adopt",
     "assign",
     "cancel",
     "compare",
+    "delete",
     "example",
     "import_network",
     "open",
     "report",
     "resume",
     "run",
+    "runs",
+    "salvage",
     "status",
     "verify",
 ]

@@ -23,6 +23,12 @@ from .options import StrPath
 # Ids are text, however much they look like numbers.
 TEXT_COLUMNS = dict.fromkeys(["link_id", "node_id", "from_node_id", "to_node_id", "street"], str)
 LABELS = {"demand.json", "intersections.csv", "links.csv"}
+CLASS_TOTALS = {
+    "trips_finished": ("trips_finished", 1),
+    "vehicle_hours": ("travel_ms", 3_600_000),
+    "vehicle_km": ("distance_m", 1000),
+    "tolls": ("toll_cents", 100),
+}
 
 
 @dataclass(frozen=True, repr=False)
@@ -229,6 +235,21 @@ class Run(Results):
                 return links.sort_values("link", ignore_index=True)
         return self._with_volumes(labels, "outer")
 
+    def classes(self) -> pd.DataFrame:
+        """A row for each class of vehicles, if there are several, with its totals multiplied by `expansion`.
+
+        It joins `trips` by `class`. Hours and distance count unfinished trips as far as they had come.
+        """
+        file = self.path / "classes.csv"
+        if file not in parts.checksums(self.path) or not self._is_label(file):
+            return pd.DataFrame(columns=["class", "class_name"])
+        classes = pd.read_csv(file, dtype={"class_name": str}, keep_default_na=False)
+        totals = self.summary["model"] if self.finished else {}
+        for column, (total, unit) in CLASS_TOTALS.items():
+            amounts = [totals.get(f"{name}.{total}", float("nan")) for name in classes["class_name"]]
+            classes[column] = [self.expansion * amount / unit for amount in amounts]
+        return classes
+
     def _with_volumes(self, labels: pd.DataFrame, how: Literal["left", "outer"]) -> pd.DataFrame:
         sums = self.table("link_stats", ["link", "volume"]).group_by("link").aggregate([("volume", "sum")])
         links = labels.merge(signed(sums).to_pandas(), on="link", how=how)
@@ -309,6 +330,9 @@ class Study(Chain):
     def links(self) -> pd.DataFrame:
         return self.final.links()
 
+    def classes(self) -> pd.DataFrame:
+        return self.final.classes()
+
     def _rows(self, name: str) -> int | None:
         return int(self.summary["history"][-1]["trips"]) if name == "routes" and self.finished else None
 
@@ -343,6 +367,16 @@ class Comparison(Chain):
     def changes(self) -> pd.DataFrame:
         """A row for each link that the project changes, with the `change` in words."""
         return pd.DataFrame(self.summary.get("changes", []))
+
+    @property
+    def net_benefit(self) -> Interval | None:
+        """What the time saved is worth, in the tolls' unit, if there are several classes or anyone pays."""
+        appraisal = self.summary.get("appraisal")
+        return Interval(**appraisal["net_benefit"]) if appraisal else None
+
+    def classes(self) -> pd.DataFrame:
+        """In the same cases, a row for each class, with its trips, hours and tolls in the base and the project."""
+        return pd.json_normalize(self.summary.get("appraisal", {}).get("classes", []), sep="_")
 
     @property
     def base(self) -> Run:

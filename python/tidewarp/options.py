@@ -1,6 +1,6 @@
 """Keyword arguments, which are the program's options: `checkpoint_interval="1s"` is `--checkpoint-interval 1s`.
 
-`tidewarp COMMAND --help` explains them. Those that are not listed here are passed on too.
+`tidewarp COMMAND --help` explains them. Those that are not listed here are passed on too. `--from` is `from_`.
 """
 
 import json
@@ -73,13 +73,14 @@ class ImportOptions(TypedDict, total=False):
     capacity_scale: float
     centroids: Literal["zones", "none"]
     zones: Literal["node-id", "zone-id"]
+    decimal_mark: str
     crs: str
     accept: Sequence[Literal["lengths", "speeds", "capacities", "demand", "routes"]]
 
 
 def as_arguments(options: Mapping[str, object]) -> Iterator[str]:
     for name, value in options.items():
-        flag = "--" + name.replace("_", "-")
+        flag = "--" + name.removesuffix("_").replace("_", "-")
         if value is True:
             yield flag
         elif isinstance(value, Mapping):

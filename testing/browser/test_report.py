@@ -217,3 +217,15 @@ def test_a_killed_run_is_not_passed_off_as_whole(page, tmp_path):
     show(page, tmp_path)
     expect(page.locator(".warning")).to_contain_text("was killed")
     expect(figure(page, "Unfinished trips")).to_have_count(0)
+
+
+def test_each_class_has_its_own_figures(page, tmp_path):
+    (tmp_path / "node.csv").write_text("node_id\n1\n2\n")
+    (tmp_path / "link.csv").write_text("from_node_id,to_node_id,length,free_speed,toll\n1,2,6,60,1.5\n")
+    (tmp_path / "demand.csv").write_text("origin,destination,trips,mode\n1,2,100,car\n1,2,20,truck\n")
+    tidewarp("import", "gmns", tmp_path, "--length-unit", "km", "--speed-unit", "kph", "--out", tmp_path / "road")
+    tidewarp("run", tmp_path / "road/scenario.toml", "--sequential", "--out", tmp_path / "run")
+    show(page, tmp_path / "run")
+    trucks = next(row for row in rows(page, "Classes of vehicles") if row[0] == ["truck"])
+    assert [number(trucks[column][0]) for column in (1, 2, 3, 4, 7)] == [20, 0, 2, 120, 30]
+    expect(figure(page, "Toll revenue")).to_have_text("180")

@@ -1,5 +1,7 @@
 //! Reasons not to take a finished run's figures at face value.
 
+use crate::rules::ClassTotals;
+
 /// Forced releases for each finished trip. `journal/import-checks.md` has the runs on either side of this.
 const MOST_FORCED: f64 = 0.025;
 
@@ -26,6 +28,11 @@ pub fn warnings(trips: Option<u64>, total: impl Fn(&str) -> u64) -> Vec<String> 
             "The roads were in gridlock: {forced} times a vehicle had to be forced into a full link, so the \
              delays are not realistic. Routes that no study has chosen often do this, and `tidewarp assign` \
              lets drivers avoid the queues. If it has, check the period and the capacities."
+        ));
+    }
+    if let broken @ 1.. = total(ClassTotals::BANS_BROKEN) {
+        warnings.push(format!(
+            "{broken} vehicles were delayed into the hours of a ban, and drove on. `tidewarp assign` lets them plan for it."
         ));
     }
     warnings

@@ -7,7 +7,7 @@ function table(parent, rows, columns, { visit, otherwise }) {
   const line = (row, index) => {
     const made = element("tr", ...columns.map(([, cell]) => element("td", cell(row, index))));
     const onkeydown = ({ key }) => key === "Enter" && visit(row);
-    return Object.assign(made, { tabIndex: 0, onclick: () => visit(row), onkeydown });
+    return visit ? Object.assign(made, { tabIndex: 0, onclick: () => visit(row), onkeydown }) : made;
   };
   const headings = element("tr", ...columns.map(([heading]) => element("th", heading)));
   parent.append(
@@ -44,6 +44,7 @@ class TrafficReport {
     if (this.morning.expansion !== 1) this.showExpansion();
     if (this.morning.flows.some(Boolean)) this.showLinks();
     else byId("links").replaceChildren(element("p.card", "There is no map, since `link_stats` has no rows."));
+    showClasses(this.mornings);
     if (this.morning.departures) this.showTrips();
     if (this.morning.trips.origins.length) this.showOrigins();
     this.showUnfinished();
@@ -55,6 +56,7 @@ class TrafficReport {
     const isWhole = summary?.state === "finished";
     return {
       isWhole,
+      model: summary?.model,
       savedUntil: summary?.published_gvt ?? summary?.salvaged_gvt ?? trips.periods.start + lastArrivals * trips.periods.length,
       departures: total("departures"),
       finished: total("finished"),
@@ -69,6 +71,7 @@ class TrafficReport {
       // A run gives these only at its end.
       unfinished: isWhole && total("departures") ? total("departures") - total("finished") : NaN,
       forced: isWhole ? expansion * summary.model.forced_releases : NaN,
+      revenue: isWhole ? (expansion * (summary.model.toll_cents ?? 0)) / 100 : NaN,
       traversals: expansion * summary?.model.traversals,
     };
   }
@@ -105,6 +108,9 @@ class TrafficReport {
         `${format.percent(morning.forced / morning.traversals || 0)} of link traversals`,
       ],
     ];
+    if (this.mornings.some(({ revenue }) => revenue)) {
+      figures.push(["Toll revenue", "revenue", format.count, "in the unit of the tolls", 1]);
+    }
     for (const [label, name, write, remark, sense = -1] of figures) {
       if (Number.isNaN(morning[name]) || (name === "finished" && !morning.departures)) continue;
       const shown = figure(label, write(morning[name]), baseline ? change(name, write, sense) : remark);
@@ -116,10 +122,11 @@ class TrafficReport {
   /** What a figure lacks, for each run that has unfinished trips. */
   leftOut(name) {
     return this.mornings.flatMap(({ unfinished, leastMeans }, isBaseline) => {
-      const trips = `${isBaseline ? "the baseline's " : ""}${format.count(unfinished)} unfinished`;
+      const trips = `${format.count(unfinished)} unfinished`;
+      const whose = isBaseline ? "baseline, " : "";
       if (!unfinished) return [];
-      if (name in leastMeans) return [`with ${trips}: over ${format.duration(leastMeans[name])}`];
-      return name === "linkDelayMs" ? [`without the last link of ${trips}`] : [];
+      if (name in leastMeans) return [`${whose}with ${trips}: over ${format.duration(leastMeans[name])}`];
+      return name === "linkDelayMs" ? [`${whose}without the last link of ${trips}`] : [];
     });
   }
 
@@ -253,11 +260,11 @@ class TrafficReport {
     } else {
       this.plot("Trips", "Arrivals a minute", periods, AXES.amount, [arrivals]);
     }
-    const delay = ["mean delay", COLOURS.red, each((sums) => sums.delay_ms / sums.finished / 60_000)];
+    const meanDelay = each((sums) => (sums.delay_ms + sums.unfinished_delay_ms) / sums.departures / 60_000);
     const bias = this.morning.isWhole
-      ? ""
-      : ". Too low towards the end, where only quick trips have finished";
-    this.plot("Delay", `Of finished trips, by time of departure${bias}`, periods, AXES.minutes, [delay]);
+      ? "Unfinished trips count as far as they had come"
+      : "Too low towards the end, where only quick trips have finished";
+    this.plot("Delay", `By time of departure. ${bias}`, periods, AXES.minutes, [["mean delay", COLOURS.red, meanDelay]]);
     this.showDelayClasses();
   }
 

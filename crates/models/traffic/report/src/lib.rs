@@ -4,6 +4,7 @@
 //! numbers, and so the sums do not depend on how the parts were cut or in what order they were read.
 
 mod bottlenecks;
+mod class_tally;
 mod geometry;
 mod label_files;
 mod link_tally;
@@ -31,9 +32,10 @@ use tidewarp_traffic::Link;
 use tidewarp_web::report::{ModelReport, Options, Run, Section, replace};
 
 pub const LAYER: &str = "links.fgb";
-const SCRIPTS: [&str; 3] = [
+const SCRIPTS: [&str; 4] = [
     include_str!("../assets/marks.js"),
     include_str!("../assets/map.js"),
+    include_str!("../assets/classes.js"),
     include_str!("../assets/traffic.js"),
 ];
 

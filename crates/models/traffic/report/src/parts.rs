@@ -17,14 +17,19 @@ const ROWS_IN_A_BATCH: usize = 16_384;
 pub struct Parts {
     folder: Folder,
     table: String,
-    columns: &'static [&'static str],
+    columns: Vec<&'static str>,
     /// How many parts, or `None` once the tail has been taken.
     taken: Mutex<Option<usize>>,
 }
 
 impl Parts {
-    pub fn new(folder: &Folder, table: &str, columns: &'static [&'static str]) -> Self {
-        Self { folder: folder.clone(), table: table.into(), columns, taken: Mutex::new(Some(0)) }
+    pub fn new(folder: &Folder, table: &str, columns: &[&'static str]) -> Self {
+        Self {
+            folder: folder.clone(),
+            table: table.into(),
+            columns: columns.into(),
+            taken: Mutex::new(Some(0)),
+        }
     }
 
     pub fn has_next(&self) -> bool {

@@ -11,6 +11,7 @@ use tidewarp_model::Time;
 use tidewarp_results::State;
 use tidewarp_web::report::{Run, join};
 
+use crate::class_tally::ClassTally;
 use crate::link_tally::LinkTally;
 use crate::map::Map;
 use crate::origin_waits::OriginWaits;
@@ -38,6 +39,7 @@ pub struct Morning {
     pub waits: OnceLock<Option<OriginWaits>>,
     may_take_long: bool,
     trips: Mutex<TripTally>,
+    classes: Option<ClassTally>,
     wait_parts: Option<Parts>,
     link_parts: Parts,
     trip_parts: Parts,
@@ -105,7 +107,10 @@ impl Tallies {
 impl Morning {
     fn new(run: &Run, roads: Roads, map: &Map, may_take_long: bool) -> Self {
         let waits_table = OriginWaits::table_in(&run.spec).map(|table| &run.spec.tables[table].name);
+        let classes = ClassTally::new(&roads);
+        let of_class = classes.as_ref().map(|_| ClassTally::COLUMN);
         Self {
+            classes,
             links: LinkTally::new(&roads, map),
             trips: TripTally::new(&roads).into(),
             run: Run { folder: run.folder.clone(), scenario: run.scenario.clone(), spec: run.spec.clone() },
@@ -113,7 +118,7 @@ impl Morning {
             may_take_long,
             wait_parts: waits_table.map(|table| Parts::new(&run.folder, table, OriginWaits::COLUMNS)),
             link_parts: Parts::new(&run.folder, "link_stats", LinkTally::COLUMNS),
-            trip_parts: Parts::new(&run.folder, "trips", TripTally::COLUMNS),
+            trip_parts: Parts::new(&run.folder, "trips", &[TripTally::COLUMNS, of_class.as_slice()].concat()),
             roads,
         }
     }
@@ -132,7 +137,9 @@ impl Morning {
         let read = || {
             let mut trips = TripTally::new(&self.roads);
             while goes_on() && self.link_parts.read_next(|batch| self.links.add(batch))? {}
-            while goes_on() && self.trip_parts.read_next(|batch| trips.add(batch))? {}
+            let mut add =
+                |batch: &_| trips.add(batch).and(self.classes.iter().try_for_each(|it| it.add(batch)));
+            while goes_on() && self.trip_parts.read_next(&mut add)? {}
             while let Some((parts, waits)) = waits
                 && goes_on()
                 && parts.read_next(|batch| waits.add(batch))?
@@ -149,6 +156,7 @@ impl Morning {
 
     fn to_json(&self, map: &Map) -> Value {
         let mut json = json!({ "trips": self.trips.lock().to_json(&self.roads, map) });
+        json["classes"] = self.classes.as_ref().map_or(json!([]), |classes| classes.to_json(&self.roads));
         json["expansion"] = self.roads.expansion().into();
         json["has_origin_waits"] = self.waits().is_some().into();
         let mut worst = Default::default();

@@ -23,6 +23,7 @@ fn disallowed_next_links_are_not_driven() {
             "><attributes><attribute name='disallowedNextLinks'>{bans}</attribute></attributes></link>"
         );
         let files = commute().edit("network.xml", r#"permlanes="1"/>"#, &banned);
+        assert_eq!(files.import(&[]).routes(), [expected], "{bans}");
         let earlier = files.edit("plans.xml", "'home'", "'back'");
         assert_eq!(earlier.import(&[]).routes(), [format!("home {expected}")], "{bans}");
     }

@@ -1,0 +1,34 @@
+"""Looking after the runs that a cluster keeps. A `target` is an agent's URL, or the folder of one of its runs."""
+
+import json
+from typing import Any, Unpack
+
+from . import program
+from .commands import with_warnings
+from .folders import Run
+from .options import AccessOptions, StrPath
+from .progress import Progress
+
+
+def runs(target: StrPath, **options: Unpack[AccessOptions]) -> list[dict[str, Any]]:
+    """The queued, running, finished and stopped runs, each with its id as `run`, and its `state`."""
+    return list(json.loads(program.call("runs", [target], {"json": True, **options}, progress=False)))
+
+
+def delete(*runs: StrPath, **options: Unpack[AccessOptions]) -> None:
+    """Frees the disk space of runs, by their ids, URLs or folders. It cannot be undone."""
+    program.call("delete", runs, options, progress=False)
+
+
+def adopt(
+    target: StrPath, *, from_: str | None = None, dry_run: bool = False, **options: Unpack[AccessOptions]
+) -> list[dict[str, Any]]:
+    """Takes in the runs on another cluster's disks, and lists them. Without `from_` it only lists the choices."""
+    asked = {"from": from_, "dry_run": dry_run, "json": True, **options}
+    return list(json.loads(program.call("adopt", [target], asked, progress=False)))
+
+
+def salvage(*data: StrPath, out: StrPath, run: str | None = None, progress: Progress = True) -> Run:
+    """Reads a run's results straight from agents' data folders, with no cluster."""
+    program.call("salvage", data, {"out": out, "run": run}, progress)
+    return with_warnings(Run(out))
