@@ -6,7 +6,7 @@
 
 **The fix.** It also chooses among those of the build that saved what the run offers.
 
-**The test.** `another_build_keeps_the_checkpoint_that_a_queued_run_offers` in `crates/engine/protocol/src/coordinator/recovery/base/tests.rs`, and the kept case `queued-run-is-repaired-by-another-build`.
+**The test.** `another_build_keeps_the_checkpoint_that_a_queued_run_offers` in `crates/engine/coordinator/src/recovery/base/tests.rs`, and the kept case `queued-run-is-repaired-by-another-build`.
 
 **The cost.** None.
 

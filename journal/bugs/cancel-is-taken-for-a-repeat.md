@@ -6,7 +6,7 @@
 
 **The fix.** It is recorded unless a cancel is *known* to follow its date: one under the record that dated it, or under the present one.
 
-**The test.** `a_cancel_is_no_repeat_of_one_that_may_have_come_before_it` in `crates/engine/protocol/src/coordinator/commands/tests.rs`, and the kept case `cancel-is-taken-for-a-repeat`.
+**The test.** `a_cancel_is_no_repeat_of_one_that_may_have_come_before_it` in `crates/engine/coordinator/src/commands/tests.rs`, and the kept case `cancel-is-taken-for-a-repeat`.
 
 **The cost.** A cancel that is repeated across two losses of etcd may win over a resumption that the last record has not heard of, as the guarantees allow.
 

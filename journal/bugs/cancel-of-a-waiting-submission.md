@@ -9,7 +9,7 @@ the disks, was listed and started later.
 on and the cancel gets 503 until the run is listed.
 
 **The tests.** `a_cancel_calls_off_a_submission_that_has_saved_nothing_and_waits_for_one_that_may_have` in
-`crates/engine/protocol/src/coordinator/census/tests.rs`.
+`crates/engine/coordinator/src/census/tests.rs`.
 
 **The cost.** None.
 

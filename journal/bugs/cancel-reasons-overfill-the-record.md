@@ -7,7 +7,7 @@
 **The fix.** Reasons share 256 KiB, and beyond that those of the oldest runs are cut to a few words, whenever an entry is written. A
 submission is taken only if every entry has room to grow by that much.
 
-**The tests.** `a_full_record_still_fits_etcd_when_every_run_stops_with_a_long_reason` in `crates/engine/protocol/src/record/tests.rs`.
+**The tests.** `a_full_record_still_fits_etcd_when_every_run_stops_with_a_long_reason` in `crates/engine/coordinator/src/record/tests.rs`.
 
 **The cost.** The record takes about 9,000 runs, where it took about 18,000.
 

@@ -6,7 +6,7 @@
 
 **The fix.** It names those of the latest that it helped to save.
 
-**The test.** `a_copy_of_a_later_manifest_does_not_hide_the_members_that_a_disk_has_worked_with` in `crates/engine/protocol/src/task/tests.rs`.
+**The test.** `a_copy_of_a_later_manifest_does_not_hide_the_members_that_a_disk_has_worked_with` in `crates/engine/agent/src/task/tests.rs`.
 
 **The cost.** None.
 

@@ -7,7 +7,7 @@
 **The fix.** It then takes the decision of the furthest manifest, which is a cancel.
 
 **The tests.** `a_run_is_found_though_each_disk_shows_a_cancel_that_another_has_lifted` in
-`crates/engine/protocol/src/coordinator/census/tests.rs`.
+`crates/engine/coordinator/src/census/tests.rs`.
 
 **The cost.** Such a run needs one more `resume`.
 

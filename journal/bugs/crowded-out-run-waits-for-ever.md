@@ -6,7 +6,7 @@
 
 **The fix.** After the third time with no checkpoint between, no run starts until those at work have ended and it has had a try alone.
 
-**The test.** `a_run_that_newcomers_keep_crowding_out_gets_a_try_alone` in `crates/engine/protocol/src/coordinator/queue/tests.rs`.
+**The test.** `a_run_that_newcomers_keep_crowding_out_gets_a_try_alone` in `crates/engine/coordinator/src/queue/tests.rs`.
 
 **The cost.** Runs of every size then stay queued until those at work have ended, and the run has saved a checkpoint or stopped.
 

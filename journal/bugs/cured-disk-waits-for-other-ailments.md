@@ -6,7 +6,7 @@
 
 **The fix.** The disk has its own.
 
-**The test.** `a_disks_first_hang_is_no_relapse` in `crates/engine/protocol/src/agent/health.rs`, and the kept case `cured-disk-waits-for-other-ailments`.
+**The test.** `a_disks_first_hang_is_no_relapse` in `crates/engine/agent/src/health.rs`, and the kept case `cured-disk-waits-for-other-ailments`.
 
 **The cost.** None.
 

@@ -8,8 +8,8 @@ run.
 **The fix.** The tombstones are written first, and only that is timed. The files then go in a task of their own, for which the
 acknowledgement waits two seconds at most. Tidying and inventories read only their own run's manifests.
 
-**The tests.** `a_long_removal_is_neither_taken_for_a_hung_disk_nor_waited_for` in `crates/engine/protocol/src/agent/deleter.rs`, and
-`saving_and_deleting_one_run_read_no_other_runs_files` in `crates/engine/protocol/src/task/tests.rs`.
+**The tests.** `a_long_removal_is_neither_taken_for_a_hung_disk_nor_waited_for` in `crates/engine/agent/src/deleter.rs`, and
+`saving_and_deleting_one_run_read_no_other_runs_files` in `crates/engine/agent/src/task/tests.rs`.
 
 **The cost.** A large deletion is acknowledged before all its space is free.
 

@@ -6,7 +6,7 @@
 
 **The fix.** Any but a deletion's is refused as deleted.
 
-**The test.** `a_submission_that_waits_for_the_disks_is_not_confirmed_by_its_runs_deletion` in `crates/engine/protocol/src/coordinator/commands/tests.rs`.
+**The test.** `a_submission_that_waits_for_the_disks_is_not_confirmed_by_its_runs_deletion` in `crates/engine/coordinator/src/commands/tests.rs`.
 
 **The cost.** None.
 

@@ -16,7 +16,7 @@ run takes two epochs. Two agents of another build may save state that [the rest 
 the run. And such an agent still counts for its build while it is being restarted.
 
 **What stays outside.** The record's size takes about 9,000 runs to reach, so the simulator plays only the refusal of writes, and
-`a_full_record_still_fits_etcd_when_every_run_stops_with_a_long_reason` in `crates/engine/protocol/src/record/tests.rs` has the limit. A second
+`a_full_record_still_fits_etcd_when_every_run_stops_with_a_long_reason` in `crates/engine/coordinator/src/record/tests.rs` has the limit. A second
 cluster is turned away by the node's greeting, before the protocol hears of it: see `crates/cli/tests/cluster/two_clusters.rs`. A reused worker is the
 node's too, and [keeps only its process](../worker-life.md): see `worker_processes_serve_later_epochs_and_runs_unless_one_beside_them_has_failed` and
 `a_worker_that_cannot_be_reset_is_killed` in `crates/cli/tests/cluster/failures.rs`.

@@ -6,7 +6,7 @@
 
 **The fix.** It hails them while any request is unanswered.
 
-**The test.** `a_guest_hails_the_hosts_while_its_claim_goes_unanswered` in `crates/engine/protocol/src/election.rs`, and the kept case `guest-claims-in-vain`.
+**The test.** `a_guest_hails_the_hosts_while_its_claim_goes_unanswered` in `crates/engine/coordinator/src/election.rs`, and the kept case `guest-claims-in-vain`.
 
 **The cost.** None.
 

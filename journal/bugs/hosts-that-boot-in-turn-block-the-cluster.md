@@ -7,7 +7,7 @@
 **The fix.** A row of arrivals is waited for 15 s at most.
 
 **The tests.** `machines_that_keep_arriving_put_off_the_census_only_for_a_while` in
-`crates/engine/protocol/src/coordinator/census/tests.rs`.
+`crates/engine/coordinator/src/census/tests.rs`.
 
 **The cost.** A run may start before every host is up. The others join it later.
 

@@ -6,7 +6,7 @@
 
 **The fix.** They share the number that was asked for. Only if there are more machines than that does each further one add a worker, since a machine that joins is promised work.
 
-**The test.** `machines_that_join_share_the_workers_that_were_asked_for` in `crates/engine/protocol/src/coordinator/recovery/workers.rs`.
+**The test.** `machines_that_join_share_the_workers_that_were_asked_for` in `crates/engine/coordinator/src/recovery/workers.rs`.
 
 **The cost.** Adding machines no longer adds to the budget of a run that names its workers, and a join deals its tiles afresh.
 

@@ -10,7 +10,7 @@ Both commands wait until a new coordinator has heard the hosts' disks, for a sec
 shows any cancel can be heard, nothing in reach tells the late copy from a new command.
 
 **The test.** `a_late_cancel_does_not_undo_a_resumption_that_only_the_disks_show` and `a_late_resumption_waits_for_the_disks_that_may_show_a_cancel` in
-`crates/engine/protocol/src/coordinator/commands/tests.rs`, with `a_run_that_is_going_has_been_resumed_since_any_cancel_that_its_record_took`, and the kept case `late-cancel-overtakes-a-resumption`.
+`crates/engine/coordinator/src/commands/tests.rs`, with `a_run_that_is_going_has_been_resumed_since_any_cancel_that_its_record_took`, and the kept case `late-cancel-overtakes-a-resumption`.
 
 **The cost.** In a coordinator's first second, these commands may get 503 and be tried again.
 

@@ -6,7 +6,7 @@
 
 **The fix.** An agent removes it again when such a write ends.
 
-**The test.** `a_scenario_whose_write_outlasts_its_refusal_is_removed_all_the_same` in `crates/engine/protocol/src/agent/silence_tests.rs`.
+**The test.** `a_scenario_whose_write_outlasts_its_refusal_is_removed_all_the_same` in `crates/engine/agent/src/silence_tests.rs`.
 
 **The cost.** None.
 

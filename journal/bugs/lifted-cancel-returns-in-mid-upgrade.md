@@ -8,7 +8,7 @@ own disk had missed the resumption, and it stopped the run as cancelled. Nothing
 **The fix.** The manifests that were saved since do show that. Until one is heard, the census leaves the run alone, and a recovery waits as it would for any missing piece. So the run does no work,
 and stops only when its patience ends, for a missing manifest. A first form of this waited for one second only.
 
-**The test.** `a_lifted_cancel_does_not_win_by_being_heard_first` and `a_lifted_cancel_does_not_win_while_the_disks_with_the_resumption_are_away` in `crates/engine/protocol/src/coordinator/commands/tests.rs`, and the kept case `lifted-cancel-is-heard-first`.
+**The test.** `a_lifted_cancel_does_not_win_by_being_heard_first` and `a_lifted_cancel_does_not_win_while_the_disks_with_the_resumption_are_away` in `crates/engine/coordinator/src/commands/tests.rs`, and the kept case `lifted-cancel-is-heard-first`.
 
 **The cost.** If a cancelled run was submitted again under a new record, and every disk with that submission is away, the cancel is shown only when one returns or the patience ends.
 

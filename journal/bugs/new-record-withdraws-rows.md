@@ -9,7 +9,7 @@ A reader waits for a piece that is missing. Rows that the record had [merely fou
 nothing could then be read at all. Nor can a new record know what an earlier one offered.
 
 **The tests.** `check_rows_stay` in the simulator's checker, and `a_run_that_catches_up_offers_the_rows_that_it_has_offered_while_their_manifest_is_in_reach`
-in `crates/engine/protocol/src/record/tests.rs`.
+in `crates/engine/coordinator/src/record/tests.rs`.
 
 **The cost.** If the later checkpoint lacks a part or tail, the rows in it cannot be read until the run has passed it, though the earlier one has some of them.
 

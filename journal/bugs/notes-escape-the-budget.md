@@ -4,7 +4,7 @@ This was found by reading. Each run's trace could take about 200 MB and its time
 were kept too.
 
 They now share a quarter of the budget. Those of ended runs give way first, then traces stop growing, and then timelines. The test is
-`the_notes_on_all_runs_share_a_quarter_of_the_budget`, in `crates/engine/protocol/src/coordinator/telemetry.rs`.
+`the_notes_on_all_runs_share_a_quarter_of_the_budget`, in `crates/engine/coordinator/src/telemetry.rs`.
 
 The cost is that with the usual `--memory` a trace stops at about four million spans, and not at eight. An incident of the run says so.
 

@@ -6,7 +6,7 @@
 
 **The fix.** It waits for one, as the refusal of an overtaken command does.
 
-**The test.** `a_run_is_denied_only_once_a_write_has_shown_that_no_successor_has_taken_it` in `crates/engine/protocol/src/coordinator/commands/tests.rs`.
+**The test.** `a_run_is_denied_only_once_a_write_has_shown_that_no_successor_has_taken_it` in `crates/engine/coordinator/src/commands/tests.rs`.
 
 **The cost.** A write to etcd for each command about an unknown run.
 

@@ -9,7 +9,7 @@ a model's.
 **The fix.** A death makes the machine test itself. If it passes, the death is [held against it only in that
 run](workers-that-die-slowly-are-never-left-out.md).
 
-**The tests.** `a_run_whose_workers_keep_dying_does_not_make_a_machine_sick_for_the_others` in `crates/engine/protocol/src/agent/health.rs`.
+**The tests.** `a_run_whose_workers_keep_dying_does_not_make_a_machine_sick_for_the_others` in `crates/engine/agent/src/health.rs`.
 
 **The cost.** None.
 

@@ -9,7 +9,7 @@ but the readers dropped it, since the summary counted a further part.
 **The fix.** If the furthest checkpoint of a stopped run is broken, and a stop was saved after it, a new record keeps to that stop's checkpoint, even while that lacks pieces too.
 The first form did so only if it was whole, and so failed if a host was late after the power cut. The readers take a tail that was written to follow the last part.
 
-**The test.** `a_new_record_does_not_leave_a_stopped_runs_checkpoint_for_a_broken_one_that_the_stop_overtook` and `nor_while_a_host_is_late_or_after_it_has_restated_the_broken_one` in `crates/engine/protocol/src/coordinator/recovery/base/tests.rs`, and
+**The test.** `a_new_record_does_not_leave_a_stopped_runs_checkpoint_for_a_broken_one_that_the_stop_overtook` and `nor_while_a_host_is_late_or_after_it_has_restated_the_broken_one` in `crates/engine/coordinator/src/recovery/base/tests.rs`, and
 `a_tail_that_follows_the_last_part_is_read_though_the_summary_counts_further_parts` in `crates/cli/tests/end_to_end/unfinished_folders.rs`.
 
 **The cost.** None.

@@ -10,7 +10,7 @@ again, and a new record counts the machine as unheard while it has such a manife
 its tombstones does not start. A disk that cannot be listed is a fault of its own kind, and what was known of it is kept. [The
 audit](audit-of-the-store.md) lists every read.
 
-**The tests.** `a_read_that_fails_is_not_taken_for_absence` in `crates/engine/protocol/src/task/tests.rs`, and
+**The tests.** `a_read_that_fails_is_not_taken_for_absence` in `crates/engine/agent/src/task/tests.rs`, and
 `disks_that_cannot_be_read_after_a_blackout_forget_no_run` in `testing/simulator/tests/sim/blackouts.rs`. One seed in six now draws read
 errors.
 

@@ -9,7 +9,7 @@ checkpoints list it.
 lost that manifest, so while a run is recomputed or catches up, no tail of an earlier epoch is deleted at all.
 
 **The tests.** `a_run_that_has_gone_back_spares_the_old_tail_of_a_checkpoint_that_is_further_on` in
-`crates/engine/protocol/src/task/tests.rs`. The simulator's checker now protects what every run has published, and not only what was last
+`crates/engine/agent/src/task/tests.rs`. The simulator's checker now protects what every run has published, and not only what was last
 saved.
 
 **The cost.** A few more tails stay on the disks until the run has caught up.

@@ -6,7 +6,7 @@
 
 **The fix.** A run that is being recomputed is answered for like any other.
 
-**The tests.** `a_finished_run_that_is_being_recomputed_can_be_read` in `crates/engine/protocol/src/record/tests.rs`.
+**The tests.** `a_finished_run_that_is_being_recomputed_can_be_read` in `crates/engine/coordinator/src/record/tests.rs`.
 
 **The cost.** None.
 

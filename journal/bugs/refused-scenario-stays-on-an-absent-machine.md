@@ -8,7 +8,7 @@
 and has neither the run nor an attempt at it. A record that is older than the agent's last epoch does not count, since the submission may have been repeated.
 
 **The tests.** `a_machine_that_was_down_for_a_refusal_removes_the_scenario_when_it_is_back` in `crates/cli/tests/cluster/disks.rs`, and
-`a_leftover_scenario_is_removed_only_if_no_run_can_need_it` in `crates/engine/protocol/src/agent/silence_tests.rs`.
+`a_leftover_scenario_is_removed_only_if_no_run_can_need_it` in `crates/engine/agent/src/silence_tests.rs`.
 
 With three real agents, one was also killed as soon as it had the scenario. It kept that before the fix, and removed it after.
 

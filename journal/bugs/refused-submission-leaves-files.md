@@ -9,7 +9,7 @@ remove.
 the scenario, unless they hold anything else of the run. A machine that is down just then [removes its copy later](refused-scenario-stays-on-an-absent-machine.md).
 
 **The tests.** `a_submission_that_is_refused_leaves_no_files` in `crates/cli/tests/cluster/disks.rs`, and one in
-`crates/engine/protocol/src/task/tests.rs`.
+`crates/engine/agent/src/task/tests.rs`.
 
 **The cost.** None.
 

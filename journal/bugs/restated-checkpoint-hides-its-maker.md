@@ -7,7 +7,7 @@ catching up took it for an earlier record's, and gained rows.
 
 **The fix.** An opening manifest passes it on, in `restated_from`.
 
-**The test.** `a_stopped_run_takes_up_a_restated_checkpoint_only_if_an_earlier_record_made_it` in `crates/engine/protocol/src/coordinator/recovery/base/tests.rs`.
+**The test.** `a_stopped_run_takes_up_a_restated_checkpoint_only_if_an_earlier_record_made_it` in `crates/engine/coordinator/src/recovery/base/tests.rs`.
 
 **The cost.** One more field in a manifest, which earlier builds pass over.
 

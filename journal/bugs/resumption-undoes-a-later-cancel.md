@@ -9,7 +9,7 @@ first.
 resumption lifts those that it is known to follow, the sets are merged wherever they meet, and any cancel that is left wins.
 
 **The tests.** `a_cancel_overrules_any_resumption_that_is_not_known_to_follow_it` in
-`crates/engine/protocol/src/coordinator/census/tests.rs`, the tests in `crates/engine/checkpoint/src/cancels.rs`, and the kept case
+`crates/engine/coordinator/src/census/tests.rs`, the tests in `crates/engine/checkpoint/src/cancels.rs`, and the kept case
 `cancelled-run-goes-again`.
 
 **The cost.** The record has a version 3, written once a run has been cancelled or resumed, and manifests have one more field. Where the

@@ -5,7 +5,7 @@
 **The cause.** A run that was found on a disk went to the end of the list. Those that were found together went by the numbers of their epochs, which a new record may use again.
 
 **The fix.** It goes ahead of every run that was submitted under the present record, or under another record that has saved it again, or in a later epoch of its own
-(`crates/engine/protocol/src/coordinator/census/order.rs`). A manifest now names the records that have saved its run again, so that [their order outlasts them](salvage-asks-after-power-cuts.md).
+(`crates/engine/coordinator/src/census/order.rs`). A manifest now names the records that have saved its run again, so that [their order outlasts them](salvage-asks-after-power-cuts.md).
 
 **The tests.** `runs_are_listed_oldest_first` in `crates/cli/tests/cluster/newest_run.rs`, `the_order_outlasts_further_records_though_the_later_run_had_a_lower_epoch` beside it, and
 `runs_are_entered_oldest_first_whichever_disk_is_heard_first`.

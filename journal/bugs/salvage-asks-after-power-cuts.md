@@ -14,4 +14,4 @@ the list is emptied.
 their disks, or if the power failed again before a record had saved the older runs.
 
 **Tried against it.** With real agents, three power cuts between two runs and two after them did no harm. **With eighteen between them, `salvage` and `status` still asked**, since the later run's record was not among the first sixteen.
-Records that took a run are now kept first. The test is `the_record_that_took_the_next_run_is_noted_however_many_came_before_and_after`, in `crates/engine/protocol/src/coordinator/recovery/plan.rs`.
+Records that took a run are now kept first. The test is `the_record_that_took_the_next_run_is_noted_however_many_came_before_and_after`, in `crates/engine/coordinator/src/recovery/plan.rs`.

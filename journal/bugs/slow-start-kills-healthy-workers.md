@@ -9,4 +9,4 @@ coordinator so.
 The test is `a_worker_is_waited_for_while_it_goes_on_from_one_lp_to_another`. Real runs that were stuck in either call named their LP. There is one new message, and one store for each LP at each end of a run.
 
 **Tried against it.** By reading, nothing was found. The coordinator's part had no test. It now has `a_round_is_waited_for_while_a_worker_goes_on_from_one_lp_to_another`
-in `crates/engine/protocol/src/coordinator/epoch.rs`, which fails without it.
+in `crates/engine/coordinator/src/epoch.rs`, which fails without it.

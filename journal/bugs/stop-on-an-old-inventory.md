@@ -7,7 +7,7 @@
 **The fix.** An inventory whose fault the heartbeats no longer show counts as a machine left out, which earns the run further tries.
 
 **The tests.** The kept case `inventory-is-out-of-date`, and `an_inventory_of_a_disk_that_has_room_again_is_out_of_date` in
-`crates/engine/protocol/src/coordinator/recovery/mod.rs`.
+`crates/engine/coordinator/src/recovery/mod.rs`.
 
 **The cost.** None.
 

@@ -7,7 +7,7 @@ than before (G23). The page of guarantees had been reworded to allow that.
 
 **The fix.** It keeps whatever the present record has saved, stopped or not. The promise is again as narrow as it was.
 
-**The test.** `a_stop_takes_back_only_rows_that_the_record_had_merely_found` in `crates/engine/protocol/src/record/tests.rs`. The simulator's `check_rows_stay` now watches stopped runs too.
+**The test.** `a_stop_takes_back_only_rows_that_the_record_had_merely_found` in `crates/engine/coordinator/src/record/tests.rs`. The simulator's `check_rows_stay` now watches stopped runs too.
 
 **The cost.** While that checkpoint's manifest is out of reach, the stopped run's readers get 503, and not the earlier rows. That is so for any other run too.
 

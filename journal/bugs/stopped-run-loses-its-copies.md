@@ -9,7 +9,7 @@ an old one during a recomputation.
 **The fix.** A stopped run's repair takes the number in the same way, and the last manifest that the record has accounted for is compared too.
 
 **The tests.** `a_cancelled_run_keeps_the_copies_that_it_was_last_resumed_with` in `testing/simulator/tests/sim/orders.rs`, and
-`a_recomputation_keeps_the_copies_that_it_asked_for` in `crates/engine/protocol/src/coordinator/recovery/findings.rs`.
+`a_recomputation_keeps_the_copies_that_it_asked_for` in `crates/engine/coordinator/src/recovery/findings.rs`.
 
 **The cost.** None.
 

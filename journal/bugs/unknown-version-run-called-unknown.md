@@ -7,7 +7,7 @@
 **The fix.** A machine with such a run counts as unheard, so the list names it and the run gets 503 everywhere. A command about the run gets
 409.
 
-**The tests.** `a_machine_with_a_run_that_it_cannot_read_is_not_heard_out` in `crates/engine/protocol/src/coordinator/census/tests.rs`.
+**The tests.** `a_machine_with_a_run_that_it_cannot_read_is_not_heard_out` in `crates/engine/coordinator/src/census/tests.rs`.
 
 **The cost.** While those files are there, the list is incomplete and every unknown id gets 503, until that machine is declared dead or the
 files are removed.

@@ -7,7 +7,7 @@ for a moment, and a disk that had missed the resumption cancelled the run again.
 
 **The fix.** It also heeds the resumptions that the present record's manifests show. If no disk with one has been heard yet, the cancel still wins, which costs one more `resume`.
 
-**The test.** `a_lifted_cancel_stays_lifted_though_the_record_has_left_that_to_the_disks` in `crates/engine/protocol/src/coordinator/census/tests.rs`.
+**The test.** `a_lifted_cancel_stays_lifted_though_the_record_has_left_that_to_the_disks` in `crates/engine/coordinator/src/census/tests.rs`.
 
 **The cost.** None.
 

@@ -6,7 +6,7 @@
 
 **The fix.** It stands aside for any run that waits because of it, and then holds none back.
 
-**The tests.** `a_run_that_stands_aside_holds_back_none_that_it_had_crowded_out` and `every_size_waits_behind_a_try_alone`, in `crates/engine/protocol/src/coordinator/queue/tests.rs`.
+**The tests.** `a_run_that_stands_aside_holds_back_none_that_it_had_crowded_out` and `every_size_waits_behind_a_try_alone`, in `crates/engine/coordinator/src/queue/tests.rs`.
 
 **The cost.** If its pieces come back, the two may crowd each other once more.
 

@@ -8,7 +8,7 @@ that from a record which has lost writes, and only a publication or a stop told 
 **The fix.** Whenever a run has no epoch at work, the coordinator notes in the record that any such manifest is accounted for.
 
 **The tests.** `a_manifest_that_will_never_be_published_does_not_silence_its_agent_while_the_run_waits` in
-`crates/engine/protocol/src/coordinator/census/tests.rs`.
+`crates/engine/coordinator/src/census/tests.rs`.
 
 **The cost.** One more write of the record after such a failure.
 

@@ -64,12 +64,20 @@ fn the_client_and_the_checkpoints_link_no_kernel_protocol_or_balancer() {
     let workspace = workspace();
     for name in ["tidewarp-client", "tidewarp-checkpoint"] {
         let linked = linked_by(name, &workspace);
-        for unwanted in ["tidewarp-kernel", "tidewarp-protocol", "tidewarp-balance"] {
+        for unwanted in ["tidewarp-kernel", "tidewarp-messages", "tidewarp-balance"] {
             assert!(
                 workspace.contains_key(unwanted) && !linked.contains(unwanted),
                 "{name} links {unwanted}"
             );
         }
+    }
+}
+
+#[test]
+fn a_worker_and_the_coordinator_know_each_other_only_by_their_messages() {
+    let (workspace, pair) = (workspace(), ["tidewarp-worker", "tidewarp-coordinator"]);
+    for name in pair {
+        assert!(pair.iter().all(|&other| !linked_by(name, &workspace).contains(other)), "{name}");
     }
 }
 

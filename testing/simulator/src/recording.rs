@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewarp_agent::{Agent, AgentInput, AgentOutput};
 use tidewarp_checkpoint::DiskSummary;
 use tidewarp_kernel::{Catalog, Simulation};
-use tidewarp_protocol::{Agent, AgentConfig, AgentInput, AgentOutput, Message};
+use tidewarp_messages::{AgentConfig, Message};
 
 use crate::disk::FakeDisk;
 

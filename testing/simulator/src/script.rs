@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use tidewarp_balance::Move;
+use tidewarp_messages::{Message, Poll};
 use tidewarp_model::WorkerId;
-use tidewarp_protocol::{Frame, Message, Poll};
+use tidewarp_worker::Frame;
 
 use crate::Mark;
 

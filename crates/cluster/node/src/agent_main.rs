@@ -12,10 +12,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
+use tidewarp_agent::{Agent, AgentInput};
 use tidewarp_checkpoint::PieceStore;
 use tidewarp_credentials::Credentials;
 use tidewarp_kernel::Catalog;
-use tidewarp_protocol::{Agent, AgentConfig, AgentInput};
+use tidewarp_messages::AgentConfig;
 use tidewarp_register::Host;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -124,7 +125,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     let links =
         Links::new(greeting, handle.clone(), &credentials, main.handle().clone(), transfer.handle().clone());
     let position = identity.hosts.iter().position(|host| *host == identity.address).unwrap_or(0);
-    let neighbours = tidewarp_protocol::neighbours(&identity.hosts, position, 0);
+    let neighbours = tidewarp_messages::neighbours(&identity.hosts, position, 0);
     neighbours.iter().filter(|&host| *host != identity.address).for_each(|host| links.introduce(host));
     let site = Site {
         agent_url: format!(

@@ -10,10 +10,10 @@ use anyhow::anyhow;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::Manifest;
+use tidewarp_coordinator::ModelInfo;
 use tidewarp_format::SCENARIO;
 use tidewarp_kernel::Catalog;
 use tidewarp_model::{ModelVersion, Scenario};
-use tidewarp_protocol::ModelInfo;
 
 use crate::transport::framing::{self, HEADER_BYTES, LARGEST_FRAME};
 

@@ -1,4 +1,4 @@
-//! The real processes around the state machines of `tidewarp_protocol`.
+//! The real processes around the state machines of `tidewarp_agent` and `tidewarp_worker`.
 //!
 //! [`run_agent`] is the process that each machine runs. It owns the disk, the links to other agents and the HTTP
 //! API, and starts processes that call [`run_worker`] or [`run_builder`]. Nothing here decides anything about a run:

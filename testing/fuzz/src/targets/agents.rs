@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use tidewarp_messages::{Message, encode};
 use tidewarp_phold::Phold;
-use tidewarp_protocol::{Message, encode};
 use tidewarp_simulator::{Cluster, Fault, Mark, Plan, PlannedFault, Recording, Subject, record};
 
 /// Of each kind of message that an agent receives.

@@ -6,9 +6,10 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewarp_checkpoint::Settings;
+use tidewarp_coordinator::Record;
 use tidewarp_format::SUBMISSION;
+use tidewarp_messages::encode;
 use tidewarp_model::Scenario;
-use tidewarp_protocol::{Record, encode};
 use tidewarp_register::supervisor::{Supervisor, VoterSet};
 
 /// Zeros are a valid postcard value of nearly any type, and leading bytes choose among its variants. So these

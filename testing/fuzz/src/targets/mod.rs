@@ -9,8 +9,9 @@ mod scenarios;
 mod tiles;
 
 use messages::blanks;
-use tidewarp_protocol::{Assignment, Message, Notice, Poll};
+use tidewarp_messages::{Message, Poll};
 use tidewarp_register::supervisor::Report;
+use tidewarp_worker::{Assignment, Notice};
 
 use crate::Target;
 

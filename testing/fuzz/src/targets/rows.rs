@@ -1,9 +1,9 @@
 //! Packed blocks of rows, and finished Parquet parts.
 
 use bytes::Bytes;
+use tidewarp_messages::encode;
 use tidewarp_model::hash::mix;
 use tidewarp_model::{ColumnKind, Table};
-use tidewarp_protocol::encode;
 use tidewarp_rows::{Block, BlockIndex, Tail, encode_blocks, encode_part, read_words};
 
 fn table() -> Table {

@@ -6,9 +6,10 @@ use std::time::Duration;
 use tidewarp_format::STATE;
 use tidewarp_kernel::compression::{Compressor, decompress};
 use tidewarp_kernel::{Allowance, Kernel, Simulation, Sweep};
+use tidewarp_messages::encode;
 use tidewarp_model::{Model, Scenario, TileId};
-use tidewarp_protocol::{Frame, encode};
 use tidewarp_traffic::SyntheticTraffic;
+use tidewarp_worker::Frame;
 
 const TOWN: &str = r#"model = "traffic"
 seed = 1

@@ -1,9 +1,11 @@
 //! What an acknowledged command is owed: it is on the disks, and no agent denies or omits its run.
 
+use tidewarp_agent::RunList;
 use tidewarp_checkpoint::{
     Address, Contents, Lineage, Manifest, Outcome, PieceStore, Referral, RunId, manifest_name,
 };
-use tidewarp_protocol::{Census, Command, NoAnswer, Record, Refusal, RunList};
+use tidewarp_coordinator::{Census, NoAnswer, Record};
+use tidewarp_messages::{Command, Refusal};
 
 use super::World;
 use super::machine::{Machine, MachineId, machine_at};

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use tidewarp_agent::{AgentInput, AgentOutput, BlockingTask, TaskResult};
 use tidewarp_checkpoint::{EpochId, Outcome};
-use tidewarp_protocol::{
-    AgentInput, AgentOutput, BlockingTask, Broadcast, Message, TaskResult, ToAgent, open_scenario,
-};
+use tidewarp_coordinator::open_scenario;
+use tidewarp_messages::{Broadcast, Message, ToAgent};
 
 use super::checker::is_new_checkpoint;
 use super::deadly_run::DEADLY_RUN;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use tidewarp_agent::AgentInput;
 use tidewarp_checkpoint::{Manifest, RunId};
-use tidewarp_protocol::AgentInput;
 
 use super::World;
 use super::machine::{Life, Machine, MachineId, address_of, machine_at};

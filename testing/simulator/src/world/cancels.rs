@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewarp_checkpoint::{CheckpointId, EpochId, RunId, manifest_name};
-use tidewarp_protocol::Command;
+use tidewarp_messages::Command;
 
 use super::{RUN, World};
 use crate::Mark;

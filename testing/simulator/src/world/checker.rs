@@ -14,8 +14,9 @@ use tidewarp_checkpoint::{
     Cancels, CheckpointId, EpochId, Lineage, Manifest, Outcome, PieceId, PieceRef, RunId, StopReason,
     manifest_name,
 };
+use tidewarp_coordinator::{Entry, Record, Standing};
+use tidewarp_messages::{Poll, Report, Work};
 use tidewarp_model::Time;
-use tidewarp_protocol::{Entry, Poll, Record, Report, Standing, Work};
 use tidewarp_rows::RowDigest;
 
 use super::cancels::StopWish;

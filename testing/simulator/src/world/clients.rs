@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidewarp_agent::AgentInput;
 use tidewarp_checkpoint::{Address, Manifest, PieceRef, PieceStore, RunId};
+use tidewarp_coordinator::Record;
 use tidewarp_model::{ModelSpec, Time};
-use tidewarp_protocol::{AgentInput, Record};
 
 use super::checker::is_whole;
 use super::folder::Folder;

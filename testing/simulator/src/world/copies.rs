@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Disk, Manifest, Outcome, PieceRef, manifest_name};
-use tidewarp_protocol::Entry;
+use tidewarp_coordinator::Entry;
 
 use super::checker::is_whole;
 use super::machine::{MachineId, machine_at};

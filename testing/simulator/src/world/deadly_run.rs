@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use tidewarp_agent::AgentInput;
 use tidewarp_checkpoint::{HistoryId, Lineage, RunId, StopReason};
+use tidewarp_messages::{Command, Refusal};
 use tidewarp_model::Scenario;
-use tidewarp_protocol::{AgentInput, Command, Refusal};
 
 use super::World;
 use super::machine::MachineId;

@@ -4,8 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tidewarp_agent::{AgentInput, RunList};
 use tidewarp_checkpoint::{Disk, RunId, Tombstone, Tombstones};
-use tidewarp_protocol::{AgentInput, Census, Command, Record, Refusal, RunList};
+use tidewarp_coordinator::{Census, Record};
+use tidewarp_messages::{Command, Refusal};
 
 use super::machine::{Machine, MachineId};
 use super::sharing::settings_of;

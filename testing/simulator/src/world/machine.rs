@@ -5,9 +5,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewarp_agent::{Agent, AgentInput, BlockingTask};
 use tidewarp_checkpoint::{Address, EpochId, Manifest, PieceStore, RunId};
+use tidewarp_messages::AgentConfig;
+use tidewarp_messages::timing::MEMBER_SILENCE;
 use tidewarp_model::WorkerId;
-use tidewarp_protocol::{Agent, AgentConfig, AgentInput, BlockingTask, MEMBER_SILENCE};
 
 use super::relays::RelayId;
 use super::workers::Pid;

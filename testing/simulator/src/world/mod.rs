@@ -42,11 +42,11 @@ use operator::Operator;
 use other_users::OtherUsers;
 use register::{Register, Request};
 use relays::{Channel, RelayId, Relays};
+use tidewarp_agent::AgentInput;
 use tidewarp_checkpoint::RunId;
 use tidewarp_kernel::Catalog;
 use tidewarp_model::WorkerId;
 use tidewarp_model::hash::mix;
-use tidewarp_protocol::AgentInput;
 use workers::{Pid, Workers};
 
 use crate::calendar::Calendar;

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewarp_protocol::{AgentInput, Frame, Message, encode};
+use tidewarp_agent::AgentInput;
+use tidewarp_messages::{Message, encode};
+use tidewarp_worker::Frame;
 
 use super::machine::{Life, MachineId, address_of};
 use super::{Event, World};

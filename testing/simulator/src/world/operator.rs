@@ -4,11 +4,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use tidewarp_agent::AgentInput;
 use tidewarp_checkpoint::{
     Address, Cancels, CheckpointId, HistoryId, Lineage, Manifest, Outcome, RunId, Settings, StopReason,
     manifest_name,
 };
-use tidewarp_protocol::{AgentInput, Command, Refusal};
+use tidewarp_messages::{Command, Refusal};
 
 use super::deadly_run::DEADLY_REQUEST;
 use super::deletions::DELETION_REQUEST;

@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use tidewarp_agent::AgentInput;
 use tidewarp_checkpoint::{Lineage, Outcome, RunId, StopReason};
-use tidewarp_protocol::{AgentInput, Command, Entry, NoAnswer, Record, Refusal};
+use tidewarp_coordinator::{Entry, NoAnswer, Record};
+use tidewarp_messages::{Command, Refusal};
 
 use super::machine::MachineId;
 use super::operator::{cancellation, resumption};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewarp_checkpoint::Outcome;
-use tidewarp_protocol::Record;
+use tidewarp_coordinator::Record;
 
 use super::World;
 use super::machine::MachineId;

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewarp_agent::AgentInput;
 use tidewarp_checkpoint::RunId;
-use tidewarp_protocol::{AgentInput, Entry, Record, Swapped};
+use tidewarp_coordinator::{Entry, Record, Swapped};
 
 use super::machine::{Life, MachineId};
 use super::{Event, RUN, World};

@@ -6,10 +6,11 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewarp_agent::AgentInput;
 use tidewarp_checkpoint::{Address, EpochId};
-use tidewarp_protocol::{
-    AgentInput, Assignment, Notice, OVERDUE_BATCH, Packet, Rank, Relay, RelayFailure, RelayGreeting,
-    Transmit, is_batch_ready,
+use tidewarp_worker::{
+    Assignment, Notice, OVERDUE_BATCH, Packet, Rank, Relay, RelayFailure, RelayGreeting, Transmit,
+    is_batch_ready,
 };
 
 use super::machine::{Life, MachineId, machine_at};

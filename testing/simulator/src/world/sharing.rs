@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewarp_checkpoint::{EpochId, Lineage, Outcome, RunId, Settings};
-use tidewarp_protocol::{Broadcast, Entry, Message, Poll, Record, ToAgent, Work};
+use tidewarp_coordinator::{Entry, Record};
+use tidewarp_messages::{Broadcast, Message, Poll, ToAgent, Work};
 
 use super::machine::{Life, MachineId};
 use super::stops::SETTLING;

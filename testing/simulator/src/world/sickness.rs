@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use tidewarp_agent::AgentInput;
 use tidewarp_checkpoint::EpochId;
-use tidewarp_protocol::{AgentInput, LONGEST_TRIAL, TRIAL};
+use tidewarp_messages::timing::{LONGEST_TRIAL, TRIAL};
 
 use super::machine::{Life, MachineId};
 use super::{Event, World};

@@ -1,7 +1,7 @@
 //! Marks the situations that have led to bugs, so that a kept case can show that it still brings its own about.
 
 use tidewarp_checkpoint::{Manifest, Outcome, manifest_name};
-use tidewarp_protocol::{Census, Entry, Record};
+use tidewarp_coordinator::{Census, Entry, Record};
 
 use super::machine::machine_at;
 use super::{RUN, World};

@@ -4,7 +4,7 @@ use std::iter::repeat;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Manifest, Outcome, RunId, StopReason, manifest_name};
-use tidewarp_protocol::{Entry, Record, Standing};
+use tidewarp_coordinator::{Entry, Record, Standing};
 
 use super::builds::is_usual_to_load;
 use super::checker::is_whole;

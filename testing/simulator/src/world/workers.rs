@@ -5,12 +5,13 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewarp_agent::{AgentInput, Usage};
 use tidewarp_balance::HostSample;
 use tidewarp_checkpoint::EpochId;
+use tidewarp_messages::{Poll, encode};
 use tidewarp_model::{Time, WorkerId};
-use tidewarp_protocol::{
-    AgentInput, Assignment, Frame, Host, Notice, Origin, Packet, Poll, Rest, Stamp, Usage, Worker,
-    WorkerOutput, encode, last_turn,
+use tidewarp_worker::{
+    Assignment, Frame, Host, Notice, Origin, Packet, Rest, Stamp, Worker, WorkerOutput, last_turn,
 };
 
 use super::machine::{Life, MachineId};

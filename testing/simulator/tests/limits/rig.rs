@@ -7,11 +7,10 @@ use std::time::Duration;
 use tidewarp_balance::{HostSample, Move};
 use tidewarp_checkpoint::{Counters, Settings};
 use tidewarp_kernel::{Catalog, CutSums};
+use tidewarp_messages::{Blocks, Pace, Poll, Report};
 use tidewarp_model::{Model, Time, WorkerId};
-use tidewarp_protocol::{
-    Assignment, Blocks, Host, Notice, Pace, Poll, Report, Rest, Stamp, Worker, WorkerOutput,
-};
 use tidewarp_rows::{Block, BlockIndex, RowDigest, Tail};
+use tidewarp_worker::{Assignment, Host, Notice, Rest, Stamp, Worker, WorkerOutput};
 
 use crate::heap::{Account, free_of_charge};
 use crate::model::{Heavy, NOW};

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidewarp_model::WorkerId;
-use tidewarp_protocol::Frame;
 use tidewarp_simulator::{Hop, Mark, Script};
+use tidewarp_worker::Frame;
 
 use crate::wire::{Event, finish, quiet_plan};
 

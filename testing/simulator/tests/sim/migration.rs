@@ -4,9 +4,10 @@
 use std::ops::Range;
 
 use tidewarp_balance::Move;
+use tidewarp_messages::Poll;
 use tidewarp_model::WorkerId;
-use tidewarp_protocol::{Frame, Poll};
 use tidewarp_simulator::{Hop, Mark, Script};
+use tidewarp_worker::Frame;
 
 use crate::wire::{Event, WORKERS, finish, first_owners, quiet_plan};
 

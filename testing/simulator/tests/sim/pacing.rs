@@ -6,10 +6,11 @@ use std::time::Duration;
 use tidewarp_balance::HostSample;
 use tidewarp_checkpoint::{Pacing, Settings};
 use tidewarp_kernel::Catalog;
+use tidewarp_messages::{Pace, Poll};
 use tidewarp_model::Time;
 use tidewarp_phold::Phold;
-use tidewarp_protocol::{Assignment, Frame, Host, Notice, Pace, Poll, Rest, Stamp, Worker, WorkerOutput};
 use tidewarp_simulator::Subject;
+use tidewarp_worker::{Assignment, Frame, Host, Notice, Rest, Stamp, Worker, WorkerOutput};
 
 const STEP: Time = 100;
 const STEPS: Time = 50;

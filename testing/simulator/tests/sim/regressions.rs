@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewarp_balance::Metric;
-use tidewarp_protocol::{Message, ToCoordinator};
+use tidewarp_messages::{Message, ToCoordinator};
 use tidewarp_simulator::{
     Fault, Mark, Plan, PlannedFault, Script, Story, Stress, Subject, Unscripted, simulate,
 };

@@ -8,10 +8,10 @@ use tidewarp_checkpoint::Settings;
 use tidewarp_kernel::batch::{pack, unpack};
 use tidewarp_model::WorkerId;
 use tidewarp_phold::Phold;
-use tidewarp_protocol::Frame;
 use tidewarp_simulator::{
     Aim, Cluster, Ending, Fault, Mark, Plan, PlannedFault, Script, Story, Subject, simulate,
 };
+use tidewarp_worker::Frame;
 
 pub const WORKERS: u32 = 3;
 

@@ -4,11 +4,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewarp_agent::{Agent, AgentInput, AgentOutput, BlockingTask, TaskResult};
 use tidewarp_checkpoint::{Address, EpochId, Manifest};
+use tidewarp_coordinator::Swapped;
 use tidewarp_kernel::Catalog;
-use tidewarp_protocol::{
-    Agent, AgentInput, AgentOutput, BlockingTask, LONG_DIAL, Refusal, Swapped, TaskResult,
-};
+use tidewarp_messages::Refusal;
+use tidewarp_messages::timing::LONG_DIAL;
 use tidewarp_register::{Register, Swap};
 use tokio::runtime::Handle as Runtime;
 use tokio::sync::{mpsc, oneshot};

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use prometheus_client::metrics::counter::Counter;
+use tidewarp_agent::{Agent, AgentInput};
 use tidewarp_checkpoint::{EpochId, Manifest};
+use tidewarp_messages::{Command, Refusal};
 use tidewarp_model::WorkerId;
-use tidewarp_protocol::{Agent, AgentInput, Command, Refusal};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::recent_parts::RecentParts;

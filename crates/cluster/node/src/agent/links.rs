@@ -9,10 +9,11 @@ use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidewarp_agent::AgentInput;
 use tidewarp_checkpoint::{Address, ClusterId};
 use tidewarp_credentials::Credentials;
 use tidewarp_format::{AGENT_GREETING, Unreadable};
-use tidewarp_protocol::{AgentInput, Message};
+use tidewarp_messages::Message;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle as Runtime;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tidewarp_checkpoint::{Address, ClusterId};
-use tidewarp_protocol::{MACHINE_SILENCE, MEMBER_SILENCE};
+use tidewarp_messages::timing::{MACHINE_SILENCE, MEMBER_SILENCE};
 
 use crate::transport::net;
 

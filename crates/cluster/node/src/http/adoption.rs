@@ -8,9 +8,10 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tidewarp_agent::{Agent, AgentInput};
 use tidewarp_api::{Adoption, ForeignRun, UNLABELLED};
 use tidewarp_checkpoint::{Address, HistoryId, PieceStore, RunId};
-use tidewarp_protocol::{Agent, AgentInput, NoAnswer};
+use tidewarp_coordinator::NoAnswer;
 
 use super::peers::BufferedRequest;
 use super::{Api, Failure, Shared};

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tidewarp_api::{AgentStatus, Cancellation, Declaration, Resumption, Submission};
 use tidewarp_checkpoint::{Address, CancelsSeen, HistoryId, RunId};
 use tidewarp_format::SUBMISSION;
-use tidewarp_protocol::{Command, Refusal};
+use tidewarp_messages::{Command, Refusal};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::peers::BufferedRequest;

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
+use tidewarp_agent::AgentInput;
 use tidewarp_checkpoint::{HistoryId, PieceId, PieceKind, RunId, Storage};
-use tidewarp_protocol::AgentInput;
 use tokio::time::sleep;
 
 use super::Api;

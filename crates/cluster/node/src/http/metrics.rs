@@ -6,7 +6,8 @@ use axum::response::IntoResponse;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use tidewarp_protocol::{Agent, CopyStatus, Overview};
+use tidewarp_agent::{Agent, CopyStatus};
+use tidewarp_telemetry::Overview;
 
 use super::{Failure, Shared};
 

@@ -8,8 +8,9 @@ use axum::Json;
 use axum::extract::State;
 use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
+use tidewarp_agent::AgentInput;
 use tidewarp_checkpoint::{Address, ClusterId, PieceStore, Tombstone, Tombstones};
-use tidewarp_protocol::{AgentInput, Provenance};
+use tidewarp_messages::Provenance;
 use tokio::time::{sleep, timeout};
 
 use super::{Api, Failure, Shared};

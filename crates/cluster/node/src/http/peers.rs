@@ -10,9 +10,9 @@ use axum::http::{HeaderMap, Method, Request, Response, StatusCode, Uri, header};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use reqwest::Client;
+use tidewarp_agent::Agent;
 use tidewarp_checkpoint::{Address, PORTION_BYTES, Parcel, PieceId};
 use tidewarp_credentials::Credentials;
-use tidewarp_protocol::Agent;
 use tokio::time::timeout;
 
 use super::budget::Room;

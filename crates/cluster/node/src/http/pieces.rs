@@ -7,9 +7,9 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde::Deserialize;
+use tidewarp_agent::AgentInput;
 use tidewarp_api::PartsKept;
 use tidewarp_checkpoint::{Parcel, PieceId, PieceKind, PieceRef, PieceStore, Spool};
-use tidewarp_protocol::AgentInput;
 use tokio::time::timeout;
 
 use super::budget::{Size, Source, Turn};

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use moka::future::Cache;
+use tidewarp_agent::RunList;
 use tidewarp_checkpoint::{Address, CheckpointId, Manifest, Outcome, PieceStore, RunId};
+use tidewarp_coordinator::{Entry, Holders, NoAnswer, Record, UnusableRecord};
 use tidewarp_format::MANIFEST;
-use tidewarp_protocol::{Entry, Holders, NoAnswer, Record, RunList, UnusableRecord};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 

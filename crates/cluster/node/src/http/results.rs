@@ -7,10 +7,12 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
+use tidewarp_agent::RunList;
 use tidewarp_api::{INCOMPLETE_HEADER, PartListing, PartLocation, RunDetails, RunStatus, TableStatus};
 use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, positioned};
+use tidewarp_coordinator::{Entry, Holders};
 use tidewarp_format::MANIFEST;
-use tidewarp_protocol::{Entry, Holders, Refusal, RunList};
+use tidewarp_messages::Refusal;
 use tokio::time::{Instant, timeout_at};
 
 use super::published::{Published, retry_while_unsure};

@@ -4,10 +4,10 @@ use axum::extract::{Query, State};
 use axum::response::{Html, IntoResponse, Response};
 use axum::{Extension, Json};
 use serde::Deserialize;
+use tidewarp_agent::Agent;
 use tidewarp_api::AgentStatus;
 use tidewarp_checkpoint::RunId;
 use tidewarp_format::{TIMELINE, TRACE};
-use tidewarp_protocol::Agent;
 
 use super::budget::{Size, Source};
 use super::peers::BufferedRequest;

@@ -5,9 +5,9 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use rustix::thread::{CpuSet, sched_getaffinity};
+use tidewarp_agent::Usage;
 use tidewarp_balance::HostSample;
 use tidewarp_model::hash::mix;
-use tidewarp_protocol::Usage;
 
 use super::clocks::thread_cpu_time;
 

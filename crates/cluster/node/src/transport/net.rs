@@ -6,7 +6,7 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
-use tidewarp_protocol::LEAST_RETRANSMISSION_TIME;
+use tidewarp_messages::timing::LEAST_RETRANSMISSION_TIME;
 
 /// Hundreds of peers may dial at the same moment. The system lowers this to its own limit.
 const BACKLOG: i32 = 4096;

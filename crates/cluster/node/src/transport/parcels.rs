@@ -7,7 +7,7 @@ use futures_util::{Stream, StreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewarp_checkpoint::{PORTION_BYTES, Parcel};
-use tidewarp_protocol::Cargo;
+use tidewarp_messages::Cargo;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::framing::{self, LARGEST_FRAME};

@@ -7,7 +7,8 @@ use std::os::unix::net::UnixStream;
 
 use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
-use tidewarp_protocol::{Cargo, Notice};
+use tidewarp_messages::Cargo;
+use tidewarp_worker::Notice;
 
 use crate::transport::framing::{self, HEADER_BYTES, LARGEST_FRAME, Splitter};
 use crate::transport::parcels::{self, Waybill};
@@ -116,7 +117,7 @@ impl AgentLink {
 
 #[cfg(test)]
 mod tests {
-    use tidewarp_protocol::WorkerCut;
+    use tidewarp_worker::WorkerCut;
 
     use super::*;
 

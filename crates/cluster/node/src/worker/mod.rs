@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tidewarp_balance::HostSample;
 use tidewarp_kernel::Catalog;
 use tidewarp_model::{LpId, Time, WorkerId};
-use tidewarp_protocol::{Assignment, Host, Notice, Origin, Packet, Rest, Stamp, Worker, WorkerOutput};
+use tidewarp_worker::{Assignment, Host, Notice, Origin, Packet, Rest, Stamp, Worker, WorkerOutput};
 
 use self::agent_link::AgentLink;
 use self::turns::Turns;

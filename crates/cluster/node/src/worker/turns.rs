@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use tidewarp_balance::HostSample;
 use tidewarp_model::Time;
-use tidewarp_protocol::{is_contended, last_turn};
+use tidewarp_worker::{is_contended, last_turn};
 
 use crate::transport::shared::{Segment, Signal};
 

@@ -16,10 +16,12 @@ use bytes::Bytes;
 use pool::Pool;
 pub(super) use process::stderr_tail;
 use process::{SharedScenario, WorkerProcess};
+use tidewarp_agent::{AgentInput, Usage};
 use tidewarp_checkpoint::{EpochId, Parcel};
 use tidewarp_credentials::Credentials;
+use tidewarp_messages::Poll;
 use tidewarp_model::WorkerId;
-use tidewarp_protocol::{AgentInput, Assignment, Notice, Poll, Usage};
+use tidewarp_worker::{Assignment, Notice};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 

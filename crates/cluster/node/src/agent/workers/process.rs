@@ -7,10 +7,12 @@ use std::os::unix::process::ExitStatusExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewarp_agent::AgentInput;
 use tidewarp_checkpoint::{Parcel, Spool};
+use tidewarp_coordinator::open_scenario;
 use tidewarp_model::Scenario;
 use tidewarp_process::kills_for_memory;
-use tidewarp_protocol::{AgentInput, Assignment, Notice, open_scenario};
+use tidewarp_worker::{Assignment, Notice};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::WriteHalf;

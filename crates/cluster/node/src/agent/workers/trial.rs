@@ -3,8 +3,8 @@
 use std::process::Stdio;
 use std::time::Instant;
 
+use tidewarp_messages::timing::{LONGEST_TRIAL, TRIAL};
 use tidewarp_process::EXECUTABLE;
-use tidewarp_protocol::{LONGEST_TRIAL, TRIAL};
 use tokio::process::Command;
 
 /// Set in the environment, so that a trial's command line is that of any other worker.

@@ -18,7 +18,8 @@ use slab::Slab;
 use tidewarp_checkpoint::{Address, EpochId};
 use tidewarp_credentials::Credentials;
 use tidewarp_format::WORKER_GREETING;
-use tidewarp_protocol::{FIRST_DIAL_PATIENCE, LONG_DIAL, Rank, RelayGreeting};
+use tidewarp_messages::timing::{FIRST_DIAL_PATIENCE, LONG_DIAL};
+use tidewarp_worker::{Rank, RelayGreeting};
 
 use super::connection::Connection;
 use crate::transport::net;

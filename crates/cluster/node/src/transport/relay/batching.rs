@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use tidewarp_protocol::{OVERDUE_BATCH, is_batch_ready};
+use tidewarp_worker::{OVERDUE_BATCH, is_batch_ready};
 
 use crate::os::clocks::machine_time;
 use crate::transport::shared::{Segment, Signal};

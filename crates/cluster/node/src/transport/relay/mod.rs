@@ -13,7 +13,7 @@ pub(crate) use batching::Batching;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use tidewarp_credentials::Credentials;
-use tidewarp_protocol::{Assignment, Relay, RelayFailure, Transmit};
+use tidewarp_worker::{Assignment, Relay, RelayFailure, Transmit};
 
 use super::peer_sockets::{Arrival, PeerSockets};
 use super::shared::{Endpoint, Segment, Signal};
@@ -166,7 +166,7 @@ impl RelayThread {
 mod tests {
     use std::net::Ipv4Addr;
 
-    use tidewarp_protocol::{Origin, Packet};
+    use tidewarp_worker::{Origin, Packet};
 
     use super::*;
     use crate::transport::net;

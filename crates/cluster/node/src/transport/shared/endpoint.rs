@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::fence;
 
 use tidewarp_model::WorkerId;
-use tidewarp_protocol::{Origin, Packet};
+use tidewarp_worker::{Origin, Packet};
 
 use super::{Segment, Signal};
 

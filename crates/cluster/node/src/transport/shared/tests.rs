@@ -1,7 +1,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_protocol::{Origin, Packet};
+use tidewarp_worker::{Origin, Packet};
 
 use super::{Endpoint, Layout, Segment};
 

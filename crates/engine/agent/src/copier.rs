@@ -1,0 +1,71 @@
+//! Paces the pieces that a machine sends to others to restore their copies.
+
+use std::collections::VecDeque;
+use std::sync::Weak;
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Address, Parcel, PieceId};
+use tidewarp_messages::timing::TICK;
+
+use crate::task::Task;
+
+const MOST_READS: u32 = 4;
+/// A disk that is faster than the network must not fill the spool.
+const MOST_UNSENT_BYTES: usize = 32 << 20;
+const BYTES_PER_SECOND: f64 = 200e6;
+const BYTES_PER_SECOND_BESIDE_ANOTHER_RUN: f64 = 10e6;
+
+#[derive(Default)]
+pub struct Copier {
+    orders: VecDeque<(PieceId, Address)>,
+    reads: u32,
+    /// Read, but not yet paid for with time.
+    bytes: usize,
+    free_at: Duration,
+    /// The pieces that have been read and may not have left yet, with their sizes.
+    unsent: Vec<(Weak<[u8]>, usize)>,
+}
+
+impl Copier {
+    pub fn order(&mut self, piece: PieceId, to: Address) {
+        self.orders.push_back((piece, to));
+    }
+
+    pub fn note_read(&mut self, piece: &mut Parcel) {
+        let bytes = piece.len();
+        self.unsent.push((piece.watch(), bytes));
+        (self.reads, self.bytes) = (self.reads.saturating_sub(1), self.bytes + bytes);
+    }
+
+    pub fn next(&mut self, now: Duration, is_beside_another_run: bool) -> Option<Task> {
+        let rate = if is_beside_another_run { BYTES_PER_SECOND_BESIDE_ANOTHER_RUN } else { BYTES_PER_SECOND };
+        let cost = Duration::from_secs_f64(std::mem::take(&mut self.bytes) as f64 / rate);
+        self.free_at = self.free_at.max(now.saturating_sub(TICK)) + cost;
+        self.unsent.retain(|(piece, _)| piece.strong_count() > 0);
+        let unsent_bytes: usize = self.unsent.iter().map(|(_, bytes)| bytes).sum();
+        if now < self.free_at || self.reads == MOST_READS || unsent_bytes > MOST_UNSENT_BYTES {
+            return None;
+        }
+        let (piece, to) = self.orders.pop_front()?;
+        self.reads += 1;
+        Some(Task::ReadPiece { piece, to })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_fixtures::manifest;
+
+    use super::*;
+
+    #[test]
+    fn nothing_more_is_read_while_much_has_yet_to_be_sent() {
+        let (mut copier, mut piece) = (Copier::default(), Parcel::from(vec![0; MOST_UNSENT_BYTES + 1]));
+        (0..2).for_each(|_| copier.order(manifest(1, 0).scenario.id, "b".into()));
+        assert!(copier.next(Duration::ZERO, false).is_some());
+        copier.note_read(&mut piece);
+        assert!((1..9).all(|second| copier.next(Duration::from_secs(second), false).is_none()));
+        drop(piece);
+        assert!(copier.next(Duration::from_secs(9), false).is_some());
+    }
+}

@@ -1,0 +1,177 @@
+//! Whether this machine is sick: alive, but a drag on any run that it is part of.
+//!
+//! A worker that dies or dawdles may be the model's fault. So the judge is a *trial*: a worker process with no model, which
+//! only keeps a core busy for a moment. A sick machine repeats its test at growing intervals, and says so when it passes.
+
+use std::time::Duration;
+
+use tidewarp_messages::{Ailment, Debt, timing};
+
+use crate::AgentOutput;
+use crate::outbox::Outbox;
+
+/// Workers that are found idle close together count as an ailment at this many, whatever the trials say.
+const MOST_STRIKES: u32 = 2;
+/// A trial that has a core for less than this share of its time shows starvation, unless workers are crowding it.
+const LEAST_SHARE: f32 = 0.1;
+/// It takes more to be let back in, so that a machine on the border does not come and go.
+const SHARE_TO_RETURN: f32 = 0.2;
+
+#[derive(Default)]
+pub struct Health {
+    sickness: Option<Sickness>,
+    relapses: Relapses,
+    strikes: (u32, Duration),
+    /// The share of a core that the trial under way must get.
+    trial: Option<f32>,
+    next_examination: Duration,
+    own_pauses: Debt,
+}
+
+struct Sickness {
+    ailment: Ailment,
+    test_at: Duration,
+}
+
+impl Health {
+    pub fn ailment(&self) -> Option<Ailment> {
+        self.sickness.as_ref().map(|sickness| sickness.ailment)
+    }
+
+    /// If the trial passes, the death is held against the machine only in that worker's own run, and by the coordinator.
+    pub fn note_death(&mut self, outbox: &mut Outbox) {
+        if self.sickness.is_none() {
+            self.start_trial(0.0, outbox);
+        }
+    }
+
+    /// A worker was awaited, and was hardly running.
+    pub fn note_idle_worker(&mut self, now: Duration, crowding: f32, outbox: &mut Outbox) {
+        let recent = if now < self.strikes.1 + timing::FIRST_RETEST { self.strikes.0 } else { 0 };
+        self.strikes = (recent + 1, now);
+        if self.sickness.is_none() {
+            self.start_trial(least_share(crowding), outbox);
+        }
+        if self.strikes.0 >= MOST_STRIKES {
+            self.fall_sick(now, Ailment::Suspect);
+        }
+    }
+
+    /// For a machine that seems to be holding things up.
+    pub fn examine(&mut self, now: Duration, crowding: f32, outbox: &mut Outbox) {
+        if self.sickness.is_none() && now >= self.next_examination {
+            self.next_examination = now + timing::EXAMINATION_GAP;
+            self.start_trial(least_share(crowding), outbox);
+        }
+    }
+
+    /// A run that is recovering may need this machine, and must not give up on the strength of an old trial.
+    pub fn note_enrolment(&mut self, now: Duration, outbox: &mut Outbox) {
+        if self.ailment() == Some(Ailment::WorkersDie) && now >= self.next_examination {
+            self.start_trial(0.0, outbox);
+        }
+    }
+
+    /// Says whether the agent itself is kept from running for most of the time.
+    pub fn note_pause(&mut self, now: Duration, pause: Duration) -> bool {
+        self.own_pauses.add(now, pause)
+    }
+
+    /// Starts the test that is due, or says that it is the disk's, which is for the caller to start.
+    pub fn test_if_due(&mut self, now: Duration, outbox: &mut Outbox) -> bool {
+        let Some(sickness) = self.sickness.as_mut().filter(|it| now >= it.test_at) else { return false };
+        sickness.test_at = now + self.relapses.count(sickness.ailment, now);
+        match sickness.ailment {
+            Ailment::DiskHangs => return true,
+            Ailment::Starved => self.start_trial(SHARE_TO_RETURN, outbox),
+            Ailment::WorkersDie | Ailment::Suspect | Ailment::Restarts => self.start_trial(0.0, outbox),
+        }
+        false
+    }
+
+    /// Takes the share of a core that the trial got, or why it died.
+    pub fn take_trial(&mut self, now: Duration, result: Result<f32, String>) {
+        let Some(least_share) = self.trial.take() else { return };
+        match result {
+            Err(reason) => {
+                tracing::debug!(reason, "a trial worker died");
+                self.next_examination = now + timing::EXAMINATION_GAP;
+                self.fall_sick(now, Ailment::WorkersDie);
+            }
+            Ok(share) if share < least_share => self.fall_sick(now, Ailment::Starved),
+            // A suspect passes its trials all along, so it must first sit out its time.
+            Ok(_) if self.strikes.0 >= MOST_STRIKES && now < self.strikes.1 + timing::FIRST_RETEST => {}
+            Ok(_) => self.recover_from(|ailment| ailment != Ailment::DiskHangs),
+        }
+    }
+
+    pub fn fall_sick(&mut self, now: Duration, ailment: Ailment) {
+        match &mut self.sickness {
+            Some(sickness) => sickness.ailment = sickness.ailment.max(ailment),
+            None => {
+                tracing::warn!("this machine is sick: {ailment}");
+                self.sickness = Some(Sickness { ailment, test_at: now + self.relapses.count(ailment, now) });
+            }
+        }
+    }
+
+    pub fn recover_from(&mut self, is_cured: impl Fn(Ailment) -> bool) {
+        if self.sickness.take_if(|sickness| is_cured(sickness.ailment)).is_some() {
+            tracing::info!("this machine is well again");
+        }
+    }
+
+    fn start_trial(&mut self, least_share: f32, outbox: &mut Outbox) {
+        if self.trial.is_none() {
+            self.trial = Some(least_share);
+            outbox.push(AgentOutput::TryWorker);
+        }
+    }
+}
+
+/// `crowding` is the machine's workers for each core.
+fn least_share(crowding: f32) -> f32 {
+    LEAST_SHARE.min(1.0 / (3.0 * crowding + 1.0))
+}
+
+/// How often it has lately fallen sick or failed a test, and when it last did. The disk has its own count, since copies wait for it.
+#[derive(Default)]
+struct Relapses {
+    of_disk: (u32, Duration),
+    others: (u32, Duration),
+}
+
+impl Relapses {
+    /// Counts one more, and gives the wait for the next test.
+    fn count(&mut self, ailment: Ailment, now: Duration) -> Duration {
+        let (count, at) = if ailment == Ailment::DiskHangs { &mut self.of_disk } else { &mut self.others };
+        let recent = if now < *at + 2 * timing::LONGEST_RETEST { *count } else { 0 };
+        (*count, *at) = (recent + 1, now);
+        (timing::FIRST_RETEST * (1 << recent.min(8))).min(timing::LONGEST_RETEST)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_whose_workers_keep_dying_does_not_make_a_machine_sick_for_the_others() {
+        let (mut health, mut outbox) = (Health::default(), Outbox::new("a".into()));
+        for _ in 0..10 {
+            health.note_death(&mut outbox);
+            health.take_trial(Duration::ZERO, Ok(0.9));
+        }
+        assert_eq!(health.ailment(), None);
+    }
+
+    #[test]
+    fn a_disks_first_hang_is_no_relapse() {
+        let (mut health, mut outbox) = (Health::default(), Outbox::new("a".into()));
+        for ailment in [Ailment::WorkersDie; 4].into_iter().chain([Ailment::DiskHangs]) {
+            health.recover_from(|_| true);
+            health.fall_sick(Duration::ZERO, ailment);
+        }
+        assert!(health.test_if_due(timing::FIRST_RETEST, &mut outbox));
+    }
+}

@@ -1,0 +1,276 @@
+//! What an agent's disk should hold, what of that is missing or damaged, and how much the coordinator has been told.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewarp_checkpoint::{
+    Address, CheckpointId, DiskSummary, EpochId, FileId, Flaws, Manifest, ManifestSummary, PieceId, Referral,
+    RunId, Share,
+};
+use tidewarp_coordinator::{Entry, Record};
+use tidewarp_messages::{HeldManifest, HoldingsUpdate, RunHoldings, TombstoneReport};
+
+pub struct Holdings {
+    machine: Address,
+    runs: BTreeMap<RunId, Run>,
+    /// The latest manifest, and the members that saved it.
+    latest: (CheckpointId, Vec<Address>),
+    /// Rises with every change, so that a heartbeat need carry only what the coordinator lacks.
+    version: u64,
+    /// The version at which it last took in a disk, or a part of one.
+    stocked_at: u64,
+}
+
+#[derive(Default)]
+struct Run {
+    /// One for each manifest.
+    shares: Vec<Share>,
+    /// Those of their files that are missing or damaged, and how many ever were.
+    bad: BTreeSet<FileId>,
+    losses: u32,
+    /// Files whose reads have failed. They count as no copies, and as no proof of absence either.
+    in_doubt: BTreeSet<FileId>,
+    /// Those that ever were. A read that keeps failing is logged once, however often the file is written anew.
+    doubted: BTreeSet<FileId>,
+    /// See [`Referral`].
+    holders: Vec<Address>,
+    is_unreadable: bool,
+    changed_at: u64,
+}
+
+impl Run {
+    fn files(&self) -> impl Iterator<Item = FileId> {
+        self.shares.iter().flat_map(|share| &share.files).copied()
+    }
+
+    /// Those whose manifests can still be read.
+    fn readable_shares(&self) -> impl Iterator<Item = &Share> {
+        self.shares
+            .iter()
+            .filter(|it| !self.bad.contains(&FileId::Manifest(it.manifest.history.run, it.manifest.id)))
+    }
+
+    /// The files of any other may be being tidied away.
+    fn newest_share(&self) -> Option<&Share> {
+        self.shares.iter().max_by_key(|share| share.manifest.id)
+    }
+
+    fn bad_file_of(&self, share: &Share) -> Option<FileId> {
+        share.files.iter().copied().find(|file| self.bad.contains(file))
+    }
+
+    fn describe(&self) -> RunHoldings {
+        let describe = |share: &Share| HeldManifest {
+            summary: share.manifest.clone(),
+            copysets: share.copysets,
+            own_copysets: self.bad_file_of(share).map_or(share.own_copysets.clone(), |_| BTreeSet::new()),
+        };
+        let &Self { losses, is_unreadable, .. } = self;
+        RunHoldings { manifests: self.readable_shares().map(describe).collect(), losses, is_unreadable }
+    }
+}
+
+impl Holdings {
+    pub fn new(machine: Address, disk: DiskSummary) -> Self {
+        let mut holdings =
+            Self { machine, runs: BTreeMap::new(), latest: Default::default(), version: 0, stocked_at: 0 };
+        holdings.take_in(disk);
+        holdings
+    }
+
+    pub fn take_in(&mut self, disk: DiskSummary) {
+        let DiskSummary { shares, latest, in_doubt, referrals, unreadable, .. } = disk;
+        latest.iter().for_each(|manifest| self.note_members(manifest));
+        for share in shares {
+            let run = self.change(share.manifest.history.run);
+            // A run that it knew may have gained pieces that a repair has looked for in vain.
+            run.losses += u32::from(!run.shares.is_empty());
+            run.shares.retain(|known| known.manifest.id != share.manifest.id);
+            run.shares.push(share);
+        }
+        in_doubt.into_iter().for_each(|file| _ = self.change(file.run()).in_doubt.insert(file));
+        referrals.into_iter().for_each(|referral| self.add_referral(referral));
+        unreadable.into_iter().for_each(|run| self.change(run).is_unreadable = true);
+        self.version += 1;
+        self.stocked_at = self.version;
+    }
+
+    /// For a run that has been deleted, which the coordinator forgets by itself.
+    pub fn forget(&mut self, run: RunId) {
+        self.runs.remove(&run);
+    }
+
+    pub fn since(
+        &self,
+        version: u64,
+        mut writing: Vec<RunId>,
+        tombstones: TombstoneReport,
+    ) -> HoldingsUpdate {
+        let changed = self.runs.iter().filter(|(_, run)| run.changed_at > version);
+        let runs = changed.map(|(&id, run)| (id, run.describe())).collect();
+        let members = if version < self.stocked_at { self.others_to_await() } else { Vec::new() };
+        writing.extend(
+            self.files_in_doubt().filter(|file| matches!(file, FileId::Manifest(..))).map(FileId::run),
+        );
+        HoldingsUpdate { since: version, version: self.version, runs, writing, members, tombstones }
+    }
+
+    /// A referral has served once the machine has a manifest of the run itself.
+    fn others_to_await(&self) -> Vec<Address> {
+        let referred = self.runs.values().filter(|run| run.readable_shares().next().is_none());
+        BTreeSet::from_iter(referred.flat_map(|run| &run.holders).chain(&self.latest.1))
+            .into_iter()
+            .cloned()
+            .collect()
+    }
+
+    pub fn add_referral(&mut self, Referral { run, holder }: Referral) {
+        self.change(run).holders.push(holder);
+    }
+
+    pub fn add_manifest(&mut self, manifest: &Manifest) {
+        let share = Share::of(manifest, &self.machine);
+        self.change(manifest.run()).shares.push(share);
+        self.note_members(manifest);
+    }
+
+    /// Every member has the scenario. If this machine had another address then, the others' are out of date too.
+    fn note_members(&mut self, manifest: &Manifest) {
+        if manifest.id > self.latest.0 && manifest.scenario.holders.contains(&self.machine) {
+            self.latest = (manifest.id, manifest.scenario.holders.clone());
+        }
+    }
+
+    pub fn remove_manifests(&mut self, run: RunId, removed: &[CheckpointId]) {
+        let run = self.change(run);
+        run.holders.clear();
+        run.in_doubt.retain(|file| !matches!(file, FileId::Manifest(_, id) if removed.contains(id)));
+        run.shares.retain(|share| !removed.contains(&share.manifest.id));
+        run.bad = run.files().filter(|file| run.bad.contains(file)).collect();
+        run.doubted = run.files().filter(|file| run.doubted.contains(file)).collect();
+    }
+
+    /// It replaces all that was known of the run.
+    pub fn take_inventory(
+        &mut self,
+        run: RunId,
+        manifests: &[Manifest],
+        pieces: &[PieceId],
+        in_doubt: Vec<FileId>,
+    ) {
+        let shares = manifests.iter().map(|manifest| Share::of(manifest, &self.machine)).collect();
+        let (run, intact) = (self.change(run), BTreeSet::from_iter(pieces));
+        (run.shares, run.in_doubt) = (shares, in_doubt.into_iter().collect());
+        run.bad =
+            run.files().filter(|file| matches!(file, FileId::Piece(it) if !intact.contains(it))).collect();
+    }
+
+    pub fn add_piece(&mut self, piece: PieceId) {
+        self.end_doubt(FileId::Piece(piece));
+        if self.runs.get_mut(&piece.history.run).is_some_and(|run| run.bad.remove(&FileId::Piece(piece))) {
+            self.change(piece.history.run);
+        }
+    }
+
+    /// All that should be on the disk, but for what is already known not to be.
+    pub fn expected_files(&self) -> Vec<FileId> {
+        let of_run = |run: &Run| BTreeSet::from_iter(run.files().filter(|file| !run.bad.contains(file)));
+        self.runs.values().flat_map(of_run).collect()
+    }
+
+    pub fn files_in_doubt(&self) -> impl Iterator<Item = FileId> {
+        self.runs.values().flat_map(|run| &run.in_doubt).copied()
+    }
+
+    /// `pieces` and `manifests` were in doubt, and have proved intact.
+    pub fn take_scrub(&mut self, flaws: &Flaws, pieces: &[PieceId], manifests: &[Manifest]) {
+        flaws.in_doubt.iter().for_each(|&file| self.note_doubt(file));
+        for &file in &flaws.bad {
+            self.end_doubt(file);
+            self.note_bad(file, true);
+        }
+        pieces.iter().for_each(|&piece| _ = self.restore(FileId::Piece(piece)));
+        for manifest in manifests {
+            let file = FileId::Manifest(manifest.run(), manifest.id);
+            if self.restore(file) && !self.is_expected(file) {
+                self.add_manifest(manifest);
+            }
+        }
+    }
+
+    pub fn note_doubt(&mut self, file: FileId) {
+        if self.is_expected(file) {
+            let run = self.runs.entry(file.run()).or_default();
+            run.in_doubt.insert(file);
+            let is_first = run.doubted.insert(file);
+            self.note_bad(file, is_first);
+        }
+    }
+
+    /// Says whether the file was still in doubt.
+    fn end_doubt(&mut self, file: FileId) -> bool {
+        self.runs.get_mut(&file.run()).is_some_and(|run| run.in_doubt.remove(&file))
+    }
+
+    fn restore(&mut self, file: FileId) -> bool {
+        let was_in_doubt = self.end_doubt(file);
+        if was_in_doubt {
+            let run = self.change(file.run());
+            run.bad.remove(&file);
+            run.losses += 1;
+        }
+        was_in_doubt
+    }
+
+    fn is_expected(&self, file: FileId) -> bool {
+        self.runs.get(&file.run()).is_some_and(|run| run.files().any(|other| other == file))
+    }
+
+    fn note_bad(&mut self, file: FileId, is_worth_logging: bool) {
+        if self.is_expected(file) && !self.runs[&file.run()].bad.contains(&file) {
+            let run = self.change(file.run());
+            run.losses += u32::from(run.bad.insert(file));
+            if is_worth_logging && run.newest_share().is_some_and(|share| share.files.contains(&file)) {
+                tracing::warn!(%file, "a saved file is missing or damaged");
+            }
+        }
+    }
+
+    /// One that the epoch's latest manifest counts on.
+    pub fn bad_file_of(&self, run: RunId, epoch: EpochId) -> Option<FileId> {
+        let run = self.runs.get(&run)?;
+        run.bad_file_of(run.newest_share().filter(|share| share.manifest.id.epoch == epoch)?)
+    }
+
+    pub fn bad_files(&self) -> usize {
+        self.runs.values().map(|run| run.bad.len()).sum()
+    }
+
+    pub fn is_ahead_of(&self, entry: &Entry) -> bool {
+        self.manifests(entry.run()).any(|manifest| entry.is_behind(manifest))
+    }
+
+    /// The runs here that the record is yet to enter. One that began under this record and has no entry was never
+    /// acknowledged, and does not count.
+    pub fn unentered(&self, record: &Record) -> impl Iterator<Item = RunId> {
+        let is_foreign = |manifest: &ManifestSummary| {
+            manifest.id.epoch.lineage != record.lineage() || record.has_forgotten(manifest.id.epoch)
+        };
+        let entered: BTreeSet<RunId> =
+            record.runs.iter().map(Entry::run).chain(record.deleted.keys().copied()).collect();
+        self.runs
+            .keys()
+            .copied()
+            .filter(move |run| !entered.contains(run) && self.manifests(*run).any(is_foreign))
+    }
+
+    fn manifests(&self, run: RunId) -> impl Iterator<Item = &ManifestSummary> {
+        self.runs.get(&run).into_iter().flat_map(Run::readable_shares).map(|share| &share.manifest)
+    }
+
+    fn change(&mut self, run: RunId) -> &mut Run {
+        self.version += 1;
+        let run = self.runs.entry(run).or_default();
+        run.changed_at = self.version;
+        run
+    }
+}

@@ -1,0 +1,672 @@
+//! An agent: one for each machine. It supervises workers, keeps pieces, and may be elected to coordinate.
+
+#[cfg(test)]
+mod answer_tests;
+mod copier;
+mod deleter;
+#[cfg(test)]
+mod deletion_tests;
+mod disk_health;
+mod health;
+mod heartbeat_timer;
+mod holdings;
+mod local_workers;
+mod member;
+mod outbox;
+mod parts;
+mod prober;
+mod scrubber;
+mod self_care;
+#[cfg(test)]
+mod silence_tests;
+mod state_piece;
+mod task;
+mod vigil;
+mod writes;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use deleter::Deleter;
+use disk_health::DiskHealth;
+use health::Health;
+use heartbeat_timer::HeartbeatTimer;
+use holdings::Holdings;
+use member::Member;
+pub use outbox::AgentOutput;
+pub(crate) use parts::Merge;
+use prober::Prober;
+use scrubber::Scrubber;
+pub use task::{BlockingTask, TaskResult};
+use tidewarp_checkpoint::{Address, DiskSummary, EpochId, FileId, HistoryId, PieceId, PieceKind, RunId};
+use tidewarp_coordinator::{Census, Election, Entry, Holders, NoAnswer, Record, Swapped, UnusableRecord};
+use tidewarp_messages::{
+    AgentConfig, AgentHeartbeat, Ailment, Broadcast, Command, DiskFault, LeaderHeartbeat, Message, Post,
+    Provenance, Refusal, Stamp, ToAgent, ToCoordinator, timing, validation,
+};
+use tidewarp_model::WorkerId;
+use tidewarp_telemetry::{Overview, TileMap, TimelineRow, Trace};
+use tidewarp_worker::Notice;
+pub use vigil::Usage;
+pub(crate) use writes::Writes;
+
+use crate::outbox::Outbox;
+use crate::task::{Task, TaskOutput};
+
+#[derive(Clone)]
+pub enum AgentInput {
+    /// It replaces what was said before, and must come before the first tick.
+    Provenance(Provenance),
+    /// What the disk has gained, from its cluster's parent or by adoption.
+    Gained(Box<DiskSummary>),
+    /// Scenarios that the disk had without a manifest, and the record as it was read since.
+    Leftovers {
+        scenarios: Vec<HistoryId>,
+        record: Box<Record>,
+    },
+    Message {
+        from: Address,
+        message: Message,
+    },
+    /// A link to the peer broke, or a message for it was dropped.
+    LinkBroken {
+        peer: Address,
+    },
+    Notice {
+        epoch: EpochId,
+        worker: WorkerId,
+        notice: Notice,
+    },
+    WorkerExited {
+        epoch: EpochId,
+        worker: WorkerId,
+        reason: String,
+    },
+    /// The share of a core that a trial worker got, or why it died.
+    WorkerTried(Result<f32, String>),
+    WorkersSeen {
+        epoch: EpochId,
+        usages: BTreeMap<WorkerId, Usage>,
+    },
+    RelayPort {
+        epoch: EpochId,
+        port: u16,
+    },
+    RelayReached {
+        epoch: EpochId,
+        machine: Address,
+    },
+    TaskDone(TaskResult),
+    RegisterRead(Result<Option<Bytes>, String>),
+    /// After an error, the swap may or may not have happened, or may yet.
+    RegisterSwapped(Result<Swapped, String>),
+    Command {
+        request: u64,
+        command: Command,
+    },
+    /// A reader met a file that is missing or corrupt.
+    DamageFound {
+        piece: PieceId,
+    },
+    /// By the agent's own process, since the last such input.
+    CpuUsed {
+        ns: u64,
+        /// The part of it that was this state machine's thread.
+        own_thread_ns: u64,
+    },
+}
+
+/// What a client may be told of all the runs.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RunList {
+    /// Oldest first.
+    pub entries: Vec<Entry>,
+    /// Hosts that may hold other runs.
+    pub unheard: Vec<Address>,
+}
+
+/// How far an agent can answer for the copies.
+pub struct CopyStatus {
+    /// For how long a file of its own may have been gone or overwritten unseen, and for how long decayed.
+    pub scrub_age: Duration,
+    pub scrub_pass_age: Duration,
+    pub bad_files: usize,
+    /// Only the coordinator knows.
+    pub runs_in_breach: Option<usize>,
+}
+
+pub struct Agent {
+    config: AgentConfig,
+    outbox: Outbox,
+    election: Election,
+    provenance: Provenance,
+    prober: Prober,
+    /// The highest epoch that it has ever taken part in.
+    epoch: EpochId,
+    /// Its part in the latest epoch of each run.
+    members: BTreeMap<RunId, Member>,
+    holdings: Holdings,
+    deleter: Deleter,
+    disk: DiskHealth,
+    scrubber: Scrubber,
+    health: Health,
+    /// What the last heartbeat said of that.
+    ailment_told: Option<Ailment>,
+    /// A run for each tidying that is under way.
+    tidying: Vec<RunId>,
+    /// The submissions that were refused while writes were under way, of which one may be their scenario's.
+    discarded: Vec<HistoryId>,
+    /// The coordinator and term that it last sent a heartbeat to, and the version of the holdings that they have.
+    addressee: Option<(Address, u64)>,
+    holdings_told: u64,
+    echo: Stamp,
+    heartbeat: HeartbeatTimer,
+    next_tick: Duration,
+}
+
+impl Agent {
+    pub fn new(config: AgentConfig, disk: DiskSummary, now: Duration) -> Self {
+        Self {
+            outbox: Outbox::new(config.address.clone()),
+            election: Election::new(config.clone(), disk.epoch.lineage),
+            provenance: Provenance::default(),
+            epoch: disk.epoch,
+            deleter: Deleter::new(disk.tombstones.clone()),
+            holdings: Holdings::new(config.address.clone(), disk),
+            scrubber: Scrubber::new(),
+            config,
+            prober: Prober::default(),
+            members: BTreeMap::new(),
+            disk: DiskHealth::default(),
+            health: Health::default(),
+            ailment_told: None,
+            tidying: Vec::new(),
+            discarded: Vec::new(),
+            addressee: None,
+            holdings_told: 0,
+            echo: Stamp::default(),
+            heartbeat: HeartbeatTimer::default(),
+            next_tick: now,
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<AgentOutput> {
+        self.outbox.outputs.pop_front()
+    }
+
+    /// When to call [`Agent::tick`]. Any input may bring it forward.
+    pub fn next_tick(&self) -> Duration {
+        let heartbeat = self.election.leader().map(|_| self.heartbeat.due());
+        self.election.next_poll().into_iter().chain(heartbeat).fold(self.next_tick, Duration::min)
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        if now >= self.next_tick {
+            let late_by = now - std::mem::replace(&mut self.next_tick, now + timing::TICK);
+            self.look_after_itself(now, late_by);
+            self.prober.tick(now, &mut self.outbox);
+            self.members.values_mut().for_each(|member| member.tick(now));
+            if let Some(task) = self.scrubber.next_task(now, &self.holdings, self.config.incarnation) {
+                self.outbox.push(task.for_epoch(self.epoch));
+            }
+            self.election.tick(now, &mut self.outbox);
+        }
+        self.settle(now);
+    }
+
+    fn take_in(&mut self, now: Duration, gained: DiskSummary) {
+        // Tidying takes a piece from a higher epoch for one that is yet to be listed.
+        self.epoch = self.epoch.max(gained.epoch);
+        self.deleter.learn(now, gained.tombstones.iter());
+        let runs = Vec::from_iter(gained.shares.iter().map(|share| share.manifest.history.run));
+        self.holdings.take_in(gained);
+        for run in runs {
+            if self.deleter.is_deleted(run) {
+                self.forget_deleted(run);
+                self.deleter.delete_again(now);
+            }
+        }
+        self.heartbeat.bring_forward(now);
+    }
+
+    fn forget_deleted(&mut self, run: RunId) {
+        self.holdings.forget(run);
+        if let Some(mut member) = self.members.remove(&run) {
+            member.leave(&mut self.outbox);
+        }
+    }
+
+    /// To its own epoch, a message that is dropped is as bad as a broken link. No other epoch has lost anything.
+    fn miss_message(&mut self, from: &Address, message: &Message) {
+        let (&Message::ToAgent { epoch, .. } | &Message::ToCoordinator { epoch, .. }) = message else {
+            return;
+        };
+        if let Some(member) = member_in(&mut self.members, epoch) {
+            member.link_broke(from);
+        }
+        if let Some(coordinator) = self.election.coordinator_mut() {
+            coordinator.miss_message(epoch, from);
+        }
+    }
+
+    pub fn handle(&mut self, now: Duration, input: AgentInput) {
+        let outbox = &mut self.outbox;
+        match input {
+            AgentInput::Message { from, message } => match validation::check(&message) {
+                Ok(()) => self.receive(now, &from, message),
+                Err(rule) => {
+                    tracing::error!(%from, "a message was dropped, because {rule}");
+                    self.miss_message(&from, &message);
+                }
+            },
+            AgentInput::LinkBroken { peer } => {
+                self.members.values_mut().for_each(|member| member.link_broke(&peer));
+                if let Some(coordinator) = self.election.coordinator_mut() {
+                    coordinator.link_broke(&peer);
+                }
+            }
+            AgentInput::Notice { epoch, worker, notice } => {
+                if let Some(member) = member_in(&mut self.members, epoch) {
+                    member.hear_worker(now, worker, notice, outbox);
+                }
+            }
+            AgentInput::WorkerExited { epoch, worker, reason } => self.note_death(epoch, worker, &reason),
+            AgentInput::WorkerTried(result) => self.health.take_trial(now, result),
+            AgentInput::WorkersSeen { epoch, usages } => self.look_at_workers(now, epoch, usages),
+            AgentInput::RelayPort { epoch, port } => {
+                if let Some(member) = member_in(&mut self.members, epoch) {
+                    member.tell_coordinator(ToCoordinator::RelayPort(port), outbox);
+                }
+            }
+            AgentInput::RelayReached { epoch, machine } => {
+                if let Some(coordinator) = self.election.coordinator_mut() {
+                    coordinator.note_relay_reached(epoch, &machine);
+                }
+            }
+            AgentInput::TaskDone(result) => self.take_result(now, result),
+            AgentInput::RegisterRead(result) => self.election.take_read(now, result, outbox),
+            AgentInput::RegisterSwapped(result) => self.election.take_swap(now, result, outbox),
+            AgentInput::Command { request, command } => match self.election.coordinator_mut() {
+                Some(coordinator) => coordinator.command(now, request, command, outbox),
+                None => outbox.push(AgentOutput::Answer { request, result: Err(Refusal::NotCoordinator) }),
+            },
+            AgentInput::Provenance(provenance) => {
+                (self.election.parent, self.provenance) = (provenance.parent, provenance);
+                self.heartbeat.bring_forward(now);
+            }
+            AgentInput::Gained(gained) => self.take_in(now, *gained),
+            AgentInput::Leftovers { scenarios, record } => self.discard_leftovers(&scenarios, &record),
+            AgentInput::DamageFound { piece } => {
+                // The reader's failure may have been a passing one, which the next scrub will show.
+                self.holdings.note_doubt(FileId::Piece(piece));
+                self.check_share(piece.history.run);
+            }
+            AgentInput::CpuUsed { ns, own_thread_ns } => {
+                if let Some(coordinator) = self.election.coordinator_mut() {
+                    coordinator.note_load(own_thread_ns);
+                }
+                let busy: Vec<_> = self.members.values_mut().filter(|member| member.has_workers()).collect();
+                let share = ns / busy.len().max(1) as u64;
+                busy.into_iter().for_each(|member| member.cpu_ns += share);
+            }
+        }
+        self.settle(now);
+    }
+
+    /// The agent that this one takes to be the coordinator, which may be itself.
+    pub fn coordinator(&self) -> Option<&Address> {
+        self.election.leader().map(|(leader, _)| leader)
+    }
+
+    /// Whether it is the coordinator, and one of its jobs is in this epoch.
+    pub fn coordinates(&self, epoch: EpochId) -> bool {
+        self.election.coordinator().is_some_and(|coordinator| coordinator.has_job_in(epoch))
+    }
+
+    /// Whether it is the coordinator, or has lately heard from one.
+    pub fn is_led(&self) -> bool {
+        self.election.is_led(self.next_tick)
+    }
+
+    /// Why the cluster has no coordinator, if the record is the reason.
+    pub fn obstacle(&self) -> Option<&UnusableRecord> {
+        self.election.obstacle()
+    }
+
+    /// What a client may be told of a run. `record` must come from a read begun after the client asked.
+    pub fn published(&self, record: &Record, run: RunId) -> Result<Entry, NoAnswer> {
+        match record.entry(run) {
+            _ if self.deleter.is_deleted(run) => Err(NoAnswer::Deleted),
+            Some(entry) => self.vouch_for(entry),
+            None if self.holdings.unentered(record).any(|held| held == run) => Err(NoAnswer::CensusUnderWay),
+            None => Err(record.explain_absence(run)),
+        }
+    }
+
+    /// A new record may lack some runs, and a list without them would take back what was said before. So there is no
+    /// list until the machines that are up have been heard, and then it names those that are not.
+    pub fn all_published(&self, record: &Record) -> Result<RunList, NoAnswer> {
+        let unheard = match &record.census {
+            Census::Complete => Vec::new(),
+            Census::Incomplete { unheard } if !unheard.is_empty() => unheard.clone(),
+            _ => return Err(NoAnswer::CensusUnderWay),
+        };
+        if self.holdings.unentered(record).next().is_some() {
+            return Err(NoAnswer::CensusUnderWay);
+        }
+        let kept = record.runs.iter().filter(|entry| !self.deleter.is_deleted(entry.run()));
+        let entries = kept.map(|entry| self.vouch_for(entry)).collect::<Result<_, _>>()?;
+        Ok(RunList { entries, unheard })
+    }
+
+    /// Only the coordinator knows.
+    pub fn holders(&self, run: RunId) -> Option<Holders> {
+        Some(self.election.coordinator()?.holders(run))
+    }
+
+    /// The machines that are up, each with whether it has foreign runs. Only the coordinator knows.
+    pub fn machines(&self) -> Option<Vec<(Address, bool)>> {
+        self.election.coordinator()?.machines(self.next_tick)
+    }
+
+    /// Only the coordinator has an overview, a tile map or a timeline, and only of its latest runs.
+    pub fn overview(&self, run: RunId) -> Option<Overview> {
+        self.election.coordinator()?.telemetry(run)?.overview()
+    }
+
+    pub fn overviews(&self) -> Vec<Overview> {
+        self.election.coordinator().map_or(Vec::new(), |coordinator| coordinator.overviews())
+    }
+
+    pub fn tile_map(&self, run: RunId) -> Option<TileMap> {
+        self.election.coordinator()?.telemetry(run)?.tile_map()
+    }
+
+    pub fn trace(&self, run: RunId) -> Option<Trace> {
+        self.election.coordinator()?.telemetry(run)?.trace()
+    }
+
+    pub fn timeline(&self, run: RunId, from_row: usize) -> &[TimelineRow] {
+        let telemetry = self.election.coordinator().and_then(|coordinator| coordinator.telemetry(run));
+        telemetry.map_or(&[], |telemetry| telemetry.timeline(from_row))
+    }
+
+    /// What its last heartbeat said of the machine's health.
+    pub fn ailment(&self) -> Option<Ailment> {
+        self.ailment_told
+    }
+
+    pub fn copy_status(&self) -> CopyStatus {
+        CopyStatus {
+            scrub_age: self.next_tick.saturating_sub(self.scrubber.scrubbed_at),
+            scrub_pass_age: self.next_tick.saturating_sub(self.scrubber.read_at),
+            bad_files: self.holdings.bad_files(),
+            runs_in_breach: self.election.coordinator().map(|coordinator| coordinator.runs_in_breach()),
+        }
+    }
+
+    fn vouch_for(&self, entry: &Entry) -> Result<Entry, NoAnswer> {
+        if self.holdings.is_ahead_of(entry) { Err(NoAnswer::DiskAhead) } else { Ok(entry.clone()) }
+    }
+
+    /// Acts on whatever an input or a tick has made possible, until nothing more follows.
+    fn settle(&mut self, now: Duration) {
+        let address = self.config.address.clone();
+        loop {
+            self.send_heartbeat_if_due(now);
+            while let Some(task) = self.deleter.next_task(now) {
+                self.outbox.push(task.for_epoch(self.epoch));
+            }
+            self.election.advance(now, &mut self.outbox);
+            let Some(message) = self.outbox.loopback.pop_front() else { break };
+            self.receive(now, &address, message);
+        }
+        let has_workers = self.members.values().any(Member::has_workers);
+        self.members.values_mut().for_each(|member| member.copy(now, has_workers, &mut self.outbox));
+    }
+
+    /// A new coordinator, or new trouble, brings the heartbeat forward.
+    fn send_heartbeat_if_due(&mut self, now: Duration) {
+        let Some((leader, term)) = self.election.leader() else { return };
+        if self.addressee.as_ref().is_none_or(|(known, known_term)| (known, *known_term) != (leader, term)) {
+            (self.addressee, self.holdings_told) = (Some((leader.clone(), term)), 0);
+            self.heartbeat.bring_forward(now);
+        }
+        let has_news = self.ailment_told != self.health.ailment()
+            || self.members.values().any(Member::has_untold_trouble);
+        if now < self.heartbeat.due() && !has_news {
+            return;
+        }
+        self.ailment_told = self.health.ailment();
+        let heartbeat = AgentHeartbeat {
+            incarnation: self.config.incarnation,
+            cores: self.config.cores,
+            zone: self.config.zone.clone(),
+            memory_bytes: self.config.memory_bytes,
+            highest_epoch: self.epoch,
+            epochs: self.members.values_mut().filter_map(Member::report).collect(),
+            disk_fault: self.disk.fault(),
+            ailment: self.ailment_told,
+            tombstones_written: self.deleter.written(),
+            has_foreign_runs: self.provenance.has_foreign_runs,
+            echo: self.echo,
+        };
+        self.heartbeat.note_sent(now, &heartbeat);
+        let coming = self.outbox.writes.manifests.iter().chain(&self.provenance.undecided);
+        let writing = coming.copied().filter(|&run| !self.deleter.is_deleted(run));
+        let holdings = self.holdings.since(self.holdings_told, writing.collect(), self.deleter.report());
+        self.outbox.send(leader, Message::AgentHeartbeat(heartbeat, holdings));
+    }
+
+    fn receive(&mut self, now: Duration, from: &Address, message: Message) {
+        let outbox = &mut self.outbox;
+        match message {
+            Message::LeaderHeartbeat(heartbeat) => self.hear_leader(now, from, heartbeat),
+            Message::RollCall => outbox.send(from, Message::Present),
+            Message::Present => self.election.reach.hear(now, from),
+            Message::Ping { probe } => outbox.send(from, Message::Pong { probe }),
+            Message::Pong { probe } => self.prober.take_pong(probe, from, outbox),
+            Message::Probe { probe, timeout, machines } => {
+                self.prober.start(now, probe, timeout, from, machines, outbox)
+            }
+            Message::Enrol { epoch, history }
+                if epoch > self.epoch && !self.deleter.is_deleted(history.run) =>
+            {
+                self.epoch = epoch;
+                self.discarded.retain(|it| it.run != history.run);
+                self.health.note_enrolment(now, outbox);
+                self.disk.note_enrolment();
+                if let Some(mut old) =
+                    self.members.insert(history.run, Member::new(epoch, history, from.clone()))
+                {
+                    old.leave(outbox);
+                }
+                self.take_inventory_when_tidy(history.run);
+            }
+            Message::Enrol { .. } => {}
+            Message::ToAgent { epoch, body } => self.pass_to_member(now, from, epoch, body),
+            Message::Hail
+            | Message::AgentHeartbeat(..)
+            | Message::Probed { .. }
+            | Message::ToCoordinator { .. } => {
+                if let Some(coordinator) = self.election.coordinator_mut() {
+                    coordinator.receive(now, from, message, outbox);
+                }
+            }
+        }
+    }
+
+    fn hear_leader(&mut self, now: Duration, from: &Address, heartbeat: LeaderHeartbeat) {
+        if !self.election.hear_leader(now, from, &heartbeat, &mut self.outbox) {
+            return;
+        }
+        self.echo = heartbeat.sent;
+        if let Some((_, version)) = heartbeat.holdings.filter(|&(of, _)| of == self.config.incarnation) {
+            self.holdings_told = version;
+        }
+        // The same page is not sent again at once, since the coordinator may be waiting for the register.
+        if self.deleter.take_answer(now, &heartbeat.tombstones) && self.deleter.is_comparing() {
+            self.heartbeat.bring_forward(now);
+        }
+        heartbeat.tombstones.missing.iter().for_each(|tombstone| self.forget_deleted(tombstone.run));
+        for member in self.members.values_mut() {
+            if member.epoch <= heartbeat.latest_epoch && !heartbeat.live_epochs.contains(&member.epoch) {
+                member.leave(&mut self.outbox);
+            }
+        }
+    }
+
+    fn pass_to_member(&mut self, now: Duration, from: &Address, epoch: EpochId, body: ToAgent) {
+        if matches!(body, ToAgent::Examine) {
+            self.health.examine(now, self.crowding(), &mut self.outbox);
+        }
+        let Some(member) = member_in(&mut self.members, epoch) else { return };
+        let (run, outbox) = (member.history.run, &mut self.outbox);
+        // The coordinator counts on rounds only for the members that are in all of them.
+        if matches!(body, ToAgent::Broadcast(Broadcast::Poll(_)))
+            && member.audience.regulars.contains(&outbox.address)
+        {
+            self.heartbeat.note_poll(now);
+            self.election.hear_poll(now, &member.coordinator);
+        }
+        if matches!(body, ToAgent::Discard) {
+            self.tidying.push(run);
+            self.discarded.push(member.history);
+        }
+        let is_dismissal = matches!(body, ToAgent::Broadcast(Broadcast::Dismiss));
+        let saved = self.members.get_mut(&run).and_then(|member| member.receive(now, from, body, outbox));
+        if let Some((manifest, completeness)) = saved {
+            self.tidying.push(run);
+            self.election.note_saved();
+            outbox.push(AgentOutput::Published(manifest.clone()));
+            outbox.push(Task::Tidy { manifest, completeness }.for_epoch(epoch));
+        }
+        if is_dismissal {
+            self.members.remove(&run);
+        }
+    }
+
+    /// A run at work gets its copies back as it gets over any failure, by a new epoch.
+    fn check_share(&mut self, run: RunId) {
+        if let Some(member) = self.members.get_mut(&run).filter(|member| member.has_workers())
+            && let Some(file) = self.holdings.bad_file_of(run, member.epoch)
+        {
+            member.complain(format!("{file} is missing or damaged"));
+        }
+    }
+
+    /// An inventory must not list a file that a tidying still under way is about to delete.
+    fn take_inventory_when_tidy(&mut self, run: RunId) {
+        if let Some(member) = self.members.get_mut(&run).filter(|_| !self.tidying.contains(&run)) {
+            member.start_inventory(self.disk.fault().is_some(), &mut self.outbox);
+        }
+    }
+
+    /// A write may outlast the refusal of its submission too.
+    fn discard_again(&mut self, written: Option<RunId>) {
+        if let Some(&history) = self.discarded.iter().find(|it| Some(it.run) == written) {
+            self.discard(history);
+        }
+        if self.outbox.writes.are_done() {
+            self.discarded.clear();
+        }
+    }
+
+    /// A submission that may yet be saved has an attempt in the record by the time that it has an epoch.
+    fn discard_leftovers(&mut self, scenarios: &[HistoryId], record: &Record) {
+        let knows_all = record.census == Census::Complete && self.epoch <= record.epoch;
+        for &history in scenarios.iter().filter(|_| knows_all) {
+            if record.entry(history.run).is_none() && record.attempts.iter().all(|it| it.run != history.run) {
+                self.discard(history);
+            }
+        }
+    }
+
+    fn discard(&mut self, history: HistoryId) {
+        self.tidying.push(history.run);
+        self.outbox.push(Task::Discard(history).for_epoch(self.epoch));
+    }
+
+    /// What a task shows of the disk holds in any epoch. The rest matters only in the task's own.
+    fn take_result(&mut self, now: Duration, result: TaskResult) {
+        let TaskResult { epoch, mut output, bytes_written, manifest_of } = result;
+        bytes_written.into_iter().for_each(|bytes| self.outbox.writes.finish(now, bytes, manifest_of));
+        // A write that was under way when its run was deleted may have outlasted the deletion.
+        if output.run_written().is_some_and(|run| self.deleter.is_deleted(run)) {
+            return self.deleter.delete_again(now);
+        }
+        self.discard_again(output.run_written());
+        match &mut output {
+            TaskOutput::EpochKept(Err(reason)) => {
+                self.disk.note_fault(now, DiskFault::Refused(reason.clone()), 0)
+            }
+            TaskOutput::Inventory { inventory, reading } => {
+                if let Some((member, (manifests, flaws))) =
+                    member_in(&mut self.members, epoch).zip(reading.take())
+                {
+                    self.holdings.take_inventory(
+                        member.history.run,
+                        &manifests,
+                        &inventory.pieces,
+                        flaws.in_doubt,
+                    );
+                }
+                inventory.disk_fault.take().into_iter().for_each(|it| self.disk.note_fault(now, it, 0));
+                inventory.disk_fault = self.disk.fault();
+            }
+            TaskOutput::ForCoordinator(ToCoordinator::Kept(piece)) => {
+                self.holdings.add_piece(*piece);
+                if piece.kind == PieceKind::Part {
+                    self.outbox.push(AgentOutput::PartKept(*piece));
+                }
+            }
+            TaskOutput::Scrubbed { flaws, unread, pieces, manifests, tombstones } => {
+                tombstones.iter().for_each(|&found| self.deleter.note_found(now, found));
+                self.scrubber.note_done(std::mem::take(unread));
+                self.holdings.take_scrub(flaws, pieces, manifests);
+                flaws.bad.iter().chain(&flaws.in_doubt).for_each(|file| self.check_share(file.run()));
+            }
+            TaskOutput::Referred(referral) => self.holdings.add_referral(referral.clone()),
+            TaskOutput::ManifestKept(manifest) if manifest.id.epoch == epoch => {
+                self.holdings.add_manifest(manifest);
+                self.check_share(manifest.run());
+            }
+            TaskOutput::Tidied { run, removed } => {
+                self.holdings.remove_manifests(*run, removed);
+                if let Some(position) = self.tidying.iter().position(|other| other == run) {
+                    self.tidying.swap_remove(position);
+                }
+                self.take_inventory_when_tidy(*run);
+            }
+            TaskOutput::DiskFault { reason, bytes } => {
+                self.disk.note_fault(now, DiskFault::Refused(reason.clone()), *bytes)
+            }
+            TaskOutput::SpaceFound => {
+                self.disk.note_recovery();
+                self.health.recover_from(|ailment| ailment == Ailment::DiskHangs);
+            }
+            TaskOutput::TombstonesKept(written) => self.deleter.note_written(now, *written),
+            TaskOutput::DeletedRemoved(has_worked) => {
+                let has_news = self.deleter.note_removed(now, *has_worked);
+                if has_news {
+                    self.heartbeat.bring_forward(now);
+                    self.disk.test_soon(now);
+                }
+            }
+            _ => {}
+        }
+        match (output, self.election.coordinator_mut(), member_in(&mut self.members, epoch)) {
+            (TaskOutput::ModelInfo(info), Some(coordinator), _) => {
+                coordinator.take_model_info(now, epoch, info)
+            }
+            (TaskOutput::Plan(plan), Some(coordinator), _) => coordinator.take_plan(epoch, plan),
+            (output, _, Some(member)) => member.take_output(now, output, &mut self.outbox),
+            _ => {}
+        }
+    }
+}
+
+fn member_in(members: &mut BTreeMap<RunId, Member>, epoch: EpochId) -> Option<&mut Member> {
+    members.values_mut().find(|member| member.epoch == epoch)
+}

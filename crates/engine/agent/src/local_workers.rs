@@ -1,0 +1,263 @@
+//! A machine's workers in one epoch: fetching their tiles, starting them, and waiting for their answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Address, EpochId, Parcel, PieceId};
+use tidewarp_messages::timing::{TIMEOUTS_FOR_LOADING, WORKER_SILENCE};
+use tidewarp_messages::validation::{Verdict, require};
+use tidewarp_messages::{Blocks, Measurement, Poll, Post, Runs, ToAgent, Tree, Work};
+use tidewarp_model::{LpId, Scenario, TileId, WorkerId};
+use tidewarp_telemetry::share_within_cores;
+use tidewarp_worker::{Assignment, WorkerCut};
+
+use super::vigil::{Concern, Usage, Vigil};
+use crate::AgentOutput;
+use crate::outbox::Outbox;
+use crate::task::Task;
+
+pub struct LocalWorkers {
+    epoch: EpochId,
+    work: Arc<Work>,
+    machines: Vec<(Address, u32)>,
+    workers: Range<WorkerId>,
+    scenario: ScenarioStep,
+    /// The saved tiles that have come so far. The workers start when they all have, and the scenario too.
+    tiles: BTreeMap<TileId, Parcel>,
+    tiles_awaited: usize,
+    /// Each is taken once every worker has added to it.
+    ports: Option<BTreeMap<WorkerId, u16>>,
+    cuts: Option<BTreeMap<WorkerId, (WorkerCut, Runs)>>,
+    /// The rows that a worker has sent ahead of its next cut.
+    early_rows: BTreeMap<WorkerId, Runs>,
+    silent: BTreeSet<WorkerId>,
+    asked_at: Duration,
+    deadline: Duration,
+    vigil: Option<Vigil>,
+    /// Whose handler each silent worker was last seen in.
+    handlers: BTreeMap<WorkerId, LpId>,
+    pub has_lost_one: bool,
+    pub has_stuck_one: bool,
+}
+
+enum ScenarioStep {
+    NotOnDisk,
+    Loading,
+    Loaded(Parcel),
+    /// The workers have it, or there are none.
+    HandedOver,
+}
+
+impl LocalWorkers {
+    pub fn new(
+        now: Duration,
+        epoch: EpochId,
+        tree: &Tree,
+        rank: usize,
+        work: Arc<Work>,
+        outbox: &mut Outbox,
+    ) -> Self {
+        let first = work.workers_per_machine[..rank].iter().sum();
+        let workers = first..first + work.workers_per_machine[rank];
+        let mut tiles_awaited = 0;
+        for source in &work.sources {
+            let is_ours = |tile: &TileId| workers.contains(&work.owners[*tile as usize]);
+            let tiles: Vec<_> = source.tiles.iter().copied().filter(is_ours).collect();
+            if !tiles.is_empty() {
+                tiles_awaited += tiles.len();
+                let own_disk = source.holders.iter().find(|&holder| *holder == outbox.address);
+                let holder = own_disk.unwrap_or(&source.holders[rank % source.holders.len()]);
+                outbox.tell(holder, epoch, ToAgent::SendTiles { piece: source.piece, tiles });
+            }
+        }
+        Self {
+            epoch,
+            machines: tree.members.iter().cloned().zip(work.workers_per_machine.iter().copied()).collect(),
+            scenario: if workers.is_empty() { ScenarioStep::HandedOver } else { ScenarioStep::NotOnDisk },
+            work,
+            workers,
+            tiles: BTreeMap::new(),
+            tiles_awaited,
+            ports: Some(BTreeMap::new()),
+            cuts: None,
+            early_rows: BTreeMap::new(),
+            silent: BTreeSet::new(),
+            asked_at: now,
+            deadline: now,
+            vigil: None,
+            handlers: BTreeMap::new(),
+            has_lost_one: false,
+            has_stuck_one: false,
+        }
+    }
+
+    pub fn workers(&self) -> usize {
+        self.workers.len()
+    }
+
+    pub fn note_on_disk(&mut self, piece: PieceId, outbox: &mut Outbox) {
+        if piece == self.work.scenario && matches!(self.scenario, ScenarioStep::NotOnDisk) {
+            self.scenario = ScenarioStep::Loading;
+            outbox.push(Task::LoadScenario(piece).for_epoch(self.epoch));
+        }
+    }
+
+    pub fn take_scenario(&mut self, now: Duration, scenario: Parcel, outbox: &mut Outbox) {
+        if matches!(self.scenario, ScenarioStep::Loading) {
+            self.scenario = ScenarioStep::Loaded(scenario);
+            self.start_if_loaded(now, outbox);
+        }
+    }
+
+    pub fn take_tiles(
+        &mut self,
+        now: Duration,
+        tiles: Vec<(TileId, Parcel)>,
+        outbox: &mut Outbox,
+    ) -> Verdict {
+        let is_ours =
+            |tile: TileId| self.work.owners.get(tile as usize).is_some_and(|it| self.workers.contains(it));
+        require(
+            self.tiles_awaited > 0 && tiles.iter().all(|(tile, _)| is_ours(*tile)),
+            "tiles came unasked",
+        )?;
+        self.tiles.extend(tiles);
+        self.start_if_loaded(now, outbox);
+        Ok(())
+    }
+
+    fn start_if_loaded(&mut self, now: Duration, outbox: &mut Outbox) {
+        let ScenarioStep::Loaded(scenario) = &self.scenario else { return };
+        if self.tiles.len() < self.tiles_awaited {
+            return;
+        }
+        self.tiles_awaited = 0;
+        let Work { settings, gvt, owners, sources, .. } = &*self.work;
+        let mut saved_tiles = vec![Vec::new(); self.workers()];
+        for (tile, bytes) in std::mem::take(&mut self.tiles) {
+            saved_tiles[(owners[tile as usize] - self.workers.start) as usize].push(bytes);
+        }
+        for (worker, tiles) in self.workers.clone().zip(saved_tiles) {
+            let assignment = Assignment {
+                epoch: self.epoch,
+                worker,
+                slot: worker - self.workers.start,
+                scenario: Scenario { model_version: self.work.model_version, ..Scenario::default() },
+                settings: settings.clone(),
+                gvt: *gvt,
+                machines: self.machines.clone(),
+                owners: owners.clone(),
+                saved_tiles: (!sources.is_empty()).then_some(tiles),
+                is_wary: self.work.is_wary,
+            };
+            outbox.push(AgentOutput::StartWorker(assignment.into(), scenario.clone()));
+        }
+        self.scenario = ScenarioStep::HandedOver;
+        self.await_answers(now, TIMEOUTS_FOR_LOADING * settings.worker_timeout);
+    }
+
+    pub fn poll(&mut self, now: Duration, poll: Arc<Poll>, outbox: &mut Outbox) {
+        if poll.cut.is_some() {
+            self.cuts = Some(BTreeMap::new());
+        }
+        self.await_answers(now, self.work.settings.worker_timeout);
+        outbox.push(AgentOutput::Poll(self.epoch, poll));
+    }
+
+    /// Says which worker has been silent for too long, if one has.
+    pub fn overdue(&self, now: Duration) -> Option<String> {
+        let worker = self.silent.first().filter(|_| now > self.deadline)?;
+        let place = self.handlers.get(worker).map(|lp| format!(" from the handler of LP {lp}"));
+        Some(format!("worker {worker} does not answer{}", place.unwrap_or_default()))
+    }
+
+    /// Looks at the workers' processes if there is cause. What passes while the agent itself is paused proves nothing.
+    pub fn keep_vigil(&mut self, now: Duration, was_paused: bool, outbox: &mut Outbox) {
+        if was_paused {
+            self.vigil = None;
+        } else if !self.silent.is_empty() && now >= self.asked_at + WORKER_SILENCE {
+            self.vigil.get_or_insert_with(|| Vigil::new(Concern::Silence));
+        }
+        if self.vigil.as_ref().is_some_and(|vigil| vigil.is_look_due(now)) {
+            outbox.push(AgentOutput::LookAtWorkers(self.epoch));
+        }
+    }
+
+    pub fn note_lagging(&mut self) {
+        self.vigil.get_or_insert_with(|| Vigil::new(Concern::Lagging)).concern = Concern::Lagging;
+    }
+
+    /// Starting or closing LPs cannot be broken off, so a worker has more time while it goes on from one to another. Says
+    /// whether any has.
+    pub fn note_headway(&mut self, now: Duration, usages: &BTreeMap<WorkerId, Usage>) -> bool {
+        let handlers = self.silent.iter().filter_map(|&worker| Some((worker, usages.get(&worker)?.lp?)));
+        let before = std::mem::replace(&mut self.handlers, handlers.collect());
+        let has_moved =
+            self.handlers.iter().any(|(worker, lp)| before.get(worker).is_some_and(|last| last != lp));
+        if has_moved {
+            self.deadline = self.deadline.max(now + self.work.settings.worker_timeout);
+        }
+        has_moved
+    }
+
+    /// Gives a worker that has been found to be hardly running.
+    pub fn look(
+        &mut self,
+        now: Duration,
+        usages: BTreeMap<WorkerId, Usage>,
+        crowding: f32,
+    ) -> Option<WorkerId> {
+        let vigil = self.vigil.as_mut()?;
+        self.silent.iter().for_each(|&worker| vigil.note_wait(worker, self.asked_at, now));
+        let verdict = vigil.look(now, usages, crowding)?;
+        self.vigil = None;
+        verdict
+    }
+
+    /// Says whether it was the last.
+    pub fn take_answer(&mut self, now: Duration, worker: WorkerId) -> bool {
+        self.vigil.iter_mut().for_each(|vigil| vigil.note_wait(worker, self.asked_at, now));
+        self.handlers.remove(&worker);
+        self.silent.remove(&worker) && self.silent.is_empty()
+    }
+
+    pub fn take_port(&mut self, now: Duration, worker: WorkerId, port: u16) {
+        self.take_answer(now, worker);
+        self.ports.as_mut().map(|ports| ports.insert(worker, port));
+    }
+
+    pub fn take_rows(&mut self, worker: WorkerId, rows: Vec<Blocks>) {
+        self.early_rows.entry(worker).or_default().add(rows, self.work.most_bundles);
+    }
+
+    pub fn take_cut(&mut self, worker: WorkerId, mut cut: WorkerCut) {
+        self.take_rows(worker, std::mem::take(&mut cut.rows));
+        let runs = self.early_rows.remove(&worker).unwrap_or_default();
+        self.cuts.as_mut().map(|cuts| cuts.insert(worker, (cut, runs)));
+    }
+
+    /// Workers that queue for cores have each counted that time as busy, though the machine could work no harder.
+    pub fn share_busy_time(&self, measurements: &mut [Measurement]) {
+        let mut own: Vec<_> =
+            measurements.iter_mut().filter(|it| self.workers.contains(&it.load.worker)).collect();
+        let Some(cores) = own.first().map(|measurement| measurement.load.host.cores) else { return };
+        let share = share_within_cores(own.iter().map(|measurement| &measurement.spans), cores);
+        own.iter_mut().for_each(|it| it.load.host.busy_ns = (it.load.host.busy_ns as f64 * share) as u64);
+    }
+
+    /// Every worker's port, once.
+    pub fn take_ports(&mut self) -> Option<Vec<u16>> {
+        Some(self.ports.take_if(|ports| ports.len() == self.workers.len())?.into_values().collect())
+    }
+
+    /// Every worker's cut, once.
+    pub fn take_cuts(&mut self) -> Option<Vec<(WorkerCut, Runs)>> {
+        Some(self.cuts.take_if(|cuts| cuts.len() == self.workers.len())?.into_values().collect())
+    }
+
+    fn await_answers(&mut self, now: Duration, timeout: Duration) {
+        (self.silent, self.asked_at, self.deadline) = (self.workers.clone().collect(), now, now + timeout);
+    }
+}

@@ -1,0 +1,394 @@
+//! An agent's part in one epoch.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewarp_checkpoint::{
+    Address, Completeness, EpochId, HistoryId, Manifest, PieceId, PieceKind, Referral,
+};
+use tidewarp_messages::validation::{Verdict, require};
+use tidewarp_messages::{
+    Arrivals, Audience, Broadcast, Message, Poll, Post, Tally, ToAgent, ToCoordinator, Tree, Trouble,
+    TroubleSource,
+};
+use tidewarp_model::WorkerId;
+use tidewarp_worker::{Notice, RelayFailure};
+
+use super::copier::Copier;
+use super::local_workers::LocalWorkers;
+use super::parts::Parts;
+use crate::AgentOutput;
+use crate::outbox::Outbox;
+use crate::task::{Task, TaskOutput};
+
+pub struct Member {
+    pub epoch: EpochId,
+    pub history: HistoryId,
+    /// The agent's own, not yet reported.
+    pub cpu_ns: u64,
+    state: State,
+    pub coordinator: Address,
+    /// Its place in the tree. Until it has one, it only hands over what is on its disk.
+    place: Option<(Tree, usize)>,
+    pub audience: Audience,
+    /// The run's scenario, as far as it is known to be on the disk. Two builds may each have encoded it.
+    scenarios: Vec<PieceId>,
+    pub local_workers: Option<LocalWorkers>,
+    tally: Option<Tally>,
+    arrivals: Arrivals,
+    copier: Copier,
+    /// The checkpoint being made.
+    parts: Option<Parts>,
+    manifest: Option<Arc<Manifest>>,
+}
+
+enum State {
+    /// Its inventory has not begun.
+    Enrolled,
+    Active,
+    Troubled {
+        trouble: Trouble,
+        is_told: bool,
+    },
+    /// The epoch is over. The last broadcasts may still be on their way down the tree, and are passed on.
+    Left,
+}
+
+impl Member {
+    pub fn new(epoch: EpochId, history: HistoryId, coordinator: Address) -> Self {
+        Self {
+            epoch,
+            history,
+            cpu_ns: 0,
+            state: State::Enrolled,
+            coordinator,
+            place: None,
+            audience: Audience::default(),
+            scenarios: Vec::new(),
+            local_workers: None,
+            tally: None,
+            arrivals: Arrivals::default(),
+            copier: Copier::default(),
+            parts: None,
+            manifest: None,
+        }
+    }
+
+    /// A machine whose disk takes no writes can be no member, and so need not keep the epoch.
+    pub fn start_inventory(&mut self, has_disk_fault: bool, outbox: &mut Outbox) {
+        if matches!(self.state, State::Enrolled) {
+            self.state = State::Active;
+            let task = if has_disk_fault { Task::TakeInventory(self.history) } else { Task::KeepEpoch };
+            outbox.push(task.for_epoch(self.epoch));
+        }
+    }
+
+    pub fn leave(&mut self, outbox: &mut Outbox) {
+        (self.state, self.tally, self.parts) = (State::Left, None, None);
+        self.copier = Copier::default();
+        if let Some(workers) = self.local_workers.take() {
+            let has_failed = workers.has_lost_one || workers.has_stuck_one;
+            outbox.push(AgentOutput::StopWorkers { epoch: self.epoch, has_failed });
+        }
+    }
+
+    pub fn has_workers(&self) -> bool {
+        self.local_workers.is_some()
+    }
+
+    pub fn is_at_work(&self) -> bool {
+        self.has_workers() && matches!(self.state, State::Active)
+    }
+
+    pub fn has_untold_trouble(&self) -> bool {
+        matches!(self.state, State::Troubled { is_told: false, .. })
+    }
+
+    /// Its line in a heartbeat.
+    pub fn report(&mut self) -> Option<(EpochId, Option<Trouble>)> {
+        match &mut self.state {
+            State::Enrolled | State::Active => Some((self.epoch, None)),
+            State::Troubled { trouble, is_told } => {
+                *is_told = true;
+                Some((self.epoch, Some(trouble.clone())))
+            }
+            State::Left => None,
+        }
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        if let Some(reason) = self.local_workers.as_ref().and_then(|local_workers| local_workers.overdue(now))
+        {
+            self.complain_of_silence(reason);
+        }
+    }
+
+    pub fn copy(&mut self, now: Duration, machine_has_workers: bool, outbox: &mut Outbox) {
+        let is_beside_another_run = machine_has_workers && !self.has_workers();
+        while let Some(task) = self.copier.next(now, is_beside_another_run) {
+            outbox.push(task.for_epoch(self.epoch));
+        }
+    }
+
+    pub fn link_broke(&mut self, peer: &Address) {
+        if *peer == self.coordinator || self.place.as_ref().is_some_and(|(tree, _)| tree.rank(peer).is_some())
+        {
+            self.blame(TroubleSource::Link, format!("its link to {peer} broke"));
+        }
+    }
+
+    /// Gives a manifest once the record has taken note of it.
+    pub fn receive(
+        &mut self,
+        now: Duration,
+        from: &Address,
+        body: ToAgent,
+        outbox: &mut Outbox,
+    ) -> Option<(Arc<Manifest>, Completeness)> {
+        let epoch = self.epoch;
+        let mut start = |task: Task| outbox.push(task.for_epoch(epoch));
+        match body {
+            ToAgent::Refer(holders) => holders
+                .into_iter()
+                .for_each(|holder| start(Task::Refer(Referral { run: self.history.run, holder }))),
+            ToAgent::Discard => start(Task::Discard(self.history)),
+            ToAgent::SendManifest(id) => start(Task::ReadManifest { run: self.history.run, id }),
+            ToAgent::KeepManifest(manifest) => start(Task::KeepManifest(manifest)),
+            ToAgent::SendScenario(piece) => start(Task::ReadScenario(piece)),
+            ToAgent::Copy { piece, to } => self.copier.order(piece, to),
+            ToAgent::SendTiles { piece, tiles } => start(Task::ReadTiles { piece, tiles, to: from.clone() }),
+            ToAgent::Keep { piece, bytes } => start(Task::Keep { piece, bytes }),
+            ToAgent::Spread { piece, bytes, onward } => {
+                start(Task::Keep { piece, bytes: bytes.clone() });
+                outbox.spread(&onward, epoch, piece, &bytes);
+            }
+            ToAgent::Broadcast(broadcast) => return self.follow(now, broadcast, outbox),
+            ToAgent::Report(report) => {
+                self.arrivals.note(now, self.place.as_ref()?.0.rank(from)?, report.laggard);
+                self.tally.as_mut()?.add(report);
+                self.pass_up(outbox);
+            }
+            ToAgent::Examine => self.local_workers.as_mut()?.note_lagging(),
+            ToAgent::OpenRelayPort if self.has_workers() => outbox.push(AgentOutput::OpenRelayPort(epoch)),
+            ToAgent::OpenRelayPort => {}
+            ToAgent::Tiles(tiles) => {
+                if let Err(rule) = self.local_workers.as_mut()?.take_tiles(now, tiles, outbox) {
+                    self.complain(format!("{rule}, from {from}"));
+                }
+            }
+            ToAgent::Rows { slices } => self.parts.as_mut()?.take_rows(slices, outbox),
+        }
+        None
+    }
+
+    pub fn hear_worker(&mut self, now: Duration, worker: WorkerId, notice: Notice, outbox: &mut Outbox) {
+        let Some(local_workers) = &mut self.local_workers else { return };
+        match notice {
+            Notice::Ready { port } => local_workers.take_port(now, worker, port),
+            Notice::Report(report) => {
+                if let Some((_, rank)) =
+                    self.place.as_ref().filter(|_| local_workers.take_answer(now, worker))
+                {
+                    self.arrivals.note(now, *rank, None);
+                }
+                if let Some(tally) = &mut self.tally {
+                    tally.add(report);
+                }
+            }
+            Notice::Rows(rows) => local_workers.take_rows(worker, rows),
+            Notice::Cut(cut) => local_workers.take_cut(worker, cut),
+            Notice::Trouble(reason) | Notice::RelayFailed(RelayFailure::Other(reason)) => {
+                self.complain(format!("worker {worker} failed: {reason}"))
+            }
+            Notice::OutOfMemory => self.blame(
+                TroubleSource::Memory,
+                format!("the system killed worker {worker} for want of memory"),
+            ),
+            Notice::InputGone(reason) => self.blame(TroubleSource::Input, reason),
+            Notice::RelayFailed(RelayFailure::ChannelBroke(peer)) => {
+                let reason = format!("the channel to {peer} broke");
+                self.blame(TroubleSource::Channel(peer), reason)
+            }
+            Notice::RelayFailed(RelayFailure::Dials(unanswered)) => {
+                self.blame(TroubleSource::Dials(unanswered.clone()), unanswered.to_string())
+            }
+        }
+        self.pass_up(outbox);
+    }
+
+    pub fn take_output(&mut self, now: Duration, output: TaskOutput, outbox: &mut Outbox) {
+        match &output {
+            TaskOutput::Inventory { inventory, .. } => self.note_on_disk(&inventory.pieces, outbox),
+            TaskOutput::ForCoordinator(ToCoordinator::Kept(piece)) => self.note_on_disk(&[*piece], outbox),
+            _ => {}
+        }
+        match output {
+            TaskOutput::Scenario(scenario) => {
+                if let Some(local_workers) = &mut self.local_workers {
+                    local_workers.take_scenario(now, scenario, outbox);
+                }
+            }
+            TaskOutput::Nothing
+            | TaskOutput::SpaceFound
+            | TaskOutput::Scrubbed { .. }
+            | TaskOutput::Referred(_)
+            | TaskOutput::TombstonesKept(_)
+            | TaskOutput::DeletedRemoved(_)
+            | TaskOutput::ModelInfo(_)
+            | TaskOutput::Plan(_)
+            | TaskOutput::Tidied { .. } => {}
+            TaskOutput::EpochKept(_) => outbox.push(Task::TakeInventory(self.history).for_epoch(self.epoch)),
+            TaskOutput::Inventory { inventory, .. } => {
+                self.tell_coordinator(ToCoordinator::Inventory(inventory), outbox)
+            }
+            TaskOutput::ForCoordinator(news) => self.tell_coordinator(news, outbox),
+            TaskOutput::ForAgent(to, mut body) => {
+                if let ToAgent::Keep { bytes, .. } = &mut body {
+                    self.copier.note_read(bytes);
+                }
+                outbox.tell(&to, self.epoch, body);
+            }
+            TaskOutput::Made { piece, bytes, news } => {
+                for holder in self.place.iter().flat_map(|(tree, rank)| tree.copyset(*rank)) {
+                    outbox.tell(holder, self.epoch, ToAgent::Keep { piece, bytes: bytes.clone() });
+                }
+                self.tell_coordinator(news, outbox);
+            }
+            // A copy of an earlier one may name pieces here that are not.
+            TaskOutput::ManifestKept(manifest) if manifest.id.epoch != self.epoch => {
+                outbox.push(Task::TakeInventory(self.history).for_epoch(self.epoch))
+            }
+            TaskOutput::ManifestKept(manifest) => {
+                self.tell_coordinator(ToCoordinator::ManifestKept(manifest.id), outbox)
+            }
+            TaskOutput::DiskFault { reason, .. } => {
+                self.complain(format!("its disk refused a write: {reason}"))
+            }
+            TaskOutput::Trouble(reason) => self.complain(reason),
+        }
+    }
+
+    fn note_on_disk(&mut self, pieces: &[PieceId], outbox: &mut Outbox) {
+        self.scenarios.extend(pieces.iter().filter(|piece| piece.kind == PieceKind::Scenario));
+        if let Some(local_workers) = &mut self.local_workers {
+            self.scenarios.drain(..).for_each(|piece| local_workers.note_on_disk(piece, outbox));
+        }
+    }
+
+    fn follow(
+        &mut self,
+        now: Duration,
+        broadcast: Broadcast,
+        outbox: &mut Outbox,
+    ) -> Option<(Arc<Manifest>, Completeness)> {
+        if let Err(rule) = self.check(&broadcast) {
+            self.complain(rule.into());
+            return None;
+        }
+        if let Broadcast::Begin { members, copysets, work } = &broadcast {
+            let tree = Tree::new(members.clone(), copysets.clone());
+            self.audience = Audience::new(&tree, work.as_ref().map_or(&[], |work| &work.workers_per_machine));
+            self.place = tree.rank(&outbox.address).map(|rank| (tree, rank));
+        }
+        let (tree, rank) = self.place.clone()?;
+        let children = match &broadcast {
+            Broadcast::Poll(poll) => self.audience.among(tree.children(Some(rank)), poll.cut.is_some()),
+            _ => tree.children(Some(rank)).to_vec(),
+        };
+        outbox.broadcast(&children, self.epoch, &broadcast);
+        match broadcast {
+            Broadcast::Begin { .. } if matches!(self.state, State::Left) => {}
+            Broadcast::Begin { work, .. } => {
+                self.local_workers =
+                    work.map(|work| LocalWorkers::new(now, self.epoch, &tree, rank, work, outbox));
+                self.note_on_disk(&[], outbox);
+            }
+            Broadcast::Go { ports } if self.has_workers() => {
+                outbox.push(AgentOutput::Ports(self.epoch, ports))
+            }
+            Broadcast::Go { .. } => {}
+            Broadcast::Poll(poll) => self.poll(now, poll, children.len(), outbox),
+            Broadcast::Assemble { tables, orders } => {
+                if let Some(parts) = &mut self.parts {
+                    parts.assemble(&tree, rank, &tables, &orders, outbox);
+                }
+            }
+            Broadcast::Manifest(manifest) => {
+                outbox.push(Task::KeepManifest(manifest.clone()).for_epoch(self.epoch));
+                self.manifest = Some(manifest);
+            }
+            Broadcast::Saved(id, completeness) => {
+                return self.manifest.take_if(|manifest| manifest.id == id).zip(Some(completeness));
+            }
+            Broadcast::Dismiss => self.leave(outbox),
+        }
+        self.pass_up(outbox);
+        None
+    }
+
+    fn check(&self, broadcast: &Broadcast) -> Verdict {
+        match (broadcast, &self.place) {
+            (Broadcast::Begin { .. }, Some(_)) => Err("the epoch was begun twice"),
+            (Broadcast::Assemble { orders, .. }, Some((tree, _))) => require(
+                orders.iter().all(|it| (it.maker as usize) < tree.members.len()),
+                "an order has no maker",
+            ),
+            (Broadcast::Manifest(manifest), _) => {
+                require(manifest.history() == self.history, "a manifest is of another run")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn poll(&mut self, now: Duration, poll: Arc<Poll>, children: usize, outbox: &mut Outbox) {
+        let Some(local_workers) = &mut self.local_workers else { return };
+        self.tally = Some(Tally::new(poll.round, children + local_workers.workers()));
+        if poll.cut.is_some() {
+            self.parts = Some(Parts::new(self.history, self.epoch, self.coordinator.clone(), poll.gvt));
+        }
+        local_workers.poll(now, poll, outbox);
+    }
+
+    /// Sends on whatever the machine's workers and the subtree have completed.
+    fn pass_up(&mut self, outbox: &mut Outbox) {
+        let (Some(local_workers), Some((tree, rank))) = (&mut self.local_workers, &self.place) else {
+            return;
+        };
+        let ready = local_workers.take_ports().map(|ports| ToCoordinator::Ready { ports });
+        let cuts = local_workers.take_cuts().zip(self.parts.as_mut());
+        let cut = cuts.map(|(cuts, parts)| ToCoordinator::Cut(parts.take_cuts(cuts, outbox)));
+        let mut report = Tally::take_if_complete(&mut self.tally);
+        if let Some(report) = &mut report {
+            local_workers.share_busy_time(&mut report.measurements);
+            report.counters.agent_cpu_ns += std::mem::take(&mut self.cpu_ns);
+            report.laggard = self.arrivals.take_laggard();
+        }
+        if let Some(parent) = tree.parent(*rank)
+            && let Some(report) = report.take()
+        {
+            outbox.tell(parent, self.epoch, ToAgent::Report(report));
+        }
+        for news in [ready, cut, report.map(ToCoordinator::Report)].into_iter().flatten() {
+            self.tell_coordinator(news, outbox);
+        }
+    }
+
+    pub fn tell_coordinator(&self, body: ToCoordinator, outbox: &mut Outbox) {
+        outbox.send(&self.coordinator, Message::ToCoordinator { epoch: self.epoch, body });
+    }
+
+    pub fn complain_of_silence(&mut self, reason: String) {
+        self.local_workers.iter_mut().for_each(|workers| workers.has_stuck_one = true);
+        self.complain(reason);
+    }
+
+    pub fn complain(&mut self, reason: String) {
+        self.blame(TroubleSource::Machine, reason);
+    }
+
+    pub fn blame(&mut self, source: TroubleSource, reason: String) {
+        if matches!(self.state, State::Enrolled | State::Active) {
+            self.state = State::Troubled { trouble: Trouble { reason, source }, is_told: false };
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! Checks the disk against what it should hold, so that a bad copy is found while the other is still good.
+//!
+//! Each scrub finds the files that are gone or have been written to, which is cheap. It also reads a few in full, so
+//! that a *pass* of many scrubs finds any that have decayed.
+
+use std::time::Duration;
+
+use tidewarp_checkpoint::FileId;
+use tidewarp_messages::timing::{SCRUB, SCRUB_PASS};
+
+use super::holdings::Holdings;
+use crate::task::Task;
+
+/// That is 4 MB/s, so a terabyte takes three days.
+const BYTES_IN_A_SCRUB: usize = 40_000_000;
+
+#[derive(Default)]
+pub struct Scrubber {
+    /// When the last scrub and the last pass began, of those that are complete.
+    pub scrubbed_at: Duration,
+    pub read_at: Duration,
+    /// The same for the latest.
+    scrub_began: Option<Duration>,
+    pass_began: Option<Duration>,
+    /// How many manifests could not be read when the pass began. It leaves out their pieces.
+    manifests_missed: usize,
+    /// What is left of the pass, or `None` while a scrub has it.
+    unread: Option<Vec<FileId>>,
+}
+
+impl Scrubber {
+    pub fn new() -> Self {
+        Self { unread: Some(Vec::new()), ..Self::default() }
+    }
+
+    /// Each process begins its passes at another file, so that one which keeps restarting still covers them all.
+    pub fn next_task(&mut self, now: Duration, holdings: &Holdings, incarnation: u64) -> Option<Task> {
+        let mut unread = self.unread.take_if(|_| self.scrub_began.is_none_or(|then| now >= then + SCRUB))?;
+        let files = holdings.expected_files();
+        self.scrub_began = Some(now);
+        let in_doubt = holdings.files_in_doubt().filter(|file| matches!(file, FileId::Manifest(..))).count();
+        let is_due =
+            self.pass_began.is_none_or(|then| now >= then + SCRUB_PASS) || in_doubt < self.manifests_missed;
+        if unread.is_empty() && is_due {
+            (self.pass_began, self.manifests_missed, unread) = (Some(now), in_doubt, files.clone());
+            unread.rotate_left(incarnation as usize % files.len().max(1));
+        }
+        Some(Task::Scrub {
+            files,
+            unread,
+            bytes: BYTES_IN_A_SCRUB,
+            in_doubt: holdings.files_in_doubt().collect(),
+        })
+    }
+
+    pub fn note_done(&mut self, unread: Vec<FileId>) {
+        self.scrubbed_at = self.scrub_began.unwrap_or_default();
+        self.read_at = self.pass_began.filter(|_| unread.is_empty()).unwrap_or(self.read_at);
+        self.unread = Some(unread);
+    }
+}

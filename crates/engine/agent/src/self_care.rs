@@ -1,0 +1,96 @@
+//! Brings what an agent sees of its own workers, disk and clock to bear on its health.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewarp_checkpoint::EpochId;
+use tidewarp_messages::{Ailment, DiskFault, ToCoordinator, TroubleSource, timing};
+use tidewarp_model::WorkerId;
+
+use super::{Agent, Usage, member_in};
+use crate::task::Task;
+
+impl Agent {
+    /// For a tick that has come this late.
+    pub(super) fn look_after_itself(&mut self, now: Duration, late_by: Duration) {
+        // A pause may have begun at any time since the last tick.
+        let pause = if late_by < timing::LEAST_HOLD_UP { Duration::ZERO } else { late_by + timing::TICK };
+        if self.health.note_pause(now, pause) {
+            self.health.examine(now, self.crowding(), &mut self.outbox);
+        }
+        // A machine that is known to be sick is at work only because it is needed, and restarts would not cure it.
+        let workers = self.members.values_mut().filter_map(|member| member.local_workers.as_mut());
+        for workers in workers.filter(|_| self.health.ailment().is_none()) {
+            workers.keep_vigil(now, pause > timing::WORKER_SILENCE, &mut self.outbox);
+        }
+        self.look_after_disk(now, late_by);
+
+        let ailment = self.health.ailment();
+        self.election
+            .set_feeble(matches!(ailment, Some(Ailment::Starved | Ailment::DiskHangs)), &mut self.outbox);
+    }
+
+    fn look_after_disk(&mut self, now: Duration, late_by: Duration) {
+        self.outbox.writes.tick(now, late_by);
+        let is_test_due = self.health.test_if_due(now, &mut self.outbox);
+        match self.outbox.writes.overdue(now) {
+            // Another write would only tie up another thread.
+            Some(overdue) => {
+                self.health.fall_sick(now, Ailment::DiskHangs);
+                // A disk that was full can no longer show whether it still is, so the hang is what is known of it.
+                let is_dead = overdue > timing::DISK_DEATH || self.disk.fault().is_some();
+                if is_dead && self.disk.fault() != Some(DiskFault::Hung) {
+                    self.disk.note_fault(now, DiskFault::Hung, 0);
+                    let members = self.members.values_mut();
+                    members.for_each(|member| member.complain("a write to its disk never finished".into()));
+                }
+            }
+            None => {
+                let for_hang =
+                    (is_test_due && self.disk.fault().is_none()).then_some(Task::TrySpace { bytes: 0 });
+                if let Some(test) = self.disk.test_due(now).or(for_hang) {
+                    self.outbox.push(test.for_epoch(self.epoch));
+                }
+            }
+        }
+    }
+
+    pub(super) fn note_death(&mut self, epoch: EpochId, worker: WorkerId, reason: &str) {
+        let Some(member) = member_in(&mut self.members, epoch).filter(|member| member.has_workers()) else {
+            return;
+        };
+        if member
+            .local_workers
+            .as_mut()
+            .is_some_and(|workers| !std::mem::replace(&mut workers.has_lost_one, true))
+        {
+            self.health.note_death(&mut self.outbox);
+        }
+        member.blame(TroubleSource::WorkerDeath, format!("worker {worker} failed: it exited: {reason}"));
+    }
+
+    pub(super) fn look_at_workers(
+        &mut self,
+        now: Duration,
+        epoch: EpochId,
+        usages: BTreeMap<WorkerId, Usage>,
+    ) {
+        let crowding = self.crowding();
+        let Some(member) = member_in(&mut self.members, epoch).filter(|member| member.is_at_work()) else {
+            return;
+        };
+        if member.local_workers.as_mut().is_some_and(|it| it.note_headway(now, &usages)) {
+            member.tell_coordinator(ToCoordinator::Headway, &mut self.outbox);
+        }
+        if let Some(worker) = member.local_workers.as_mut().and_then(|it| it.look(now, usages, crowding)) {
+            member.complain_of_silence(format!("worker {worker} does not answer, and is hardly running"));
+            self.health.note_idle_worker(now, crowding, &mut self.outbox);
+        }
+    }
+
+    /// Workers for each core.
+    pub(super) fn crowding(&self) -> f32 {
+        let workers = self.members.values().filter_map(|member| member.local_workers.as_ref());
+        workers.map(|workers| workers.workers()).sum::<usize>() as f32 / self.config.cores.max(1) as f32
+    }
+}

@@ -1,0 +1,141 @@
+//! What an agent makes of a worker that says nothing, and of a message that it cannot take.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewarp_checkpoint::{DiskSummary, HistoryId, RunId, Settings, Storage};
+use tidewarp_coordinator::{Attempt, Census, Record, Standing};
+use tidewarp_fixtures::{FINAL, Files, HISTORY, config, epoch, manifest};
+use tidewarp_messages::timing::TICK;
+use tidewarp_messages::{Broadcast, Message, Pace, Poll, ToAgent, Tree, Work};
+use tidewarp_model::LpId;
+
+use super::local_workers::LocalWorkers;
+use super::{Agent, Usage};
+use crate::deletion_tests::entry;
+use crate::outbox::Outbox;
+use crate::{AgentInput, AgentOutput};
+
+/// Polls a worker that never answers and uses no core, and gives the complaint and its time.
+fn complaint(
+    worker_timeout: Duration,
+    is_asleep: bool,
+    lp: impl Fn(Duration) -> Option<LpId>,
+) -> (String, Duration) {
+    let (tree, outbox) = (Tree::new(["a".into()].into(), [vec![0]].into()), &mut Outbox::new("a".into()));
+    let work = Work {
+        model_version: Default::default(),
+        scenario: manifest(1, 0).scenario.id,
+        settings: Settings { worker_timeout, ..Settings::default() },
+        gvt: 0,
+        workers_per_machine: vec![1],
+        owners: vec![0],
+        sources: Vec::new(),
+        is_wary: true,
+        most_bundles: 1,
+    };
+    let (mut now, pace) = (Duration::ZERO, Pace { step: 1, window: 1 });
+    let mut workers = LocalWorkers::new(now, epoch(1), &tree, 0, Arc::new(work), outbox);
+    let poll = Poll {
+        round: 1,
+        gvt: 0,
+        cut: None,
+        moves: Vec::new(),
+        measure: false,
+        was_tick_clear: false,
+        pace,
+        sent_us: 0,
+    };
+    workers.poll(now, Arc::new(poll), outbox);
+    loop {
+        now += TICK;
+        workers.keep_vigil(now, false, outbox);
+        let usages = [(0, Usage { cpu: Duration::ZERO, is_asleep, lp: lp(now) })].into();
+        let looks = matches!(outbox.outputs.pop_back(), Some(AgentOutput::LookAtWorkers(_)));
+        if looks {
+            workers.note_headway(now, &usages);
+            if workers.look(now, usages, 1.0).is_some() {
+                return ("hardly running".into(), now);
+            }
+        }
+        if let Some(reason) = workers.overdue(now) {
+            return (reason, now);
+        }
+    }
+}
+
+#[test]
+fn a_stopped_worker_is_found_within_a_second_however_long_the_timeout() {
+    assert!(complaint(Duration::from_secs(3600), false, |_| None).1 < Duration::from_secs(1));
+}
+
+#[test]
+fn a_handler_that_never_returns_is_named_by_its_lp() {
+    let (reason, _) = complaint(Duration::from_secs(2), true, |_| Some(17));
+    assert_eq!(reason, "worker 0 does not answer from the handler of LP 17");
+}
+
+#[test]
+fn a_worker_is_waited_for_while_it_goes_on_from_one_lp_to_another() {
+    let (reason, time) = complaint(Duration::from_secs(2), true, |now| Some(now.as_secs().min(100) as LpId));
+    assert_eq!((&reason[..], time.as_secs()), ("worker 0 does not answer from the handler of LP 100", 102));
+}
+
+#[test]
+fn an_invalid_message_troubles_only_its_own_epoch() {
+    let mut agent = Agent::new(config(), DiskSummary::default(), Duration::ZERO);
+    let mut tell = |message| agent.handle(Duration::ZERO, AgentInput::Message { from: "b".into(), message });
+    tell(Message::Enrol { epoch: epoch(1), history: HISTORY });
+    tell(Message::Enrol { epoch: epoch(2), history: HistoryId { run: RunId(8), ..HISTORY } });
+    let outside_its_run = Broadcast::Manifest(manifest(2, FINAL + 1).into());
+    tell(Message::ToAgent { epoch: epoch(2), body: ToAgent::Broadcast(outside_its_run) });
+    let troubles = agent.members.values_mut().map(|member| member.report().map(|(_, it)| it.is_some()));
+    assert_eq!(troubles.collect::<Vec<_>>(), [Some(false), Some(true)]);
+}
+
+#[test]
+fn a_scenario_whose_write_outlasts_its_refusal_is_removed_all_the_same() {
+    let (mut agent, disk) = (Agent::new(config(), DiskSummary::default(), Duration::ZERO), Files::default());
+    let keep = ToAgent::Keep { piece: manifest(1, 0).scenario.id, bytes: Vec::new().into() };
+    let orders = [keep, ToAgent::Discard].map(|body| Message::ToAgent { epoch: epoch(1), body });
+    for message in [Message::Enrol { epoch: epoch(1), history: HISTORY }].into_iter().chain(orders) {
+        agent.handle(Duration::ZERO, AgentInput::Message { from: "b".into(), message });
+    }
+    // The latest task is done first.
+    let (mut tasks, catalog): (_, tidewarp_kernel::Catalog) = (Vec::new(), Arc::new(|_| unreachable!()));
+    loop {
+        while let Some(output) = agent.poll_output() {
+            tasks.extend(if let AgentOutput::BlockingTask(task) = output { Some(task) } else { None });
+        }
+        let Some(task) = tasks.pop() else { break };
+        agent.handle(Duration::ZERO, AgentInput::TaskDone(task.run(&disk, &catalog)));
+    }
+    assert!(!disk.list().unwrap().iter().any(|name| name.ends_with(".scenario")));
+}
+
+#[test]
+fn a_leftover_scenario_is_removed_only_if_no_run_can_need_it() {
+    let whole = Record { census: Census::Complete, epoch: epoch(3), ..Record::default() };
+    let attempt = Attempt { run: HISTORY.run, coordinator: "b".into(), incarnation: 1 };
+    let cases = [
+        (Record { runs: vec![entry(&manifest(1, 0), Standing::Current)], ..whole.clone() }, false),
+        (Record { attempts: vec![attempt], ..whole.clone() }, false),
+        (Record { census: Census::Incomplete { unheard: vec!["c".into()] }, ..whole.clone() }, false),
+        // The submission may have been repeated since this was read.
+        (Record { epoch: epoch(2), ..whole.clone() }, false),
+        (whole, true),
+    ];
+    for (record, is_removed) in cases {
+        let mut agent =
+            Agent::new(config(), DiskSummary { epoch: epoch(3), ..DiskSummary::default() }, Duration::ZERO);
+        agent.handle(
+            Duration::ZERO,
+            AgentInput::Leftovers { scenarios: vec![HISTORY], record: record.into() },
+        );
+        let mut outputs = std::iter::from_fn(|| agent.poll_output());
+        assert_eq!(
+            outputs.any(|it| matches!(it, AgentOutput::BlockingTask(task) if task.changes_disk())),
+            is_removed
+        );
+    }
+}

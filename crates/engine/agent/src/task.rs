@@ -1,0 +1,352 @@
+//! Work that would block an agent: reading, writing, merging rows, building a model and planning moves.
+
+use std::io;
+use std::sync::Arc;
+
+use tidewarp_checkpoint::{
+    Address, CheckpointId, Completeness, CutId, EpochId, FileId, Flaws, HistoryId, Manifest, Parcel, PieceId,
+    PieceKind, PieceStore, Referral, RunId, Spool, StopReason, Storage, StoreError, TombstoneDigest,
+    Tombstones, Unbounded,
+};
+use tidewarp_coordinator::{ModelInfo, ModelOrder, Plan, PlanRequest};
+use tidewarp_kernel::Catalog;
+use tidewarp_messages::{DiskFault, Inventory, ToAgent, ToCoordinator};
+use tidewarp_model::TileId;
+
+use crate::{AgentOutput, Merge, state_piece};
+
+/// A disk is trusted again only with room to spare beyond the write that it refused.
+const SPARE_BYTES: usize = 1 << 20;
+
+pub struct BlockingTask {
+    epoch: EpochId,
+    task: Task,
+}
+
+#[derive(Clone)]
+pub struct TaskResult {
+    pub(crate) epoch: EpochId,
+    pub(crate) output: TaskOutput,
+    pub(crate) bytes_written: Option<usize>,
+    /// The run whose manifest it was to write, whether or not it could.
+    pub(crate) manifest_of: Option<RunId>,
+}
+
+pub(crate) enum Task {
+    KeepEpoch,
+    /// See [`PieceStore::scrub`].
+    Scrub {
+        files: Vec<FileId>,
+        unread: Vec<FileId>,
+        bytes: usize,
+        /// Files to try again.
+        in_doubt: Vec<FileId>,
+    },
+    Refer(Referral),
+    TakeInventory(HistoryId),
+    Plan(PlanRequest),
+    BuildModel(ModelOrder),
+    ReadManifest {
+        run: RunId,
+        id: CheckpointId,
+    },
+    /// For the coordinator.
+    ReadScenario(PieceId),
+    /// For the machine's own workers.
+    LoadScenario(PieceId),
+    ReadPiece {
+        piece: PieceId,
+        to: Address,
+    },
+    ReadTiles {
+        piece: PieceId,
+        tiles: Vec<TileId>,
+        to: Address,
+    },
+    MakeState {
+        history: HistoryId,
+        cut: CutId,
+        tiles: Vec<(TileId, Parcel)>,
+    },
+    MakePart(Merge),
+    Keep {
+        piece: PieceId,
+        bytes: Parcel,
+    },
+    KeepManifest(Arc<Manifest>),
+    Tidy {
+        manifest: Arc<Manifest>,
+        completeness: Completeness,
+    },
+    Discard(HistoryId),
+    TrySpace {
+        bytes: usize,
+    },
+    KeepTombstones {
+        all: Tombstones,
+        /// Whether the last try failed, so that the removal which followed it has freed what it could.
+        has_failed: bool,
+    },
+    RemoveDeleted(Tombstones),
+}
+
+#[derive(Clone)]
+pub(crate) enum TaskOutput {
+    Nothing,
+    Scrubbed {
+        flaws: Flaws,
+        unread: Vec<FileId>,
+        /// Of the files that were in doubt, those that are intact.
+        pieces: Vec<PieceId>,
+        manifests: Vec<Manifest>,
+        /// `None` if their read failed.
+        tombstones: Option<TombstoneDigest>,
+    },
+    Referred(Referral),
+    EpochKept(Result<(), String>),
+    Inventory {
+        inventory: Inventory,
+        /// `None` if the disk could not be listed.
+        reading: Option<(Vec<Manifest>, Flaws)>,
+    },
+    Plan(Plan),
+    ModelInfo(Result<ModelInfo, StopReason>),
+    Scenario(Parcel),
+    ForCoordinator(ToCoordinator),
+    ForAgent(Address, ToAgent),
+    /// A new piece for the copyset to keep, and the news of it for the coordinator.
+    Made {
+        piece: PieceId,
+        bytes: Parcel,
+        news: ToCoordinator,
+    },
+    ManifestKept(Arc<Manifest>),
+    Tidied {
+        run: RunId,
+        removed: Vec<CheckpointId>,
+    },
+    DiskFault {
+        reason: String,
+        bytes: usize,
+    },
+    SpaceFound,
+    /// Of the tombstones that are now on the disk, unless it failed.
+    TombstonesKept(Option<TombstoneDigest>),
+    /// Whether their runs' files could be listed.
+    DeletedRemoved(bool),
+    Trouble(String),
+}
+
+impl TaskResult {
+    /// See [`BlockingTask::model_order`].
+    pub fn of_model(epoch: EpochId, built: Result<ModelInfo, StopReason>) -> Self {
+        Self { epoch, output: TaskOutput::ModelInfo(built), bytes_written: None, manifest_of: None }
+    }
+
+    /// Whether it is the balancer's, which fits only the epoch's own workers.
+    pub fn is_plan(&self) -> bool {
+        matches!(self.output, TaskOutput::Plan(_))
+    }
+}
+
+impl TaskOutput {
+    /// The run of which the task has put a file on the disk.
+    pub fn run_written(&self) -> Option<RunId> {
+        match self {
+            Self::ForCoordinator(ToCoordinator::Kept(piece)) => Some(piece.history.run),
+            Self::ManifestKept(manifest) => Some(manifest.run()),
+            Self::Referred(referral) => Some(referral.run),
+            _ => None,
+        }
+    }
+}
+
+impl Task {
+    pub fn for_epoch(self, epoch: EpochId) -> AgentOutput {
+        AgentOutput::BlockingTask(BlockingTask { epoch, task: self })
+    }
+}
+
+impl BlockingTask {
+    pub fn is_plan(&self) -> bool {
+        matches!(self.task, Task::Plan(_))
+    }
+
+    /// A model may be built elsewhere instead, and that may be given up once the agent no longer coordinates the epoch.
+    pub fn model_order(&self) -> Option<(EpochId, &ModelOrder)> {
+        if let Task::BuildModel(order) = &self.task { Some((self.epoch, order)) } else { None }
+    }
+
+    pub fn changes_disk(&self) -> bool {
+        self.bytes_to_write().is_some() || matches!(self.task, Task::RemoveDeleted(_))
+    }
+
+    /// Roughly. `None` if it writes nothing, so that how long it takes shows nothing of the disk's health.
+    pub fn bytes_to_write(&self) -> Option<usize> {
+        match &self.task {
+            Task::Keep { bytes, .. } => Some(bytes.len()),
+            Task::TrySpace { bytes } => Some(2 * bytes),
+            Task::KeepEpoch | Task::Refer(_) | Task::KeepManifest(_) | Task::KeepTombstones { .. } => Some(0),
+            Task::Tidy { .. } | Task::Discard(_) => Some(0),
+            _ => None,
+        }
+    }
+
+    /// The run whose manifest it writes.
+    pub(crate) fn manifest_of(&self) -> Option<RunId> {
+        if let Task::KeepManifest(manifest) = &self.task { Some(manifest.run()) } else { None }
+    }
+
+    /// Roughly what it needs while it runs, beyond a few portions.
+    pub fn memory_bytes(&self) -> usize {
+        if let Task::MakePart(merge) = &self.task { merge.memory_bytes() } else { 0 }
+    }
+
+    /// With no bound on the memory.
+    pub fn run(self, disk: &dyn Storage, catalog: &Catalog) -> TaskResult {
+        self.run_with(disk, &Unbounded, catalog)
+    }
+
+    pub fn run_with(self, disk: &dyn Storage, spool: &dyn Spool, catalog: &Catalog) -> TaskResult {
+        let (bytes_written, manifest_of) = (self.bytes_to_write(), self.manifest_of());
+        let output = perform(self.task, self.epoch, PieceStore(disk), spool, catalog);
+        TaskResult {
+            epoch: self.epoch,
+            bytes_written,
+            manifest_of,
+            output: output.unwrap_or_else(|error| TaskOutput::Trouble(error.to_string())),
+        }
+    }
+}
+
+fn perform(
+    task: Task,
+    epoch: EpochId,
+    store: PieceStore,
+    spool: &dyn Spool,
+    catalog: &Catalog,
+) -> Result<TaskOutput, Box<dyn std::error::Error>> {
+    let read =
+        |piece| -> Result<_, StoreError> { Ok(store.read_through(piece, |bytes| spool.take_all(bytes))??) };
+    Ok(match task {
+        Task::KeepEpoch => TaskOutput::EpochKept(store.keep_epoch(epoch).map_err(|error| error.to_string())),
+        Task::TakeInventory(history) => take_inventory(store, history),
+        Task::Scrub { files, unread, bytes, in_doubt } => scrub(store, &files, unread, bytes, in_doubt),
+        Task::Refer(referral) => {
+            store.keep_referral(&referral).map_or(TaskOutput::Nothing, |()| TaskOutput::Referred(referral))
+        }
+        Task::Plan(request) => TaskOutput::Plan(request.perform()),
+        Task::BuildModel(ModelOrder { scenario, budget_bytes, .. }) => {
+            TaskOutput::ModelInfo(scenario.open().and_then(|it| ModelInfo::build(&it, catalog, budget_bytes)))
+        }
+        Task::ReadManifest { run, id } => {
+            TaskOutput::ForCoordinator(ToCoordinator::Manifest(Arc::new(store.manifest(run, id)?)))
+        }
+        Task::ReadScenario(piece) => TaskOutput::ForCoordinator(ToCoordinator::Scenario(piece, read(piece)?)),
+        Task::LoadScenario(piece) => TaskOutput::Scenario(read(piece)?),
+        Task::ReadPiece { piece, to } => {
+            TaskOutput::ForAgent(to, ToAgent::Keep { piece, bytes: read(piece)? })
+        }
+        Task::ReadTiles { piece, mut tiles, to } => {
+            tiles.sort_unstable();
+            let is_wanted = |tile| tiles.binary_search(&tile).is_ok();
+            let picked = store.read_through(piece, |bytes| state_piece::pick(bytes, is_wanted, spool))?;
+            TaskOutput::ForAgent(to, ToAgent::Tiles(picked.map_err(|error| format!("{piece}: {error}"))?))
+        }
+        Task::MakeState { history, cut, tiles } => {
+            let bytes = state_piece::pack(tiles);
+            let piece = PieceId::of_parcel(history, PieceKind::State(cut), &bytes)?;
+            TaskOutput::Made { piece, bytes, news: ToCoordinator::StateMade(piece) }
+        }
+        Task::MakePart(merge) => {
+            let (piece, bytes, news) = merge.perform(store)?;
+            TaskOutput::Made { piece, bytes: spool.take_in(&mut &bytes[..], bytes.len())?, news }
+        }
+        Task::Keep { piece, bytes } if PieceId::of_parcel(piece.history, piece.kind, &bytes)? != piece => {
+            TaskOutput::Trouble(format!("{piece} came damaged"))
+        }
+        Task::Keep { piece, bytes } => written(
+            store.keep_parcel(piece, &bytes),
+            bytes.len(),
+            TaskOutput::ForCoordinator(ToCoordinator::Kept(piece)),
+        ),
+        Task::KeepManifest(manifest) => {
+            written(store.keep_manifest(&manifest), 0, TaskOutput::ManifestKept(manifest.clone()))
+        }
+        Task::Tidy { manifest, completeness } => TaskOutput::Tidied {
+            run: manifest.run(),
+            removed: store.tidy(&manifest, completeness).unwrap_or_default(),
+        },
+        Task::Discard(history) => {
+            store.discard(history).ok();
+            TaskOutput::Tidied { run: history.run, removed: Vec::new() }
+        }
+        Task::KeepTombstones { all, has_failed } => {
+            let is_kept = store.keep_tombstones(&all).is_ok()
+                || has_failed && store.keep_tombstones_as_names(&all).is_ok();
+            TaskOutput::TombstonesKept(is_kept.then(|| all.digest()))
+        }
+        Task::RemoveDeleted(tombstones) => TaskOutput::DeletedRemoved(store.remove_runs(&tombstones).is_ok()),
+        Task::TrySpace { bytes } => {
+            store.try_space(2 * bytes + SPARE_BYTES).map_or(TaskOutput::Nothing, |()| TaskOutput::SpaceFound)
+        }
+    })
+}
+
+fn written(result: io::Result<()>, bytes: usize, success: TaskOutput) -> TaskOutput {
+    result.map_or_else(|error| TaskOutput::DiskFault { reason: error.to_string(), bytes }, |()| success)
+}
+
+fn scrub(
+    store: PieceStore,
+    files: &[FileId],
+    mut unread: Vec<FileId>,
+    bytes: usize,
+    in_doubt: Vec<FileId>,
+) -> TaskOutput {
+    // While any is kept as a name, all count as missing, and so are filed once there is room. A power cut can bring back
+    // the name of one that has been filed.
+    let tombstones = match store.has_loose_tombstones() {
+        Ok(true) => Some(TombstoneDigest::default()),
+        _ => store.filed_tombstones().ok().map(|tombstones| tombstones.digest()),
+    };
+    let (mut flaws, mut pieces, mut manifests) =
+        (store.scrub(files, &mut unread, bytes), Vec::new(), Vec::new());
+    for file in in_doubt {
+        match file {
+            FileId::Piece(piece) => pieces.extend(flaws.sift(file, store.vouch_for(piece)).and(Some(piece))),
+            FileId::Manifest(run, id) => manifests.extend(flaws.sift(file, store.manifest(run, id))),
+        }
+    }
+    TaskOutput::Scrubbed { flaws, unread, pieces, manifests, tombstones }
+}
+
+/// Reads the run's manifests, and any of its pieces that are unchecked. A file that cannot be read is left out, so that the
+/// coordinator has it copied again.
+fn take_inventory(store: PieceStore, history: HistoryId) -> TaskOutput {
+    let contents = match store.contents_of(history.run) {
+        Ok(contents) => contents,
+        Err(error) => {
+            let disk_fault = Some(DiskFault::Unlistable(error.to_string()));
+            return TaskOutput::Inventory {
+                inventory: Inventory { disk_fault, ..Inventory::default() },
+                reading: None,
+            };
+        }
+    };
+    let mut flaws = Flaws::default();
+    let ids = contents.manifests.into_iter();
+    let manifests: Vec<_> =
+        ids.filter_map(|(run, id)| flaws.sift(FileId::Manifest(run, id), store.manifest(run, id))).collect();
+    let pieces = contents.pieces.into_iter().filter(|piece| piece.history == history);
+    let inventory = Inventory {
+        manifests: manifests.iter().map(Manifest::summary).collect(),
+        pieces: pieces.filter(|&it| flaws.sift(FileId::Piece(it), store.vouch_for(it)).is_some()).collect(),
+        referrals: contents.referrals.into_iter().map(|referral| referral.holder).collect(),
+        disk_fault: None,
+    };
+    TaskOutput::Inventory { inventory, reading: Some((manifests, flaws)) }
+}
+
+#[cfg(test)]
+mod tests;

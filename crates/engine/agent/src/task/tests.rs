@@ -1,0 +1,127 @@
+use Completeness::*;
+use tidewarp_checkpoint::{Part, Tombstone};
+use tidewarp_fixtures::{FINAL, Files, HISTORY, epoch, manifest};
+
+use super::*;
+
+#[test]
+fn tidying_deletes_only_what_the_saved_checkpoint_replaces() {
+    let saved = manifest(5, 50);
+    let restated = Manifest { id: manifest(4, 50).id, decided_in: epoch(4), ..saved.clone() };
+    let mut of_another_scenario = manifest(2, 30);
+    of_another_scenario.pieces_mut().for_each(|piece| piece.id.history.scenario += 1);
+    // Whether the other manifest stays, and whether its pieces do.
+    let cases = [
+        ("earlier", manifest(5, 30), Complete, (false, false)),
+        ("as far, from an older epoch", manifest(2, 50), Complete, (false, false)),
+        ("further, from an older epoch", manifest(2, 70), Complete, (true, true)),
+        ("final, from an older epoch", manifest(2, FINAL), Complete, (true, true)),
+        ("earlier, from a later epoch", manifest(6, 30), Complete, (true, true)),
+        (
+            "earlier, with a later decision",
+            Manifest { decided_in: epoch(9), ..manifest(2, 30) },
+            Complete,
+            (true, false),
+        ),
+        ("of another scenario", of_another_scenario, Complete, (true, true)),
+        ("restated", restated.clone(), Complete, (false, true)),
+        ("restated", restated, Incomplete, (false, true)),
+        ("earlier", manifest(5, 30), Incomplete, (true, true)),
+        ("as far, with other pieces", manifest(2, 50), Incomplete, (true, true)),
+    ];
+    for (case, other, completeness, expected) in cases {
+        let files = Files::default();
+        let store = PieceStore(&files);
+        for manifest in [&saved, &other] {
+            store.keep_manifest(manifest).unwrap();
+            manifest.pieces().for_each(|piece| store.keep_piece(piece.id, b"").unwrap());
+        }
+        store.tidy(&saved, completeness).unwrap();
+        let what_stays = |it: &Manifest| {
+            (store.manifest(it.run(), it.id).is_ok(), it.pieces().all(|piece| store.piece(piece.id).is_ok()))
+        };
+        assert_eq!([&saved, &other].map(what_stays), [(true, true), expected], "{case}, {completeness:?}");
+    }
+}
+
+fn disk_with(manifests: &[&Manifest]) -> Files {
+    let files = Files::default();
+    for manifest in manifests {
+        PieceStore(&files).keep_manifest(manifest).unwrap();
+        manifest.pieces().for_each(|piece| PieceStore(&files).keep_piece(piece.id, b"").unwrap());
+    }
+    files
+}
+
+#[test]
+fn a_run_that_has_gone_back_spares_the_old_tail_of_a_checkpoint_that_is_further_on() {
+    let tail = PieceId::of(HISTORY, PieceKind::Tail(CutId { epoch: 2, time: 20 }), b"");
+    let tails = vec![Some(Part { piece: tail.into(), bytes: 0, digest: Default::default() })];
+    let (published, recomputed) = (Manifest { tails, ..manifest(2, 70) }, manifest(5, 50));
+    let stays = |completeness, harm: &dyn Fn(&Files)| {
+        let files = disk_with(&[&published, &recomputed]);
+        harm(&files);
+        PieceStore(&files).tidy(&recomputed, completeness).unwrap();
+        PieceStore(&files).piece(tail).is_ok()
+    };
+    let lose_manifest =
+        |files: &Files| files.delete(&FileId::Manifest(HISTORY.run, published.id).to_string()).unwrap();
+    assert!(stays(Complete, &|_| ()));
+    assert!(stays(Complete, &|files| files.failing.set(Some(".manifest"))));
+    assert!(stays(Behind, &lose_manifest));
+    assert!(!stays(Complete, &lose_manifest));
+}
+
+#[test]
+fn a_read_that_fails_is_not_taken_for_absence() {
+    let (saved, machine) = (manifest(2, 50), "a".into());
+    let (files, file) = (disk_with(&[&saved]), FileId::Manifest(HISTORY.run, saved.id));
+    let store = PieceStore(&files);
+    store.keep_tombstones(&[Tombstone { run: RunId(1), copies: 2 }].into_iter().collect()).unwrap();
+    files.failing.set(Some("tombstones"));
+    assert!(store.summary(&machine).is_err());
+
+    files.failing.set(Some(".manifest"));
+    assert_eq!(store.summary(&machine).unwrap().in_doubt, [file]);
+    let flaws = store.scrub(&[], &mut vec![file], 1);
+    assert_eq!((flaws.bad, flaws.in_doubt), (vec![], vec![file]));
+}
+
+#[test]
+fn saving_and_deleting_one_run_read_no_other_runs_files() {
+    let (files, mut other) = (disk_with(&[&manifest(2, 50)]), manifest(3, 50));
+    other.pieces_mut().for_each(|piece| piece.id.history.run = RunId(8));
+    files.reads.set(0);
+    PieceStore(&files).tidy(&other, Complete).unwrap();
+    take_inventory(PieceStore(&files), other.history());
+    PieceStore(&files).remove_runs(&[Tombstone { run: RunId(8), copies: 2 }].into_iter().collect()).unwrap();
+    assert_eq!(files.reads.get(), 0);
+}
+
+#[test]
+fn a_refused_submission_is_discarded_only_where_it_has_nothing_but_its_scenario() {
+    let (saved, bare) = (manifest(2, 50), Files::default());
+    PieceStore(&bare).keep_piece(saved.scenario.id, b"").unwrap();
+    let is_left = |files: Files| {
+        PieceStore(&files).discard(HISTORY).map(|()| PieceStore(&files).piece(saved.scenario.id).is_ok())
+    };
+    assert_eq!([bare, disk_with(&[&saved])].map(|files| is_left(files).unwrap()), [false, true]);
+}
+
+#[test]
+fn a_copy_of_a_later_manifest_does_not_hide_the_members_that_a_disk_has_worked_with() {
+    let (disk, mut own, copy) = (Files::default(), manifest(2, 30), manifest(3, 50));
+    own.scenario.holders = vec!["a".into(), "guest".into()];
+    [&own, &copy].into_iter().for_each(|it| PieceStore(&disk).keep_manifest(it).unwrap());
+    assert_eq!(PieceStore(&disk).summary(&"a".into()).unwrap().latest, Some(own));
+}
+
+#[test]
+fn deleting_a_run_spares_a_users_files_that_are_named_after_it() {
+    let saved = manifest(2, 50);
+    let (files, run, piece) = (disk_with(&[&saved]), HISTORY.run, saved.scenario.id);
+    let theirs = [format!("{run} my notes.txt"), format!("{piece}.bak"), format!("{run}.parquet")];
+    theirs.iter().for_each(|name| files.put(name, b"mine").unwrap());
+    PieceStore(&files).remove_runs(&[Tombstone { run, copies: 2 }].into_iter().collect()).unwrap();
+    assert_eq!(files.list().unwrap(), theirs);
+}

@@ -1,0 +1,76 @@
+//! Tells a worker that is frozen or starved from one that is only busy with a long event, by whether it uses a core.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewarp_messages::timing::VIGIL;
+use tidewarp_model::{LpId, WorkerId};
+
+/// A worker that keeps its machine waiting is starved if it has less than this much of its share of the cores.
+const LEAST_SHARE: f32 = 0.05;
+
+/// What the system tells of a worker's process.
+#[derive(Clone, Copy, Debug)]
+pub struct Usage {
+    pub cpu: Duration,
+    /// Whether it is waiting of its own accord, as a model may. Only the worker timeout limits that.
+    pub is_asleep: bool,
+    /// Whose handler it is in, if it is starting or closing LPs, or is wary enough to say.
+    pub lp: Option<LpId>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Concern {
+    /// A worker has been silent for a while.
+    Silence,
+    /// The machine reports last, round after round. So a small share cannot be put down to a cluster that is overloaded.
+    Lagging,
+}
+
+/// Two looks at the workers, a while apart.
+pub struct Vigil {
+    pub concern: Concern,
+    first_look: Option<(Duration, BTreeMap<WorkerId, Usage>)>,
+    /// For how long since then each worker has been waited for.
+    awaited: BTreeMap<WorkerId, Duration>,
+}
+
+impl Vigil {
+    pub fn new(concern: Concern) -> Self {
+        Self { concern, first_look: None, awaited: BTreeMap::new() }
+    }
+
+    pub fn note_wait(&mut self, worker: WorkerId, from: Duration, to: Duration) {
+        if let Some((began, _)) = self.first_look {
+            *self.awaited.entry(worker).or_default() += to - from.max(began);
+        }
+    }
+
+    pub fn is_look_due(&self, now: Duration) -> bool {
+        self.first_look.as_ref().is_none_or(|(then, _)| now >= *then + VIGIL)
+    }
+
+    /// Gives the verdict at the second look: a worker that was mostly being waited for, and hardly ran.
+    pub fn look(
+        &mut self,
+        now: Duration,
+        usages: BTreeMap<WorkerId, Usage>,
+        crowding: f32,
+    ) -> Option<Option<WorkerId>> {
+        let Some((then, before)) = &self.first_look else {
+            self.first_look = Some((now, usages));
+            return None;
+        };
+        let least_cpu = match self.concern {
+            Concern::Silence => Duration::ZERO,
+            Concern::Lagging => (now - *then).mul_f32(LEAST_SHARE / crowding.max(1.0)),
+        };
+        let is_idle = |worker: &WorkerId| {
+            before.get(worker).zip(usages.get(worker)).is_some_and(|(before, after)| {
+                !before.is_asleep && !after.is_asleep && after.cpu <= before.cpu + least_cpu
+            })
+        };
+        let mut awaited = self.awaited.iter().filter(|&(_, &time)| time > (now - *then) / 2);
+        Some(awaited.find(|(worker, _)| is_idle(worker)).map(|(&worker, _)| worker))
+    }
+}

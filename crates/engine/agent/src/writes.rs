@@ -1,0 +1,55 @@
+//! Notices when writes to the machine's disk no longer finish.
+
+use std::time::Duration;
+
+use tidewarp_checkpoint::RunId;
+use tidewarp_messages::timing::{DISK_HANG, LONGEST_SLOW_WRITE};
+
+/// A disk is allowed the time that its unfinished writes would take at this rate.
+const LEAST_BYTES_PER_SECOND: f64 = 10e6;
+
+#[derive(Default)]
+pub struct Writes {
+    unfinished: u32,
+    bytes: usize,
+    /// The run of each manifest among them.
+    pub manifests: Vec<RunId>,
+    /// When one last finished, or none was seen to be waiting.
+    moved_at: Duration,
+    /// The longest that the disk has stood still and then gone on by itself.
+    slowest: Duration,
+}
+
+impl Writes {
+    pub fn begin(&mut self, bytes: usize, manifest_of: Option<RunId>) {
+        self.manifests.extend(manifest_of);
+        (self.unfinished, self.bytes) = (self.unfinished + 1, self.bytes + bytes);
+    }
+
+    pub fn finish(&mut self, now: Duration, bytes: usize, manifest_of: Option<RunId>) {
+        if let Some(position) = self.manifests.iter().position(|&run| Some(run) == manifest_of) {
+            self.manifests.swap_remove(position);
+        }
+        (self.unfinished, self.bytes) = (self.unfinished.saturating_sub(1), self.bytes.saturating_sub(bytes));
+        let stood = now.saturating_sub(std::mem::replace(&mut self.moved_at, now));
+        if stood < LONGEST_SLOW_WRITE {
+            self.slowest = self.slowest.max(stood);
+        }
+    }
+
+    pub fn are_done(&self) -> bool {
+        self.unfinished == 0
+    }
+
+    /// A pause of the agent's own is not held against the disk.
+    pub fn tick(&mut self, now: Duration, pause: Duration) {
+        self.moved_at = if self.unfinished == 0 { now } else { now.min(self.moved_at + pause) };
+    }
+
+    /// For how much longer than it should the disk has stood still.
+    pub fn overdue(&self, now: Duration) -> Option<Duration> {
+        let for_size = Duration::from_secs_f64(self.bytes as f64 / LEAST_BYTES_PER_SECOND);
+        let due = self.moved_at + DISK_HANG.max(self.slowest * 3 / 2) + for_size;
+        now.checked_sub(due).filter(|_| self.unfinished > 0)
+    }
+}

@@ -1,0 +1,129 @@
+//! What a job is given, and what it gives back.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Address, Demand, EpochId, RunId, StopReason};
+use tidewarp_messages::{Ailment, Refusal};
+
+use super::queue::Queue;
+use super::roster::Roster;
+use super::suspects::Shunned;
+use super::telemetry::Telemetry;
+use super::triage;
+use crate::outbox::Outbox;
+use crate::{Entry, Record};
+
+pub struct JobContext<'a> {
+    pub now: Duration,
+    /// Whether to check on the machines and on deadlines.
+    pub is_review_due: bool,
+    /// Epochs are claimed one at a time, so that agents hear of them in order.
+    pub may_claim: bool,
+    /// Whether its agent has already given way to another since it last helped to save a checkpoint.
+    pub has_had_turn: bool,
+    /// The memory that the coordinator's agent may use.
+    pub budget_bytes: u64,
+    /// What the coordinator wants the register to hold.
+    pub record: &'a Record,
+    /// What the register is known to hold.
+    pub recorded: &'a Record,
+    pub roster: &'a Roster,
+    pub queue: &'a Queue,
+    pub telemetry: &'a mut Telemetry,
+    pub outbox: &'a mut Outbox,
+    pub shunned: Shunned,
+    /// Whether a run that may have ended earlier coordinators has lately been taken up, so that another such should wait.
+    pub is_suspects_turn: bool,
+    pub events: Vec<JobEvent>,
+}
+
+impl JobContext<'_> {
+    /// The positions of the sick among these machines that a run which needs `least` of them is better off without.
+    pub fn unwanted<'a>(&self, machines: impl Iterator<Item = &'a Address>, least: usize) -> Vec<usize> {
+        let (ailments, shunned): (Vec<_>, Vec<_>) =
+            machines.map(|it| (self.ailment_of(it), self.shunned.get(it).map(|it| it.last_failure))).unzip();
+        triage::to_leave_out(&ailments, &shunned, least)
+    }
+
+    /// See [`Roster::adds_a_zone`].
+    pub fn adds_a_zone(&self, machine: &Address, others: &[Address], copies: usize) -> bool {
+        !self.shunned.get(machine).is_some_and(|it| it.cannot_keep)
+            && self.roster.adds_a_zone(machine, others, copies)
+    }
+
+    pub fn ailment_of(&self, machine: &Address) -> Option<Ailment> {
+        self.roster.ailment_of(machine).or(self.shunned.contains_key(machine).then_some(Ailment::Suspect))
+    }
+}
+
+pub enum JobEvent {
+    Claim(EpochId),
+    LeftOutMachine,
+    /// The coordinator is about to build the run's model and start it.
+    Attempt,
+    /// The run has workers on these machines.
+    Started {
+        demand: Demand,
+        allotment: u32,
+        machines: Vec<Address>,
+    },
+    Enter(Entry),
+    /// The epoch's opening manifest is saved and recorded, and with it whatever a client had asked for.
+    Opened,
+    /// The run has saved a new checkpoint.
+    Advanced,
+    /// An epoch has failed.
+    Failed,
+    /// An epoch has found machines, pieces or room to be lacking.
+    Short,
+    /// The run goes back to the queue, where nobody waits behind it while its job looks for what it lacks.
+    StandAside,
+    /// With the most machines that were too few. `None` once an epoch has shown that there is room.
+    LacksRoomSince(Option<(Duration, usize)>),
+    /// Another coordinator should try before the run is stopped.
+    Resign,
+    /// The submission is refused outright. Those that were in this epoch are to remove what it left.
+    Discard(EpochId),
+    /// The epoch was abandoned, and its workers are to stop.
+    Dismiss(EpochId),
+    /// Each of the rest ends the job.
+    Done,
+    /// The run goes back to the queue, until these others have given up their memory.
+    CrowdedOut(BTreeSet<RunId>),
+    Repaired,
+    RepairFailed(EpochEnd),
+    GaveUp(Refusal),
+}
+
+/// Why an epoch ends early.
+#[derive(Clone)]
+pub enum EpochEnd {
+    /// Something failed, and another epoch may do better.
+    Failure(String),
+    /// Nothing failed, but this machine wants to join.
+    Join(Address),
+    /// Machines are missing, with pieces or memory that the run needs, and may return.
+    Shortage(StopReason),
+    /// No epoch could do better.
+    Fatal(StopReason),
+}
+
+impl EpochEnd {
+    /// A machine that is missing, sick, or back but not yet among the members may bring the room.
+    pub fn no_room(reason: String, members: usize, roster: &Roster) -> Self {
+        let reason = StopReason::NoRoom(reason);
+        if members == roster.known().count() { Self::Fatal(reason) } else { Self::Shortage(reason) }
+    }
+}
+
+impl fmt::Display for EpochEnd {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Failure(what) => what.fmt(formatter),
+            Self::Join(machine) => write!(formatter, "{machine} joins"),
+            Self::Shortage(reason) | Self::Fatal(reason) => reason.fmt(formatter),
+        }
+    }
+}

@@ -1,0 +1,389 @@
+//! An epoch at work: start the workers, poll for GVT, cut checkpoints and save them, and watch for stalls.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Address, CheckpointId, Completeness, EpochId, Manifest, Outcome, StopReason};
+use tidewarp_messages::{Audience, Broadcast, Poll, ToCoordinator, timing};
+
+use super::checkpoint::Checkpoint;
+use super::context::{EpochEnd, JobContext};
+use super::cut_schedule::CutSchedule;
+use super::members::Members;
+use super::planning::Plan;
+use super::publication::{Copies, Publication};
+use super::recovery::EpochPlan;
+use super::rounds::Rounds;
+use super::telemetry::SaveStep;
+use crate::Standing;
+
+pub struct Epoch {
+    pub members: Members,
+    began: Duration,
+    follows_failure: bool,
+    /// The last manifest that was saved, or at first the opening one.
+    manifest: Arc<Manifest>,
+    standing: Standing,
+    /// A checkpoint that is further on, but could not be used. The run must pass through it, and agree with it.
+    ahead: Option<Arc<Manifest>>,
+    copies: Copies,
+    phase: Phase,
+    saving: Saving,
+    schedule: CutSchedule,
+    /// When a member last brought loading or saving a step nearer.
+    heard_at: Duration,
+    /// When a worker that keeps a round waiting last went on to another LP.
+    headway_at: Duration,
+    worker_timeout: Duration,
+    /// Whether it needs pieces from a machine that is not a member, whose failure nobody would report.
+    borrows: bool,
+}
+
+enum Phase {
+    /// With the ports of each machine whose workers are ready, by rank.
+    Loading {
+        ports: BTreeMap<usize, Vec<u16>>,
+        rounds: Rounds,
+    },
+    Running(Rounds),
+    /// There are no workers, for the run is over, stopped or queued. The epoch ends when its opening manifest is saved.
+    RepairOnly,
+    /// A checkpoint has been saved for this machine's sake, and the next epoch is to take it in.
+    Admitting(Address),
+    /// It has failed, and only waits to hear on which machines.
+    Failed {
+        end: EpochEnd,
+        until: Duration,
+    },
+}
+
+enum Saving {
+    Idle,
+    Cutting(Box<Checkpoint>),
+    Publishing(Publication),
+}
+
+impl Epoch {
+    pub fn begin(plan: EpochPlan, context: &mut JobContext) -> Self {
+        let EpochPlan {
+            manifest,
+            standing,
+            ahead,
+            tree,
+            incarnations,
+            working,
+            least_members,
+            holders,
+            scenario_piece,
+            start,
+        } = plan;
+        let (id, now, settings) = (manifest.id.epoch, context.now, &manifest.settings);
+        let mut members = Members::new(id, tree.clone(), incarnations, working, least_members, context);
+        let (mut phase, mut work) = (Phase::RepairOnly, None);
+        let follows_failure = start.as_ref().is_some_and(|start| start.follows_failure);
+        let schedule = CutSchedule::new(now, settings.checkpoint_interval, follows_failure);
+        let mut worker_timeout = settings.worker_timeout;
+        if let Some(start) = start {
+            context.telemetry.begin_epoch(
+                now,
+                &manifest,
+                &tree,
+                &start.work,
+                &start.geometry,
+                follows_failure,
+            );
+            let rounds = Rounds::new(now, &manifest.spec, &start.work, start.geometry, working);
+            (phase, worker_timeout) =
+                (Phase::Loading { ports: BTreeMap::new(), rounds }, start.work.settings.worker_timeout);
+            members.audience = Audience::new(&tree, &start.work.workers_per_machine);
+            work = Some(Arc::new(start.work));
+        }
+        members.broadcast(
+            &Broadcast::Begin { members: tree.members.clone(), copysets: tree.copysets.clone(), work },
+            context,
+        );
+
+        let copies = Copies::new(&tree, &manifest, &holders, scenario_piece.is_some(), context.roster);
+        copies.repair(id, &tree, &manifest, &holders, context.outbox);
+        if let Some(bytes) = &scenario_piece {
+            context.outbox.spread(&tree.members, id, manifest.scenario.id, bytes);
+        }
+        let mut sources = manifest.pieces().filter_map(|piece| holders.get(&piece.id)?.first());
+        let borrows = sources.any(|source| tree.rank(source).is_none());
+        drop(sources);
+        Self {
+            members,
+            began: now,
+            follows_failure,
+            saving: Saving::Publishing(Publication::new(manifest.clone())),
+            manifest: Arc::new(manifest),
+            standing,
+            ahead,
+            copies,
+            phase,
+            schedule,
+            heard_at: now,
+            headway_at: now,
+            worker_timeout,
+            borrows,
+        }
+    }
+
+    pub fn id(&self) -> EpochId {
+        self.members.epoch
+    }
+
+    /// Whether its opening manifest has been saved.
+    pub fn has_opened(&self) -> bool {
+        !matches!(&self.saving, Saving::Publishing(publication) if publication.is_opening())
+    }
+
+    pub fn has_sent_a_manifest(&self) -> bool {
+        self.has_opened()
+            || !matches!(&self.saving, Saving::Publishing(publication) if publication.awaits_pieces())
+    }
+
+    /// Whether it has lasted long enough for a worker to have timed out.
+    pub fn may_have_timed_out(&self, now: Duration) -> bool {
+        now >= self.began + self.worker_timeout
+    }
+
+    pub fn next_poll(&self) -> Option<Duration> {
+        if let Phase::Running(rounds) = &self.phase { rounds.next_poll() } else { None }
+    }
+
+    pub fn receive(&mut self, now: Duration, from: &Address, body: ToCoordinator) {
+        let Some(rank) = self.members.tree.rank(from) else { return };
+        if !matches!(body, ToCoordinator::Report(_)) {
+            self.heard_at = now;
+        }
+        match (body, &mut self.phase, &mut self.saving) {
+            (ToCoordinator::Report(report), Phase::Running(rounds), _) => {
+                self.members.arrivals.note(now, rank, report.laggard);
+                rounds.take_report(report);
+            }
+            (ToCoordinator::Ready { ports }, Phase::Loading { ports: all, .. }, _) => {
+                self.members.relays.extend((!ports.is_empty()).then(|| from.clone()));
+                all.insert(rank, ports);
+            }
+            (ToCoordinator::RelayPort(port), ..) => {
+                self.members.relay_check.iter_mut().for_each(|check| check.take_port(from, port))
+            }
+            (ToCoordinator::Headway, ..) => self.headway_at = now,
+            (ToCoordinator::Kept(piece), ..) => self.copies.add(piece, from),
+            (ToCoordinator::ManifestKept(id), _, Saving::Publishing(publication)) => {
+                publication.take_receipt(rank, id)
+            }
+            (news, _, Saving::Cutting(checkpoint)) => checkpoint.receive(rank, news),
+            _ => {}
+        }
+    }
+
+    pub fn take_plan(&mut self, plan: Plan) {
+        if let Phase::Running(rounds) = &mut self.phase {
+            rounds.take_plan(plan);
+        }
+    }
+
+    /// Gives a manifest if one has just been saved.
+    pub fn advance(&mut self, context: &mut JobContext) -> Result<Option<Arc<Manifest>>, EpochEnd> {
+        if !matches!(self.phase, Phase::Failed { .. })
+            && let Err(end) = self.members.check(context)
+        {
+            let has_failed_before = self.follows_failure && self.manifest.id.sequence == 0;
+            let hearing = self.members.hearing(has_failed_before, context);
+            self.phase = Phase::Failed { end, until: context.now + hearing };
+            self.members.check_relays_if_in_doubt(has_failed_before, context);
+        }
+        if let Phase::Failed { end, until } = &self.phase {
+            let check = self.members.relay_check.as_mut();
+            let is_checked = check.is_none_or(|check| check.advance(context));
+            return if is_checked && context.now >= *until { Err(end.clone()) } else { Ok(None) };
+        }
+        if context.is_review_due {
+            self.watch_for_stall(context)?;
+        }
+        self.phase = match std::mem::replace(&mut self.phase, Phase::RepairOnly) {
+            Phase::Admitting(newcomer) => return Err(EpochEnd::Join(newcomer)),
+            Phase::Loading { ports, rounds } if ports.len() == self.members.tree.members.len() => {
+                self.members
+                    .broadcast(&Broadcast::Go { ports: ports.into_values().flatten().collect() }, context);
+                context.telemetry.note_ready(context.now);
+                // The tiles have just been loaded, so a cut now would save nothing new.
+                self.schedule.note_cut(context.now);
+                Phase::Running(rounds)
+            }
+            phase => phase,
+        };
+        let saved = self.save(context)?;
+        if saved.is_none() {
+            self.poll(context)?;
+        }
+        Ok(saved)
+    }
+
+    fn save(&mut self, context: &mut JobContext) -> Result<Option<Arc<Manifest>>, EpochEnd> {
+        let tree = &self.members.tree;
+        if let Saving::Cutting(checkpoint) = &mut self.saving
+            && let Some(manifest) = checkpoint.advance(&self.manifest, tree, context)?
+        {
+            if self.ahead.as_ref().is_some_and(|ahead| !ahead.agrees_with(&manifest)) {
+                return Err(EpochEnd::Fatal(StopReason::RecomputationDiffers));
+            }
+            self.ahead.take_if(|ahead| ahead.gvt <= manifest.gvt);
+            self.schedule.note_cost(checkpoint.cost());
+            context.telemetry.note_saving(context.now, manifest.id, SaveStep::Merged);
+            self.saving = Saving::Publishing(Publication::new(manifest));
+        }
+        let Saving::Publishing(publication) = &mut self.saving else { return Ok(None) };
+        let Some(manifest) =
+            publication.advance(tree, &mut self.copies, self.standing, self.ahead.as_deref(), context)
+        else {
+            return Ok(None);
+        };
+        (self.saving, self.manifest) = (Saving::Idle, manifest.clone());
+        self.schedule.note_published(context.now);
+        // The published manifest may be out of reach, and come back.
+        let is_published_ahead = context.record.entry(manifest.run()).is_some_and(|it| it.gvt > manifest.gvt);
+        let is_behind = self.ahead.is_some() || manifest.is_catching_up || is_published_ahead;
+        let completeness = match self.copies.completeness() {
+            Completeness::Complete if is_behind => Completeness::Behind,
+            completeness => completeness,
+        };
+        self.members.broadcast(&Broadcast::Saved(manifest.id, completeness), context);
+        if manifest.outcome != Outcome::Running || matches!(self.phase, Phase::RepairOnly) {
+            self.members.broadcast(&Broadcast::Dismiss, context);
+        } else if let Some(newcomer) = self.members.newcomer.take_if(|_| manifest.id.sequence > 0) {
+            self.phase = Phase::Admitting(newcomer);
+        }
+        Ok(Some(manifest))
+    }
+
+    fn poll(&mut self, context: &mut JobContext) -> Result<(), EpochEnd> {
+        let Phase::Running(rounds) = &mut self.phase else { return Ok(()) };
+        let (now, manifest) = (context.now, &self.manifest);
+        rounds.conclude(self.members.epoch, context)?;
+        if rounds.next_poll().is_none_or(|due| now < due) {
+            return Ok(());
+        }
+        // There must be a cut at the end, and at the time of a checkpoint that is ahead. GVT waits there for it.
+        let fixed_cut = self.ahead.as_ref().map_or(manifest.spec.end + 1, |ahead| ahead.gvt);
+        let gvt = rounds.gvt().min(fixed_cut);
+        if gvt > manifest.spec.end {
+            context.telemetry.note_last_event(now);
+        }
+        let is_scheduled = self.schedule.is_due(now, manifest.spec.end.saturating_sub(gvt));
+        let is_wanted =
+            gvt == fixed_cut || is_scheduled || rounds.wants_cut() || self.members.newcomer.is_some();
+        let is_due = is_wanted && matches!(self.saving, Saving::Idle) && gvt > manifest.gvt;
+        let cut = (is_due && rounds.is_everyone_home()).then_some(manifest.id.sequence + 1);
+        if let Some(sequence) = cut {
+            let id = CheckpointId { sequence, ..manifest.id };
+            (self.saving, self.heard_at) = (Saving::Cutting(Checkpoint::new(id, gvt).into()), now);
+            self.schedule.note_cut(now);
+            context.telemetry.note_saving(now, id, SaveStep::Ordered(gvt));
+        }
+        // Moves wait while a cut is waiting for tiles to land, or it might never come. Nor may they share its poll:
+        // a tile could be cut, overtake the poll on its way to the new owner, and be cut again.
+        let poll = rounds.poll(now, gvt, cut, !is_due, self.members.to_poll(cut.is_some()).len());
+        self.members.poll(Poll { sent_us: context.telemetry.elapsed_us(now), ..poll }, context);
+        Ok(())
+    }
+
+    fn watch_for_stall(&mut self, context: &mut JobContext) -> Result<(), EpochEnd> {
+        let awaits_members = match (&self.phase, &self.saving) {
+            (Phase::Loading { .. }, _) | (_, Saving::Cutting(_)) => true,
+            (_, Saving::Publishing(publication)) => publication.awaits_members(),
+            (_, Saving::Idle) => false,
+        };
+        let round = if let Phase::Running(rounds) = &self.phase { rounds.waiting_since() } else { None };
+        let since = round.into_iter().chain(awaits_members.then_some(self.heard_at)).min();
+        let stall = since.map_or(Duration::ZERO, |since| context.now - since.max(self.headway_at));
+        let is_borrowing = self.borrows && self.manifest.id.sequence == 0;
+        let timeouts = if is_borrowing { 1 } else { timing::TIMEOUTS_IN_ENDLESS_STALL };
+        if stall > timeouts * self.worker_timeout {
+            return Err(EpochEnd::Failure(format!("nothing moved for {} s", stall.as_secs())));
+        }
+        let has_work = !matches!(self.phase, Phase::RepairOnly);
+        self.members.probe(stall > timing::SUSPICIOUS_STALL, has_work, context);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_fixtures::{config, manifest};
+    use tidewarp_messages::{Tree, Work};
+    use tidewarp_model::TileGeometry;
+
+    use super::super::queue::Queue;
+    use super::super::recovery::Start;
+    use super::super::roster::Roster;
+    use super::super::telemetry::Telemetry;
+    use super::*;
+    use crate::Record;
+    use crate::fixtures::Recorder;
+
+    /// The second at which an epoch gives up on a round that is never answered, if there is headway until this one.
+    fn end_of_stall(last_headway: u64) -> u64 {
+        let (mut manifest, machine) = (manifest(1, 0), Address::from("a"));
+        manifest.settings.worker_timeout = Duration::from_secs(2);
+        let work = Work {
+            model_version: Default::default(),
+            scenario: manifest.scenario.id,
+            settings: manifest.settings.clone(),
+            gvt: 0,
+            workers_per_machine: vec![1],
+            owners: vec![0],
+            sources: Vec::new(),
+            is_wary: false,
+            most_bundles: 1,
+        };
+        let geometry = TileGeometry { sizes: vec![1], positions: None, borders: Vec::new() };
+        let plan = EpochPlan {
+            manifest,
+            standing: Standing::Current,
+            ahead: None,
+            tree: Tree::new([machine.clone()].into(), [vec![0]].into()),
+            incarnations: vec![1],
+            working: 1,
+            least_members: 1,
+            holders: BTreeMap::new(),
+            scenario_piece: None,
+            start: Some(Start { work, geometry, follows_failure: false }),
+        };
+        let context = &mut JobContext {
+            now: Duration::ZERO,
+            is_review_due: false,
+            may_claim: true,
+            has_had_turn: false,
+            budget_bytes: 0,
+            record: &Record::default(),
+            recorded: &Record::default(),
+            roster: &Roster::new(Duration::ZERO, &config(), None),
+            queue: &Queue::default(),
+            telemetry: &mut Telemetry::default(),
+            outbox: &mut Recorder::new(machine.clone()),
+            shunned: BTreeMap::new(),
+            is_suspects_turn: false,
+            events: Vec::new(),
+        };
+        let mut epoch = Epoch::begin(plan, context);
+        epoch.receive(context.now, &machine, ToCoordinator::Ready { ports: vec![1] });
+        assert!(epoch.advance(context).is_ok() && epoch.next_poll().is_none());
+        let is_given_up = |&second: &u64| {
+            context.now = Duration::from_secs(second);
+            if second <= last_headway {
+                epoch.receive(context.now, &machine, ToCoordinator::Headway);
+            }
+            epoch.watch_for_stall(context).is_err()
+        };
+        (1..1000).find(is_given_up).expect("it waits for ever")
+    }
+
+    #[test]
+    fn a_round_is_waited_for_while_a_worker_goes_on_from_one_lp_to_another() {
+        assert_eq!([0, 100].map(end_of_stall), [9, 109]);
+    }
+}

@@ -1,0 +1,579 @@
+//! One run in the coordinator's hands: through as many epochs as it takes, or through one if it is only to be repaired.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewarp_checkpoint::{
+    Cancels, CancelsSeen, CheckpointId, Demand, EpochId, HistoryId, Outcome, RunId, Settings, StopReason,
+};
+use tidewarp_messages::{Ailment, Refusal, TroubleSource, timing};
+use tidewarp_model::Scenario;
+
+use super::attempts;
+use super::context::{EpochEnd, JobContext, JobEvent};
+use super::epoch::Epoch;
+use super::planning::Plan;
+use super::queue::{ALL_MACHINES, Pool};
+use super::recovery::{Base, Findings, Goal, Launch, Model, Needs, plan_epoch};
+use super::roster::Roster;
+use super::stage::Stage;
+use super::suspects::{Shunned, Suspects};
+use crate::model_info::ModelInfo;
+use crate::{Effect, Entry, Record, Standing, Turn};
+
+/// The run stops after this many bursts of failures with no checkpoint between, if they have also used up its patience twice.
+const MOST_FAILURES: u32 = 10;
+
+/// If a run fails on so many machines one after another, the fault is its own, and to shun more of them excuses it no longer.
+const MOST_EXCUSES: usize = 32;
+
+/// By then a run has shunned a machine that alone lacks the memory.
+const FAILURES_IN_A_CROWD: u32 = 3;
+
+/// What the job is to do that is not yet in a saved manifest.
+#[derive(Clone, PartialEq)]
+pub enum Intent {
+    Submit {
+        scenario: Scenario,
+        settings: Settings,
+        standing: Standing,
+    },
+    Resume {
+        settings: Option<Settings>,
+        recompute: bool,
+        after: CancelsSeen,
+    },
+    /// Nothing but to go on.
+    Continue,
+    /// To start no workers, but to restore the run's copies and put its outcome on the disks.
+    Repair {
+        /// Since when earlier tries have found pieces missing.
+        lost_since: Option<Duration>,
+        /// The words of a user who waits for a cancel to be saved.
+        cancellation: Option<String>,
+    },
+}
+
+impl Intent {
+    pub fn settings(&self) -> Option<&Settings> {
+        match self {
+            Self::Submit { settings, .. } => Some(settings),
+            Self::Resume { settings, .. } => settings.as_ref(),
+            Self::Continue | Self::Repair { .. } => None,
+        }
+    }
+
+    pub fn unsaved_bytes(&self) -> Option<u64> {
+        if let Self::Submit { scenario, .. } = self { Some(scenario.bytes() as u64) } else { None }
+    }
+
+    /// Those that the record or any manifest in reach shows, as they will be once the intent is carried out.
+    fn cancels(&self, entry: Option<&Entry>, findings: &Findings) -> Cancels {
+        let (mut cancels, present) = (Cancels::default(), findings.epoch.lineage);
+        let found = findings.manifests.iter().map(|manifest| &manifest.cancels);
+        match entry {
+            Some(entry) => cancels = entry.cancels_with(found, present),
+            None => found.for_each(|other| cancels.merge(other, present)),
+        }
+        if let Self::Resume { settings, after, .. } = self {
+            if settings.is_some() {
+                cancels.overtake_all_before(after);
+            }
+            cancels.lift(after.lineage, present);
+        }
+        cancels
+    }
+
+    /// A cancel is passed on from manifest to manifest, until the run is set going again.
+    fn cancellation(&self, entry: Option<&Entry>, findings: &Findings) -> Option<String> {
+        let Self::Repair { cancellation, .. } = self else { return None };
+        match &entry?.outcome {
+            Outcome::Running => None,
+            Outcome::Stopped { reason: StopReason::Cancelled(note) } => Some(note.clone()),
+            _ => cancellation.clone().or_else(|| findings.latest()?.cancellation.clone()),
+        }
+    }
+}
+
+pub struct Job {
+    pub history: HistoryId,
+    pub stage: Stage,
+    /// Whether a manifest of the run may have been written, by this job or an earlier one.
+    pub may_be_saved: bool,
+    pub last_epoch: Option<EpochId>,
+    intent: Intent,
+    /// Known once a manifest has been read, if not before.
+    settings: Option<Settings>,
+    /// Kept from one epoch to the next, since building it may be slow.
+    model: Model,
+    setbacks: Setbacks,
+    /// When its last epoch was planned.
+    planned_at: Duration,
+    suspects: Suspects,
+    /// Whether the next epoch follows a failure, and so counts as a recovery.
+    follows_failure: bool,
+    /// How many machines were to run workers in the last epoch, and the most that have been found to lack the memory.
+    machines_tried: usize,
+    machines_too_few: usize,
+    /// Whether the last plan left some of its machines without workers. Sick ones are then not the cure for a lack of room.
+    had_idle_machines: bool,
+    /// As for machines, so for allotments: the last one, and the least that may have the memory.
+    allotment_tried: u32,
+    least_allotment: u32,
+}
+
+/// Since the run last saved a checkpoint.
+struct Setbacks {
+    since: Duration,
+    failures: u32,
+    /// One fault can end several epochs in quick succession, as each machine finds its own links broken.
+    bursts: u32,
+    burst_ends: Duration,
+    /// Those that may have come about only because a worker was slow.
+    slow_failures: u32,
+    short_since: Option<Duration>,
+    /// Whether its last shortage was of room.
+    lacks_room: bool,
+    /// How many machines were known to kill their workers, at the last failure.
+    machines_dying: usize,
+    /// The most machines that have been found to blame for a failure, each by being lost or shunned.
+    machines_blamed: usize,
+}
+
+impl Setbacks {
+    fn none(now: Duration) -> Self {
+        Self {
+            since: now,
+            failures: 0,
+            bursts: 0,
+            burst_ends: now,
+            slow_failures: 0,
+            short_since: None,
+            lacks_room: false,
+            machines_dying: 0,
+            machines_blamed: 0,
+        }
+    }
+}
+
+impl Job {
+    pub fn new(now: Duration, history: HistoryId, intent: Intent) -> Self {
+        Self {
+            history,
+            stage: Stage::Waiting { until: now },
+            may_be_saved: !matches!(intent, Intent::Submit { standing: Standing::Current, .. }),
+            last_epoch: None,
+            settings: intent.settings().cloned(),
+            model: match &intent {
+                Intent::Submit { scenario, .. } => Model::new(Some(scenario.clone())),
+                _ => Model::new(None),
+            },
+            setbacks: Setbacks::none(now),
+            planned_at: now,
+            suspects: Suspects::default(),
+            follows_failure: false,
+            intent,
+            machines_tried: 0,
+            machines_too_few: 0,
+            had_idle_machines: false,
+            allotment_tried: ALL_MACHINES,
+            least_allotment: 0,
+        }
+    }
+
+    /// For a run that another coordinator had started.
+    pub fn after_failure(now: Duration, history: HistoryId) -> Self {
+        Self { follows_failure: true, ..Self::new(now, history, Intent::Continue) }
+    }
+
+    pub fn run(&self) -> RunId {
+        self.history.run
+    }
+
+    pub fn is_repair(&self) -> bool {
+        matches!(self.intent, Intent::Repair { .. })
+    }
+
+    pub fn intends(&self, intent: &Intent) -> bool {
+        match (&self.intent, intent) {
+            (
+                Intent::Resume { settings, recompute, after },
+                Intent::Resume { settings: new, recompute: anew, after: since },
+            ) => (settings, recompute, after.lineage) == (new, anew, since.lineage),
+            (own, _) => own == intent,
+        }
+    }
+
+    /// Whether the run is going, and the command would change nothing.
+    pub fn has_done(&self, intent: &Intent) -> bool {
+        let Intent::Resume { settings, recompute: false, .. } = intent else { return false };
+        let is_going = matches!(&self.stage, Stage::Active(epoch) if epoch.has_opened());
+        is_going && (settings.is_none() || *settings == self.settings)
+    }
+
+    /// What it holds of a submission, unless that has been saved.
+    pub fn unsaved_bytes(&self) -> Option<u64> {
+        Some(self.intent.unsaved_bytes()? + self.model.bytes())
+    }
+
+    /// When it last got anywhere and whether it lacks machines, unless it has an epoch under way.
+    pub fn hold_up(&self) -> Option<(Duration, bool)> {
+        self.stage.members().is_none().then_some((self.setbacks.since, self.setbacks.short_since.is_some()))
+    }
+
+    pub fn shunned(&self, now: Duration, roster: &Roster) -> Shunned {
+        let copies = self.settings.as_ref().map_or(Settings::default().copies, |settings| settings.copies);
+        self.suspects.shunned(now, copies as usize, || roster.alive().len())
+    }
+
+    pub fn take_plan(&mut self, plan: Plan) {
+        if let Stage::Active(epoch) = &mut self.stage {
+            epoch.take_plan(plan);
+        }
+    }
+
+    pub fn take_model_info(&mut self, info: Result<ModelInfo, StopReason>) {
+        self.model.take_info(info);
+    }
+
+    pub fn advance(&mut self, context: &mut JobContext) {
+        let result = self.step(context);
+        self.may_be_saved |= matches!(&self.stage, Stage::Active(epoch) if epoch.has_sent_a_manifest());
+        self.last_epoch = self.stage.epoch().or(self.last_epoch);
+        let Err(end) = result else { return };
+        if let Intent::Repair { lost_since, .. } = self.intent {
+            return self.fail_to_repair(end, lost_since, context);
+        }
+        context.telemetry.note_ending(context.now, self.run(), self.stage.epoch(), end.to_string());
+        if let Some(others) = self.crowd(context) {
+            context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
+            return context.events.push(JobEvent::CrowdedOut(others));
+        }
+        self.follows_failure |= matches!(self.stage, Stage::Active(_)) && !matches!(end, EpochEnd::Join(_));
+        match self.rest_after(end, context) {
+            Ok(rest) => self.stage = Stage::Waiting { until: context.now + rest },
+            Err(reason) => self.give_up(reason.abridged(StopReason::LONGEST_TEXT), context),
+        }
+    }
+
+    fn step(&mut self, context: &mut JobContext) -> Result<(), EpochEnd> {
+        let (is_repair, needs) = (self.is_repair(), self.needs(context));
+        match &mut self.stage {
+            Stage::Waiting { .. } if is_repair => {
+                self.stage.recover_if_due(self.history, needs, timing::BRIEF_GRACE, context)
+            }
+            Stage::Waiting { .. }
+                if context.is_suspects_turn
+                    && attempts::must_wait(context.record, self.history.run, context.roster) => {}
+            Stage::Waiting { .. } => {
+                // The last coordinator may only seem lost because it has had no time to speak.
+                let is_suspect = attempts::check(context.record, self.run(), context.roster).is_err();
+                let is_urgent = self.intent == Intent::Continue && !is_suspect;
+                let grace = if is_urgent { timing::TAKEOVER_GRACE } else { timing::LONG_GRACE };
+                self.stage.recover_if_due(self.history, needs, grace, context);
+                if self.stage.epoch().is_some() {
+                    attempts::check(context.record, self.run(), context.roster).map_err(EpochEnd::Fatal)?;
+                    context.events.push(JobEvent::Attempt);
+                }
+            }
+            Stage::Recovering(recovery) => {
+                // By then the attempt is in the record too.
+                if context.recorded.epoch >= recovery.epoch && !is_repair {
+                    self.model.build_early(recovery.epoch, context);
+                }
+                let Some(findings) = recovery.advance(context)? else { return Ok(()) };
+                let entry = context.record.entry(self.history.run);
+                self.settings = self.settings.take().or_else(|| findings.settings(entry));
+                let goal = match self.intent {
+                    Intent::Submit { standing, .. } if entry.is_none() => Goal::Begin(standing),
+                    Intent::Resume { recompute: true, .. } => Goal::Recompute,
+                    Intent::Resume { .. } => Goal::Resume,
+                    Intent::Repair { .. } if entry.is_none_or(Entry::is_queued) => Goal::Hold,
+                    Intent::Repair { .. } => Goal::Repair,
+                    _ => Goal::GoOn,
+                };
+                let base = match findings.choose_base(goal, entry, self.model.info(), context.roster) {
+                    Ok(base) => base,
+                    Err(end) => return recovery.end(end, context),
+                };
+                let cancels = self.intent.cancels(entry, findings);
+                context
+                    .events
+                    .extend(entry.and_then(|it| findings.prove_finish(it, &base)).map(JobEvent::Enter));
+                let launch = if base.has_work() && !is_repair {
+                    if cancels.is_in_force() {
+                        return Err(EpochEnd::Fatal(findings.cancellation()));
+                    }
+                    let Some((scenario, info)) =
+                        self.model.advance(findings, base.manifest.as_deref(), entry.is_some(), context)?
+                    else {
+                        return Ok(());
+                    };
+                    // A run that a new record has found, and that nobody has stopped, was interrupted if it ever had workers.
+                    let is_found = base.standing == Standing::CatchingUp
+                        && !cancels.was_resumed_under(findings.epoch.lineage);
+                    self.follows_failure |=
+                        is_found && self.machines_tried == 0 && findings.machines_planned() > 0;
+                    let settings = self.settings.clone().expect("work comes from a command or a manifest");
+                    let demand = Demand::of(&info.spec, &settings);
+                    let (run, pool) = (self.history.run, Pool::of(context.roster));
+                    let planned = findings.machines_planned();
+                    let allotment = (context.queue.allotment_of(run, planned, pool))
+                        .or_else(|| context.queue.offer(run, demand, context.record, pool));
+                    self.allotment_tried = match (allotment, demand.runs_at_once) {
+                        (Some(allotment), None) => allotment.max(self.least_allotment),
+                        _ => ALL_MACHINES,
+                    };
+                    Some(Launch {
+                        turn: if allotment.is_some() { Turn::Started } else { Turn::Queued },
+                        allotment: self.allotment_tried,
+                        scenario,
+                        info,
+                        settings,
+                        follows_failure: self.follows_failure,
+                        slow_failures: self.setbacks.slow_failures,
+                    })
+                } else {
+                    None
+                };
+                let is_resumed = matches!(self.intent, Intent::Resume { .. });
+                let base = Base {
+                    is_resumed,
+                    cancellation: self.intent.cancellation(entry, findings),
+                    cancels,
+                    ..base
+                };
+                (self.machines_tried, self.had_idle_machines) = (findings.working(), false);
+                self.planned_at = context.now;
+                let resumed_with = self.intent.settings().filter(|_| is_resumed);
+                let plan = plan_epoch(findings, base, launch, resumed_with, context)?;
+                findings.refer_hosts(context)?;
+                let started = plan.started();
+                if let Some(JobEvent::Started { machines, .. }) = &started {
+                    self.had_idle_machines = machines.len() < self.machines_tried;
+                }
+                context.events.extend(started);
+                self.follows_failure = false;
+                self.stage = Stage::Active(Epoch::begin(plan, context));
+            }
+            Stage::Active(epoch) if is_repair => {
+                let saved = epoch.advance(context)?;
+                context.events.extend(saved.map(|_| JobEvent::Repaired));
+            }
+            Stage::Active(epoch) => {
+                let Some(saved) = epoch.advance(context)? else { return Ok(()) };
+                if saved.id.sequence == 0 {
+                    self.intent = Intent::Continue;
+                    self.model.note_saved();
+                    context.events.push(JobEvent::Opened);
+                }
+                if saved.id.sequence > 0 || saved.is_final() {
+                    self.setbacks = Setbacks::none(context.now);
+                    self.suspects.note_checkpoint(context.now, |machine| epoch.members.is_working(machine));
+                    context.events.push(JobEvent::Advanced);
+                    let lacked = context.queue.without_room_since.get(&saved.run());
+                    let has_room = lacked.is_some_and(|&(_, too_few)| self.machines_tried > too_few)
+                        || context.now >= self.planned_at + timing::STANDING_ASIDE;
+                    context.events.extend(has_room.then_some(JobEvent::LacksRoomSince(None)));
+                }
+                let is_queued = context.queue.turn(saved.run()) == Turn::Queued;
+                context.events.extend((saved.is_final() || is_queued).then_some(JobEvent::Done));
+            }
+        }
+        Ok(())
+    }
+
+    fn needs(&self, context: &JobContext) -> Needs {
+        let recorded = || context.record.entry(self.run()).map(|entry| entry.demand.copies);
+        let copies = self.settings.as_ref().map(|settings| settings.copies).or_else(recorded);
+        let copies = copies.unwrap_or_else(|| Settings::default().copies) as usize;
+        let least_members = copies.max(self.machines_too_few + 1);
+        Needs { least_members, copies, their_pieces: self.is_repair() || self.setbacks.short_since.is_some() }
+    }
+
+    fn patience(&self) -> Duration {
+        self.settings.as_ref().map_or(Settings::default().patience, |settings| settings.patience)
+    }
+
+    /// The runs that share the memory for want of which this one keeps failing. Nobody can know beforehand what they add up to.
+    fn crowd(&self, context: &JobContext) -> Option<BTreeSet<RunId>> {
+        let troubles = context.roster.troubles_in(self.stage.epoch()?);
+        let full = troubles.filter(|(_, trouble)| trouble.source == TroubleSource::Memory);
+        let others: BTreeSet<_> =
+            full.flat_map(|(machine, _)| context.queue.others_on(machine, self.run())).collect();
+        let has_tried = self.intent == Intent::Continue && self.setbacks.failures >= FAILURES_IN_A_CROWD;
+        (has_tried && !others.is_empty()).then_some(others)
+    }
+
+    /// How long to wait before the next epoch, or why there is to be none.
+    fn rest_after(&mut self, end: EpochEnd, context: &mut JobContext) -> Result<Duration, StopReason> {
+        let (now, patience, setbacks) = (context.now, self.patience(), &mut self.setbacks);
+        setbacks.short_since.take_if(|_| !matches!(end, EpochEnd::Shortage(_)));
+        match end {
+            EpochEnd::Join(_) => Ok(Duration::ZERO),
+            EpochEnd::Failure(last) => self.rest_after_failure(last, context),
+            // The run may have to overlap with others, but a stop would need a user to undo it.
+            EpochEnd::Shortage(StopReason::NoRoom(_)) | EpochEnd::Fatal(StopReason::NoRoom(_))
+                if (self.allotment_tried as usize) < self.machines_tried =>
+            {
+                self.least_allotment = 2 * self.allotment_tried;
+                Ok(Duration::ZERO)
+            }
+            // Nothing is lost by refusing a new run, and its client need not wait for disks that only the user can free.
+            // But a machine that is absent may bring the room.
+            EpochEnd::Shortage(reason @ StopReason::DisksFull { .. })
+                if context.record.entry(self.history.run).is_none()
+                    && self.stage.has_found_all(context.roster) =>
+            {
+                Err(reason)
+            }
+            EpochEnd::Shortage(reason) => {
+                let lacks_room = matches!(reason, StopReason::NoRoom(_));
+                let (earlier, too_few) =
+                    context.queue.without_room_since.get(&self.history.run).copied().unzip();
+                // What goes missing while a run lacks room is waited for afresh.
+                let lacked_room = std::mem::replace(&mut setbacks.lacks_room, lacks_room);
+                setbacks.short_since.take_if(|_| lacked_room && !lacks_room);
+                setbacks.short_since =
+                    setbacks.short_since.into_iter().chain(earlier.filter(|_| lacks_room)).min();
+                if lacks_room && !self.had_idle_machines {
+                    // The run's patience is not used up while it takes shunned machines back, one by one.
+                    let is_new = self.machines_tried > self.machines_too_few;
+                    setbacks.short_since.take_if(|_| is_new && !context.shunned.is_empty());
+                    self.machines_too_few = self.machines_too_few.max(self.machines_tried);
+                }
+                let since = *setbacks.short_since.get_or_insert(now);
+                let too_few = self.machines_tried.max(too_few.unwrap_or(0));
+                context.events.extend(lacks_room.then_some(JobEvent::LacksRoomSince(Some((since, too_few)))));
+                let may_wait = self.stage.bears_shortage(since + patience, context);
+                if now >= since + timing::STANDING_ASIDE && self.is_in_the_way(&reason, context) {
+                    context.events.push(JobEvent::StandAside);
+                }
+                may_wait.then_some(timing::REST_WHILE_SHORT).ok_or(reason)
+            }
+            EpochEnd::Fatal(reason) => Err(reason),
+        }
+    }
+
+    /// Whether a queued run may not lack the same.
+    fn is_in_the_way(&self, lack: &StopReason, context: &JobContext) -> bool {
+        let most_copies = match *lack {
+            StopReason::TooFewMachines { present, .. } | StopReason::DisksFull { present, .. } => present,
+            _ => u32::MAX,
+        };
+        context
+            .queue
+            .kept_waiting_by(self.run(), context.record)
+            .any(|rival| rival.demand.copies <= most_copies)
+    }
+
+    /// Gives up only for failures that may be the run's own, or that a machine which it needs keeps causing.
+    fn rest_after_failure(&mut self, last: String, context: &mut JobContext) -> Result<Duration, StopReason> {
+        context.events.push(JobEvent::Failed);
+        let (now, patience, roster) = (context.now, self.patience(), context.roster);
+        let mut troubles = Vec::new();
+        for (machine, trouble) in self.stage.epoch().into_iter().flat_map(|epoch| roster.troubles_in(epoch)) {
+            if trouble.source == TroubleSource::Input {
+                return Err(StopReason::ModelFault(trouble.reason.clone()));
+            }
+            troubles.push((machine, &trouble.source));
+        }
+        let members = self.stage.members();
+        let unreached = members.and_then(|it| it.relay_check.as_ref()?.verdict()).map(TroubleSource::Dials);
+        troubles.extend(unreached.as_ref().map(|source| (&context.record.coordinator, source)));
+        self.suspects.note_health(roster);
+        self.suspects.note_failure(&troubles, |machine| members.is_some_and(|it| it.is_working(machine)));
+        self.suspects.note_health(roster);
+        let may_lack_room =
+            (self.allotment_tried as usize) < self.machines_tried && self.suspects.take_deaths();
+        if may_lack_room {
+            self.least_allotment = 2 * self.allotment_tried;
+        }
+        let blamed =
+            roster.lost_since(self.setbacks.since) + self.shunned(now, roster).len().min(MOST_EXCUSES);
+        // Failures that a machine caused say nothing of the run's chances once that machine is well.
+        let dying = roster.alive().iter().filter(|(_, it)| it.ailment == Some(Ailment::WorkersDie)).count();
+        let setbacks = &mut self.setbacks;
+        if may_lack_room || blamed > setbacks.machines_blamed || dying < setbacks.machines_dying {
+            setbacks.bursts = 0;
+        }
+        (setbacks.machines_blamed, setbacks.machines_dying) = (blamed.max(setbacks.machines_blamed), dying);
+        setbacks.failures += 1;
+        if now >= setbacks.burst_ends {
+            (setbacks.bursts, setbacks.burst_ends) = (setbacks.bursts + 1, now + timing::BURST);
+        }
+        let may_be_slow = matches!(&self.stage, Stage::Active(epoch) if epoch.may_have_timed_out(now));
+        setbacks.slow_failures += u32::from(may_be_slow);
+        if setbacks.bursts >= MOST_FAILURES && now >= setbacks.since + 2 * patience {
+            return Err(StopReason::RepeatedFailures { last, absent: roster.absent() });
+        }
+        Ok(timing::REST_AFTER_FAILURE * (setbacks.failures - 1).min(MOST_FAILURES))
+    }
+
+    /// A run never counts as finished with part of its results missing.
+    fn fail_to_repair(&self, end: EpochEnd, lost_since: Option<Duration>, context: &mut JobContext) {
+        let why = format!("the run could not be repaired, because {end}");
+        context.telemetry.note_ending(context.now, self.run(), self.stage.epoch(), why);
+        context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
+        let deadline = lost_since.unwrap_or(context.now) + self.patience();
+        let reason = match &end {
+            EpochEnd::Shortage(reason)
+                if reason.is_loss() && !self.stage.bears_shortage(deadline, context) =>
+            {
+                reason.clone()
+            }
+            _ => return context.events.push(JobEvent::RepairFailed(end)),
+        };
+        if let Some(entry) = self.without_its_finish(context) {
+            return context.events.extend([JobEvent::Enter(entry), JobEvent::RepairFailed(end)]);
+        }
+        let entry = context.record.entry(self.run());
+        if let Some(entry) = entry.filter(|entry| !matches!(entry.outcome, Outcome::Stopped { .. })) {
+            context.outbox.push(Effect::Stopping { run: self.run(), reason: reason.clone() });
+            context.events.push(JobEvent::Enter(entry.after_stopping(reason.clone(), context.record.epoch)));
+        }
+        context.events.push(JobEvent::GaveUp(Refusal::Stopped(reason)));
+    }
+
+    /// A run that was only found finished has named no GVT, so it may catch up from an earlier checkpoint if its last is lost.
+    fn without_its_finish(&self, context: &JobContext) -> Option<Entry> {
+        let (entry, findings) = (context.record.entry(self.run())?, self.stage.findings()?);
+        let was_found = entry.outcome == Outcome::Finished && entry.standing == Standing::CatchingUp;
+        findings.choose_base(Goal::GoOn, Some(entry), None, context.roster).ok().filter(|_| was_found)?;
+        let outcome = if self.intent.cancels(Some(entry), findings).is_in_force() {
+            let note = self.intent.cancellation(Some(entry), findings);
+            Outcome::Stopped { reason: note.map_or_else(|| findings.cancellation(), StopReason::Cancelled) }
+        } else {
+            Outcome::Running
+        };
+        Some(Entry { outcome, ..entry.clone() })
+    }
+
+    /// For the commands that wait for a job which ends early.
+    pub fn refusal(&self, reason: StopReason, record: &Record) -> Refusal {
+        if self.may_be_saved && record.entry(self.run()).is_none() {
+            Refusal::Unconfirmed(reason)
+        } else {
+            Refusal::Stopped(reason)
+        }
+    }
+
+    fn give_up(&self, reason: StopReason, context: &mut JobContext) {
+        context.events.extend(self.last_epoch.filter(|_| !self.may_be_saved).map(JobEvent::Discard));
+        context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
+        let epoch = context.record.epoch;
+        let stopped =
+            context.record.entry(self.run()).map(|entry| entry.after_stopping(reason.clone(), epoch));
+        if stopped.as_ref().is_none_or(|entry| entry.outcome != Outcome::Finished) {
+            context.outbox.push(Effect::Stopping { run: self.run(), reason: reason.clone() });
+        }
+        let settled = CheckpointId { epoch, sequence: u32::MAX };
+        context.events.extend(stopped.map(|entry| JobEvent::Enter(Entry { settled, ..entry })));
+        context.events.push(JobEvent::GaveUp(match reason {
+            StopReason::BadScenario(problem) if matches!(self.intent, Intent::Submit { .. }) => {
+                Refusal::BadInput(problem)
+            }
+            reason => self.refusal(reason, context.record),
+        }));
+    }
+}

@@ -1,0 +1,627 @@
+//! The coordinator: the role of one elected agent. It touches no event and no row.
+//!
+//! It keeps three things apart. The `roster` knows which machines are alive and what they hold. A `job` carries a run
+//! to its end once the `queue` lets it start. `repairs` finds the other runs that are short of copies, and gives each
+//! a job with no workers. A job works in epochs. Each begins with a `recovery`, which finds the machines and the
+//! checkpoint to start from, and then the `epoch` itself polls for GVT and saves checkpoints. Whatever goes wrong, the
+//! answer is a new epoch.
+//!
+//! Jobs only read the record and the roster. They report what they decide as `JobEvent`s, which are applied here.
+
+mod attempts;
+mod census;
+mod checkpoint;
+mod commands;
+mod confirmation;
+mod context;
+mod cut_schedule;
+mod deletion;
+mod election;
+mod epoch;
+#[cfg(test)]
+mod fixtures;
+mod gvt;
+mod holdups;
+mod incumbent;
+mod job;
+mod lateness;
+mod members;
+mod model_info;
+mod moving;
+mod outbox;
+mod pace;
+mod part_orders;
+mod planning;
+mod publication;
+mod queue;
+mod reach;
+mod record;
+mod recovery;
+mod relay_check;
+mod repairs;
+mod roster;
+mod rounds;
+mod stage;
+mod submissions;
+mod suspects;
+mod telemetry;
+mod throttle;
+mod triage;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use confirmation::Confirmation;
+use context::{JobContext, JobEvent};
+pub use election::{Election, Swapped};
+use job::{Intent, Job};
+pub use model_info::{HeldScenario, ModelInfo, ModelOrder, open_scenario};
+pub use outbox::{Effect, Effects};
+pub use planning::{Plan, PlanRequest};
+use queue::{Pool, Queue};
+pub use record::{Attempt, Census, Entry, NoAnswer, Record, Standing, Turn, UnusableRecord};
+use repairs::Repairs;
+pub use roster::Holders;
+use roster::Roster;
+use stage::Stage;
+use telemetry::Telemetry;
+use tidewarp_checkpoint::{Address, CheckpointId, EpochId, Lineage, Outcome, RunId, StopReason, Tombstones};
+use tidewarp_messages::{
+    AgentConfig, AgentHeartbeat, Broadcast, HoldingsUpdate, LeaderHeartbeat, Message, Refusal, Stamp,
+    ToAgent, TombstoneAnswer, timing,
+};
+use tidewarp_telemetry::Overview;
+
+use crate::outbox::Outbox;
+
+/// The timelines of this many runs are kept after their end, for their clients to fetch.
+const ENDED_RUNS_NOTED: usize = 8;
+
+pub struct Coordinator {
+    /// What it wants the register to hold.
+    record: Record,
+    budget_bytes: u64,
+    roster: Roster,
+    queue: Queue,
+    telemetry: BTreeMap<RunId, Telemetry>,
+    /// Why the last few submissions were given up, so that one which is repeated does not report the same faults again.
+    refused: Vec<(RunId, BTreeSet<String>)>,
+    jobs: BTreeMap<RunId, Job>,
+    /// Epochs whose scenarios are to be discarded. A command may come just after a pause, before it knows that it still holds office.
+    abandoned: Vec<EpochId>,
+    repairs: Repairs,
+    /// Commands that wait for a job.
+    requests: Vec<(RunId, u64)>,
+    confirmations: Vec<Confirmation>,
+    /// Every deletion that some register has held, as far as it has heard.
+    tombstones: Tombstones,
+    /// The last revision whose deletions it has taken into those.
+    spread_revision: u64,
+    /// Answers that wait for the register to hold this revision.
+    answers: Vec<(u64, u64, Result<(), Refusal>)>,
+    /// Until then it answers no challenge, so that an agent which cannot hear it may take over.
+    abdicating_until: Option<Duration>,
+    /// See [`timing::SUSPECTS_TURN`].
+    suspects_turn_ends: Duration,
+    /// Whether a job has lacked machines, pieces or room since one last got going or gave up.
+    is_short: bool,
+    /// Whether a job has asked that it give up its office.
+    pub is_resigning: bool,
+    /// Whether to look over the machines at the next chance. Doing so for every message would cost too much.
+    is_review_due: bool,
+    /// Since its load was last noted.
+    messages: u64,
+}
+
+impl Coordinator {
+    pub fn new(
+        now: Duration,
+        config: &AgentConfig,
+        mut record: Record,
+        predecessor: Option<Address>,
+        outbox: &mut Outbox,
+    ) -> Self {
+        attempts::forget_own(&mut record);
+        let mut roster = Roster::new(now, config, predecessor);
+        roster.expect(&record.guests);
+        if record.census == Census::NotTaken {
+            roster.mention(&Vec::from_iter(record.guests.iter().cloned()));
+        }
+        if record.term > 1 {
+            roster.note_contest(now);
+        }
+        let coordinator = Self {
+            tombstones: record.deleted.values().copied().collect(),
+            spread_revision: record.revision,
+            record,
+            budget_bytes: config.budget_bytes,
+            roster,
+            queue: Queue::default(),
+            telemetry: BTreeMap::new(),
+            refused: Vec::new(),
+            jobs: BTreeMap::new(),
+            abandoned: Vec::new(),
+            repairs: Repairs::default(),
+            requests: Vec::new(),
+            confirmations: Vec::new(),
+            answers: Vec::new(),
+            abdicating_until: None,
+            suspects_turn_ends: now,
+            is_short: false,
+            is_resigning: false,
+            is_review_due: true,
+            messages: 0,
+        };
+        for machine in coordinator.roster.known() {
+            coordinator.send_heartbeat(now, machine, coordinator.latest_deletions(machine), outbox);
+        }
+        coordinator
+    }
+
+    pub fn record(&self) -> &Record {
+        &self.record
+    }
+
+    pub fn telemetry(&self, run: RunId) -> Option<&Telemetry> {
+        self.telemetry.get(&run)
+    }
+
+    pub fn holders(&self, run: RunId) -> Holders {
+        self.roster.holders(run)
+    }
+
+    /// The machines that are up, each with whether it has foreign runs. `None` until they have had time to speak.
+    pub fn machines(&self, now: Duration) -> Option<Vec<(Address, bool)>> {
+        let alive =
+            self.roster.alive().into_iter().map(|(machine, it)| (machine.clone(), it.has_foreign_runs));
+        self.roster.is_ready_for_census(now).then(|| alive.collect())
+    }
+
+    pub fn overviews(&self) -> Vec<Overview> {
+        self.telemetry.values().filter_map(Telemetry::overview).collect()
+    }
+
+    pub fn runs_in_breach(&self) -> usize {
+        self.repairs.runs_in_breach()
+    }
+
+    pub fn next_poll(&self) -> Option<Duration> {
+        self.jobs.values().filter_map(|job| job.stage.next_poll()).min()
+    }
+
+    /// How often it must read the record, to answer in time the challenges of agents that are in a hurry.
+    pub fn reading_interval(&self) -> Duration {
+        if self.jobs.is_empty() { timing::HEARTBEAT } else { timing::HURRIED_HEARTBEAT }
+    }
+
+    /// Whether most of the others are well, so that one of them could do its work.
+    pub fn can_spare_its_machine(&self) -> bool {
+        let alive = self.roster.alive();
+        alive.len() > 2
+            && 2 * alive.iter().filter(|(_, heartbeat)| heartbeat.ailment.is_some()).count() < alive.len()
+    }
+
+    pub fn is_abdicating(&self) -> bool {
+        self.abdicating_until.is_some()
+    }
+
+    pub fn note_register_failure(&mut self, now: Duration) {
+        self.roster.note_contest(now);
+    }
+
+    pub fn resign(self, outbox: &mut Outbox) {
+        let answered = self.answers.into_iter().map(|(_, request, _)| request);
+        let answered = answered.chain(self.confirmations.into_iter().map(|waiting| waiting.request));
+        for request in self.requests.into_iter().map(|(_, request)| request).chain(answered) {
+            outbox.push(Effect::Answer { request, result: Err(Refusal::NotCoordinator) });
+        }
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        for members in self.jobs.values().filter_map(|job| job.stage.members()) {
+            self.roster.vouch_for(&members.audience.regulars, members.polled_at);
+        }
+        self.roster.tick(now);
+        let is_at_work = |run| self.jobs.get(run).is_some_and(|job| !job.is_repair());
+        self.telemetry.iter_mut().filter(|(run, _)| !is_at_work(*run)).for_each(|(_, it)| it.note_end(now));
+        telemetry::share_room(now, &mut self.telemetry, (self.budget_bytes / 4) as usize);
+        self.is_review_due = true;
+    }
+
+    pub fn receive(&mut self, now: Duration, from: &Address, message: Message, outbox: &mut Outbox) {
+        self.messages += 1;
+        match message {
+            Message::AgentHeartbeat(heartbeat, holdings) => {
+                let answer = holdings.tombstones.page.as_ref().map(|page| self.take_page(page));
+                self.hear_agent(now, from, heartbeat, holdings);
+                self.send_heartbeat(now, from, answer.unwrap_or_else(|| self.latest_deletions(from)), outbox);
+            }
+            Message::Hail => {
+                self.roster.mention(std::slice::from_ref(from));
+                self.send_heartbeat(now, from, self.latest_deletions(from), outbox)
+            }
+            Message::Probed { probe, unreachable } => {
+                self.jobs.values_mut().for_each(|job| job.stage.take_probe(from, probe, &unreachable));
+            }
+            Message::ToCoordinator { epoch, body } => {
+                if let Some(job) = self.job_in(epoch) {
+                    job.stage.receive(now, from, body);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn note_load(&mut self, cpu_ns: u64) {
+        let messages = std::mem::take(&mut self.messages);
+        for run in self.jobs.iter().filter(|(_, job)| !job.is_repair()).map(|(&run, _)| run) {
+            self.telemetry.entry(run).or_default().note_load(cpu_ns, messages);
+        }
+    }
+
+    pub fn link_broke(&mut self, peer: &Address) {
+        self.jobs.values_mut().for_each(|job| job.stage.link_broke(peer));
+    }
+
+    pub fn has_job_in(&self, epoch: EpochId) -> bool {
+        self.jobs.values().any(|job| job.stage.epoch() == Some(epoch))
+    }
+
+    pub fn miss_message(&mut self, epoch: EpochId, from: &Address) {
+        if let Some(job) = self.job_in(epoch) {
+            job.stage.link_broke(from);
+        }
+    }
+
+    pub fn note_relay_reached(&mut self, epoch: EpochId, machine: &Address) {
+        if let Some(Job { stage: Stage::Active(epoch), .. }) = self.job_in(epoch) {
+            epoch.members.relay_check.iter_mut().for_each(|check| check.note_reached(machine));
+        }
+    }
+
+    pub fn take_plan(&mut self, epoch: EpochId, plan: planning::Plan) {
+        if let Some(job) = self.job_in(epoch) {
+            job.take_plan(plan);
+        }
+    }
+
+    pub fn take_model_info(&mut self, now: Duration, epoch: EpochId, info: Result<ModelInfo, StopReason>) {
+        if let Some(job) = self.job_in(epoch) {
+            job.take_model_info(info);
+            self.make_room_for_submission(now, None);
+        }
+    }
+
+    /// Acts on whatever has been received since the last call.
+    pub fn advance(&mut self, now: Duration, recorded: &Record, has_had_turn: bool, outbox: &mut Outbox) {
+        for epoch in std::mem::take(&mut self.abandoned) {
+            self.tell_all(epoch, &ToAgent::Discard, outbox);
+        }
+        let is_review_due = std::mem::take(&mut self.is_review_due);
+        if is_review_due {
+            self.review(now);
+        }
+        self.face_challenge(now, recorded, has_had_turn);
+        // Only one can claim an epoch at a time, and that must be the one that has waited longest.
+        let mut turns = Vec::from_iter(self.jobs.iter().map(|(&run, job)| (job.stage.due_since(), run)));
+        turns.sort_unstable();
+        for (_, run) in turns {
+            self.advance_job(now, run, is_review_due, has_had_turn, recorded, outbox);
+        }
+        self.spread_recorded_deletions(now, recorded, outbox);
+        self.answer_confirmations(now);
+        for (_, request, result) in self.answers.extract_if(.., |answer| answer.0 <= recorded.revision) {
+            outbox.push(Effect::Answer { request, result });
+        }
+    }
+
+    fn send_heartbeat(&self, now: Duration, to: &Address, tombstones: TombstoneAnswer, outbox: &mut Outbox) {
+        let heartbeat = LeaderHeartbeat {
+            term: self.record.term,
+            sent: Stamp { incarnation: self.record.incarnation, time: now },
+            latest_epoch: self.record.epoch,
+            live_epochs: self.jobs.values().filter_map(|job| job.stage.epoch()).collect(),
+            holdings: self.roster.holdings_version(to),
+            patience: self.roster.patience_with(to),
+            tombstones,
+        };
+        outbox.send(to, Message::LeaderHeartbeat(heartbeat));
+    }
+
+    fn hear_agent(
+        &mut self,
+        now: Duration,
+        from: &Address,
+        heartbeat: AgentHeartbeat,
+        mut holdings: HoldingsUpdate,
+    ) {
+        if self.record.has_forgotten(heartbeat.highest_epoch) {
+            tracing::error!(
+                "the record has gone back in time, so it is checked against the disks as if it were new"
+            );
+            let lineage = Lineage::draw(self.record.incarnation ^ now.as_nanos() as u64);
+            census::begin_again(&mut self.record, lineage);
+            while let Some(&run) = self.jobs.keys().next() {
+                self.end_job(run);
+                self.answer(run, Err(Refusal::NotCoordinator));
+            }
+            self.roster.forget_census();
+        }
+        self.is_review_due |= self.record.census == Census::NotTaken
+            || heartbeat.epochs.iter().any(|(_, trouble)| trouble.is_some());
+        holdings.runs.retain(|&(run, _)| self.tombstone(run).is_none());
+        // A machine must not count as heard before its tombstones are known.
+        let is_complete = holdings.since > 0 || holdings.tombstones.digest == self.tombstones.digest();
+        self.roster.hear(now, from, heartbeat, is_complete.then_some(holdings));
+    }
+
+    /// Brings the record up to date with the machines, and starts the jobs that are due.
+    fn review(&mut self, now: Duration) {
+        if self.record.census == Census::NotTaken && !self.roster.is_ready_for_census(now) {
+            return;
+        }
+        if self.account_for_tombstones(now) {
+            self.leave_tombstones_to_disks();
+            self.take_census(now);
+        }
+        if !self.roster.present_guests(now).eq(&self.record.guests) {
+            self.record.change().guests = self.roster.present_guests(now).cloned().collect();
+        }
+        self.serve_queue(now);
+        let between_epochs = self.jobs.iter().filter(|(_, job)| job.stage.members().is_none());
+        Vec::from_iter(between_epochs.map(|(&run, _)| run)).into_iter().for_each(|run| self.settle(run));
+        if !self.jobs.values().any(Job::is_repair) {
+            let repair =
+                self.repairs.next(now, &self.record, &self.roster, |run| self.jobs.contains_key(&run));
+            self.jobs.extend(repair.map(|job| (job.run(), job)));
+        }
+    }
+
+    fn take_census(&mut self, now: Duration) {
+        let mut changed = self.roster.take_changed_runs();
+        changed.retain(|&run| self.tombstone(run).is_none());
+        self.repairs.is_look_due |= changed.iter().any(|run| !self.jobs.contains_key(run));
+        for run in census::take(now, &mut self.record, &mut self.roster, changed) {
+            self.note_found(run);
+        }
+    }
+
+    /// Any job of the run was begun on what the record said before.
+    fn note_found(&mut self, run: RunId) {
+        self.end_job(run);
+        self.answer(run, Err(Refusal::NotCoordinator));
+        self.repairs.forget(run);
+    }
+
+    fn serve_queue(&mut self, now: Duration) {
+        let at_end = self.record.unfinished().filter(|entry| self.roster.shows_end_of(entry));
+        self.queue.at_end = at_end.map(Entry::run).collect();
+        self.queue.release(&self.record);
+        let idle =
+            self.record.unfinished().filter(|entry| self.jobs.get(&entry.run()).is_none_or(Job::is_repair));
+        let (started, queued): (Vec<_>, Vec<_>) =
+            idle.cloned().partition(|entry| entry.turn == Turn::Started);
+        for entry in started {
+            self.start_run(now, Job::after_failure(now, entry.history));
+            self.queue.start(entry.run(), entry.demand, None, Vec::new());
+        }
+        let pool = Pool::of(&self.roster);
+        for entry in queued {
+            if !self.queue.at_end.contains(&entry.run())
+                && let Some(allotment) = self.queue.offer(entry.run(), entry.demand, &self.record, pool)
+            {
+                self.start_run(now, Job::new(now, entry.history, Intent::Continue));
+                self.queue.start(entry.run(), entry.demand, Some(allotment), Vec::new());
+                self.record.enter(Entry { turn: Turn::Started, ..entry });
+            }
+        }
+    }
+
+    /// For a run with no epoch at work. A manifest that the last one left on a disk will not be published now, and must not
+    /// keep that agent from answering.
+    fn settle(&mut self, run: RunId) {
+        let Some(entry) = self.record.entry(run) else { return };
+        let left = self.roster.manifests(run).filter(|it| entry.is_behind(it)).map(|it| it.id.epoch);
+        if let Some(epoch) = left.filter(|epoch| epoch.lineage == self.record.lineage()).max() {
+            self.record.enter(Entry { settled: CheckpointId { epoch, sequence: u32::MAX }, ..entry.clone() });
+        }
+    }
+
+    fn end_job(&mut self, run: RunId) -> Option<Job> {
+        let job = self.jobs.remove(&run);
+        self.repairs.is_look_due = true;
+        if let Some(job) = job.as_ref().filter(|job| !job.is_repair()) {
+            self.queue.end(run);
+            attempts::forget(&mut self.record, run);
+            match self.record.entry(run) {
+                None if job.may_be_saved => attempts::note(&mut self.record, run),
+                None => {
+                    self.refused.drain(..self.refused.len().saturating_sub(ENDED_RUNS_NOTED - 1));
+                    self.refused.extend(self.telemetry.remove(&run).map(|it| (run, it.last_endings)));
+                }
+                Some(_) => {}
+            }
+            self.is_review_due = true;
+            let ended = self
+                .telemetry
+                .iter_mut()
+                .filter(|&(&other, _)| other != run && !self.jobs.contains_key(&other));
+            let mut noted: Vec<_> = ended.map(|(_, it)| it).filter(|it| it.noted_since().is_some()).collect();
+            noted.sort_by_key(|telemetry| telemetry.noted_since());
+            noted.into_iter().rev().skip(ENDED_RUNS_NOTED - 1).for_each(Telemetry::drop_notes);
+        }
+        job
+    }
+
+    fn start_run(&mut self, now: Duration, job: Job) {
+        let telemetry = self.telemetry.entry(job.run()).or_default();
+        telemetry.take_up(now);
+        let earlier_tries = self.refused.extract_if(.., |(run, _)| *run == job.run());
+        telemetry.last_endings.extend(earlier_tries.flat_map(|(_, endings)| endings));
+        self.repairs.forget(job.run());
+        self.jobs.insert(job.run(), job);
+    }
+
+    fn advance_job(
+        &mut self,
+        now: Duration,
+        run: RunId,
+        is_review_due: bool,
+        has_had_turn: bool,
+        recorded: &Record,
+        outbox: &mut Outbox,
+    ) {
+        let Self { record, roster, queue, telemetry, jobs, .. } = self;
+        let Some(job) = jobs.get_mut(&run) else { return };
+        let mut context = JobContext {
+            now,
+            is_review_due,
+            has_had_turn,
+            budget_bytes: self.budget_bytes,
+            may_claim: self.abdicating_until.is_none() && record.epoch == recorded.epoch,
+            record,
+            recorded,
+            roster,
+            queue,
+            telemetry: telemetry.entry(run).or_default(),
+            outbox,
+            shunned: job.shunned(now, roster),
+            is_suspects_turn: now < self.suspects_turn_ends,
+            events: Vec::new(),
+        };
+        job.advance(&mut context);
+        for event in context.events {
+            self.apply(now, run, event, outbox);
+        }
+    }
+
+    fn apply(&mut self, now: Duration, run: RunId, event: JobEvent, outbox: &mut Outbox) {
+        match event {
+            JobEvent::Claim(epoch) => self.record.change().epoch = epoch,
+            JobEvent::LeftOutMachine => self.repairs.note_exclusion(run),
+            JobEvent::Attempt => {
+                if attempts::begins_a_turn(&self.record, run, &self.roster) {
+                    attempts::spare_those_at_stake(&mut self.record, &self.roster);
+                    self.suspects_turn_ends = now + timing::SUSPECTS_TURN;
+                }
+                attempts::note(&mut self.record, run);
+            }
+            JobEvent::Started { demand, allotment, machines } => {
+                self.queue.start(run, demand, Some(allotment), machines)
+            }
+            JobEvent::Enter(entry) => {
+                if entry.settled.sequence > 0 {
+                    attempts::forget(&mut self.record, run);
+                }
+                let turn =
+                    if entry.outcome == Outcome::Running { self.queue.turn(run) } else { Turn::Queued };
+                self.record.enter(Entry { turn, ..entry });
+            }
+            JobEvent::Short => {
+                self.is_short = true;
+                attempts::yield_turn(&mut self.record, run);
+            }
+            JobEvent::StandAside => {
+                self.queue.stand_aside(run);
+                self.requeue(run);
+            }
+            JobEvent::LacksRoomSince(Some(since)) => _ = self.queue.without_room_since.insert(run, since),
+            JobEvent::LacksRoomSince(None) => _ = self.queue.without_room_since.remove(&run),
+            JobEvent::Resign => self.is_resigning = true,
+            JobEvent::Opened => {
+                self.is_short = false;
+                self.answer(run, Ok(()));
+            }
+            JobEvent::Advanced => {
+                self.queue.note_checkpoint(run);
+                self.roster.failures = 0;
+                self.roster.forget_suspects();
+                self.telemetry.entry(run).or_default().forget_endings();
+            }
+            JobEvent::Failed => self.roster.failures += 1,
+            JobEvent::Done => _ = self.end_job(run),
+            JobEvent::CrowdedOut(others) => {
+                self.end_job(run);
+                self.settle(run);
+                self.queue.hold_back(run, others);
+                self.requeue(run);
+            }
+            JobEvent::Repaired => {
+                self.is_short = false;
+                attempts::forget(&mut self.record, run);
+                self.end_job(run);
+                self.answer(run, Ok(()));
+                self.repairs.note_end(now, run, None);
+                // A queued run has got no further, so its faults may yet be the same ones.
+                if !self.record.entry(run).is_some_and(Entry::is_queued) {
+                    self.telemetry.entry(run).or_default().forget_endings();
+                }
+            }
+            JobEvent::RepairFailed(setback) => {
+                self.end_job(run);
+                self.settle(run);
+                let reason = setback.to_string();
+                let refusal = Refusal::NotYet(format!(
+                    "the run has ended, but the cancel is not yet on the disks: {reason}"
+                ));
+                self.answer(run, Err(refusal));
+                self.repairs.note_end(now, run, Some(&setback));
+            }
+            JobEvent::GaveUp(refusal) => {
+                self.is_short = false;
+                if self.end_job(run).is_some_and(|job| !job.is_repair()) {
+                    self.roster.failures = 0;
+                }
+                self.repairs.note_end(now, run, None);
+                self.answer(run, Err(refusal));
+            }
+            JobEvent::Discard(epoch) => self.tell_all(epoch, &ToAgent::Discard, outbox),
+            JobEvent::Dismiss(epoch) => self.tell_all(epoch, &ToAgent::Broadcast(Broadcast::Dismiss), outbox),
+        }
+    }
+
+    fn requeue(&mut self, run: RunId) {
+        if let Some(entry) = self.record.entry(run).filter(|entry| entry.turn == Turn::Started) {
+            self.record.enter(Entry { turn: Turn::Queued, ..entry.clone() });
+        }
+    }
+
+    fn tell_all(&self, epoch: EpochId, body: &ToAgent, outbox: &mut Outbox) {
+        self.roster.alive().into_iter().for_each(|(machine, _)| outbox.tell(machine, epoch, body.clone()));
+    }
+
+    /// If nobody has taken over by the end of an abdication, the challenger may be gone, and must write again.
+    fn face_challenge(&mut self, now: Duration, recorded: &Record, has_had_turn: bool) {
+        // A challenger finds only the hosts, so one that finds as many may reach what is lacking here. A tie gets one turn.
+        let hosts_to_match = self.roster.reach(&self.record.coordinator) + usize::from(has_had_turn);
+        let is_short = self.is_short || self.record.census == Census::NotTaken;
+        let may_do_better = recorded
+            .challenge
+            .map(|reach| reach as usize)
+            .is_some_and(|reach| reach > self.roster.alive().len() || (is_short && reach >= hosts_to_match));
+        // It counts as a contest even if a write that is due anyway will answer it.
+        if may_do_better {
+            self.roster.note_contest(now);
+        }
+        if recorded.challenge.is_none() || self.record.revision != recorded.revision {
+            self.abdicating_until = None;
+            return;
+        }
+        let gives_way = may_do_better
+            && self.roster.is_complete(now, timing::BRIEF_GRACE)
+            && !self.jobs.values().any(|job| !job.is_repair() && job.stage.members().is_some());
+        if !gives_way || now >= *self.abdicating_until.get_or_insert(now + timing::ABDICATION) {
+            self.record.change();
+        }
+    }
+
+    fn job_in(&mut self, epoch: EpochId) -> Option<&mut Job> {
+        self.jobs.values_mut().find(|job| job.stage.epoch() == Some(epoch))
+    }
+
+    /// Answers the commands that wait for this run's job.
+    fn answer(&mut self, run: RunId, result: Result<(), Refusal>) {
+        let waiting = self.requests.extract_if(.., |&mut (of, _)| of == run);
+        self.answers.extend(waiting.map(|(_, request)| (self.record.revision, request, result.clone())));
+    }
+}

@@ -1,0 +1,205 @@
+//! Watches an epoch's members: for any that has failed or been cut off, and for machines that could join them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Address, EpochId};
+use tidewarp_messages::{
+    Arrivals, Audience, Broadcast, Debt, Laggard, Message, Poll, ToAgent, Tree, Trouble, TroubleSource,
+    neighbours, timing,
+};
+
+use super::context::{EpochEnd, JobContext};
+use super::recovery::probe_number;
+use super::relay_check::RelayCheck;
+
+pub struct Members {
+    pub epoch: EpochId,
+    pub tree: Tree,
+    pub audience: Audience,
+    /// Which process each was when it enrolled, by rank.
+    incarnations: Vec<u64>,
+    /// A poll goes out only once all the audience has answered the last.
+    pub polled_at: Duration,
+    /// The reports of the round under way.
+    pub arrivals: Arrivals,
+    /// For holding up rounds, by rank.
+    debts: BTreeMap<u32, Debt>,
+    /// The members of lower rank than this may have workers, and the rest only keep copies.
+    working: usize,
+    /// How many members must stay, however sick.
+    least: usize,
+    probes: u64,
+    /// How many of them in a row have found the members stalled.
+    probes_in_stall: u32,
+    next_probe: Duration,
+    /// The members that have not answered the latest probe.
+    silent: BTreeSet<Address>,
+    failure: Option<String>,
+    /// A machine that can reach every member, and is to be let in or given workers after the next checkpoint.
+    pub newcomer: Option<Address>,
+    /// The members that have workers, and so a relay.
+    pub relays: BTreeSet<Address>,
+    pub relay_check: Option<RelayCheck>,
+}
+
+impl Members {
+    pub fn new(
+        epoch: EpochId,
+        tree: Tree,
+        incarnations: Vec<u64>,
+        working: usize,
+        least: usize,
+        context: &JobContext,
+    ) -> Self {
+        let next_probe = context.now + context.roster.timeout() + timing::PROBE_GAP;
+        Self {
+            epoch,
+            tree,
+            audience: Audience::default(),
+            incarnations,
+            polled_at: Duration::ZERO,
+            arrivals: Arrivals::default(),
+            debts: BTreeMap::new(),
+            working,
+            least,
+            probes: 0,
+            probes_in_stall: 0,
+            next_probe,
+            silent: BTreeSet::new(),
+            failure: None,
+            newcomer: None,
+            relays: BTreeSet::new(),
+            relay_check: None,
+        }
+    }
+
+    pub fn is_working(&self, machine: &Address) -> bool {
+        self.tree.rank(machine).is_some_and(|rank| rank < self.working)
+    }
+
+    pub fn broadcast(&self, broadcast: &Broadcast, context: &mut JobContext) {
+        context.outbox.broadcast(self.tree.children(None), self.epoch, broadcast);
+    }
+
+    /// The coordinator's children in a round.
+    pub fn to_poll(&self, is_cut: bool) -> Vec<Address> {
+        self.audience.among(self.tree.children(None), is_cut)
+    }
+
+    /// Begins a round, and has a machine examined if it has held up too many.
+    pub fn poll(&mut self, poll: Poll, context: &mut JobContext) {
+        self.polled_at = context.now;
+        context.outbox.broadcast(
+            &self.to_poll(poll.cut.is_some()),
+            self.epoch,
+            &Broadcast::Poll(Arc::new(poll)),
+        );
+        if let Some(Laggard { rank, margin }) = self.arrivals.take_laggard()
+            && let Some(machine) = self.tree.members.get(rank as usize)
+            && self.debts.entry(rank).or_default().add(context.now, margin)
+        {
+            context.outbox.tell(machine, self.epoch, ToAgent::Examine);
+        }
+    }
+
+    pub fn accuse(&mut self, machine: &Address, reason: String) {
+        if self.tree.rank(machine).is_some() {
+            self.failure.get_or_insert(reason);
+        }
+    }
+
+    pub fn take_probe(&mut self, from: &Address, probe: u64, unreachable: &[Address]) {
+        if probe != probe_number(self.epoch, self.probes) || self.probes == 0 {
+            return;
+        }
+        self.silent.remove(from);
+        match (self.tree.rank(from), unreachable.first()) {
+            (Some(_), Some(other)) => self.accuse(from, format!("{from} cannot reach {other}")),
+            (None, None) => self.newcomer = Some(from.clone()),
+            _ => {}
+        }
+    }
+
+    pub fn check(&self, context: &JobContext) -> Result<(), EpochEnd> {
+        let members = self.tree.members.iter().zip(&self.incarnations).filter(|_| context.is_review_due);
+        let members = members.filter(|(machine, _)| !self.is_worth_awaiting(machine, context));
+        let mut failures = members.filter_map(|(machine, &incarnation)| {
+            context.roster.failure_of(machine, incarnation, self.epoch)
+        });
+        let failure = self.failure.clone().or_else(|| failures.next()).or_else(|| self.sickness(context));
+        failure.map(EpochEnd::Failure).map_or(Ok(()), Err)
+    }
+
+    /// If the run needs every machine that there is, no other epoch could begin before a silent one speaks again.
+    fn is_worth_awaiting(&self, member: &Address, context: &JobContext) -> bool {
+        context.roster.has_just_fallen_silent(member) && context.roster.known().count() <= self.least
+    }
+
+    /// How long to wait for the other members' troubles. Found one at a time, each would cost an epoch.
+    pub fn hearing(&self, has_failed_before: bool, context: &JobContext) -> Duration {
+        let may_be_common = |(_, trouble): (_, &Trouble)| match trouble.source {
+            TroubleSource::Dials(_) => true,
+            TroubleSource::WorkerDeath => has_failed_before,
+            _ => false,
+        };
+        if context.roster.troubles_in(self.epoch).any(may_be_common) {
+            timing::HEARING
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// For an epoch that has failed. A dial that is refused outright shows as a broken channel.
+    pub fn check_relays_if_in_doubt(&mut self, has_failed_before: bool, context: &mut JobContext) {
+        let may_be_a_filter = |(_, trouble): (_, &Trouble)| match trouble.source {
+            TroubleSource::Dials(_) => true,
+            TroubleSource::Channel(_) => has_failed_before,
+            _ => false,
+        };
+        if context.roster.troubles_in(self.epoch).any(may_be_a_filter) && self.relays.len() < self.working {
+            let working = &self.tree.members[..self.working];
+            let idle = working.iter().filter(|&it| !self.relays.contains(it)).cloned().collect();
+            self.relay_check = Some(RelayCheck::begin(self.epoch, working, idle, context));
+        }
+    }
+
+    fn sickness(&self, context: &JobContext) -> Option<String> {
+        let (working, keepers) = context.is_review_due.then(|| self.tree.members.split_at(self.working))?;
+        let unwanted = context.unwanted(working.iter(), self.least).first().map(|&rank| &working[rank]);
+        let is_useless = |keeper: &&Address| !context.adds_a_zone(keeper, working, self.tree.copies());
+        let machine = unwanted.or(keepers.iter().find(is_useless))?;
+        Some(format!("{machine} is left out, because {}", context.roster.ailment_of(machine)?))
+    }
+
+    /// Now and then has machines check that they can reach every member: the members if they have stalled, and any
+    /// others if they are welcome.
+    pub fn probe(&mut self, is_stalled: bool, are_others_welcome: bool, context: &mut JobContext) {
+        if context.now < self.next_probe {
+            return;
+        }
+        // If the coordinator is no member itself, nobody else would find that it cannot reach one.
+        if let Some(member) = std::mem::take(&mut self.silent).first().filter(|_| is_stalled) {
+            self.accuse(member, format!("the coordinator cannot reach {member}"));
+        }
+        let timeout = context.roster.timeout();
+        (self.probes, self.next_probe) = (self.probes + 1, context.now + timeout + timing::PROBE_GAP);
+        for (machine, heartbeat) in context.roster.alive() {
+            let (rank, is_member) = (self.tree.rank(machine), self.tree.rank(machine).is_some());
+            let adds_a_zone = || context.adds_a_zone(machine, &self.tree.members, self.tree.copies());
+            let is_welcome = are_others_welcome
+                && (heartbeat.is_fit() && !context.shunned.contains_key(machine) || adds_a_zone());
+            if is_welcome && rank >= Some(self.working) {
+                self.newcomer = Some(machine.clone());
+            }
+            if if is_member { is_stalled } else { is_welcome } {
+                let probe = probe_number(self.epoch, self.probes);
+                let machines = neighbours(&self.tree.members, rank.unwrap_or(0), 2 * self.probes_in_stall);
+                context.outbox.send(machine, Message::Probe { probe, timeout, machines });
+                self.silent.extend(is_member.then(|| machine.clone()));
+            }
+        }
+        self.probes_in_stall = if is_stalled { self.probes_in_stall + 1 } else { 0 };
+    }
+}

@@ -1,0 +1,113 @@
+//! Chooses the step, which trades frames against undone work, and the window past GVT.
+
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Counters, Pacing, Settings};
+use tidewarp_messages::Pace;
+use tidewarp_model::{ModelSpec, Time};
+
+use super::throttle::Throttle;
+
+/// A step is judged over at least this long, and this many steps of GVT's progress. Before that, what is being
+/// undone was mostly executed under the previous step.
+const TRIAL_TIME: Duration = Duration::from_millis(40);
+const TRIAL_STEPS: f64 = 4.0;
+/// A frame costs about as much as this many events.
+const FRAME_COST: f64 = 400.0;
+/// The share of executed events that may be undone: at least this, and more, up to the cap, if frames are dear.
+const LEAST_WASTE: f64 = 0.02;
+const GREATEST_WASTE: f64 = 0.05;
+/// With fewer events than this for each worker, a step costs more in waiting than in work, and the cap gives way.
+const SPARSE_EVENTS: f64 = 200.0;
+/// The first step is short, since one that is too long takes far longer to find out than one that is too short.
+const FIRST_STEPS_IN_A_DELAY: Time = 8;
+/// In typical delays. The upper bound keeps quiet hours from inflating the step just before a rush.
+const SHORTEST_STEP: f64 = 1.0 / 64.0;
+const LONGEST_STEP: f64 = 8.0;
+/// The window is the lead, some spare steps, and this many rounds of GVT's progress, which is how stale GVT is.
+const WINDOW_ROUNDS: f64 = 3.0;
+const SPARE_STEPS: f64 = 2.0;
+/// While little is undone, neighbours' clocks are holding the workers well enough, and the window widens by up to this
+/// factor, so that a slow round holds up nobody. Where it is the window that holds them, waste rises and it narrows again.
+const GREATEST_WIDENING: f64 = 5.0;
+const WASTE_THAT_STOPS_WIDENING: f64 = 0.12;
+const WIDEST_WINDOW: f64 = 128.0;
+/// Past this, wrong work may be breeding faster than it is cancelled, and the window is cut to the lead.
+const RUNAWAY_WASTE: f64 = 0.6;
+
+pub struct PaceController {
+    step: f64,
+    is_fixed: bool,
+    throttle: Throttle,
+    typical_delay: f64,
+    workers: f64,
+    lead: f64,
+    steps_per_round: f64,
+    recent_waste: f64,
+    widening: f64,
+    trial: Counters,
+    trial_span: f64,
+    trial_began: Duration,
+}
+
+impl PaceController {
+    pub fn new(now: Duration, spec: &ModelSpec, settings: &Settings, workers_per_machine: &[u32]) -> Self {
+        let fixed = settings.step.or((settings.pacing == Pacing::LockStep).then_some(spec.lookahead));
+        Self {
+            step: fixed.unwrap_or(spec.typical_delay / FIRST_STEPS_IN_A_DELAY).max(1) as f64,
+            is_fixed: fixed.is_some(),
+            throttle: Throttle::new(settings, spec),
+            typical_delay: spec.typical_delay.max(1) as f64,
+            workers: workers_per_machine.iter().sum::<u32>().into(),
+            lead: settings.lead_on(workers_per_machine.len()).into(),
+            steps_per_round: 0.0,
+            recent_waste: 0.0,
+            widening: 1.0,
+            trial: Counters::default(),
+            trial_span: 0.0,
+            trial_began: now,
+        }
+    }
+
+    pub fn pace(&self) -> Pace {
+        let slack = SPARE_STEPS + WINDOW_ROUNDS * self.steps_per_round;
+        let slack = (self.widening * slack).min(WIDEST_WINDOW);
+        let window = self.lead + if self.recent_waste > RUNAWAY_WASTE { 0.0 } else { slack };
+        self.throttle.limit(Pace { step: self.step as Time, window: window as u32 })
+    }
+
+    /// Takes what a round reported, how far GVT advanced in it, and how far past GVT any worker had run.
+    pub fn observe(&mut self, now: Duration, counters: Counters, span: Time, ahead: Time) {
+        self.throttle.observe(counters.events_executed, counters.events_undone, ahead);
+        let steps = (span as f64 / self.step).min(WIDEST_WINDOW);
+        self.steps_per_round += (steps - self.steps_per_round) / 8.0;
+        let waste = counters.events_undone as f64 / counters.events_executed.max(1) as f64;
+        self.recent_waste += (waste.min(1.0) - self.recent_waste) / 16.0;
+        let change = if waste < WASTE_THAT_STOPS_WIDENING { 1.05 } else { 0.9 };
+        self.widening = (self.widening * change).clamp(1.0, GREATEST_WIDENING);
+        self.trial += counters;
+        self.trial_span += span as f64;
+        let steps = self.trial_span / self.step;
+        let is_too_long = self.step > LONGEST_STEP * self.typical_delay;
+        if self.is_fixed || now < self.trial_began + TRIAL_TIME || (steps < TRIAL_STEPS && !is_too_long) {
+            return;
+        }
+        let executed = self.trial.events_executed.max(1) as f64;
+        let waste = self.trial.events_undone as f64 / executed;
+        let sparseness = SPARSE_EVENTS * self.workers * steps / executed;
+        let frame_share = self.trial.frames as f64 * FRAME_COST / executed;
+        let allowed = (LEAST_WASTE + frame_share / 2.0).min(GREATEST_WASTE * sparseness.clamp(1.0, 8.0));
+        self.step *= match waste / allowed {
+            excess if excess > 8.0 => 0.5,
+            excess if excess > 3.0 => 0.7,
+            excess if excess > 1.4 => 0.85,
+            excess if excess < 0.1 && self.step * 2.0 <= self.typical_delay => 2.0,
+            _ if sparseness > 2.0 && waste < LEAST_WASTE => 1.5,
+            _ if is_too_long => 0.85,
+            excess if excess < 0.8 && self.step * 1.15 <= LONGEST_STEP * self.typical_delay => 1.15,
+            _ => 1.0,
+        };
+        self.step = self.step.min((Time::MAX >> 16) as f64).max(SHORTEST_STEP * self.typical_delay).max(1.0);
+        (self.trial, self.trial_span, self.trial_began) = (Counters::default(), 0.0, now);
+    }
+}

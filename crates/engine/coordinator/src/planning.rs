@@ -1,0 +1,50 @@
+//! The balancer, which is lent to a blocking task for each plan, so that the coordinator never waits for it.
+
+use tidewarp_balance::{Balancer, Move, NoRoom, WorkerLoad};
+use tidewarp_checkpoint::Settings;
+use tidewarp_model::{TileGeometry, Time, WorkerId};
+
+pub(super) enum Planning {
+    Idle(Planner),
+    /// No measurements are taken meanwhile.
+    Busy,
+    Done(Plan),
+}
+
+#[derive(Clone)]
+pub enum Planner {
+    /// Building a balancer takes as long as a plan does, so the first task does it.
+    Unbuilt {
+        map: TileGeometry,
+        workers_per_machine: Vec<u32>,
+        settings: Box<Settings>,
+    },
+    Built(Box<Balancer>),
+}
+
+pub struct PlanRequest {
+    pub planner: Planner,
+    pub owners: Vec<WorkerId>,
+    pub loads: Vec<WorkerLoad>,
+    /// From GVT to the end.
+    pub left: Time,
+}
+
+#[derive(Clone)]
+pub struct Plan {
+    pub planner: Planner,
+    pub moves: Result<Vec<Move>, NoRoom>,
+}
+
+impl PlanRequest {
+    pub fn perform(self) -> Plan {
+        let mut balancer = match self.planner {
+            Planner::Unbuilt { map, workers_per_machine, settings } => {
+                Box::new(Balancer::new(&map, &workers_per_machine, &self.owners, &settings))
+            }
+            Planner::Built(balancer) => balancer,
+        };
+        let moves = balancer.plan(&self.owners, &self.loads, self.left);
+        Plan { planner: Planner::Built(balancer), moves }
+    }
+}

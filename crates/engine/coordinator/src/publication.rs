@@ -1,0 +1,195 @@
+//! Makes a manifest the published one, in the only safe order: the pieces are synced on enough machines, then
+//! the manifest is synced on every member, and then the record is swapped.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidewarp_checkpoint::{Address, CheckpointId, Completeness, EpochId, Manifest, PieceId, PieceKind};
+use tidewarp_messages::copysets::Rule;
+use tidewarp_messages::{Broadcast, ToAgent, Tree};
+
+use super::context::{JobContext, JobEvent};
+use super::roster::Roster;
+use super::telemetry::SaveStep;
+use crate::outbox::Outbox;
+use crate::{Entry, Standing};
+
+/// Which members have said that they have each piece synced.
+pub struct Copies {
+    holders: BTreeMap<PieceId, BTreeSet<Address>>,
+    /// Pieces that nobody has, in a run that is stopped.
+    lost: BTreeSet<PieceId>,
+    zones: BTreeMap<Address, Option<Arc<str>>>,
+    rule: Rule,
+}
+
+impl Copies {
+    pub fn new(
+        tree: &Tree,
+        manifest: &Manifest,
+        found: &BTreeMap<PieceId, Vec<Address>>,
+        is_scenario_new: bool,
+        roster: &Roster,
+    ) -> Self {
+        let members =
+            |holders: &Vec<Address>| holders.iter().filter(|it| tree.rank(it).is_some()).cloned().collect();
+        let listed = manifest.pieces().map(|piece| piece.id);
+        Self {
+            holders: found.iter().map(|(&piece, holders)| (piece, members(holders))).collect(),
+            lost: listed.filter(|piece| !is_scenario_new && !found.contains_key(piece)).collect(),
+            zones: tree.members.iter().map(|it| (it.clone(), roster.zone_of(it).map(Into::into))).collect(),
+            rule: Rule::new(tree.copies(), tree.members.iter().map(|it| roster.zone_of(it))),
+        }
+    }
+
+    /// Has every piece that is short of copies or zones sent to more members, within its holder's copyset if it can.
+    pub fn repair(
+        &self,
+        epoch: EpochId,
+        tree: &Tree,
+        manifest: &Manifest,
+        found: &BTreeMap<PieceId, Vec<Address>>,
+        outbox: &mut Outbox,
+    ) {
+        for (turn, piece) in manifest.pieces().map(|piece| piece.id).enumerate() {
+            let (Some(sources), Some(holders)) = (found.get(&piece), self.holders.get(&piece)) else {
+                continue;
+            };
+            let rank =
+                holders.first().and_then(|holder| tree.rank(holder)).unwrap_or(turn % tree.members.len());
+            let (mut taken, mut sources) = (holders.clone(), sources.iter().cycle());
+            while !self.meet_the_rule(piece, &taken) {
+                let mut choices = tree.copyset(rank).chain(&*tree.members).filter(|&it| !taken.contains(it));
+                let is_elsewhere =
+                    |it: &&Address| taken.iter().all(|other| self.zones[other] != self.zones[*it]);
+                let lacks_a_zone = Rule::new(self.rule.copies, self.zones_of(&taken)).zones < self.rule.zones;
+                let to = choices.find(|it| !lacks_a_zone || is_elsewhere(it));
+                let (Some(to), Some(source)) = (to, sources.next()) else { break };
+                outbox.tell(source, epoch, ToAgent::Copy { piece, to: to.clone() });
+                taken.insert(to.clone());
+            }
+        }
+    }
+
+    pub fn add(&mut self, piece: PieceId, holder: &Address) {
+        self.holders.entry(piece).or_default().insert(holder.clone());
+    }
+
+    pub fn completeness(&self) -> Completeness {
+        if self.lost.is_empty() { Completeness::Complete } else { Completeness::Incomplete }
+    }
+
+    pub fn are_enough(&self, piece: PieceId) -> bool {
+        self.lost.contains(&piece) || self.holders.get(&piece).is_some_and(|it| self.meet_the_rule(piece, it))
+    }
+
+    /// The scenario cannot be computed again, so it goes wherever the manifest does.
+    fn meet_the_rule(&self, piece: PieceId, holders: &BTreeSet<Address>) -> bool {
+        match piece.kind {
+            PieceKind::Scenario => holders.len() == self.zones.len(),
+            _ => self.rule.is_met_by(&self.zones_of(holders)),
+        }
+    }
+
+    fn zones_of(&self, members: &BTreeSet<Address>) -> Vec<Option<&str>> {
+        members.iter().map(|member| self.zones[member].as_deref()).collect()
+    }
+}
+
+pub struct Publication {
+    manifest: Arc<Manifest>,
+    step: Step,
+}
+
+enum Step {
+    /// The pieces still short of copies.
+    Pieces(Vec<PieceId>),
+    /// The ranks that have synced the manifest.
+    Manifest(BTreeSet<usize>),
+    Record,
+}
+
+impl Publication {
+    pub fn new(manifest: Manifest) -> Self {
+        Self {
+            step: Step::Pieces(manifest.pieces().map(|piece| piece.id).collect()),
+            manifest: Arc::new(manifest),
+        }
+    }
+
+    pub fn is_opening(&self) -> bool {
+        self.manifest.id.sequence == 0
+    }
+
+    pub fn awaits_pieces(&self) -> bool {
+        matches!(self.step, Step::Pieces(_))
+    }
+
+    pub fn awaits_members(&self) -> bool {
+        !matches!(self.step, Step::Record)
+    }
+
+    pub fn take_receipt(&mut self, rank: usize, id: CheckpointId) {
+        if let Step::Manifest(receipts) = &mut self.step
+            && id == self.manifest.id
+        {
+            receipts.insert(rank);
+        }
+    }
+
+    /// Gives the manifest once the register is known to have taken note of it.
+    pub fn advance(
+        &mut self,
+        tree: &Tree,
+        copies: &mut Copies,
+        standing: Standing,
+        ahead: Option<&Manifest>,
+        context: &mut JobContext,
+    ) -> Option<Arc<Manifest>> {
+        let (run, id) = (self.manifest.run(), self.manifest.id);
+        match &mut self.step {
+            Step::Pieces(short) => {
+                while short.pop_if(|piece| copies.are_enough(*piece)).is_some() {}
+                if short.is_empty() {
+                    context.telemetry.note_saving(context.now, id, SaveStep::PiecesKept);
+                    self.send_manifest(tree, copies, context);
+                }
+            }
+            Step::Manifest(receipts) if receipts.len() == tree.members.len() => {
+                let entry = Entry::after_saving(
+                    context.record.entry(run),
+                    standing,
+                    &self.manifest,
+                    copies.completeness(),
+                    ahead,
+                );
+                context.events.push(JobEvent::Enter(entry));
+                context.telemetry.note_saving(context.now, id, SaveStep::ManifestKept);
+                self.step = Step::Record;
+            }
+            Step::Record if context.recorded.entry(run).is_some_and(|entry| entry.settled == id) => {
+                context.telemetry.note_saving(context.now, id, SaveStep::Published);
+                return Some(self.manifest.clone());
+            }
+            Step::Manifest(_) | Step::Record => {}
+        }
+        None
+    }
+
+    fn send_manifest(&mut self, tree: &Tree, copies: &mut Copies, context: &mut JobContext) {
+        let manifest = Arc::make_mut(&mut self.manifest);
+        let mut listed = BTreeMap::new();
+        for piece in manifest.pieces_mut() {
+            // A lost piece keeps the names of its last holders, for whoever goes looking for it.
+            if let Some(holders) = copies.holders.get(&piece.id) {
+                piece.holders = holders.iter().cloned().collect();
+                listed.insert(piece.id, holders.clone());
+            }
+        }
+        copies.holders = listed;
+        context.telemetry.sign(context.now, manifest);
+        let epoch = manifest.id.epoch;
+        context.outbox.broadcast(tree.children(None), epoch, &Broadcast::Manifest(self.manifest.clone()));
+        self.step = Step::Manifest(BTreeSet::new());
+    }
+}

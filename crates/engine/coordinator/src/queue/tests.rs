@@ -1,0 +1,187 @@
+use tidewarp_checkpoint::{HistoryId, StatePiece};
+use tidewarp_fixtures::manifest;
+
+use super::*;
+use crate::fixtures::entry;
+use crate::{Entry, Standing};
+
+const NIGHT: Demand = Demand { lps: 2_000_000, runs_at_once: None, copies: 2 };
+const TOWN: Demand = Demand { lps: 2000, ..NIGHT };
+
+const fn at_once(limit: u32) -> Demand {
+    Demand { runs_at_once: Some(limit), ..NIGHT }
+}
+
+/// Machines of two cores, and runs that are numbered from 0 in the order of their submission.
+struct Rig {
+    queue: Queue,
+    record: Record,
+    pool: Pool,
+}
+
+impl Rig {
+    fn new(machines: u32, demands: &[Demand]) -> Self {
+        let queued = |(run, &demand)| Entry {
+            history: HistoryId { run: RunId(run), scenario: 0 },
+            demand,
+            ..entry(&manifest(1, 0), Standing::Current)
+        };
+        let record = Record { runs: (0..).zip(demands).map(queued).collect(), ..Record::default() };
+        Self { queue: Queue::default(), record, pool: Pool { machines, cores: 2 * machines } }
+    }
+
+    /// Starts every run that may start, and gives their allotments.
+    fn serve(&mut self) -> Vec<u32> {
+        let queued: Vec<_> = self.record.runs.iter().filter(|it| it.is_queued()).cloned().collect();
+        let start = |entry: Entry| {
+            let allotment = self.queue.offer(entry.run(), entry.demand, &self.record, self.pool)?;
+            self.queue.start(entry.run(), entry.demand, Some(allotment), Vec::new());
+            self.record.enter(Entry { turn: Turn::Started, ..entry });
+            Some(allotment)
+        };
+        queued.into_iter().filter_map(start).collect()
+    }
+
+    fn crowd_out(&mut self, run: u64, other: u64) {
+        self.queue.end(RunId(run));
+        self.queue.hold_back(RunId(run), [RunId(other)].into());
+        self.record.runs[run as usize].turn = Turn::Queued;
+    }
+
+    fn kept_waiting_by(&self, run: u64) -> Vec<u64> {
+        self.queue.kept_waiting_by(RunId(run), &self.record).map(|entry| entry.run().0).collect()
+    }
+
+    fn serve_after(&mut self, ended: u64) -> Vec<u32> {
+        self.queue.end(RunId(ended));
+        self.serve()
+    }
+}
+
+#[test]
+fn a_run_waits_only_for_earlier_ones_of_its_size() {
+    let mut rig = Rig::new(100, &[at_once(1), at_once(1), TOWN, at_once(1), at_once(1)]);
+    assert_eq!(rig.serve(), [ALL_MACHINES; 2]);
+    assert_eq!(rig.queue.turn(RunId(2)), Turn::Started);
+    assert_eq!(rig.serve_after(0).len(), 1);
+    assert_eq!(rig.queue.turn(RunId(1)), Turn::Started);
+    rig.queue.end(RunId(1));
+    let may_start = |rig: &Rig, run| rig.queue.offer(RunId(run), at_once(1), &rig.record, rig.pool).is_some();
+    assert!(may_start(&rig, 3) && !may_start(&rig, 4) && !may_start(&rig, 5));
+    rig.queue.at_end.insert(RunId(3));
+    assert!(may_start(&rig, 4));
+}
+
+#[test]
+fn a_limit_holds_against_earlier_runs_and_later_ones() {
+    let started = |demands: &[Demand]| Rig::new(100, demands).serve().len();
+    assert_eq!(started(&[at_once(1), at_once(5)]), 1);
+    assert_eq!(started(&[at_once(5), at_once(1)]), 1);
+    assert_eq!(started(&[at_once(2), at_once(5), at_once(5)]), 2);
+    assert_eq!(started(&[NIGHT, at_once(2), at_once(2)]), 2);
+}
+
+#[test]
+fn a_lone_run_has_every_machine_and_keeps_the_next_waiting() {
+    let mut rig = Rig::new(100, &[NIGHT]);
+    assert_eq!(rig.serve(), [ALL_MACHINES]);
+    assert_eq!(rig.queue.offer(RunId(1), NIGHT, &rig.record, rig.pool), None);
+}
+
+#[test]
+fn waves_are_about_equal_and_no_run_of_the_last_is_left_without_machines() {
+    assert_eq!(Rig::new(100, &[NIGHT; 11]).serve(), [16, 16, 16, 16, 16, 20]);
+    let mut rig = Rig::new(100, &[NIGHT; 19]);
+    assert_eq!(rig.serve(), [10; 10]);
+    rig.queue.end(RunId(0));
+    let second: Vec<_> = (1..9).flat_map(|run| rig.serve_after(run)).collect();
+    assert_eq!(second, [10; 9]);
+}
+
+#[test]
+fn free_machines_do_not_wait_for_a_run_that_has_far_to_go() {
+    let mut rig = Rig::new(100, &[NIGHT; 11]);
+    rig.serve();
+    assert_eq!(rig.serve_after(0), [16]);
+}
+
+#[test]
+fn an_allotment_is_never_one_machine_nor_too_small_for_the_state() {
+    assert_eq!(Rig::new(3, &[TOWN; 5]).serve(), [ALL_MACHINES]);
+    assert_eq!(Rig::new(5, &[TOWN; 4]).serve(), [2, 3]);
+    assert_eq!(Rig::new(20, &[NIGHT; 10]).serve(), [10, 10]);
+    assert_eq!(Rig::new(0, &[NIGHT; 2]).serve(), [ALL_MACHINES]);
+}
+
+#[test]
+fn a_run_that_newcomers_keep_crowding_out_gets_a_try_alone() {
+    let (large, town) = (RunId(0), Demand { runs_at_once: Some(1), ..TOWN });
+    let mut rig = Rig::new(4, &[NIGHT, town, town, town, town, town]);
+    assert_eq!(rig.serve().len(), 2);
+    let mut started = Vec::new();
+    for other in 1..=3 {
+        rig.queue.end(large);
+        rig.queue.hold_back(large, [RunId(other)].into());
+        rig.record.runs[0].turn = Turn::Queued;
+        rig.record.runs[other as usize].outcome = Outcome::Finished;
+        rig.queue.release(&rig.record);
+        rig.queue.end(RunId(other));
+        started.push(rig.serve().len());
+    }
+    rig.queue.note_checkpoint(large);
+    assert_eq!((started, rig.serve().len()), (vec![2, 2, 1], 1));
+}
+
+#[test]
+fn a_run_that_stands_aside_holds_back_none_that_it_had_crowded_out() {
+    let mut rig = Rig::new(4, &[NIGHT, TOWN]);
+    rig.serve();
+    rig.crowd_out(0, 1);
+    assert_eq!((rig.serve().len(), rig.kept_waiting_by(1)), (0, vec![0]));
+    rig.queue.stand_aside(RunId(1));
+    rig.queue.release(&rig.record);
+    assert_eq!(rig.serve().len(), 1);
+}
+
+#[test]
+fn every_size_waits_behind_a_try_alone() {
+    let mut rig = Rig::new(4, &[NIGHT, TOWN]);
+    rig.serve();
+    rig.queue.end(RunId(1));
+    rig.record.runs[1].turn = Turn::Queued;
+    assert_eq!(rig.kept_waiting_by(0), []);
+    (0..MOST_CROWDINGS).for_each(|_| rig.crowd_out(0, 9));
+    assert_eq!((rig.serve().len(), rig.kept_waiting_by(0)), (1, vec![1]));
+    rig.queue.stand_aside(RunId(0));
+    assert_eq!(rig.serve().len(), 1);
+}
+
+#[test]
+fn a_new_coordinator_starts_nothing_until_it_knows_the_allotments() {
+    let mut rig = Rig::new(100, &[NIGHT]);
+    rig.queue.start(RunId(7), NIGHT, None, Vec::new());
+    assert!(rig.serve().is_empty());
+    assert_eq!(rig.queue.allotment_of(RunId(7), 30, rig.pool), Some(30));
+    rig.queue.start(RunId(7), NIGHT, Some(30), Vec::new());
+    assert_eq!(rig.serve(), [70]);
+}
+
+#[test]
+fn a_lone_run_that_gives_up_its_own_choice_of_machines_has_them_all() {
+    let mut rig = Rig::new(100, &[]);
+    rig.queue.start(RunId(7), at_once(2), Some(2), Vec::new());
+    assert_eq!(rig.queue.allotment_of(RunId(7), 2, rig.pool), Some(ALL_MACHINES));
+}
+
+#[test]
+fn a_run_avoids_its_own_class_above_all_and_stays_with_its_state() {
+    let [a, b, c, d]: [Address; 4] = ["a", "b", "c", "d"].map(Into::into);
+    let (mut town, mut queue) = (manifest(1, 0), Queue::default());
+    town.state =
+        vec![StatePiece { piece: town.scenario.clone(), machine: d.clone(), tiles_by_worker: vec![] }];
+    queue.start(RunId(101), TOWN, Some(1), vec![a.clone()]);
+    queue.start(RunId(102), NIGHT, Some(1), vec![b.clone()]);
+    queue.start(RunId(103), NIGHT, Some(1), vec![b.clone()]);
+    assert_eq!(queue.choose_machines(&town, &[&a, &b, &c, &d], 1), [false, false, false, true]);
+    assert_eq!(queue.choose_machines(&town, &[&a, &b, &c, &d], 3), [false, true, true, true]);
+}

@@ -1,0 +1,195 @@
+//! Chooses the machines of an epoch: those that have taken an inventory in time, and can all reach each other.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Address, EpochId, HistoryId};
+use tidewarp_messages::{Inventory, Message, neighbours, timing};
+
+use super::cuts::Cuts;
+use super::findings::{Machine, Role};
+use super::probe_number;
+use crate::context::{JobContext, JobEvent};
+
+/// How far a job can do without sick machines.
+#[derive(Clone, Copy)]
+pub struct Needs {
+    pub least_members: usize,
+    pub copies: usize,
+    /// Whether to wait for their inventories, because they may hold what no other machine does.
+    pub their_pieces: bool,
+}
+
+pub struct Enrolment {
+    epoch: EpochId,
+    probe_timeout: Duration,
+    began: Duration,
+    /// In the roster's order.
+    candidates: Vec<Candidate>,
+}
+
+struct Candidate {
+    address: Address,
+    incarnation: u64,
+    cores: u32,
+    memory_bytes: u64,
+    inventory: Option<Inventory>,
+    unreachable: Option<BTreeSet<Address>>,
+}
+
+impl Enrolment {
+    pub fn begin(epoch: EpochId, history: HistoryId, context: &mut JobContext) -> Self {
+        let mut candidates = Vec::new();
+        for (address, heartbeat) in context.roster.alive() {
+            context.outbox.send(address, Message::Enrol { epoch, history });
+            let (address, cores, incarnation) = (address.clone(), heartbeat.cores, heartbeat.incarnation);
+            candidates.push(Candidate {
+                address,
+                cores,
+                memory_bytes: heartbeat.memory_bytes,
+                incarnation,
+                inventory: None,
+                unreachable: None,
+            });
+        }
+        let enrolment =
+            Self { epoch, probe_timeout: context.roster.timeout(), began: context.now, candidates };
+        enrolment.probe(context);
+        enrolment
+    }
+
+    /// Asks those that have not yet said so whether they can reach the rest.
+    fn probe(&self, context: &mut JobContext) {
+        let (probe, timeout) = (probe_number(self.epoch, 0), self.probe_timeout);
+        let machines: Vec<_> = self.candidates.iter().map(|candidate| candidate.address.clone()).collect();
+        // One failure is most likely a lost machine. More in a row may come of a cut that no probe has found yet.
+        let doublings = 3 * context.roster.failures.saturating_sub(1);
+        for (position, candidate) in
+            self.candidates.iter().enumerate().filter(|(_, it)| it.unreachable.is_none())
+        {
+            let machines = neighbours(&machines, position, doublings);
+            context.outbox.send(&candidate.address, Message::Probe { probe, timeout, machines });
+        }
+    }
+
+    pub fn take_inventory(&mut self, from: &Address, inventory: Inventory) {
+        if let Some(candidate) = self.candidate(from) {
+            candidate.inventory = Some(inventory);
+        }
+    }
+
+    pub fn take_probe(&mut self, from: &Address, probe: u64, unreachable: &[Address]) {
+        if probe == probe_number(self.epoch, 0)
+            && let Some(candidate) = self.candidate(from)
+        {
+            candidate.unreachable = Some(unreachable.iter().cloned().collect());
+        }
+    }
+
+    /// A healthy machine that cannot be a member of this epoch, if a sick one is being waited for because there are too few others.
+    pub fn stand_in(&self, needs: Needs, context: &JobContext) -> Option<Address> {
+        let roster = context.roster;
+        let is_needed = |it: &Candidate| {
+            roster.ailment_of(&it.address).is_some()
+                && !roster.has_disk_fault(&it.address)
+                && self.roles(needs, context)[&it.address] != Role::Lends
+        };
+        if !context.is_review_due || !self.candidates.iter().any(|it| !it.has_answered() && is_needed(it)) {
+            return None;
+        }
+        // A disk that has refused a write may have room again by now. Heartbeats tell of a new fault a little late.
+        let is_late = context.now > self.began + self.probe_timeout;
+        let is_out_of_date =
+            |it: &Candidate| is_late && it.inventory.as_ref().is_some_and(|it| it.disk_fault.is_some());
+        let is_candidate =
+            |machine| self.candidates.iter().any(|it| it.address == machine && !is_out_of_date(it));
+        let mut fit = roster.alive().into_iter().filter(|(_, heartbeat)| heartbeat.is_fit());
+        fit.find(|&(machine, _)| !is_candidate(machine.clone())).map(|(machine, _)| machine.clone())
+    }
+
+    /// Leaves out machines that do not answer, and gives the rest once they all have.
+    pub fn advance(&mut self, needs: Needs, context: &mut JobContext) -> Option<Vec<Machine>> {
+        let (roster, waited) = (context.roster, context.now - self.began);
+        if !context.is_review_due && !self.candidates.iter().all(Candidate::has_answered) {
+            return None;
+        }
+        let before = self.candidates.len();
+        let roles = self.roles(needs, context);
+        self.candidates.retain(|candidate| {
+            let Candidate { address, incarnation, unreachable, .. } = candidate;
+            let has_joined = unreachable.is_some() && roster.is_in(address, self.epoch);
+            let is_sick = roles[address] == Role::Lends || roster.has_disk_fault(address);
+            let allowance = match (is_sick, has_joined) {
+                (true, _) if !needs.their_pieces => timing::SICK_INVENTORY,
+                (false, true) => timing::INVENTORY,
+                _ => self.probe_timeout + timing::JOINING,
+            };
+            roster.failure_of(address, *incarnation, self.epoch).is_none()
+                && (candidate.has_answered() || waited < allowance)
+        });
+        if self.candidates.len() < before {
+            // The others must not wait out a timeout for a machine that has just been given up.
+            self.probe(context);
+        }
+        if !self.candidates.iter().all(Candidate::has_answered) {
+            return None;
+        }
+        for position in self.ill_connected(needs, context.outbox.address()).into_iter().rev() {
+            self.candidates.remove(position);
+        }
+        if self.candidates.len() < roster.alive().len() {
+            context.events.push(JobEvent::LeftOutMachine);
+        }
+        let roles = self.roles(needs, context);
+        let machine = |Candidate { address, incarnation, cores, memory_bytes, inventory, .. }| {
+            Some(Machine {
+                role: roles[&address],
+                address,
+                incarnation,
+                cores,
+                memory_bytes,
+                inventory: inventory?,
+            })
+        };
+        self.candidates.drain(..).map(machine).collect()
+    }
+
+    fn roles(&self, needs: Needs, context: &JobContext) -> BTreeMap<Address, Role> {
+        let can_write = |it: &&Candidate| it.inventory.as_ref().is_none_or(|it| it.disk_fault.is_none());
+        let usable: Vec<_> = self.candidates.iter().filter(can_write).map(|it| it.address.clone()).collect();
+        let sick = context.unwanted(usable.iter(), needs.least_members);
+        let working: Vec<_> =
+            (0..usable.len()).filter(|at| !sick.contains(at)).map(|at| usable[at].clone()).collect();
+        let keepers =
+            sick.iter().map(|&at| &usable[at]).filter(|it| context.adds_a_zone(it, &working, needs.copies));
+        let mut roles: BTreeMap<_, _> =
+            self.candidates.iter().map(|it| (it.address.clone(), Role::Lends)).collect();
+        roles.extend(keepers.map(|keeper| (keeper.clone(), Role::Keeps)));
+        roles.extend(working.into_iter().map(|machine| (machine, Role::Works)));
+        roles
+    }
+
+    fn candidate(&mut self, address: &Address) -> Option<&mut Candidate> {
+        self.candidates.iter_mut().find(|candidate| candidate.address == *address)
+    }
+
+    /// The positions of the machines to leave out, so that the rest can all reach each other.
+    fn ill_connected(&self, needs: Needs, coordinator: &Address) -> BTreeSet<usize> {
+        let positions: BTreeMap<_, _> =
+            self.candidates.iter().enumerate().map(|(at, it)| (&it.address, at)).collect();
+        let mut cuts = Cuts::default();
+        for (one, candidate) in self.candidates.iter().enumerate() {
+            let others = candidate.unreachable.iter().flatten().filter_map(|other| positions.get(other));
+            others.for_each(|&other| cuts.add(one, other));
+        }
+        let holdings =
+            self.candidates.iter().map(|it| it.inventory.as_ref().map_or(&[][..], |it| &it.pieces));
+        cuts.to_leave_out(&Vec::from_iter(holdings), positions.get(coordinator).copied(), needs, self.epoch)
+    }
+}
+
+impl Candidate {
+    fn has_answered(&self) -> bool {
+        self.inventory.is_some() && self.unreachable.is_some()
+    }
+}

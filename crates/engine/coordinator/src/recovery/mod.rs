@@ -1,0 +1,207 @@
+//! The start of an epoch: which machines can all reach each other, what they hold, and the checkpoint to start from.
+
+mod base;
+mod cuts;
+mod enrolment;
+mod findings;
+mod model;
+mod plan;
+mod rescue;
+mod workers;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+pub use base::{Base, Goal};
+use enrolment::Enrolment;
+pub use enrolment::Needs;
+pub use findings::Findings;
+pub use model::Model;
+#[cfg(test)]
+pub use plan::Start;
+pub use plan::{EpochPlan, Launch, plan_epoch};
+use rescue::Rescue;
+use tidewarp_checkpoint::{Address, CheckpointId, EpochId, HistoryId, StopReason};
+use tidewarp_messages::{ToAgent, ToCoordinator, timing};
+use tidewarp_model::hash::mix;
+
+use super::context::{EpochEnd, JobContext, JobEvent};
+use super::roster::Roster;
+use crate::HeldScenario;
+
+pub struct Recovery {
+    pub epoch: EpochId,
+    history: HistoryId,
+    needs: Needs,
+    step: Step,
+    /// Once it has found that pieces are missing.
+    rescue: Option<Rescue>,
+}
+
+enum Step {
+    /// Waiting for the register to hold the epoch, which fences off every earlier coordinator.
+    Claiming,
+    Enrolling(Enrolment),
+    /// Fetching one copy of each manifest that the machines hold.
+    Fetching {
+        findings: Box<Findings>,
+        awaited: BTreeSet<CheckpointId>,
+        deadline: Duration,
+    },
+    /// A request may have been lost.
+    Failed(String),
+}
+
+impl Recovery {
+    pub fn begin(history: HistoryId, needs: Needs, context: &mut JobContext) -> Self {
+        let number = context.record.epoch.max(context.roster.highest_epoch()).number.saturating_add(1);
+        let epoch = EpochId { number, lineage: context.record.lineage() };
+        context.events.push(JobEvent::Claim(epoch));
+        Self { epoch, history, needs, step: Step::Claiming, rescue: None }
+    }
+
+    pub fn receive(&mut self, from: &Address, body: ToCoordinator) {
+        match (body, &mut self.step) {
+            (ToCoordinator::Inventory(inventory), Step::Enrolling(enrolment)) => {
+                enrolment.take_inventory(from, inventory)
+            }
+            (ToCoordinator::Manifest(manifest), Step::Fetching { findings, awaited, .. }) => {
+                let is_awaited = manifest.history() == self.history && awaited.remove(&manifest.id);
+                findings.manifests.extend(is_awaited.then_some(manifest));
+            }
+            (ToCoordinator::Scenario(piece, bytes), Step::Fetching { findings, .. })
+                if findings.holders.contains_key(&piece) =>
+            {
+                findings.scenario = Some(HeldScenario::Saved(piece, bytes))
+            }
+            (ToCoordinator::Kept(piece), _) => {
+                self.rescue.iter_mut().for_each(|it| it.note_copy(piece, from))
+            }
+            _ => {}
+        }
+    }
+
+    pub fn take_probe(&mut self, from: &Address, probe: u64, unreachable: &[Address]) {
+        if let Step::Enrolling(enrolment) = &mut self.step {
+            enrolment.take_probe(from, probe, unreachable);
+        }
+    }
+
+    pub fn link_broke(&mut self, peer: &Address, reason: String) {
+        if let Step::Fetching { findings, .. } = &self.step
+            && self.rescue.is_none()
+            && findings.machines.iter().any(|machine| machine.address == *peer)
+        {
+            self.step = Step::Failed(reason);
+        }
+    }
+
+    pub fn findings(&self) -> Option<&Findings> {
+        if let Step::Fetching { findings, .. } = &self.step { Some(findings) } else { None }
+    }
+
+    /// How many of the machines that are alive are not among those that it has found.
+    pub fn left_out(&self, roster: &Roster) -> usize {
+        let Some(findings) = self.findings() else { return 0 };
+        // An inventory that told of a disk fault is out of date once the machine's heartbeats no longer do.
+        let current = findings
+            .machines
+            .iter()
+            .filter(|it| it.inventory.disk_fault.is_none() || roster.has_disk_fault(&it.address));
+        let enrolled: BTreeSet<_> = current.map(|machine| &machine.address).collect();
+        roster.alive().iter().filter(|(machine, _)| !enrolled.contains(machine)).count()
+    }
+
+    /// Gives what it has found, once that is everything, and again at each call.
+    pub fn advance(&mut self, context: &mut JobContext) -> Result<Option<&Findings>, EpochEnd> {
+        if let Some(rescue) = &self.rescue {
+            return rescue.check(context).map(|()| None);
+        }
+        if matches!(self.step, Step::Claiming) && context.recorded.epoch >= self.epoch {
+            self.step = Step::Enrolling(Enrolment::begin(self.epoch, self.history, context));
+        }
+        if let Step::Enrolling(enrolment) = &self.step
+            && let Some(machine) = enrolment.stand_in(self.needs, context)
+        {
+            return Err(EpochEnd::Join(machine));
+        }
+        if let Step::Enrolling(enrolment) = &mut self.step
+            && let Some(machines) = enrolment.advance(self.needs, context)
+        {
+            let findings = Box::new(Findings::new(self.epoch, self.history, self.needs, machines));
+            let sources = findings.manifest_sources();
+            for (&id, holder) in &sources {
+                context.outbox.tell(holder, self.epoch, ToAgent::SendManifest(id));
+            }
+            let awaited = sources.into_keys().collect();
+            self.step = Step::Fetching { findings, awaited, deadline: context.now + timing::FETCH };
+        }
+        let (findings, awaited, deadline) = match &self.step {
+            Step::Fetching { findings, awaited, deadline } => (findings, awaited, deadline),
+            Step::Failed(reason) => return Err(EpochEnd::Failure(reason.clone())),
+            Step::Claiming | Step::Enrolling(_) => return Ok(None),
+        };
+        if let Some(failure) = findings.failure(context.roster) {
+            return Err(EpochEnd::Failure(failure));
+        }
+        if !awaited.is_empty() && context.now > *deadline {
+            return Err(EpochEnd::Failure("the last checkpoint could not be fetched".into()));
+        }
+        Ok(awaited.is_empty().then_some(findings))
+    }
+
+    /// Ends the epoch. If it is to wait for pieces that even the sick machines lack, or for another build, it first makes copies.
+    pub fn end(&mut self, end: EpochEnd, context: &mut JobContext) -> Result<(), EpochEnd> {
+        if let (
+            EpochEnd::Shortage(StopReason::MissingPieces { .. } | StopReason::OtherBuild),
+            Step::Fetching { findings, .. },
+        ) = (&end, &self.step)
+            && self.needs.their_pieces
+        {
+            self.rescue = Rescue::begin(findings, end.clone(), context);
+        }
+        self.rescue.as_ref().map_or(Err(end), |rescue| rescue.check(context))
+    }
+}
+
+/// No two probes share a number, whichever coordinator sends them.
+pub fn probe_number(epoch: EpochId, count: u64) -> u64 {
+    mix(u64::from(epoch.lineage.0) << 32 | u64::from(epoch.number)).wrapping_add(count)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_fixtures::{HISTORY, config, epoch, heartbeat};
+    use tidewarp_messages::{DiskFault, Inventory};
+
+    use super::findings::{Machine, Role};
+    use super::*;
+
+    #[test]
+    fn an_inventory_of_a_disk_that_has_room_again_is_out_of_date() {
+        let full = Some(DiskFault::Refused("full".into()));
+        let left_out = |disk_fault| {
+            let mut roster = Roster::new(Duration::ZERO, &config(), None);
+            roster.hear(
+                Duration::ZERO,
+                &"a".into(),
+                tidewarp_messages::AgentHeartbeat { disk_fault, ..heartbeat() },
+                None,
+            );
+            let inventory = Inventory { disk_fault: full.clone(), ..Inventory::default() };
+            let machine = Machine {
+                address: "a".into(),
+                incarnation: 1,
+                cores: 1,
+                memory_bytes: 0,
+                inventory,
+                role: Role::Lends,
+            };
+            let needs = Needs { least_members: 2, copies: 2, their_pieces: false };
+            let findings = Findings::new(epoch(1), HISTORY, needs, vec![machine]).into();
+            let step = Step::Fetching { findings, awaited: BTreeSet::new(), deadline: Duration::ZERO };
+            Recovery { epoch: epoch(1), history: HISTORY, needs, step, rescue: None }.left_out(&roster)
+        };
+        assert_eq!([full.clone(), None].map(left_out), [0, 1]);
+    }
+}

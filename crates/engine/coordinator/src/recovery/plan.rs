@@ -1,0 +1,317 @@
+//! From what was found to what an epoch starts with: its opening manifest, and its members' work.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidewarp_checkpoint::{
+    Address, Cancels, CheckpointId, EpochId, Lineage, Manifest, ManifestSummary, Outcome, Parcel, PieceId,
+    Settings, Statistics, StopReason,
+};
+use tidewarp_messages::{DiskFault, Source, Tree, Work};
+use tidewarp_model::{TileGeometry, WorkerId};
+
+use super::base::Base;
+use super::findings::{Findings, Machine};
+use super::workers::{check_fit, workers_per_machine};
+use crate::context::{EpochEnd, JobContext, JobEvent};
+use crate::model_info::{HeldScenario, ModelInfo};
+use crate::{Record, Standing, Turn};
+
+/// A worker's timeout grows to at most this many times the setting.
+const GREATEST_TIMEOUT_FACTOR: u32 = 9;
+/// A run's index of the rows in a checkpoint may take one part in this many of the coordinator's memory.
+const INDEXES_IN_THE_BUDGET: u64 = 8;
+/// Its span as it comes in, and its places in the index while that is sorted.
+const BYTES_FOR_A_BUNDLE: u64 = 256;
+
+/// The first few that took a run are enough to lead to the rest.
+const MOST_RECORDS_NOTED: usize = 16;
+
+/// What it takes to start workers.
+pub struct Launch {
+    /// A run that is queued is only saved.
+    pub turn: Turn,
+    /// The most machines that the queue lets it have workers on.
+    pub allotment: u32,
+    pub scenario: Option<HeldScenario>,
+    pub info: ModelInfo,
+    pub settings: Settings,
+    pub follows_failure: bool,
+    /// A silence may be that of a slow model, so each failure in a row that could have been one allows longer.
+    pub slow_failures: u32,
+}
+
+pub struct EpochPlan {
+    pub manifest: Manifest,
+    pub standing: Standing,
+    pub ahead: Option<Arc<Manifest>>,
+    pub tree: Tree,
+    /// By rank.
+    pub incarnations: Vec<u64>,
+    /// The members of lower rank than this may have workers, and the rest only keep copies.
+    pub working: usize,
+    pub least_members: usize,
+    pub holders: BTreeMap<PieceId, Vec<Address>>,
+    /// The scenario, if the run begins at its start and nobody holds that yet.
+    pub scenario_piece: Option<Parcel>,
+    /// `None` if the run is over, stopped or queued, and its pieces are only to be repaired.
+    pub start: Option<Start>,
+}
+
+impl EpochPlan {
+    pub fn started(&self) -> Option<JobEvent> {
+        let machines = self.tree.members.iter().zip(&self.start.as_ref()?.work.workers_per_machine);
+        let machines: Vec<_> =
+            machines.filter(|&(_, &workers)| workers > 0).map(|(machine, _)| machine.clone()).collect();
+        let demand = self.manifest.summary().demand;
+        let allotment = demand.runs_at_once.map_or(self.manifest.machines_planned, |_| machines.len() as u32);
+        Some(JobEvent::Started { demand, allotment, machines })
+    }
+}
+
+pub struct Start {
+    pub work: Work,
+    pub geometry: TileGeometry,
+    pub follows_failure: bool,
+}
+
+pub fn plan_epoch(
+    findings: &Findings,
+    base: Base,
+    launch: Option<Launch>,
+    resumed_with: Option<&Settings>,
+    context: &JobContext,
+) -> Result<EpochPlan, EpochEnd> {
+    let members: Vec<&Machine> = findings.members().collect();
+    let working = findings.working();
+    let (mut manifest, scenario_piece) = match (&base.manifest, &launch) {
+        (Some(manifest), Some(launch)) if manifest.spec != launch.info.spec => {
+            // Another build may lay the model out otherwise, which matters only once something has been computed.
+            if manifest.gvt > manifest.spec.start {
+                return Err(EpochEnd::Failure("the checkpoint does not fit the model".into()));
+            }
+            first_manifest(findings, launch, Some(manifest))
+        }
+        (Some(manifest), _) => {
+            let build = if manifest.state.is_empty() { context.roster.build } else { manifest.build };
+            (Manifest { restated_from: manifest.cut_under(), build, ..Manifest::clone(manifest) }, None)
+        }
+        (None, Some(launch)) => first_manifest(findings, launch, base.ahead.as_deref()),
+        (None, None) => unreachable!("only a run that has work begins at its start"),
+    };
+    manifest.id = CheckpointId { epoch: findings.epoch, sequence: 0 };
+    if manifest.submitted_in == findings.epoch {
+        manifest.submitted_at_ms = (context.roster.clock_origin + context.now).as_millis() as u64;
+    }
+    let known = context.record.runs.iter().flat_map(|entry| context.roster.manifests(entry.run()));
+    manifest.saved_under = records_since_submission(&manifest, &findings.manifests, known);
+    (manifest.outcome, manifest.cancellation, manifest.cancels) =
+        (base.outcome, base.cancellation, base.cancels);
+    manifest.is_catching_up = base.standing == Standing::CatchingUp && !manifest.is_final();
+    manifest.decided_in = date_of_decision(&manifest, base.is_resumed, findings, context.record);
+    if let Some(launch) = &launch {
+        let (old, new) = (&manifest.settings, &launch.settings);
+        if (old.workers, old.machines) != (new.workers, new.machines) {
+            manifest.machines_planned = 0;
+        }
+        if new.most_runs_at_once().is_none() {
+            manifest.machines_planned = if launch.turn == Turn::Started { launch.allotment } else { 0 };
+        } else if manifest.machines_planned == 0 && launch.turn == Turn::Started {
+            manifest.machines_planned = new.machines.unwrap_or(u32::MAX).min(working as u32);
+        }
+        (manifest.settings, manifest.build) = (launch.settings.clone(), context.roster.build);
+        (manifest.model_version, manifest.state_version) =
+            (launch.info.model_version, launch.info.state_version);
+    } else if let Some(settings) =
+        resumed_with.cloned().or_else(|| findings.settings(context.record.entry(manifest.run())))
+    {
+        match manifest.outcome {
+            Outcome::Running => manifest.settings = settings,
+            Outcome::Stopped { .. } | Outcome::Finished => manifest.settings.copies = settings.copies,
+        }
+    }
+    let (present, copies) = (members.len() as u32, manifest.settings.copies);
+    if present < copies {
+        let absent = context.roster.absent();
+        // Deleting runs would not help a disk that hangs.
+        let faults = findings.machines.iter().map(|it| &it.inventory.disk_fault);
+        let full = faults.filter(|fault| matches!(fault, Some(DiskFault::Refused(_)))).count();
+        return Err(EpochEnd::Shortage(if present as usize + full >= copies as usize {
+            StopReason::DisksFull { present, copies, absent }
+        } else {
+            StopReason::TooFewMachines { present, copies, absent }
+        }));
+    }
+    let start = launch.map(|launch| {
+        let workers = workers_per_machine(&manifest, &members, working, launch.allotment, context.queue);
+        (launch, workers)
+    });
+    if let Some((launch, workers)) = &start {
+        check_fit(launch, &members, workers)
+            .map_err(|reason| EpochEnd::no_room(reason, working, context.roster))?;
+    }
+    let start = start.filter(|(launch, _)| launch.turn == Turn::Started);
+    Ok(EpochPlan {
+        start: start.map(|(launch, workers)| {
+            share_out(launch, &manifest, &members, workers, &findings.holders, context.budget_bytes)
+        }),
+        manifest,
+        standing: base.standing,
+        ahead: base.ahead,
+        tree: findings.tree(copies, context.roster),
+        incarnations: members.iter().map(|member| member.incarnation).collect(),
+        working,
+        least_members: findings.needs.least_members.max(copies as usize),
+        holders: findings.holders.clone(),
+        scenario_piece,
+    })
+}
+
+/// If the run's own record is back, as from a backup, those that it had been saved under meanwhile are no longer later.
+/// Where there are too many, those that took any of the `known` runs are kept first.
+fn records_since_submission<'a>(
+    manifest: &Manifest,
+    found: &[Arc<Manifest>],
+    known: impl Iterator<Item = &'a ManifestSummary>,
+) -> Vec<Lineage> {
+    let mut records = Vec::new();
+    let is_own = manifest.submitted_in.lineage == manifest.id.epoch.lineage;
+    let found = found.iter().filter(|it| !is_own && it.submitted_in == manifest.submitted_in);
+    for record in found.flat_map(|it| Vec::from_iter(it.summary().later_records())) {
+        if !records.contains(&record) {
+            records.push(record);
+        }
+    }
+    if records.len() > MOST_RECORDS_NOTED {
+        let with_runs = BTreeSet::from_iter(known.map(|it| it.submitted_in.lineage));
+        records.sort_by_key(|record| !with_runs.contains(record));
+        records.truncate(MOST_RECORDS_NOTED);
+    }
+    records
+}
+
+/// A decision made under this record is dated afresh, so that it outranks any from before that the machines know of. A
+/// submission that nothing has followed keeps its date, so that any stop outranks it, even under a record with lower numbers.
+fn date_of_decision(manifest: &Manifest, is_resumed: bool, findings: &Findings, record: &Record) -> EpochId {
+    let is_only_submitted = manifest.decision() == Outcome::Running
+        && findings.manifests.iter().all(|other| other.decided_in == manifest.submitted_in);
+    match record.entry(manifest.run()).map(|entry| entry.decided_in) {
+        None if is_only_submitted => manifest.submitted_in,
+        Some(_) if is_resumed => findings.epoch,
+        Some(epoch) if is_only_submitted && epoch == manifest.submitted_in => epoch,
+        Some(epoch) if epoch.lineage != findings.epoch.lineage => epoch,
+        _ => findings.epoch,
+    }
+}
+
+/// The manifest of the model's start, and the scenario's bytes unless they are on the disks already.
+fn first_manifest(
+    findings: &Findings,
+    launch: &Launch,
+    earlier: Option<&Manifest>,
+) -> (Manifest, Option<Parcel>) {
+    let spec = &launch.info.spec;
+    let (scenario, bytes) =
+        launch.scenario.as_ref().expect("it is fetched for this").to_piece(findings.history);
+    let manifest = Manifest {
+        id: CheckpointId::default(),
+        submitted_in: earlier.map_or(findings.epoch, |earlier| earlier.submitted_in),
+        submitted_at_ms: earlier.map_or(0, |earlier| earlier.submitted_at_ms),
+        saved_under: Vec::new(),
+        restated_from: None,
+        model_version: launch.info.model_version,
+        state_version: None,
+        build: 0,
+        scenario: scenario.into(),
+        spec: spec.clone(),
+        settings: Settings::default(),
+        machines_planned: 0,
+        outcome: Outcome::Running,
+        decided_in: findings.epoch,
+        gvt: spec.start,
+        is_catching_up: false,
+        cancellation: None,
+        cancels: Cancels::default(),
+        state: Vec::new(),
+        parts: vec![Vec::new(); spec.tables.len()],
+        tails: vec![None; spec.tables.len()],
+        events_committed: 0,
+        event_digest: 0,
+        totals: Vec::new(),
+        statistics: earlier.map_or_else(Statistics::default, |earlier| earlier.statistics.clone()),
+    };
+    (manifest, (!findings.holders.contains_key(&scenario)).then_some(bytes))
+}
+
+fn share_out(
+    launch: Launch,
+    manifest: &Manifest,
+    members: &[&Machine],
+    workers_per_machine: Vec<u32>,
+    holders: &BTreeMap<PieceId, Vec<Address>>,
+    budget_bytes: u64,
+) -> Start {
+    let Launch {
+        info: ModelInfo { map: geometry, .. }, mut settings, follows_failure, slow_failures, ..
+    } = launch;
+    let mut previous: Vec<Option<WorkerId>> = vec![None; geometry.tiles()];
+    let mut sources = Vec::new();
+    for state in &manifest.state {
+        let rank = members.iter().position(|member| member.address == state.machine);
+        if let Some(rank) =
+            rank.filter(|&rank| workers_per_machine[rank] as usize == state.tiles_by_worker.len())
+        {
+            let first: WorkerId = workers_per_machine[..rank].iter().sum();
+            for (worker, tiles) in (first..).zip(&state.tiles_by_worker) {
+                tiles.iter().for_each(|&tile| previous[tile as usize] = Some(worker));
+            }
+        }
+        let piece = state.piece.id;
+        sources.push(Source {
+            piece,
+            holders: holders[&piece].clone(),
+            tiles: state.tiles_by_worker.concat(),
+        });
+    }
+    let owners = if previous.iter().any(Option::is_some) {
+        tidewarp_balance::inherit(&geometry, &workers_per_machine, &settings, &previous)
+    } else {
+        tidewarp_balance::place(&geometry, &workers_per_machine, &settings)
+    };
+    let workers = workers_per_machine.iter().sum::<u32>().max(1);
+    let most_bundles =
+        (budget_bytes / INDEXES_IN_THE_BUDGET / BYTES_FOR_A_BUNDLE / u64::from(workers)) as usize;
+    settings.worker_timeout *= (1 + slow_failures).min(GREATEST_TIMEOUT_FACTOR);
+    let work = Work {
+        scenario: manifest.scenario.id,
+        model_version: manifest.model_version,
+        settings,
+        gvt: manifest.gvt,
+        workers_per_machine,
+        owners,
+        sources,
+        is_wary: slow_failures > 1,
+        most_bundles,
+    };
+    Start { work, geometry, follows_failure }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_fixtures::manifest;
+
+    use super::*;
+
+    #[test]
+    fn the_record_that_took_the_next_run_is_noted_however_many_came_before_and_after() {
+        let epoch = |record| EpochId { number: 1, lineage: Lineage(record) };
+        let next = Manifest { submitted_in: epoch(130), ..manifest(1, 0) }.summary();
+        let mut last = manifest(1, 0);
+        for record in 100..160 {
+            let found = [last.clone().into()];
+            last.id.epoch = epoch(record);
+            last.saved_under = records_since_submission(&last, &found, [&next].into_iter());
+        }
+        assert!(last.saved_under.contains(&Lineage(130)) && last.saved_under.len() == MOST_RECORDS_NOTED);
+    }
+}

@@ -1,0 +1,284 @@
+//! The rounds of an epoch, and all that rides on them: GVT, the pace, measurements and moves.
+
+use std::time::Duration;
+
+use tidewarp_balance::Move;
+use tidewarp_checkpoint::{EpochId, Pacing, Settings};
+use tidewarp_messages::validation::{Verdict, require};
+use tidewarp_messages::{Measurement, Poll, Report, Tally, Work};
+use tidewarp_model::hash::mix;
+use tidewarp_model::{ModelSpec, TileGeometry, Time, WorkerId};
+
+use super::context::{EpochEnd, JobContext};
+use super::gvt::Gvt;
+use super::moving::Moving;
+use super::pace::PaceController;
+use super::planning::{Plan, PlanRequest, Planner, Planning};
+use crate::Effect;
+
+/// A round wakes every worker and costs every machine some packets, so the more there are, the less often it comes.
+const LEAST_INTERVAL: Duration = Duration::from_millis(3);
+const INTERVAL_PER_WORKER: Duration = Duration::from_micros(10);
+const INTERVAL_PER_MACHINE: Duration = Duration::from_micros(360);
+const GREATEST_INTERVAL: Duration = Duration::from_millis(40);
+/// Rounds come this many times as often while workers are waiting for them.
+const HURRY: u32 = 8;
+/// A tile's report takes about 20 bytes and a worker's 60, so the coordinator is sent at most about 10 MB a second.
+const MEASURE_INTERVAL: Duration = Duration::from_millis(150);
+const MEASURE_INTERVAL_PER_TILE: Duration = Duration::from_micros(2);
+const MEASURE_INTERVAL_PER_WORKER: Duration = Duration::from_micros(30);
+/// If more of the tiles than this are to move, it pays to let their history go first.
+const SHARE_WORTH_DRAINING: f64 = 0.03;
+
+pub struct Rounds {
+    round: u64,
+    tally: Option<Tally>,
+    polled_at: Duration,
+    /// `None` while a round is under way, and after the closing one.
+    next_poll: Option<Duration>,
+    gvt: Gvt,
+    end: Time,
+    is_closed: bool,
+    /// Rounds since GVT last advanced.
+    still_rounds: u32,
+    pace: PaceController,
+    wants_cut: bool,
+    is_tick_clear: bool,
+    is_everyone_home: bool,
+    settings: Settings,
+    machines: usize,
+    workers: u32,
+    owners: Vec<WorkerId>,
+    planning: Planning,
+    moving: Moving,
+    /// The greatest horizon of any worker, as of the last round.
+    furthest: Time,
+    measured_at: Duration,
+    churned_at: Duration,
+}
+
+impl Rounds {
+    pub fn new(now: Duration, spec: &ModelSpec, work: &Work, map: TileGeometry, machines: usize) -> Self {
+        let (settings, workers) = (&work.settings, work.workers_per_machine.iter().sum());
+        Self {
+            round: 0,
+            tally: None,
+            polled_at: now,
+            next_poll: Some(now),
+            gvt: Gvt::new(work.gvt),
+            end: spec.end,
+            is_closed: false,
+            still_rounds: 0,
+            pace: PaceController::new(now, spec, settings, &work.workers_per_machine),
+            wants_cut: false,
+            is_tick_clear: false,
+            is_everyone_home: true,
+            settings: settings.clone(),
+            machines,
+            workers,
+            owners: work.owners.clone(),
+            planning: Planning::Idle(Planner::Unbuilt {
+                map,
+                workers_per_machine: work.workers_per_machine.clone(),
+                settings: Box::new(settings.clone()),
+            }),
+            moving: Moving::Idle,
+            furthest: work.gvt,
+            measured_at: now,
+            churned_at: now,
+        }
+    }
+
+    /// Once nothing is left before the end, this is `end + 1`, the time of the closing cut.
+    pub fn gvt(&self) -> Time {
+        if self.gvt.time >= self.end { self.end + 1 } else { self.gvt.time }
+    }
+
+    pub fn next_poll(&self) -> Option<Duration> {
+        self.next_poll
+    }
+
+    pub fn wants_cut(&self) -> bool {
+        self.wants_cut
+    }
+
+    /// Whether no tile is in transit. A cut is made only then, so that each tile is cut once, by its owner.
+    pub fn is_everyone_home(&self) -> bool {
+        self.is_everyone_home
+    }
+
+    /// Since when a report or a frame has been awaited.
+    pub fn waiting_since(&self) -> Option<Duration> {
+        let poll = self.tally.as_ref().map(|_| self.polled_at);
+        poll.into_iter().chain(self.gvt.awaited_since().filter(|_| !self.is_closed)).min()
+    }
+
+    pub fn poll(
+        &mut self,
+        now: Duration,
+        gvt: Time,
+        cut: Option<u32>,
+        may_move: bool,
+        children: usize,
+    ) -> Poll {
+        self.round += 1;
+        // Workers may retreat to the GVT that they are told, so a later one that was held back no longer stands.
+        self.gvt.time = self.gvt.time.min(gvt);
+        self.is_closed = cut.is_some() && gvt > self.end;
+        (self.tally, self.polled_at, self.next_poll) = (Some(Tally::new(self.round, children)), now, None);
+        let interval = MEASURE_INTERVAL.max(
+            MEASURE_INTERVAL_PER_TILE * self.owners.len() as u32 + MEASURE_INTERVAL_PER_WORKER * self.workers,
+        );
+        // An event that is forwarded after a tile holds GVT back. If the tile kept moving, it would never arrive.
+        let may_move = may_move && self.still_rounds < 2;
+        let pace = self.pace.pace();
+        let moves = if may_move && gvt <= self.end { self.moving.take_if_due(gvt) } else { Vec::new() };
+        let is_settled = self.moving.is_idle()
+            && moves.is_empty()
+            && self.is_everyone_home
+            && matches!(self.planning, Planning::Idle(_));
+        let measure = self.is_closed || (is_settled && now >= self.measured_at + interval);
+        if measure {
+            self.measured_at = now;
+        }
+        moves.iter().for_each(|shift| self.owners[shift.tile as usize] = shift.to);
+        let (pace, was_tick_clear) = (self.moving.hold(gvt, pace), self.is_tick_clear);
+        Poll { round: self.round, gvt, cut, moves, measure, was_tick_clear, pace, sent_us: 0 }
+    }
+
+    pub fn take_report(&mut self, report: Report) {
+        if let Some(tally) = &mut self.tally {
+            tally.add(report);
+        }
+    }
+
+    pub fn take_plan(&mut self, plan: Plan) {
+        self.planning = Planning::Done(plan);
+    }
+
+    /// Ends the round, if everyone has reported.
+    pub fn conclude(&mut self, epoch: EpochId, context: &mut JobContext) -> Result<(), EpochEnd> {
+        self.adopt_plan(context)?;
+        let Some(mut report) = Tally::take_if_complete(&mut self.tally) else { return Ok(()) };
+        report.measurements.sort_unstable_by_key(|measurement| measurement.load.worker);
+        self.check(&report.measurements).map_err(|rule| EpochEnd::Failure(rule.into()))?;
+        let (before, pace) = (self.gvt(), self.pace.pace());
+        self.gvt.advance(context.now, &report);
+        let span = self.gvt() - before;
+        self.still_rounds = if span == 0 { self.still_rounds + 1 } else { 0 };
+        self.pace.observe(context.now, report.counters, span, report.furthest.saturating_sub(before));
+        (self.wants_cut, self.is_tick_clear) = (report.wants_cut, report.is_tick_clear);
+        self.is_everyone_home = report.tiles_at_home as usize == self.owners.len();
+        if self.is_everyone_home {
+            self.moving.note_everyone_home();
+        }
+        self.furthest = report.furthest;
+        context.telemetry.note_round(context.now - self.polled_at, self.gvt(), pace.step, report.counters);
+
+        let interval = (LEAST_INTERVAL + INTERVAL_PER_WORKER * self.workers)
+            .max(INTERVAL_PER_MACHINE * self.machines as u32)
+            .min(GREATEST_INTERVAL);
+        let is_awaited =
+            (!report.busy && self.still_rounds < 4) || span / pace.step > (pace.window / 4).into();
+        self.next_poll =
+            (!self.is_closed).then(|| self.polled_at + interval / if is_awaited { HURRY } else { 1 });
+
+        if !report.measurements.is_empty() {
+            context.telemetry.note_measurements(context.now, &report.measurements, &self.owners);
+            self.ask_for_plan(report.measurements, epoch, context);
+        }
+        if self.settings.churn > 0.0 && context.now >= self.churned_at + self.settings.churn_interval {
+            self.churned_at = context.now;
+            self.churn();
+        }
+        Ok(())
+    }
+
+    fn check(&self, measurements: &[Measurement]) -> Verdict {
+        let loads = || measurements.iter().map(|measurement| &measurement.load);
+        let is_complete = loads().map(|load| load.worker).eq(0..self.workers);
+        require(measurements.is_empty() || is_complete, "a report has not one measurement from each worker")?;
+        let mut tiles = loads().flat_map(|load| &load.tiles);
+        require(
+            tiles.all(|load| (load.tile as usize) < self.owners.len()),
+            "a report has a tile that the model has not",
+        )
+    }
+
+    fn ask_for_plan(&mut self, measurements: Vec<Measurement>, epoch: EpochId, context: &mut JobContext) {
+        match std::mem::replace(&mut self.planning, Planning::Busy) {
+            Planning::Idle(planner) if !self.is_closed => {
+                let loads = measurements.into_iter().map(|measurement| measurement.load).collect();
+                let left = self.end.saturating_sub(self.gvt());
+                let request = PlanRequest { planner, owners: self.owners.clone(), loads, left };
+                context.outbox.push(Effect::Plan(epoch, request));
+            }
+            planning => self.planning = planning,
+        }
+    }
+
+    fn adopt_plan(&mut self, context: &JobContext) -> Result<(), EpochEnd> {
+        let moves;
+        (self.planning, moves) = match std::mem::replace(&mut self.planning, Planning::Busy) {
+            Planning::Done(Plan { planner, moves }) => (Planning::Idle(planner), Some(moves)),
+            planning => (planning, None),
+        };
+        match moves.filter(|_| !self.is_closed) {
+            None => {}
+            // Moves that are waiting now are churn, which takes the place of a rebalance.
+            Some(Ok(moves)) if moves.is_empty() || !self.moving.is_idle() => {}
+            Some(Ok(moves)) if self.is_worth_draining(&moves) => {
+                self.moving = Moving::Draining { moves, until: self.furthest }
+            }
+            Some(Ok(moves)) => self.moving = Moving::Due(moves),
+            Some(Err(why)) => return Err(EpochEnd::no_room(why.to_string(), self.machines, context.roster)),
+        }
+        Ok(())
+    }
+
+    fn is_worth_draining(&self, moves: &[Move]) -> bool {
+        let share = moves.len() as f64 / self.owners.len() as f64;
+        share > SHARE_WORTH_DRAINING && self.settings.pacing != Pacing::Off
+    }
+
+    /// Moves a run of tiles, chosen at random, each to a worker some way along from its owner.
+    fn churn(&mut self) {
+        let (tiles, draw) = (self.owners.len() as u64, mix(self.round ^ self.churned_at.as_nanos() as u64));
+        let shift = 1 + (draw >> 32) as u32 % (self.workers - 1).max(1);
+        let chosen = (0..(tiles as f64 * self.settings.churn).ceil() as u64)
+            .map(|offset| (draw % tiles + offset) % tiles);
+        let to = |tile: u64| (self.owners[tile as usize] + shift) % self.workers;
+        self.moving = Moving::Due(chosen.map(|tile| Move { tile: tile as u32, to: to(tile) }).collect());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_fixtures::manifest;
+
+    use super::*;
+
+    #[test]
+    fn gvt_does_not_pass_work_that_was_undone_while_it_was_held_back() {
+        let (start, now) = (manifest(1, 0), Duration::ZERO);
+        let work = Work {
+            model_version: Default::default(),
+            scenario: start.scenario.id,
+            settings: start.settings,
+            gvt: 0,
+            workers_per_machine: vec![1],
+            owners: vec![0],
+            sources: Vec::new(),
+            is_wary: false,
+            most_bundles: 1,
+        };
+        let geometry = TileGeometry { sizes: vec![1], positions: None, borders: Vec::new() };
+        let mut rounds = Rounds::new(now, &start.spec, &work, geometry, work.workers_per_machine.len());
+        // The worker gets to 90, is told that GVT is only 50, and retreats to 60.
+        for (announced, earliest) in [(0, 90), (50, 60)] {
+            let poll = rounds.poll(now, announced, None, false, 1);
+            rounds.gvt.advance(now, &Report { earliest, ..Report::empty(poll.round) });
+            assert_eq!(rounds.gvt(), earliest, "GVT is not the time of the earliest work");
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! The limit that keeps wrong work from multiplying when the user has fixed the pace.
+//!
+//! A wrong event sends more wrong events, which travel as fast as the anti-messages that chase them. If workers may
+//! run many delays apart, the chase never ends. A step that adapts cures that. Where the step or the lead was given,
+//! the coordinator instead finds how far past GVT most work survives, and keeps the step and the window within that reach.
+
+use tidewarp_checkpoint::{Pacing, Settings};
+use tidewarp_messages::Pace;
+use tidewarp_model::{ModelSpec, Time};
+
+/// The reach is halved if more than the first share of events is undone, and grows if less than the second is.
+const TOO_MUCH_WASTE_PERCENT: u64 = 50;
+const LITTLE_WASTE_PERCENT: u64 = 25;
+/// Fewer undone events than this in a round are no sign of anything.
+const LEAST_EVIDENCE: u64 = 32;
+
+#[derive(Clone, Copy)]
+enum State {
+    Off,
+    /// The reach doubles in every round, until that first goes wrong.
+    Starting(Time),
+    Steady(Time),
+}
+
+pub struct Throttle(State);
+
+impl Throttle {
+    pub fn new(settings: &Settings, spec: &ModelSpec) -> Self {
+        let is_fixed = settings.step.is_some() || settings.lead.is_some();
+        Self(if is_fixed && settings.pacing != Pacing::Off {
+            State::Starting(spec.typical_delay.max(1))
+        } else {
+            State::Off
+        })
+    }
+
+    pub fn limit(&self, pace: Pace) -> Pace {
+        let (State::Starting(reach) | State::Steady(reach)) = self.0 else { return pace };
+        let step = pace.step.min(reach);
+        Pace { step, window: (reach / step).min(pace.window.into()) as u32 }
+    }
+
+    /// Takes the counts of a round, and how far past GVT any worker has run.
+    pub fn observe(&mut self, executed: u64, undone: u64, ahead: Time) {
+        let exceeds = |percent: u64| undone >= LEAST_EVIDENCE && 100 * undone > percent * executed;
+        self.0 = match self.0 {
+            State::Off => State::Off,
+            State::Starting(reach) | State::Steady(reach) if exceeds(TOO_MUCH_WASTE_PERCENT) => {
+                State::Steady((reach.min(ahead) / 2).max(1))
+            }
+            state if exceeds(LITTLE_WASTE_PERCENT) => state,
+            State::Starting(reach) => State::Starting(reach.saturating_mul(2)),
+            State::Steady(reach) => State::Steady(reach.saturating_add(reach / 8 + 1)),
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_pace_is_cut_while_most_work_is_undone_and_then_comes_back() {
+        let (given, mut throttle) = (Pace { step: 1000, window: 8 }, Throttle(State::Starting(100)));
+        assert_eq!(throttle.limit(given), Pace { step: 100, window: 1 });
+        (0..100).for_each(|_| throttle.observe(1000, 100, 8000));
+        assert_eq!(throttle.limit(given), given);
+        throttle.observe(1000, 600, 8000);
+        assert_eq!(throttle.limit(given), Pace { step: 1000, window: 4 });
+        (0..100).for_each(|_| throttle.observe(1000, 600, 8000));
+        assert_eq!(throttle.limit(given), Pace { step: 1, window: 1 });
+        (0..100).for_each(|_| throttle.observe(1000, 100, 1));
+        assert_eq!(throttle.limit(given), given);
+    }
+}

@@ -1,0 +1,392 @@
+//! What agents say to each other.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewarp_checkpoint::{
+    Address, CheckpointId, Completeness, CopysetId, EpochId, HistoryId, Machines, Manifest, ManifestSummary,
+    Parcel, PieceId, RunId, Settings, TombstoneDigest,
+};
+use tidewarp_kernel::CutSums;
+use tidewarp_model::{Table, TileId, Time, WorkerId};
+use tidewarp_rows::{BlockSpan, RowDigest, Slice};
+
+use crate::Blocks;
+use crate::round::{Poll, Report};
+use crate::tombstone_news::{TombstoneAnswer, TombstoneReport};
+
+/// Messages between two agents may be lost, but those in one lane arrive in order and never twice.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// An agent's heartbeat, to the coordinator.
+    AgentHeartbeat(AgentHeartbeat, HoldingsUpdate),
+    /// Sent in answer to each of those, and to every host when a term begins.
+    LeaderHeartbeat(LeaderHeartbeat),
+    /// From a guest that is unsure who coordinates and cannot read the record, to every host. A coordinator answers it too.
+    Hail,
+    /// Asks which hosts the sender can reach.
+    RollCall,
+    Present,
+    Ping {
+        probe: u64,
+    },
+    Pong {
+        probe: u64,
+    },
+    /// Asks which of these machines the agent cannot reach. Sent again, it only strikes machines off the list.
+    Probe {
+        probe: u64,
+        timeout: Duration,
+        machines: Vec<Address>,
+    },
+    Probed {
+        probe: u64,
+        unreachable: Vec<Address>,
+    },
+    /// Begins an epoch: leave the run's last one, and take an inventory of its files.
+    Enrol {
+        epoch: EpochId,
+        history: HistoryId,
+    },
+    /// Dropped unless the receiver is in this epoch.
+    ToAgent {
+        epoch: EpochId,
+        body: ToAgent,
+    },
+    /// Dropped unless the coordinator is in this epoch.
+    ToCoordinator {
+        epoch: EpochId,
+        body: ToCoordinator,
+    },
+}
+
+impl Message {
+    /// Whether it may be large, and must travel in a lane of its own so as not to delay heartbeats and polls.
+    pub fn is_bulk(&self) -> bool {
+        use {ToAgent as A, ToCoordinator as C};
+        matches!(
+            self,
+            Self::ToAgent { body: A::Keep { .. } | A::Spread { .. } | A::Tiles { .. } | A::Rows { .. }, .. }
+                | Self::ToCoordinator { body: C::Scenario(..), .. }
+        )
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AgentHeartbeat {
+    pub incarnation: u64,
+    pub cores: u32,
+    pub zone: Option<Arc<str>>,
+    pub memory_bytes: u64,
+    pub highest_epoch: EpochId,
+    /// The epochs that it is in, each with the reason why it cannot go on there, if it has one. Heartbeats repeat this,
+    /// so it cannot be lost.
+    pub epochs: Vec<(EpochId, Option<Trouble>)>,
+    /// Why its disk takes no writes.
+    pub disk_fault: Option<DiskFault>,
+    pub ailment: Option<Ailment>,
+    pub tombstones_written: TombstoneDigest,
+    /// See [`crate::Provenance`].
+    pub has_foreign_runs: bool,
+    /// From the last heartbeat that it had of the coordinator, and so proof that this one is no older.
+    pub echo: Stamp,
+}
+
+/// Why a member cannot go on in an epoch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trouble {
+    pub reason: String,
+    pub source: TroubleSource,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TroubleSource {
+    /// A link between two agents, which probes will look into.
+    Link,
+    /// The channel between its relay and this machine's, which no probe tries.
+    Channel(Address),
+    /// Channels that its relay could not open.
+    Dials(Unanswered),
+    WorkerDeath,
+    /// A worker's death for want of memory, which other runs may have taken.
+    Memory,
+    /// The run's own input, which no machine could read.
+    Input,
+    /// Anything else on the machine itself.
+    Machine,
+}
+
+/// The relays that one has dialled in vain.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+#[error("no channel could be opened to {}", Machines::from_iter(peers.iter().cloned()))]
+pub struct Unanswered {
+    pub peers: Vec<Address>,
+    /// Whether any other has answered a dial of its own.
+    pub has_reached_others: bool,
+}
+
+/// A time on the clock of one agent's process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub incarnation: u64,
+    pub time: Duration,
+}
+
+/// Why a machine that is alive would be a drag on a run, from the mildest to the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
+pub enum Ailment {
+    /// Its trials pass, so the fault may be the model's.
+    #[error("its workers keep failing")]
+    Suspect,
+    #[error("its workers get almost no time on a core")]
+    Starved,
+    /// Only the coordinator can see this.
+    #[error("its agent keeps restarting")]
+    Restarts,
+    #[error("writes to its disk hang")]
+    DiskHangs,
+    #[error("its workers die even with no model")]
+    WorkersDie,
+}
+
+impl AgentHeartbeat {
+    pub fn is_fit(&self) -> bool {
+        self.disk_fault.is_none() && self.ailment.is_none()
+    }
+
+    pub fn can_keep_copies(&self) -> bool {
+        self.disk_fault.is_none() && !matches!(self.ailment, Some(Ailment::Restarts | Ailment::DiskHangs))
+    }
+
+    /// Whether the next is promised sooner than usual, unless polls show that the agent is alive.
+    pub fn is_hurried(&self) -> bool {
+        !self.epochs.is_empty()
+    }
+}
+
+/// The runs whose files on an agent's disk have changed between two versions of its holdings.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HoldingsUpdate {
+    pub since: u64,
+    pub version: u64,
+    pub runs: Vec<(RunId, RunHoldings)>,
+    /// The runs of the manifests that its disk has not yet taken, or has failed to read. These may appear there at any time.
+    pub writing: Vec<RunId>,
+    /// Those that saved its latest manifest, and those that it has been referred to, so that a new record waits for them
+    /// too. Only a first update names them, and the first after the disk has gained runs.
+    pub members: Vec<Address>,
+    pub tombstones: TombstoneReport,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RunHoldings {
+    pub manifests: Vec<HeldManifest>,
+    /// How many of its files have been found bad, or good after all, so that each find is news.
+    pub losses: u32,
+    /// Whether it has files of a format that this build does not read, and so can keep no more.
+    pub is_unreadable: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldManifest {
+    pub summary: ManifestSummary,
+    /// How many copysets it has, and those that this machine is in: none, unless it has every file that it should.
+    pub copysets: usize,
+    pub own_copysets: BTreeSet<CopysetId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LeaderHeartbeat {
+    pub term: u64,
+    pub sent: Stamp,
+    /// Every epoch up to this one is over, except for the live ones.
+    pub latest_epoch: EpochId,
+    pub live_epochs: Vec<EpochId>,
+    /// The receiver's incarnation, and the version of its holdings that the coordinator has.
+    pub holdings: Option<(u64, u64)>,
+    /// How long a silence the coordinator would bear from the receiver, if that is in an epoch.
+    pub patience: Option<Duration>,
+    pub tombstones: TombstoneAnswer,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToAgent {
+    /// Passed on down the tree of members.
+    Broadcast(Broadcast),
+    /// The sum of a subtree's answers to a poll.
+    Report(Report),
+    /// The receiver has been holding up the rounds, and is to find out whether that is its own fault.
+    Examine,
+    /// For a listed host that is no member: these are, and a new record is to wait for them.
+    Refer(Vec<Address>),
+    /// The submission was refused before any manifest was sent, so its scenario can go.
+    Discard,
+    SendManifest(CheckpointId),
+    /// Keep one that an earlier epoch saved, just as it is.
+    KeepManifest(Arc<Manifest>),
+    SendScenario(PieceId),
+    /// Send a piece from the disk to another machine, to keep.
+    Copy {
+        piece: PieceId,
+        to: Address,
+    },
+    Keep {
+        piece: PieceId,
+        bytes: Parcel,
+    },
+    /// Keep it, and pass it on to these machines.
+    Spread {
+        piece: PieceId,
+        bytes: Parcel,
+        onward: Vec<Address>,
+    },
+    SendTiles {
+        piece: PieceId,
+        tiles: Vec<TileId>,
+    },
+    Tiles(Vec<(TileId, Parcel)>),
+    /// One machine's rows for the parts that the receiver makes: by order, then by worker.
+    Rows {
+        slices: Vec<(u32, Vec<Blocks>)>,
+    },
+    /// Take connections where a relay would, until the epoch is over, and name the port.
+    OpenRelayPort,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Broadcast {
+    /// Names the epoch's members, and so its tree. There is no work if a run is only being repaired.
+    Begin {
+        members: Arc<[Address]>,
+        copysets: Arc<[Vec<u32>]>,
+        work: Option<Arc<Work>>,
+    },
+    /// The port of every worker.
+    Go {
+        ports: Arc<[u16]>,
+    },
+    Poll(Arc<Poll>),
+    Assemble {
+        tables: Arc<[Table]>,
+        orders: Arc<[PartOrder]>,
+    },
+    Manifest(Arc<Manifest>),
+    /// The record has taken note of this manifest, so what it replaces may go.
+    Saved(CheckpointId, Completeness),
+    /// The epoch is over, so the workers can go.
+    Dismiss,
+}
+
+/// What an epoch's workers start from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Work {
+    /// Every member has it on its disk, or is being sent it.
+    pub scenario: PieceId,
+    pub model_version: tidewarp_model::ModelVersion,
+    pub settings: Settings,
+    pub gvt: Time,
+    pub workers_per_machine: Vec<u32>,
+    pub owners: Vec<WorkerId>,
+    /// Empty at the start of a run.
+    pub sources: Vec<Source>,
+    /// Whether workers may have timed out more than once. They then read the clock after every event, and show whose it is.
+    pub is_wary: bool,
+    /// How many spans the coordinator has room for, of each worker's rows in a cut.
+    pub most_bundles: usize,
+}
+
+/// Where to get the saved state of some tiles.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Source {
+    pub piece: PieceId,
+    pub holders: Vec<Address>,
+    pub tiles: Vec<TileId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartOrder {
+    pub table: u32,
+    /// Saved rows that come first. The maker has them on its disk.
+    pub tail: Option<PieceId>,
+    /// The rows of this cut.
+    pub slice: Slice,
+    pub product: Product,
+    /// A position among the members.
+    pub maker: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Product {
+    Part,
+    /// The rows are too few for a part.
+    Tail,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToCoordinator {
+    /// The run's files that were read and found intact.
+    Inventory(Inventory),
+    Manifest(Arc<Manifest>),
+    Scenario(PieceId, Parcel),
+    /// All the machine's workers have loaded their tiles, and listen on these ports.
+    Ready {
+        ports: Vec<u16>,
+    },
+    Report(Report),
+    /// All the machine's workers have made the cut.
+    Cut(MachineCut),
+    StateMade(PieceId),
+    /// A maker has the rows for all its orders. This serves only the statistics.
+    RowsGathered,
+    PartMade {
+        order: u32,
+        piece: PieceId,
+        bytes: u64,
+        digest: RowDigest,
+    },
+    /// The piece is synced on the sender's disk.
+    Kept(PieceId),
+    ManifestKept(CheckpointId),
+    /// A worker that is silent has gone on from one LP to another.
+    Headway,
+    /// See [`ToAgent::OpenRelayPort`].
+    RelayPort(u16),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Inventory {
+    pub manifests: Vec<ManifestSummary>,
+    pub pieces: Vec<PieceId>,
+    /// See [`ToAgent::Refer`].
+    pub referrals: Vec<Address>,
+    pub disk_fault: Option<DiskFault>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MachineCut {
+    pub tiles_by_worker: Vec<Vec<TileId>>,
+    pub sums: CutSums,
+    /// For each table, the spans of its bundles of blocks, from which parts are planned.
+    pub spans: Vec<Vec<BlockSpan>>,
+    /// To copy out the state, summed over the workers.
+    pub took: Duration,
+}
+
+/// Why a machine's disk can keep no copies.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskFault {
+    Refused(String),
+    Unlistable(String),
+    Hung,
+}
+
+impl std::fmt::Display for DiskFault {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Self::Refused(reason) | Self::Unlistable(reason) => reason,
+            Self::Hung => "a write never finished",
+        })
+    }
+}

@@ -1,0 +1,196 @@
+//! What passes between a worker, its agent, and the process around it.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewarp_balance::HostSample;
+use tidewarp_checkpoint::{Address, EpochId, Parcel, Settings};
+use tidewarp_kernel::{Clock, CutSums};
+use tidewarp_messages::{Blocks, Cargo, Report};
+use tidewarp_model::{LpId, Scenario, Table, TileId, Time, WorkerId};
+
+/// All that a fresh worker needs to begin.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    pub epoch: EpochId,
+    pub worker: WorkerId,
+    /// Its position among its machine's workers.
+    pub slot: u32,
+    pub scenario: Scenario,
+    pub settings: Settings,
+    pub gvt: Time,
+    /// Each machine and its number of workers.
+    pub machines: Vec<(Address, u32)>,
+    pub owners: Vec<WorkerId>,
+    /// `None` at the start of a run.
+    pub saved_tiles: Option<Vec<Parcel>>,
+    /// See [`tidewarp_messages::Work::is_wary`].
+    pub is_wary: bool,
+}
+
+impl Assignment {
+    /// The workers on the same machine, this one among them.
+    pub fn local_workers(&self) -> Range<WorkerId> {
+        let first = self.worker - self.slot;
+        let mut ends =
+            self.machines.iter().scan(0, |end, (_, workers)| Some(*end + workers).inspect(|sum| *end = *sum));
+        first..ends.find(|&end| end > self.worker).unwrap_or(first)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Notice {
+    Ready {
+        port: u16,
+    },
+    Report(Report),
+    Cut(WorkerCut),
+    /// The worker cannot go on in this epoch.
+    Trouble(String),
+    RelayFailed(crate::RelayFailure),
+    /// An earlier run that the model reads is gone, so no worker could go on in any epoch.
+    InputGone(String),
+    /// The system has killed the worker for want of memory.
+    OutOfMemory,
+    /// By table, some of the rows of the next cut.
+    Rows(Vec<Blocks>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkerCut {
+    pub tiles: Vec<(TileId, Parcel)>,
+    /// By table.
+    pub rows: Vec<Blocks>,
+    pub sums: CutSums,
+    /// To copy out the state.
+    pub took: Duration,
+}
+
+#[expect(clippy::large_enum_variant, reason = "outputs are taken as soon as they are made")]
+pub enum WorkerOutput {
+    /// A frame must arrive once, and is never sent again. It may overtake others.
+    Frame {
+        to: WorkerId,
+        bytes: Vec<u8>,
+        /// Whether it should wake a worker that is waiting for some other one.
+        is_urgent: bool,
+    },
+    Notice(Notice),
+}
+
+/// How long the process may sleep if no input comes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rest {
+    None,
+    Until(Duration),
+    UntilInput,
+    /// It has work, but gives way to its siblings. Only polls and urgent frames need wake it meanwhile.
+    UntilTurn,
+}
+
+/// A moment, by [`Host::now`] and by the processor time that the worker has had.
+#[derive(Clone, Copy, Default)]
+pub struct Stamp {
+    pub wall: Duration,
+    pub cpu: Duration,
+}
+
+/// What a worker needs to know of its process and machine.
+pub trait Host {
+    fn now(&mut self) -> Duration;
+    /// See [`Clock::glance`].
+    fn glance(&mut self) -> Duration {
+        self.now()
+    }
+    /// Lets the agent see whose handler is running, in case it never returns.
+    fn note_lp(&mut self, _: Option<LpId>) {}
+    /// Sends a notice to the agent now, and returns when it no longer takes any of the worker's memory.
+    fn send_now(&mut self, notice: Notice);
+    fn stamp(&mut self) -> Stamp;
+    /// When it was last given cause to run after a sleep, though it may have had to wait for a core.
+    fn woken_at(&mut self) -> Stamp;
+    /// Whether a worker at this position may run now, by [`crate::last_turn`].
+    fn take_turn(&mut self, position: Time) -> bool;
+    /// Amounts since the previous call.
+    fn sample(&mut self) -> HostSample;
+    /// At present, and at the peak.
+    fn resident_bytes(&mut self) -> (u64, u64);
+    fn release_free_memory(&mut self);
+    /// Unsent or unparsed.
+    fn buffered_bytes(&mut self) -> u64;
+}
+
+/// The host, for one call into the kernel.
+pub(super) struct HostClock<'a, H: Host>(pub &'a mut H);
+
+impl<H: Host> Drop for HostClock<'_, H> {
+    fn drop(&mut self) {
+        self.0.note_lp(None);
+    }
+}
+
+impl<H: Host> Clock for HostClock<'_, H> {
+    fn now(&mut self) -> Duration {
+        self.0.now()
+    }
+
+    fn glance(&mut self) -> Duration {
+        self.0.glance()
+    }
+
+    fn note_lp(&mut self, lp: LpId) {
+        self.0.note_lp(Some(lp));
+    }
+}
+
+/// The same for work that is done for good, whose rows it sends ahead of the cut.
+pub(super) struct RowClock<'a, H: Host> {
+    pub host: HostClock<'a, H>,
+    pub tables: &'a [Table],
+}
+
+impl<H: Host> Clock for RowClock<'_, H> {
+    fn now(&mut self) -> Duration {
+        self.host.now()
+    }
+
+    fn glance(&mut self) -> Duration {
+        self.host.glance()
+    }
+
+    fn note_lp(&mut self, lp: LpId) {
+        self.host.note_lp(lp);
+    }
+
+    fn take_rows(&mut self, rows: &mut [Vec<u64>]) {
+        if rows.iter().any(|rows| !rows.is_empty()) {
+            self.host.0.send_now(Notice::Rows(pack(rows.iter_mut().map(std::mem::take), self.tables)));
+        }
+    }
+}
+
+pub(super) fn pack(rows: impl IntoIterator<Item = Vec<u64>>, tables: &[Table]) -> Vec<Blocks> {
+    rows.into_iter()
+        .zip(tables)
+        .map(|(rows, table)| tidewarp_rows::encode_blocks(table.width(), &rows).into())
+        .collect()
+}
+
+impl Cargo for Notice {
+    fn parcels(&mut self) -> Vec<&mut Parcel> {
+        let (tiles, rows) = match self {
+            Self::Cut(WorkerCut { tiles, rows, .. }) => (&mut tiles[..], rows),
+            Self::Rows(rows) => (&mut [][..], rows),
+            _ => return Vec::new(),
+        };
+        let states = tiles.iter_mut().map(|(_, state)| state);
+        states.chain(rows.iter_mut().map(|blocks| &mut blocks.bytes)).collect()
+    }
+}
+
+impl Cargo for Assignment {
+    fn parcels(&mut self) -> Vec<&mut Parcel> {
+        self.saved_tiles.iter_mut().flatten().collect()
+    }
+}
