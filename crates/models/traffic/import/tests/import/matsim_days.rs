@@ -102,3 +102,10 @@ fn a_facility_places_an_activity() {
         .with("config.xml", config(&[("facilities", "inputFacilitiesFile=places.xml")]));
     assert_eq!(files.import(&[]).routes(), ["fast work"]);
 }
+
+#[test]
+fn nobody_leaves_before_the_simulation_starts() {
+    let within = |hours| ring().with("config.xml", config(&[("qsim", hours)]));
+    assert_eq!(last_departure(&within("startTime=10:00:00 endTime=00:00:00")), at("11:05"));
+    assert!(within("startTime=undefined endTime=09:00:00").import(&[]).has_note("not used: the endTime"));
+}

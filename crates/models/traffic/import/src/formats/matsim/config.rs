@@ -2,16 +2,21 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
+
+use tidewarp_model::Time;
 
 use super::xml::{Tag, Xml};
 use crate::formats::input::{Folder, plain_name};
 use crate::formats::table::says_something;
 use crate::notes::{Notes, file_name};
 use crate::problem::{Located, Place, Result};
+use crate::units::parse_time;
 
 /// Parameters that bear on traffic, and what they bring in.
-const UNUSED_PARAMETERS: [(&str, &str); 6] = [
+const UNUSED_PARAMETERS: [(&str, &str); 7] = [
+    ("accessEgressType", "walks to and from vehicles, unless the plans have them"),
     ("tollLinksFile", "tolls"),
     ("inputChangeEventsFile", "changes to links during the day"),
     ("laneDefinitionsFile", "turning lanes"),
@@ -91,6 +96,20 @@ impl Config {
         self.sets
             .iter()
             .find(|set| set.kind == kind && set.parameters.get("mode").is_none_or(|(own, _)| own == mode))
+    }
+
+    /// When the simulation runs. Nobody leaves before it starts.
+    pub fn day(&self) -> Result<Range<Time>> {
+        let time = |name| {
+            let stated = self.parameter("qsim", name).filter(|(text, _)| text != "undefined");
+            let read = |(text, place): &Parameter| {
+                parse_time(text).ok_or_else(|| {
+                    place.error(format!("{name} is `{text}`"), "write a time, such as 07:30:00")
+                })
+            };
+            stated.map(read).transpose()
+        };
+        Ok(time("startTime")?.unwrap_or(0)..time("endTime")?.filter(|&end| end > 0).unwrap_or(Time::MAX))
     }
 
     pub fn has_module(&self, module: &str) -> bool {

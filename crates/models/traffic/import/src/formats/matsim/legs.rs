@@ -3,6 +3,7 @@
 //! As in MATSim, a car starts at the downstream end of its departure link and drives all of its arrival link.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::Range;
 
 use tidewarp_model::Time;
 use tidewarp_traffic::rules::ClassId;
@@ -29,6 +30,7 @@ pub struct Legs<'a> {
     fleet: &'a mut Fleet,
     uses: &'a Uses,
     is_in_degrees: bool,
+    day: Range<Time>,
     roads: &'a Roads,
     notes: &'a mut Notes,
     /// The fastest link from one node to another.
@@ -47,7 +49,7 @@ impl<'a> Legs<'a> {
         fleet: &'a mut Fleet,
         uses: &'a Uses,
         notes: &'a mut Notes,
-    ) -> Self {
+    ) -> Result<Self> {
         let mut between = HashMap::new();
         for (number, link) in roads.links.iter().enumerate() {
             let fastest = between.entry([link.from, link.to]).or_insert(number);
@@ -58,7 +60,8 @@ impl<'a> Legs<'a> {
         let left_out = roads.left_out.iter().map(|link| (link.id.as_str(), roads.nodes[link.to].position));
         let (demand, left_out) = (Demand::default(), left_out.collect());
         let (persons, other_modes) = Default::default();
-        Self {
+        Ok(Self {
+            day: config.day()?,
             demand,
             persons,
             other_modes,
@@ -72,7 +75,7 @@ impl<'a> Legs<'a> {
             left_out,
             map: None,
             router: None,
-        }
+        })
     }
 
     /// `crs` is the coordinate system that the plans state.
@@ -104,7 +107,14 @@ impl<'a> Legs<'a> {
             let depart = leaves.or(planned.depart).filter(|&depart| depart <= LATEST).ok_or_else(|| {
                 ends[0].place.clone().error("this activity never ends", "give it an end_time or a duration")
             })?;
-            let depart = depart.max(arrival);
+            let depart = depart.max(arrival).max(self.day.start);
+            if depart > self.day.end {
+                self.notes.tally(
+                    Kind::Unused,
+                    "the endTime of the simulation, for legs that leave after it",
+                    planned,
+                );
+            }
             let leg = Leg { person: plan.person.clone(), number: index as u32 + 1 };
             let travel = if self.fleet.modes.contains(&planned.mode) {
                 self.drive(&plan, planned, ends, depart, leg)?

@@ -68,7 +68,7 @@ pub fn read(
     let facilities =
         config.file(["facilities", "inputFacilitiesFile"], "facilities", MISSING_FIX, notes).ok().flatten();
     let facilities = facilities.map(|path| plans::read_facilities(&path)).transpose()?.unwrap_or_default();
-    let mut legs = legs::Legs::new(roads, config, &mut fleet, &uses, notes);
+    let mut legs = legs::Legs::new(roads, config, &mut fleet, &uses, notes)?;
     let crs = plans::read(&plans, &facilities, |plan| legs.add(plan))?;
     let mut demand = legs.finish(crs.or_else(|| standard_crs(config.get("plans", "inputCRS")?)))?;
     demand.trips.sort_by_key(|trip| trip.leg.map(|leg| id_order(&demand.legs[leg].person)));
