@@ -79,6 +79,7 @@ The open ones are listed under the README's [known issues](../README.md#known-is
 | [import-guesses](import-guesses.md) | How is a guess of an import kept from deciding a verdict unseen? |
 | [reading-what-files-mean](reading-what-files-mean.md) | How are tables and the dialects of GMNS read as their writers meant them? |
 | [stated-formats](stated-formats.md) | How are the rules in OpenStreetMap, MATSim and OMX files obeyed? |
+| [skim-zones](skim-zones.md) | What stands for a zone of many nodes in the skims? |
 | [study-commands](study-commands.md) | How is a study cancelled, and verified? |
 | [import-speed](import-speed.md) | How does a region import in seconds? |
 | [python-and-own-data](python-and-own-data.md) | How does a planner get in, with Python, OMX and OpenStreetMap? |

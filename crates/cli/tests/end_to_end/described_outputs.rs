@@ -40,6 +40,8 @@ fn skims_are_means_over_the_nodes_of_their_zones() {
     let skims = skims(&rig, "study");
     let times = ["1>2", "3>2", "2>1", "1>3", "1>1"].map(|pair| skims[pair].unwrap());
     assert_eq!(times, [180.0, 180.0, 180.0, 360.0, 0.0]);
+    let from_first = rig.batches("study/skims.parquet").next().unwrap();
+    assert_eq!(from_first["distance_m"].as_primitive::<Float32Type>().values()[..3], [0.0, 3000.0, 6000.0]);
 }
 
 #[test]

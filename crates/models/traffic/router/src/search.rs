@@ -267,6 +267,22 @@ impl Search {
         self.route_to_vertex(self.arrival(destination))
     }
 
+    /// The sum of a figure over the arcs of that route. `known` keeps the sums on the way, so that routes which begin
+    /// alike are followed once. It must be emptied after each search.
+    pub fn sum_along(&self, destination: LpId, known: &mut Vec<f32>, figure: impl Fn(ArcId) -> f32) -> f32 {
+        known.resize(self.labels.len(), f32::NAN);
+        known[self.first as usize] = 0.0;
+        let (mut at, mut unknown) = (self.arrival(destination) as usize, Vec::new());
+        while known[at].is_nan() {
+            unknown.push(at);
+            at = self.labels[at].previous as usize;
+        }
+        unknown.into_iter().rfold(known[at], |sum, vertex| {
+            known[vertex] = sum + figure(self.labels[vertex].arc);
+            known[vertex]
+        })
+    }
+
     fn route_to_vertex(&self, mut at: Vertex) -> Vec<ArcId> {
         let mut arcs = Vec::new();
         while at != self.first {

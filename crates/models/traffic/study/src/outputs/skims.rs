@@ -111,12 +111,14 @@ fn skim(
 ) -> Vec<Vec<Cell>> {
     let row = |search: &mut Search, origin: &Zone| {
         let mut sums = vec![([0.0; MEASURES.len()], 0_u32); zones.len()];
+        let mut metres = Vec::new();
         for &from in &origin.intersections {
+            metres.clear();
             loading.router.cheapest_to_all(search, Start::new(from, class, depart));
             for (zone, (sums, ways)) in zones.iter().zip(&mut sums) {
                 // Trips within a zone are not driven.
                 let ends = if zone.id == origin.id { &[from][..] } else { &zone.intersections };
-                for way in ends.iter().filter_map(|&to| measure(loading, search, class, to)) {
+                for way in ends.iter().filter_map(|&to| measure(loading, search, &mut metres, class, to)) {
                     sums.iter_mut().zip(way).for_each(|(sum, figure)| *sum += f64::from(figure));
                     *ways += 1;
                 }
@@ -142,9 +144,9 @@ fn skim(
 }
 
 /// The way that a search found to an intersection.
-fn measure(loading: &LastLoading, search: &Search, class: ClassId, to: LpId) -> Cell {
+fn measure(loading: &LastLoading, search: &Search, metres: &mut Vec<f32>, class: ClassId, to: LpId) -> Cell {
     let Reach { cost_ms, elapsed_ms } = search.reach(to)?;
-    let distance_m = search.route(to).into_iter().fold(0.0, |sum, arc| sum + loading.link(arc).length_m);
+    let distance_m = search.sum_along(to, metres, |arc| loading.link(arc).length_m);
     let toll = f64::from(cost_ms - elapsed_ms) / 3_600_000.0
         * loading.roads.rules.classes[usize::from(class)].money_an_hour();
     Some([elapsed_ms as f32 / 1000.0, distance_m, toll as f32, cost_ms as f32 / 1000.0])
