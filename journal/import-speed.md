@@ -54,6 +54,24 @@ Each cell is the last arrival and, in brackets, the forced releases for 100 trip
 
 The usual power hides the queues that block each other, which are what the trial is for. In proportion, the morning is up to 21% short,
 so a sampled trial adds half as much again in place of a quarter. Its forced releases would warn of gridlock where there is none, so it
-gives no such warning. That was a loss, so [the whole is now run if the sample locks up](bugs/large-import-hides-gridlock.md).
+gives no such warning. That was a loss, so [the whole was then run if the sample locked up](bugs/large-import-hides-gridlock.md).
 
-**Left undone.** Reading the table and the trial use one core each, so more cores speed up only the routing. MATSim's plans are still read on one.
+## Bounding it
+
+That second run was 29 of Chicago Regional's 49 s, and five minutes on Philadelphia. So we measured what a sample can tell of a
+gridlock. Each cell is the hours from the start to the last arrival, and a star marks a warning of gridlock.
+
+| One trip in | 1 | 5 | 10 | 20 | 40 | 100 | 300 |
+|---|---|---|---|---|---|---|---|
+| Chicago Sketch | 4.0 | 3.9 | 4.2 | 4.0* | 3.9* | 3.4* | 3.8* |
+| Chicago Sketch x2 | 18.2* | 10.5* | 8.6* | 6.1* | 6.0* | 6.0* | 6.3* |
+| Chicago Regional in 2 hours | 14.7* | 7.8* | 7.1* | 6.3* | 6.2* | 7.1* | 8.3* |
+| Chicago Regional in 4 hours | 26.8* | 11.8* | 9.9* | 9.6* | 9.2* | 9.1* | 11.3* |
+| Sioux Falls in 1 hour | 20.9* | 9.7* | 8.0* | 6.8* | 5.4* | 3.8* | 5.0* |
+
+We had thought one in 20 the thinnest that is of use. But where traffic flows, even one in 300 is within 15%, so a sample is now always
+2 million traversals. No sample missed a gridlock, and the thin ones raised false alarms. In a gridlock the whole took 1.7 to 3.1 times
+as long as a sample, but for Sioux Falls' 5.5, and that is small enough to be run whole. So the second run is gone. A sample that locks up says
+that the whole may, and gets 3.5 times its length. That costs a later `end`: 31:00 on Chicago Regional, where the whole gave 26:00.
+
+**Left undone.** Routing is now most of the time. The trial, CSV tables and MATSim's plans use one core each.

@@ -1,6 +1,5 @@
 //! Trips, and when they leave.
 
-use std::collections::HashMap;
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
@@ -157,12 +156,12 @@ impl Demand {
 
     /// The largest share of the trips that leaves within any one hour.
     pub fn peak_hour_share(&self) -> f64 {
-        let mut minutes = HashMap::<Time, u64>::new();
+        let mut minutes = vec![0_u64; (LATEST / 60_000) as usize + 60];
         for (trip, number) in self.trips.iter().zip(0..) {
-            *minutes.entry(trip.period.moment(0, 1, mix(number)) / 60_000).or_default() += 1;
+            minutes[(trip.period.moment(0, 1, mix(number)).min(LATEST) / 60_000) as usize] += 1;
         }
-        let hour_from = |&first: &Time| (first..first + 60).filter_map(|minute| minutes.get(&minute)).sum();
-        let peak: u64 = minutes.keys().map(hour_from).max().unwrap_or(0);
+        let busy_hours = minutes.windows(60).filter(|hour| hour[0] > 0);
+        let peak: u64 = busy_hours.map(|hour| hour.iter().sum()).max().unwrap_or(0);
         peak as f64 / self.trips.len().max(1) as f64
     }
 }

@@ -10,10 +10,9 @@ use crate::network::{FILE_KEY, ImportedTraffic};
 use crate::progress::Progress;
 
 const EVENTS_AT_A_TIME: u64 = 1 << 20;
-/// More take over a few seconds, so the trial then runs a sample of the trips, of half this size, on narrowed roads.
+/// More take over a few seconds, so the trial then runs a sample of the trips on narrowed roads.
 const MOST_TRAVERSALS: u64 = 8_000_000;
-/// In a thinner sample, a street would hold too few vehicles to queue as it should.
-const MOST_THINNING: u64 = 20;
+const TRAVERSALS_OF_A_SAMPLE: u64 = 2_000_000;
 
 pub struct Trial {
     /// How long the scenario should last: what the last trip needed, and time to spare for other seeds.
@@ -30,19 +29,9 @@ impl Trial {
     ) -> Result<Self, Box<dyn Error>> {
         let mut scenario = Scenario::new("the trial", scenario, &["output.tables=[trips]"])?;
         scenario.files.insert(FILE_KEY.into(), compiled);
-        if traversals > MOST_TRAVERSALS {
-            let thinning = traversals.div_ceil(MOST_TRAVERSALS / 2).min(MOST_THINNING) as u32;
-            let sample = Self::of_one_in(thinning, &scenario, progress)?;
-            // A sample forces far more vehicles into its small links, so only the whole can confirm its gridlock.
-            if sample.warnings.is_empty() {
-                return Ok(sample);
-            }
-        }
-        Self::of_one_in(1, &scenario, progress)
-    }
-
-    fn of_one_in(thinning: u32, scenario: &Scenario, progress: &Progress) -> Result<Self, Box<dyn Error>> {
-        let mut model = ImportedTraffic::from_scenario(scenario)?;
+        let thinning =
+            if traversals > MOST_TRAVERSALS { traversals.div_ceil(TRAVERSALS_OF_A_SAMPLE) as u32 } else { 1 };
+        let mut model = ImportedTraffic::from_scenario(&scenario)?;
         model.network.thin(thinning);
         let (mut engine, spec, trips) = (Oracle::new(&model)?, model.spec(), model.network.trips());
         let (mut last_arrival, mut arrived, mut running) = (spec.start, 0, true);
@@ -58,11 +47,19 @@ impl Trial {
         let totals = || spec.totals.iter().zip(&engine.outcome().totals);
         let total =
             |name: &str| totals().find(|(total, _)| total.name == name).map_or(0, |(_, &value)| value);
-        // A sample clears somewhat sooner than the whole.
-        let spare_percent = if thinning == 1 { 25 } else { 50 };
-        Ok(Self {
-            length: (last_arrival - spec.start) * (100 + spare_percent) / 100,
-            warnings: tidewarp_traffic::warnings(Some(trips.into()), total),
-        })
+        let mut warnings = tidewarp_traffic::warnings(Some(trips.into()), total);
+        // A sample clears somewhat sooner than the whole, and far sooner from gridlock: see `journal/import-speed.md`.
+        let spare_percent = match thinning {
+            1 => 25,
+            _ if warnings.is_empty() => 50,
+            _ => {
+                warnings = vec![format!(
+                    "A sample of one trip in {thinning} was in gridlock, so all of them may be, and `end` is set late. \
+                     `tidewarp run` will tell, and `tidewarp assign` lets drivers avoid the queues."
+                )];
+                250
+            }
+        };
+        Ok(Self { length: (last_arrival - spec.start) * (100 + spare_percent) / 100, warnings })
     }
 }

@@ -11,6 +11,7 @@ pub mod readings;
 pub mod speed;
 
 use clap::ValueEnum;
+use rayon::prelude::*;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Check {
@@ -34,7 +35,7 @@ impl Sample {
     pub fn of(values: impl IntoIterator<Item = f64>) -> Option<Self> {
         let mut values: Vec<f64> =
             values.into_iter().filter(|value| value.is_normal() && *value > 0.0).collect();
-        values.sort_by(f64::total_cmp);
+        values.par_sort_unstable_by(f64::total_cmp);
         (!values.is_empty()).then_some(Self(values))
     }
 

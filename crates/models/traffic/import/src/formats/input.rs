@@ -178,6 +178,10 @@ impl Input {
         self.text.trim()
     }
 
+    pub fn line(&self) -> u64 {
+        self.line.max(1)
+    }
+
     /// The line, with its end.
     pub fn take_line(&mut self) -> String {
         std::mem::take(&mut self.text)
@@ -217,7 +221,7 @@ impl Input {
 
 impl Located for Input {
     fn place(&self) -> Place {
-        Place::line(&self.path, self.line.max(1))
+        Place::line(&self.path, self.line())
     }
 }
 

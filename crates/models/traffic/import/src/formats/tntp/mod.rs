@@ -3,6 +3,7 @@
 mod columns;
 mod net;
 mod rows;
+mod trips;
 mod units;
 
 use std::collections::HashMap;
@@ -15,12 +16,13 @@ use super::demand_tables;
 use super::input::{Folder, Input, plain_name};
 use crate::demand::Demand;
 use crate::notes::{Notes, file_name};
-use crate::od_table::{OdTable, Zone};
+use crate::od_table::Zone;
 use crate::options::Options;
 use crate::problem::{Located, Place, Result};
 use crate::roads::{Point, Roads};
 use net::Net;
-use rows::Rows;
+use rows::{Rows, node_number};
+pub use trips::read_trips;
 
 pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut Notes) -> Result<Demand> {
     let named = |part: &str, ending: &str| folder.named(|name| name.contains(part) && name.ends_with(ending));
@@ -61,37 +63,6 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     trips.into_trips(Zone::for_each_node(roads), roads, unknown)
 }
 
-pub fn read_trips(path: &Path, trips: &mut OdTable, notes: &mut Notes) -> Result<()> {
-    let (mut file, mut zones) = (Rows::open(path)?, HashMap::new());
-    let mut zone = |trips: &mut OdTable, number: u32| {
-        *zones.entry(number).or_insert_with(|| trips.zone(&number.to_string()))
-    };
-    let (mut origin, mut total) = (None, 0.0);
-    while file.advance()? {
-        if let Some(number) = file.text().strip_prefix("Origin") {
-            origin = Some(zone(trips, file.node_number(number)?));
-            continue;
-        }
-        for pair in file.text().split(';').filter(|pair| !pair.trim().is_empty()) {
-            let (Some(origin), Some((destination, volume))) = (origin, pair.split_once(':')) else {
-                let fix = "write a line `Origin 1`, and then pairs such as `2 : 100.0;`";
-                return Err(file.error(format!("cannot read `{}`", pair.trim()), fix));
-            };
-            let volume = file.amount("the number of trips", volume)?;
-            let destination = zone(trips, file.node_number(destination)?);
-            trips.add([origin, destination], volume, &file)?;
-            total += volume;
-        }
-    }
-    if let Some(declared) = file.declared("TOTAL OD FLOW").filter(|declared| (declared - total).abs() > 1.0) {
-        let name = file_name(path);
-        notes.guess(format!(
-            "{name} is taken to be whole, although it declares {declared} trips and holds {total:.1}"
-        ));
-    }
-    Ok(())
-}
-
 fn read_node_table(path: &Path) -> Result<HashMap<u32, Point>> {
     let (mut file, mut positions) = (Rows::open(path)?, HashMap::new());
     while file.advance()? {
@@ -99,7 +70,7 @@ fn read_node_table(path: &Path) -> Result<HashMap<u32, Point>> {
             [heading, ..] if positions.is_empty() && heading.starts_with(char::is_alphabetic) => {}
             [node, x, y, ..] => {
                 let position = [file.number("x", x)?, file.number("y", y)?];
-                add_position(&mut positions, file.node_number(node)?, position, &file)?;
+                add_position(&mut positions, node_number(node, &file)?, position, &file)?;
             }
             _ => return Err(file.error("this node has too few fields", "give its number, x and y")),
         }

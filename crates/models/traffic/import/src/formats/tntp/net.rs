@@ -6,7 +6,7 @@ use std::path::Path;
 use tidewarp_traffic::rules::{Classes, Hours, Rules, Toll};
 
 use super::columns::{Columns, FIXED};
-use super::rows::Rows;
+use super::rows::{Rows, node_number};
 use crate::checks::{Sample, capacity};
 use crate::formats::table::{note_unused_columns, says_something};
 use crate::notes::{Kind, Notes};
@@ -53,7 +53,7 @@ impl NetRow {
         };
         Ok(Self {
             place: file.place(),
-            ends: [file.node_number(from)?, file.node_number(to)?],
+            ends: [node_number(from, file)?, node_number(to, file)?],
             capacity: file.amount("the capacity", capacity)?,
             length: file.amount("the length", length)?,
             // Such a link is refused later, unless its time is made anew from its speed.

@@ -47,9 +47,13 @@ impl Rows {
         self.metadata.get(key)?.parse().ok()
     }
 
-    pub fn node_number(&self, text: &str) -> Result<u32> {
-        text.trim().parse().map_err(|_| self.error(format!("`{text}` is not a node"), "write a whole number"))
+    pub fn line(&self) -> u64 {
+        self.input.line()
     }
+}
+
+pub fn node_number(text: &str, at: &impl Located) -> Result<u32> {
+    text.trim().parse().map_err(|_| at.error(format!("`{text}` is not a node"), "write a whole number"))
 }
 
 impl Located for Rows {
