@@ -52,6 +52,7 @@ The open ones are listed under the README's [known issues](../README.md#known-is
 | [eviction](eviction.md) | When is a machine that is alive left out? |
 | [coordination](coordination.md) | Who keeps the one record, and what if they fail? |
 | [keeping-members](keeping-members.md) | When may a host give up its member of etcd? |
+| [saved-rules](saved-rules.md) | How does a run keep its rules, and whose state can a build load? |
 | [versions](versions.md) | How do saved runs and a running cluster outlast a change of build? |
 | [lost-record](lost-record.md) | How far had a run got, if etcd has forgotten? |
 | [queue](queue.md) | Where do runs wait, and how many should go at once? |

@@ -54,6 +54,8 @@ impl Network for Imported {
     type Guide = Timetable;
     type Route = Route;
 
+    const HAS_LASTING_ROUTES: bool = true;
+
     fn accepts(scenario: &Scenario) -> bool {
         scenario.root().is_ok_and(|root| root.get("files").optional().is_some())
     }
