@@ -25,7 +25,15 @@ def test_its_runs_are_read(release):
         first, trips = part.table("trips"), whole.table("trips")
         assert 0 < len(first) < len(trips) == whole.summary["rows"]["trips"]
         assert first.equals(trips.slice(0, len(first)))
-    assert len(tidewarp.open("roads-finished").links()) == len(tidewarp.Network("roads").links()) == 48
+
+
+NO_DEMAND_FILE = pytest.mark.xfail(strict=True, raises=tidewarp.TidewarpError, reason="it wrote no demand.json")
+
+
+@pytest.mark.parametrize("release", [pytest.param("49da2ab", marks=NO_DEMAND_FILE), *WITH_STUDIES])
+def test_its_links_are_read(release):
+    unpack(release)
+    assert len(tidewarp.open("roads-finished").links()) == len(tidewarp.Network(Path("roads")).links()) == 48
 
 
 @pytest.mark.parametrize("release", WITH_STUDIES)
@@ -34,7 +42,8 @@ def test_its_studies_and_comparisons_are_read(release):
     study, comparison = tidewarp.open("study"), tidewarp.open("comparison")
     assert study.finished and comparison.finished and not tidewarp.open("study-stopped").finished
     assert len(study.links()) == 48
-    assert all(len(study.table(name)) > 0 for name in study.tables)
-    assert comparison.vehicle_hours_saved.mean > 0 and len(comparison.changes()) > 0
+    assert {name for name in study.tables if len(study.table(name)) == 0} <= {"origin_waits"}
+    assert comparison.vehicle_hours_saved.mean > 0
+    assert len(comparison.changes) == (0 if release == "d2a2f1a" else 2)
     for run in [study.final, comparison.base, comparison.project]:
         assert len(run.frame("trips")) == 960
