@@ -45,8 +45,9 @@ impl Landmarks {
         Self(Vec::new())
     }
 
+    /// The least time from each intersection.
     #[inline]
-    pub(crate) fn bounds_to(&self, goal: LpId) -> impl Fn(LpId) -> u32 {
+    pub fn bounds_to(&self, goal: LpId) -> impl Fn(LpId) -> u32 {
         let goal = self.0.get(goal as usize);
         move |at| goal.map_or(0, |goal| self.0[at as usize].least_ms_to(goal))
     }

@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::sync;
 
 use tidewarp_model::{LpId, Time};
-use tidewarp_traffic::rules::Rulebook;
+use tidewarp_traffic::rules::{Classes, Hours, LinkRules, Rulebook};
 
-use crate::histories::Histories;
+use crate::histories::{Histories, Vertex};
 
 /// A link's place in the roadmap: its exit, counted on from those of the intersections before.
 pub type ArcId = u32;
@@ -29,6 +29,44 @@ pub(crate) struct Ruled {
     pub links: Vec<u32>,
     pub histories: Histories,
     inside_bans: HashSet<u32>,
+    /// For each vertex and each of its exits: the vertex that it leads to if no rule applies, or else one of the constants.
+    pub turns: Vec<Vertex>,
+    /// By vertex, what to add to an arc to find its place among those.
+    pub rows: Vec<u32>,
+    /// By arc, whether its speed changes through the day.
+    is_slowed: Vec<bool>,
+}
+
+impl Ruled {
+    /// To everyone at all times.
+    pub const BANNED: Vertex = Vertex::MAX;
+    /// On the class or the time, so the rulebook has to be asked.
+    pub const DEPENDS: Vertex = Vertex::MAX - 1;
+
+    fn new(rulebook: &sync::Arc<Rulebook>, starts: &[ArcId], arcs: &[Arc], links: Vec<u32>) -> Self {
+        let (rules, mut turns, mut rows) = (rulebook.rules(), Vec::new(), Vec::new());
+        let histories = Histories::new(rules, starts.len() as u32 - 1, arcs, &links);
+        for vertex in 0..histories.vertices() {
+            let (at, behind) = (histories.intersection(vertex) as usize, histories.links(vertex));
+            let has_light = behind.last().is_some_and(|&last| !rulebook.lane_groups(last).is_empty());
+            rows.push((turns.len() as u32).wrapping_sub(starts[at]));
+            turns.extend((starts[at]..starts[at + 1]).map(|arc| {
+                let LinkRules { tolls, bans, penalties, .. } = rulebook.of(links[arc as usize]);
+                let mut bans = bans.iter().filter(|ban| behind.ends_with(&ban.links[..ban.links.len() - 1]));
+                let is_penalised = penalties.iter().any(|penalty| behind.ends_with(&penalty.links[..1]));
+                if bans.clone().any(|ban| (ban.classes, ban.hours) == (Classes::ALL, Hours::ALWAYS)) {
+                    Self::BANNED
+                } else if has_light || is_penalised || !tolls.is_empty() || bans.next().is_some() {
+                    Self::DEPENDS
+                } else {
+                    histories.next(vertex, arc, links[arc as usize])
+                }
+            }));
+        }
+        let inside_bans = rules.bans.iter().flat_map(|ban| ban.links.windows(3)).map(|run| run[1]).collect();
+        let is_slowed = links.iter().map(|&link| rulebook.of(link).changes_speed()).collect();
+        Self { rulebook: rulebook.clone(), links, histories, inside_bans, turns, rows, is_slowed }
+    }
 }
 
 /// A link, as a roadmap is told of it.
@@ -65,10 +103,7 @@ impl Roadmap {
         let ruled = rulebook.filter(|rulebook| rulebook.rules().bear_on_routes()).map(|rulebook| {
             let mut links = vec![u32::MAX; arcs.len()];
             roads.iter().for_each(|road| links[place(road)] = road.link);
-            let histories = Histories::new(rulebook.rules(), intersections, &arcs, &links);
-            let inside_bans =
-                rulebook.rules().bans.iter().flat_map(|ban| ban.links.windows(3)).map(|run| run[1]).collect();
-            Ruled { rulebook: rulebook.clone(), links, histories, inside_bans }
+            Ruled::new(rulebook, &starts, &arcs, links)
         });
         Self { starts, arcs, ruled }
     }
@@ -105,7 +140,9 @@ impl Roadmap {
     #[inline]
     pub fn alone_ms(&self, id: ArcId, entered: Time) -> u32 {
         let empty_ms = self.arc(id).empty_ms;
-        self.rules_for(id).map_or(empty_ms, |(rulebook, link)| rulebook.of(link).drive_ms(empty_ms, entered))
+        let slowed = self.ruled.as_ref().filter(|ruled| ruled.is_slowed[id as usize]);
+        slowed
+            .map_or(empty_ms, |ruled| ruled.rulebook.of(ruled.links[id as usize]).drive_ms(empty_ms, entered))
     }
 
     /// Whether a ban of several links passes through an arc. A route can be cut and joined to another only elsewhere.

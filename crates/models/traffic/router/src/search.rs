@@ -111,10 +111,19 @@ impl Start {
         (arc, head): (ArcId, LpId),
         clock: &impl Fn(ArcId, u32) -> u32,
     ) -> Option<(Vertex, Reach)> {
-        let Some(Ruled { rulebook, links, histories, .. }) = ruled else {
+        let Some(ruled @ Ruled { rulebook, links, histories, .. }) = ruled else {
             let elapsed_ms = clock(arc, so_far.elapsed_ms);
             return Some((head, Reach { cost_ms: elapsed_ms, elapsed_ms })).filter(|_| elapsed_ms != NEVER);
         };
+        match ruled.turns[ruled.rows[from as usize].wrapping_add(arc) as usize] {
+            Ruled::BANNED => return None,
+            Ruled::DEPENDS => {}
+            to => {
+                let elapsed_ms = clock(arc, so_far.elapsed_ms);
+                let cost_ms = elapsed_ms.saturating_add(so_far.cost_ms - so_far.elapsed_ms);
+                return (cost_ms != NEVER).then_some((to, Reach { cost_ms, elapsed_ms }));
+            }
+        }
         let (link, now) = (links[arc as usize], self.depart + Time::from(so_far.elapsed_ms));
         let behind = histories.links(from);
         let entry = rulebook.entry(behind, link, self.class, now, self.caution_ms);
@@ -146,7 +155,7 @@ impl Journey {
 }
 
 impl Roadmap {
-    /// What a route takes, unless it is closed or banned.
+    /// What a route takes, unless it is closed or banned. Each of its arcs must begin where the last one ended.
     #[inline]
     pub fn cost_of(
         &self,

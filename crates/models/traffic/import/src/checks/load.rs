@@ -7,7 +7,7 @@ use crate::demand::{Demand, Reason};
 use crate::notes::Notes;
 use crate::problem::{Place, Result};
 use crate::roads::Roads;
-use crate::routing::volumes;
+use crate::routing::{throughputs, volumes};
 
 /// If most trips meet a link with this many times its capacity, the table is not for the period that it was
 /// given. The most congested of the published static models come to a little over 2.
@@ -28,10 +28,10 @@ impl Load {
     pub fn of(roads: &Roads, demand: &Demand, sample: f64) -> Self {
         let hourly_share = demand.peak_hour_share() / sample;
         let volumes = volumes(roads, demand);
-        let (traversals, links) = (volumes.iter().sum(), roads.links.iter().zip(volumes));
+        let (traversals, links) = (volumes.iter().sum(), throughputs(roads, demand).into_iter().zip(volumes));
         Self {
             traversals,
-            ratios: links.map(|(link, volume)| volume as f64 * hourly_share / link.throughput()).collect(),
+            ratios: links.map(|(capacity, volume)| volume as f64 * hourly_share / capacity).collect(),
         }
     }
 

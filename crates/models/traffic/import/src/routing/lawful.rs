@@ -1,6 +1,7 @@
 //! Cheapest routes on roads that have rules, for each class and time of day.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use rayon::prelude::*;
 use tidewarp_model::Time;
@@ -10,13 +11,14 @@ use tidewarp_traffic::rules::{Ban, Classes, Hours, Variation};
 
 use super::Errand;
 use super::map::Map;
-use crate::demand::{Demand, Period, Target, Trip};
+use crate::demand::{Demand, Journey, Period, Target, Trip};
 use crate::roads::Roads;
-use crate::units::HOUR;
 
 /// A trip that a change of the rules may meet is given so short a period, since its route must suit all of it.
 const SHORT_PERIOD_MS: u32 = 60_000;
-const LONGEST_TRIP_MS: u32 = 3 * HOUR as u32;
+/// A trip may meet a change that comes within so many times its least time, and this much more.
+const SLOWEST_TRIP: u32 = 3;
+const SPARE_MS: u32 = 20 * 60_000;
 /// A tree costs about as much as this many searches with landmarks.
 const JOURNEYS_WORTH_A_TREE: usize = 16;
 /// A static curve knows no limit, and the clock has 32 bits.
@@ -52,21 +54,33 @@ impl<'a> Lawful<'a> {
         Self { roads, landmarks: Landmarks::new(&open.roadmap), open, patient, changes }
     }
 
-    /// Spreads each journey's trips over short periods, where the rules change while they are under way.
+    /// Cuts each trip's period down to a part in which one route suits it throughout.
     pub fn shorten_periods(&self, trips: &mut [Trip]) {
         let batches = trips.chunk_by_mut(|a, b| (a.journey, a.period) == (b.journey, b.period));
-        for (batch, number) in batches.zip(0_u64..) {
+        for (batch, number) in
+            batches.zip(0_u64..).filter(|(batch, _)| batch[0].period.length > SHORT_PERIOD_MS)
+        {
             let (period @ Period { start, length }, slices) = (batch[0].period, batch.len() as u32);
-            let under_way = start + 1..=(start + length).saturating_add(LONGEST_TRIP_MS);
-            if length > SHORT_PERIOD_MS && self.changes.range(under_way).next().is_some() {
-                for (trip, slice) in batch.iter_mut().zip(0..) {
-                    let offset = period.moment(slice, slices, mix(number)) as u32 - start;
-                    let offset = offset - offset % SHORT_PERIOD_MS;
-                    trip.period =
-                        Period { start: start + offset, length: SHORT_PERIOD_MS.min(length - offset) };
-                }
+            for (trip, slice) in batch.iter_mut().zip(0..) {
+                let moment = period.moment(slice, slices, mix(number)) as u32;
+                let (steady, minute) =
+                    (self.steady_time(trip.journey, moment), moment - (moment - start) % SHORT_PERIOD_MS);
+                let part = if steady.contains(&moment) { steady } else { minute..minute + SHORT_PERIOD_MS };
+                trip.period = Period::new(part.start.max(start).into()..part.end.min(start + length).into());
             }
         }
+    }
+
+    /// The departures between the changes on each side of a moment that meet neither of them.
+    fn steady_time(&self, Journey { origin, target, .. }: Journey, moment: u32) -> Range<u32> {
+        let after = |change: &u32| change.saturating_add(Start::USUAL_CAUTION_MS);
+        let before = |change: &u32| {
+            let least_ms =
+                self.landmarks.bounds_to(target.last_node_and_link(self.roads).0 as u32)(origin as u32);
+            change.saturating_sub(least_ms.saturating_mul(SLOWEST_TRIP).saturating_add(SPARE_MS))
+        };
+        let next = self.changes.range(moment + 1..Hours::ALWAYS.to).next();
+        self.changes.range(..=moment).next_back().map_or(0, after)..next.map_or(u32::MAX, before)
     }
 
     /// Takes from trips the routes that came with them, if those break a ban. Returns how many did.
@@ -85,7 +99,11 @@ impl<'a> Lawful<'a> {
     }
 
     pub fn errand(&self, trip: &Trip, demand: &Demand) -> Errand {
-        let period = if self.changes.is_empty() { Period::MORNING } else { trip.period };
+        let (Period { start, length }, steady) =
+            (trip.period, self.steady_time(trip.journey, trip.period.start));
+        // Those who meet no change can all be routed as if they left at one moment, and so share trees.
+        let is_steady = steady.start <= start && start + length <= steady.end;
+        let period = if is_steady { Period { start: steady.start, length: 0 } } else { trip.period };
         Errand {
             journey: trip.journey,
             period,

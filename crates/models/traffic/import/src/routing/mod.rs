@@ -12,6 +12,7 @@ use hierarchy::Router;
 use lawful::Lawful;
 use rayon::prelude::*;
 use tidewarp_model::hash::mix;
+use tidewarp_traffic::rules::Rulebook;
 pub use trees::Trees;
 
 use crate::demand::{Demand, Journey, Period, Reason, Target, Trip};
@@ -148,6 +149,7 @@ pub fn assign(
     let method = Method::cheapest(roads, origins.len(), unrouted.len());
     let (mut volumes, mut seconds) =
         (volumes(roads, demand), Vec::from_iter(roads.links.iter().map(Link::empty_s)));
+    let capacities = throughputs(roads, demand);
     for round in 1..=u64::from(rounds) {
         progress.show("Finding routes", (round - 1) as f64 / f64::from(rounds));
         let moving = moving_in(round, &origins);
@@ -156,7 +158,8 @@ pub fn assign(
         let after = volumes_of(roads, demand, moving.par_iter().copied());
         for (number, link) in roads.links.iter().enumerate() {
             volumes[number] = volumes[number] + after[number] - before[number];
-            seconds[number] = congested_seconds(link, volumes[number] as f64 * hourly_share);
+            seconds[number] =
+                congested_seconds(link, volumes[number] as f64 * hourly_share / capacities[number]);
         }
     }
     skip_unrouted(roads, demand);
@@ -209,10 +212,25 @@ fn volumes_of(roads: &Roads, demand: &Demand, trips: impl IndexedParallelIterato
     trips.fold(none, add_route).reduce(none, |a, b| a.iter().zip(b).map(|(a, b)| a + b).collect())
 }
 
-fn congested_seconds(link: &Link, hourly_volume: f64) -> f64 {
+/// Each link's cars an hour, over whole cycles of its signal. Of several plans, it is that which the median trip meets.
+pub fn throughputs(roads: &Roads, demand: &Demand) -> Vec<f64> {
+    let sample = demand.trips.iter().step_by(demand.trips.len() / 1000 + 1);
+    let mut moments = Vec::from_iter(sample.map(|trip| trip.period.start + trip.period.length / 2));
+    moments.sort_unstable();
+    let time = moments.get(moments.len() / 2).map_or(0, |&moment| moment.into());
+    let rulebook = Rulebook::new(roads.rules.clone());
+    roads
+        .links
+        .iter()
+        .zip(0..)
+        .map(|(link, id)| link.throughput() * rulebook.green_share(id, link.lanes, time))
+        .collect()
+}
+
+fn congested_seconds(link: &Link, load: f64) -> f64 {
     let (Curve { b, power }, empty_s) = (link.curve, link.empty_s());
     // The floor makes overloaded connectors, which often take no time at all, repel traffic too.
-    empty_s + empty_s.max(1.0) * b * libm::pow(hourly_volume / link.throughput(), power)
+    empty_s + empty_s.max(1.0) * b * libm::pow(load, power)
 }
 
 fn skip_unrouted(roads: &Roads, demand: &mut Demand) {

@@ -91,7 +91,7 @@ impl<N: Network> Intersection<'_, '_, N> {
     /// How long a vehicle that reached the end of a link at `arrived` had been driving down it.
     #[inline(always)]
     pub fn driven_ms(&self, road: &Approach, arrived: Time) -> u32 {
-        let rulebook = self.model.network.rulebook().filter(|rulebook| rulebook.has_variations());
+        let rulebook = self.model.network.rulebook().filter(|rulebook| rulebook.varies(road.id));
         rulebook
             .map_or(road.free_flow_ms, |rulebook| rulebook.of(road.id).driven_ms(road.free_flow_ms, arrived))
     }
@@ -100,8 +100,9 @@ impl<N: Network> Intersection<'_, '_, N> {
     #[inline(always)]
     pub fn storage(&self, exit: u16) -> i32 {
         let usual = self.exit(exit).storage;
-        if let Some(rulebook) = self.model.network.rulebook().filter(|rulebook| rulebook.has_variations())
+        if let Some(rulebook) = self.model.network.rulebook()
             && let Some(link) = self.lp.constants.ruled_link(self.span, exit)
+            && rulebook.varies(link)
         {
             // A sample counts the spare places that it has given back as taken.
             let spare = self

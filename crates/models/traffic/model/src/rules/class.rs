@@ -52,7 +52,11 @@ impl Class {
     #[inline]
     pub fn places(&self, trip: u32) -> u8 {
         // Multiples of the golden ratio spread evenly over any run of trips.
-        (self.size + f64::from(trip.wrapping_mul(0x9e37_79b9)) / 4_294_967_296.0) as u8
+        if self.size == 1.0 {
+            1
+        } else {
+            (self.size + f64::from(trip.wrapping_mul(0x9e37_79b9)) / 4_294_967_296.0) as u8
+        }
     }
 
     pub fn money_an_hour(&self) -> f64 {

@@ -3,7 +3,7 @@
 use tidewarp_model::Time;
 
 use super::signals::{LaneGroup, lane_groups};
-use super::{Ban, Class, ClassId, Penalty, Rules, Toll, Variation};
+use super::{Ban, Class, ClassId, Hours, Penalty, Rules, Toll, Variation};
 use crate::Incident;
 
 /// Money is summed in whole parts of the tolls' unit, because sums of fractions depend on their order.
@@ -17,6 +17,7 @@ pub struct Rulebook {
     /// By link, as far as any has a signal plan.
     lane_groups: Vec<Vec<LaneGroup>>,
     has_sizes: bool,
+    varying: Vec<bool>,
 }
 
 /// What the rules hold for a vehicle that enters a link.
@@ -59,7 +60,14 @@ impl Rulebook {
             rules.classes.push(Class::named("car"));
         }
         let has_sizes = rules.classes.iter().any(|class| class.size != 1.0);
-        Self { has_sizes, lane_groups: lane_groups(&rules.signal_plans), rules, starts }
+        let mut varying = Vec::new();
+        for variation in
+            rules.variations.iter().filter(|variation| [variation.speed, variation.lanes] != [1.0; 2])
+        {
+            varying.resize(variation.link as usize, false);
+            varying.push(true);
+        }
+        Self { has_sizes, varying, lane_groups: lane_groups(&rules.signal_plans), rules, starts }
     }
 
     pub fn rules(&self) -> &Rules {
@@ -72,9 +80,10 @@ impl Rulebook {
         self.has_sizes
     }
 
+    /// Whether a link's speed or lanes change through the day.
     #[inline(always)]
-    pub fn has_variations(&self) -> bool {
-        !self.rules.variations.is_empty()
+    pub fn varies(&self, link: u32) -> bool {
+        self.varying.get(link as usize) == Some(&true)
     }
 
     #[inline]
@@ -99,6 +108,14 @@ impl Rulebook {
     #[inline]
     pub fn lane_groups(&self, link: u32) -> &[LaneGroup] {
         self.lane_groups.get(link as usize).map_or(&[], Vec::as_slice)
+    }
+
+    /// The share of a link's capacity that its plan leaves it at this time, if all its lane groups are busy.
+    pub fn green_share(&self, link: u32, lanes: f64, time: Time) -> f64 {
+        let usual_lanes = std::iter::once(lanes).chain(std::iter::repeat(1.0));
+        let groups = self.lane_groups(link).iter().zip(usual_lanes);
+        let open = groups.map(|(group, usual)| group.lanes.unwrap_or(usual) * group.lights.green_share(time));
+        open.reduce(|sum, lanes| sum + lanes).map_or(1.0, |open| (open / lanes).min(1.0))
     }
 
     /// The mean wait of a lone vehicle for a turn's green.
@@ -142,8 +159,15 @@ impl Rulebook {
 }
 
 impl LinkRules<'_> {
-    pub fn is_empty(self) -> bool {
-        self.tolls.len() + self.bans.len() + self.penalties.len() + self.variations.len() == 0
+    /// Whether the queues have anything to do. No route breaks a ban that always holds.
+    pub fn act_on_traffic(self) -> bool {
+        self.tolls.len() + self.penalties.len() + self.variations.len() > 0
+            || self.bans.iter().any(|ban| ban.hours != Hours::ALWAYS)
+    }
+
+    #[inline]
+    pub fn changes_speed(self) -> bool {
+        self.variations.iter().any(|variation| variation.speed != 1.0)
     }
 
     /// Its closures and changes of capacity.
@@ -187,7 +211,7 @@ impl LinkRules<'_> {
     /// `free_flow_ms` is its time at the best speed of the day.
     #[inline]
     pub fn drive_ms(self, free_flow_ms: u32, entered: Time) -> u32 {
-        if self.variations.iter().all(|variation| variation.speed == 1.0) {
+        if !self.changes_speed() {
             return free_flow_ms;
         }
         let (mut time, mut left_ms) = (entered, f64::from(free_flow_ms));
@@ -205,7 +229,7 @@ impl LinkRules<'_> {
     /// The same for a vehicle that has reached the link's end at `arrived`, to within the rounding of its times.
     #[inline]
     pub fn driven_ms(self, free_flow_ms: u32, arrived: Time) -> u32 {
-        if self.variations.iter().all(|variation| variation.speed == 1.0) {
+        if !self.changes_speed() {
             return free_flow_ms;
         }
         let (mut time, mut left_ms) = (arrived, f64::from(free_flow_ms));
