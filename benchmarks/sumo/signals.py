@@ -114,9 +114,9 @@ def in_sumo(folder: Path, trips: list[tuple[float, float, str, str]], step_s: in
         (folder / f"{name}.xml").write_text("\n".join([f"<{name}>", *lines, f"</{name}>"]))
     programs = Path(sys.executable).parent
     inputs = "-n nodes.xml -e edges.xml -t types.xml -x connections.xml -i tlLogics.xml"
-    run(folder, programs / "netconvert", "--no-internal-links", "-o", "net.xml", *inputs.split())
+    run(folder, programs / "netconvert", "--no-internal-links", "-W", "-o", "net.xml", *inputs.split())
     inputs = "-n net.xml -r routes.xml -a additional.xml --begin 25200 --time-to-teleport -1 --step-length 0.1"
-    run(folder, programs / "sumo", "--mesosim", "--meso-junction-control", "--tripinfo-output", "trips.xml", *inputs.split())
+    run(folder, programs / "sumo", "-W", "--mesosim", "--meso-junction-control", "--tripinfo-output", "trips.xml", *inputs.split())
     found = sorted((trip.attrib for trip in ElementTree.parse(folder / "trips.xml").iter("tripinfo")), key=lambda trip: int(trip["id"]))
     return [float(trip["duration"]) + float(trip["departDelay"]) for trip in found]
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::fork::fork;
+use crate::fork::{fork, matsim};
 use crate::rig::Rig;
 
 /// The fork with a study of 300 cars, and 150 trucks that value their time three times as much. The detour takes 72 s more.
@@ -116,6 +116,35 @@ fn a_penalty_or_a_red_is_borne_until_it_outweighs_the_detour() {
     let greens = "{ from = ['in'], to = ['main'], start = 0, length = 100 }, { from = ['in'], to = ['d1'], start = 0, length = 600 }";
     rig.judge(&format!("[[signal]]\nnode = 2\ncycle = '10m'\ngreens = [{greens}]"));
     assert_eq!(rig.distances(), [([0, 7200], 300), ([1, 7200], 150)]);
+}
+
+#[test]
+fn a_project_lifts_the_tolls_bans_and_closures_that_were_imported() {
+    let tod = |column, value| {
+        ("link_tod.csv", format!("link_id,time_day,{column}\nmain,11111111_0500_1100,{value}\n"))
+    };
+    let movements = ("movement.csv", "mvmt_id,node_id,ib_link_id,ob_link_id\n1,2,in,d1\n".into());
+    for ((file, text), project) in [
+        (tod("toll", 500), "[[toll]]\nlinks = ['main']\nprice = 0"),
+        (tod("capacity", 0), "[[close]]\nlinks = ['main']\nlift = true"),
+        (movements, "[[ban]]\nlinks = ['in', 'main']\nlift = true"),
+    ] {
+        let rig = fork(3000, 100);
+        rig.write(&format!("files/{file}"), &text);
+        rig.import("");
+        rig.assign("", "study");
+        assert_near(&rig.judge(project)["vehicle_hours_saved"]["mean"], 100.0 * 72.0 / 3600.0, 0.05);
+    }
+}
+
+#[test]
+fn a_plans_first_turn_can_be_banned_though_its_first_link_is_not_driven() {
+    let nodes =
+        [("a", [0, 0]), ("b", [500, 0]), ("c", [1000, 0]), ("d", [750, 400])].map(|(id, at)| (id.into(), at));
+    let links = [["a", "b"], ["b", "c"], ["b", "d"], ["d", "c"]].map(|ends| ends.map(String::from));
+    let rig = matsim(&nodes, &links, &[["a-b", "b-c"]; 72]);
+    rig.assign("", "study");
+    assert_near(&rig.saving("[[ban]]\nlinks = ['a-b', 'b-c']", 2).into(), -72.0 * 50.0 / 3600.0, 1e-9);
 }
 
 const INTERCHANGE: &str = "[[node]]\nid = 'new'\nx = 3500\ny = -200\n\

@@ -32,11 +32,35 @@ fn any_accidental_damage_is_noticed() {
 
 #[test]
 fn a_forged_file_is_refused_or_runs_without_a_fault() {
-    let (mut scenario, file) = scenario_and_file();
+    let (scenario, file) = scenario_and_file();
+    assert!(
+        forgeries_that_run(scenario, &file, HEADER_BYTES) > file.len(),
+        "the forged checksum should pass"
+    );
+}
+
+#[test]
+fn so_are_forged_rules() {
+    let scenario = crate::gmns_signals::signalled()
+        .with("demand.csv", "o,d,depart,class\nA,D,7:00,sov\nA,D,7:00,truck\nA,D,7:01,truck\n")
+        .with("use_definition.csv", "use,pce\nsov,1\ntruck,2.5\n")
+        .edit("movement.csv", "\n1,B,west,bridge", ",penalty\n1,B,west,bridge,7")
+        .with("link_tod.csv", "link_id,time_day,toll,free_speed,lanes\nbridge,11111111_0702_0800,300,20,3\n")
+        .import(&[])
+        .scenario("");
+    let file = scenario.files["network"].to_vec();
+    let listed: u64 =
+        file[CHECKSUM.end..HEADER_BYTES].as_chunks().0.iter().copied().map(u64::from_le_bytes).sum();
+    let first = HEADER_BYTES + listed as usize;
+    assert!(file.len() - first > 100 && forgeries_that_run(scenario, &file, first) > 100);
+}
+
+/// Changes each byte from `first` on, and mends the checksum.
+fn forgeries_that_run(mut scenario: Scenario, file: &[u8], first: usize) -> usize {
     let mut ran = 0;
-    for position in HEADER_BYTES..file.len() {
+    for position in first..file.len() {
         for byte in [0, 1, 2, 5, 0x7f, 0x80, 0xff] {
-            let mut forged = file.clone();
+            let mut forged = file.to_vec();
             forged[position] = byte;
             let checksum = xxh3_64(&forged[HEADER_BYTES..]);
             forged[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
@@ -51,7 +75,7 @@ fn a_forged_file_is_refused_or_runs_without_a_fault() {
             }
         }
     }
-    assert!(ran > file.len(), "the forged checksum should pass");
+    ran
 }
 
 #[test]

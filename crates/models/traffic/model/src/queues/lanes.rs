@@ -77,8 +77,13 @@ pub fn main_stop_line<'a>(rulebook: &'a Rulebook, link: &Link) -> (Link, &'a Lig
     }
 }
 
+/// A plan takes the place of the link's own signal, with which it might never be green at once.
 fn with_lanes(link: &Link, lanes: f64) -> Link {
-    Link { headway_ms: (f64::from(link.headway_ms) * f64::from(link.lanes) / lanes).round() as u32, ..*link }
+    Link {
+        headway_ms: (f64::from(link.headway_ms) * f64::from(link.lanes) / lanes).round() as u32,
+        signal: None,
+        ..*link
+    }
 }
 
 /// The movements that have no light make one more group. Turning back does not, or it would be a way past every red.

@@ -20,6 +20,12 @@ macro_rules! scoped {
 
 scoped!(Toll, Ban, Penalty);
 
+impl Scoped for super::Variation {
+    fn scope(&mut self) -> (Option<&mut Classes>, &mut Hours) {
+        (None, &mut self.hours)
+    }
+}
+
 impl Scoped for super::SignalPlan {
     fn scope(&mut self) -> (Option<&mut Classes>, &mut Hours) {
         (None, &mut self.hours)

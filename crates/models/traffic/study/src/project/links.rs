@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use tidewarp::{ScenarioError, Setting};
 use tidewarp_assign::LinkChange;
-use tidewarp_traffic::rules::{Hours, Variation};
+use tidewarp_traffic::rules::{Classes, Hours, Variation, lift};
 
 use super::editor::Editor;
 use super::figures::{CAPACITIES, SPEEDS, free_flow_ms, hours, one_of, speed, whole_ms};
@@ -13,10 +13,25 @@ use crate::guessed_units::{OF_CAPACITIES, OF_SPEEDS};
 const FACTORS: RangeInclusive<f64> = 0.001..=1000.0;
 
 pub fn close(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
+    if table.get("lift").or(false).flag()? {
+        return reopen(editor, table);
+    }
     edit_links(editor, table, |_, link| {
         link.closed = true;
         Ok(())
     })
+}
+
+fn reopen(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
+    for link in editor.links_of(table)? {
+        let is_closure = |variation: &Variation| variation.link == link.id && variation.capacity == 0.0;
+        let (id, variations) = (editor.link_id(&link), &mut editor.rules_of(&link).variations);
+        if !variations.iter().any(is_closure) {
+            return Err(table.get("lift").error(format!("the imported files never close {id:?}")));
+        }
+        lift(variations, is_closure, Classes::ALL, hours(table)?);
+    }
+    Ok(())
 }
 
 pub fn widen(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {

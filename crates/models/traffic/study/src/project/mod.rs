@@ -42,7 +42,7 @@ const TABLES: [(&str, Edit, &str); 9] = [
         additions::link,
         "id from to length_m length_km length_ft length_mi speed_kph speed_mph lanes capacity two_way",
     ),
-    ("close", links::close, "links from to"),
+    ("close", links::close, "links lift from to"),
     ("widen", links::widen, "links lanes from to"),
     (
         "change",
