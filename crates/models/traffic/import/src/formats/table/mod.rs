@@ -4,7 +4,7 @@ mod layout;
 mod numbers;
 mod times;
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -55,6 +55,8 @@ pub struct Table {
     stated_mark: Option<DecimalMark>,
     /// What the file shows of each column's decimal mark, once a number has needed it.
     marks: Vec<OnceCell<Option<DecimalMark>>>,
+    /// A second reading of the file, and what it has shown so far.
+    survey: RefCell<(Option<Rows>, Vec<Evidence>)>,
     /// The first date that stood before a time.
     date: OnceCell<String>,
     /// For each column that no reader has asked for, the rows so far in which it is neither blank nor zero.
@@ -81,7 +83,16 @@ impl Table {
         let columns = 0..rows.headings.len();
         let unread = columns.clone().filter(|&at| may_matter(&rows.headings[at].name)).map(|at| (at, 0));
         let (unread, marks) = (unread.collect(), columns.map(|_| OnceCell::new()).collect());
-        Ok(Self { source, keys, rows, stated_mark, marks, date: OnceCell::new(), unread })
+        Ok(Self {
+            source,
+            keys,
+            rows,
+            stated_mark,
+            marks,
+            survey: RefCell::default(),
+            date: OnceCell::new(),
+            unread,
+        })
     }
 
     /// In lower case, with underscores between their words.
@@ -250,17 +261,21 @@ impl Table {
         self.error(format!("{} is `{}`", self.heading(column), self.text(column).unwrap_or_default()), fix)
     }
 
-    /// Reads the file again, for as long as it takes to learn whether `1.200` is a thousand times `1,200`.
+    /// Reads on in the survey, for as long as it takes to learn whether `1.200` is a thousand times `1,200`.
     fn find_mark(&self, column: usize) -> Option<DecimalMark> {
-        let mut evidence = vec![Evidence::default(); self.marks.len()];
-        let asked_for = Vec::from_iter((0..evidence.len()).filter(|at| !self.unread.contains_key(at)));
-        if self.source.can_be_read_again() {
-            let mut rows = Rows::open(&self.source, self.keys).ok()?;
-            while !evidence[column].is_proof() && rows.advance().unwrap_or(false) {
-                asked_for.iter().for_each(|&at| evidence[at].add(rows.field(at)));
-            }
+        let (rows, evidence) = &mut *self.survey.borrow_mut();
+        if evidence.is_empty() {
+            evidence.resize(self.marks.len(), Evidence::default());
+            *rows =
+                self.source.can_be_read_again().then(|| Rows::open(&self.source, self.keys).ok()).flatten();
         }
-        Evidence::weigh(&evidence, column, self.rows.separator)
+        let asked_for = Vec::from_iter((0..evidence.len()).filter(|at| !self.unread.contains_key(at)));
+        while let Some(rows) = rows.as_mut().filter(|_| !evidence[column].is_proof())
+            && rows.advance().unwrap_or(false)
+        {
+            asked_for.iter().for_each(|&at| evidence[at].add(rows.field(at)));
+        }
+        Evidence::weigh(evidence, column, self.rows.separator)
     }
 }
 

@@ -45,7 +45,9 @@ fn with_marks(text: &str, decimal: char, thousands: char) -> Option<f64> {
             return None;
         }
     }
-    plain(&(whole.replace(is_gap, "") + "." + fraction))
+    let mut bare = String::with_capacity(text.len() + 1);
+    bare.extend(whole.split(is_gap).chain([".", fraction]));
+    plain(&bare)
 }
 
 /// What a column's numbers show of its decimal mark.
@@ -64,6 +66,9 @@ pub struct Evidence {
 impl Evidence {
     pub fn add(&mut self, text: &str) {
         use DecimalMark::{Comma, Point};
+        if self.is_proof() {
+            return;
+        }
         let Number { with_point, with_comma } = Number::read(text);
         match (with_point, with_comma) {
             (Some(_), None) => self.proof = Some(Point),
