@@ -27,7 +27,8 @@ def cancel(trial):
 
 def lose_every_holder(trial):
     cluster, run = trial.cluster, trial.run
-    part = wait_for("a first part", lambda: run.parts(run.tables[0]))[0]
+    # A small table has no part until the run has finished.
+    part = wait_for("a first part", lambda: run.parts(max(run.tables, key=trial.rows.get)))[0]
     holders = [machine for machine in cluster.machines if trial.holds(machine, part)]
     # With no disk left there would be no manifest, and nothing to resume.
     if holders == cluster.machines:
