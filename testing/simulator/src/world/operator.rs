@@ -445,10 +445,11 @@ impl World<'_> {
             let Some((record, entry)) = self.register.record.as_ref().zip(self.register.entry()) else {
                 return false;
             };
-            let mut resumption = self.checker.manifests_of(RUN).filter(|it| it.id == id);
+            let mut of_that_record =
+                self.checker.manifests_of(RUN).filter(|it| it.id.epoch.lineage == id.epoch.lineage);
             record.lineage() != id.epoch.lineage
                 && entry.cancels.is_in_force()
-                && resumption.any(|it| !it.cancels.includes(&entry.cancels))
+                && of_that_record.all(|it| !it.cancels.includes(&entry.cancels))
         };
         let is_resumed =
             self.operator.resumed_by.is_some_and(|id| exists(manifest_name(RUN, id)) && !is_outdone(id));
