@@ -52,6 +52,7 @@ prepare() {
     need strace strace
     need chromium chromium fonts-inter
     need npm npm
+    need patch patch
     need ogrinfo gdal-bin
     need systemd-analyze systemd
     python3 -c 'import ensurepip' 2>/dev/null || missing_packages+=(python3-venv)
@@ -91,13 +92,22 @@ stage_lint() {
     [ "${lints[0]}" = -D ] || return $skipped
 }
 
+# Catching them takes too long for this script, but a patch that has gone stale shows at once.
+planted_bugs_apply() {
+    local bug status=0
+    for bug in testing/planted-bugs/*.patch; do
+        patch --dry-run --fuzz=0 --force --silent -p1 <"$bug" || { echo "$bug no longer applies" && status=1; }
+    done
+    return $status
+}
+
 stage_scripts() {
     if ! cmp --silent testing/lint/package-lock.json .tools/eslint/installed; then
         mkdir -p .tools/eslint && cp testing/lint/package{,-lock}.json .tools/eslint/ &&
             (cd .tools/eslint && npm ci --loglevel error --ignore-scripts --no-audit --no-fund) &&
             cp testing/lint/package-lock.json .tools/eslint/installed || return
     fi
-    testing/lint/run.sh
+    testing/lint/run.sh && planted_bugs_apply
 }
 
 stage_docs() {
