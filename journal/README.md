@@ -68,6 +68,7 @@ The open ones are listed under the README's [known issues](../README.md#known-is
 | [black-box-check](black-box-check.md) | Do the promises hold for someone who has read only the documents? |
 | [black-box-excuses](black-box-excuses.md) | What did that check let pass, and why did some of its stories time out? |
 | [replaced-tests](replaced-tests.md) | Are the tests that were replaced as strict as before? |
+| [quick-tests](quick-tests.md) | How can the tests run side by side, without starving the clusters among them? |
 
 ## Traffic
 
