@@ -22,7 +22,7 @@ const USAGE: [(Meaning, &str); 9] = [
     (
         Meaning::NoTraffic,
         "walk* ped peds pedestrian* foot* bik* ebike* bicycl* cycl* scooter* escooter* transit* pt public* rail* \
-         lightrail metro train* tram* subway ferry lrt brt pnr* knr* driveloc drivelrf driveexp drivehvy drivecom \
+         lightrail monorail micromob* metro train* tram* subway ferry lrt brt pnr* knr* driveloc drivelrf driveexp drivehvy drivecom \
          drivetransit drivetrn carpassenger autopassenger nonmotor* active none closed parking shoulder twltl emergency",
     ),
     (Meaning::Buses, "bus buses coach* schoolbus*"),
@@ -30,7 +30,10 @@ const USAGE: [(Meaning, &str); 9] = [
     (Meaning::Pools(3), "hov3* sr3* s3 shared3* sharedride3*"),
     (Meaning::Pools(2), "hov* sr2* s2 shared2* sharedride* carpool*"),
     (Meaning::LoneDrivers, "sov* da drivealone* drovealone"),
-    (Meaning::SomeCars, "taxi* tnc* ridehail* motorcycle* motorbike* van vans lgv lcv commercial ev av cav"),
+    (
+        Meaning::SomeCars,
+        "taxi* tnc* ridehail* rideshar* motorcycle* motorbike* van vans lgv lcv commercial ev av cav",
+    ),
     (Meaning::Cars, "auto autos automobile* car cars cardriver pc passenger passengers"),
     (Meaning::MotorTraffic, "all any motor* vehicle vehicles drive driving driver gp general*"),
 ];
@@ -50,9 +53,13 @@ fn usual_meaning(name: &str) -> Option<Meaning> {
         USAGE.iter().position(|(_, patterns)| patterns.split(' ').any(fits))
     };
     match name.as_str() {
+        "*" => Some(Meaning::MotorTraffic),
         "a" | "c" | "p" => Some(Meaning::Cars),
         "w" | "b" | "ride" | "non_motorized" | "non-motorized" | "park_and_ride" | "park and ride" => {
             Some(Meaning::NoTraffic)
+        }
+        _ if let Some((one, other)) = name.split_once(" and ").or(name.split_once(" or ")) => {
+            usual_meaning(one).filter(|&meaning| usual_meaning(other) == Some(meaning))
         }
         _ if name.starts_with(['!', '-']) || words.iter().any(|word| NEGATIONS.contains(word)) => None,
         _ if name.contains("truck") => Some(Meaning::Trucks),

@@ -51,6 +51,9 @@ fn a_road_is_open_to_cars_under_any_of_their_names() {
     for (files, route) in [
         (bridge_for("da,sr2,sr3"), "west bridge"),
         (bridge_for("Auto; hoverboard"), "west bridge"),
+        (bridge_for("auto_bike_walk"), "west bridge"),
+        (bridge_for("car+truck"), "west bridge"),
+        (bridge_for("emergency vehicle"), "ring1 ring2"),
         (bridge_for("ct"), "west bridge"),
         (bridge_for("wb"), "ring1 ring2"),
         (bridge_for("tk").with("use_definition.csv", lettered), "west bridge"),

@@ -160,6 +160,10 @@ fn a_turn_that_the_movements_lack_is_banned() {
     ] {
         assert_eq!(ways(&moving(rows), &[]), expected, "{rows}");
     }
+    for (exit, expected) in [("spur", "b"), ("bridge", "r")] {
+        let only_a_ban = format!("ib_link_id,ob_link_id,prohibited_flag\nwest,{exit},1\n");
+        assert_eq!(ways(&bridge("lanes", "1").with("movement.csv", only_a_ban), &[]), expected);
+    }
     let in_the_peak = "mvmt_id,time_day,allowed_uses\n2,01111100_0700_0900,none\n";
     let timed =
         moving("2,B,west,bridge,,\n").with("demand.csv", THREE_TIMES).with("movement_tod.csv", in_the_peak);

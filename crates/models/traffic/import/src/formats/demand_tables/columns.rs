@@ -2,6 +2,7 @@
 //! headings.
 
 use super::departures::Departures;
+use super::other_columns::OtherColumns;
 use super::vehicles::Vehicles;
 use super::volumes::{self, VOLUMES, Volume};
 use super::{DemandFile, square};
@@ -46,7 +47,9 @@ pub fn read(file: &DemandFile, options: &Options, trips: &mut OdTable, notes: &m
     }
 
     let ends = ends.map(|end| (end, table.heading(end).contains("node")));
+    let mut others = OtherColumns::of(&table);
     table.each_row(|row| {
+        others.look_at(row);
         let [origin, destination] = ends.map(|(end, names_nodes)| {
             let id = row.required_id(end)?;
             Ok(if names_nodes { trips.node(id) } else { trips.zone(id) })
@@ -78,6 +81,7 @@ pub fn read(file: &DemandFile, options: &Options, trips: &mut OdTable, notes: &m
         class: vehicles.are_given() || volumes[0].mode.is_some(),
         one_trip: lists_trips,
     };
+    others.check(&table, &says, &file.modes)?;
     departures.settle(trips, notes)?;
     vehicles.finish(&table, notes)?;
     table.note_unused(notes);

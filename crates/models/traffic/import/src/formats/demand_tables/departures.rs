@@ -16,15 +16,15 @@ use crate::problem::{Errors, Located, Place, Result};
 use crate::profile::Profile;
 use crate::units::{HOUR, LATEST};
 
-const SPANS: [&str; 7] =
-    ["time_period", "demand_period", "period", "time_of_day", "tod", "time_window", "interval"];
+const SPANS: [&str; 8] =
+    ["time_period", "demand_period", "period", "time_of_day", "time_day", "tod", "time_window", "interval"];
 #[rustfmt::skip]
 const MOMENTS: [&str; 12] = [
     "depart", "departure", "departure_time", "depart_time", "dep_time", "deptm", "depart_hour", "departure_hour",
     "departure_time_in_min", "depart_min", "depart_s", "depart_sec",
 ];
-const STARTS: [&str; 6] = ["start_time", "start", "from_time", "begin", "from", "hour"];
-const ENDS: [&str; 4] = ["end_time", "end", "to_time", "to"];
+const STARTS: [&str; 7] = ["start_time", "start_hour", "start", "from_time", "begin", "from", "hour"];
+const ENDS: [&str; 5] = ["end_time", "end_hour", "end", "to_time", "to"];
 const MINUTE: Time = HOUR / 60;
 /// More are not minutes, of a day and its night.
 const MOST_MINUTES: f64 = 2880.0;
@@ -169,6 +169,10 @@ impl<'a> Departures<'a> {
             [start, time(self.end)?].map(|when| match (when, self.unit) {
                 (When::Moment(time), _) => Ok(time),
                 (When::Number(number), Some(unit)) => self.in_unit(number, unit, row),
+                (When::Number(hours @ ..=24.0), None) => self.in_unit(hours, DepartUnit::Hours, row),
+                (When::Number(clock @ 1000.0..=2400.0), None) if clock % 100.0 % 15.0 == 0.0 => {
+                    self.in_unit(clock, DepartUnit::Clock, row)
+                }
                 _ => Err(row
                     .wrong(self.column, "write times such as 07:30, or give their unit with --depart-unit")),
             });

@@ -4,6 +4,7 @@ mod columns;
 mod departures;
 mod list;
 mod omx;
+mod other_columns;
 mod square;
 mod vehicles;
 mod volumes;

@@ -13,7 +13,8 @@ use crate::options::Options;
 use crate::problem::{Errors, InputError, Located, Result};
 
 /// How persons travel, and what vehicles are.
-const MODES: [&str; 5] = ["trip_mode", "mode", "main_mode", "travel_mode", "mode_name"];
+const MODES: [&str; 7] =
+    ["trip_mode", "mode", "modes", "transport_mode", "main_mode", "travel_mode", "mode_name"];
 const CLASSES: [&str; 9] = [
     "class",
     "vehicle_class",
@@ -25,6 +26,8 @@ const CLASSES: [&str; 9] = [
     "mode_type",
     "use",
 ];
+/// These may name modes as well as classes.
+const AGENTS: [&str; 2] = ["agent_type", "mode_type"];
 
 /// A class, or `None` for a mode that is not driven; and the vehicles that one trip makes.
 type Kind = (Option<ClassId>, f64);
@@ -81,17 +84,17 @@ impl<'a> Vehicles<'a> {
             _ if !self.driven.is_empty() => {
                 self.driven.iter().any(|name| modes.are_alike(name, mode) || modes.are_alike(name, class))
             }
-            _ if mode.is_empty() => modes.meaning(class) != Some(Meaning::NoTraffic),
+            _ if mode.is_empty() && AGENTS.contains(&row.heading(self.class)) => match modes.is_driven(class)
+            {
+                None if class.parse::<char>().is_ok() && !modes.defines(class) => self.doubt(class, row),
+                is_driven => is_driven != Some(false),
+            },
+            _ if mode.is_empty() => modes.meaning(class) != Some(Meaning::NoTraffic) || class.len() == 1,
             // Beside drivers, passengers make no further cars.
             _ if mode.eq_ignore_ascii_case("passenger") => modes.defines(mode),
             Some(meaning) => ![Meaning::NoTraffic, Meaning::Buses].contains(&meaning),
             None if modes.defines(mode) => true,
-            None => {
-                let problem = format!("cannot tell whether trips by the mode `{mode}` are driven");
-                let fix = "list the modes whose trips are vehicles on the road, as in --modes 1,2,taxi";
-                self.unknown_modes.entry(mode.into()).or_insert(row.error(problem, fix));
-                false
-            }
+            None => self.doubt(mode, row),
         };
         if !is_driven {
             return Ok((None, 1.0));
@@ -109,6 +112,14 @@ impl<'a> Vehicles<'a> {
             row.heading(self.mode) == MODES[0] && matches!(modes.meaning(mode), Some(Meaning::Pools(_)));
         let persons = modes.class(mode).ok().filter(|_| shares_a_car && self.driven.is_empty());
         Ok((Some(class), 1.0 / persons.map_or(1.0, |pool| pool.occupancy.max(1.0))))
+    }
+
+    /// The table will be refused, so the rows of this mode are not driven.
+    fn doubt(&mut self, mode: &str, row: &Table) -> bool {
+        let problem = format!("cannot tell whether trips by the mode `{mode}` are driven");
+        let fix = "list the modes whose trips are vehicles on the road, as in --modes 1,2,taxi";
+        self.unknown_modes.entry(mode.into()).or_insert(row.error(problem, fix));
+        false
     }
 
     pub fn finish(self, table: &Table, notes: &mut Notes) -> Result<()> {

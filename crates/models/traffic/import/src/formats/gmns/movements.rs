@@ -13,6 +13,7 @@ use crate::roads::Roads;
 
 /// Static models ban a turn by a penalty that no driver would accept, or by a negative one.
 const PROHIBITIVE_S: f64 = 9999.0;
+const BAN_FLAGS: [&str; 3] = ["prohibited_flag", "prohibited", "banned"];
 
 /// Who may make a turn, and the seconds that it takes, as far as a row says.
 #[derive(Clone, Copy)]
@@ -40,18 +41,23 @@ pub struct Movements {
 }
 
 impl Terms {
-    fn columns(table: &mut Table) -> [Column; 2] {
+    fn columns(table: &mut Table) -> [Column; 3] {
         ["type", "mvmt_code", "mvmt_txt_id"].iter().for_each(|name| _ = table.column(&[name]));
-        [table.column(&["allowed_uses"]), table.column(&["penalty"])]
+        [table.column(&["allowed_uses"]), table.column(&["penalty"]), table.column(&BAN_FLAGS)]
     }
 
-    fn read(row: &Table, [list, penalty]: [Column; 2], uses: &Uses) -> Result<Self> {
+    fn read(row: &Table, [list, penalty, is_banned]: [Column; 3], uses: &Uses) -> Result<Self> {
         let admitted = row.text(list).map(|list| uses.admitted(list, row)).transpose()?;
-        Ok(Self { admitted, penalty_s: row.number_in(penalty)? })
+        let ban = (row.flag_in(is_banned)? == Some(true)).then_some(PROHIBITIVE_S);
+        Ok(Self { admitted, penalty_s: ban.or(row.number_in(penalty)?) })
     }
 }
 
 impl MovementRow {
+    fn is_a_ban(&self) -> bool {
+        self.terms.penalty_s.is_some_and(|seconds| !(0.0..PROHIBITIVE_S).contains(&seconds))
+    }
+
     pub fn is_driven(&self) -> bool {
         self.terms.admitted != Some(Classes::NONE) || !self.changes.is_empty()
     }
@@ -157,13 +163,16 @@ impl Movements {
     /// The links from which no other turns are allowed. A table that has nearly every approach of its nodes means that
     /// the rest lead nowhere. Another says nothing of them.
     fn covered_approaches(&self, exits: &[Vec<u32>], roads: &Roads, notes: &mut Notes) -> BTreeSet<u32> {
-        let mut approaches = BTreeSet::from_iter(self.turns.keys().map(|&[from, _]| from));
+        // Rows that only ban leave the other turns free.
+        let listed = BTreeSet::from_iter(self.turns.keys().map(|&[from, _]| from));
+        let allowed = self.turns.iter().filter(|(_, rows)| !rows.iter().all(MovementRow::is_a_ban));
+        let mut approaches = BTreeSet::from_iter(allowed.map(|(&[from, _], _)| from));
         let nodes = BTreeSet::from_iter(approaches.iter().map(|&link| roads.links[link as usize].to));
         let is_unlisted = |&number: &u32| {
             let link = &roads.links[number as usize];
             let leads_on = exits[link.to].iter().any(|&exit| roads.links[exit as usize].to != link.from);
             nodes.contains(&link.to)
-                && !approaches.contains(&number)
+                && !listed.contains(&number)
                 && leads_on
                 && !roads.nodes[link.to].centroid
         };

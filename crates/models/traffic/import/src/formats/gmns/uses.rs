@@ -15,6 +15,9 @@ use crate::problem::{Errors, Located, Result};
 
 /// These stand for every truck, where `light_truck` stands for one class.
 const ANY_TRUCK: [&str; 6] = ["truck", "trucks", "trk", "hgv", "freight", "lorry"];
+/// Beside another word, these are part of its name.
+const QUALIFIED: [&str; 8] =
+    ["vehicle", "vehicles", "passenger", "parking", "ferry", "heavy", "motor", "all"];
 /// AequilibraE's modes, unless a project defines more: car, transit, walk and bicycle.
 const USUAL_LETTERS: &str = "ctwb";
 
@@ -232,11 +235,19 @@ impl Uses {
             };
             item.chars().map(name).collect()
         } else {
-            lower
-                .split_whitespace()
-                .filter(|word| !["only", "and"].contains(word))
-                .map(String::from)
-                .collect()
+            let words =
+                lower.split(|it: char| !it.is_alphanumeric()).filter(|it| !["", "only", "and"].contains(it));
+            // `auto_bike` is two uses, and `emergency vehicle` is one.
+            let is_a_use = |word: &str| {
+                word.len() > 1 && !QUALIFIED.contains(&word) && self.modes.meaning(word).is_some()
+            };
+            if words.clone().next().is_some() && words.clone().all(is_a_use) {
+                words.map(String::from).collect()
+            } else if self.modes.meaning(&lower).is_some() && !lower.split(' ').any(|word| word == "auto") {
+                vec![lower]
+            } else {
+                lower.split_whitespace().map(String::from).collect()
+            }
         }
     }
 

@@ -18,8 +18,7 @@ use layout::Rows;
 pub use layout::{is_total, same_name};
 pub use numbers::DecimalMark;
 use numbers::{Evidence, Number};
-pub use times::parse_span;
-use times::parse_time_of_day;
+pub use times::{parse_span, parse_time_of_day};
 
 /// Parts of the headings of columns that name, draw or describe, or that hold another program's results.
 const HARMLESS: [&str; 22] = [
@@ -161,6 +160,11 @@ impl Table {
             errors.keep(self.rows.check_width().and_then(|()| read(self)));
         }
         errors.finish()
+    }
+
+    /// Those that may matter, and that no reader has asked for.
+    pub fn unread_columns(&self) -> impl Iterator<Item = usize> {
+        self.unread.keys().copied()
     }
 
     /// Lists the columns that hold something and were never asked for, once every row has been read.

@@ -1,0 +1,55 @@
+//! Columns that are not read, but whose values show that the rows must not be added up.
+
+use std::collections::BTreeSet;
+
+use super::columns::Says;
+use crate::formats::modes::{Meaning, Modes};
+use crate::formats::table::{Table, parse_span, parse_time_of_day};
+use crate::problem::{Errors, Result};
+
+/// So many different values are enough to tell what a column holds.
+const MOST_VALUES: usize = 12;
+const CASES: [&str; 3] = ["year", "scenario", "alternative"];
+
+pub struct OtherColumns(Vec<(usize, BTreeSet<String>)>);
+
+impl OtherColumns {
+    pub fn of(table: &Table) -> Self {
+        Self(table.unread_columns().map(|at| (at, BTreeSet::new())).collect())
+    }
+
+    pub fn look_at(&mut self, row: &Table) {
+        for (at, values) in self.0.iter_mut().filter(|(_, values)| values.len() < MOST_VALUES) {
+            values.extend(row.text(Some(*at)).filter(|&text| !values.contains(text)).map(String::from));
+        }
+    }
+
+    pub fn check(self, table: &Table, says: &Says, modes: &Modes) -> Result<()> {
+        let is_time = |text: &String| {
+            ["am", "pm"].contains(&text.to_lowercase().as_str())
+                || (text.len() > 5 && parse_span(text).is_some())
+                || (text.contains(':') && parse_time_of_day(text).is_some())
+        };
+        let mut errors = Errors::default();
+        for (at, values) in self.0.into_iter().filter(|(_, values)| values.len() > 1) {
+            let (heading, meanings) =
+                (table.heading(Some(at)), Vec::from_iter(values.iter().map(|it| modes.meaning(it))));
+            let is_duration = ["travel", "duration"].iter().any(|part| heading.contains(part));
+            let (what, fix) = if !says.when && !is_duration && values.iter().any(is_time) {
+                ("times", "head it time_period or depart, or delete it")
+            } else if !says.class
+                && [Meaning::Cars, Meaning::NoTraffic].iter().all(|it| meanings.contains(&Some(*it)))
+                && values.iter().any(|value| value.len() > 1)
+            {
+                ("modes", "head it mode, or delete it")
+            } else if CASES.contains(&heading) {
+                ("cases", "keep the rows of one")
+            } else {
+                continue;
+            };
+            let problem = format!("by the column `{}`, the rows are for different {what}", table.label(at));
+            errors.push(table.heading_place().error(problem, fix));
+        }
+        errors.finish()
+    }
+}
