@@ -99,3 +99,13 @@ forty retransmission timeouts in all, each of at least 200 ms, which is enough t
 
 With no locality, the run sends 86M frames for 100M events, and the relays use two thirds of its core-seconds. The next thing to try
 is one outbox for each machine instead of each worker.
+
+## One port
+
+Relays listened on ports of their own, which no probe tried. A firewall that let only the agent's port through caused seven bugs, and their cures were an exchange of
+ports, stand-in listeners, a check of relays, and rules for which end of a failed dial to blame. One bug stayed open: a fit machine could be blamed too.
+
+A relay now dials the agent's port, and names its epoch in nine bytes before TLS. The agent hands the socket to that relay's thread, so frames take the same path as before
+once a channel is open. A dial that goes unanswered for seconds drops the agent's own links to that machine. The next probe then needs a new connection, and finds what the relay found.
+
+The simulator's filtered relay became a filtered port. That fault also cuts off the machine's pieces, so one test had to filter two machines that do not keep copies together.

@@ -1,6 +1,6 @@
 """On 16 machines or more, relays pass frames on. On more than 16, the first agents also pass orders on to the rest.
 
-If one of those stutters, the relays below it may be given a frame to pass on before they have been told the others' ports.
+If one of those stutters, the relays below it may be given a frame to pass on before they have been told that all are ready.
 """
 
 import re

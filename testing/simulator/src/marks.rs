@@ -46,8 +46,8 @@ pub enum Mark {
     GaveWay,
     /// A relay passed a frame on towards a third machine.
     SecondHop,
-    /// It was given the frame before it knew where the other relays listen.
-    SecondHopBeforePorts,
+    /// It was given the frame before it knew that the other relays were up.
+    SecondHopBeforeTheStart,
     /// A relay had too much waiting to take its workers' batch, or to read a link.
     RelayFull,
     LinkNotRead,

@@ -156,8 +156,8 @@ pub enum Fault {
     LateCommand,
     /// Every worker of a run that a machine starts dies, though its trials pass.
     DoomedWorkers,
-    /// Nothing reaches a machine's relay, though its agent can be reached.
-    FilteredRelay,
+    /// Nothing reaches a machine's port, though it can reach the others.
+    FilteredPort,
     /// Somebody cancels one of the other runs, or resumes one, and asks until that is acknowledged or refused.
     OtherCancel,
     OtherResume,
@@ -255,7 +255,7 @@ impl Plan {
             plan.add_commands(rng);
         }
         if rng.one_in(12) {
-            let planned = draw_fault(rng, &[Fault::DoomedWorkers, Fault::FilteredRelay]);
+            let planned = draw_fault(rng, &[Fault::DoomedWorkers, Fault::FilteredPort]);
             plan.faults.insert(rng.below(plan.faults.len().min(2) + 1), planned);
         }
         if seed > LAST_PINNED_SEED {

@@ -131,10 +131,13 @@ fn garbage_and_silence_on_every_port_cost_the_run_nothing() {
     let cluster = Cluster::start_debugged(3);
     let (mut job, hold) = Job::held(&cluster, &settings());
     let addresses = cluster.listening_addresses();
-    assert!(addresses.len() >= 3 * 4, "{addresses:?}");
+    assert!(addresses.len() >= 3 * 3, "{addresses:?}");
     hold.release();
     let noise: Vec<u8> = (0..1 << 17).flat_map(|word| mix(word).to_le_bytes()).collect();
-    let openings: [&[u8]; 6] = [
+    let to_the_relay = crate::intruders::opening_for_relay(&cluster);
+    let openings: [&[u8]; 8] = [
+        b"\xf2",
+        to_the_relay,
         b"",
         b"\xf0",
         b"\xf1\x16\x03\x01\xff\xff",

@@ -27,7 +27,14 @@ fn credentials(cluster: &Cluster) -> Credentials {
     Credentials::load(&cluster.path("credentials")).unwrap()
 }
 
-/// The first machine's listeners for other nodes. The API shares its port with two of them.
+/// It names the epoch that is at work.
+pub fn opening_for_relay(cluster: &Cluster) -> &'static [u8] {
+    let disk = tidewarp_node::RealDisk::inside(cluster.data(0));
+    let epoch = tidewarp_checkpoint::PieceStore(&disk).contents().unwrap().epoch;
+    [&[0xf2][..], &epoch.number.to_be_bytes(), &epoch.lineage.0.to_be_bytes()].concat().leak()
+}
+
+/// The first machine's listeners for other nodes. The API shares its port with three of them.
 fn listeners_for_nodes(cluster: &Cluster) -> Vec<Listener> {
     let api = &cluster.api.addresses[0];
     let is_further = |address: &String| address != api && address.split(':').next() == api.split(':').next();
@@ -35,7 +42,8 @@ fn listeners_for_nodes(cluster: &Cluster) -> Vec<Listener> {
     listeners.extend(
         cluster.listening_addresses().into_iter().filter(is_further).map(|address| (address, &b""[..])),
     );
-    assert_eq!(listeners.len(), 5, "two lanes, the supervisor, etcd and a worker: {listeners:?}");
+    listeners.push((api.clone(), opening_for_relay(cluster)));
+    assert_eq!(listeners.len(), 5, "two lanes, the supervisor, etcd and a relay: {listeners:?}");
     listeners
 }
 

@@ -17,7 +17,6 @@ use tidewarp_checkpoint::PieceStore;
 use tidewarp_credentials::Credentials;
 use tidewarp_kernel::Catalog;
 use tidewarp_messages::AgentConfig;
-use tidewarp_register::Host;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
@@ -32,6 +31,7 @@ use crate::os::bucket::Bucket;
 use crate::os::spool::RealSpool;
 use crate::os::{SharedStorage, build, data_folder};
 use crate::saved::{AgentInBucket, DataFolder, Home, Volume, unreadable_tombstones};
+use crate::transport::doors::Doors;
 use crate::transport::net;
 
 /// How long an agent's last life may take to let go of its folder and its port.
@@ -127,6 +127,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     let position = identity.hosts.iter().position(|host| *host == identity.address).unwrap_or(0);
     let neighbours = tidewarp_messages::neighbours(&identity.hosts, position, 0);
     neighbours.iter().filter(|&host| *host != identity.address).for_each(|host| links.introduce(host));
+    let doors = Doors::default();
     let site = Site {
         agent_url: format!(
             "{}://{}",
@@ -137,9 +138,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         credentials: credentials.clone(),
         reach: match &options.local {
             Some(folder) => Reach::Local(folder.clone()),
-            None => Reach::Relay(
-                (identity.listen.ip(), identity.listen.port().saturating_add(1 + Host::PORTS)).into(),
-            ),
+            None => Reach::Relay(doors.clone(), links.clone()),
         },
     };
     let register = coordination.register.clone();
@@ -163,6 +162,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         tokio::spawn(listener::accept_all(
             tokio::net::TcpListener::from_std(listener)?,
             links.clone(),
+            doors,
             server.clone(),
         ));
         // With a handler, a write past a limit on file size fails like one to a full disk, and does not kill.

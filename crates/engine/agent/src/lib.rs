@@ -89,14 +89,6 @@ pub enum AgentInput {
         epoch: EpochId,
         usages: BTreeMap<WorkerId, Usage>,
     },
-    RelayPort {
-        epoch: EpochId,
-        port: u16,
-    },
-    RelayReached {
-        epoch: EpochId,
-        machine: Address,
-    },
     TaskDone(TaskResult),
     RegisterRead(Result<Option<Bytes>, String>),
     /// After an error, the swap may or may not have happened, or may yet.
@@ -274,16 +266,6 @@ impl Agent {
             AgentInput::WorkerExited { epoch, worker, reason } => self.note_death(epoch, worker, &reason),
             AgentInput::WorkerTried(result) => self.health.take_trial(now, result),
             AgentInput::WorkersSeen { epoch, usages } => self.look_at_workers(now, epoch, usages),
-            AgentInput::RelayPort { epoch, port } => {
-                if let Some(member) = member_in(&mut self.members, epoch) {
-                    member.tell_coordinator(ToCoordinator::RelayPort(port), outbox);
-                }
-            }
-            AgentInput::RelayReached { epoch, machine } => {
-                if let Some(coordinator) = self.election.coordinator_mut() {
-                    coordinator.note_relay_reached(epoch, &machine);
-                }
-            }
             AgentInput::TaskDone(result) => self.take_result(now, result),
             AgentInput::RegisterRead(result) => self.election.take_read(now, result, outbox),
             AgentInput::RegisterSwapped(result) => self.election.take_swap(now, result, outbox),

@@ -28,7 +28,7 @@ pub struct LocalWorkers {
     tiles: BTreeMap<TileId, Parcel>,
     tiles_awaited: usize,
     /// Each is taken once every worker has added to it.
-    ports: Option<BTreeMap<WorkerId, u16>>,
+    ready: Option<BTreeSet<WorkerId>>,
     cuts: Option<BTreeMap<WorkerId, (WorkerCut, Runs)>>,
     /// The rows that a worker has sent ahead of its next cut.
     early_rows: BTreeMap<WorkerId, Runs>,
@@ -80,7 +80,7 @@ impl LocalWorkers {
             workers,
             tiles: BTreeMap::new(),
             tiles_awaited,
-            ports: Some(BTreeMap::new()),
+            ready: Some(BTreeSet::new()),
             cuts: None,
             early_rows: BTreeMap::new(),
             silent: BTreeSet::new(),
@@ -223,9 +223,9 @@ impl LocalWorkers {
         self.silent.remove(&worker) && self.silent.is_empty()
     }
 
-    pub fn take_port(&mut self, now: Duration, worker: WorkerId, port: u16) {
+    pub fn note_ready(&mut self, now: Duration, worker: WorkerId) {
         self.take_answer(now, worker);
-        self.ports.as_mut().map(|ports| ports.insert(worker, port));
+        self.ready.as_mut().map(|ready| ready.insert(worker));
     }
 
     pub fn take_rows(&mut self, worker: WorkerId, rows: Vec<Blocks>) {
@@ -247,9 +247,9 @@ impl LocalWorkers {
         own.iter_mut().for_each(|it| it.load.host.busy_ns = (it.load.host.busy_ns as f64 * share) as u64);
     }
 
-    /// Every worker's port, once.
-    pub fn take_ports(&mut self) -> Option<Vec<u16>> {
-        Some(self.ports.take_if(|ports| ports.len() == self.workers.len())?.into_values().collect())
+    /// True just once, when the last worker is ready.
+    pub fn take_readiness(&mut self) -> bool {
+        self.ready.take_if(|ready| ready.len() == self.workers.len()).is_some()
     }
 
     /// Every worker's cut, once.

@@ -169,8 +169,6 @@ impl Member {
                 self.pass_up(outbox);
             }
             ToAgent::Examine => self.local_workers.as_mut()?.note_lagging(),
-            ToAgent::OpenRelayPort if self.has_workers() => outbox.push(AgentOutput::OpenRelayPort(epoch)),
-            ToAgent::OpenRelayPort => {}
             ToAgent::Tiles(tiles) => {
                 if let Err(rule) = self.local_workers.as_mut()?.take_tiles(now, tiles, outbox) {
                     self.complain(format!("{rule}, from {from}"));
@@ -184,7 +182,7 @@ impl Member {
     pub fn hear_worker(&mut self, now: Duration, worker: WorkerId, notice: Notice, outbox: &mut Outbox) {
         let Some(local_workers) = &mut self.local_workers else { return };
         match notice {
-            Notice::Ready { port } => local_workers.take_port(now, worker, port),
+            Notice::Ready => local_workers.note_ready(now, worker),
             Notice::Report(report) => {
                 if let Some((_, rank)) =
                     self.place.as_ref().filter(|_| local_workers.take_answer(now, worker))
@@ -209,8 +207,8 @@ impl Member {
                 let reason = format!("the channel to {peer} broke");
                 self.blame(TroubleSource::Channel(peer), reason)
             }
-            Notice::RelayFailed(RelayFailure::Dials(unanswered)) => {
-                self.blame(TroubleSource::Dials(unanswered.clone()), unanswered.to_string())
+            Notice::RelayFailed(RelayFailure::Unreachable(peer)) => {
+                self.blame(TroubleSource::Link, format!("no channel could be opened to {peer}"))
             }
         }
         self.pass_up(outbox);
@@ -303,10 +301,8 @@ impl Member {
                     work.map(|work| LocalWorkers::new(now, self.epoch, &tree, rank, work, outbox));
                 self.note_on_disk(&[], outbox);
             }
-            Broadcast::Go { ports } if self.has_workers() => {
-                outbox.push(AgentOutput::Ports(self.epoch, ports))
-            }
-            Broadcast::Go { .. } => {}
+            Broadcast::Go if self.has_workers() => outbox.push(AgentOutput::Go(self.epoch)),
+            Broadcast::Go => {}
             Broadcast::Poll(poll) => self.poll(now, poll, children.len(), outbox),
             Broadcast::Assemble { tables, orders } => {
                 if let Some(parts) = &mut self.parts {
@@ -354,7 +350,7 @@ impl Member {
         let (Some(local_workers), Some((tree, rank))) = (&mut self.local_workers, &self.place) else {
             return;
         };
-        let ready = local_workers.take_ports().map(|ports| ToCoordinator::Ready { ports });
+        let ready = local_workers.take_readiness().then_some(ToCoordinator::Ready);
         let cuts = local_workers.take_cuts().zip(self.parts.as_mut());
         let cut = cuts.map(|(cuts, parts)| ToCoordinator::Cut(parts.take_cuts(cuts, outbox)));
         let mut report = Tally::take_if_complete(&mut self.tally);

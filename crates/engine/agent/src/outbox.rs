@@ -21,8 +21,8 @@ pub enum AgentOutput {
     /// Hand this to a worker process that is new, or has dropped all that it had. Its scenario is left empty, and is to be
     /// filled in from the piece, by [`tidewarp_coordinator::open_scenario`].
     StartWorker(Box<Assignment>, Parcel),
-    /// For the epoch's relay, once every worker is ready: the port at which each is reached.
-    Ports(EpochId, Arc<[u16]>),
+    /// For the epoch's relay, once every worker is ready.
+    Go(EpochId),
     /// For every worker of the epoch.
     Poll(EpochId, Arc<Poll>),
     /// End every worker of the epoch. Their processes may serve again, unless one of them has failed.
@@ -34,14 +34,6 @@ pub enum AgentOutput {
     TryWorker,
     /// Tell what the system knows of each worker of the epoch.
     LookAtWorkers(EpochId),
-    /// Tell the port of the epoch's relay. If there is none, listen where it would, until [`Self::StopWorkers`].
-    OpenRelayPort(EpochId),
-    /// Tell if that port takes a connection. Otherwise no answer is needed.
-    DialRelay {
-        epoch: EpochId,
-        machine: Address,
-        port: u16,
-    },
     /// Run it on another thread, in any order with others, and bring back the result.
     BlockingTask(BlockingTask),
     /// Each request to the register needs exactly one answer, and no other is made until that comes.
@@ -107,7 +99,6 @@ impl Effects for Outbox {
         self.push(match effect {
             Effect::Plan(epoch, request) => Task::Plan(request).for_epoch(epoch),
             Effect::BuildModel(epoch, order) => Task::BuildModel(order).for_epoch(epoch),
-            Effect::DialRelay { epoch, machine, port } => AgentOutput::DialRelay { epoch, machine, port },
             Effect::ReadRegister => AgentOutput::ReadRegister,
             Effect::SwapRegister { expected, new } => AgentOutput::SwapRegister { expected, new },
             Effect::Answer { request, result } => AgentOutput::Answer { request, result },

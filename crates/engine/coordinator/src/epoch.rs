@@ -1,6 +1,6 @@
 //! An epoch at work: start the workers, poll for GVT, cut checkpoints and save them, and watch for stalls.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,9 +41,9 @@ pub struct Epoch {
 }
 
 enum Phase {
-    /// With the ports of each machine whose workers are ready, by rank.
+    /// With the ranks of the machines whose workers are ready.
     Loading {
-        ports: BTreeMap<usize, Vec<u16>>,
+        ready: BTreeSet<usize>,
         rounds: Rounds,
     },
     Running(Rounds),
@@ -95,7 +95,7 @@ impl Epoch {
             );
             let rounds = Rounds::new(now, &manifest.spec, &start.work, start.geometry, working);
             (phase, worker_timeout) =
-                (Phase::Loading { ports: BTreeMap::new(), rounds }, start.work.settings.worker_timeout);
+                (Phase::Loading { ready: BTreeSet::new(), rounds }, start.work.settings.worker_timeout);
             members.audience = Audience::new(&tree, &start.work.workers_per_machine);
             work = Some(Arc::new(start.work));
         }
@@ -163,13 +163,7 @@ impl Epoch {
                 self.members.arrivals.note(now, rank, report.laggard);
                 rounds.take_report(report);
             }
-            (ToCoordinator::Ready { ports }, Phase::Loading { ports: all, .. }, _) => {
-                self.members.relays.extend((!ports.is_empty()).then(|| from.clone()));
-                all.insert(rank, ports);
-            }
-            (ToCoordinator::RelayPort(port), ..) => {
-                self.members.relay_check.iter_mut().for_each(|check| check.take_port(from, port))
-            }
+            (ToCoordinator::Ready, Phase::Loading { ready, .. }, _) => _ = ready.insert(rank),
             (ToCoordinator::Headway, ..) => self.headway_at = now,
             (ToCoordinator::Kept(piece), ..) => self.copies.add(piece, from),
             (ToCoordinator::ManifestKept(id), _, Saving::Publishing(publication)) => {
@@ -194,21 +188,17 @@ impl Epoch {
             let has_failed_before = self.follows_failure && self.manifest.id.sequence == 0;
             let hearing = self.members.hearing(has_failed_before, context);
             self.phase = Phase::Failed { end, until: context.now + hearing };
-            self.members.check_relays_if_in_doubt(has_failed_before, context);
         }
         if let Phase::Failed { end, until } = &self.phase {
-            let check = self.members.relay_check.as_mut();
-            let is_checked = check.is_none_or(|check| check.advance(context));
-            return if is_checked && context.now >= *until { Err(end.clone()) } else { Ok(None) };
+            return if context.now >= *until { Err(end.clone()) } else { Ok(None) };
         }
         if context.is_review_due {
             self.watch_for_stall(context)?;
         }
         self.phase = match std::mem::replace(&mut self.phase, Phase::RepairOnly) {
             Phase::Admitting(newcomer) => return Err(EpochEnd::Join(newcomer)),
-            Phase::Loading { ports, rounds } if ports.len() == self.members.tree.members.len() => {
-                self.members
-                    .broadcast(&Broadcast::Go { ports: ports.into_values().flatten().collect() }, context);
+            Phase::Loading { ready, rounds } if ready.len() == self.members.tree.members.len() => {
+                self.members.broadcast(&Broadcast::Go, context);
                 context.telemetry.note_ready(context.now);
                 // The tiles have just been loaded, so a cut now would save nothing new.
                 self.schedule.note_cut(context.now);
@@ -313,6 +303,8 @@ impl Epoch {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use tidewarp_fixtures::{config, manifest};
     use tidewarp_messages::{Tree, Work};
     use tidewarp_model::TileGeometry;
@@ -370,7 +362,7 @@ mod tests {
             events: Vec::new(),
         };
         let mut epoch = Epoch::begin(plan, context);
-        epoch.receive(context.now, &machine, ToCoordinator::Ready { ports: vec![1] });
+        epoch.receive(context.now, &machine, ToCoordinator::Ready);
         assert!(epoch.advance(context).is_ok() && epoch.next_poll().is_none());
         let is_given_up = |&second: &u64| {
             context.now = Duration::from_secs(second);

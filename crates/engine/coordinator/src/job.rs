@@ -136,11 +136,20 @@ struct Setbacks {
     lacks_room: bool,
     /// How many machines were known to kill their workers, at the last failure.
     machines_dying: usize,
+    /// Whether it has taken them for cured before they said so. It does that once, or two faults could take turns for ever.
+    has_presumed_a_cure: bool,
     /// The most machines that have been found to blame for a failure, each by being lost or shunned.
     machines_blamed: usize,
 }
 
 impl Setbacks {
+    /// Says whether some machine has been cured since the last failure. One says so itself only at its next test.
+    fn note_dying(&mut self, machines: usize, has_lost_workers: bool) -> bool {
+        let seem_cured = machines > 0 && !has_lost_workers && self.bursts + 1 >= MOST_FAILURES;
+        machines < std::mem::replace(&mut self.machines_dying, machines)
+            || (seem_cured && !std::mem::replace(&mut self.has_presumed_a_cure, true))
+    }
+
     fn none(now: Duration) -> Self {
         Self {
             since: now,
@@ -151,6 +160,7 @@ impl Setbacks {
             short_since: None,
             lacks_room: false,
             machines_dying: 0,
+            has_presumed_a_cure: false,
             machines_blamed: 0,
         }
     }
@@ -479,8 +489,6 @@ impl Job {
             troubles.push((machine, &trouble.source));
         }
         let members = self.stage.members();
-        let unreached = members.and_then(|it| it.relay_check.as_ref()?.verdict()).map(TroubleSource::Dials);
-        troubles.extend(unreached.as_ref().map(|source| (&context.record.coordinator, source)));
         self.suspects.note_health(roster);
         self.suspects.note_failure(&troubles, |machine| members.is_some_and(|it| it.is_working(machine)));
         self.suspects.note_health(roster);
@@ -494,10 +502,12 @@ impl Job {
         // Failures that a machine caused say nothing of the run's chances once that machine is well.
         let dying = roster.alive().iter().filter(|(_, it)| it.ailment == Some(Ailment::WorkersDie)).count();
         let setbacks = &mut self.setbacks;
-        if may_lack_room || blamed > setbacks.machines_blamed || dying < setbacks.machines_dying {
+        let has_lost_workers = troubles.iter().any(|(_, source)| **source == TroubleSource::WorkerDeath);
+        if setbacks.note_dying(dying, has_lost_workers) || may_lack_room || blamed > setbacks.machines_blamed
+        {
             setbacks.bursts = 0;
         }
-        (setbacks.machines_blamed, setbacks.machines_dying) = (blamed.max(setbacks.machines_blamed), dying);
+        setbacks.machines_blamed = blamed.max(setbacks.machines_blamed);
         setbacks.failures += 1;
         if now >= setbacks.burst_ends {
             (setbacks.bursts, setbacks.burst_ends) = (setbacks.bursts + 1, now + timing::BURST);
@@ -575,5 +585,19 @@ impl Job {
             }
             reason => self.refusal(reason, context.record),
         }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_fault_that_follows_a_cure_is_given_its_own_tries_once() {
+        let mut setbacks = Setbacks { bursts: MOST_FAILURES, ..Setbacks::none(Duration::ZERO) };
+        let failures = [(4, true), (4, false), (4, true), (4, false), (3, true)];
+        let are_cures =
+            failures.map(|(dying, has_lost_workers)| setbacks.note_dying(dying, has_lost_workers));
+        assert_eq!(are_cures, [false, true, false, false, true]);
     }
 }

@@ -37,7 +37,6 @@ mod queue;
 mod reach;
 mod record;
 mod recovery;
-mod relay_check;
 mod repairs;
 mod roster;
 mod rounds;
@@ -63,7 +62,6 @@ pub use record::{Attempt, Census, Entry, NoAnswer, Record, Standing, Turn, Unusa
 use repairs::Repairs;
 pub use roster::Holders;
 use roster::Roster;
-use stage::Stage;
 use telemetry::Telemetry;
 use tidewarp_checkpoint::{Address, CheckpointId, EpochId, Lineage, Outcome, RunId, StopReason, Tombstones};
 use tidewarp_messages::{
@@ -270,12 +268,6 @@ impl Coordinator {
     pub fn miss_message(&mut self, epoch: EpochId, from: &Address) {
         if let Some(job) = self.job_in(epoch) {
             job.stage.link_broke(from);
-        }
-    }
-
-    pub fn note_relay_reached(&mut self, epoch: EpochId, machine: &Address) {
-        if let Some(Job { stage: Stage::Active(epoch), .. }) = self.job_in(epoch) {
-            epoch.members.relay_check.iter_mut().for_each(|check| check.note_reached(machine));
         }
     }
 

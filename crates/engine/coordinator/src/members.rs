@@ -12,7 +12,6 @@ use tidewarp_messages::{
 
 use super::context::{EpochEnd, JobContext};
 use super::recovery::probe_number;
-use super::relay_check::RelayCheck;
 
 pub struct Members {
     pub epoch: EpochId,
@@ -39,9 +38,6 @@ pub struct Members {
     failure: Option<String>,
     /// A machine that can reach every member, and is to be let in or given workers after the next checkpoint.
     pub newcomer: Option<Address>,
-    /// The members that have workers, and so a relay.
-    pub relays: BTreeSet<Address>,
-    pub relay_check: Option<RelayCheck>,
 }
 
 impl Members {
@@ -70,8 +66,6 @@ impl Members {
             silent: BTreeSet::new(),
             failure: None,
             newcomer: None,
-            relays: BTreeSet::new(),
-            relay_check: None,
         }
     }
 
@@ -139,29 +133,12 @@ impl Members {
 
     /// How long to wait for the other members' troubles. Found one at a time, each would cost an epoch.
     pub fn hearing(&self, has_failed_before: bool, context: &JobContext) -> Duration {
-        let may_be_common = |(_, trouble): (_, &Trouble)| match trouble.source {
-            TroubleSource::Dials(_) => true,
-            TroubleSource::WorkerDeath => has_failed_before,
-            _ => false,
-        };
+        let may_be_common =
+            |(_, trouble): (_, &Trouble)| has_failed_before && trouble.source == TroubleSource::WorkerDeath;
         if context.roster.troubles_in(self.epoch).any(may_be_common) {
             timing::HEARING
         } else {
             Duration::ZERO
-        }
-    }
-
-    /// For an epoch that has failed. A dial that is refused outright shows as a broken channel.
-    pub fn check_relays_if_in_doubt(&mut self, has_failed_before: bool, context: &mut JobContext) {
-        let may_be_a_filter = |(_, trouble): (_, &Trouble)| match trouble.source {
-            TroubleSource::Dials(_) => true,
-            TroubleSource::Channel(_) => has_failed_before,
-            _ => false,
-        };
-        if context.roster.troubles_in(self.epoch).any(may_be_a_filter) && self.relays.len() < self.working {
-            let working = &self.tree.members[..self.working];
-            let idle = working.iter().filter(|&it| !self.relays.contains(it)).cloned().collect();
-            self.relay_check = Some(RelayCheck::begin(self.epoch, working, idle, context));
         }
     }
 

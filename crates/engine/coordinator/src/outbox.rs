@@ -1,7 +1,7 @@
 //! What the election and the coordinator ask of their agent.
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{Address, EpochId, RunId, StopReason};
+use tidewarp_checkpoint::{EpochId, RunId, StopReason};
 use tidewarp_messages::{Post, Refusal};
 
 use crate::{ModelOrder, PlanRequest};
@@ -9,7 +9,6 @@ use crate::{ModelOrder, PlanRequest};
 pub enum Effect {
     Plan(EpochId, PlanRequest),
     BuildModel(EpochId, ModelOrder),
-    DialRelay { epoch: EpochId, machine: Address, port: u16 },
     ReadRegister,
     SwapRegister { expected: Option<Bytes>, new: Bytes },
     Answer { request: u64, result: Result<(), Refusal> },

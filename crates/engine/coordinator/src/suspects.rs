@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidewarp_checkpoint::Address;
 use tidewarp_messages::timing::{FIRST_RETEST, LONGEST_RETEST};
-use tidewarp_messages::{Ailment, TroubleSource, Unanswered};
+use tidewarp_messages::{Ailment, TroubleSource};
 
 use super::roster::Roster;
 
@@ -66,7 +66,6 @@ impl Suspects {
                     self.strike(machine, BROKEN_CHANNEL / 2);
                     self.strike(peer, BROKEN_CHANNEL);
                 }
-                TroubleSource::Dials(unanswered) => self.note_dials(machine, unanswered),
                 TroubleSource::WorkerDeath | TroubleSource::Memory => {
                     self.deaths.push(machine.clone());
                     self.strike(machine, if *source == TroubleSource::Memory { STRIKE } else { strike });
@@ -80,15 +79,6 @@ impl Suspects {
             }
         }
         self.acquit(has_taken_part);
-    }
-
-    /// A dial takes long to fail, so one end is shunned at once. It is the dialler, if that has tried several and reached none.
-    fn note_dials(&mut self, dialler: &Address, Unanswered { peers, has_reached_others }: &Unanswered) {
-        let is_own_fault = !has_reached_others && peers.len() > 1;
-        peers.iter().for_each(|peer| self.strike(peer, if is_own_fault { STRIKE } else { MOST_POINTS }));
-        if !has_reached_others {
-            self.strike(dialler, if is_own_fault { MOST_POINTS } else { STRIKE });
-        }
     }
 
     /// A shunned machine that the run had to use, and that did well where another failed, is given another chance.
@@ -180,18 +170,6 @@ mod tests {
         suspects.note_checkpoint(Duration::from_secs(10), |_| false);
         assert_eq!([19, 20].map(|at| shunned_at(&suspects, at).len()), [1, 0]);
         assert!(!suspects.take_deaths());
-    }
-
-    #[test]
-    fn unanswered_dials_are_blamed_on_the_dialler_only_if_it_reached_nobody() {
-        let shunned = |peers: &[&str], has_reached_others| {
-            let (mut suspects, peers) = (Suspects::default(), peers.iter().map(|&it| it.into()).collect());
-            suspects.note(&"a".into(), &TroubleSource::Dials(Unanswered { peers, has_reached_others }));
-            Vec::from_iter(suspects.shunned(Duration::ZERO, 2, || 4).into_keys()).join("")
-        };
-        assert_eq!(shunned(&["b"], false), "b");
-        assert_eq!(shunned(&["b", "c"], true), "bc");
-        assert_eq!(shunned(&["b", "c", "d"], false), "a");
     }
 
     #[test]

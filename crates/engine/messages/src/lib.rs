@@ -30,7 +30,7 @@ pub use laggard::{Arrivals, Laggard};
 pub use message::{
     AgentHeartbeat, Ailment, Broadcast, DiskFault, HeldManifest, HoldingsUpdate, Inventory, LeaderHeartbeat,
     MachineCut, Message, PartOrder, Product, RunHoldings, Source, Stamp, ToAgent, ToCoordinator, Trouble,
-    TroubleSource, Unanswered, Work,
+    TroubleSource, Work,
 };
 pub use neighbours::neighbours;
 pub use post::Post;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{
-    Address, CheckpointId, Completeness, CopysetId, EpochId, HistoryId, Machines, Manifest, ManifestSummary,
-    Parcel, PieceId, RunId, Settings, TombstoneDigest,
+    Address, CheckpointId, Completeness, CopysetId, EpochId, HistoryId, Manifest, ManifestSummary, Parcel,
+    PieceId, RunId, Settings, TombstoneDigest,
 };
 use tidewarp_kernel::CutSums;
 use tidewarp_model::{Table, TileId, Time, WorkerId};
@@ -105,10 +105,8 @@ pub struct Trouble {
 pub enum TroubleSource {
     /// A link between two agents, which probes will look into.
     Link,
-    /// The channel between its relay and this machine's, which no probe tries.
+    /// The channel between its relay and this machine's.
     Channel(Address),
-    /// Channels that its relay could not open.
-    Dials(Unanswered),
     WorkerDeath,
     /// A worker's death for want of memory, which other runs may have taken.
     Memory,
@@ -116,15 +114,6 @@ pub enum TroubleSource {
     Input,
     /// Anything else on the machine itself.
     Machine,
-}
-
-/// The relays that one has dialled in vain.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
-#[error("no channel could be opened to {}", Machines::from_iter(peers.iter().cloned()))]
-pub struct Unanswered {
-    pub peers: Vec<Address>,
-    /// Whether any other has answered a dial of its own.
-    pub has_reached_others: bool,
 }
 
 /// A time on the clock of one agent's process.
@@ -251,8 +240,6 @@ pub enum ToAgent {
     Rows {
         slices: Vec<(u32, Vec<Blocks>)>,
     },
-    /// Take connections where a relay would, until the epoch is over, and name the port.
-    OpenRelayPort,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -263,10 +250,8 @@ pub enum Broadcast {
         copysets: Arc<[Vec<u32>]>,
         work: Option<Arc<Work>>,
     },
-    /// The port of every worker.
-    Go {
-        ports: Arc<[u16]>,
-    },
+    /// Every machine is ready, and so has a relay to take frames.
+    Go,
     Poll(Arc<Poll>),
     Assemble {
         tables: Arc<[Table]>,
@@ -330,10 +315,8 @@ pub enum ToCoordinator {
     Inventory(Inventory),
     Manifest(Arc<Manifest>),
     Scenario(PieceId, Parcel),
-    /// All the machine's workers have loaded their tiles, and listen on these ports.
-    Ready {
-        ports: Vec<u16>,
-    },
+    /// All the machine's workers have loaded their tiles.
+    Ready,
     Report(Report),
     /// All the machine's workers have made the cut.
     Cut(MachineCut),
@@ -351,8 +334,6 @@ pub enum ToCoordinator {
     ManifestKept(CheckpointId),
     /// A worker that is silent has gone on from one LP to another.
     Headway,
-    /// See [`ToAgent::OpenRelayPort`].
-    RelayPort(u16),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -41,9 +41,7 @@ impl Assignment {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Notice {
-    Ready {
-        port: u16,
-    },
+    Ready,
     Report(Report),
     Cut(WorkerCut),
     /// The worker cannot go on in this epoch.

@@ -60,13 +60,8 @@ pub struct Worker {
 }
 
 impl Worker {
-    /// Loads the worker's tiles. `port` is where its relay listens for other machines.
-    pub fn new(
-        assignment: Assignment,
-        catalog: &Catalog,
-        port: u16,
-        host: &mut impl Host,
-    ) -> Result<Self, String> {
+    /// Loads the worker's tiles.
+    pub fn new(assignment: Assignment, catalog: &Catalog, host: &mut impl Host) -> Result<Self, String> {
         let Assignment { worker: id, scenario, settings, gvt, owners, saved_tiles, .. } = assignment;
         let simulation = catalog(&scenario).map_err(|error| error.to_string())?;
         let spec = simulation.spec();
@@ -108,7 +103,7 @@ impl Worker {
             measured_at: gvt,
             undone: 0,
             failed: false,
-            outputs: [WorkerOutput::Notice(Notice::Ready { port })].into(),
+            outputs: [WorkerOutput::Notice(Notice::Ready)].into(),
         })
     }
 

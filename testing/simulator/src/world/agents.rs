@@ -92,15 +92,11 @@ impl World<'_> {
                     assignment.scenario = open_scenario(scenario).expect("this build saved it");
                     self.start_worker(life, *assignment)
                 }
-                AgentOutput::Ports(epoch, ports) => self.give_ports(life.machine, epoch, ports),
+                AgentOutput::Go(epoch) => self.start_relay(life.machine, epoch),
                 AgentOutput::Poll(epoch, poll) => self.poll_workers(life.machine, epoch, poll),
                 AgentOutput::StopWorkers { epoch, .. } => self.stop_workers(life.machine, Some(epoch), true),
                 AgentOutput::TryWorker => self.try_worker(life),
                 AgentOutput::LookAtWorkers(epoch) => self.look_at_workers(life, epoch),
-                AgentOutput::OpenRelayPort(epoch) => {
-                    self.tell(Duration::ZERO, life, AgentInput::RelayPort { epoch, port: 1 })
-                }
-                AgentOutput::DialRelay { epoch, machine, .. } => self.knock(life, epoch, machine),
                 AgentOutput::BlockingTask(task) => self.queue_task(life, task),
                 AgentOutput::ReadRegister => self.ask_register(life, Operation::Read),
                 AgentOutput::SwapRegister { expected, new } => {

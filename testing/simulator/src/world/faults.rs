@@ -67,7 +67,7 @@ impl World<'_> {
             Fault::DyingWorkers | Fault::HungDisk | Fault::StarvedWorker | Fault::StarvedMachine => {
                 &[(300, 4000), (2000, 20_000), (45_000, 70_000)]
             }
-            Fault::DyingZones | Fault::RestartingAgent | Fault::DoomedWorkers | Fault::FilteredRelay => {
+            Fault::DyingZones | Fault::RestartingAgent | Fault::DoomedWorkers | Fault::FilteredPort => {
                 &[(2000, 20_000), (45_000, 70_000)]
             }
             _ => &[(1, 300), (1, 300), (300, 4000), (300, 4000), (2000, 8000), (8000, 70_000)],
@@ -194,7 +194,7 @@ impl World<'_> {
                 self.machines.iter_mut().for_each(|it| extend(&mut it.memory_scarce_until, until));
                 return Vec::new();
             }
-            Fault::FilteredRelay => extend(&mut machine.relay_filtered_until, until),
+            Fault::FilteredPort => self.partition(&everyone, &[victim], until),
             Fault::DyingZones => return self.kill_workers_elsewhere(victim, until),
             Fault::RestartingAgent => self.restart_again_and_again(victim, until),
             Fault::VanishedFiles => self.remove_files(victim),

@@ -41,7 +41,6 @@ pub struct Machine {
     pub down_until: Duration,
     pub workers_crash_until: Duration,
     pub workers_doomed_until: Duration,
-    pub relay_filtered_until: Duration,
     pub memory_scarce_until: Duration,
     pub restarts_until: Duration,
     pub starved_until: Duration,

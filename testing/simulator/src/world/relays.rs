@@ -3,11 +3,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
-use std::sync::Arc;
 use std::time::Duration;
 
 use tidewarp_agent::AgentInput;
-use tidewarp_checkpoint::{Address, EpochId};
+use tidewarp_checkpoint::EpochId;
 use tidewarp_worker::{
     Assignment, Notice, OVERDUE_BATCH, Packet, Rank, Relay, RelayFailure, RelayGreeting, Transmit,
     is_batch_ready,
@@ -21,9 +20,6 @@ use crate::Mark;
 use crate::rng::Rng;
 use crate::streams::Streams;
 
-/// A real relay gives up a channel that no dial of its opens after about this long.
-const LONGEST_DIALLING: Duration = Duration::from_secs(8);
-
 /// Never used twice.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RelayId(u32);
@@ -33,7 +29,6 @@ pub struct Channel {
     from: RelayId,
     to: Rank,
     pub machine: MachineId,
-    port: u16,
 }
 
 pub struct Relays {
@@ -50,12 +45,11 @@ pub struct RelayThread {
     /// `None` once it has ended.
     state: Option<Relay>,
     pub agent: Life,
-    pub port: u16,
     epoch: EpochId,
     rank: Rank,
     first_worker: u32,
     is_crowded: bool,
-    knows_ports: bool,
+    has_started: bool,
     batch: Option<Batch>,
     /// With the bytes that are on their way.
     channels: BTreeMap<Channel, usize>,
@@ -96,24 +90,22 @@ impl IndexMut<RelayId> for Relays {
 }
 
 impl World<'_> {
-    /// The first worker of an epoch starts it. It takes the lowest free port, so that successive epochs share ports.
+    /// The first worker of an epoch starts it.
     pub(super) fn relay_for(&mut self, agent: Life, assignment: &Assignment) -> RelayId {
         let relays = &mut self.machines[agent.machine].relays;
         if let Some(&id) = relays.get(&assignment.epoch) {
             return id;
         }
-        let is_free = |port: &u16| relays.values().all(|&other| self.relays[other].port != *port);
         let (id, workers) = (RelayId(self.relays.threads.len() as u32), assignment.local_workers());
         let relay = Relay::new(assignment, self.relays.most_bytes);
         let thread = RelayThread {
             rank: relay.rank(),
             state: Some(relay),
             agent,
-            port: (0..u16::MAX).find(is_free).expect("a port is free"),
             epoch: assignment.epoch,
             first_worker: workers.start,
             is_crowded: !relays.is_empty() || workers.len() > self.plan.cluster.cores as usize,
-            knows_ports: false,
+            has_started: false,
             batch: None,
             channels: BTreeMap::new(),
             turn_at: Duration::MAX,
@@ -147,10 +139,10 @@ impl World<'_> {
         );
     }
 
-    pub(super) fn give_ports(&mut self, machine: MachineId, epoch: EpochId, ports: Arc<[u16]>) {
+    pub(super) fn start_relay(&mut self, machine: MachineId, epoch: EpochId) {
         let Some(&id) = self.machines[machine].relays.get(&epoch) else { return };
-        self.relays[id].state.iter_mut().for_each(|relay| relay.handle_ports(ports.clone()));
-        self.relays[id].knows_ports = true;
+        self.relays[id].state.iter_mut().for_each(Relay::start);
+        self.relays[id].has_started = true;
         self.wake_relay(id, self.now);
     }
 
@@ -202,8 +194,8 @@ impl World<'_> {
         }
         let is_held = thread.batch.as_mut().is_some_and(is_due);
         let mut transmits = Vec::new();
-        while let Some(Transmit { to, address, port, bytes }) = relay.poll_transmit(now) {
-            let channel = Channel { from: id, to, machine: machine_at(address), port };
+        while let Some(Transmit { to, address, bytes }) = relay.poll_transmit(now) {
+            let channel = Channel { from: id, to, machine: machine_at(address) };
             *thread.channels.entry(channel).or_default() += bytes.len();
             transmits.push((channel, bytes));
         }
@@ -221,11 +213,11 @@ impl World<'_> {
         }
     }
 
-    /// Whoever has the channel's port now, if it accepts the greeting. It may be the relay of a later epoch.
+    /// The far end, if it accepts the greeting. Failing its own epoch's relay another is tried, which only that keeps it from.
     fn listener(&mut self, channel: Channel, from: Rank) -> Option<RelayId> {
         let greeting = RelayGreeting { epoch: self.relays[channel.from].epoch, from, to: channel.to };
-        let mut relays = self.machines[channel.machine].relays.values().copied();
-        let id = relays.find(|&id| self.relays[id].port == channel.port)?;
+        let relays = &self.machines[channel.machine].relays;
+        let id = *relays.get(&greeting.epoch).or(relays.values().next_back())?;
         let (epoch, rank) = (self.relays[id].epoch, self.relays[id].state.as_ref()?.rank());
         self.mark_times(Mark::FrameFromOldEpoch, (greeting.epoch < epoch).into());
         greeting.is_for(epoch, rank).then_some(id)
@@ -237,15 +229,11 @@ impl World<'_> {
             return drop(self.relays.channels.pop(channel));
         };
         let listener = self.listener(channel, from);
-        let is_filtered = self.now < self.machines[channel.machine].relay_filtered_until;
         // A relay that has failed keeps its channels open until it is stopped.
         let far_end = self.machines[channel.machine].relays.get(&self.relays[channel.from].epoch);
         let is_ignored = far_end.is_some_and(|&id| self.relays[id].state.is_none());
-        if is_filtered {
-            self.dial_in_vain(channel.from, self.now.saturating_sub(due));
-        }
-        if is_filtered || self.is_cut(agent.machine, channel.machine) {
-            if self.now < due + if is_filtered { LONGEST_DIALLING } else { self.relays.patience } {
+        if self.is_cut(agent.machine, channel.machine) {
+            if self.now < due + self.relays.patience {
                 let delay = self.rng.up_to(2 * RETRANSMISSION);
                 return self.after(delay, Event::Channel(channel));
             }
@@ -268,7 +256,7 @@ impl World<'_> {
     }
 
     fn take_batch(&mut self, id: RelayId, from: Rank, bytes: &[u8]) {
-        let RelayThread { agent, epoch, knows_ports, .. } = self.relays[id];
+        let RelayThread { agent, epoch, has_started, .. } = self.relays[id];
         let Some(mut relay) = self.relays[id].state.take() else { return };
         let mut passing = 0;
         Packet::split(bytes, &mut |_| passing += 1);
@@ -279,36 +267,7 @@ impl World<'_> {
         taken.expect("a relay failed on a sound batch");
         self.wake_relay(id, relay.next_transmit().unwrap_or(Duration::MAX));
         self.relays[id].state = Some(relay);
-        self.mark_times(if knows_ports { Mark::SecondHop } else { Mark::SecondHopBeforePorts }, passing);
-    }
-
-    fn dial_in_vain(&mut self, id: RelayId, lasted: Duration) {
-        let now = self.now;
-        let RelayThread { state: Some(relay), channels, .. } = &mut self.relays.threads[id.0 as usize] else {
-            return;
-        };
-        if lasted >= LONGEST_DIALLING {
-            let is_filtered = |it: &&Channel| now < self.machines[it.machine].relay_filtered_until;
-            let dial = |&it: &Channel| Some((it.to, now.saturating_sub(self.relays.channels.peek(it)?.0)));
-            let has_reached_others = channels.keys().any(|it| !is_filtered(&it));
-            let failure =
-                relay.failed_dials(channels.keys().filter(is_filtered).filter_map(dial), has_reached_others);
-            self.fail_relay(id, failure);
-        } else if lasted >= LONGEST_DIALLING / 2 {
-            relay.dial_all(now);
-            self.wake_relay(id, now);
-        }
-    }
-
-    /// An agent finds out whether a relay's port takes a connection.
-    pub(super) fn knock(&mut self, agent: Life, epoch: EpochId, machine: Address) {
-        let (from, to) = (agent.machine, machine_at(&machine));
-        let is_open =
-            self.now >= self.machines[to].relay_filtered_until && self.machines[to].life().is_some();
-        if is_open && !self.is_cut(from, to) && !self.is_cut(to, from) {
-            let delay = self.latency(from, to) + self.latency(to, from);
-            self.tell(delay, agent, AgentInput::RelayReached { epoch, machine });
-        }
+        self.mark_times(if has_started { Mark::SecondHop } else { Mark::SecondHopBeforeTheStart }, passing);
     }
 
     fn lose_link(&mut self, id: RelayId, peer: Rank) {

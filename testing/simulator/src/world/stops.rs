@@ -67,10 +67,10 @@ impl World<'_> {
                 (Stop::MissingPieces, lacks_a_piece || may_be_wrong)
             }
             StopReason::RepeatedFailures { .. } => {
-                // Workers die with their agent, and cannot work without their files or their relay.
+                // Workers die with their agent, and cannot work without their files.
                 let crashes = |it: &Machine| {
                     let until = it.workers_crash_until.max(it.restarts_until).max(it.read_errors.1);
-                    let until = until.max(it.workers_doomed_until).max(it.relay_filtered_until);
+                    let until = until.max(it.workers_doomed_until);
                     !until.is_zero() && self.now < until + SETTLING
                 };
                 (Stop::RepeatedFailures, self.machines.iter().any(crashes) && !self.can_go_on(run))

@@ -186,7 +186,6 @@ impl World<'_> {
         let relay = self.relay_for(agent, &assignment);
         let (pid, machine) = (Pid(self.workers.processes.len() as u32), &mut self.machines[agent.machine]);
         let (epoch, id) = (assignment.epoch, assignment.worker);
-        let port = self.relays[relay].port;
         let (assignment, now) = (self.network.carry(assignment), self.now + self.rng.millis(1..30));
         let mut clock = Clock {
             sent: VecDeque::new(),
@@ -200,7 +199,7 @@ impl World<'_> {
             busy: Duration::ZERO,
             busy_in_all: Duration::ZERO,
         };
-        let worker = Worker::new(assignment, &self.catalog, port, &mut clock).expect("a worker loads");
+        let worker = Worker::new(assignment, &self.catalog, &mut clock).expect("a worker loads");
         machine.workers.insert((epoch, id), pid);
         self.workers.processes.push(WorkerProcess {
             state: Some(Box::new(worker)),

@@ -116,7 +116,7 @@ impl Trial {
             saved_tiles: None,
             is_wary: self.is_wary,
         };
-        (heap.charge(|| Worker::new(assignment(), &catalog, 0, &mut Clock).unwrap()), heap)
+        (heap.charge(|| Worker::new(assignment(), &catalog, &mut Clock).unwrap()), heap)
     }
 }
 
@@ -163,7 +163,7 @@ impl Rig {
                     add_rows(&mut self.runs[from], blocks.collect());
                     self.runs[from].push(Vec::new());
                 }
-                WorkerOutput::Notice(notice) => assert!(matches!(notice, Notice::Ready { .. }), "{notice:?}"),
+                WorkerOutput::Notice(notice) => assert!(matches!(notice, Notice::Ready), "{notice:?}"),
             }
             self.workers[from].1.charge(|| drop(output));
         }

@@ -26,7 +26,7 @@ fn a_machine_kills_a_runs_workers_and_passes_its_trials() {
 
 #[test]
 fn a_machines_relay_cannot_be_reached() {
-    goes_on(5, &[(Fault::FilteredRelay, 3, 2000, 120_000)]);
+    goes_on(5, &[(Fault::FilteredPort, 3, 2000, 120_000)]);
 }
 
 #[test]
@@ -41,9 +41,10 @@ fn most_machines_kill_a_runs_workers_and_the_rest_are_enough() {
     goes_on(5, &[0, 2, 3].map(doomed));
 }
 
+/// Their pieces cannot be fetched either, so they must not be the two that keep copies together.
 #[test]
 fn two_machines_relays_cannot_be_reached() {
-    goes_on(5, &[1, 3].map(|machine| (Fault::FilteredRelay, machine, 1000, 120_000)));
+    goes_on(5, &[1, 2].map(|machine| (Fault::FilteredPort, machine, 1000, 120_000)));
 }
 
 #[test]
@@ -58,12 +59,12 @@ fn two_good_machines_of_sixty_are_enough() {
 
 #[test]
 fn half_of_the_relays_cannot_be_reached() {
-    goes_on(8, &[0, 2, 4, 6].map(|machine| (Fault::FilteredRelay, machine, 100, 120_000)));
+    goes_on(8, &[0, 2, 4, 6].map(|machine| (Fault::FilteredPort, machine, 100, 120_000)));
 }
 
 #[test]
 fn a_run_on_two_machines_soon_finds_two_relays_that_can_be_reached() {
-    let blows = Vec::from_iter((1..11).map(|machine| (Fault::FilteredRelay, machine, 10, 120_000)));
+    let blows = Vec::from_iter((1..11).map(|machine| (Fault::FilteredPort, machine, 10, 120_000)));
     finish_after(0, 12, &blows, |plan| plan.settings.machines = Some(2));
 }
 
@@ -71,7 +72,7 @@ fn a_run_on_two_machines_soon_finds_two_relays_that_can_be_reached() {
 fn so_it_does_wherever_they_are_and_if_it_wants_more_than_there_are() {
     for (seed, wanted, good) in [(1, 2, [28, 29]), (2, 3, [0, 1]), (3, 5, [3, 17]), (4, 2, [1, 20])] {
         let filtered = (0..30).filter(|machine| !good.contains(machine));
-        let blows = Vec::from_iter(filtered.map(|machine| (Fault::FilteredRelay, machine, 10, 120_000)));
+        let blows = Vec::from_iter(filtered.map(|machine| (Fault::FilteredPort, machine, 10, 120_000)));
         let story = finish_after(seed, 30, &blows, |plan| plan.settings.machines = Some(wanted));
         assert!(!needed_an_operator(&story), "seed {seed}");
     }

@@ -17,18 +17,6 @@ fn a_coordinator_that_hears_few_hosts_keeps_to_its_patience_while_the_register_f
 }
 
 #[test]
-#[should_panic(expected = "failed again and again")]
-fn a_new_fault_that_follows_a_cure_is_given_its_own_tries() {
-    Case::parse(include_str!("../../open-cases/new-fault-follows-a-cure.ron")).unwrap().attempt(0, false);
-}
-
-#[test]
-#[should_panic(expected = "machines, and now has")]
-fn a_run_keeps_its_fit_machines_while_relays_are_filtered() {
-    Case::parse(include_str!("../../open-cases/fit-machine-is-left-out-too.ron")).unwrap().attempt(2, false);
-}
-
-#[test]
 #[should_panic(expected = "waits for a fault to end")]
 fn a_run_goes_on_without_a_coordinator_whose_network_is_slow() {
     Case::parse(include_str!("../../open-cases/slow-coordinator-stalls-a-run.ron"))

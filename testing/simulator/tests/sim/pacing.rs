@@ -73,7 +73,7 @@ fn with_no_pacing_a_worker_still_sends_its_events_after_every_step() {
         is_wary: false,
     };
     let mut host = SlowHost(Duration::ZERO);
-    let mut worker = Worker::new(assignment, &catalog, 0, &mut host).unwrap();
+    let mut worker = Worker::new(assignment, &catalog, &mut host).unwrap();
     let pace = Pace { step: STEP, window: 1 };
     let poll = Poll {
         round: 1,

@@ -30,7 +30,8 @@ fn frames_that_take_two_hops_end_no_epoch() {
         reached.extend(story.marks.into_keys());
     }
     use Mark::*;
-    for mark in [SecondHop, SecondHopBeforePorts, FrameOvertook, FrameLeftInInbox, RelayFull, LinkNotRead] {
+    for mark in [SecondHop, SecondHopBeforeTheStart, FrameOvertook, FrameLeftInInbox, RelayFull, LinkNotRead]
+    {
         assert!(reached.contains(&mark), "no seed reached {mark:?}");
     }
 }

@@ -9,7 +9,6 @@ use tidewarp_checkpoint::{Address, EpochId, Manifest};
 use tidewarp_coordinator::Swapped;
 use tidewarp_kernel::Catalog;
 use tidewarp_messages::Refusal;
-use tidewarp_messages::timing::LONG_DIAL;
 use tidewarp_register::{Register, Swap};
 use tokio::runtime::Handle as Runtime;
 use tokio::sync::{mpsc, oneshot};
@@ -23,7 +22,6 @@ use super::workers::{Workers, trial};
 use crate::os::SharedStorage;
 use crate::os::host_sample::thread_cpu_ns;
 use crate::os::spool::RealSpool;
-use crate::transport::net;
 
 const CPU_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -132,7 +130,7 @@ impl Driver {
                     }
                 }
                 AgentOutput::StartWorker(assignment, scenario) => io.workers.start(assignment, scenario),
-                AgentOutput::Ports(epoch, ports) => io.workers.take_ports(epoch, ports),
+                AgentOutput::Go(epoch) => io.workers.go(epoch),
                 AgentOutput::Poll(epoch, poll) => io.workers.poll(epoch, &poll),
                 AgentOutput::StopWorkers { epoch, has_failed } => io.workers.stop(epoch, has_failed),
                 AgentOutput::TryWorker => {
@@ -144,19 +142,6 @@ impl Driver {
                     self.began.elapsed(),
                     AgentInput::WorkersSeen { epoch, usages: io.workers.usages(epoch) },
                 ),
-                AgentOutput::OpenRelayPort(epoch) => {
-                    if let Some(port) = io.workers.open_relay_port(epoch) {
-                        self.agent.handle(self.began.elapsed(), AgentInput::RelayPort { epoch, port });
-                    }
-                }
-                AgentOutput::DialRelay { epoch, machine, port } => {
-                    let handle = io.handle.clone();
-                    io.transfer.spawn(async move {
-                        if net::knock(&machine, port, LONG_DIAL).await.is_ok() {
-                            handle.tell(AgentInput::RelayReached { epoch, machine }).await;
-                        }
-                    });
-                }
                 AgentOutput::BlockingTask(task) => match task.model_order() {
                     Some((epoch, _)) => self.builds.push((epoch, io.build_model(task))),
                     None => {

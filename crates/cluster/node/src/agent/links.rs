@@ -117,6 +117,11 @@ impl Links {
         })
     }
 
+    /// Drops the links to a peer, so that the next probe tests whether it takes new connections.
+    pub(crate) fn dial_afresh(self: &Arc<Self>, peer: &Address) {
+        self.with_peer(peer, |peer| peer.heard_from.send_replace(None));
+    }
+
     /// Dials ahead of need, so that a run does not begin with handshakes. The peer dials back.
     pub(crate) fn introduce(self: &Arc<Self>, address: &Address) {
         self.with_peer(address, |_| ());

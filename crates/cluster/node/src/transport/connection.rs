@@ -17,6 +17,8 @@ const MOST_HANDSHAKE_BYTES: usize = 8 << 10;
 
 pub(super) struct Connection {
     socket: TcpStream,
+    /// What is yet to be sent before TLS begins.
+    pub preamble: Vec<u8>,
     tls: rustls::Connection,
     splitter: Splitter,
     /// Whether the first frame has come.
@@ -39,6 +41,7 @@ impl Connection {
         tls.set_buffer_limit(None);
         Ok(Self {
             socket,
+            preamble: Vec::new(),
             tls,
             splitter: Splitter::default(),
             greeted: false,
@@ -69,6 +72,12 @@ impl Connection {
     }
 
     pub(super) fn flush(&mut self) -> io::Result<()> {
+        while !self.preamble.is_empty() {
+            match self.socket.write(&self.preamble) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
+                count => _ = self.preamble.drain(..count?),
+            }
+        }
         while self.tls.wants_write() {
             match self.tls.write_tls(&mut self.socket) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,

@@ -2,6 +2,7 @@
 
 mod connection;
 pub(crate) mod descriptors;
+pub(crate) mod doors;
 pub(crate) mod framing;
 pub(crate) mod net;
 pub(crate) mod parcels;

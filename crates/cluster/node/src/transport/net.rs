@@ -78,9 +78,3 @@ pub(crate) async fn connect(address: &str, patience: Duration) -> io::Result<tok
     tune(&socket, patience)?;
     Ok(socket)
 }
-
-/// Finds out whether another port of the machine at `host:port` takes a connection.
-pub(crate) async fn knock(address: &str, port: u16, patience: Duration) -> io::Result<()> {
-    let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
-    connect(&format!("{host}:{port}"), patience).await.map(drop)
-}

@@ -46,8 +46,6 @@ pub(crate) struct Setup {
     /// A path would have to be UTF-8 to be sent.
     pub credentials_folder: OsString,
     pub layout: Layout,
-    /// Where other machines reach this one's workers.
-    pub relay_port: u16,
 }
 
 /// Serves the agent that started this process, until that kills it. Standard input is a socket to the agent.
@@ -143,8 +141,7 @@ impl Process {
             slot,
         };
         Ok(Self {
-            worker: Worker::new(assignment, catalog, setup.relay_port, &mut host)
-                .map_err(|reason| anyhow!(reason))?,
+            worker: Worker::new(assignment, catalog, &mut host).map_err(|reason| anyhow!(reason))?,
             host,
             id,
             slot,

@@ -8,8 +8,7 @@ mod routes;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use batching::{OVERDUE_BATCH, is_batch_ready};
@@ -17,7 +16,6 @@ pub use packet::{Origin, Packet};
 use routes::Routes;
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{Address, EpochId};
-use tidewarp_messages::{Unanswered, timing};
 
 use crate::Assignment;
 
@@ -30,7 +28,7 @@ const BYTES_WORTH_A_LINK: usize = 48 << 10;
 /// A machine's position among the members of an epoch.
 pub type Rank = u32;
 
-/// The first thing on a link, from each end. A relay of a later epoch may have an earlier one's port.
+/// The first thing on a link, from each end.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct RelayGreeting {
     pub epoch: EpochId,
@@ -48,7 +46,6 @@ impl RelayGreeting {
 pub struct Transmit<'a> {
     pub to: Rank,
     pub address: &'a Address,
-    pub port: u16,
     pub bytes: Vec<u8>,
 }
 
@@ -57,7 +54,8 @@ pub struct Transmit<'a> {
 pub enum RelayFailure {
     /// To this machine. Frames are never sent again, so any later one would follow a gap.
     ChannelBroke(Address),
-    Dials(Unanswered),
+    /// This machine has long taken no new connection, so the links to it that still work prove nothing.
+    Unreachable(Address),
     Other(String),
 }
 
@@ -65,8 +63,8 @@ pub struct Relay {
     me: Rank,
     addresses: Vec<Address>,
     machine_of_worker: Vec<Rank>,
-    /// Of every worker's relay. Another machine may learn them first, and send frames that have to wait here.
-    ports: Option<Arc<[u16]>>,
+    /// Whether every relay is up. Another machine may learn that first, and send frames that have to wait here.
+    has_started: bool,
     routes: Routes,
     /// By the machine that they are for, and by the link that they are to take.
     posted: BTreeMap<Rank, Vec<u8>>,
@@ -74,7 +72,6 @@ pub struct Relay {
     send_at: Option<Duration>,
     most_bytes: usize,
     backlog: Backlog,
-    has_dialled_all: bool,
 }
 
 /// Bytes that cannot go on yet.
@@ -97,14 +94,13 @@ impl Relay {
             me,
             addresses,
             machine_of_worker,
-            ports: None,
+            has_started: false,
             routes: Routes::new(me, &counts),
             posted: BTreeMap::new(),
             outgoing: BTreeMap::new(),
             send_at: None,
             most_bytes,
             backlog: Backlog::default(),
-            has_dialled_all: false,
         }
     }
 
@@ -112,8 +108,8 @@ impl Relay {
         self.me
     }
 
-    pub fn handle_ports(&mut self, ports: Arc<[u16]>) {
-        self.ports = Some(ports).filter(|ports| ports.len() == self.machine_of_worker.len());
+    pub fn start(&mut self) {
+        self.has_started = true;
     }
 
     /// Takes a frame from one of its workers, as part of a batch. A failure ends the epoch, here and below.
@@ -162,38 +158,19 @@ impl Relay {
             .map_or_else(unknown, |peer| RelayFailure::ChannelBroke(peer.clone()))
     }
 
-    /// For when a dial has failed for half of its time. By its end, the relay will know of every machine that it cannot reach.
-    pub fn dial_all(&mut self, now: Duration) {
-        if !std::mem::replace(&mut self.has_dialled_all, true) {
-            for &machine in self.machine_of_worker.iter().filter(|&&machine| machine != self.me) {
-                self.outgoing.entry(machine).or_default();
-                self.send_at = Some(now);
-            }
-        }
-    }
-
-    /// For when a dial has been given up. It takes that and any others under way, each with how long it has lasted.
-    pub fn failed_dials(
-        &self,
-        dials: impl Iterator<Item = (Rank, Duration)>,
-        has_reached_others: bool,
-    ) -> RelayFailure {
-        let long: BTreeSet<_> =
-            dials.filter(|&(_, lasted)| lasted >= timing::LONG_DIAL).map(|(to, _)| to).collect();
-        let peers = long.into_iter().filter_map(|to| self.addresses.get(to as usize).cloned()).collect();
-        RelayFailure::Dials(Unanswered { peers, has_reached_others })
+    pub fn unreachable(&self, machine: Rank) -> RelayFailure {
+        RelayFailure::Unreachable(self.addresses[machine as usize].clone())
     }
 
     pub fn next_transmit(&self) -> Option<Duration> {
-        self.send_at.filter(|_| self.ports.is_some())
+        self.send_at.filter(|_| self.has_started)
     }
 
     pub fn poll_transmit(&mut self, now: Duration) -> Option<Transmit<'_>> {
         self.next_transmit().filter(|&due| due <= now)?;
         let (to, bytes) = self.outgoing.pop_first()?;
         self.send_at.take_if(|_| self.outgoing.is_empty());
-        let port = self.ports.as_ref()?[self.machine_of_worker.partition_point(|&other| other < to)];
-        Some(Transmit { to, address: &self.addresses[to as usize], port, bytes })
+        Some(Transmit { to, address: &self.addresses[to as usize], bytes })
     }
 
     /// Takes the bytes that the workers' inboxes, and each link, have had no room for.

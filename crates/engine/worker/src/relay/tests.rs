@@ -30,27 +30,14 @@ fn packet(to: WorkerId, frame: &[u8]) -> Vec<u8> {
 }
 
 #[test]
-fn a_frame_that_passes_through_waits_for_the_ports() {
+fn a_frame_that_passes_through_waits_for_the_start() {
     let mut relay = relay();
     relay.handle_link(NOW, 0, &packet(6, b"frame"), |_| panic!("it is for another machine")).unwrap();
     assert!(relay.poll_transmit(LATER).is_none());
-    relay.handle_ports((100..125).collect());
-    let Transmit { to, port, bytes, .. } = relay.poll_transmit(LATER).unwrap();
-    assert_eq!((to, port, bytes), (6, 106, packet(6, b"frame")));
+    relay.start();
+    let Transmit { to, bytes, .. } = relay.poll_transmit(LATER).unwrap();
+    assert_eq!((to, bytes), (6, packet(6, b"frame")));
     assert_eq!(relay.next_transmit(), None);
-}
-
-#[test]
-fn a_failing_dial_has_every_machine_dialled_once_and_only_long_dials_are_reported() {
-    let mut relay = relay();
-    relay.handle_ports((100..125).collect());
-    let mut dialled = || {
-        relay.dial_all(NOW);
-        std::iter::from_fn(|| relay.poll_transmit(NOW).map(|it| it.to)).count()
-    };
-    assert_eq!([dialled(), dialled()], [24, 0]);
-    let failure = relay.failed_dials([(7, 8 * LATER), (3, LATER), (2, 4 * LATER)].into_iter(), true);
-    assert!(matches!(failure, RelayFailure::Dials(it) if it.peers == ["2", "7"].map(Address::from)));
 }
 
 #[test]

@@ -6,7 +6,6 @@ pub(crate) mod trial;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{SocketAddr, TcpListener};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,15 +20,17 @@ use tidewarp_checkpoint::{EpochId, Parcel};
 use tidewarp_credentials::Credentials;
 use tidewarp_messages::Poll;
 use tidewarp_model::WorkerId;
-use tidewarp_worker::{Assignment, Notice};
+use tidewarp_worker::{Assignment, Notice, RelayFailure};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
+use super::Links;
 use super::handle::Handle;
 use crate::os::host_sample::usage_of;
-use crate::transport::relay::{Ports, RelayThread};
+use crate::transport::doors::Doors;
+use crate::transport::framing;
+use crate::transport::relay::{Go, RelayThread};
 use crate::transport::shared::{Layout, Rendezvous, Segment, Signal};
-use crate::transport::{framing, net};
 use crate::worker::Setup;
 
 /// What is the same for every epoch.
@@ -44,15 +45,8 @@ pub(crate) struct Site {
 pub(crate) enum Reach {
     /// All the agents are on this host, and share this folder. Their workers share one segment, and need no relay.
     Local(PathBuf),
-    /// The relay listens on this port, so that firewalls can know it.
-    Relay(SocketAddr),
-}
-
-/// Another run's relay may have the port, or the last epoch's may not yet have let go of it, and then a later one will do.
-fn listen_from(first: SocketAddr) -> io::Result<TcpListener> {
-    let mut attempts = (first.port()..=u16::MAX).map(|port| net::listen((first.ip(), port).into()));
-    let is_taken = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
-    attempts.find(|attempt| !attempt.as_ref().is_err_and(is_taken)).ok_or(io::ErrorKind::AddrInUse)?
+    /// Through relays, which dial the agents' own ports.
+    Relay(Doors, Arc<Links>),
 }
 
 pub(crate) struct Workers {
@@ -60,8 +54,6 @@ pub(crate) struct Workers {
     site: Site,
     pool: Pool,
     groups: BTreeMap<EpochId, Group>,
-    /// For epochs that have no workers here, and want to know whether a relay could be reached.
-    stand_ins: BTreeMap<EpochId, TcpListener>,
 }
 
 /// The workers of one epoch. Dropping it kills them, and stops their relay.
@@ -70,7 +62,7 @@ struct Group {
     _epoch_end: watch::Sender<()>,
     /// It is let go once they have all been given it.
     scenario: Weak<SharedScenario>,
-    ports: Ports,
+    go: Go,
     orders: Vec<mpsc::UnboundedSender<Bytes>>,
     tasks: JoinSet<()>,
     /// Needed until every agent has mapped the segment.
@@ -91,7 +83,7 @@ impl Group {
 
 impl Workers {
     pub(crate) fn new(agent: Handle, site: Site) -> io::Result<Self> {
-        Ok(Self { agent, site, pool: Pool::new()?, groups: BTreeMap::new(), stand_ins: BTreeMap::new() })
+        Ok(Self { agent, site, pool: Pool::new()?, groups: BTreeMap::new() })
     }
 
     pub(crate) fn start(&mut self, assignment: Box<Assignment>, scenario: Parcel) {
@@ -118,9 +110,9 @@ impl Workers {
         group.tasks.spawn(async move { report_end(process.run(assignment, scenario, queue).await).await });
     }
 
-    pub(crate) fn take_ports(&mut self, epoch: EpochId, ports: Arc<[u16]>) {
+    pub(crate) fn go(&mut self, epoch: EpochId) {
         let Some(group) = self.groups.get_mut(&epoch) else { return };
-        group.ports.set(ports).ok();
+        group.go.set(()).ok();
         group.signal_relay(Signal::Orders);
         group.rendezvous = None;
         // The epoch has taken all that it needs of them, and may need their memory.
@@ -147,17 +139,10 @@ impl Workers {
         pids.filter_map(usage).collect()
     }
 
-    pub(crate) fn open_relay_port(&mut self, epoch: EpochId) -> Option<u16> {
-        if let Some(group) = self.groups.get(&epoch) {
-            return Some(group.process.setup.relay_port);
-        }
-        let Reach::Relay(address) = self.site.reach else { return None };
-        let listener = self.stand_ins.entry(epoch).or_insert(listen_from(address).ok()?);
-        Some(listener.local_addr().ok()?.port())
-    }
-
     pub(crate) fn stop(&mut self, epoch: EpochId, has_failed: bool) {
-        self.stand_ins.remove(&epoch);
+        if let Reach::Relay(doors, _) = &self.site.reach {
+            doors.close(epoch);
+        }
         if let Some(mut group) = self.groups.remove(&epoch).filter(|_| !has_failed) {
             group.tasks.detach_all();
         }
@@ -170,21 +155,19 @@ impl Workers {
     }
 
     fn form_group(&self, assignment: &Assignment) -> io::Result<Group> {
-        let ports = Ports::default();
-        let (segment, relay_port, rendezvous) = match &self.site.reach {
+        let go = Go::default();
+        let (segment, rendezvous) = match &self.site.reach {
             Reach::Local(folder) => {
                 let layout =
                     self.layout_for(0..assignment.machines.iter().map(|&(_, workers)| workers).sum())?;
                 let name = format!("frames-{}-{}", assignment.epoch.number, assignment.epoch.lineage);
                 let (rendezvous, segment) = Rendezvous::meet(folder, &name, layout)?;
-                (Arc::new(segment), 0, Some(rendezvous))
+                (Arc::new(segment), Some(rendezvous))
             }
-            Reach::Relay(address) => {
+            Reach::Relay(doors, links) => {
                 let segment = Arc::new(Segment::create(self.layout_for(assignment.local_workers())?)?);
-                let listener = listen_from(*address)?;
-                let port = listener.local_addr()?.port();
-                self.start_relay(assignment, segment.clone(), listener, ports.clone())?;
-                (segment, port, None)
+                self.start_relay(assignment, segment.clone(), doors, links.clone(), go.clone())?;
+                (segment, None)
             }
         };
         let setup = Setup {
@@ -192,7 +175,6 @@ impl Workers {
             agent_url: self.site.agent_url.clone(),
             credentials_folder: self.site.credentials_folder.clone().into(),
             layout: segment.layout,
-            relay_port,
         };
         let earlier_kills = tidewarp_process::kills_for_memory();
         let (_epoch_end, epoch_end) = watch::channel(());
@@ -201,7 +183,7 @@ impl Workers {
             process: WorkerProcess { agent, pool, setup, segment, earlier_kills, epoch_end },
             _epoch_end,
             scenario: Weak::new(),
-            ports,
+            go,
             orders: Vec::new(),
             tasks: JoinSet::new(),
             rendezvous,
@@ -212,30 +194,23 @@ impl Workers {
         &self,
         assignment: &Assignment,
         segment: Arc<Segment>,
-        listener: TcpListener,
-        ports: Ports,
+        doors: &Doors,
+        links: Arc<Links>,
+        go: Go,
     ) -> io::Result<()> {
         let (epoch, worker) = (assignment.epoch, assignment.worker);
-        let relay = RelayThread::new(assignment, ports, segment, listener, &self.site.credentials)?;
+        let callers = doors.open(epoch, segment.clone());
+        let relay = RelayThread::new(assignment, go, segment, callers, &self.site.credentials)?;
         let (agent, runtime) = (self.agent.clone(), tokio::runtime::Handle::current());
         std::thread::Builder::new().name("relay".into()).spawn(move || {
             relay.run(|failure| {
+                if let RelayFailure::Unreachable(peer) = &failure {
+                    links.dial_afresh(peer);
+                }
                 let input = AgentInput::Notice { epoch, worker, notice: Notice::RelayFailed(failure) };
                 runtime.spawn(async move { agent.tell(input).await });
             })
         })?;
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn each_of_a_hundred_relays_finds_a_port() {
-        let first = SocketAddr::from(([127, 0, 74, 3], 7403));
-        let listeners: io::Result<Vec<_>> = (0..100).map(|_| listen_from(first)).collect();
-        listeners.unwrap();
     }
 }

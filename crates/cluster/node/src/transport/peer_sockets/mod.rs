@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use mio::event::Event;
-use mio::net::{TcpListener, TcpStream};
-use mio::{Interest, Registry, Token};
+use mio::net::TcpStream;
+use mio::{Registry, Token};
 use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
 use slab::Slab;
 use tidewarp_checkpoint::{Address, EpochId};
@@ -22,10 +22,10 @@ use tidewarp_messages::timing::{FIRST_DIAL_PATIENCE, LONG_DIAL};
 use tidewarp_worker::{Rank, RelayGreeting};
 
 use super::connection::Connection;
+use super::doors::Doors;
 use crate::transport::net;
 use crate::transport::unauthenticated::{TIME_TO_AUTHENTICATE, most_strangers};
 
-const LISTENER: Token = Token(usize::MAX - 2);
 /// Connections that have not said who they are. A further one closes the oldest.
 const MOST_STRANGERS: usize = 512;
 /// A relay whose connection is closed by a flood of strangers dials again.
@@ -37,8 +37,8 @@ pub(crate) enum Arrival<'a> {
         bytes: &'a [u8],
     },
     Broken(Rank),
-    /// Its last dial has failed, this long after the first began.
-    Unanswered(Rank, Duration),
+    /// It has long been dialled in vain.
+    Unanswered(Rank),
 }
 
 #[derive(Clone, Copy)]
@@ -68,7 +68,6 @@ pub(crate) struct PeerSockets {
     epoch: EpochId,
     me: Rank,
     registry: Registry,
-    listener: TcpListener,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     connections: Slab<(Role, Connection)>,
@@ -77,32 +76,25 @@ pub(crate) struct PeerSockets {
     strangers: VecDeque<(usize, Instant)>,
     /// The connections that may have something to read, and whether the peer has closed them.
     unread: BTreeMap<usize, bool>,
-    /// Whether any of its own dials has been answered.
-    pub(crate) has_reached_any: bool,
 }
 
 impl PeerSockets {
     pub(crate) fn new(
         registry: &Registry,
-        listener: std::net::TcpListener,
         credentials: &Credentials,
         epoch: EpochId,
         me: Rank,
     ) -> io::Result<Self> {
-        let mut listener = TcpListener::from_std(listener);
-        registry.register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Self {
             epoch,
             me,
             registry: registry.try_clone()?,
-            listener,
             client: credentials.node_client(),
             server: credentials.node_server(),
             connections: Slab::new(),
             channels: HashMap::new(),
             strangers: VecDeque::new(),
             unread: BTreeMap::new(),
-            has_reached_any: false,
         })
     }
 
@@ -115,25 +107,8 @@ impl PeerSockets {
         })
     }
 
-    /// The machines that keep failing to take a connection, each with how long it has been dialled. One that has taken it
-    /// and does not greet may only be waiting for an answer to its own dial.
-    pub(crate) fn failing_dials(&self) -> impl Iterator<Item = (Rank, Duration)> {
-        self.channels.iter().filter_map(|(&peer, channel)| match channel {
-            Channel::Dialling { dials, began, .. } if *dials > MOST_DIALS / 2 => {
-                Some((peer, began.elapsed()))
-            }
-            _ => None,
-        })
-    }
-
-    /// Whether some machine has long failed to take a connection. One that is only busy would have.
-    pub(crate) fn is_dialling_in_vain(&self) -> bool {
-        let is_last = |channel: &Channel| matches!(channel, Channel::Dialling { dials: MOST_DIALS, began, .. } if began.elapsed() >= LONG_DIAL);
-        self.channels.values().any(is_last)
-    }
-
     /// Fails when the channel breaks. After that, frames for it are dropped without a word.
-    pub(crate) fn send(&mut self, to: Rank, frame: &[u8], machine: &Address, port: u16) -> io::Result<()> {
+    pub(crate) fn send(&mut self, to: Rank, frame: &[u8], machine: &Address) -> io::Result<()> {
         let sent = match self.channels.get_mut(&to) {
             Some(Channel::Open { slot }) => {
                 let (_, connection) = &mut self.connections[*slot];
@@ -144,14 +119,14 @@ impl PeerSockets {
                 Ok(())
             }
             Some(Channel::Broken) => Ok(()),
-            None => Self::locate(machine, port)
+            None => net::resolve(machine)
                 .and_then(|address| self.dial(to, address, 1, Instant::now(), vec![frame.into()])),
         };
         sent.inspect_err(|_| drop(self.abandon(to)))
     }
 
-    fn accept(&mut self) {
-        while let Ok((socket, _)) = self.listener.accept() {
+    pub(crate) fn accept(&mut self, callers: impl Iterator<Item = std::net::TcpStream>) {
+        for socket in callers.map(TcpStream::from_std) {
             if self.strangers.len() >= most_strangers(MOST_STRANGERS) {
                 self.close(self.strangers[0].0);
             }
@@ -172,9 +147,7 @@ impl PeerSockets {
 
     pub(crate) fn note(&mut self, event: &Event) {
         let Token(slot) = event.token();
-        if event.token() == LISTENER {
-            self.accept();
-        } else if let Some((_, connection)) = self.connections.get_mut(slot) {
+        if let Some((_, connection)) = self.connections.get_mut(slot) {
             let has_failed = connection.flush().is_err();
             let closed = event.is_read_closed() || event.is_error() || has_failed;
             if event.is_readable() || closed {
@@ -231,7 +204,7 @@ impl PeerSockets {
                 self.dial(peer, address, dials + 1, began, held).is_ok()
             }
             Some(Channel::Dialling { began, .. }) if began.elapsed() >= LONG_DIAL => {
-                return deliver(Arrival::Unanswered(peer, began.elapsed()));
+                return deliver(Arrival::Unanswered(peer));
             }
             _ => false,
         };
@@ -281,7 +254,6 @@ impl PeerSockets {
     /// its dialler to close, which would otherwise take the closing for a failure.
     fn open(&mut self, slot: usize, peer: Rank) -> io::Result<()> {
         let accepted = matches!(self.connections[slot].0, Role::Stranger);
-        self.has_reached_any |= !accepted;
         match self.channels.get(&peer) {
             Some(Channel::Open { .. }) => return Ok(()),
             Some(Channel::Dialling { .. }) if accepted && self.me < peer => return Ok(()),
@@ -303,12 +275,6 @@ impl PeerSockets {
         Ok(())
     }
 
-    fn locate(machine: &Address, port: u16) -> io::Result<SocketAddr> {
-        let mut address = net::resolve(machine)?;
-        address.set_port(port);
-        Ok(address)
-    }
-
     fn dial(
         &mut self,
         peer: Rank,
@@ -320,6 +286,7 @@ impl PeerSockets {
         let tls = ClientConnection::new(self.client.clone(), tidewarp_credentials::node_name());
         let tls = tls.map_err(io::Error::other)?.into();
         let slot = self.enrol(Role::Dialling(peer), TcpStream::connect(address)?, tls)?;
+        self.connections[slot].1.preamble = Doors::preamble(self.epoch);
         self.greet(slot, peer).inspect_err(|_| self.close(slot))?;
         self.channels.insert(
             peer,

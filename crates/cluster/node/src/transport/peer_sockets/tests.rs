@@ -1,4 +1,4 @@
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
@@ -9,6 +9,9 @@ use super::*;
 struct End {
     poll: Poll,
     channels: PeerSockets,
+    listener: std::net::TcpListener,
+    /// Those whose preambles have yet to come.
+    callers: Vec<std::net::TcpStream>,
     port: u16,
     is_reading: bool,
     frames: Vec<(Rank, Vec<u8>)>,
@@ -20,29 +23,43 @@ impl End {
         let poll = Poll::new().unwrap();
         let listener = net::listen((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
         let port = listener.local_addr().unwrap().port();
-        let channels = PeerSockets::new(
-            poll.registry(),
+        let channels =
+            PeerSockets::new(poll.registry(), credentials, EpochId { number, ..EpochId::default() }, me)
+                .unwrap();
+        Self {
+            poll,
+            channels,
             listener,
-            credentials,
-            EpochId { number, ..EpochId::default() },
-            me,
-        )
-        .unwrap();
-        Self { poll, channels, port, is_reading: true, frames: Vec::new(), broken: Vec::new() }
+            callers: Vec::new(),
+            port,
+            is_reading: true,
+            frames: Vec::new(),
+            broken: Vec::new(),
+        }
     }
 
     fn send(&mut self, to: Rank, port: u16, frame: &[u8]) {
-        self.channels.send(to, frame, &"127.0.0.1:1".into(), port).unwrap();
+        self.channels.send(to, frame, &format!("127.0.0.1:{port}").into()).unwrap();
+    }
+
+    /// Unlike an agent, it shows in a caller for any epoch.
+    fn accept(&mut self) {
+        self.callers.extend(self.listener.incoming().map_while(Result::ok));
+        let mut preamble = Doors::preamble(EpochId::default());
+        self.channels.accept(self.callers.extract_if(.., |caller| {
+            caller.set_nonblocking(true).and_then(|()| caller.read_exact(&mut preamble)).is_ok()
+        }));
     }
 
     fn turn(&mut self) {
+        self.accept();
         let mut events = Events::with_capacity(64);
         self.poll.poll(&mut events, Some(Duration::from_micros(1))).unwrap();
         events.iter().for_each(|event| self.channels.note(event));
         let chosen = self.channels.choose_readable(|_| self.is_reading);
         self.channels.serve(chosen, &mut [0; 50_000], |arrival| match arrival {
             Arrival::Batch { from, bytes } => self.frames.push((from, bytes.to_vec())),
-            Arrival::Broken(peer) | Arrival::Unanswered(peer, _) => self.broken.push(peer),
+            Arrival::Broken(peer) | Arrival::Unanswered(peer) => self.broken.push(peer),
         });
     }
 
@@ -133,8 +150,9 @@ fn strangers_are_bounded_and_do_not_keep_a_peer_out() {
     let intrude = |number: usize| {
         let mut socket = std::net::TcpStream::connect((Ipv4Addr::LOCALHOST, port)).unwrap();
         let openings: [&[u8]; 4] = [b"", b"\x16\x03\x01\x3f\xff", b"\x16", b"GET / HTTP/1.1\r\n\r\n"];
+        socket.write_all(&Doors::preamble(EpochId::default())).unwrap();
         socket.write_all(openings[number % 4]).unwrap();
-        ends[1].channels.accept();
+        ends[1].accept();
         socket
     };
     let _strangers: Vec<_> = (0..2 * MOST_STRANGERS).map(intrude).collect();
@@ -149,7 +167,8 @@ fn a_stranger_has_a_deadline_and_a_peer_has_none() {
     let credentials = credentials();
     let mut ends = [0, 1].map(|me| End::new(&credentials, 1, me));
     let port = ends[1].port;
-    let _stranger = std::net::TcpStream::connect((Ipv4Addr::LOCALHOST, port)).unwrap();
+    let mut stranger = std::net::TcpStream::connect((Ipv4Addr::LOCALHOST, port)).unwrap();
+    stranger.write_all(&Doors::preamble(EpochId::default())).unwrap();
     ends[0].send(1, port, b"frame");
     run_until(&mut ends, |[_, end]| end.frames.len() == 1 && end.channels.connections.len() == 2);
     ends[1].channels.close_overdue_strangers(Instant::now() + TIME_TO_AUTHENTICATE);
@@ -164,5 +183,5 @@ fn a_peer_that_takes_a_connection_and_does_not_greet_is_not_blamed() {
     let silent = net::listen((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
     ends[0].send(1, silent.local_addr().unwrap().port(), b"frame");
     ends[0].turn();
-    assert_eq!((ends[0].unsent_bytes(), ends[0].channels.failing_dials().count()), (5, 0));
+    assert_eq!((ends[0].unsent_bytes(), ends[0].broken.len()), (5, 0));
 }

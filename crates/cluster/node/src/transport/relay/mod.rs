@@ -3,9 +3,10 @@
 mod batching;
 
 use std::io;
-use std::net::TcpListener;
+use std::net::TcpStream;
 use std::os::fd::AsRawFd;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::mpsc::Receiver;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -25,12 +26,13 @@ const MOST_BUFFERED_BYTES: usize = 16 << 20;
 /// How soon whatever had no room is tried again.
 const RETRY: Duration = Duration::from_millis(1);
 
-/// The port of every worker's relay. Whoever sets it gives the relay [`Signal::Orders`].
-pub(crate) type Ports = Arc<OnceLock<Arc<[u16]>>>;
+/// Set once every machine is ready. Whoever sets it gives the relay [`Signal::Orders`].
+pub(crate) type Go = Arc<OnceLock<()>>;
 
 pub(crate) struct RelayThread {
     relay: Relay,
-    ports: Ports,
+    go: Go,
+    callers: Receiver<TcpStream>,
     poll: Poll,
     sockets: PeerSockets,
     endpoint: Endpoint,
@@ -40,25 +42,20 @@ pub(crate) struct RelayThread {
 impl RelayThread {
     pub(crate) fn new(
         assignment: &Assignment,
-        ports: Ports,
+        go: Go,
         segment: Arc<Segment>,
-        listener: TcpListener,
+        callers: Receiver<TcpStream>,
         credentials: &Credentials,
     ) -> io::Result<Self> {
         let (relay, poll) = (Relay::new(assignment, MOST_BUFFERED_BYTES), Poll::new()?);
         let [_, waker] = segment.descriptors();
         poll.registry().register(&mut SourceFd(&waker.as_raw_fd()), WAKER, Interest::READABLE)?;
         Ok(Self {
-            sockets: PeerSockets::new(
-                poll.registry(),
-                listener,
-                credentials,
-                assignment.epoch,
-                relay.rank(),
-            )?,
+            sockets: PeerSockets::new(poll.registry(), credentials, assignment.epoch, relay.rank())?,
             endpoint: Endpoint::new(segment.clone(), segment.layout.relay()),
             relay,
-            ports,
+            go,
+            callers,
             poll,
             began: Instant::now(),
         })
@@ -88,8 +85,11 @@ impl RelayThread {
             if signals.has(Signal::Stop) {
                 return Ok(());
             }
-            if let Some(ports) = self.ports.get().filter(|_| signals.has(Signal::Orders)) {
-                self.relay.handle_ports(ports.clone());
+            if signals.has(Signal::Orders) {
+                self.sockets.accept(self.callers.try_iter());
+                if self.go.get().is_some() {
+                    self.relay.start();
+                }
             }
             self.relay.note_backlog(self.endpoint.unsent_bytes(), self.sockets.backlog());
             is_batch_ready |= signals.has(Signal::Frames) || batching.time_left().is_zero();
@@ -99,9 +99,6 @@ impl RelayThread {
                 self.take_batch()?;
             }
             self.sockets.dial_again_if_unanswered();
-            if self.sockets.is_dialling_in_vain() {
-                self.relay.dial_all(self.began.elapsed());
-            }
             self.sockets.close_overdue_strangers(Instant::now());
             let may_read_on = self.read_links(&mut buffer)?;
             self.endpoint.flush();
@@ -131,30 +128,22 @@ impl RelayThread {
     fn read_links(&mut self, buffer: &mut [u8]) -> Result<bool, RelayFailure> {
         let (now, layout, mut result) = (self.began.elapsed(), self.endpoint.segment.layout, Ok(()));
         let chosen = self.sockets.choose_readable(|machine| self.relay.takes_from_link(machine));
-        let mut given_up = Vec::new();
         let may_read_on = self.sockets.serve(chosen, buffer, |arrival| {
             result = result.clone().and(match arrival {
                 Arrival::Broken(machine) => Err(self.relay.broken_link(machine)),
-                Arrival::Unanswered(machine, lasted) => {
-                    given_up.push((machine, lasted));
-                    Ok(())
-                }
+                Arrival::Unanswered(machine) => Err(self.relay.unreachable(machine)),
                 Arrival::Batch { from, bytes } => self.relay.handle_link(now, from, bytes, |packet| {
                     self.endpoint.queue(layout.endpoint_of(packet.to), packet);
                 }),
             });
         });
-        if !given_up.is_empty() {
-            let dials = given_up.into_iter().chain(self.sockets.failing_dials());
-            return Err(self.relay.failed_dials(dials, self.sockets.has_reached_any));
-        }
         result.map(|()| may_read_on)
     }
 
     fn send(&mut self) -> Result<(), RelayFailure> {
         let now = self.began.elapsed();
-        while let Some(Transmit { to, address, port, bytes }) = self.relay.poll_transmit(now) {
-            if self.sockets.send(to, &bytes, address, port).is_err() {
+        while let Some(Transmit { to, address, bytes }) = self.relay.poll_transmit(now) {
+            if self.sockets.send(to, &bytes, address).is_err() {
                 return Err(self.relay.broken_link(to));
             }
         }
@@ -164,12 +153,9 @@ impl RelayThread {
 
 #[cfg(test)]
 mod tests {
-    use std::net::Ipv4Addr;
-
     use tidewarp_worker::{Origin, Packet};
 
     use super::*;
-    use crate::transport::net;
     use crate::transport::shared::Layout;
 
     #[test]
@@ -192,10 +178,10 @@ mod tests {
         no_such_worker.queue(1, Packet { origin: Origin { from: 0, is_urgent: false }, to: 1, frame: b"" });
         no_such_worker.flush();
         segment.signal(1, Signal::Frames);
-        let listener = net::listen((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+        let (_, callers) = std::sync::mpsc::channel();
         let credentials = Credentials::generate(&["127.0.0.1"]).unwrap();
         let thread =
-            RelayThread::new(&assignment, Ports::default(), segment.clone(), listener, &credentials).unwrap();
+            RelayThread::new(&assignment, Go::default(), segment.clone(), callers, &credentials).unwrap();
         let mut told = None;
         thread.run(|failure| {
             told = Some(failure);
