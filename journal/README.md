@@ -60,6 +60,8 @@ The open ones are listed under the README's [known issues](../README.md#known-is
 | [deletion](deletion.md) | How is a run removed from disks that are not there? |
 | [bounds](bounds.md) | What can a client, a model or 600 machines make an agent hold or do? |
 | [security](security.md) | What must one folder of credentials do? |
+| [leaks](leaks.md) | What could other users of a machine, a disk or a browser get at? |
+| [shared-resources](shared-resources.md) | How does an agent keep from harming a file system, an etcd or an object store that it shares? |
 | [simulator](simulator.md) | How are a hundred thousand failures tried in minutes, and replayed? |
 | [kept-cases](kept-cases.md) | How does a bug that one seed found stay found? |
 | [giving-way](giving-way.md) | How does a coordinator know that a shortage is not just its own view? |

@@ -650,3 +650,12 @@ Someone who had changed none of them replayed the three seeds at `442a910`, and 
 
 Someone who had not written `workers_that_are_full_retreat_in_the_midst_of_a_recomputation` read it, and did not run it. It replaces nothing, and is stricter than the test beside it: no tile may move,
 and the loss, a retreat and a checkpoint of the recomputation must come in that order. It is a little looser than its name, since a retreat that is reported after the loss, but before the recomputation begins, would count too.
+
+## Deleting by a folder, and files that nothing proves
+
+No second reader has judged these yet.
+
+| test | what changed |
+|---|---|
+| `an_interrupted_command_does_not_say_that_a_deleted_run_may_be_going_on` | It deletes by the run's id. Its paused command's folder lacks rows, so deleting by that is now refused. The verdict is the same |
+| The reproducer `stray-passes-without-its-model`, and `test_the_rows_of_another_programs_model_are_held_to_their_order` | Both demanded that a file with no proof be read. Their successors in `python/tests/test_folders.py` have the reproducer's stray beside a local run's checkpoints, and demand that a sequential run's folder be refused |

@@ -10,7 +10,7 @@ So a report holds its replay of a run that names no GVT to the saved rows of `li
 
 **The test.** `a_run_that_stops_behind_its_folder_counts_the_folders_rows`, in `crates/cli/tests/end_to_end/editions.rs`. The reproducer now passes. The change to the report has no test of its own.
 
-**The cost.** Those parts are read once more. Parts that an earlier build copied have no checksums, and are still not counted, so `a_run_that_stops_behind_a_folder_with_no_checksums_counts_its_rows_too` is expected to fail.
+**The cost.** Those parts are read once more. Parts that an earlier build copied have no checksums, and at first were not counted. They are now computed again before they count, since a digest over a stray would vouch for it.
 
 **Tried against it.** Someone who had not written the fix brought such a stop about on three real agents, for PHOLD and for the example town with its four tables: as it was, with a gap, and with a tail.
 The town also had a damaged later part, and a stray one. The summary counted the parts up to the first that was missing, damaged or stray. `follow`, Python, `verify` and the town's `report` read the sound folders,

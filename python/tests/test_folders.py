@@ -175,18 +175,34 @@ def test_a_folder_without_checksums_or_a_digest_takes_no_stray(town, has_summary
             run.table("link_stats")
 
 
-def test_the_rows_of_another_programs_model_are_held_to_their_order(stopped):
-    run, parts, following = stopped
+def kill_and_give_to_another_program():
+    """Leaves `out` as that program would have, if it had been built before there were checksums."""
     shutil.rmtree("out/.made")
     Path("out/.tidewarp-checksums").unlink()
+    Path("out/summary.json").unlink()
     request = json.loads(Path("out/run.json").read_text())
     request["scenario"]["model"] = "epidemic"
     Path("out/run.json").write_text(json.dumps(request))
-    with pytest.warns(tidewarp.ResultWarning, match="only the program that made it"):
-        run.table("link_stats")
-    shutil.copy(parts[-1], following)
-    with pytest.raises(tidewarp.TidewarpError, match=following.name):
-        run.table("link_stats")
+
+
+def test_the_rows_of_another_programs_model_are_held_to_the_checkpoints_beside_them(town):
+    saved = tidewarp.run(town, out="out", workers=2).table("link_stats")
+    kill_and_give_to_another_program()
+    with warnings.catch_warnings(action="error"):
+        assert tidewarp.open("out").table("link_stats") == saved
+    _, _, third, fourth, *later = sorted(Path("out/link_stats").iterdir())
+    fourth.rename(third)
+    for part in later:
+        part.unlink()
+    with pytest.raises(tidewarp.TidewarpError, match=third.name):
+        tidewarp.open("out").table("link_stats")
+
+
+def test_and_are_refused_if_nothing_proves_them(town):
+    tidewarp.run(town, out="out", sequential=True)
+    kill_and_give_to_another_program()
+    with pytest.raises(tidewarp.TidewarpError, match="only the program that made it"):
+        tidewarp.open("out").table("link_stats")
 
 
 @pytest.mark.parametrize("has_checksums", [True, False])

@@ -153,13 +153,11 @@ class Results:
             raise TidewarpError(f"{flaw}; tidewarp.resume({str(self.path)!r}) mends it")
         elif not (self.path / self.RECORD).exists() and (file := parts.lacking(self.path / name, files)):
             warnings.warn(f"{file} is missing, so only the rows before it are given", ResultWarning, stacklevel=3)
-        if doubt := self._check_unproved(name, files):
-            warnings.warn(doubt, ResultWarning, stacklevel=3)
+        self._check_unproved(name, files)
         return files
 
-    def _check_unproved(self, name: str, files: list[Path]) -> str | None:
-        """Only a run's tables can be checked without checksums. Returns any doubt that is left."""
-        return None
+    def _check_unproved(self, name: str, files: list[Path]) -> None:
+        """Only a run's tables can be checked without checksums."""
 
     def _rows(self, name: str) -> int | None:
         """How many rows of a table the record says are saved."""
@@ -278,12 +276,11 @@ class Run(Results):
             raise TidewarpError(f"{file} {flaw}; tidewarp.resume({str(self.path)!r}) mends it")
         return True
 
-    def _check_unproved(self, name: str, files: list[Path]) -> str | None:
+    def _check_unproved(self, name: str, files: list[Path]) -> None:
         if not self.finished and (self.path / name).is_dir():
-            return parts.vet(self.path, name, files)
-        if (rows := self._rows(name)) is not None:
+            parts.vet(self.path, name, files)
+        elif (rows := self._rows(name)) is not None:
             parts.check_digest(self.path, name, rows, files)
-        return None
 
     def _rows(self, name: str) -> int | None:
         rows: dict[str, int] = self.summary.get("rows", {})

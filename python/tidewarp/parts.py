@@ -134,33 +134,15 @@ def check_digest_when(run: Path, table: str, rows: int, _stamps: tuple[Stamp, ..
         program.call("follow", [run], {"table": table, "from": rows}, progress=False)
 
 
-def vet(run: Path, table: str, files: list[Path]) -> str | None:
-    """Refuses a stray among an unfinished run's files for which no checksums were listed. Returns any doubt that is left."""
-    if checksums(run).keys() >= set(files):
-        return None
-    try:
-        return vet_when(run, table, tuple(map(stamp, files)))
-    except BadInput:
-        if misfit := first_misfit(files):
-            raise TidewarpError(f"{misfit} does not fit its place in the table; move it away") from None
-        return f"{run} has no checksums, and only the program that made it can check its rows, with `verify`."
+def vet(run: Path, table: str, files: list[Path]) -> None:
+    """Refuses an unfinished run's files that have no checksums, unless the program can prove them in another way."""
+    if not checksums(run).keys() >= set(files):
+        vet_when(run, table, tuple(map(stamp, files)))
 
 
 @lru_cache
-def vet_when(run: Path, table: str, _stamps: tuple[Stamp, ...]) -> str | None:
-    return program.call("vet", [run, table], {}, progress=False).strip() or None
-
-
-def first_misfit(files: list[Path]) -> Path | None:
-    """The first file whose rows begin before those of the file before it end."""
-    last: tuple[int, ...] = ()
-    for file in files:
-        keys = pyarrow.parquet.read_table(file, columns=["time", "lp"])
-        if keys.num_rows:
-            if tuple(column[0].as_py() for column in keys.columns) < last:
-                return file
-            last = tuple(column[-1].as_py() for column in keys.columns)
-    return None
+def vet_when(run: Path, table: str, _stamps: tuple[Stamp, ...]) -> None:
+    program.call("vet", [run, table], {}, progress=False)
 
 
 def stamp(file: Path) -> Stamp:

@@ -3,10 +3,14 @@
 //! are for any run that has no fingerprint of its scenario.
 
 use anyhow::anyhow;
+use tidewarp_checkpoint::{Manifest, PieceStore};
 use tidewarp_model::{ModelSpec, Scenario, Table};
+use tidewarp_node::RealDisk;
 use tidewarp_results::{Folder, Unverified, Verifier};
+use tidewarp_rows::{RowDigest, read_words};
 
 use crate::Models;
+use crate::distributed::local_files;
 use crate::models::AnyModel;
 use crate::progress::note;
 use crate::request::{Request, another_scenario, is_noted_in};
@@ -15,8 +19,6 @@ use crate::sequential::gives_rows_of;
 /// What is known of the files that readers take.
 pub enum Vetted {
     Proved,
-    /// They could be the run's, and nothing can show more. This says so.
-    Plausible(String),
     /// If one table was looked at, it is good for so many rows.
     Stray {
         good_rows: u64,
@@ -25,11 +27,9 @@ pub enum Vetted {
 }
 
 impl Vetted {
-    /// Refuses a stray, and gives any doubt.
-    pub fn doubt(self) -> anyhow::Result<Option<String>> {
+    pub fn refuse_stray(self) -> anyhow::Result<()> {
         match self {
-            Self::Proved => Ok(None),
-            Self::Plausible(doubt) => Ok(Some(doubt)),
+            Self::Proved => Ok(()),
             Self::Stray { flaw, .. } => Err(anyhow!(flaw)),
         }
     }
@@ -54,19 +54,48 @@ pub fn vet(folder: &Folder, spec: &ModelSpec, tables: &[Table], models: &Models)
         note(format_args!("{path} has no checksums, so its rows are being computed again to check them."));
         return by_the_best_rules(folder, spec, Subject::Tables(tables), (&scenario, &*model), models);
     }
-    for table in tables {
-        if let Some((name, good_rows)) = folder.first_misfit(spec, table)? {
-            let flaw = format!("{path}/{} does not fit its place in the table; move it away", name.display());
-            return Ok(Vetted::Stray { good_rows, flaw });
-        }
-    }
-    Ok(Vetted::Plausible(format!(
-        "{path} has no checksums, and this program cannot build its model, so only the program that made it can tell whether \
-         another run's file is in it."
-    )))
+    vet_without_model(folder, &Vec::from_iter(tables.iter().map(|table| &*table.name)))
 }
 
-/// The same for all of a run, whose scenario is to be used too.
+/// Only the checkpoints that a local run keeps in its folder can then prove a file that has no checksum.
+pub fn vet_without_model(folder: &Folder, tables: &[&str]) -> anyhow::Result<Vetted> {
+    let manifests = local_manifests(folder)?;
+    for &table in tables {
+        let mut good_rows = 0;
+        for (index, name) in folder.unbroken_files(table)?.iter().enumerate() {
+            let bytes = bytes::Bytes::from(folder.read(name)?.unwrap_or_default());
+            let rows_listed_by = |manifest: &Manifest| {
+                let (number, table) =
+                    manifest.spec.tables.iter().enumerate().find(|(_, it)| it.name == table)?;
+                let digest = RowDigest::of_rows(table.width(), &read_words(table, bytes.clone()).ok()?);
+                (manifest.parts_and_tail(number).nth(index)?.digest == digest).then_some(digest.rows)
+            };
+            let Some(rows) = manifests.iter().find_map(rows_listed_by) else {
+                let flaw = format!(
+                    "nothing shows that {} is the run's, since it has no checksum, and only the program that made it has the \
+                     model. That program's `follow` checks and prints the rows, and its `resume` makes them readable here",
+                    folder.path().join(name).display()
+                );
+                return Ok(Vetted::Stray { good_rows, flaw });
+            };
+            good_rows += rows;
+        }
+    }
+    Ok(Vetted::Proved)
+}
+
+/// Those that can be read.
+fn local_manifests(folder: &Folder) -> anyhow::Result<Vec<Manifest>> {
+    let (run, mut manifests) = (Request::load(folder)?.engine.job().map(|job| job.run), Vec::new());
+    for data in folder.list(local_files::MACHINES)? {
+        let store = PieceStore(&RealDisk::inside(folder.place(data)));
+        let listed = run.and_then(|run| store.contents_of(run).ok()).unwrap_or_default().manifests;
+        manifests.extend(listed.into_iter().filter_map(|(run, id)| store.manifest(run, id).ok()));
+    }
+    Ok(manifests)
+}
+
+/// [`vet`] for all of a run, whose scenario is to be used too.
 pub fn vet_with_scenario(folder: &Folder, spec: &ModelSpec, models: &Models) -> anyhow::Result<Vetted> {
     if !has_proof(folder, spec, &spec.tables)? {
         return vet(folder, spec, &spec.tables, models);
@@ -92,7 +121,7 @@ pub fn check_scenario(folder: &Folder, models: &Models) -> anyhow::Result<()> {
         }
         None => {
             let vetted = by_the_best_rules(folder, &spec, Subject::Scenario, (&scenario, &*model), models)?;
-            vetted.doubt().inspect_err(|flaw| note(format_args!("warning: {flaw}"))).is_ok()
+            vetted.refuse_stray().inspect_err(|flaw| note(format_args!("warning: {flaw}"))).is_ok()
         }
     };
     if is_own { Ok(()) } else { Err(another_scenario(folder, Folder::REQUEST)) }
@@ -106,7 +135,7 @@ pub fn check_rows_recur(
     models: &Models,
 ) -> anyhow::Result<()> {
     let spec = model.spec();
-    by_the_best_rules(folder, &spec, Subject::Scenario, (scenario, model), models)?.doubt().map(drop)
+    by_the_best_rules(folder, &spec, Subject::Scenario, (scenario, model), models)?.refuse_stray()
 }
 
 /// Whether checksums or the summary's digest show that the files are the run's.

@@ -62,6 +62,22 @@ fn a_stream_does_not_say_cancelled_while_saved_rows_are_out_of_reach() {
 }
 
 #[test]
+fn a_stream_that_stops_at_a_lost_part_says_how_many_saved_rows_it_leaves_out() {
+    let cluster = Cluster::start(3);
+    let brief = tidewarp_checkpoint::Settings { patience: std::time::Duration::from_secs(2), ..settings() };
+    let job = Job::submit(&cluster, &[ENDLESS], &brief);
+    let lost = eventually("two parts", || Some(job.manifest(&cluster).parts[0].get(1)?.piece.id.to_string()));
+    job.order(&cluster, "cancel", json!({}));
+    (0..3).for_each(|machine| _ = std::fs::remove_file(cluster.data(machine).join("saved").join(&lost)));
+    let resume = || cluster.api.request(Method::POST, 0, &format!("{}/resume", job.path)).send().ok();
+    eventually("the loss to be found", || resume().filter(|answer| answer.status() == StatusCode::GONE));
+    let saved = job.wait_for_end(&cluster).digests()[0].rows;
+    let (words, seen) = read_with_pyarrow(&cluster, &job, 0);
+    assert!(seen["stopped"].as_str().unwrap().contains(&lost) && job.oracle_rows.starts_with(&words));
+    assert_eq!(seen["missing_rows"], saved - words.len() as u64 / 3);
+}
+
+#[test]
 fn a_resumption_that_is_dated_in_the_future_shuts_out_no_later_command() {
     let (cluster, path) = (Cluster::start(3), "/runs/0000000000000001");
     command(&cluster, Method::PUT, path, submission(&[ENDLESS], &settings()));

@@ -365,9 +365,7 @@ fn a_run_that_stops_behind_its_folder_counts_the_folders_rows() {
     assert_eq!(rig.summary("out").event_digest, whole.event_digest);
 }
 
-/// This bug is open, and is among the README's known issues.
 #[test]
-#[should_panic(expected = "it counts too few")]
 fn a_run_that_stops_behind_a_folder_with_no_checksums_counts_its_rows_too() {
     let rig = folder_ahead_of_its_agents();
     let rows = rig.summary("out").rows;
@@ -376,4 +374,17 @@ fn a_run_that_stops_behind_a_folder_with_no_checksums_counts_its_rows_too() {
     }
     rig.start("resume out --patience 1s").exits_with(3);
     assert_eq!(rig.summary("out").rows, rows, "it counts too few");
+}
+
+#[test]
+fn but_not_a_stray_among_them() {
+    let rig = folder_ahead_of_its_agents();
+    fs::remove_file(rig.path("out/.tidewarp-checksums")).unwrap();
+    fs::remove_file(rig.path("out/summary.json")).unwrap();
+    let (parts, folder) = (rig.parts("out", "link_delays"), tidewarp_results::Folder::at(rig.path("out")));
+    parts[2..].iter().for_each(|part| fs::remove_file(part).unwrap());
+    let rows = folder.rows_of("link_delays").unwrap();
+    fs::copy(&parts[0], &parts[2]).unwrap();
+    rig.start("resume out --patience 1s").exits_with(3);
+    assert_eq!(rig.summary("out").rows["link_delays"], rows);
 }

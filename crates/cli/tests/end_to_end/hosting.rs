@@ -134,6 +134,23 @@ fn a_host_that_still_answers_cannot_be_declared_dead() {
     assert_eq!(request.body(format!(r#"{{"dead": ["{alive}"]}}"#)).send().unwrap().status(), 409);
 }
 
+/// A machine that loses its power closes nothing, and only the system's probes find that out.
+#[test]
+fn an_agent_probes_its_idle_links_within_a_minute() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    rig.ok(&format!("run {PHOLD} --workers 3 --copies 3 {} --out out", machines.through(0)));
+    let host = u32::from_ne_bytes(machines.hosts[0].parse::<std::net::Ipv4Addr>().unwrap().octets());
+    let is_probed = |line: &&str| {
+        let fields = Vec::from_iter(line.split_whitespace());
+        let hundredths = fields[5].strip_prefix("02:").map(|time| u64::from_str_radix(time, 16).unwrap());
+        fields[1] == format!("{host:08X}:{:04X}", 7400) && hundredths.is_some_and(|it| it < 6000)
+    };
+    // Each of the two others has two lanes.
+    let has_all = || fs::read_to_string("/proc/net/tcp").unwrap().lines().filter(is_probed).count() >= 4;
+    crate::rig::poll(|| has_all().then_some(())).unwrap();
+}
+
 #[test]
 fn the_guides_unit_outlives_late_name_service_and_a_worker_that_is_killed_for_memory() {
     let unit = include_str!("../../../../docs/guide/cluster.md").split("```ini").nth(1).unwrap();

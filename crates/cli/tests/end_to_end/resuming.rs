@@ -183,3 +183,26 @@ fn a_sequential_run_is_interrupted_and_resumed_too() {
     assert_eq!(rig.summary("out").digest, rig.summary("whole").digest);
     rig.ok("verify out");
 }
+
+#[test]
+fn a_run_that_stops_behind_its_folder_counts_the_tail_too() {
+    let (rig, _) = interrupted_run(2);
+    rig.copy("out", "behind");
+    let mut further = rig.start("resume out");
+    rig.wait_for_parts(&mut further, "out", rig.parts("out", "events").len() + 2);
+    further.interrupt();
+    let whole = rig.summary("out");
+    fs::remove_file(rig.path("out/summary.json")).unwrap();
+    for name in ["machines", "local"] {
+        fs::remove_dir_all(rig.path("out").join(name)).unwrap();
+        rig.copy(&format!("behind/{name}"), &format!("out/{name}"));
+    }
+    let files =
+        (0..2).flat_map(|machine| fs::read_dir(rig.path(format!("out/machines/{machine}/saved"))).unwrap());
+    let states =
+        files.map(|file| file.unwrap().path()).filter(|file| file.extension() == Some("state".as_ref()));
+    states.for_each(|file| fs::remove_file(file).unwrap());
+    rig.start("resume out --patience 1s").exits_with(3);
+    let stopped = rig.summary("out");
+    assert_eq!((stopped.rows, stopped.digest), (whole.rows, whole.digest));
+}

@@ -109,3 +109,29 @@ fn a_read_that_fails_is_named_and_is_not_taken_for_damage_or_absence() {
     }
     assert_eq!(rig.summary("from-scenario").digest, rig.summary("out").digest);
 }
+
+#[test]
+fn one_agents_unreadable_folder_in_a_store_hides_no_other_and_may_have_more() {
+    let (rig, _) = interrupted_run(2);
+    fs::create_dir_all(rig.path("store/alpha:7400")).unwrap();
+    let _unreadable =
+        std::os::unix::net::UnixListener::bind(rig.path("store/alpha:7400/tombstones")).unwrap();
+    rig.copy("out/machines/1/saved", "store/beta:7400");
+    let line = format!("salvage file://{} --out salvaged", rig.path("store").display());
+    rig.start(&line).exits_with(3).says("could not be read");
+    assert!(rig.summary("salvaged").salvaged_gvt >= rig.summary("out").published_gvt);
+}
+
+#[test]
+fn agents_name_a_read_that_fails_too() {
+    let rig = Rig::new();
+    let machines = crate::cluster::Machines::start(&rig);
+    rig.ok(&format!("run {PHOLD} --workers 2 {} --out out", machines.through(0)));
+    let files = machines.hosts.iter().flat_map(|host| fs::read_dir(rig.path(host).join("saved")).unwrap());
+    let parts =
+        files.map(|file| file.unwrap().path()).filter(|file| file.extension() == Some("parquet".as_ref()));
+    for part in Vec::from_iter(parts) {
+        fs::remove_file(&part).and_then(|()| fs::create_dir(&part)).unwrap();
+    }
+    rig.start(&format!("follow {} --wait 5s", machines.through(0))).exits_with(3).says("Is a directory");
+}

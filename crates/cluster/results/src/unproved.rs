@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use tidewarp_model::{ModelSpec, Table};
-use tidewarp_rows::{PartSizes, RowDigest, read_words};
+use tidewarp_rows::{RowDigest, read_words};
 
 use crate::{Error, Folder, State, part_name};
 
@@ -56,22 +56,6 @@ impl Folder {
             Vec::from_iter(spec.tables.iter().filter(|it| summary.rows.contains_key(&it.name)).cloned());
         let digests = counted.iter().map(digest_of).collect::<Result<Vec<_>, Error>>()?;
         Ok(summary.describes(&counted, &digests))
-    }
-
-    /// A table's first file whose columns, size or order of rows does not suit its place, and the rows before it.
-    pub fn first_misfit(&self, spec: &ModelSpec, table: &Table) -> Result<Option<(PathBuf, u64)>, Error> {
-        let (mut rows_before, mut last_key, mut has_ended) = (0, Vec::new(), false);
-        for (index, name) in self.unbroken_files(&table.name)?.into_iter().enumerate() {
-            let Some(words) = self.words_in(table, &name)? else { return Ok(Some((name, rows_before))) };
-            let mut keys = words.chunks_exact(table.width()).map(|row| &row[..2]);
-            let (rows, size) = (keys.len() as u64, PartSizes::of(spec, table).rows_in(index));
-            if has_ended || rows > size || keys.clone().next().is_some_and(|first| *first < *last_key) {
-                return Ok(Some((name, rows_before)));
-            }
-            last_key = keys.next_back().unwrap_or_default().into();
-            (rows_before, has_ended) = (rows_before + rows, rows < size);
-        }
-        Ok(None)
     }
 
     fn words_in(&self, table: &Table, name: &Path) -> Result<Option<Vec<u64>>, Error> {

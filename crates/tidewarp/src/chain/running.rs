@@ -208,6 +208,7 @@ impl Chain<'_> {
         let order = Order {
             scenario,
             spec,
+            models: self.models,
             folder,
             start,
             tables,

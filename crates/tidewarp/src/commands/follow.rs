@@ -219,7 +219,6 @@ impl Unproved<'_> {
             self.files_vetted = self.folder.unbroken_files(&self.table.name)?.len();
             match vet(self.folder, self.spec, std::slice::from_ref(self.table), self.models)? {
                 Vetted::Proved => {}
-                Vetted::Plausible(doubt) => note(format_args!("warning: {doubt}")),
                 Vetted::Stray { good_rows, flaw } => self.stray = Some((good_rows, flaw)),
             }
         }

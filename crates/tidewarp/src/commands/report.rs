@@ -43,9 +43,8 @@ fn report_on<C: Commands>(folder: &Folder, options: &Options, models: &Models) -
         let mut missing = folder.summary()?.map_or(Vec::new(), |summary| summary.missing);
         missing.extend(folder.lacks_by_its_list(&run.spec)?);
         missing.first().inspect(|name| note(format_args!("warning: {}", lacking(folder, name))));
-        let doubt = vet_with_scenario(folder, &run.spec, models)?.doubt()?;
-        doubt.iter().for_each(|doubt| note(format_args!("warning: {doubt}")));
-        anyhow::Ok((run, doubt))
+        vet_with_scenario(folder, &run.spec, models)?.refuse_stray()?;
+        anyhow::Ok(run)
     };
     if options.against.is_none() && Chain::is_in(folder) {
         if options.geometry {
@@ -60,16 +59,14 @@ fn report_on<C: Commands>(folder: &Folder, options: &Options, models: &Models) -
         return say(C::report_chain(folder, models)?.display());
     }
     loop {
-        let (summary, (run, doubt)) = (folder.summary().map_err(Exit::BadInput.mark())?, open_run(folder)?);
+        let (summary, run) = (folder.summary().map_err(Exit::BadInput.mark())?, open_run(folder)?);
         let beside = models.hooks(&run.scenario).report_files();
         beside.iter().try_for_each(|name| folder.check_free(name)).map_err(Exit::BadInput.mark())?;
         let baseline = options.against.as_deref().map(|dir| open_run(&open_folder(dir)?)).transpose()?;
-        let (baseline, baselines_doubt) = baseline.unzip();
-        let doubts = Vec::from_iter(doubt.into_iter().chain(baselines_doubt.flatten()));
         let geometry = options.geometry || has_geometry(&run, models);
         let options = report::Options { baseline, geometry, may_take_long: true };
         let written = plan(&run, &options, models)
-            .and_then(|own| report::write(&run, &options, own, &[warnings(&run, models)?, doubts].concat()))
+            .and_then(|own| report::write(&run, &options, own, &warnings(&run, models)?))
             .map_err(|error| if error.is::<Incomparable>() { Exit::BadInput.mark()(error) } else { error })?;
         // If the run has ended meanwhile, these files would pass for those of all its rows.
         if folder.summary()? == summary {

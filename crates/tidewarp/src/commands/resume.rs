@@ -1,3 +1,4 @@
+use std::io::{IsTerminal, stderr, stdin};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -7,7 +8,7 @@ use tidewarp_web::report::Run;
 
 use super::report::{AfterRun, set_aside_stale_report};
 use crate::chain::Resumption;
-use crate::distributed::{self, Cluster, Start, local_files};
+use crate::distributed::{self, Cluster, Order, Start, Tables, local_files};
 use crate::earlier_runs::with_attached_runs;
 use crate::exit::{Exit, from_client};
 use crate::finish::{Stopwatch, finish, tell_of_set_aside};
@@ -41,7 +42,23 @@ pub struct Options {
 }
 
 pub fn resume<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()> {
+    confirm_dead(&options.dead)?;
     carry_on::<C>(options, models).map_err(Exit::stop_if_full)
+}
+
+/// Hosts that answer are refused later, but only the operator can tell one that is off from one that is cut off.
+fn confirm_dead(hosts: &[String]) -> anyhow::Result<()> {
+    if hosts.is_empty() || !stdin().is_terminal() || !stderr().is_terminal() {
+        return Ok(());
+    }
+    note(format_args!(
+        "If these machines are only cut off, the cluster will split in two: {}\nAre they switched off? [y/N]",
+        hosts.join(", ")
+    ));
+    match &*stdin().lines().next().transpose()?.unwrap_or_default().trim().to_lowercase() {
+        "y" | "yes" => Ok(()),
+        _ => Err(Exit::BadInput.because("no machine was declared dead")),
+    }
 }
 
 fn carry_on<C: Commands>(mut options: Options, models: &Models) -> anyhow::Result<()> {
@@ -177,9 +194,10 @@ fn carry_on<C: Commands>(mut options: Options, models: &Models) -> anyhow::Resul
             earlier: earlier.map(Box::new),
             is_replacement: false,
         };
-        let ruled = Request { engine: request.engine, scenario };
-        let summary =
-            distributed::attend(&ruled, &spec, &folder, start, &options.access, &stopwatch, interrupt)?;
+        let (scenario, spec, folder, stopwatch) = (&scenario, &spec, &folder, &stopwatch);
+        let order =
+            Order { scenario, spec, models, folder, start, tables: Tables::Copied, stopwatch, interrupt };
+        let summary = distributed::attend(&request.engine, &options.access, order)?;
         // The reason goes on to name any part that the workers could not make again.
         let differs = summary
             .reason

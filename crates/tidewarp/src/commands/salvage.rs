@@ -1,10 +1,12 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use tidewarp_checkpoint::{
-    CheckpointId, Contents, Manifest, Part, PieceKind, PieceRef, PieceStore, RunId, positioned,
+    CheckpointId, Contents, FileId, Manifest, Part, PieceKind, PieceRef, PieceStore, RunId, StoreError,
+    positioned,
 };
 use tidewarp_format::SCENARIO;
 use tidewarp_model::{Scenario, Table};
@@ -39,8 +41,8 @@ pub struct Options {
 }
 
 pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
-    let disks = Disks::open(&options.data)?;
-    let mut doubts = Doubts::default();
+    let (mut doubts, mut unread_folders) = (Doubts::default(), Doubts::default());
+    let disks = Disks::open(&options.data, &mut unread_folders)?;
     let manifests = disks.manifests(options.run, &mut doubts)?;
     let manifest = &manifests[0];
     let spec = &manifest.spec;
@@ -82,6 +84,9 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     folder.write_summary(&summary)?;
     tell_of_moves(&folder);
     say(closing_report(&folder, spec, &summary))?;
+    if summary.reason.is_some() || scenario.is_none() {
+        doubts.0.extend(unread_folders.0);
+    }
     if let Some(reason) = doubts.beside(summary.reason.filter(|_| !missing.is_empty())) {
         return Err(Exit::Stopped.because(reason));
     }
@@ -94,13 +99,13 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
 
 /// The errors of reads that failed where no other copy would do. Those files may well be intact.
 #[derive(Default)]
-struct Doubts(BTreeMap<String, tidewarp_checkpoint::StoreError>);
+struct Doubts(BTreeMap<String, StoreError>);
 
 impl Doubts {
     fn first_intact<T>(
         &mut self,
         name: impl ToString,
-        copies: impl Iterator<Item = Result<T, tidewarp_checkpoint::StoreError>>,
+        copies: impl Iterator<Item = Result<T, StoreError>>,
     ) -> Option<T> {
         let mut doubt = None;
         for copy in copies {
@@ -170,7 +175,7 @@ fn copy_rows(
 }
 
 /// Those in one agent's data folder, or every agent's in an object store.
-fn folders_at(path: &Path) -> anyhow::Result<Vec<SavedFolder>> {
+fn folders_at(path: &Path) -> anyhow::Result<Vec<io::Result<SavedFolder>>> {
     let Some(url) = path.to_str().filter(|path| path.contains("://")) else {
         return Ok(SavedFolder::all_in(path)?);
     };
@@ -179,29 +184,32 @@ fn folders_at(path: &Path) -> anyhow::Result<Vec<SavedFolder>> {
     Ok(folders)
 }
 
-fn survey(path: &Path) -> anyhow::Result<Vec<(SavedFolder, Contents)>> {
-    let read = |folder: SavedFolder| {
-        folder.deleted_by(folder.owner)?;
-        PieceStore(&*folder.storage).contents().map(|contents| (folder, contents))
-    };
-    Ok(folders_at(path)?.into_iter().map(read).collect::<Result<_, _>>()?)
+fn survey(folder: SavedFolder) -> io::Result<(SavedFolder, Contents)> {
+    folder.deleted_by(folder.owner)?;
+    PieceStore(&*folder.storage).contents().map(|contents| (folder, contents))
 }
 
 struct Disks(Vec<(SavedFolder, Contents)>);
 
 impl Disks {
     /// Passes over folders that cannot be read, since the rest may be enough.
-    fn open(paths: &[PathBuf]) -> anyhow::Result<Self> {
-        let read = |path: &PathBuf| {
-            survey(path)
-                .inspect_err(|error| note(format_args!("Passing over {}: {error:#}", path.display())))
-                .ok()
-        };
-        let readable = Vec::from_iter(paths.iter().filter_map(read));
-        if readable.is_empty() {
+    fn open(paths: &[PathBuf], doubts: &mut Doubts) -> anyhow::Result<Self> {
+        let (mut disks, mut failures) = (Self(Vec::new()), 0);
+        for path in paths {
+            let mut pass_over = |error: anyhow::Error| {
+                note(format_args!("Passing over a folder of {}: {error:#}", path.display()));
+                let error =
+                    error.downcast::<io::Error>().ok().map(StoreError::from).filter(StoreError::leaves_doubt);
+                doubts.0.extend(error.map(|error| (path.display().to_string(), error)));
+                failures += 1;
+            };
+            for folder in folders_at(path).map_err(&mut pass_over).unwrap_or_default() {
+                disks.0.extend(folder.and_then(survey).map_err(|error| pass_over(error.into())));
+            }
+        }
+        if disks.0.is_empty() && failures > 0 {
             return Err(Exit::BadInput.because("none of the data folders can be read"));
         }
-        let mut disks = Self(readable.into_iter().flatten().collect());
         disks.pass_over_deleted_runs()?;
         Ok(disks)
     }
@@ -276,7 +284,7 @@ impl Disks {
     fn manifest(&self, run: RunId, id: CheckpointId, doubts: &mut Doubts) -> Option<Manifest> {
         let holders = self.0.iter().filter(|(_, contents)| contents.manifests.contains(&(run, id)));
         let copies = holders.map(|(disk, _)| PieceStore(&*disk.storage).manifest(run, id));
-        doubts.first_intact(tidewarp_checkpoint::FileId::Manifest(run, id), copies)
+        doubts.first_intact(FileId::Manifest(run, id), copies)
     }
 
     /// The one that was submitted last. The epoch in a manifest's name does not tell, since a repair takes a new one. It

@@ -13,7 +13,7 @@ use tidewarp_results::{Folder, Summary, TimelineRow, Writer};
 use tokio::time::timeout;
 
 use super::monitor::Monitor;
-use super::summary::{summarise, with_later_parts};
+use super::summary::{summarise, with_later_rows};
 use crate::exit::from_client;
 use crate::finish::{Stopwatch, complete, own_cpu_s};
 use crate::interrupt::{self, Interrupt};
@@ -52,6 +52,7 @@ pub enum Tables {
 pub struct Order<'a> {
     pub scenario: &'a Scenario,
     pub spec: &'a ModelSpec,
+    pub models: &'a crate::Models,
     pub folder: &'a Arc<Writer>,
     pub start: Start,
     pub tables: Tables,
@@ -163,7 +164,7 @@ impl RunFollower<'_> {
         let mut summary = summarise(&manifest, self.order.folder, reason)?;
         let is_resumed = matches!(self.order.start, Start::Resume { is_replacement: false, .. });
         if is_resumed && summary.reason.is_some() {
-            summary = with_later_parts(summary, &manifest, self.order.folder)?;
+            summary = with_later_rows(summary, &manifest, self.order.folder, self.order.models)?;
         }
         if watch.has_lost_the_manifest() {
             summary = self.with_recorded_gvt(summary).await;

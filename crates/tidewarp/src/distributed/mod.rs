@@ -24,7 +24,7 @@ use crate::finish::{Stopwatch, finish};
 use crate::hooks::Reviewer;
 use crate::interrupt::Interrupt;
 use crate::options::Access;
-use crate::request::Request;
+use crate::request::{Engine, Request};
 
 /// Starts or resumes the run, and stays with it until the folder is as complete as it can be.
 pub fn run(
@@ -36,29 +36,13 @@ pub fn run(
     access: &Access,
     stopwatch: &Stopwatch,
 ) -> anyhow::Result<()> {
-    let summary = attend(request, spec, folder, start, access, stopwatch, &Interrupt::watch()?)?;
-    finish(folder, spec, reviewer.add_warnings(summary))
+    let (scenario, models, interrupt) = (&request.scenario, reviewer.models, &Interrupt::watch()?);
+    let order = Order { scenario, spec, models, folder, start, tables: Tables::Copied, stopwatch, interrupt };
+    finish(folder, spec, reviewer.add_warnings(attend(&request.engine, access, order)?))
 }
 
-pub fn attend(
-    request: &Request,
-    spec: &ModelSpec,
-    folder: &Arc<Writer>,
-    start: Start,
-    access: &Access,
-    stopwatch: &Stopwatch,
-    interrupt: &Interrupt,
-) -> anyhow::Result<Summary> {
-    let cluster = Cluster::reach(&request.engine, folder, access)?;
-    let order = Order {
-        scenario: &request.scenario,
-        spec,
-        folder,
-        start,
-        tables: Tables::Copied,
-        stopwatch,
-        interrupt,
-    };
+pub fn attend(engine: &Engine, access: &Access, order: Order) -> anyhow::Result<Summary> {
+    let (cluster, stopwatch) = (Cluster::reach(engine, order.folder, access)?, order.stopwatch);
     cluster.announce(cluster.job.run);
     let summary = cluster.attend(cluster.job.run, order)?;
     drop(cluster);

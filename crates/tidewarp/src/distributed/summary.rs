@@ -1,10 +1,14 @@
 //! A summary from a manifest.
 
+use std::cell::LazyCell;
 use std::path::Path;
 
 use tidewarp_checkpoint::Manifest;
 use tidewarp_results::{Folder, State, Summary, hex, named_totals, part_name};
 use tidewarp_rows::{RowDigest, read_words};
+
+use crate::Models;
+use crate::vetting::{Vetted, vet};
 
 /// The run counts as finished if there is no reason to give. Its times are those that the cluster measured.
 pub fn summarise(manifest: &Manifest, folder: &Folder, reason: Option<String>) -> anyhow::Result<Summary> {
@@ -51,15 +55,43 @@ pub fn missing_files(manifest: &Manifest, folder: &Folder) -> Vec<String> {
     missing
 }
 
-/// A killed command may have copied parts that the agents have since lost, and have yet to compute again.
-pub fn with_later_parts(summary: Summary, manifest: &Manifest, folder: &Folder) -> anyhow::Result<Summary> {
+/// A killed command may have copied rows that the agents have since lost, and have yet to compute again. They count as far as
+/// they prove to be the run's.
+pub fn with_later_rows(
+    summary: Summary,
+    manifest: &Manifest,
+    folder: &Folder,
+    models: &Models,
+) -> anyhow::Result<Summary> {
     let (tables, mut digests) = (&manifest.spec.tables, manifest.digests());
     for ((table, parts), digest) in tables.iter().zip(&manifest.parts).zip(&mut digests) {
         let mut so_far = parts.iter().fold(RowDigest::default(), |all, part| all.then(part.digest));
-        for name in (parts.len()..).map(|index| Path::new(&table.name).join(part_name(index))) {
-            let bytes = if folder.is_proved(&name)? { folder.read(&name)? } else { None };
-            let Some(words) = bytes.and_then(|bytes| read_words(table, bytes.into()).ok()) else { break };
-            so_far = so_far.then(RowDigest::of_rows(table.width(), &words));
+        let good_rows =
+            LazyCell::new(|| match vet(folder, &manifest.spec, std::slice::from_ref(table), models) {
+                Ok(Vetted::Proved) => u64::MAX,
+                Ok(Vetted::Stray { good_rows, .. }) => good_rows,
+                Err(_) => 0,
+            });
+        let (vettable, mut later) = (folder.unbroken_files(&table.name)?, Vec::new());
+        let names = (parts.len()..).map(|index| Path::new(&table.name).join(part_name(index)));
+        later.extend(names.take_while(|name| folder.place(name).is_file()));
+        let (tail, parts_held) = (Path::new(&table.name).join(Folder::TAIL), parts.len() + later.len());
+        if let Ok(Some(bytes)) = folder.read_tail_after(&table.name, parts_held)
+            && folder.parts_before_tail(&tail, &bytes)?.is_none_or(|before| before == parts_held)
+            && folder.rows_of(&table.name)? > digest.rows
+        {
+            later.push(tail);
+        }
+        for name in later {
+            let Some(words) = folder.read(&name)?.and_then(|bytes| read_words(table, bytes.into()).ok())
+            else {
+                break;
+            };
+            let longer = so_far.then(RowDigest::of_rows(table.width(), &words));
+            if !(folder.is_proved(&name)? || vettable.contains(&name) && longer.rows <= *good_rows) {
+                break;
+            }
+            so_far = longer;
         }
         if so_far.rows > digest.rows {
             *digest = so_far;

@@ -21,7 +21,7 @@ use super::{Api, Failure};
 /// Marks a request that has been passed on once, and must not be again.
 const PASSED_ON: &str = "tidewarp-passed-on";
 const PATIENCE: Duration = Duration::from_secs(3);
-const LONGEST_FETCH: Duration = Duration::from_secs(30);
+const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 /// How long one agent may take before the next is asked as well.
 const HEAD_START: Duration = Duration::from_millis(300);
 /// Short, since a peer that lost its power does not close its end.
@@ -161,8 +161,12 @@ impl Api {
         check: impl Fn(Bytes) -> Option<T> + Sync,
     ) -> Option<T> {
         let check = &check;
-        let take = |response: reqwest::Response| async move {
-            check(timeout(LONGEST_FETCH, response.bytes()).await.ok()?.ok()?)
+        let take = |mut response: reqwest::Response| async move {
+            let mut body = Vec::with_capacity(response.content_length().unwrap_or(0) as usize);
+            while let Some(chunk) = timeout(LONGEST_SILENCE, response.chunk()).await.ok()?.ok()? {
+                body.extend_from_slice(&chunk);
+            }
+            check(body.into())
         };
         self.take_from_any(agents, path, take).await
     }
@@ -177,7 +181,7 @@ impl Api {
         let take = |mut response: reqwest::Response| async move {
             let (mut piece, mut waiting, mut has_ended) = (Parcel::default(), Vec::new(), false);
             while !has_ended {
-                let chunk = timeout(LONGEST_FETCH, response.chunk()).await.ok()?.ok()?;
+                let chunk = timeout(LONGEST_SILENCE, response.chunk()).await.ok()?.ok()?;
                 has_ended = chunk.is_none();
                 waiting.extend_from_slice(&chunk.unwrap_or_default());
                 while waiting.len() >= PORTION_BYTES || has_ended && !waiting.is_empty() {
@@ -204,7 +208,7 @@ impl Api {
         let mut asked = futures_util::stream::FuturesUnordered::new();
         loop {
             asked.extend(untried.next().map(|agent| async move {
-                let response = timeout(LONGEST_FETCH, self.begin(&self.pools.fetching, &agent, request))
+                let response = timeout(LONGEST_SILENCE, self.begin(&self.pools.fetching, &agent, request))
                     .await
                     .ok()?
                     .ok()?;

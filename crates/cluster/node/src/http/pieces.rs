@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 use tidewarp_agent::AgentInput;
 use tidewarp_api::PartsKept;
-use tidewarp_checkpoint::{Parcel, PieceId, PieceKind, PieceRef, PieceStore, Spool};
+use tidewarp_checkpoint::{Parcel, PieceId, PieceKind, PieceRef, PieceStore, Spool, StoreError};
 use tokio::time::timeout;
 
 use super::budget::{Size, Source, Turn};
@@ -32,7 +32,7 @@ pub(super) async fn serve(
         if matches!(id.kind, PieceKind::Scenario | PieceKind::State(_)) { Size::Any } else { Size::Modest };
     let turn =
         api.budget.answers.turn(if scope.local { Source::Here } else { Source::Elsewhere }, size).await?;
-    let not_here = |_| Failure::not_found("this agent has no intact copy");
+    let not_here = |Lack { doubt, .. }| Failure::not_found(format!("this agent has no intact copy{doubt}"));
     if matches!(size, Size::Modest) {
         let bytes = if scope.local {
             api.piece_here(id, &turn, whole).await?.map_err(not_here)?
@@ -42,29 +42,35 @@ pub(super) async fn serve(
         return Ok((Extension(turn), bytes).into_response());
     }
     let spool = api.context.agent.spool.clone();
-    let spooled =
-        move |store: PieceStore, id| store.read_through(id, |bytes| spool.take_all(bytes)).ok()?.ok();
+    let spooled = move |store: PieceStore, id| Ok(store.read_through(id, |bytes| spool.take_all(bytes))??);
     let parcel: Parcel = match api.piece_here(id, &turn, spooled).await? {
-        Err(held) if !scope.local => api
-            .spool_from_any(held.holders.clone(), &local_path(id), id)
+        Err(lack) if !scope.local => api
+            .spool_from_any(lack.piece.holders.clone(), &local_path(id), id)
             .await
-            .ok_or_else(|| no_copy(&held))?,
+            .ok_or_else(|| no_copy(&lack))?,
         here => here.map_err(not_here)?,
     };
     Ok((Extension(turn), Extension(parcel), [(header::CONTENT_TYPE, "application/octet-stream")])
         .into_response())
 }
 
-fn whole(store: PieceStore, id: PieceId) -> Option<Bytes> {
-    store.piece(id).ok()
+fn whole(store: PieceStore, id: PieceId) -> Result<Bytes, StoreError> {
+    store.piece(id)
+}
+
+/// A piece that this disk did not give, as the published manifest lists it.
+struct Lack {
+    piece: PieceRef,
+    /// Ends a sentence with the error, if the read failed.
+    doubt: String,
 }
 
 fn local_path(id: PieceId) -> String {
     format!("/pieces/{id}?local=true")
 }
 
-fn no_copy(PieceRef { id, holders }: &PieceRef) -> Failure {
-    Failure::unsure(format!("no intact copy of {id} can be had from {}", holders.join(", ")))
+fn no_copy(Lack { piece: PieceRef { id, holders }, doubt }: &Lack) -> Failure {
+    Failure::unsure(format!("no intact copy of {id} can be had from {}{doubt}", holders.join(", ")))
 }
 
 #[derive(Deserialize)]
@@ -86,26 +92,29 @@ pub(super) async fn lately_kept(
 
 impl Api {
     pub(super) async fn piece(&self, id: PieceId, turn: &Turn) -> Result<Bytes, Failure> {
-        let held = match self.piece_here(id, turn, whole).await? {
+        let lack = match self.piece_here(id, turn, whole).await? {
             Ok(bytes) => return Ok(bytes),
-            Err(held) => held,
+            Err(lack) => lack,
         };
         let check = |bytes: Bytes| id.matches(&bytes).then_some(bytes);
-        self.fetch_from_any(held.holders.clone(), &local_path(id), check).await.ok_or_else(|| no_copy(&held))
+        self.fetch_from_any(lack.piece.holders.clone(), &local_path(id), check)
+            .await
+            .ok_or_else(|| no_copy(&lack))
     }
 
-    /// The piece, or failing that what the published manifest says of it.
     async fn piece_here<T: Send + 'static>(
         &self,
         id: PieceId,
         turn: &Turn,
-        read: impl FnOnce(PieceStore, PieceId) -> Option<T> + Send + 'static,
-    ) -> Result<Result<T, PieceRef>, Failure> {
+        read: impl FnOnce(PieceStore, PieceId) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<Result<T, Lack>, Failure> {
         let (disk, turn) = (self.context.disk.clone(), turn.clone());
         let read = tokio::task::spawn_blocking(move || turn.during(|| read(PieceStore(&*disk), id)));
-        if let Some(piece) = read.await.map_err(Failure::unsure)? {
-            return Ok(Ok(piece));
-        }
+        let doubt = match read.await.map_err(Failure::unsure)? {
+            Ok(piece) => return Ok(Ok(piece)),
+            Err(error) if error.leaves_doubt() => format!(", and the one here could not be read: {error}"),
+            Err(_) => String::new(),
+        };
         let Published { entry, manifest } = self.published(id.history.run).await?;
         let held = manifest.pieces().find(|held| held.id == id);
         let held = held.ok_or_else(|| match (id.kind, entry.published_gvt()) {
@@ -116,6 +125,6 @@ impl Api {
         if held.holders.contains(&self.context.identity.address) {
             self.context.agent.tell(AgentInput::DamageFound { piece: id }).await;
         }
-        Ok(Err(held.clone()))
+        Ok(Err(Lack { piece: held.clone(), doubt }))
     }
 }

@@ -114,6 +114,11 @@ impl Reader {
             }
             if let Err(failure) = self.wait_for_more().await {
                 let key = if failure.status == axum::http::StatusCode::GONE { "stopped" } else { "unsure" };
+                let missing =
+                    self.published.manifest.digests()[self.table].rows.saturating_sub(self.position);
+                if key == "stopped" && missing > 0 {
+                    self.ready.extend(ipc::note(&self.schema, "missing_rows", &missing.to_string()));
+                }
                 self.ready.extend(ipc::note(&self.schema, key, &failure.error));
                 self.ready.push_back(Bytes::from_static(ipc::HALF_A_MESSAGE));
                 self.ending = Some(Ending::Cut);

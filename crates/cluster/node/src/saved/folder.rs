@@ -31,18 +31,23 @@ pub struct SavedFolder {
 }
 
 impl SavedFolder {
-    pub fn all_in(data: &Path) -> io::Result<Vec<Self>> {
-        Self::all_on(&DataFolder(data.into()))
+    /// One that cannot be listed does not hide the rest.
+    pub fn all_in(data: &Path) -> io::Result<Vec<io::Result<Self>>> {
+        Self::each_on(&DataFolder(data.into()))
     }
 
     /// Those of every agent.
-    pub fn all_in_bucket(bucket: &Bucket) -> io::Result<Vec<Self>> {
-        bucket.of_all_agents()?.into_iter().map(|it| Self::open(Arc::new(it), String::new())).collect()
+    pub fn all_in_bucket(bucket: &Bucket) -> io::Result<Vec<io::Result<Self>>> {
+        Ok(bucket.of_all_agents()?.into_iter().map(|it| Self::open(Arc::new(it), String::new())).collect())
     }
 
     pub(super) fn all_on(volume: &dyn Volume) -> io::Result<Vec<Self>> {
+        Self::each_on(volume)?.into_iter().collect()
+    }
+
+    fn each_on(volume: &dyn Volume) -> io::Result<Vec<io::Result<Self>>> {
         let suffixes = BTreeSet::from_iter(volume.suffixes()?);
-        suffixes.into_iter().map(|suffix| Self::open(volume.open(&suffix), suffix)).collect()
+        Ok(suffixes.into_iter().map(|suffix| Self::open(volume.open(&suffix), suffix)).collect())
     }
 
     pub(super) fn open(storage: SharedStorage, suffix: String) -> io::Result<Self> {
