@@ -36,7 +36,7 @@ impl<N: Network> Intersection<'_, '_, N> {
     pub fn enter(&mut self, came_by: Option<&Approach>, exit: u16, trip: u32, time: Time) -> (u8, u32) {
         let model = self.model;
         let Some(rulebook) = model.network.rulebook() else { return (1, 0) };
-        let link = self.lp.constants.ruled_link(self.span, exit);
+        let link = self.lp.constants.ruled_link(self.span, came_by, exit);
         let extra_ms = link.map_or(0, |link| self.meet_rules(rulebook, came_by, (exit, link), trip, time));
         (
             if rulebook.has_sizes() { rulebook.class(model.network.class_of(trip)).places(trip) } else { 1 },
@@ -101,7 +101,7 @@ impl<N: Network> Intersection<'_, '_, N> {
     pub fn storage(&self, exit: u16) -> i32 {
         let usual = self.exit(exit).storage;
         if let Some(rulebook) = self.model.network.rulebook()
-            && let Some(link) = self.lp.constants.ruled_link(self.span, exit)
+            && let Some(link) = self.lp.constants.ruled_link(self.span, None, exit)
             && rulebook.varies(link)
         {
             // A sample counts the spare places that it has given back as taken.

@@ -159,10 +159,14 @@ impl Rulebook {
 }
 
 impl LinkRules<'_> {
-    /// Whether the queues have anything to do. No route breaks a ban that always holds.
-    pub fn act_on_traffic(self) -> bool {
-        self.tolls.len() + self.penalties.len() + self.variations.len() > 0
-            || self.bans.iter().any(|ban| ban.hours != Hours::ALWAYS)
+    /// The links after which the queues may have something to do, as a bit for each number modulo 32. No route breaks a ban
+    /// that always holds.
+    pub(crate) fn acting_after(self) -> u32 {
+        let after = |links: &[u32]| links.iter().rev().nth(1).map_or(u32::MAX, |link| 1 << (link % 32));
+        let bans = self.bans.iter().filter(|ban| ban.hours != Hours::ALWAYS).map(|ban| after(&ban.links));
+        let all = if self.tolls.is_empty() && self.variations.is_empty() { 0 } else { u32::MAX };
+        bans.chain(self.penalties.iter().map(|penalty| after(&penalty.links)))
+            .fold(all, |bits, more| bits | more)
     }
 
     #[inline]
