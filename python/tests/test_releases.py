@@ -27,10 +27,7 @@ def test_its_runs_are_read(release):
         assert first.equals(trips.slice(0, len(first)))
 
 
-NO_DEMAND_FILE = pytest.mark.xfail(strict=True, raises=tidewarp.TidewarpError, reason="it wrote no demand.json")
-
-
-@pytest.mark.parametrize("release", [pytest.param("49da2ab", marks=NO_DEMAND_FILE), *WITH_STUDIES])
+@pytest.mark.parametrize("release", ["49da2ab", *WITH_STUDIES])
 def test_its_links_are_read(release):
     unpack(release)
     assert len(tidewarp.open("roads-finished").links()) == len(tidewarp.Network(Path("roads")).links()) == 48

@@ -271,6 +271,11 @@ class Run(Results):
             has_others = all((self.path / name).exists() for name in LABELS - {file.name})
             if not ((file.exists() or has_others) and (self.path / "scenario-files.bin").exists()):
                 return False
+            # Format 0 had no demand.json.
+            request = self.path / "run.json"
+            if file.name == "demand.json" and not file.exists() and request.exists():
+                if "format" not in json.loads(request.read_bytes()):
+                    return False
         if not file.exists() or parts.first_changed(self.path, [file]):
             flaw = "is not as it was written" if file.exists() else "is missing"
             raise TidewarpError(f"{file} {flaw}; tidewarp.resume({str(self.path)!r}) mends it")
