@@ -74,4 +74,7 @@ We had thought one in 20 the thinnest that is of use. But where traffic flows, e
 as long as a sample, but for Sioux Falls' 5.5, and that is small enough to be run whole. So the second run is gone. A sample that locks up says
 that the whole may, and gets 3.5 times its length. That costs a later `end`: 31:00 on Chicago Regional, where the whole gave 26:00.
 
-**Left undone.** Routing is now most of the time. The trial, CSV tables and MATSim's plans use one core each.
+With that, and with TNTP's trips parsed on all cores, Chicago Regional took 17.2, 10.0 and 11.0 s in the tests' build. The release build of `ca1633c`
+took 41.0, 36.6 and 37.8 s, in turn with those, on the same eight cores of a busy machine. The parsing is about 1 s of the gain.
+
+**Left undone.** The goal was 5 s. Routing is about 30 of the 36 core-seconds, and the first thread works alone for about 5 s. The trial, CSV tables and MATSim's plans use one core each.
