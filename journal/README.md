@@ -93,6 +93,9 @@ The open ones are listed under the README's [known issues](../README.md#known-is
 | [road-rules](road-rules.md) | How are classes, tolls, turn bans and signal plans obeyed, at no cost to a network without them? |
 | [carried-routes](carried-routes.md) | How does a route get from one run to the next, and along with its vehicle? |
 | [comparing-projects](comparing-projects.md) | How is a project's effect told from the noise? |
+| [choice-at-forks](choice-at-forks.md) | How can a study find the right hours behind a fork that a full link blocks? |
+| [forecast](forecast.md) | How can many drivers switch at once without overshooting? |
+| [verdicts](verdicts.md) | When may a comparison give a verdict, and on which trips? |
 | [drift](drift.md) | How does an interval allow for routes that have not settled? |
 | [samples](samples.md) | How is a tenth of the trips made to behave like all of them? |
 | [last-link](last-link.md) | Which effects of a project did the model hide, or make up? |

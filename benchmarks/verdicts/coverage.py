@@ -32,13 +32,13 @@ def intervals(default, long):
     at_10, at_5 = (statistics.mean(after(iterations, long)) for iterations in (10, 5))
     drift = 4 * max(abs(early - at_10), abs(at_10 - at_5) / 2)
     mean, margins = default["vehicle_hours_saved"]["mean"], default["margins"]
-    return [(early, noise), (early, noise + drift), (mean, margins["seeds"]), (mean, margins["seeds"] + margins["drift"])]
+    return [(early, noise), (early, noise + drift), (mean, margins["seeds"]), (mean, sum(margins.values()) - margins["sample"])]
 
 
 def compare(network, project):
     study = bench.study(network)
-    long = bench.compare(study, project, "long", "--iterations", bench.options.long)
-    return long and (network, project.stem, bench.compare(study, project, "default"), long)
+    long = bench.compare(study, project, "long", "--sample-only", "--iterations", bench.options.long)
+    return long and (network, project.stem, bench.compare(study, project, "default", "--sample-only"), long)
 
 
 bench = Bench(__doc__, add_options)

@@ -15,7 +15,7 @@ def study(network, share):
 
 
 def compare(network, project, share):
-    options = ["--seeds", bench.options.seeds, "--iterations", bench.options.iterations]
+    options = ["--sample-only", "--seeds", bench.options.seeds, "--iterations", bench.options.iterations]
     return bench.compare(study(network, share), project, "fixed", *options)
 
 

@@ -44,7 +44,7 @@ no longer do: Winnipeg at 10% ends at 1.2%, and Barcelona at 2% at 1.7%. Hours m
 Kelheim converges in the same 18 iterations, with 33,818 hours for 33,817.
 
 **What is left.** At 2%, those queues hold 4 to 12 simulated vehicles at their longest, which chance brings about too. Repaying after two long waits, and counting those of half a headway, in an earlier form took the first row from
-−29% only to −24%. Repaying later, or only for vehicles with a long delay in all, did not bring the gaps back down. `testing/known-bugs/traffic/tiny-sample-understates-a-benefit` demands 8% of a fiftieth, and is expected to fail.
+−29% only to −24%. Repaying later, or only for vehicles with a long delay in all, did not bring the gaps back down. So [verdicts](../verdicts.md) are now reached on all the trips.
 
 **Tried against it.** Against the first fix only. The figures 658, 613 and 558 came out again. On three fresh junctions a tenth found 8%, 5% and 21% too little, where `79c8876` found 17%, 10% and 37%. The last has a
 bottleneck of 600 m. Each interval covered the whole's figure.

@@ -35,4 +35,4 @@ The first case now ends at 286, and says that it did not converge. The hours are
 Anaheim, Winnipeg, Barcelona, Eastern Massachusetts, Gold Coast, Kelheim, Lima, `equil` and samples of five networks still converge, with 0.3% hemmed in at most, against the limit of 2%. Only its author has tried it.
 
 **Test.** `a_study_does_not_converge_too_high_before_ways_that_are_all_full`, in `crates/cli/tests/end_to_end/closures.rs`.
-`testing/known-bugs/traffic/study-converges-before-two-narrow-ways` and `study-swings-among-three-bottlenecks` are expected to fail.
+[Choice at forks](../choice-at-forks.md) has since replaced this rule, and cured the two cases that it left open.

@@ -47,7 +47,7 @@ def test_a_project_is_judged_alike_from_a_sample_once_it_is_scaled_up(town, stud
     with pytest.warns(tidewarp.ResultWarning) as warnings:
         half = tidewarp.import_network("gmns", town.path / "network", out="half", sample=0.5)
         half_study = tidewarp.assign(half, out="half/study", sequential=True)
-        sampled = tidewarp.compare(half_study, out="half/bridge", **quick)
+        sampled = tidewarp.compare(half_study, out="half/bridge", sample_only=True, **quick)
     assert sum("50% sample" in str(warning.message) for warning in warnings) == 2
     assert half_study.summary["vehicle_hours"] == pytest.approx(study.summary["vehicle_hours"], rel=0.1)
     assert sampled.summary["project_vehicle_hours"] == pytest.approx(

@@ -358,8 +358,13 @@ class Comparison(Chain):
 
     @property
     def effect(self) -> str:
-        """`saves`, `costs`, or `none` if the interval includes zero."""
+        """`saves`, `costs`, `none` if the interval includes zero, or `unknown` if there is no verdict."""
         return str(self.summary["effect"])
+
+    @property
+    def doubts(self) -> list[dict[str, Any]]:
+        """Why there is no verdict: each has a `cause`, the `case` that it concerns, and a `text`."""
+        return list(self.summary.get("doubts", []))
 
     @property
     def vehicle_hours_saved(self) -> Interval:
@@ -392,6 +397,8 @@ class Comparison(Chain):
 
     def _outcome(self) -> str:
         mean, low, high = self.vehicle_hours_saved
+        if self.effect == "unknown":
+            return f"gets no verdict ({self.doubts[0]['cause']})"
         if self.effect == "costs":
             return f"costs {-mean:,.0f} vehicle-hours ({-high:,.0f} to {-low:,.0f})"
         if self.effect == "saves":

@@ -41,6 +41,7 @@ class AssignOptions(EngineOptions, total=False):
 
 class CompareOptions(EngineOptions, total=False):
     seeds: int
+    sample_only: bool
     skim_minutes: int
     iterations: int
     keep_iterations: bool

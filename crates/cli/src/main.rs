@@ -5,7 +5,7 @@ mod traffic;
 
 use std::process::ExitCode;
 
-use tidewarp_assign::{FirstPlans, Loading, Replanning};
+use tidewarp_assign::{Admission, ChoosingLoading, FirstPlans, Loading, Replanning};
 use tidewarp_import::Imported;
 use tidewarp_traffic::City;
 use traffic::{EarlierRules, TrafficHooks};
@@ -18,6 +18,10 @@ fn main() -> ExitCode {
         .with_hooks::<FirstPlans<Imported>>(&EarlierRules)
         .with::<Replanning<City>>()
         .with::<Replanning<Imported>>()
+        .with::<Admission<City>>()
+        .with::<Admission<Imported>>()
+        .with_hooks::<ChoosingLoading<City>>(&TrafficHooks)
+        .with_hooks::<ChoosingLoading<Imported>>(&TrafficHooks)
         .with_hooks::<Loading<City>>(&TrafficHooks)
         .with_hooks::<Loading<Imported>>(&TrafficHooks)
         .with_hooks::<tidewarp_traffic::SyntheticTraffic>(&TrafficHooks)

@@ -4,6 +4,7 @@ use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tidewarp::{Exit, Models, Needs, RunOptions, Time};
 use tidewarp_assign::Rule;
+use tidewarp_import::AllTrips;
 use tidewarp_study::{Counts, Purpose, Study, roads_of};
 
 #[derive(clap::Args)]
@@ -47,7 +48,9 @@ pub fn assign(options: &Options, models: &Models) -> anyhow::Result<()> {
         keeps_iterations: options.keep_iterations,
         skim_period_ms: Some(Time::from(options.skim_minutes) * 60_000).filter(|&ms| ms > 0),
     });
-    let files = Vec::from_iter(counts.map(|text| (Counts::NAME.into(), text)));
+    let all_trips = AllTrips::load(&scenario).map_err(Exit::BadInput.mark())?;
+    let files = [(Counts::NAME, counts), (AllTrips::FILE, all_trips)];
+    let files = files.into_iter().filter_map(|(name, bytes)| Some((name.into(), bytes?))).collect();
     let outputs = Needs { names: purpose.outputs(), files, ..Needs::default() };
     purpose.carry_out(options.run.launcher.start_chain(
         scenario,

@@ -1,6 +1,7 @@
 use std::path::PathBuf;
 
 use tidewarp::{Chain, Exit, Folder, Launcher, Models, Needs};
+use tidewarp_import::AllTrips;
 use tidewarp_study::{Comparison, Project, Purpose, StudyRecord};
 
 #[derive(clap::Args)]
@@ -18,9 +19,12 @@ pub struct Options {
     #[arg(long, value_name = "N", default_value_t = 5, value_parser = clap::value_parser!(u32).range(2..=1000))]
     seeds: u32,
     /// Further iterations of both the base and the project, under each seed. The later half are averaged. Without
-    /// this there are 20, 40 or 80, as the effect needs to settle
+    /// this there are 10, 20, 40 or 80, as the routes and the effect need to settle
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=999))]
     iterations: Option<u32>,
+    /// For the study of a sample: makes a quick estimate on the sample alone, and no verdict on all the trips
+    #[arg(long)]
+    sample_only: bool,
     /// Keeps the plans and delays of every iteration in DIR/runs
     #[arg(long)]
     keep_iterations: bool,
@@ -42,12 +46,19 @@ pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
         (None, Purpose::Study(study)) => study.skim_period_ms,
         (minutes, _) => minutes.filter(|&minutes| minutes > 0).map(|minutes| u64::from(minutes) * 60_000),
     };
+    let all_trips = match options.sample_only {
+        true => None,
+        false => AllTrips::of(&scenario, folder.read(AllTrips::FILE)?.map(Into::into))
+            .map_err(Exit::BadInput.mark())?,
+    };
+    let (scenario, has_clones) = all_trips.map_or((scenario, false), |all| (all.scenario, all.are_clones));
     let purpose = Purpose::Comparison(Box::new(Comparison {
         project: Project::read(&options.project, &scenario).map_err(Exit::BadInput.mark())?,
         seeds: options.seeds,
         iterations: options.iterations.map(|count| count as usize),
         keeps_iterations: options.keep_iterations,
         skim_period_ms,
+        has_clones,
         study_folder: folder.path().into(),
         study,
     }));

@@ -1,4 +1,4 @@
-//! A study on a cluster that loses a machine, and its disk, in either phase, or that loses an input.
+//! A study on a cluster that loses a machine, and its disk, in any phase, or that loses an input.
 
 use std::fs;
 use std::path::Path;
@@ -64,6 +64,11 @@ fn a_machine_is_lost_while_loading() {
 #[test]
 fn a_machine_is_lost_while_replanning() {
     lose_a_machine_during("replanning", Cluster::follower);
+}
+
+#[test]
+fn a_machine_is_lost_while_admitting() {
+    lose_a_machine_during("admission", Cluster::follower);
 }
 
 #[test]

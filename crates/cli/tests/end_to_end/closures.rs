@@ -83,7 +83,8 @@ fn they_stay_in_the_queue_if_the_full_link_is_still_the_faster() {
     let rig = narrow_fork([100, 450], [2000, 1800], 1500);
     rig.import("--accept demand");
     let study = rig.assign("", "study");
-    assert!(study["converged"] == true && study["iterations"] == 1, "{study}");
+    assert!(study["converged"] == true && study["iterations"] == 2, "{study}");
+    assert_eq!(study["history"][0]["travel_ms"], study["history"][1]["travel_ms"]);
 }
 
 #[test]
@@ -93,6 +94,17 @@ fn they_share_themselves_out_between_a_halved_link_and_a_detour_as_narrow() {
     let study = rig.assign(&incident("links=['main']", "07:10", "07:50", 0.5), "study");
     let all_go_round = 1750.0 * 3360.0 / 60_000.0;
     assert!(study["converged"] == true && hours(&study) < 1.25 * all_go_round, "{}", hours(&study));
+}
+
+#[track_caller]
+fn assert_converged_at(study: &serde_json::Value, each_takes_the_faster: f64) {
+    let error = hours(study) / each_takes_the_faster - 1.0;
+    assert!(
+        study["converged"] == true && error.abs() < 0.02,
+        "{} hours, at a gap of {}",
+        hours(study),
+        study["gap"]
+    );
 }
 
 fn add_links(rig: &Rig, links: &[&str]) {
@@ -119,12 +131,12 @@ fn no_queue_is_left_from_the_minutes_in_which_an_incident_begins_and_ends() {
 
 /// The two ways have 2% more capacity than the trips need. Drivers who knew the faster way would take 136 hours.
 #[test]
-fn a_study_does_not_converge_with_a_queue_before_two_ways_that_starve_each_other() {
+fn no_needless_queue_stands_before_two_ways_that_starve_each_other() {
     let rig = narrow_fork([150, 600], [1506, 543], 0);
     rig.write("files/demand.csv", "o_node_id,d_node_id,volume\n1,4,1120\n1,6,480\n");
     rig.import("--accept demand");
     let study = rig.assign("", "study");
-    assert!(study["converged"] == false || hours(&study) < 1.25 * 136.0, "{}", hours(&study));
+    assert_converged_at(&study, 136.0);
 }
 
 /// Either takes 84 s once it is full, and the detour 78 s.
@@ -149,7 +161,7 @@ fn they_stay_if_one_of_the_two_is_faster_than_the_detour_even_then() {
 
 /// Drivers who knew the faster way would take 202 hours with the incident, and 179 without. The gap falls under 1% far above those.
 #[test]
-fn a_study_does_not_converge_too_high_before_ways_that_are_all_full() {
+fn a_study_finds_the_hours_before_ways_that_are_all_full() {
     let with_incident = narrow_fork([40, 1800], [1630, 1000], 1500);
     add_links(&with_incident, &["p1,2,7,41,900", "p2,7,3,20,1800"]);
     let without = narrow_fork([92, 620], [800, 600], 1500);
@@ -160,9 +172,7 @@ fn a_study_does_not_converge_too_high_before_ways_that_are_all_full() {
         rig.write("files/node.csv", "node_id\n1\n2\n3\n4\n5\n6\n7\n");
         rig.import("--accept demand");
         let study = rig.assign(&format!("{options} --set seed=95"), "study");
-        let owns_up =
-            study["converged"] == false && study["warnings"].to_string().contains("did not converge");
-        assert!(owns_up || hours(&study) < 1.25 * each_takes_the_faster, "{}", hours(&study));
+        assert_converged_at(&study, each_takes_the_faster);
     }
 }
 
@@ -191,8 +201,76 @@ fn they_do_not_swing_between_two_short_bottlenecks() {
     rig.import("--accept demand");
     for seed in ["1", "2", "3"] {
         let study = rig.assign(&format!("--set seed={seed}"), seed);
-        assert!(hours(&study) < 1.25 * all_go_round, "{seed}: {}", hours(&study));
+        assert!(study["converged"] == true && hours(&study) < 1.02 * all_go_round, "{seed}: {study}");
     }
+}
+
+/// Only the roads in, out and aside, and these ways between them.
+fn fork_with(ways: &[&str], [through, aside]: [u32; 2]) -> Rig {
+    let rig = fork(0, 0);
+    rig.write("files/node.csv", "node_id\n1\n2\n3\n4\n5\n6\n7\n8\n");
+    rig.write("files/link.csv", "link_id,from_node_id,to_node_id,length,capacity,lanes,free_speed\n");
+    add_links(&rig, &[&["in,1,2,2000,1800", "out,3,4,1000,1800", "side,2,6,1000,1800"], ways].concat());
+    rig.write("files/demand.csv", &format!("o_node_id,d_node_id,volume\n1,4,{through}\n1,6,{aside}\n"));
+    rig.import("--accept demand");
+    rig
+}
+
+/// They have a little less capacity between them than the trips need. The hours are those of `benchmarks/verdicts/forks.py`.
+#[test]
+fn drivers_take_two_narrow_ways_in_the_order_that_keeps_both_busy() {
+    let rig =
+        fork_with(&["p1,2,7,68,627", "p2,7,3,100,1800", "q1,2,8,56,483", "q2,8,3,10,1800"], [1190, 510]);
+    assert_converged_at(&rig.assign("--set end=18:00 --set seed=2", "study"), 146.0);
+    let saved = rig.saving("[[change]]\nlinks = ['p1']\ncapacity_factor = 3.5", 6);
+    assert!((saved - 57.0).abs() < 3.0, "{saved}");
+}
+
+/// All three are faster than the detour even when they are full.
+#[test]
+fn they_do_not_swing_among_three_bottlenecks() {
+    let narrow = ["main,2,3,80,1800", "p1,2,7,76,500", "p2,7,3,20,1800", "q1,2,8,80,300", "q2,8,3,20,1800"];
+    let rig = fork_with(&[&narrow[..], &["d1,2,5,1165,1800", "d2,5,3,1165,1800"]].concat(), [1500, 0]);
+    let options = incident("links=['main']", "07:10", "07:50", 5.0 / 36.0) + " --set seed=78";
+    let study = rig.assign(&options, "study");
+    assert_converged_at(&study, 247.7);
+    rig.ok(&format!("assign roads/scenario.toml {options} --workers 3 --churn 0.2 --out workers"));
+    assert_eq!(rig.json("workers/study.json")["digest"], study["digest"]);
+    let saved = rig.saving("[[change]]\nlinks = ['p1']\ncapacity_factor = 3.5", 6);
+    assert!((saved - 168.0).abs() < 8.0, "{saved}");
+}
+
+/// A link that holds 200 takes 500 s when it is full, and the detour 480 s. That is too little of the trip for the gap to see.
+#[test]
+fn they_go_round_a_long_full_link_too() {
+    let rig = fork_with(&["main,2,3,1500,900", "round,2,3,8000,1800"], [1750, 0]);
+    // The delay grows by 850 / 900 s in each second until it is 390 s, and stays there.
+    let delay_s = 390.0 * (1.0 - 390.0 / (3600.0 * 850.0 / 900.0) / 2.0);
+    assert_converged_at(&rig.assign("", "study"), 1750.0 * (270.0 + delay_s) / 3600.0);
+}
+
+/// `main` takes 90 s when it is full, with the wait for a place. With a detour of 90.3 s the queue grows for the whole hour, and
+/// with one of 89.7 s it stays short.
+#[test]
+fn a_verdict_allows_for_an_equilibrium_on_a_knifes_edge() {
+    let verdict = |detour: &str| {
+        let rig = fork_with(&["main,2,3,100,450", detour], [1000, 0]);
+        rig.assign("", "study");
+        rig.saving("[[change]]\nlinks = ['main']\ncapacity = 1800", 6);
+        rig.json("project/comparison.json")
+    };
+    let [edge, clear, other_side] =
+        ["round,2,3,1505,1800", "round,2,3,1700,1800", "round,2,3,1495,1800"].map(verdict);
+    let saved =
+        |verdict: &serde_json::Value, key: &str| verdict["vehicle_hours_saved"][key].as_f64().unwrap();
+    assert!(
+        saved(&edge, "mean") > 5.0 * saved(&other_side, "mean")
+            && saved(&edge, "low") < saved(&other_side, "mean"),
+        "{edge}"
+    );
+    assert!(saved(&clear, "low") > 0.95 * saved(&clear, "mean"), "{clear}");
+    let warns = |verdict: &serde_json::Value| verdict["warnings"].to_string().contains("knife's edge");
+    assert!(warns(&edge) && warns(&other_side) && !warns(&clear));
 }
 
 /// They are gone in ten minutes, but the road is too busy for their queue to clear.

@@ -169,9 +169,13 @@ fn an_earlier_builds_killed_run_stays_readable_and_takes_no_stray() {
 
 #[test]
 fn a_study_that_an_earlier_build_left_ends_with_the_traffic_that_it_had_judged() {
+    // The editions differ in where the queue stands, and so in how long it holds up the trips to 5.
     let rig = sample();
+    rig.write("files/demand.csv", "o_node_id,d_node_id,volume\n1,4,1500\n1,5,250\n");
+    fs::remove_dir_all(rig.path("roads")).unwrap();
+    rig.import("--sample 0.1 --accept demand");
     for out in ["2", "3"] {
-        let options = format!("--set output.delays=false --set queues.edition={out}");
+        let options = format!("--iterations 2 --set output.delays=false --set queues.edition={out}");
         let (study, last) = (rig.assign(&options, out), rig.summary(&format!("{out}/final")));
         forget_edition(&rig, &format!("{out}/chain.json"));
         fs::remove_dir_all(rig.path(out).join("final")).unwrap();
@@ -184,7 +188,8 @@ fn a_study_that_an_earlier_build_left_ends_with_the_traffic_that_it_had_judged()
         assert_eq!(rig.json(&format!("{out}/study.json"))["digest"], study["digest"]);
 
         rig.edit("odd/chain-record.json", |record| {
-            record["runs"][1]["totals"]["travel_ms"] = 1_000_000.into()
+            let mut runs = record["runs"].as_array_mut().unwrap().iter_mut().rev();
+            *runs.find_map(|run| run["totals"].get_mut("travel_ms")).unwrap() = 1_000_000.into();
         });
         rig.start("resume odd").exits_with(3).says("--recompute");
         fs::remove_dir_all(rig.path("odd")).unwrap();
@@ -267,12 +272,15 @@ fn a_comparison_that_an_earlier_build_left_treats_both_cases_alike() {
     let rig = sample();
     rig.assign("--set queues.edition=2", "study");
     rig.write("project.toml", "[[change]]\nlinks = ['d2']\nspeed_factor = 0.5");
-    let options = "--seeds 2 --iterations 2 --keep-iterations --sequential --no-report";
+    let options = "--sample-only --seeds 2 --iterations 2 --keep-iterations --sequential --no-report";
     rig.ok(&format!("compare study --project project.toml {options} --out whole"));
     let runs = rig.json("whole/chain-record.json")["runs"].as_array().unwrap().clone();
     let base = runs.iter().position(|run| run["name"] == "base").unwrap();
-    let last_iteration = base - 6;
-    for left in [last_iteration + 1, last_iteration + 2, last_iteration + 3, base] {
+    let is_loading = |run: &serde_json::Value| {
+        run["name"].as_str().is_some_and(|name| name.contains("project") && name.ends_with("loading"))
+    };
+    let last_iteration = runs[..base].iter().rposition(is_loading).unwrap();
+    for left in (last_iteration + 1..last_iteration + 6).chain([base]) {
         let out = format!("left-{left}");
         rig.copy("whole", &out);
         rig.edit(&format!("{out}/chain-record.json"), |record| record["runs"] = runs[..left].into());
@@ -314,8 +322,9 @@ fn so_does_one_that_was_killed_between_the_halves_of_an_iteration() {
     rig.import("--sample 0.1 --accept demand");
     rig.assign("--set queues.edition=1 --no-report", "study");
     rig.write("widen.toml", "[[widen]]\nlinks = ['spare']\n");
-    let command =
-        rig.start("compare study --project widen.toml --seeds 3 --sequential --no-report --out effect");
+    let command = rig.start(
+        "compare study --project widen.toml --sample-only --seeds 3 --sequential --no-report --out effect",
+    );
     let process = command.process();
     loop {
         assert!(process.is_alive(), "no late iteration was seen half done");
@@ -324,7 +333,7 @@ fn so_does_one_that_was_killed_between_the_halves_of_an_iteration() {
         waitpid(Pid::from_raw(process.0 as i32), WaitOptions::UNTRACED).unwrap();
         let record = rig.json("effect/chain-record.json");
         let last = record["runs"].as_array().and_then(|runs| runs.last()?["name"].as_str()).unwrap_or("");
-        if (18..=20).any(|iteration| last.contains(&format!("-project-0{iteration}"))) {
+        if (8..=10).any(|iteration| last.contains(&format!("-project-{iteration:03}"))) {
             break;
         }
         process.signal(Signal::CONT);

@@ -19,7 +19,7 @@ for_each_release!(
     ]
 );
 for_each_release!(
-    [studies_of_bd93a2d, studies_of_ca1633c],
+    [studies_of_d2a2f1a, studies_of_bd93a2d, studies_of_ca1633c],
     [finished_ones_keep_their_figures, unfinished_ones_are_carried_on]
 );
 
@@ -150,7 +150,7 @@ fn unfinished_ones_are_carried_on(release: &str) {
             Vec::from_iter(record["runs"].as_array().unwrap().iter().map(|run| run["id"].clone()))
         };
         let done = ids();
-        rig.ok(&format!("resume {out}"));
+        rig.start(&format!("resume {out}")).exits_with(0).says("by the present method");
         assert!(ids().starts_with(&done[..5]), "{out} began again");
         assert!((hours(out) / hours("study") - 1.0).abs() < 0.1, "{} against {}", hours(out), hours("study"));
         rig.ok(&format!("verify {out}/final"));

@@ -75,8 +75,10 @@ fn a_study_is_the_same_on_any_number_of_workers() {
                 assert!(read(out) == read("sequential"), "{out}/{file} differs");
             }
         }
-        assert_eq!(kept(&rig, "one"), ["005-replanning", "006-loading", "006-replanning"]);
-        assert_eq!(kept(&rig, "five").len(), 13);
+        assert_eq!(kept(&rig, "one"), ["006-admission", "006-loading", "006-replanning"]);
+        assert_eq!(kept(&rig, "five").len(), 19);
+        let turns = &rig.json("five/study.json")["history"][1]["loading"]["totals"]["turns"];
+        assert!(scenario != TOWN || turns.as_u64() > Some(0), "nobody chose at a fork");
         rig.ok(&format!("assign {scenario} {SIX} --set seed=99 --sequential --out other"));
         assert_ne!(digest(&rig, "other"), digest(&rig, "sequential"));
 
@@ -119,11 +121,11 @@ fn damaged_plans_stop_a_study_until_it_is_told_to_recompute() {
     rig.ok(&format!("assign {TOWN} {SIX} --sequential --out out"));
     let expected = digest(&rig, "out");
     fs::copy(
+        rig.path("out/runs/006-admission/plans/part-000000.parquet"),
         rig.path("out/runs/006-replanning/plans/part-000000.parquet"),
-        rig.path("out/runs/005-replanning/plans/part-000000.parquet"),
     )
     .unwrap();
-    rig.start("resume out").exits_with(3).says("005-replanning is missing or damaged");
+    rig.start("resume out").exits_with(3).says("006-replanning is missing or damaged");
     rig.ok("resume out --recompute");
     assert_eq!(digest(&rig, "out"), expected);
 }
@@ -226,8 +228,8 @@ fn a_study_that_ended_by_other_rules_is_resumed_to_the_same_end() {
             chain["purpose"]["study"]["goal"] = 1000.0.into();
         } else {
             for run in chain["runs"].as_array_mut().unwrap() {
-                if let Some(own_ms) = run["totals"]["own_ms"].as_u64() {
-                    run["totals"]["held_ms"] = (100 * own_ms).into();
+                if let Some(lost) = run["totals"].get_mut("newly_blocked") {
+                    *lost = 1_000_000.into();
                 }
             }
         }

@@ -193,3 +193,29 @@ fn a_sample_whose_gap_levels_off_still_settles() {
         assert!(study["converged"] == true, "{share}: {}", study["gap"]);
     }
 }
+
+#[test]
+fn so_does_a_fifth_of_a_congested_town() {
+    let (rig, script) =
+        (Rig::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../benchmarks/verdicts/town.py"));
+    assert!(
+        std::process::Command::new("python3")
+            .args([script, "13"])
+            .arg(rig.path("files"))
+            .status()
+            .unwrap()
+            .success()
+    );
+    rig.import("--sample 0.2");
+    let study = rig.assign("--no-report", "study");
+    assert!(study["converged"] == true, "{}", study["gap"]);
+}
+
+#[test]
+fn a_study_tells_of_even_a_few_unfinished_trips() {
+    let rig = fork(3000, 1000);
+    rig.import("");
+    let study = rig.assign("--set end=08:05:45", "study");
+    assert!((1..10).contains(&study["unfinished"].as_u64().unwrap()));
+    assert!(study["warnings"].to_string().contains("still under way"), "{study}");
+}

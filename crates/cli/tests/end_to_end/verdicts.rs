@@ -51,6 +51,15 @@ impl Verdict {
         assert!(interval.contains(&saved), "{interval:?} leaves out {saved}");
     }
 
+    #[track_caller]
+    fn assert_withheld(&self, cause: &str, case: Option<&str>) {
+        let doubt = &self.0["doubts"][0];
+        assert!(
+            self.0["effect"] == "unknown" && doubt["cause"] == cause && doubt["case"].as_str() == case,
+            "{doubt}"
+        );
+    }
+
     fn warns(&self, words: &str) -> bool {
         self.0["warnings"].to_string().contains(words)
     }
@@ -71,7 +80,9 @@ fn a_cut_in_capacity_costs_its_whole_queue_on_a_last_link_and_after_the_end() {
         verdict.assert_near(-600.0 * (hours - 1.0) / 2.0, 0.01);
         assert!(!verdict.warns("had not arrived"));
     }
-    assert!(cut("first", 10).warns("had not arrived"));
+    let endless = cut("first", 10);
+    endless.assert_withheld("unfinished_trips", Some("project"));
+    assert!(endless.warns("had not arrived"));
 }
 
 #[test]
@@ -92,30 +103,68 @@ fn the_interval_covers_an_effect_that_drivers_are_slow_to_find() {
     let rig = study(&["old,A,C,30,60,1800"], "A,C,600", "");
     let project = "[[add]]\nid = 'new'\nfrom = 'A'\nto = 'C'\nlength_m = 29000\nspeed_kph = 60";
     let all_save_a_minute = 600.0 / 60.0;
-    let (default, short) = (Verdict::of(&rig, project, ""), Verdict::of(&rig, project, "--iterations 20"));
-    default.assert_near(all_save_a_minute, 0.1);
+    let default = Verdict::of(&rig, project, "");
+    default.assert_near(all_save_a_minute, 0.02);
     default.assert_covers(all_save_a_minute);
     assert_eq!(default.0["effect"], "saves");
-    short.assert_covers(all_save_a_minute);
-    assert!(short.saved("mean") < 0.7 * all_save_a_minute && short.warns("still moving"));
 
-    let barely = Verdict::of(&rig, &project.replace("29000", "29940"), "");
-    barely.assert_covers(0.06 * all_save_a_minute);
-    assert!(barely.saved("mean") < 0.03 * all_save_a_minute && barely.warns("still moving"));
+    let barely = project.replace("29000", "29940");
+    let (default, short) = (Verdict::of(&rig, &barely, ""), Verdict::of(&rig, &barely, "--iterations 20"));
+    default.assert_covers(0.06 * all_save_a_minute);
+    short.assert_covers(0.06 * all_save_a_minute);
+    assert!(short.saved("mean") < 0.03 * all_save_a_minute && short.warns("still moving"));
 }
 
 #[test]
-fn a_sample_finds_the_benefit_of_ending_a_queue_that_blocks_others() {
+fn a_verdict_on_a_sample_is_that_on_all_the_trips() {
+    const WIDEN: &str = "[[widen]]\nlinks = ['neck']";
+    for neck in [JUNCTION[1], "neck,B,C,0.6,60,1200"] {
+        let study = |options| study(&[JUNCTION[0], neck, JUNCTION[2]], "A,C,1500\nA,D,1100", options);
+        let (whole, rig) =
+            (Verdict::of(&study(""), WIDEN, "--iterations 4").saved("mean"), study("--sample 0.02"));
+        let by_table = Verdict::of(&rig, WIDEN, "--iterations 4");
+        by_table.assert_near(whole, 1e-6);
+        assert!(by_table.0["effect"] == "saves" && !by_table.warns("sample"));
+
+        fs::remove_file(rig.path("study/all-trips.bin")).unwrap();
+        let by_clones = Verdict::of(&rig, WIDEN, "--iterations 4");
+        by_clones.assert_near(whole, 0.02);
+        assert!(by_clones.0["effect"] == "saves" && by_clones.warns("cloned"));
+        assert_eq!(rig.summary("out/base").rows["trips"], 2600);
+        ["verify out/project", "resume out", "report out"].iter().for_each(|command| drop(rig.ok(command)));
+    }
+}
+
+#[test]
+fn an_estimate_on_a_sample_finds_the_benefit_of_ending_a_queue_that_blocks_others() {
     let widen = |options| {
         let rig = study(&JUNCTION, "A,C,1500\nA,D,1100", options);
-        Verdict::of(&rig, "[[widen]]\nlinks = ['neck']", "--iterations 4")
+        Verdict::of(&rig, "[[widen]]\nlinks = ['neck']", "--iterations 4 --sample-only")
     };
     let (whole, sample) = (widen(""), widen("--sample 0.1"));
     sample.assert_near(whole.saved("mean"), 0.08);
     widen("--sample 0.5").assert_near(whole.saved("mean"), 0.08);
     widen("--sample 0.05").assert_near(whole.saved("mean"), 0.08);
     sample.assert_covers(whole.saved("mean"));
-    assert!(sample.warns("A sample can misjudge") && !whole.warns("sample"));
+    sample.assert_withheld("sample_only", None);
+    assert!(sample.warns("A sample can misjudge") && !whole.warns("sample") && whole.0["effect"] == "saves");
+}
+
+#[test]
+fn there_is_no_verdict_before_routes_have_settled_and_by_default_it_waits_for_that() {
+    let rig = study(&["old,A,C,30,60,1800"], "A,C,600", "");
+    let project = "[[add]]\nid = 'new'\nfrom = 'A'\nto = 'C'\nlength_m = 30000\nspeed_kph = 90";
+    Verdict::of(&rig, project, "--iterations 1").assert_withheld("not_settled", Some("project"));
+    assert_eq!(Verdict::of(&rig, project, "").0["effect"], "saves");
+}
+
+#[test]
+fn there_is_none_in_gridlock() {
+    let rig = Rig::new();
+    let crush = "--set city.intersections=100 --set demand.trips=20000 --iterations 1";
+    rig.ok(&format!("assign small.toml {crush} --sequential --no-report --out study"));
+    let verdict = Verdict::of(&rig, "[[widen]]\nlinks = [130]", "--iterations 1 --no-report");
+    verdict.assert_withheld("locked_up", Some("base"));
 }
 
 /// It has too few places to give any back.
@@ -123,7 +172,7 @@ fn a_sample_finds_the_benefit_of_ending_a_queue_that_blocks_others() {
 fn so_it_does_behind_a_short_bottleneck() {
     let widen = |options| {
         let rig = study(&[JUNCTION[0], "neck,B,C,0.6,60,1200", JUNCTION[2]], "A,C,1500\nA,D,1100", options);
-        Verdict::of(&rig, "[[widen]]\nlinks = ['neck']", "--iterations 4")
+        Verdict::of(&rig, "[[widen]]\nlinks = ['neck']", "--iterations 4 --sample-only")
     };
     let whole = widen("").saved("mean");
     widen("--sample 0.1").assert_near(whole, 0.08);

@@ -270,6 +270,12 @@ impl<'a> Chain<'a> {
         Ok(self.record.runs.get(self.record.position(id)? + 1).map(|entry| &*entry.name))
     }
 
+    /// Forgets its own runs, as `--recompute` does.
+    pub fn start_again(&mut self) {
+        self.record.start_again(fresh_nonce(), &self.folder);
+        self.is_record_held_back = true;
+    }
+
     /// Whether it remembers a run with this id.
     pub fn has_run(&self, id: &str) -> bool {
         self.record.position(id).is_ok()

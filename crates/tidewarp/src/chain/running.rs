@@ -86,27 +86,12 @@ impl Chain<'_> {
     }
 
     /// Finds by which rules a finished run was made, so that a later one can follow them: the overrides, if any, with which
-    /// its scenario gives its rows and totals again in this process. `None` if there are no such rules.
-    pub fn rules_of(
+    /// a scenario comes out right in this process. `None` if there are no such rules.
+    pub fn rules_giving(
         &mut self,
-        id: &str,
+        is_right: impl Fn(&Summary) -> bool,
         scenario: Scenario,
         inputs: &[&str],
-    ) -> anyhow::Result<Option<Vec<String>>> {
-        let saved = self.record.runs[self.record.position(id)?].run.clone();
-        self.find_rules(scenario, inputs, |again| again.digest == saved.digest && again.model == saved.totals)
-    }
-
-    /// Whether a scenario gives rows with this digest, by this build's rules or an earlier one's.
-    pub fn gives(&mut self, digest: &str, scenario: Scenario, inputs: &[&str]) -> anyhow::Result<bool> {
-        Ok(self.find_rules(scenario, inputs, |again| again.digest == digest)?.is_some())
-    }
-
-    fn find_rules(
-        &mut self,
-        scenario: Scenario,
-        inputs: &[&str],
-        is_right: impl Fn(Summary) -> bool,
     ) -> anyhow::Result<Option<Vec<String>>> {
         inputs.iter().try_for_each(|input| self.keep(input))?;
         let scenario = self.with_attachments(scenario, inputs, |_| true)?;
@@ -125,7 +110,7 @@ impl Chain<'_> {
                 }
             }
             let model = named_totals(&spec, &run.outcome().totals);
-            if is_right(Summary { model, ..Summary::of_rows(&spec.tables, &digests) }) {
+            if is_right(&Summary { model, ..Summary::of_rows(&spec.tables, &digests) }) {
                 return Ok(Some(overrides));
             }
         }

@@ -1,13 +1,11 @@
-//! The loop of a study: load, replan, and again.
-
-use std::collections::BTreeMap;
+//! The loop of a study: load, replan, admit, and again.
 
 use anyhow::{Context, Result};
-use serde::{Deserialize, Serialize};
+use tidewarp_import::Provenance;
 use tidewarp_model::{Scenario, Time, format_clock};
-use tidewarp_traffic::shows_gridlock;
 
 use crate::changes::Changes;
+use crate::iteration::{FinishedRun, Iteration};
 use crate::roads::seed_draws_only_departures;
 use crate::router::BIN_MS;
 use crate::schedule::{self, Damping, TRUE_STORAGE};
@@ -15,132 +13,24 @@ use crate::switching::Rule;
 
 /// The gap is measured on between this many trips and twice as many, or on all if there are fewer.
 const SAMPLED_TRIPS: u64 = 20_000;
-
-/// A loading is cut short if more than this share of its trips are unfinished. It is locked up if, as well, more
-/// than that share of its traversals were forced.
-const MOST_UNFINISHED: f64 = 0.01;
-const MOST_FORCED: f64 = 0.001;
-/// The share of a loading's time that may be spent in queues for full links that drivers could go round; or this many
-/// times the gap, if that is more. On published networks it falls with the gap, and is under one and a half times that.
-const MOST_HELD: f64 = 0.02;
-const MOST_HELD_GAPS: f64 = 3.0;
+/// An admission has a desk for so many trips. With more than the most, one switch would stand for a street's worth.
+const TRIPS_AT_A_DESK: u64 = 500_000;
+const MOST_DESKS: u64 = 8;
+/// With more trips than this, so few desks have time only for those who propose to switch.
+const MOST_HEARD: u64 = 8_000_000;
+/// A queue of a minute is then misjudged by less than a vehicle's headway.
+const TIP_PERCENT: u32 = 1;
+/// A sample that has not converged in so many iterations is kept from it by its vehicles' own size.
+const SETTLING_AFTER: usize = 10;
 
 /// Carries out the runs of a study.
 pub trait Runner {
     /// Runs a scenario to its end. `name` is the same each time the study is gone through, and `inputs` are
     /// the runs that the scenario reads.
     fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&FinishedRun]) -> Result<FinishedRun>;
-}
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FinishedRun {
-    /// What later scenarios call it.
-    pub id: String,
-    /// Of its rows.
-    pub digest: String,
-    pub totals: BTreeMap<String, u64>,
-}
-
-impl FinishedRun {
-    fn total(&self, name: &str) -> Result<u64> {
-        self.totals.get(name).copied().with_context(|| format!("run {} has no total `{name}`", self.id))
-    }
-}
-
-/// One loading, and the replanning that judged it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Iteration {
-    pub plans: FinishedRun,
-    pub loading: FinishedRun,
-    pub replanning: FinishedRun,
-    pub trips: u64,
-    pub unfinished: u64,
-    pub traversals: u64,
-    pub forced_releases: u64,
-    /// The time that all trips really took, counted to the end of the run for the unfinished.
-    pub travel_ms: u64,
-    /// The time that the router takes them to have taken.
-    pub expected_ms: u64,
-    /// The time that the sample could have saved, over the time that it would then have taken.
-    pub gap: f64,
-    pub storage_percent: u32,
-    pub step: u32,
-    pub switched: u64,
-}
-
-impl Iteration {
-    /// In gridlock the gap can be small, since no route is any better, so a small gap is not enough. Nor is it behind a
-    /// link that holds up drivers who could go round it, or before ways that are all full.
-    pub fn has_converged(&self, goal: f64) -> bool {
-        self.gap < goal
-            && !self.has_extra_storage()
-            && !self.is_locked_up()
-            && !self.has_needless_queues()
-            && !self.is_hemmed_in()
-    }
-
-    pub fn has_needless_queues(&self) -> bool {
-        self.diverted() > 0 || self.has_stalled()
-    }
-
-    /// A queue that blocks a fork holds up both its ways alike. What each driver could save there is then too small a share
-    /// of the trip for the gap to show, or for the usual rule to move anyone.
-    pub(crate) fn has_stalled(&self) -> bool {
-        self.hides_from_the_gap(self.held())
-    }
-
-    /// The length of a queue before ways that are all full depends on the order of its drivers, which the gap cannot see.
-    pub fn is_hemmed_in(&self) -> bool {
-        self.hides_from_the_gap(self.share_of_sample("hemmed_in_ms"))
-    }
-
-    fn hides_from_the_gap(&self, share: f64) -> bool {
-        share > MOST_HELD.max(MOST_HELD_GAPS * self.gap)
-    }
-
-    /// The share of the sample's time in queues that drivers could go round.
-    pub(crate) fn held(&self) -> f64 {
-        self.share_of_sample("held_ms")
-    }
-
-    fn share_of_sample(&self, total: &str) -> f64 {
-        let [part_ms, own_ms] = [total, "own_ms"].map(|name| self.replanning.total(name).unwrap_or(0));
-        part_ms as f64 / own_ms.max(1) as f64
-    }
-
-    /// The trips that queued for an incident, although there was a faster way round.
-    pub fn diverted(&self) -> u64 {
-        self.replanning.total("diverted").unwrap_or(0)
-    }
-
-    pub fn is_cut_short(&self) -> bool {
-        self.unfinished as f64 > MOST_UNFINISHED * self.trips as f64
-    }
-
-    /// With a late enough end, forced releases let every trip finish even in gridlock.
-    pub fn is_locked_up(&self) -> bool {
-        shows_gridlock(self.forced_releases, self.trips - self.unfinished)
-            || (self.is_cut_short() && self.forced_releases as f64 > MOST_FORCED * self.traversals as f64)
-    }
-
-    pub fn has_extra_storage(&self) -> bool {
-        self.storage_percent > TRUE_STORAGE
-    }
-
-    pub fn vehicle_hours(&self) -> f64 {
-        self.travel_ms as f64 / 3.6e6
-    }
-
-    /// What drivers could still save, each by switching alone.
-    pub fn excess_hours(&self) -> f64 {
-        self.vehicle_hours() * self.gap / (1.0 + self.gap)
-    }
-
-    /// The gap with the times really driven in place of the router's. Where the two differ much, travel
-    /// times by link and bin describe the loading badly.
-    pub fn driven_gap(&self) -> f64 {
-        (1.0 + self.gap) * self.travel_ms.max(1) as f64 / self.expected_ms.max(1) as f64 - 1.0
-    }
+    /// Whether a run of this name has finished already.
+    fn has_finished(&self, name: &str) -> bool;
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -158,6 +48,8 @@ pub struct Equilibrium {
     seed: u32,
     /// A branch carries on the iterations of its study.
     pub iterations: Vec<Iteration>,
+    /// How many of them are its study's.
+    inherited: usize,
     /// What the next loading will drive.
     plans: FinishedRun,
     trips: u64,
@@ -176,6 +68,7 @@ impl Equilibrium {
             prefix: String::new(),
             seed: 0,
             iterations: Vec::new(),
+            inherited: 0,
             plans,
             trips,
             later_end: None,
@@ -183,19 +76,23 @@ impl Equilibrium {
     }
 
     /// Starts from a study's last iteration, with draws of its own: other rolls for switching and, where the
-    /// network allows, other departure times. Seed 0 keeps the study's times.
+    /// network allows, other departure times. Seed 0 keeps the study's times. The study may be of a sample of the scenario's trips.
     pub fn reseed(
         runner: &mut dyn Runner,
         scenario: &Scenario,
         rule: Rule,
         study: &[Iteration],
         seed: u32,
+        is_of_a_sample: bool,
     ) -> Result<Self> {
         let last = study.last().context("the study has no iteration")?;
         let own_seed = scenario.root()?.get("seed").integer(0..=u64::MAX)?.wrapping_add(seed.into());
         let scenario =
             with(scenario, seed_draws_only_departures(scenario).then(|| format!("seed={own_seed}")));
-        let redrawn = with(&scenario, [format!("first_plans.routes='{}'", last.plans.id)]);
+        let redrawn = with(
+            &scenario,
+            [format!("first_plans={{routes='{}',of_a_sample={is_of_a_sample}}}", last.plans.id)],
+        );
         let prefix = format!("seed-{}-", seed + 1);
         let plans = runner.run(&format!("{prefix}first-plans"), redrawn, &[&last.plans])?;
         Ok(Self {
@@ -204,6 +101,7 @@ impl Equilibrium {
             prefix,
             seed,
             iterations: study.into(),
+            inherited: study.len(),
             trips: plans.total("trips")?,
             plans,
             later_end: None,
@@ -228,7 +126,7 @@ impl Equilibrium {
         let (scenario, prefix) = (with(&self.scenario, [project]), format!("{}{name}-", self.prefix));
         let mut branch = Self { scenario, prefix, ..self.clone() };
         let last = self.iterations.last().context("there is no iteration to branch from")?;
-        branch.plans = branch.replan(runner, &self.diversions_name(name), &last.loading, 0, false)?;
+        branch.plans = branch.replan(runner, &self.diversions_name(name), &last.loading, 0)?;
         match branch.plans.total("cut_off")? {
             0 => Ok(branch),
             trips => Err(CutOff(trips).into()),
@@ -245,36 +143,59 @@ impl Equilibrium {
         &self.plans
     }
 
+    /// Those after its study's.
+    pub fn own_iterations(&self) -> &[Iteration] {
+        &self.iterations[self.inherited..]
+    }
+
+    /// Drives the last iteration twice more, with drivers at forks who think the queues there a little shorter than
+    /// they are, and a little longer. The two are far apart if the equilibrium is on a knife's edge.
+    pub fn tip_both_ways(&self, runner: &mut dyn Runner) -> Result<[FinishedRun; 2]> {
+        let last = self.iterations.last().context("there is no iteration to tip")?;
+        let mut tip = |percent: u32| {
+            let keys = format!("choice={{yesterday='{}',perceived_percent={percent}}}", last.loading.id);
+            let scenario = with(&self.judged_loading(&last.plans, last.storage_percent), [keys]);
+            runner.run(&format!("{}tipped-{percent}", self.prefix), scenario, &[&last.loading, &last.plans])
+        };
+        Ok([tip(100 - TIP_PERCENT)?, tip(100 + TIP_PERCENT)?])
+    }
+
     /// What suits the next iteration. `left` is how many may follow it, and the last has the true storage.
     pub fn damping(&self, left: usize) -> Damping {
         let storage_percent =
-            if left == 0 { TRUE_STORAGE } else { schedule::storage_percent(&self.iterations) };
-        let settling =
-            schedule::settling_step(self.rule, &self.iterations).filter(|_| is_sample(&self.scenario));
-        let step = settling.unwrap_or_else(|| schedule::step(self.rule, &self.iterations));
-        Damping { step, storage_percent, settles: settling.is_some() }
+            if left == 0 { TRUE_STORAGE } else { schedule::storage_percent(self.own_iterations()) };
+        let step = schedule::step(self.rule, self.own_iterations());
+        Damping { step, storage_percent }
     }
 
     /// The same, for both of two searches that are to move alike.
     pub fn damping_beside(&self, other: &Self, left: usize) -> Damping {
         Damping {
-            step: schedule::joint_step(self.rule, [&self.iterations, &other.iterations]),
+            step: schedule::joint_step(self.rule, [self.own_iterations(), other.own_iterations()]),
             storage_percent: self.damping(left).storage_percent.max(other.damping(left).storage_percent),
-            settles: false,
         }
     }
 
     /// The names of the next iteration's runs.
-    pub fn next_names(&self) -> [String; 2] {
-        ["loading", "replanning"].map(|run| format!("{}{:03}-{run}", self.prefix, self.iterations.len() + 1))
+    pub fn next_names(&self) -> [String; 3] {
+        ["loading", "replanning", "admission"]
+            .map(|run| format!("{}{:03}-{run}", self.prefix, self.iterations.len() + 1))
     }
 
     pub fn iterate(&mut self, runner: &mut dyn Runner, damping: Damping) -> Result<&Iteration> {
-        let Damping { step, storage_percent, settles } = damping;
-        let [loading, replanning] = self.next_names();
-        let scenario = self.judged_loading(&self.plans, storage_percent);
-        let loading = runner.run(&loading, scenario, &[&self.plans])?;
-        let replanning = self.replan(runner, &replanning, &loading, step, settles)?;
+        let Damping { step, storage_percent } = damping;
+        let [loading, mut replanning, admission] = self.next_names();
+        let loading = self.load(runner, &loading, storage_percent)?;
+        if !loading.had_choice() && !runner.has_finished(&replanning) {
+            // The build that ran the loading may have begun a replanning of its own kind.
+            replanning += "-anew";
+        }
+        let replanning = self.replan(runner, &replanning, &loading, step)?;
+        let admit = |_| {
+            let scenario = self.switching("admission", &replanning, &loading, step);
+            runner.run(&admission, scenario, &[&replanning, &loading])
+        };
+        let admission = replanning.totals.get("proposed").map(admit).transpose()?;
         let (own_ms, best_ms) = (replanning.total("own_ms")?, replanning.total("best_ms")?);
         self.iterations.push(Iteration {
             trips: self.trips,
@@ -282,16 +203,25 @@ impl Equilibrium {
             traversals: loading.total("traversals")?,
             forced_releases: loading.total("forced_releases")?,
             travel_ms: loading.total("travel_ms")?,
+            travel_before_ms: self
+                .own_iterations()
+                .last()
+                .map(|before| before.travel_ms)
+                .filter(|_| admission.is_some()),
             expected_ms: replanning.total("expected_ms")?,
             gap: (own_ms - best_ms) as f64 / best_ms.max(1) as f64,
             storage_percent,
             step,
-            switched: replanning.total("switched")?,
-            plans: std::mem::replace(&mut self.plans, replanning.clone()),
+            switched: admission.as_ref().unwrap_or(&replanning).total("switched")?,
+            plans: if admission.is_some() { &replanning } else { &self.plans }.clone(),
+            planned: admission.as_ref().map(|_| self.plans.clone()),
             loading,
             replanning,
+            admission,
         });
-        Ok(&self.iterations[self.iterations.len() - 1])
+        let iteration = &self.iterations[self.iterations.len() - 1];
+        self.plans = iteration.next_plans().clone();
+        Ok(iteration)
     }
 
     /// The scenario that drives an iteration's loading again, with the tables that the user asked for.
@@ -304,30 +234,39 @@ impl Equilibrium {
         self.in_overtime(judged_loading(&self.scenario, plans, storage_percent))
     }
 
+    fn load(&self, runner: &mut dyn Runner, name: &str, storage_percent: u32) -> Result<FinishedRun> {
+        let yesterday = self.iterations.last().map(|last| &last.loading).filter(|run| run.had_choice());
+        let keys = yesterday.map(|run| format!("yesterday='{}'", run.id)).unwrap_or_default();
+        let scenario =
+            with(&self.judged_loading(&self.plans, storage_percent), [format!("choice={{{keys}}}")]);
+        runner.run(name, scenario, &Vec::from_iter(yesterday.into_iter().chain([&self.plans])))
+    }
+
     fn replan(
         &self,
         runner: &mut dyn Runner,
         name: &str,
         loading: &FinishedRun,
         step: u32,
-        settles: bool,
     ) -> Result<FinishedRun> {
+        let sample = format!("replanning.sample_one_in={}", (self.trips / SAMPLED_TRIPS).max(1));
+        let scenario = with(&self.switching("replanning", &self.plans, loading, step), [sample]);
+        runner.run(name, scenario, &[&self.plans, loading])
+    }
+
+    /// The scenario with a table of the keys that a replanning and an admission share.
+    fn switching(&self, table: &str, plans: &FinishedRun, loading: &FinishedRun, step: u32) -> Scenario {
         let keys = [
-            format!("plans='{}'", self.plans.id),
+            format!("plans='{}'", plans.id),
             format!("loading='{}'", loading.id),
             format!("rule='{}'", self.rule.name()),
             format!("step={step}"),
+            format!("settles={}", self.own_iterations().len() >= SETTLING_AFTER),
+            format!("hears_all={}", self.trips <= MOST_HEARD && !is_sample(&self.scenario)),
             format!("draw={}", u64::from(self.seed) << 32 | self.iterations.len() as u64),
-            format!("sample_one_in={}", (self.trips / SAMPLED_TRIPS).max(1)),
+            format!("desks={}", self.trips.div_ceil(TRIPS_AT_A_DESK).clamp(1, MOST_DESKS)),
         ];
-        let frees_the_held = step > 0 && schedule::frees_the_held(&self.iterations);
-        let keys = keys.into_iter().chain(frees_the_held.then(|| "frees_the_held=true".into()));
-        let keys = keys.chain(settles.then(|| "settles=true".into()));
-        runner.run(
-            name,
-            self.in_overtime(with(&self.scenario, keys.map(|key| format!("replanning.{key}")))),
-            &[&self.plans, loading],
-        )
+        self.in_overtime(with(&self.scenario, keys.map(|key| format!("{table}.{key}"))))
     }
 }
 
@@ -347,9 +286,9 @@ fn loading(scenario: &Scenario, plans: &FinishedRun, storage_percent: u32) -> Sc
     with(scenario, [format!("loading={{plans='{}',storage_percent={storage_percent}}}", plans.id)])
 }
 
+/// In a sample, one vehicle that moves from a bin to the next would make a forecast see a queue.
 fn is_sample(scenario: &Scenario) -> bool {
-    let share = scenario.root().and_then(|root| root.get("network").get("sample").or(1.0).number(0.0..=1.0));
-    share.is_ok_and(|share| share < 1.0)
+    Provenance::of(scenario).is_ok_and(|provenance| provenance.sample < 1.0)
 }
 
 fn with(scenario: &Scenario, overrides: impl IntoIterator<Item = String>) -> Scenario {

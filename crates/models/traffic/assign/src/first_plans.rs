@@ -20,6 +20,8 @@ pub struct FirstPlans<N> {
     roads: Roads<N>,
     /// Plans whose routes replace the network's.
     routes: Option<EarlierRun>,
+    /// Whether those are of other trips. Each trip then takes the route of the one to its destination that leaves nearest in time.
+    of_a_sample: bool,
     graph: OnceLock<Graph>,
 }
 
@@ -49,15 +51,16 @@ impl<N: BaseNetwork> Model for FirstPlans<N> {
                 .optional()
                 .map(|name| name.earlier_run())
                 .transpose()?;
-            let settings = Settings::read(root)?;
-            Ok(Self { roads: Roads::read(root, &settings)?, routes, graph: OnceLock::new() })
+            let (settings, of_a_sample) =
+                (Settings::read(root)?, root.get("first_plans").get("of_a_sample").or(false).flag()?);
+            Ok(Self { roads: Roads::read(root, &settings)?, routes, of_a_sample, graph: OnceLock::new() })
         })
     }
 
     fn spec(&self) -> ModelSpec {
         ModelSpec {
             totals: vec![Total::new("trips", TotalFormat::Count)],
-            ..planning_spec(self.roads.intersections())
+            ..planning_spec(self.roads.intersections(), 1)
         }
     }
 
@@ -87,15 +90,29 @@ impl<N: BaseNetwork> Model for FirstPlans<N> {
     fn handle(&self, lp: &mut Context<Self>, _: &u8) {
         let (network, (guide, earlier), origin) = (&self.roads.base, lp.constants, lp.id());
         let graph = self.graph.get().expect("the first tile builds it");
-        let routes = earlier.iter().flat_map(|plans| plans.from(origin));
-        let routes: HashMap<_, _> = routes.map(|plan| (plan.trip, plan.route)).collect();
+        let (key, mut routes) = (
+            |trip, destination| if self.of_a_sample { destination } else { trip },
+            HashMap::<_, Vec<_>>::new(),
+        );
+        // A route that comes back to its origin is bound for a link of its own.
+        for plan in earlier
+            .iter()
+            .flat_map(|plans| plans.from(origin))
+            .filter(|plan| !self.of_a_sample || plan.route.destination != origin)
+        {
+            routes.entry(key(plan.trip, plan.route.destination)).or_default().push(plan);
+        }
         let departures = (0..).map_while(|index| network.departure(guide, origin, index));
         for Departure { time, trip, mut route } in
             departures.take_while(|next| next.time < self.roads.span.end)
         {
             // Only the first edition has trips from before the start.
             let (time, destination) = (time.max(self.roads.span.start), network.destination(route));
-            if let Some((plans, &route)) = earlier.as_ref().zip(routes.get(&trip)) {
+            let nearest = routes.get(&key(trip, destination)).and_then(|alike| {
+                let before = alike.partition_point(|plan| plan.time < time).saturating_sub(1);
+                alike[before..].iter().take(2).min_by_key(|plan| plan.time.abs_diff(time))
+            });
+            if let Some((plans, &&Plan { route, .. })) = earlier.as_ref().zip(nearest) {
                 plans.emit(lp, &Plan { time, trip, route });
             } else {
                 let arcs = graph.walk(origin, |at, _| network.next_exit(guide, at, None, &mut route));

@@ -6,24 +6,21 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use tidewarp_model::ColumnKind::{Bool, U32, U64};
-use tidewarp_model::{Context, EarlierRun, LpId, Model, ModelSpec, RowKeys, Table, Time};
+use tidewarp_model::{Context, EarlierRun, LpId, Model, ModelSpec, Table, Time};
 use tidewarp_traffic::Departure;
 
 use crate::route::{Code, Encoded, Route};
 
-/// The `time` of every plan's row.
-const PLANNING_TIME: Time = 0;
+/// The `time` of a run's plans is one of these.
+const PLANNING_TIMES: [Time; 2] = [0, 1];
 const PLANS: usize = 0;
 const LONG_ROUTES: usize = 1;
 
 pub type Plan = Departure<Route>;
 
-/// A run that makes plans takes one tick, and its first two tables are these.
-pub fn planning_spec(intersections: u32) -> ModelSpec {
-    ModelSpec {
-        tables: Plans::tables().into(),
-        ..ModelSpec::new(intersections, PLANNING_TIME..PLANNING_TIME + 1, 1)
-    }
+/// A run that makes plans takes a few ticks, and its first two tables are these.
+pub fn planning_spec(intersections: u32, ticks: Time) -> ModelSpec {
+    ModelSpec { tables: Plans::tables().into(), ..ModelSpec::new(intersections, 0..ticks, ticks) }
 }
 
 /// Writes a plan with a new route.
@@ -47,8 +44,10 @@ fn emit<M: Model>(origin: &mut Context<M>, plan: &Plan, long_route: &[u64]) {
     long_route.iter().for_each(|&word| origin.emit(LONG_ROUTES, &[trip, word]));
 }
 
-fn keys(origins: &Range<LpId>) -> RowKeys {
-    (PLANNING_TIME, origins.start)..(PLANNING_TIME, origins.end)
+fn read_rows(run: &EarlierRun, table: usize, origins: &Range<LpId>, mut visit: impl FnMut(&[u64])) {
+    for time in PLANNING_TIMES {
+        run.read(&Plans::tables()[table], (time, origins.start)..(time, origins.end), &mut visit);
+    }
 }
 
 /// The codes that are too long to carry.
@@ -62,7 +61,7 @@ pub struct LongRoutes {
 impl LongRoutes {
     pub fn read(run: &EarlierRun, origins: Range<LpId>) -> Self {
         let Self { mut words, mut spans } = Self::default();
-        run.read(&Plans::tables()[LONG_ROUTES], keys(&origins), |row| {
+        read_rows(run, LONG_ROUTES, &origins, |row| {
             let span = spans.entry(row[2] as u32).or_insert_with(|| {
                 words.push(0);
                 words.len()..words.len()
@@ -86,7 +85,7 @@ pub struct Timetable {
 impl Timetable {
     pub fn read(run: &EarlierRun, origins: Range<LpId>, long_routes: &LongRoutes) -> Self {
         let (mut starts, mut plans) = (vec![0; origins.len() + 1], Vec::new());
-        run.read(&Plans::tables()[PLANS], keys(&origins), |row| {
+        read_rows(run, PLANS, &origins, |row| {
             let &[_, origin, trip, time, destination, is_long, low, high] = row else { unreachable!() };
             let code = match is_long {
                 0 => Code::Carried(u128::from(high) << 64 | u128::from(low)),

@@ -75,6 +75,80 @@ impl Route {
     }
 }
 
+/// What a vehicle carries that may turn off at forks: a detour, and its plan from where that ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[repr(C)]
+pub struct OpenRoute {
+    pub plan: Route,
+    detour: Detour,
+    turns: u8,
+}
+
+impl OpenRoute {
+    pub fn is_on_detour(&self) -> bool {
+        self.detour.straight_on > 0 || self.detour.code() > 0
+    }
+
+    /// How often the driver has turned off since last being on the plan.
+    pub fn turns_in_a_row(&self) -> u8 {
+        if self.is_on_detour() { self.turns } else { 0 }
+    }
+
+    /// After one more turn. `plan` is what will be left of it at the end of the detour.
+    pub fn turned(&self, plan: Route, detour: u64) -> Self {
+        Self { plan, detour: Detour::new(detour), turns: self.turns_in_a_row() + 1 }
+    }
+
+    /// As [`Route::next_exit`].
+    #[inline]
+    pub fn next_exit(&mut self, straight: u16, long_routes: &[u64]) -> Option<u16> {
+        if self.is_on_detour() {
+            self.detour.next_exit(straight)
+        } else {
+            self.plan.next_exit(straight, long_routes)
+        }
+    }
+}
+
+impl From<Route> for OpenRoute {
+    fn from(plan: Route) -> Self {
+        Self { plan, detour: Detour::new(0), turns: 0 }
+    }
+}
+
+/// A short route from a fork.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[repr(C)]
+pub struct Detour {
+    straight_on: u8,
+    code: [u8; 6],
+}
+
+impl Detour {
+    const BITS: u32 = 48;
+
+    pub fn new(code: u64) -> Self {
+        Self { straight_on: 0, code: std::array::from_fn(|byte| code.to_le_bytes()[byte]) }
+    }
+
+    #[inline]
+    fn code(&self) -> u64 {
+        let mut bytes = [0; 8];
+        bytes[..self.code.len()].copy_from_slice(&self.code);
+        u64::from_le_bytes(bytes)
+    }
+
+    pub fn next_exit(&mut self, straight: u16) -> Option<u16> {
+        if let Some(left) = self.straight_on.checked_sub(1) {
+            self.straight_on = left;
+            return Some(straight);
+        }
+        let (leg, used) = Leg::read(self.code())?;
+        *self = Self { straight_on: leg.straight_on, ..Self::new(self.code() >> used) };
+        Some(straight ^ leg.turn)
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Leg {
     turn: u16,
@@ -124,6 +198,17 @@ impl Encoded {
             code.push_gamma(straight_on as u64 + 1);
         }
         code
+    }
+
+    /// The zeros that end a code need not be kept.
+    pub fn of_words(mut words: Vec<u64>) -> Self {
+        while words.pop_if(|word| *word == 0).is_some() {}
+        Self { bits: words.last().map_or(0, |last| 64 * words.len() as u32 - last.leading_zeros()), words }
+    }
+
+    /// The code, if it is short enough for a [`Detour`].
+    pub fn detour(&self) -> Option<u64> {
+        self.words.first().copied().filter(|_| self.bits <= Detour::BITS)
     }
 
     /// The code, if it is short enough to carry.

@@ -1,6 +1,8 @@
 //! Which trips move to their fastest routes. If all did, the jams would only move with them.
 
 use serde::{Deserialize, Serialize};
+use tidewarp_model::hash::mix;
+use tidewarp_model::{ScenarioError, Setting};
 
 /// Steps are in these parts of one, so that every machine computes the same.
 pub const WHOLE_STEP: u32 = 1024;
@@ -8,7 +10,7 @@ pub const WHOLE_STEP: u32 = 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Rule {
-    /// A trip's chance is the step times the share of its time that it would save.
+    /// A trip's chance is the step times the share of its time that it would save, if the forecast then admits it.
     Saving,
     /// The method of successive averages: every trip's chance is the step, which is `1 / (iteration + 1)`.
     Msa,
@@ -20,11 +22,45 @@ impl Rule {
     pub fn name(self) -> &'static str {
         Self::NAMES[self as usize].0
     }
+}
 
-    /// The share of its time, in 2^32nds, that a trip with this roll must save to switch. `None` if no saving
-    /// would do. Knowing it before the search is what makes most searches end at the origin.
-    pub(crate) fn least_saving(self, step: u32, roll: u32) -> Option<u32> {
-        let share = (u64::from(roll) * u64::from(WHOLE_STEP)).checked_div(step.into())?;
-        u32::try_from(share).ok().map(|share| if self == Self::Saving { share } else { 0 })
+/// What a replanning and its admission share.
+pub struct Switching {
+    pub rule: Rule,
+    pub step: u32,
+    /// Decides, with a trip's number, its roll.
+    draw: u64,
+    /// How many the admission has.
+    pub desks: u32,
+    /// Whether they also hear the trips that meet a queue but propose nothing, and search for routes themselves.
+    pub hears_all: bool,
+    /// Whether a vehicle of a sample allows for what it would itself add to a queue.
+    pub settles: bool,
+}
+
+impl Switching {
+    pub fn read(keys: &Setting, seed: u64) -> Result<Self, ScenarioError> {
+        Ok(Self {
+            rule: keys.get("rule").choice(&Rule::NAMES)?,
+            step: keys.get("step").integer(0..=u32::MAX)?,
+            draw: mix(mix(seed) ^ keys.get("draw").integer(0..=u64::MAX)?),
+            desks: keys.get("desks").integer(1..=1024)?,
+            settles: keys.get("settles").flag()?,
+            hears_all: keys.get("hears_all").flag()?,
+        })
+    }
+
+    pub fn roll(&self, trip: u32) -> u32 {
+        mix(self.draw ^ u64::from(trip)) as u32
+    }
+
+    /// A trip switches to a route that takes less than this. Knowing it before the search is what ends many searches early.
+    pub fn to_beat_ms(&self, trip: u32, own_ms: u32) -> u32 {
+        let share = (u64::from(self.roll(trip)) * u64::from(WHOLE_STEP)).checked_div(self.step.into());
+        match share.filter(|share| share >> u32::BITS == 0) {
+            None => 0,
+            Some(_) if self.rule == Rule::Msa => own_ms,
+            Some(share) => own_ms - ((u64::from(own_ms) * share) >> u32::BITS) as u32,
+        }
     }
 }

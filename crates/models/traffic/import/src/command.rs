@@ -8,6 +8,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use tidewarp_model::{Time, format_clock};
 
+use crate::all_trips::AllTrips;
 use crate::caveats::Caveats;
 use crate::checks::load::Load;
 use crate::compiled::{Compiled, compile};
@@ -49,7 +50,8 @@ pub fn import(options: &Options) -> Result<Summary> {
 fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let scenario = options.out.join(SCENARIO_FILE);
     // The user's own tables may well have these names, and a scenario may have been edited by hand.
-    let outputs = [SCENARIO_FILE, COMPILED_FILE, SKIPPED_FILE].into_iter().chain(Labels::TABLES);
+    let outputs =
+        [SCENARIO_FILE, COMPILED_FILE, SKIPPED_FILE, AllTrips::FILE].into_iter().chain(Labels::TABLES);
     if let Some(taken) =
         outputs.map(|name| options.out.join(name)).find(|path| path.symlink_metadata().is_ok())
     {
@@ -78,24 +80,33 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let (sample, made_up) = (factors.flow.min(1.0), options.gravity.is_some());
     let provenance = Provenance { sample, made_up, caveats: caveats.clone() };
     let example = roads.unique_name(load.worst_link());
-    let settings = |end| scenario_settings([start, end], factors, &provenance, &example);
+    let settings = |end, has_all| scenario_settings([start, end], factors, &provenance, has_all, &example);
     // The trial needs the memory more.
     demand.trips = Vec::new();
     std::mem::take(&mut demand.routes).into_par_iter().for_each(drop);
-    let trial = Trial::run(&settings(start + LATEST), compiled.clone(), load.traversals, progress)
+    let trial = Trial::run(&settings(start + LATEST, false), compiled.clone(), load.traversals, progress)
         .map_err(|error| input.error(format!("a trial run failed: {error}"), "check the links' figures"))?;
     notes.extend(trial.warnings.iter().map(|warning| format!("a trial run warns: {warning}")));
     let end = start + (trial.length + 1).next_multiple_of(HOUR).min(LATEST);
 
+    let all_trips = demand.legs.is_empty().then(|| AllTrips::compile(options, trips, progress)).flatten();
+
     let summary = Summary { scenario, intersections, links, trips, skipped, notes, caveats };
     let comment = |line: &str| format!("# {}\n", line.replace(char::is_control, " "));
-    let text = summary.to_string().lines().map(comment).collect::<String>() + &settings(end);
-    write_folder(&options.out, compiled, &demand, &text)
+    let text =
+        summary.to_string().lines().map(comment).collect::<String>() + &settings(end, all_trips.is_some());
+    write_folder(&options.out, compiled, all_trips, &demand, &text)
         .map_err(|error| Place::whole(&options.out).error(error, "give an --out that can be written"))?;
     Ok(summary)
 }
 
-fn write_folder(folder: &Path, compiled: Bytes, demand: &Demand, scenario: &str) -> io::Result<()> {
+fn write_folder(
+    folder: &Path,
+    compiled: Bytes,
+    all_trips: Option<Vec<u8>>,
+    demand: &Demand,
+    scenario: &str,
+) -> io::Result<()> {
     fs::create_dir_all(folder)?;
     // A name may have been taken while the import was at work.
     let write = |name, bytes: &[u8]| {
@@ -104,6 +115,7 @@ fn write_folder(folder: &Path, compiled: Bytes, demand: &Demand, scenario: &str)
         file.sync_all().and_then(|()| fs::File::open(folder)?.sync_all())
     };
     write(COMPILED_FILE, &compiled)?;
+    all_trips.map(|bytes| write(AllTrips::FILE, &bytes)).transpose()?;
     let file = Compiled::open(compiled).map_err(io::Error::other)?;
     let labels = Labels::read(file).map_err(io::Error::other)?;
     let skipped = csv_table("reason,origin,destination,trips,person_id,leg", demand.skipped.iter());
@@ -118,10 +130,18 @@ fn scenario_settings(
     span: [Time; 2],
     Factors { flow, storage }: Factors,
     provenance: &Provenance,
+    has_all_trips: bool,
     example: &str,
 ) -> String {
     let [start, end] = span.map(format_clock);
     let (caveats, provenance) = (provenance.caveats.settings(), provenance.settings());
+    let all_trips = has_all_trips.then(|| {
+        format!(
+            "all_trips = {:?}  # the whole table, on which `compare` reaches its verdicts\n",
+            AllTrips::FILE
+        )
+    });
+    let all_trips = all_trips.unwrap_or_default();
     format!(
         r#"
 model = "traffic"
@@ -140,7 +160,7 @@ delays = true
 [network]
 flow_factor = {flow:?}
 storage_factor = {storage:?}
-{provenance}
+{provenance}{all_trips}
 # To close links for a period, or to narrow them with a capacity between 0 and 1:
 # [[incident]]
 # links = [{example:?}]

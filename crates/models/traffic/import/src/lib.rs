@@ -4,6 +4,7 @@
 //! into one file beside a scenario. [`ImportedTraffic`] runs such a scenario, and [`Labels`] gives back the
 //! user's ids and coordinates for the numbers in its output. `docs/guide/importing.md` is the user's guide.
 
+mod all_trips;
 mod caveats;
 mod checks;
 mod command;
@@ -35,6 +36,7 @@ mod trip_counts;
 mod units;
 mod zoning;
 
+pub use all_trips::AllTrips;
 pub use caveats::{Caveats, Guess, Unit};
 pub use command::{Summary, import};
 pub use demand::{Leg, Reason};

@@ -6,6 +6,7 @@ use tidewarp_model::{LpId, LpSet, Scenario, ScenarioError, Setting, Tiling, Time
 use tidewarp_traffic::rules::{ClassId, Rulebook, Rules};
 use tidewarp_traffic::{Departure, Edition, Incident, Link, Network, RoadClass, Sample, Settings, Traffic};
 
+use crate::all_trips::Clones;
 use crate::compiled::{Compiled, LinkRecord, Route};
 use crate::formats::Factors;
 use crate::incidents::Incidents;
@@ -33,6 +34,7 @@ pub struct Imported {
     rules_matter: bool,
     /// One trip in so many departs. Only a trial run leaves any out.
     thinning: u32,
+    clones: Clones,
 }
 
 /// The departures of a tile's intersections.
@@ -74,6 +76,7 @@ impl Network for Imported {
             least_travel_ms: network.get("least_travel").or("100ms").duration(1..=HOUR)? as u32,
             incidents: Incidents::read(root, &file, settings.edition)?,
             thinning: 1,
+            clones: Clones::read(root, &file)?,
             tiles: file.tiles(),
             file,
         })
@@ -95,7 +98,7 @@ impl Network for Imported {
 
     #[inline(always)]
     fn class_of(&self, trip: u32) -> ClassId {
-        self.file.class_of(trip)
+        self.file.class_of(self.clones.original(&self.file, trip))
     }
 
     fn intersections(&self) -> u32 {
@@ -133,7 +136,7 @@ impl Network for Imported {
 
     fn guide(&self, lps: &LpSet) -> Timetable {
         let departures = |lp| {
-            let mut departures = self.file.departures(lp, self.seed);
+            let mut departures = self.clones.departures(&self.file, lp, self.seed);
             departures.retain(|departure| {
                 departure.time >= self.start && departure.trip.is_multiple_of(self.thinning)
             });
@@ -167,7 +170,7 @@ impl Network for Imported {
 impl Imported {
     /// All that were imported, whether or not they leave within the run.
     pub fn trips(&self) -> u32 {
-        self.file.trips().div_ceil(self.thinning)
+        self.clones.count(self.file.trips()).div_ceil(self.thinning)
     }
 
     /// With its classes, even if no rule matters.
@@ -182,7 +185,7 @@ impl Imported {
 
     /// The link at whose end a plan's trip starts, by the intersection and the exit that it leaves from.
     pub fn departure_link(&self, trip: u32) -> Option<(LpId, u16)> {
-        self.file.departure_link(trip).map(|link| (link.from, link.exit))
+        self.file.departure_link(self.clones.original(&self.file, trip)).map(|link| (link.from, link.exit))
     }
 
     /// Whether the import was told that no route may use this link.

@@ -3,6 +3,7 @@
 use tidewarp_model::Scenario;
 use tidewarp_traffic::{Network, Settings};
 
+use crate::all_trips::Clones;
 use crate::network::{Imported, open};
 
 /// By the time at which they leave.
@@ -19,8 +20,8 @@ impl TripCounts {
         let root =
             scenario.root().ok().filter(|_| scenario.model == "traffic" && Imported::accepts(scenario))?;
         let (file, Settings { seed, start, end, .. }) = (open(&root).ok()?, Settings::read(&root).ok()?);
-        let mut counts = Self::default();
-        for departure in (0..file.intersections()).flat_map(|origin| file.departures(origin, seed)) {
+        let (clones, mut counts) = (Clones::read(&root, &file).ok()?, Self::default());
+        for departure in (0..file.intersections()).flat_map(|origin| clones.departures(&file, origin, seed)) {
             *match departure.time {
                 time if time < start => &mut counts.before,
                 time if time < end => &mut counts.within,

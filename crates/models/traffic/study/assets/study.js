@@ -99,11 +99,12 @@ function showComparison({ comparison, effects, changed }) {
   const work = `${seeds.length} seeds, ${format.counted(iterations, "iteration")} of each case`;
   showHeader(project, `A project against its base · ${work}`, comparison.warnings, "The project's last loading under the first seed, against the base's");
   const unclear = Math.abs(saved.mean) > comparison.margins.seeds ? "Too uncertain to call" : "Within the noise";
-  const verdicts = { saves: ["span.good", "Saves time"], costs: ["span.bad", "Costs time"], none: ["span", unclear] };
+  const verdicts = { saves: ["span.good", "Saves time"], costs: ["span.bad", "Costs time"], none: ["span", unclear], unknown: ["span.bad", "No verdict"] };
+  const confidence = effect === "unknown" ? "not to be relied on" : `with ${100 * comparison.confidence}% confidence`;
   const meanGap = (name) => gapText(sum(seeds, (seed) => seed[name].gap) / seeds.length);
   byId("study-figures").append(
     figure("The project", element(...verdicts[effect]), `${format.percent(Math.abs(saved.mean) / base_vehicle_hours || 0)} of all travel time`),
-    figure("Vehicle-hours", effect === "none" ? "no clear change" : hoursInWords(saved.mean), `${rangeInWords(saved)}, with ${100 * comparison.confidence}% confidence`),
+    figure("Vehicle-hours", effect === "none" ? "no clear change" : hoursInWords(saved.mean), `${rangeInWords(saved)}, ${confidence}`),
     figure("Base", hoursText(base_vehicle_hours), `vehicle-hours, at a gap of ${meanGap("base")}`),
     figure("With the project", hoursText(comparison.project_vehicle_hours), `vehicle-hours, at a gap of ${meanGap("project")}`),
   );

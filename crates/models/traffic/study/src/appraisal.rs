@@ -6,7 +6,7 @@ use tidewarp_traffic::rules::{Class, ClassTotals};
 
 use crate::comparison::Seed;
 use crate::interval::{Interval, mean};
-use crate::margins::{Difference, Estimate, later_half};
+use crate::margins::{Difference, Estimate, Margins, later_half};
 
 const HOUR_MS: f64 = 3_600_000.0;
 
@@ -87,7 +87,8 @@ impl Appraisal {
         };
         let estimate = Estimate::of(&Vec::from_iter(seeds.iter().map(differences)));
         let margins = estimate.margins(expansion, hours / sum(|it| it.base.trips).max(1.0));
-        let Interval { mean, low, high } = margins.around(estimate.mean());
+        let Interval { mean, low, high } =
+            Margins { edge: Seed::edge(seeds), ..margins }.around(estimate.mean());
         let net_benefit = Interval { mean: mean_vot * mean, low: mean_vot * low, high: mean_vot * high };
         let drivers_benefit = net_benefit.mean - (project_revenue - base_revenue);
         Some(Self { net_benefit, drivers_benefit, base_revenue, project_revenue, classes: effects })

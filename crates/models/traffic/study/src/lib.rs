@@ -8,6 +8,7 @@ mod changed_links;
 mod changed_rules;
 mod comparison;
 mod counts;
+mod earlier_comparison;
 mod guessed_units;
 mod interval;
 mod margins;
@@ -18,8 +19,10 @@ mod page;
 mod pair;
 mod project;
 mod runner;
+mod standing;
 mod status;
 mod study;
+mod verdict_words;
 
 use anyhow::Result;
 pub use comparison::Comparison;

@@ -13,6 +13,7 @@ const SETTLED_SHARE: f64 = 0.05;
 /// A sample errs by chance, in which vehicles it holds; and by bias, in how they queue.
 const SAMPLE_DEVIATIONS: f64 = 2.5;
 const SAMPLE_BIAS: f64 = 0.02;
+const ROUNDING_SHARE: f64 = 0.01;
 
 /// In vehicle-hours. The interval reaches as far as their sum on each side of the mean.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -23,11 +24,17 @@ pub struct Margins {
     pub drift: f64,
     /// How far the whole population's effect might be from a sample's.
     pub sample: f64,
+    /// How far it moves if drivers at forks slightly misjudge the queues there.
+    #[serde(default)]
+    pub edge: f64,
+    /// For the model's whole vehicles, places and milliseconds, which are the same under every seed.
+    #[serde(default)]
+    pub rounding: f64,
 }
 
 impl Margins {
     pub fn sum(self) -> f64 {
-        self.seeds + self.drift + self.sample
+        self.seeds + self.drift + self.sample + self.edge + self.rounding
     }
 
     pub fn around(self, mean: f64) -> Interval {
@@ -97,7 +104,13 @@ impl Estimate {
         let (effect, grain) = (self.mean().abs(), (expansion - 1.0) * trip_hours);
         let deviation = ((effect + grain) * grain).sqrt();
         let sample = SAMPLE_DEVIATIONS * deviation + SAMPLE_BIAS * (expansion - 1.0).sqrt() * effect;
-        Margins { seeds: self.saving.margin(), drift: self.drift_margin(), sample }
+        Margins {
+            seeds: self.saving.margin(),
+            drift: self.drift_margin(),
+            sample,
+            edge: 0.0,
+            rounding: ROUNDING_SHARE * effect,
+        }
     }
 
     /// Whether more iterations would do little for the interval.
@@ -156,7 +169,7 @@ mod tests {
     #[test]
     fn a_steady_effect_of_all_the_trips_has_only_students_margin() {
         let steady = estimate(20, |number| if number < 3.0 { 0.0 } else { 100.0 });
-        let Margins { seeds, drift, sample } = steady.margins(1.0, 0.5);
+        let Margins { seeds, drift, sample, .. } = steady.margins(1.0, 0.5);
         assert!(steady.has_settled() && (seeds - 2.484).abs() < 0.001 && drift + sample == 0.0);
     }
 }

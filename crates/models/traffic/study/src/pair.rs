@@ -5,9 +5,9 @@ use tidewarp::{EarlierRun, Scenario, Time, note};
 use tidewarp_assign::{Changes, Equilibrium, FinishedRun, Iteration, Runner};
 use tidewarp_traffic::link_stats_table;
 
-use crate::comparison::{BASE, Case, Comparison, PROJECT, Seed};
+use crate::comparison::{BASE, Case, Comparison, PROJECT, Seed, expansion};
 use crate::interval::mean;
-use crate::margins::{Difference, later_half};
+use crate::margins::later_half;
 use crate::outputs::write_case;
 use crate::runner::ChainRunner;
 use crate::study::describe;
@@ -26,7 +26,15 @@ pub struct Pair<'a> {
 impl<'a> Pair<'a> {
     pub fn start(runner: &mut ChainRunner, comparison: &'a Comparison, seed: u32) -> Result<Self> {
         let (scenario, study) = (runner.chain.scenario().clone(), &comparison.study);
-        let start = Equilibrium::reseed(runner, &scenario, study.rule, &study.history, seed)?;
+        let expansion = expansion(runner)?;
+        let start = Equilibrium::reseed(
+            runner,
+            &scenario,
+            study.rule,
+            &study.history,
+            seed,
+            expansion < study.expansion,
+        )?;
         let start = start.with_overtime(OVERTIME_MS)?;
         runner.chain.hold_together(&[PROJECT, BASE].map(|name| start.diversions_name(name)))?;
         let cases = [
@@ -34,13 +42,13 @@ impl<'a> Pair<'a> {
             (BASE, start.branch(runner, BASE, &Changes::new())?),
         ];
         runner.discard([start.plans()])?;
-        Ok(Self { comparison, seed, expansion: study.expansion, cases })
+        Ok(Self { comparison, seed, expansion, cases })
     }
 
     /// Goes on until each case has had this many iterations of its own.
     pub fn iterate(&mut self, runner: &mut ChainRunner, iterations: usize) -> Result<()> {
         let (comparison, seed) = (self.comparison, self.seed + 1);
-        for number in comparison.own_iterations(&self.cases[0].1).len() + 1..=iterations {
+        for number in self.cases[0].1.own_iterations().len() + 1..=iterations {
             let [(_, project), (_, base)] = &self.cases;
             let damping = project.damping_beside(base, comparison.most_iterations() - number);
             runner.chain.hold_together(&[project.next_names(), base.next_names()].concat())?;
@@ -50,32 +58,39 @@ impl<'a> Pair<'a> {
                     "seed {seed} of {}, iteration {number:3}, {name:7}  {iteration}",
                     comparison.seeds
                 ));
-                if let [.., previous, _] = comparison.own_iterations(branch) {
-                    runner.discard_iteration(previous)?;
+                if let [.., previous, last] = branch.own_iterations() {
+                    runner.discard_iteration(previous, last)?;
                 }
             }
         }
         Ok(())
     }
 
-    pub fn differences(&self) -> Vec<Difference> {
-        let [project, base] = self.cases.each_ref().map(|(_, branch)| self.comparison.own_iterations(branch));
-        Difference::by_iteration(base, project, self.expansion)
-    }
-
-    /// Whether either case had extra storage in the iterations that would be averaged now.
-    pub fn is_being_eased(&self) -> bool {
-        later_half(self.comparison.own_iterations(&self.cases[0].1)).iter().any(Iteration::has_extra_storage)
+    /// Of the base, and of the project.
+    pub fn iterations(&self) -> [&[Iteration]; 2] {
+        let [(_, project), (_, base)] = &self.cases;
+        [base.own_iterations(), project.own_iterations()]
     }
 
     pub fn conclude(&self, runner: &mut ChainRunner) -> Result<Seed> {
         let [project, base] = &self.cases;
+        let tipping = self.tipping(runner, &base.1)? - self.tipping(runner, &project.1)?;
         let (project, base) = (self.conclude_case(runner, project)?, self.conclude_case(runner, base)?);
-        Ok(Seed { vehicle_hours_saved: base.vehicle_hours - project.vehicle_hours, base, project })
+        Ok(Seed { vehicle_hours_saved: base.vehicle_hours - project.vehicle_hours, tipping, base, project })
+    }
+
+    /// How many more vehicle-hours a case takes when it is tipped one way than the other.
+    fn tipping(&self, runner: &mut ChainRunner, branch: &Equilibrium) -> Result<f64> {
+        if !branch.iterations.iter().any(Iteration::has_blocked_a_fork) {
+            return Ok(0.0);
+        }
+        let [shorter, longer] = &branch.tip_both_ways(runner)?;
+        runner.discard([shorter, longer])?;
+        Ok(self.expansion * (longer.total("travel_ms")? as f64 - shorter.total("travel_ms")? as f64) / 3.6e6)
     }
 
     fn conclude_case(&self, runner: &mut ChainRunner, (name, branch): &(&str, Equilibrium)) -> Result<Case> {
-        let iterations = self.comparison.own_iterations(branch).to_vec();
+        let iterations = branch.own_iterations().to_vec();
         let last = &iterations[iterations.len() - 1];
         let last_run = format!("seed-{}-{name}-volumes", self.seed + 1);
         let loading = runner.as_driven(branch, last, &last_run)?;
@@ -86,7 +101,7 @@ impl<'a> Pair<'a> {
         let volumes = volumes(runner, &last_run, branch.in_overtime(loading), &last.plans)?;
         // `resume` writes the first seed's routes and skims again.
         let driven = [&last.plans, &last.loading].into_iter().filter(|_| self.seed > 0);
-        runner.discard(driven.chain([&last.replanning]))?;
+        runner.discard(driven.chain(last.planned.iter().chain([last.next_plans()])))?;
         let hours =
             Vec::from_iter(iterations.iter().map(|iteration| self.expansion * iteration.vehicle_hours()));
         let expanded = |volume| (self.expansion * f64::from(volume)).round() as u32;

@@ -1,7 +1,7 @@
 //! A chain of runs, as a search for equilibrium uses it.
 
 use anyhow::{Result, ensure};
-use tidewarp::{Chain, Exit, Folder, Scenario};
+use tidewarp::{Chain, Exit, Folder, Scenario, Summary};
 use tidewarp_assign::{Equilibrium, FinishedRun, Iteration, Runner};
 use tidewarp_import::earlier_rules;
 use tidewarp_model::hash::mix;
@@ -48,7 +48,7 @@ impl<'a> ChainRunner<'a> {
             && !earlier_rules(&full).is_empty()
         {
             let scenario = equilibrium.judged_loading(plans, *storage_percent);
-            let rules = self.chain.rules_of(&loading.id, scenario, &[&plans.id])?;
+            let rules = self.chain.rules_giving(outcome(iteration), scenario, &[&plans.id])?;
             full.overrides.extend(rules.ok_or_else(|| Exit::Stopped.because(OTHER_TRAFFIC))?);
         }
         Ok(full)
@@ -60,12 +60,22 @@ impl<'a> ChainRunner<'a> {
     }
 
     /// Lets go of what an iteration no longer needs once the next one is done.
-    pub fn discard_iteration(&mut self, iteration: &Iteration) -> Result<()> {
-        self.discard([&iteration.plans, &iteration.loading])
+    pub fn discard_iteration(&mut self, iteration: &Iteration, next: &Iteration) -> Result<()> {
+        let runs = [iteration.first_plans(), &iteration.plans, &iteration.loading, iteration.next_plans()];
+        self.discard(runs.into_iter().filter(|&run| *run != next.plans))
     }
 
     fn absorb(&mut self, digest: &str) {
         self.digest = then(self.digest, digest);
+    }
+}
+
+/// What a plain loading of an iteration's routes must give. Its rows are others if the iteration's own had choice.
+pub fn outcome(iteration: &Iteration) -> impl Fn(&Summary) -> bool {
+    move |again| {
+        let FinishedRun { digest, totals, .. } = &iteration.loading;
+        (iteration.had_choice() || again.digest == *digest)
+            && again.model.iter().all(|(name, total)| totals.get(name).copied() == total.as_u64())
     }
 }
 
@@ -88,6 +98,10 @@ pub fn check_own(folder: &Folder, name: &str, digest: &str) -> Result<()> {
 }
 
 impl Runner for ChainRunner<'_> {
+    fn has_finished(&self, name: &str) -> bool {
+        self.chain.has_finished(name)
+    }
+
     fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&FinishedRun]) -> Result<FinishedRun> {
         let inputs: Vec<&str> = inputs.iter().map(|input| input.id.as_str()).collect();
         let run = self.chain.run(name, scenario, &inputs)?;

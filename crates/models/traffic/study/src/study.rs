@@ -1,7 +1,5 @@
 //! `tidewarp assign`: iterates route choice until the gap is under the goal, and fills the study's folder.
 
-use std::collections::HashMap;
-
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tidewarp::{Chain, Exit, Folder, Scenario, Time, note};
@@ -16,9 +14,6 @@ pub const FINAL: &str = "final";
 
 pub(crate) const OTHER_TRAFFIC: &str = "the last loading does not come out as it did under the build that ran it; \
                                         `tidewarp resume --recompute` makes every run again";
-
-pub(crate) const HEMMED_IN: &str = "Drivers queue at a fork whose ways are all full. The gap cannot show whether they have \
-                                    found the faster one, so the hours may be well too high.";
 
 /// What the user asked for.
 #[derive(Clone, Serialize, Deserialize)]
@@ -68,9 +63,9 @@ pub struct StudyRecord {
 impl StudyRecord {
     pub const NAME: &str = "study.json";
 
-    /// The step that each of the chain's recorded iterations took, by the id of its plans. Another build may have chosen it.
-    fn steps_in(chain: &Chain) -> HashMap<String, u32> {
-        Self::history_in(chain).into_iter().map(|it| (it.plans.id, it.step)).collect()
+    /// The step that each of the chain's recorded iterations took. Another build may have chosen it.
+    fn steps_in(chain: &Chain) -> Vec<u32> {
+        Self::history_in(chain).into_iter().map(|it| it.step).collect()
     }
 
     /// Those of the recorded iterations that are the chain's.
@@ -127,7 +122,7 @@ impl Study {
         &self,
         runner: &mut ChainRunner,
         history: &mut Vec<Iteration>,
-        steps_taken: &HashMap<String, u32>,
+        steps_taken: &[u32],
     ) -> Result<()> {
         let scenario = runner.chain.scenario().clone();
         let expansion = Provenance::of(&scenario)?.expansion();
@@ -141,9 +136,14 @@ impl Study {
         let mut equilibrium = Equilibrium::start(runner, &scenario, self.rule)?;
         for left in (0..self.most_iterations).rev() {
             let mut damping = equilibrium.damping(left);
-            damping.step = steps_taken.get(&equilibrium.plans().id).copied().unwrap_or(damping.step);
+            damping.step = steps_taken.get(history.len()).copied().unwrap_or(damping.step);
             let iteration = equilibrium.iterate(runner, damping)?.clone();
-            history.last().map(|previous| runner.discard_iteration(previous)).transpose()?;
+            if iteration.had_choice() && history.last().is_some_and(|before| !before.had_choice()) {
+                note(format_args!(
+                    "An earlier build began this study. It goes on from its last routes, by the present method."
+                ));
+            }
+            history.last().map(|previous| runner.discard_iteration(previous, &iteration)).transpose()?;
             note(format_args!("iteration {:3}  {}", history.len() + 1, describe(&iteration, expansion)));
             let is_last = self.ends_with(&iteration, &runner.chain)?;
             history.push(iteration);
@@ -163,7 +163,7 @@ impl Study {
 
     /// What an earlier command did after it stands, even if this build would have done otherwise.
     fn ends_with(&self, iteration: &Iteration, chain: &Chain) -> Result<bool> {
-        Ok(match chain.name_after(&iteration.replanning.id)? {
+        Ok(match chain.name_after(&iteration.next_plans().id)? {
             Some(next) => next == FINAL,
             None => iteration.has_converged(self.goal) || chain.has_begun_into(FINAL, &iteration.plans.id),
         })
@@ -217,16 +217,20 @@ impl Study {
              {advice}"
         );
         let unconverged = (last.gap >= self.goal && !last.is_locked_up()).then_some(unconverged);
-        let blocked = last.has_needless_queues().then(|| {
-            "The study did not converge: drivers still queue for a link that they could go round, and hold up everyone \
-             behind them. More --iterations may move them.".into()
-        });
-        let hemmed_in = last.is_hemmed_in().then(|| format!("The study did not converge. {HEMMED_IN}"));
-        unconverged
-            .into_iter()
-            .chain(blocked.or(hemmed_in))
-            .chain(unfinished_warning(last, expansion))
-            .collect()
+        let blocked = if last.is_locked_up() {
+            None
+        } else if last.has_unchosen_queues() {
+            Some(
+                "drivers may still queue for a link that they could go round, and hold up everyone behind them",
+            )
+        } else if last.gap < self.goal && last.is_shifting(self.goal) {
+            Some("the routes are still changing the vehicle-hours")
+        } else {
+            last.breaks_bans().then_some("some routes still meet a ban in the hours for which it holds")
+        };
+        let blocked =
+            blocked.map(|why| format!("The study did not converge: {why}. More --iterations may move them."));
+        unconverged.into_iter().chain(blocked).chain(unfinished_warning(last, expansion)).collect()
     }
 }
 
@@ -251,18 +255,18 @@ pub fn unfinished_warning(loading: &Iteration, expansion: f64) -> Option<String>
              the capacities and the period, or lower the demand."
         ));
     }
-    loading.is_cut_short().then(|| {
-        format!("{unfinished} of {trips} trips were still under way at the end, so their times are too short. Set a later `end`.")
+    (unfinished > 0).then(|| {
+        format!("{unfinished} of {trips} trips were still under way at the end, and the vehicle-hours count them only until then. Set a later `end`.")
     })
 }
 
 pub fn describe(iteration: &Iteration, expansion: f64) -> String {
-    let [switched, unfinished, diverted] = [iteration.switched, iteration.unfinished, iteration.diverted()]
-        .map(|count| expanded(count, expansion));
+    let [switched, unfinished, turns] =
+        [iteration.switched, iteration.unfinished, iteration.turns()].map(|count| expanded(count, expansion));
     let storage_percent = iteration.storage_percent;
     let remarks = [
         (unfinished > 0).then(|| format!("  {unfinished} unfinished")),
-        (diverted > 0).then(|| format!("  {diverted} queued for an incident")),
+        (turns > 0).then(|| format!("  {turns} turned off at forks")),
         iteration.is_locked_up().then(|| "  locked up".into()),
         iteration
             .has_extra_storage()

@@ -3,22 +3,21 @@
 //! Entering later never means leaving earlier, which is what lets a search settle each intersection once.
 
 use std::collections::{BTreeMap, HashMap};
-use std::ops::Range;
 
 use tidewarp_model::{EarlierRun, LpId, Time};
 use tidewarp_traffic::delay_tables;
 
 use super::{ArcId, Graph, NEVER};
+use crate::shut_link::ShutLink;
 
 /// The bins in which loadings report delays. At 15 minutes the gap stalls twice as high.
 pub const BIN_MS: Time = 300_000;
-/// Drivers do not count on being off a link with less than this to spare before it shuts.
-const CAUTION_MS: Time = 60_000;
 
 pub struct TravelTimes {
     /// By arc. Most links are never delayed, and have an empty one.
     profiles: Vec<Profile>,
     marks_ms: Vec<u32>,
+    shut_links: Vec<ShutLink>,
     /// For each first link, the departures that had to wait for it and when they got on, in order.
     origin_waits: HashMap<ArcId, Vec<[Time; 2]>>,
 }
@@ -30,13 +29,15 @@ struct Profile {
     /// How many, less one.
     spans: u32,
     position: u32,
+    /// One more than its place among the shut links, or 0 if it is never shut. The marks leave out the time that it is.
+    shut: u32,
 }
 
 /// A moment of entering a link, and the time that it then took.
 #[derive(Clone, Copy)]
-struct Passage {
-    entered: Time,
-    travel_ms: u32,
+pub struct Passage {
+    pub entered: Time,
+    pub travel_ms: u32,
 }
 
 impl TravelTimes {
@@ -45,6 +46,7 @@ impl TravelTimes {
         let mut times = Self {
             profiles: vec![Profile::default(); graph.arcs()],
             marks_ms: Vec::new(),
+            shut_links: Vec::new(),
             origin_waits: HashMap::new(),
         };
         let mut passages: BTreeMap<ArcId, Vec<Passage>> =
@@ -59,8 +61,14 @@ impl TravelTimes {
             }
         });
         for (arc, passages) in passages.into_iter().filter(|(arc, _)| graph.arc(*arc).empty_ms != NEVER) {
-            let closures = graph.closures.get(&arc).map_or(&[][..], Vec::as_slice);
-            times.profiles[arc as usize] = times.add_profile(&passages, closures, graph.arc(arc).empty_ms);
+            let empty_ms = graph.arc(arc).empty_ms;
+            times.profiles[arc as usize] = times.add_profile(&passages, empty_ms);
+            if let Some(closures) = graph.closures.get(&arc) {
+                let open_ms = |entered| times.delayed_while_open_ms(arc, entered).unwrap_or(empty_ms);
+                let link = ShutLink::new(closures, times.marks(arc).map(|(mark, _)| mark), open_ms);
+                times.shut_links.push(link);
+                times.profiles[arc as usize].shut = times.shut_links.len() as u32;
+            }
         }
         loading.read(&origin_waits, EarlierRun::ALL_ROWS, |row| {
             let &[got_on, origin, exit, wait_ms] = row else { unreachable!() };
@@ -73,7 +81,21 @@ impl TravelTimes {
     /// `None` if it is as fast as the empty link.
     #[inline]
     pub fn delayed_ms(&self, arc: ArcId, entered: Time) -> Option<u32> {
-        let Profile { first_mark, spans, position } = self.profiles[arc as usize];
+        match self.shut_link(arc) {
+            Some(link) => link.travel_ms(entered),
+            None => self.delayed_while_open_ms(arc, entered),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn shut_link(&self, arc: ArcId) -> Option<&ShutLink> {
+        Some(&self.shut_links[self.profiles[arc as usize].shut.checked_sub(1)? as usize])
+    }
+
+    /// The same, without any time for which it is shut.
+    #[inline]
+    pub(crate) fn delayed_while_open_ms(&self, arc: ArcId, entered: Time) -> Option<u32> {
+        let Profile { first_mark, spans, position, .. } = self.profiles[arc as usize];
         let span = ((entered / BIN_MS) as u32).wrapping_sub(first_mark);
         (span < spans).then(|| {
             let (mark, past) = ((position + span) as usize, entered % BIN_MS);
@@ -95,24 +117,20 @@ impl TravelTimes {
 
     /// The moments between which a delayed link's time runs straight, with its time at each.
     pub fn marks(&self, arc: ArcId) -> impl Iterator<Item = (Time, u32)> {
-        let Profile { first_mark, spans, position } = self.profiles[arc as usize];
-        let marks = (0..=spans).filter(move |_| spans > 0);
-        marks.map(move |mark| {
+        let (Profile { first_mark, spans, position, .. }, shut) =
+            (self.profiles[arc as usize], self.shut_link(arc));
+        let marks = (0..=spans).filter(move |_| spans > 0 && shut.is_none());
+        let marks = marks.map(move |mark| {
             (Time::from(first_mark + mark) * BIN_MS, self.marks_ms[(position + mark) as usize])
-        })
+        });
+        marks.chain(shut.into_iter().flat_map(|link| &link.marks).map(|mark| (mark.entered, mark.travel_ms)))
     }
 
-    /// Vehicles wait for a shut link on the links before it, so the loading shows no delay on the link itself.
-    fn add_profile(&mut self, delayed: &[Passage], closures: &[Range<Time>], empty_ms: u32) -> Profile {
+    fn add_profile(&mut self, delayed: &[Passage], empty_ms: u32) -> Profile {
         let curve = with_empty_bins(delayed, empty_ms);
-        // Whoever is still on the link as it shuts is held too.
-        let early_ms = Time::from(empty_ms) + CAUTION_MS;
-        let closures =
-            Vec::from_iter(closures.iter().map(|shut| shut.start.saturating_sub(early_ms)..shut.end));
-        let edges = closures.iter().flat_map(|closure| [closure.start.saturating_sub(1), closure.end]);
-        let moments = curve.iter().map(|passage| passage.entered).chain(edges);
-        let (first, last) =
-            moments.fold((Time::MAX, 0), |(first, last), moment| (first.min(moment), last.max(moment)));
+        let &[Passage { entered: first, .. }, .., Passage { entered: last, .. }] = &curve[..] else {
+            return Profile::default();
+        };
         let (first_mark, position, mut travel_ms) = (first / BIN_MS, self.marks_ms.len(), empty_ms);
         self.marks_ms.push(travel_ms);
         for entered in (first_mark + 1..).map(|mark| mark * BIN_MS) {
@@ -121,11 +139,7 @@ impl TravelTimes {
                 .last()
                 .zip(after.first())
                 .map_or(empty_ms, |(before, after)| interpolate(*before, *after, entered));
-            let opening =
-                closures.iter().filter(|closure| closure.contains(&entered)).map(|closure| closure.end).max();
-            let shut_ms = opening
-                .map_or(0, |opening| (opening - entered + Time::from(empty_ms)).min(NEVER.into()) as u32);
-            travel_ms = seen_ms.max(shut_ms).max(travel_ms.saturating_sub(BIN_MS as u32)).min(NEVER - 1);
+            travel_ms = seen_ms.max(travel_ms.saturating_sub(BIN_MS as u32)).min(NEVER - 1);
             self.marks_ms.push(travel_ms);
             if entered >= last && travel_ms == empty_ms {
                 break;
@@ -135,6 +149,7 @@ impl TravelTimes {
             first_mark: first_mark as u32,
             spans: (self.marks_ms.len() - position - 1) as u32,
             position: position as u32,
+            shut: 0,
         }
     }
 }
@@ -159,7 +174,7 @@ fn with_empty_bins(delayed: &[Passage], empty_ms: u32) -> Vec<Passage> {
     curve
 }
 
-fn interpolate(before: Passage, after: Passage, entered: Time) -> u32 {
+pub fn interpolate(before: Passage, after: Passage, entered: Time) -> u32 {
     let (past, ahead) = (u128::from(entered - before.entered), u128::from(after.entered - entered));
     ((u128::from(before.travel_ms) * ahead + u128::from(after.travel_ms) * past) / (past + ahead)) as u32
 }

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use tidewarp_assign::{Equilibrium, FinishedRun, Graph, LinkChange, Loading, Plans, Rule, Runner};
-use tidewarp_model::{EarlierRun, Model, Scenario};
+use tidewarp_assign::{Equilibrium, Graph, LinkChange, Loading, Plans, Rule, Runner};
+use tidewarp_model::{EarlierRun, Model};
 use tidewarp_traffic::{City, Link, Network, SyntheticTraffic};
 
 use crate::rig::{Memory, town};
@@ -88,17 +88,20 @@ fn both_rules_bring_the_gap_and_the_time_on_the_road_down() {
 }
 
 #[test]
-fn a_study_carries_on_from_the_loading_of_a_build_that_wrote_no_waits_at_incidents() {
-    struct Earlier(Memory);
-    impl Runner for Earlier {
-        fn run(&mut self, name: &str, scenario: Scenario, _: &[&FinishedRun]) -> anyhow::Result<FinishedRun> {
-            self.0.forget("incident_waits");
-            self.0.run(name, scenario, &[])
+fn the_routes_as_driven_give_the_same_traffic_without_choice() {
+    let winding = ["city.intersections=4900", "demand.trips=9000", "demand.mean_links=70", "end=12:00"];
+    for overrides in [&[][..], &winding] {
+        let mut memory = Memory::default();
+        let mut study = Equilibrium::start(&mut memory, &town(overrides), Rule::Saving).unwrap();
+        for left in [2, 1, 0] {
+            let iteration = study.iterate(&mut memory, study.damping(left)).unwrap().clone();
+            assert!(left == 2 || iteration.turns() > 20, "{}", iteration.turns());
+            let again = memory.run("again", study.judged_loading(&iteration.plans, 100), &[]).unwrap();
+            for (name, total) in again.totals {
+                assert_eq!(iteration.loading.totals[&name], total, "{name}, with {left} left");
+            }
         }
     }
-    let mut runner = Earlier(Memory::default());
-    let mut study = Equilibrium::start(&mut runner, &town(&[]), Rule::Saving).unwrap();
-    assert!(study.iterate(&mut runner, study.damping(1)).unwrap().switched > 0);
 }
 
 /// They park beside it, and need none of its usual capacity.

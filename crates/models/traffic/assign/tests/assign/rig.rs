@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewarp_assign::{FinishedRun, FirstPlans, Loading, Replanning, Runner};
+use tidewarp_assign::{Admission, ChoosingLoading, FinishedRun, FirstPlans, Loading, Replanning, Runner};
 use tidewarp_model::{EarlierRuns, Model, Scenario};
 use tidewarp_rows::{PartReader, PartStore, encode_part};
 use tidewarp_traffic::City;
@@ -45,10 +45,6 @@ impl PartStore for Memory {
 }
 
 impl Memory {
-    pub fn forget(&mut self, table: &str) {
-        self.0.retain(|(_, name), _| name != table);
-    }
-
     pub fn runs(&self) -> EarlierRuns {
         EarlierRuns(Some(Arc::new(PartReader::new(self.clone()))))
     }
@@ -69,8 +65,14 @@ impl Memory {
 }
 
 impl Runner for Memory {
+    fn has_finished(&self, name: &str) -> bool {
+        self.0.keys().any(|(run, _)| run == name)
+    }
+
     fn run(&mut self, name: &str, scenario: Scenario, _: &[&FinishedRun]) -> anyhow::Result<FinishedRun> {
         let run = self.run_as::<FirstPlans<City>>(name, &scenario);
+        let run = run.or_else(|| self.run_as::<Admission<City>>(name, &scenario));
+        let run = run.or_else(|| self.run_as::<ChoosingLoading<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<Loading<City>>(name, &scenario));
         Ok(run.or_else(|| self.run_as::<Replanning<City>>(name, &scenario)).unwrap())
     }

@@ -5,14 +5,14 @@
 //! traffic, and a driver chooses just as the exit begins to matter. So the routes as driven give the same traffic with no choice.
 
 use bytemuck::{Pod, Zeroable, cast};
-use tidewarp_model::ColumnKind::{U32, U64};
+use tidewarp_model::ColumnKind::{Bool, U32, U64};
 use tidewarp_model::{LpSet, Table, Time};
 
 use super::constants::{Approach, IncidentList, IncidentLists};
 use super::event::{Message, News, TRIP_ENDS, Vehicle, Waiting};
 use super::intersection::Intersection;
 use super::lanes::main_stop_line;
-use crate::incident::next_opening;
+use crate::incident::{capacity_at, next_opening};
 use crate::rules::Lights;
 use crate::{Network, Settings, Sight, WayLink};
 
@@ -33,7 +33,7 @@ pub const TOTALS: [&str; 2] = ["turns", "newly_blocked"];
 pub fn choice_tables() -> [Table; 3] {
     [
         Table::new("busy_links", &[("from", U32), ("exit", U32), ("volume", U32)]),
-        Table::new("blocked", &[("lost_crossings", U64)]),
+        Table::new("blocked", &[("had_choice", Bool)]),
         Table::new("turns", &[("trip", U32), ("links", U32), ("skipped", U32), ("detour", U64)]),
     ]
 }
@@ -350,7 +350,7 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         let (table, lost) = (self.model.settings.choice_tables(), self.sums().lost_crossings / PARTS);
         let is_new = self.fork().is_none() && lost >= BLOCKING_CROSSINGS && self.has_two_ways_on();
         if is_new || self.fork().is_some() {
-            self.lp.emit(table + 1, &[lost]);
+            self.lp.emit(table + 1, &[(!is_new).into()]);
             self.lp.add_to_total(total + 1, if is_new { lost } else { 0 });
         }
         for message in unhandled {
@@ -359,6 +359,18 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
                 self.lp.add_to_total(total, 1);
             }
         }
+    }
+
+    /// For a vehicle that leaves at `time`. Route choice knows closures to the millisecond, and a bin's mean would only blur them.
+    #[inline(always)]
+    pub fn less_time_shut(&self, road: &Approach, mut travel_ms: u32, time: Time) -> u32 {
+        let (incidents, mut from) = (self.incidents(road.incidents), time.saturating_sub(travel_ms.into()));
+        while N::CHOOSES && !incidents.is_empty() && from < time {
+            let (capacity, until) = capacity_at(incidents, from);
+            travel_ms -= if capacity == 0.0 { (until.min(time) - from) as u32 } else { 0 };
+            from = until;
+        }
+        travel_ms
     }
 
     /// Turning back is none.

@@ -1,0 +1,221 @@
+//! Admission: a run that hears a replanning's proposals one after another, and writes the plans for the next loading.
+//!
+//! Each driver proposes as if nobody else switched. Here a switch stands only if it still pays by a [`Forecast`] of the
+//! switches before it, which is what lets the step be large. A large study has several desks. Each hears a random share of the
+//! proposals, and takes the others to decide as it does.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use bytemuck::{Pod, Zeroable};
+use tidewarp_model::hash::mix;
+use tidewarp_model::{
+    Context, EarlierRun, LpId, LpSet, Model, ModelSpec, Scenario, ScenarioError, Time, Total, TotalFormat,
+};
+use tidewarp_traffic::Settings;
+
+use crate::desk::{Brief, Desk};
+use crate::forecast::Loaded;
+use crate::loading::is_study_run;
+use crate::plans::{Plans, emit_route, planning_spec};
+use crate::proposals::{Proposal, Proposals};
+use crate::roads::{BaseNetwork, Roads};
+use crate::route::Encoded;
+use crate::router::Landmarks;
+use crate::switching::Switching;
+
+/// The forecast is brought up to date after each round. With only 8, a study can need twice the iterations.
+const ROUNDS: usize = 64;
+/// A round is an event, and a worker can attend to its agent only between events.
+const LONGEST_ROUND: usize = 8192;
+/// What one more vehicle adds to the queue of a very small sample: its own headway, and the half that it makes the link repay.
+const OWN_HEADWAYS: f64 = 1.5;
+/// A larger sample allows for less, or the savings that it then forgoes would keep its gap up.
+const LEAST_OWN_HEADWAYS: f64 = 0.75;
+
+/// The model for a traffic scenario that has `admission`. Dockets sit at tick 0, and origins write their plans at tick 1.
+pub struct Admission<N> {
+    roads: Roads<N>,
+    replanning: EarlierRun,
+    loading: EarlierRun,
+    switching: Switching,
+    /// Only a worker with a desk needs them.
+    loaded: OnceLock<(Loaded, Landmarks)>,
+}
+
+/// At one time and place, the words of each new route come in order, and [`Notice::WRITE`] comes last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[repr(C)]
+pub struct Notice {
+    trip: u32,
+    /// Of the word; or at a desk, of the round.
+    index: u32,
+    word: u64,
+}
+
+impl Notice {
+    const WRITE: Self = Self { trip: u32::MAX, index: u32::MAX, word: 0 };
+}
+
+#[derive(Default)]
+pub struct Tile {
+    plans: Plans,
+    dockets: Vec<Docket>,
+}
+
+/// What one desk has to hear.
+struct Docket {
+    at: LpId,
+    /// In the order in which they are heard.
+    proposals: Proposals,
+    /// The desk after so many rounds. It follows from the inputs alone, so it is no state: it only saves working it out again.
+    memo: RefCell<Option<(usize, Desk)>>,
+}
+
+impl Docket {
+    fn rounds(&self) -> std::slice::Chunks<'_, Proposal> {
+        self.proposals.list.chunks(self.proposals.list.len().div_ceil(ROUNDS).clamp(1, LONGEST_ROUND))
+    }
+}
+
+impl<N: BaseNetwork> Model for Admission<N> {
+    const NAME: &'static str = "traffic";
+
+    /// The trips from here that switch.
+    type State = u64;
+    type Event = Notice;
+    type Cell = ();
+    type Item = Notice;
+    type TileConstants = Tile;
+
+    fn accepts(scenario: &Scenario) -> bool {
+        is_study_run::<N>(scenario, "admission")
+    }
+
+    fn version(scenario: &Scenario) -> Result<u32, ScenarioError> {
+        tidewarp_traffic::Edition::number_for(scenario)
+    }
+
+    fn from_scenario(scenario: &Scenario) -> Result<Self, ScenarioError> {
+        scenario.read(|root| {
+            let (settings, keys) = (Settings::read(root)?, root.get("admission"));
+            Ok(Self {
+                roads: Roads::read(root, &settings)?,
+                replanning: keys.get("plans").earlier_run()?,
+                loading: keys.get("loading").earlier_run()?,
+                switching: Switching::read(&keys, settings.seed)?,
+                loaded: OnceLock::new(),
+            })
+        })
+    }
+
+    fn spec(&self) -> ModelSpec {
+        let totals = vec![Total::new("switched", TotalFormat::Count)];
+        ModelSpec { totals, ..planning_spec(self.roads.intersections(), 2) }
+    }
+
+    fn constants(&self, lps: &LpSet) -> Tile {
+        let (desks, intersections) = (self.switching.desks, self.roads.intersections());
+        let seats = (0..desks)
+            .map(|desk| (desk, (u64::from(desk) * u64::from(intersections) / u64::from(desks)) as LpId));
+        let open = |(desk, at)| {
+            self.loaded();
+            let mut proposals = Proposals::read(&self.replanning, desk);
+            // Within a round they stay in the order of their origins, which keeps to the cache.
+            proposals
+                .list
+                .sort_by_cached_key(|it| (mix(self.switching.roll(it.trip).into()) % ROUNDS as u64) as u8);
+            Docket { at, proposals, memo: RefCell::default() }
+        };
+        let dockets = seats.filter(|&(_, at)| lps.contains(at)).map(open).collect();
+        Tile { plans: Plans::read(&self.replanning, lps.span()), dockets }
+    }
+
+    fn constants_bytes(tile: &Tile) -> usize {
+        tile.plans.bytes()
+    }
+
+    fn position(&self, lps: Range<LpId>) -> Option<[f32; 2]> {
+        self.roads.tile_position(lps)
+    }
+
+    fn start(&self, lp: &mut Context<Self>) {
+        let (tile, here) = (lp.constants, lp.id());
+        for (desk, trip) in tile.dockets.iter().zip(0..).filter(|(desk, _)| desk.at == here) {
+            (0..desk.rounds().len() as u32)
+                .for_each(|index| lp.send(here, 0, Notice { trip, index, word: 0 }));
+        }
+        if !tile.plans.from(here).is_empty() {
+            lp.send(here, 1, Notice::WRITE);
+        }
+    }
+
+    fn handle(&self, lp: &mut Context<Self>, notice: &Notice) {
+        match *notice {
+            Notice { trip: desk, index, .. } if lp.now() == 0 => {
+                self.sit(lp, &lp.constants.dockets[desk as usize], index as usize)
+            }
+            Notice::WRITE => write_plans(lp),
+            word => lp.push_back(0, word),
+        }
+    }
+
+    fn close(&self, lp: &mut Context<Self>, _: &[(Time, Notice)]) {
+        lp.add_to_total(0, *lp.state);
+    }
+}
+
+impl<N: BaseNetwork> Admission<N> {
+    fn loaded(&self) -> &(Loaded, Landmarks) {
+        self.loaded.get_or_init(|| {
+            let loaded = Loaded::read(&self.roads, &self.loading);
+            let landmarks = if self.switching.hears_all {
+                Landmarks::new(&loaded.router.graph)
+            } else {
+                Landmarks::none()
+            };
+            (loaded, landmarks)
+        })
+    }
+
+    fn sit(&self, lp: &mut Context<Self>, docket: &Docket, round: usize) {
+        let ((loaded, landmarks), network) = (self.loaded(), &self.roads.base);
+        let brief = Brief {
+            loaded,
+            landmarks,
+            switching: &self.switching,
+            proposals: &docket.proposals,
+            start_of: &|it| self.roads.start(&loaded.router.graph, it.origin, it.trip, it.depart),
+            own_headways: network
+                .sample()
+                .filter(|_| self.switching.settles)
+                .map_or(0.0, |sample| (OWN_HEADWAYS * (1.0 - sample.share())).max(LEAST_OWN_HEADWAYS)),
+        };
+        let memo = docket.memo.take().filter(|&(heard, _)| heard <= round);
+        let ((heard, mut desk), mut admitted) = (memo.unwrap_or_else(|| (0, Desk::new(&brief))), Vec::new());
+        for proposals in docket.rounds().take(round + 1).skip(heard) {
+            admitted = desk.hear(&brief, proposals);
+        }
+        for (proposal, code) in admitted {
+            for (&word, index) in code.words().iter().zip(0..) {
+                lp.send(proposal.origin, 1, Notice { trip: proposal.trip, index, word });
+            }
+        }
+        docket.memo.replace((round + 1 < docket.rounds().len()).then_some((round + 1, desk)));
+    }
+}
+
+fn write_plans<N: BaseNetwork>(lp: &mut Context<Admission<N>>) {
+    let (plans, notices) = (&lp.constants.plans, Vec::from_iter(std::iter::from_fn(|| lp.pop_front(0))));
+    for plan in plans.from(lp.id()) {
+        let own = notices[notices.partition_point(|it| it.trip < plan.trip)..].iter();
+        let words = Vec::from_iter(own.take_while(|it| it.trip == plan.trip).map(|it| it.word));
+        if words.is_empty() {
+            plans.emit(lp, plan);
+        } else {
+            *lp.state += 1;
+            emit_route(lp, plan.trip, plan.time, plan.route.destination, &Encoded::of_words(words));
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! The loading of an iteration: every trip sets out on its planned route, and may leave it at a fork that has been blocked.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use tidewarp_model::{EarlierRun, LpId, LpSet, Scenario, ScenarioError, Setting, Time};
+use tidewarp_traffic::rules::{ClassId, Rulebook};
+use tidewarp_traffic::{Departure, Incident, Link, Network, Sample, Settings, Sight, Traffic, Turn, WayLink};
+
+use crate::forks::Forks;
+use crate::loading::{Guide, Routed, is_study_run};
+use crate::roads::BaseNetwork;
+use crate::route::OpenRoute;
+
+/// The model for a traffic scenario that has `choice` beside `loading`.
+pub type ChoosingLoading<N> = Traffic<Choosing<N>>;
+
+pub struct Choosing<N> {
+    routed: Routed<N>,
+    /// The loading before, which names the forks and has the times that drivers remember.
+    yesterday: Option<EarlierRun>,
+    perceived_percent: u32,
+    forks: OnceLock<Option<Forks>>,
+}
+
+impl<N: BaseNetwork> Choosing<N> {
+    fn forks(&self) -> Option<&Forks> {
+        self.forks
+            .get_or_init(|| Forks::read(&self.routed.roads, self.yesterday.as_ref()?, self.perceived_percent))
+            .as_ref()
+    }
+}
+
+impl<N: BaseNetwork> Network for Choosing<N> {
+    type Guide = Guide;
+    type Route = OpenRoute;
+
+    const PARKS_ON_LAST_LINK: bool = N::PARKS_ON_LAST_LINK;
+    const CHOOSES: bool = true;
+
+    fn accepts(scenario: &Scenario) -> bool {
+        is_study_run::<N>(scenario, "choice")
+    }
+
+    fn read(root: &Setting, settings: &Settings) -> Result<Self, ScenarioError> {
+        let yesterday = root.get("choice").get("yesterday").optional().map(|name| name.earlier_run());
+        Ok(Self {
+            routed: Routed::read(root, settings)?,
+            yesterday: yesterday.transpose()?,
+            perceived_percent: root.get("choice").get("perceived_percent").or(100).integer(0..=1000)?,
+            forks: OnceLock::new(),
+        })
+    }
+
+    fn ways(&self, lps: &LpSet) -> Vec<WayLink> {
+        self.forks().map_or_else(Vec::new, |forks| forks.ways.of_tile(lps))
+    }
+
+    fn turn(&self, sight: &Sight, route: OpenRoute) -> Option<Turn<OpenRoute>> {
+        self.forks()?.turn(sight, self.class_of(sight.trip), route, self.routed.long_routes())
+    }
+
+    fn departure(&self, guide: &Guide, origin: LpId, index: u32) -> Option<Departure<OpenRoute>> {
+        let Departure { time, trip, route } = self.routed.departure(guide, origin, index)?;
+        Some(Departure { time, trip, route: route.into() })
+    }
+
+    #[inline]
+    fn next_exit(
+        &self,
+        guide: &Guide,
+        at: LpId,
+        approach: Option<u16>,
+        route: &mut OpenRoute,
+    ) -> Option<u16> {
+        route.next_exit(guide.straight_on(at, approach), self.routed.long_routes())
+    }
+
+    fn destination(&self, route: OpenRoute) -> LpId {
+        self.routed.destination(route.plan)
+    }
+
+    fn intersections(&self) -> u32 {
+        self.routed.intersections()
+    }
+
+    #[inline(always)]
+    fn sample(&self) -> Option<Sample> {
+        self.routed.sample()
+    }
+
+    #[inline(always)]
+    fn rulebook(&self) -> Option<&Arc<Rulebook>> {
+        self.routed.rulebook()
+    }
+
+    #[inline(always)]
+    fn class_of(&self, trip: u32) -> ClassId {
+        self.routed.class_of(trip)
+    }
+
+    fn location(&self, intersection: LpId) -> [f64; 2] {
+        self.routed.location(intersection)
+    }
+
+    fn is_centroid(&self, intersection: LpId) -> bool {
+        self.routed.is_centroid(intersection)
+    }
+
+    fn tile_position(&self, lps: Range<LpId>) -> Option<[f32; 2]> {
+        self.routed.tile_position(lps)
+    }
+
+    fn least_delay_ms(&self) -> Time {
+        self.routed.least_delay_ms()
+    }
+
+    fn links(&self, lps: &LpSet) -> Vec<Link> {
+        self.routed.links(lps)
+    }
+
+    fn headway_before_project(&self, link: u32) -> Option<u32> {
+        self.routed.headway_before_project(link)
+    }
+
+    fn incidents(&self, link: &Link) -> Vec<Incident> {
+        self.routed.incidents(link)
+    }
+
+    fn guide(&self, lps: &LpSet) -> Guide {
+        self.routed.guide(lps)
+    }
+
+    fn guide_bytes(guide: &Guide) -> usize {
+        Routed::<N>::guide_bytes(guide)
+    }
+}

@@ -1,0 +1,226 @@
+//! Link times that allow for the trips that have switched so far: a loading's times, plus what a point queue makes of the
+//! change in each link's inflow. `journal/forecast.md` has the trials behind the figures.
+//!
+//! Its floats are only added, multiplied and divided, in a fixed order, so every machine computes the same.
+
+use std::collections::HashMap;
+
+use tidewarp_model::{EarlierRun, LpId, Time};
+use tidewarp_traffic::choice_tables;
+
+use crate::roads::{BaseNetwork, Roads};
+use crate::router::{ArcId, BIN_MS, Graph, Router, TravelTimes};
+
+const BIN: f32 = BIN_MS as f32;
+/// What a link with no row of volume is taken to use of its capacity.
+const QUIET_LOAD: f32 = 0.1;
+/// Such a link is taken to stay as it was until the trips added to a bin need this share of it.
+const NOTICED_LOAD: f32 = 0.2;
+/// A link is taken to respond so many times as much as a point queue would, and this much to trips that it has room for.
+const GAIN: f32 = 1.5;
+const CHANCE_GAIN: f32 = 0.8;
+/// With this delay, half of a link's spare capacity is taken to be lost to what lies beyond it.
+const HELD_DELAY_MS: f32 = 10_000.0;
+/// A link that is held up from beyond is taken to have no more than so many of its own headways.
+const MOST_HEADWAYS: f32 = 8.0;
+
+/// A loading's times and volumes.
+pub struct Loaded {
+    pub router: Router,
+    /// The bins that are forecast: from this multiple of [`BIN_MS`] until the last busy link has cleared.
+    first_bin: Time,
+    bins: usize,
+    /// For each busy link, the ends of its bins and the vehicles that left it in each, in order.
+    volumes: HashMap<ArcId, Vec<(Time, f32)>>,
+}
+
+impl Loaded {
+    pub fn read<N: BaseNetwork>(roads: &Roads<N>, loading: &EarlierRun) -> Self {
+        let (graph, [busy_links, ..], mut volumes) =
+            (Graph::new(roads), choice_tables(), HashMap::<_, Vec<_>>::new());
+        let mut last = roads.span.start;
+        // A loading from before choice at forks has none.
+        if loading.has(&busy_links) {
+            loading.read(&busy_links, EarlierRun::ALL_ROWS, |row| {
+                let &[end, _, from, exit, volume] = row else { unreachable!() };
+                volumes
+                    .entry(graph.arc_id(from as LpId, exit as u16))
+                    .or_default()
+                    .push((end, volume as f32));
+                last = end;
+            });
+        }
+        let (first_bin, times) = (roads.span.start / BIN_MS, TravelTimes::read(loading, &graph));
+        Self {
+            router: Router { graph, times },
+            first_bin,
+            bins: (last / BIN_MS - first_bin) as usize + 2,
+            volumes,
+        }
+    }
+
+    #[inline]
+    pub fn bin(&self, time: Time) -> Option<usize> {
+        Some((time / BIN_MS - self.first_bin) as usize).filter(|&bin| bin < self.bins)
+    }
+
+    fn mark(&self, bin: usize) -> Time {
+        (self.first_bin + bin as Time) * BIN_MS
+    }
+
+    fn travel_ms(&self, arc: ArcId, entered: Time) -> u32 {
+        self.router.times.delayed_while_open_ms(arc, entered).unwrap_or(self.router.graph.arc(arc).empty_ms)
+    }
+
+    /// The vehicles that left a link between two moments, as far as its rows tell.
+    fn volume(volumes: &[(Time, f32)], [from, to]: [Time; 2]) -> f32 {
+        let later = volumes[volumes.partition_point(|&(end, _)| end <= from)..].iter();
+        let overlap =
+            |end: Time| end.min(to).saturating_sub(end.saturating_sub(BIN_MS).max(from)) as f32 / BIN;
+        later.take_while(|&&(end, _)| end < to + BIN_MS).map(|&(end, volume)| volume * overlap(end)).sum()
+    }
+}
+
+/// A trip's joining or leaving of a link in a bin.
+#[derive(Clone, Copy)]
+pub struct Move {
+    pub arc: ArcId,
+    pub bin: u32,
+    pub trips: i32,
+}
+
+pub struct Forecast {
+    /// The trips that each switch stands for.
+    weight: f32,
+    /// By bin, and then by arc: the switches that joined it, less those that left.
+    added: Vec<i16>,
+    /// By arc: one more than the number of its row of `changes`, or 0 if it is as it was.
+    rows: Vec<u32>,
+    /// For each mark between bins, the first and the last included.
+    changes: Vec<Change>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Change {
+    /// In the link's time, and the part of that which is a queue, and so lasts.
+    travel_ms: f32,
+    queue_ms: f32,
+}
+
+impl Forecast {
+    pub fn new(loaded: &Loaded, weight: u32) -> Self {
+        let arcs = loaded.router.graph.arcs();
+        Self {
+            weight: weight as f32,
+            added: vec![0; arcs * loaded.bins],
+            rows: vec![0; arcs],
+            changes: Vec::new(),
+        }
+    }
+
+    /// As [`Router::warily_after`].
+    #[inline]
+    pub fn after(&self, loaded: &Loaded, arc: ArcId, depart: Time, elapsed_ms: u32) -> u32 {
+        let (entered, after_ms) =
+            (depart + Time::from(elapsed_ms), loaded.router.warily_after(arc, depart, elapsed_ms));
+        let Some((row, bin)) = self.row(loaded, arc).zip(loaded.bin(entered)) else { return after_ms };
+        let [before, after] = [bin, bin + 1].map(|mark| self.changes[row + mark].travel_ms);
+        let change_ms = before + (after - before) * (entered % BIN_MS) as f32 / BIN;
+        after_ms
+            .saturating_add_signed(change_ms as i32)
+            .max(elapsed_ms.saturating_add(loaded.router.graph.alone_ms(arc, entered)))
+    }
+
+    pub fn take_in(&mut self, loaded: &Loaded, mut moves: Vec<Move>) {
+        moves.sort_unstable_by_key(|it| u64::from(it.arc) << 32 | u64::from(it.bin));
+        for of_arc in moves.chunk_by(|one, other| one.arc == other.arc) {
+            let (arc, mut changed, mut most) = (of_arc[0].arc, None::<[usize; 2]>, 0);
+            for of_bin in of_arc.chunk_by(|one, other| one.bin == other.bin) {
+                let (bin, trips) = (of_bin[0].bin as usize, of_bin.iter().map(|it| it.trips).sum::<i32>());
+                if trips != 0 {
+                    let added = &mut self.added[bin * self.rows.len() + arc as usize];
+                    *added = added.saturating_add(trips as i16);
+                    (changed, most) =
+                        (Some([changed.map_or(bin, |[first, _]| first), bin]), most.max(*added));
+                }
+            }
+            let Some(bins) = changed else { continue };
+            let load = self.weight * f32::from(most) * loaded.router.graph.headway_ms(arc) as f32 / BIN;
+            if self.row(loaded, arc).is_some() || load >= NOTICED_LOAD || loaded.volumes.contains_key(&arc) {
+                self.queue_anew(loaded, arc, bins);
+            }
+        }
+    }
+
+    fn row(&self, loaded: &Loaded, arc: ArcId) -> Option<usize> {
+        Some(self.rows[arc as usize].checked_sub(1)? as usize * (loaded.bins + 1))
+    }
+
+    /// Works out a link's changes again, after those of its inflow in and between these two bins.
+    fn queue_anew(&mut self, loaded: &Loaded, arc: ArcId, [first, last]: [usize; 2]) {
+        let row = self.row(loaded, arc).unwrap_or_else(|| {
+            self.changes.resize(self.changes.len() + loaded.bins + 1, Change::default());
+            self.rows[arc as usize] = (self.changes.len() / (loaded.bins + 1)) as u32;
+            self.changes.len() - loaded.bins - 1
+        });
+        let (Router { graph, times }, volumes) =
+            (&loaded.router, loaded.volumes.get(&arc).map_or(&[][..], Vec::as_slice));
+        let (empty_ms, mut opening_ms) = (graph.arc(arc).empty_ms, loaded.travel_ms(arc, loaded.mark(first)));
+        for bin in first..loaded.bins {
+            let (start, end) = (loaded.mark(bin), loaded.mark(bin + 1));
+            let closing_ms = loaded.travel_ms(arc, end);
+            let headway_ms =
+                graph.headway_ms(arc) as f32 / graph.capacity_at(arc, start.midpoint(end)) as f32;
+            let volume =
+                Loaded::volume(volumes, [start + Time::from(opening_ms), end + Time::from(closing_ms)]);
+            let driven = Driven {
+                delays_ms: [opening_ms, closing_ms].map(|ms| (ms - empty_ms) as f32),
+                origin_wait_ms: if closing_ms > empty_ms {
+                    times.origin_wait_ms(arc, end) as f32
+                } else {
+                    0.0
+                },
+                headway_ms,
+                volume: if volume > 0.0 { volume } else { QUIET_LOAD * BIN / headway_ms },
+            };
+            let added = self.weight * f32::from(self.added[bin * self.rows.len() + arc as usize]);
+            let change = driven.change(self.changes[row + bin], added);
+            let old = std::mem::replace(&mut self.changes[row + bin + 1], change);
+            if bin >= last && old.queue_ms == change.queue_ms {
+                return;
+            }
+            opening_ms = closing_ms;
+        }
+    }
+}
+
+/// A link in one bin of the loading.
+struct Driven {
+    /// For those who entered as it began and as it ended.
+    delays_ms: [f32; 2],
+    origin_wait_ms: f32,
+    headway_ms: f32,
+    volume: f32,
+}
+
+impl Driven {
+    /// At the bin's end, given that at its start and the vehicles that are added.
+    fn change(&self, before: Change, added: f32) -> Change {
+        let Self { delays_ms: [opening_ms, closing_ms], origin_wait_ms, headway_ms, volume } = *self;
+        // A link with a long delay and capacity to spare is held up from beyond, and its true headway is what it achieved.
+        let spare_ms = (BIN + closing_ms - opening_ms - volume * headway_ms).max(0.0);
+        let busy = (opening_ms + closing_ms) / 2.0 / HELD_DELAY_MS;
+        let idle_ms = spare_ms / (1.0 + busy * busy);
+        let headway_ms =
+            (headway_ms + (spare_ms - idle_ms) / volume.max(1.0)).min(MOST_HEADWAYS * headway_ms);
+        // Work that fits into the idle time leaves no queue, but it makes chance meetings likelier.
+        let work_ms = before.queue_ms + GAIN * headway_ms * added;
+        let (absorbed_ms, load) =
+            (work_ms.clamp(-idle_ms, idle_ms), ((volume + added.max(0.0)) * headway_ms / BIN).min(1.0));
+        let queue_ms = (work_ms - absorbed_ms).max(-closing_ms - origin_wait_ms);
+        // Entering later never means leaving earlier.
+        let least_ms = before.travel_ms + opening_ms - closing_ms - BIN;
+        let travel_ms = queue_ms + CHANCE_GAIN * load * load * absorbed_ms;
+        Change { travel_ms: travel_ms.max(least_ms), queue_ms }
+    }
+}

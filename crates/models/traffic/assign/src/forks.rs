@@ -1,0 +1,221 @@
+//! Whether the driver at the head of a fork turns off.
+//!
+//! The queue before a blocked fork holds up all its routes alike, so the gap cannot see what it costs, and how many get through
+//! depends on the order in which they take its ways. Only a choice on the spot finds that order. `journal/choice-at-forks.md`
+//! has the trials.
+
+use std::collections::HashMap;
+use std::sync::{Mutex, PoisonError};
+
+use tidewarp_model::hash::mix;
+use tidewarp_model::{EarlierRun, LpId, Time};
+use tidewarp_traffic::rules::ClassId;
+use tidewarp_traffic::{Sight, Turn, WayLink};
+
+use crate::roads::{BaseNetwork, Roads};
+use crate::route::OpenRoute;
+use crate::router::{ArcId, Graph, Journey, Landmarks, NEVER, Router, Search, Start, TravelTimes};
+use crate::ways::Ways;
+
+/// A driver looks for a way back to the route before it has passed so many merges, or so many links.
+const MERGES_IN_REACH: usize = 6;
+const LINKS_IN_REACH: usize = 64;
+/// Two forks that each see only their own queue would otherwise send a driver round and round.
+const MOST_TURNS_IN_A_ROW: u8 = 2;
+/// Yesterday's delays on links out of sight count so many times, since whoever is sent there adds to them.
+const WARINESS: u32 = 4;
+/// Each driver adds up to this part to those links' times, so that not all turn off at once.
+const DOUBTED_PART: u64 = 5;
+/// A way is filling once its queue takes this part of its places.
+const FILLING_PART: Time = 4;
+/// One with more places is long. The order of its drivers hardly matters, and turning them out of sight keeps a study from converging.
+const FEW_PLACES: Time = 100;
+/// Until their way is filling, drivers go no further than this out of sight.
+const CALM_VENTURE_MS: u32 = 60_000;
+
+pub struct Forks {
+    /// With yesterday's times.
+    router: Router,
+    landmarks: Landmarks,
+    pub ways: Ways,
+    /// By fork, and then by position.
+    in_sight: HashMap<LpId, Vec<InSight>>,
+    /// What drivers take the delays in sight to be, in percent of the truth.
+    perceived_percent: u32,
+    search: Mutex<Search>,
+}
+
+/// A link of a way.
+struct InSight {
+    arc: ArcId,
+    /// The time to its end from the fork on empty roads, and the delay from which the way is filling up.
+    empty_ms: Time,
+    filling_ms: Time,
+    /// The exit with which its way begins, and where that ends.
+    way: u16,
+    end: LpId,
+    is_short: bool,
+}
+
+impl Forks {
+    /// `None` if that loading had none blocked.
+    pub fn read<N: BaseNetwork>(
+        roads: &Roads<N>,
+        yesterday: &EarlierRun,
+        perceived_percent: u32,
+    ) -> Option<Self> {
+        let forks = Vec::from_iter(Ways::forks_of(yesterday).into_iter().map(|(fork, _)| fork));
+        forks.first()?;
+        let graph = Graph::new(roads);
+        let (ways, mut in_sight) = (Ways::new(roads, &graph, &forks), HashMap::<_, Vec<_>>::new());
+        for way in ways.links.chunk_by(|one, next| (one.fork, one.way) == (next.fork, next.way)) {
+            let (mut places, mut empty_ms) = (0, 0);
+            for WayLink { fork, link, .. } in way {
+                (places, empty_ms) =
+                    (places + Time::from(link.places()), empty_ms + Time::from(link.free_flow_ms));
+                let filling_ms = places * Time::from(link.mean_headway_ms()) / FILLING_PART;
+                in_sight.entry(*fork).or_default().push(InSight {
+                    arc: graph.arc_id(link.from, link.exit),
+                    empty_ms,
+                    filling_ms,
+                    way: way[0].way,
+                    end: way[way.len() - 1].link.to,
+                    is_short: places <= FEW_PLACES,
+                });
+            }
+        }
+        let (landmarks, times) = (Landmarks::new(&graph), TravelTimes::read(yesterday, &graph));
+        Some(Self {
+            router: Router { graph, times },
+            landmarks,
+            ways,
+            in_sight,
+            perceived_percent,
+            search: Mutex::default(),
+        })
+    }
+
+    pub fn turn(
+        &self,
+        sight: &Sight,
+        class: ClassId,
+        route: OpenRoute,
+        long_routes: &[u64],
+    ) -> Option<Turn<OpenRoute>> {
+        if route.turns_in_a_row() >= MOST_TURNS_IN_A_ROW {
+            return None;
+        }
+        let (graph, &Sight { fork, came_by, ready, leaves, .. }) = (&self.router.graph, sight);
+        let in_sight = &self.in_sight[&fork][..];
+        let own_way = in_sight.iter().find(|link| link.way == sight.exit)?;
+        let is_filling = in_sight.iter().zip(leaves).any(|(link, left)| {
+            left - ready >= link.empty_ms + link.filling_ms && link.way == sight.exit && link.is_short
+        });
+        let has_twin = || in_sight.iter().any(|link| link.way != own_way.way && link.end == own_way.end);
+        if !(is_filling || own_way.is_short || has_twin()) {
+            return None;
+        }
+        let ahead = self.look_ahead(sight, route, long_routes);
+        let (own, last) = (&ahead.arcs[..], ahead.arcs[ahead.arcs.len() - 1]);
+        let start =
+            Start { came_by: Some(graph.arc_id(came_by.0, came_by.1)), ..Start::new(fork, class, ready) };
+        let journey = match ahead.is_all && graph.arc(last).to != sight.origin {
+            true => Journey { start, goal: graph.arc(last).to, last: None },
+            false => Journey { start, goal: graph.arc(*own.iter().nth_back(1)?).to, last: Some(last) },
+        };
+        let mut joints = start.came_by.into_iter().chain((!ahead.is_all).then_some(last));
+        if journey.goal == fork || joints.any(|arc| graph.is_inside_ban(arc)) {
+            return None;
+        }
+
+        let venture_ms = if is_filling { NEVER } else { CALM_VENTURE_MS };
+        let is_venture = |arc: &ArcId| !own.contains(arc) && in_sight.iter().all(|link| link.arc != *arc);
+        let clock = self.clock(sight, in_sight, own);
+        let elsewhere = |arc, elapsed_ms| {
+            let turns_back = graph.leaving(fork).contains(&arc) && graph.arc(arc).to == came_by.0;
+            let is_barred =
+                arc == own[0] || turns_back || (graph.arc(arc).empty_ms > venture_ms && is_venture(&arc));
+            if is_barred { NEVER } else { clock(arc, elapsed_ms) }
+        };
+        let own_ms = graph.cost_of(start, own.iter().copied(), clock)?.cost_ms;
+        // Each search starts afresh, so one that a panic cut short does no harm.
+        let mut search = self.search.lock().unwrap_or_else(PoisonError::into_inner);
+        graph.cheapest(&mut search, &self.landmarks, journey, own_ms, elsewhere)?;
+        let other = journey.route(&search);
+        let ventured_ms: u32 =
+            other.iter().filter(|arc| is_venture(arc)).map(|&arc| graph.arc(arc).empty_ms).sum();
+        ahead.turn_onto(graph, fork, &other).filter(|_| ventured_ms <= venture_ms)
+    }
+
+    /// Out of sight, the driver's own route counts as empty, and any other as worse than it was yesterday. So only a queue that
+    /// the fork sees moves anybody, and the moves stop when it is gone.
+    fn clock(&self, sight: &Sight, in_sight: &[InSight], own: &[ArcId]) -> impl Fn(ArcId, u32) -> u32 + Copy {
+        let (Router { graph, times }, &Sight { ready, leaves, trip, .. }) = (&self.router, sight);
+        let doubt = (mix(mix(ready) ^ u64::from(trip)) >> u32::BITS) / DOUBTED_PART;
+        move |arc, elapsed_ms| {
+            let entered = ready + Time::from(elapsed_ms);
+            let alone_ms = graph.alone_ms(arc, entered);
+            let least_ms = elapsed_ms.saturating_add(alone_ms);
+            match in_sight.iter().zip(leaves).find(|(link, _)| link.arc == arc) {
+                Some((link, left)) => {
+                    let delay_ms = (left - ready).saturating_sub(link.empty_ms)
+                        * Time::from(self.perceived_percent)
+                        / 100;
+                    least_ms.max((link.empty_ms + delay_ms).min(NEVER.into()) as u32)
+                }
+                None if own.contains(&arc) => least_ms,
+                None => {
+                    let delay_ms = times.delayed_ms(arc, entered).map_or(0, |ms| ms.saturating_sub(alone_ms));
+                    let doubt_ms = ((doubt * u64::from(alone_ms)) >> u32::BITS) as u32;
+                    least_ms.saturating_add(delay_ms.saturating_mul(WARINESS)).saturating_add(doubt_ms)
+                }
+            }
+        }
+    }
+
+    fn look_ahead(&self, sight: &Sight, mut route: OpenRoute, long_routes: &[u64]) -> Ahead {
+        let graph = &self.router.graph;
+        let (mut arc, mut merges) = (graph.arc_id(sight.fork, sight.exit), 0);
+        let mut ahead = Ahead { arcs: Vec::with_capacity(16), routes: Vec::with_capacity(16), is_all: false };
+        loop {
+            ahead.arcs.push(arc);
+            ahead.routes.push(route);
+            let is_far =
+                (merges >= MERGES_IN_REACH || ahead.arcs.len() >= LINKS_IN_REACH) && !route.is_on_detour();
+            let Some(exit) = route.next_exit(graph.arc(arc).straight_on, long_routes) else {
+                return Ahead { is_all: true, ..ahead };
+            };
+            if is_far {
+                return ahead;
+            }
+            arc = graph.arc_id(graph.arc(arc).to, exit);
+            merges += usize::from(self.ways.follows_merge(arc));
+        }
+    }
+}
+
+/// The next links of a driver's route, to the end of any detour at least.
+struct Ahead {
+    arcs: Vec<ArcId>,
+    /// What is left of the route on each.
+    routes: Vec<OpenRoute>,
+    /// Whether the trip ends with them.
+    is_all: bool,
+}
+
+impl Ahead {
+    /// `None` if the detour is too winding to carry.
+    fn turn_onto(&self, graph: &Graph, fork: LpId, other: &[ArcId]) -> Option<Turn<OpenRoute>> {
+        // A turn's code depends on the link before it, so the detour takes in the first link that they share.
+        let shared =
+            self.arcs.iter().rev().zip(other.iter().rev()).take_while(|(own, other)| own == other).count();
+        let on_plan = self.routes.iter().filter(|route| !route.is_on_detour()).count();
+        let kept = shared.min(on_plan).saturating_sub(1);
+        let (skipped, detour) = (
+            self.arcs.len() - kept,
+            graph.encode(fork, other[..other.len() - kept].iter().copied()).detour()?,
+        );
+        let mut route = self.routes[0].turned(self.routes[skipped - 1].plan, detour);
+        Some(Turn { exit: route.next_exit(0, &[])?, route, skipped: skipped as u16, detour })
+    }
+}

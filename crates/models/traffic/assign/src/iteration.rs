@@ -1,0 +1,158 @@
+//! What an iteration of a study came to.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tidewarp_traffic::shows_gridlock;
+
+use crate::schedule::TRUE_STORAGE;
+
+/// A loading is cut short if more than this share of its trips are unfinished. It is locked up if, as well, more
+/// than that share of its traversals were forced.
+const MOST_UNFINISHED: f64 = 0.01;
+const MOST_FORCED: f64 = 0.001;
+/// The crossings that may be lost at forks where drivers had no choice yet, as a share of the trips. A large network always has a few.
+const MOST_NEWLY_BLOCKED: f64 = 0.01;
+/// The share that may meet a ban which holds for only some hours, since each loading moves a few across its edges.
+const MOST_FORBIDDEN: f64 = 0.001;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FinishedRun {
+    /// What later scenarios call it.
+    pub id: String,
+    /// Of its rows.
+    pub digest: String,
+    pub totals: BTreeMap<String, u64>,
+}
+
+impl FinishedRun {
+    pub(crate) fn had_choice(&self) -> bool {
+        self.totals.contains_key("turns")
+    }
+
+    pub fn total(&self, name: &str) -> Result<u64> {
+        self.totals.get(name).copied().with_context(|| format!("run {} has no total `{name}`", self.id))
+    }
+}
+
+/// One loading, the replanning that judged it, and the admission that made the next plans.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Iteration {
+    /// The run that has its routes as they were driven.
+    pub plans: FinishedRun,
+    /// That which has those that its trips set out on, if it is another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub planned: Option<FinishedRun>,
+    pub loading: FinishedRun,
+    pub replanning: FinishedRun,
+    /// Before there was choice at forks, the replanning made the next plans itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub admission: Option<FinishedRun>,
+    pub trips: u64,
+    pub unfinished: u64,
+    pub traversals: u64,
+    pub forced_releases: u64,
+    /// The time that all trips really took, counted to the end of the run for the unfinished.
+    pub travel_ms: u64,
+    /// The same in the iteration before.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub travel_before_ms: Option<u64>,
+    /// The time that the router takes them to have taken.
+    pub expected_ms: u64,
+    /// The time that the sample could have saved, over the time that it would then have taken.
+    pub gap: f64,
+    pub storage_percent: u32,
+    pub step: u32,
+    pub switched: u64,
+}
+
+impl Iteration {
+    /// In gridlock the gap can be small, since no route is any better, so a small gap is not enough. Nor is it before a
+    /// blocked fork where drivers had no choice, whose queue holds up all routes alike.
+    pub fn has_converged(&self, goal: f64) -> bool {
+        self.gap < goal
+            && !self.has_extra_storage()
+            && !self.is_locked_up()
+            && !self.has_unchosen_queues()
+            && !self.breaks_bans()
+            && !self.is_shifting(goal)
+    }
+
+    /// Whether the hours are still changing, as they do while a queue that the gap cannot see is shrinking.
+    pub fn is_shifting(&self, goal: f64) -> bool {
+        let has_moved =
+            |before_ms: u64| self.travel_ms.abs_diff(before_ms) as f64 > goal * self.travel_ms as f64;
+        self.travel_before_ms.is_some_and(has_moved)
+    }
+
+    /// Whether a fork was blocked in it that had not been before.
+    pub fn has_blocked_a_fork(&self) -> bool {
+        self.loading.total("newly_blocked").is_ok_and(|lost| lost > 0)
+    }
+
+    pub fn breaks_bans(&self) -> bool {
+        self.replanning
+            .total("forbidden")
+            .is_ok_and(|trips| trips as f64 > MOST_FORBIDDEN * self.trips as f64)
+    }
+
+    pub fn has_unchosen_queues(&self) -> bool {
+        let Ok(lost) = self.loading.total("newly_blocked") else {
+            // As the builds without choice judged it, so that their records come out as they were.
+            let [diverted, held, hemmed_in, own] = ["diverted", "held_ms", "hemmed_in_ms", "own_ms"]
+                .map(|name| self.replanning.total(name).unwrap_or(0) as f64);
+            return diverted > 0.0 || held.max(hemmed_in) > own * (3.0 * self.gap).max(0.02);
+        };
+        lost as f64 > MOST_NEWLY_BLOCKED * self.trips as f64
+    }
+
+    /// Whether its loading had choice at forks, as none did in earlier builds.
+    pub fn had_choice(&self) -> bool {
+        self.loading.had_choice()
+    }
+
+    /// How often drivers left their routes at forks.
+    pub fn turns(&self) -> u64 {
+        self.loading.total("turns").unwrap_or(0)
+    }
+
+    /// The run whose plans its loading read.
+    pub fn first_plans(&self) -> &FinishedRun {
+        self.planned.as_ref().unwrap_or(&self.plans)
+    }
+
+    /// The run that has the plans for the next loading.
+    pub fn next_plans(&self) -> &FinishedRun {
+        self.admission.as_ref().unwrap_or(&self.replanning)
+    }
+
+    pub fn is_cut_short(&self) -> bool {
+        self.unfinished as f64 > MOST_UNFINISHED * self.trips as f64
+    }
+
+    /// With a late enough end, forced releases let every trip finish even in gridlock.
+    pub fn is_locked_up(&self) -> bool {
+        shows_gridlock(self.forced_releases, self.trips - self.unfinished)
+            || (self.is_cut_short() && self.forced_releases as f64 > MOST_FORCED * self.traversals as f64)
+    }
+
+    pub fn has_extra_storage(&self) -> bool {
+        self.storage_percent > TRUE_STORAGE
+    }
+
+    pub fn vehicle_hours(&self) -> f64 {
+        self.travel_ms as f64 / 3.6e6
+    }
+
+    /// What drivers could still save, each by switching alone.
+    pub fn excess_hours(&self) -> f64 {
+        self.vehicle_hours() * self.gap / (1.0 + self.gap)
+    }
+
+    /// The gap with the times really driven in place of the router's. Where the two differ much, travel
+    /// times by link and bin describe the loading badly.
+    pub fn driven_gap(&self) -> f64 {
+        (1.0 + self.gap) * self.travel_ms.max(1) as f64 / self.expected_ms.max(1) as f64 - 1.0
+    }
+}

@@ -1,0 +1,83 @@
+//! The table of the switches that a replanning proposes, for an admission to accept or refuse.
+//!
+//! A row's `time` is the number of the desk that will hear it, from 1. So a desk's proposals are one block of the table.
+
+use tidewarp_model::ColumnKind::{U32, U64};
+use tidewarp_model::{Context, EarlierRun, LpId, Model, Table, Time};
+
+use crate::route::{Code, Encoded, Route};
+use crate::router::{ArcId, Graph};
+
+/// A proposal has a row for each word of the longer of its two routes' codes. `other` is all zeros for a trip that found none.
+pub fn proposals_table() -> Table {
+    Table::new("proposals", &[("trip", U32), ("depart", U64), ("own", U64), ("other", U64)])
+}
+
+pub fn emit_proposal<M: Model>(
+    origin: &mut Context<M>,
+    table: usize,
+    trip: u32,
+    depart: Time,
+    routes: [Encoded; 2],
+) {
+    for index in 0..routes[0].words().len().max(routes[1].words().len()) {
+        let [own, other] = routes.each_ref().map(|code| code.words().get(index).copied().unwrap_or(0));
+        origin.emit(table, &[trip.into(), depart, own, other]);
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Proposal {
+    pub trip: u32,
+    pub origin: LpId,
+    pub depart: Time,
+    /// Where the code of its own route begins, and how long that is and the other, which follows it.
+    first_word: u32,
+    words: [u16; 2],
+}
+
+/// Those of one desk.
+#[derive(Default)]
+pub struct Proposals {
+    pub list: Vec<Proposal>,
+    codes: Vec<u64>,
+}
+
+impl Proposals {
+    pub fn read(replanning: &EarlierRun, desk: u32) -> Self {
+        let (Self { mut list, mut codes }, time) = (Self::default(), Time::from(desk) + 1);
+        replanning.read(&proposals_table(), (time, 0)..(time + 1, 0), |row| {
+            let &[_, origin, trip, depart, own, other] = row else { unreachable!() };
+            let (trip, origin, first_word) = (trip as u32, origin as LpId, codes.len() as u32);
+            let mut proposal = list.pop_if(|last| last.trip == trip).unwrap_or(Proposal {
+                trip,
+                origin,
+                depart,
+                first_word,
+                words: [0; 2],
+            });
+            // Only the end of a code has a whole word of zeros.
+            if own != 0 {
+                codes.insert(proposal.first_word as usize + usize::from(proposal.words[0]), own);
+                proposal.words[0] += 1;
+            }
+            if other != 0 {
+                codes.push(other);
+                proposal.words[1] += 1;
+            }
+            list.push(proposal);
+        });
+        list.shrink_to_fit();
+        codes.shrink_to_fit();
+        Self { list, codes }
+    }
+
+    /// The trip's own, and the other.
+    pub fn routes(&self, graph: &Graph, proposal: &Proposal) -> [impl Iterator<Item = ArcId>; 2] {
+        let (own, rest) = self.codes[proposal.first_word as usize..].split_at(proposal.words[0].into());
+        [own, &rest[..proposal.words[1].into()]].map(|words| {
+            let mut route = Route::new(0, Code::Stored(0));
+            graph.walk(proposal.origin, move |_, straight| route.next_exit(straight, words))
+        })
+    }
+}

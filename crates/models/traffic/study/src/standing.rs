@@ -1,0 +1,125 @@
+//! Whether a case of a comparison has come to an equilibrium that a verdict can rest on.
+
+use serde::{Deserialize, Serialize};
+use tidewarp_assign::Iteration;
+
+use crate::interval::mean;
+use crate::study::{expanded, percent, unfinished_warning};
+
+/// A case's mean gap may be this many times the study's goal, but within these bounds.
+const TOLERATED_GOALS: f64 = 2.0;
+const TOLERATED_GAPS: [f64; 2] = [0.02, 0.05];
+/// Times by bins cannot follow the order of drivers at a fork, and show a gap that is not there. So the upper bound holds for a
+/// case whose hours keep within this share under each seed.
+const STEADY_SHARE: f64 = 0.002;
+
+/// Why a comparison gives no verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    LockedUp,
+    UnfinishedTrips,
+    NotSettled,
+    SampleOnly,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Doubt {
+    pub cause: Cause,
+    /// `base` or `project`, if it is of one alone.
+    pub case: Option<String>,
+    pub text: String,
+}
+
+/// The worst thing that can be said of a case, given its averaged iterations under each seed.
+pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -> Option<Doubt> {
+    let all = Vec::from_iter(seeds.iter().copied().flatten());
+    let any = |is: fn(&Iteration) -> bool| all.iter().any(|it| is(it));
+    let gap = mean(all.iter().map(|iteration| iteration.gap));
+    let unfinished = all.iter().map(|iteration| expanded(iteration.unfinished, expansion)).max().unwrap_or(0);
+    let [least, most] = TOLERATED_GAPS;
+    let tolerated = if seeds.iter().all(|seed| is_steady(seed)) {
+        most
+    } else {
+        (TOLERATED_GOALS * goal).clamp(least, most)
+    };
+    // A large network blocks some new fork now and then, however long it goes on.
+    let is_blocked =
+        4 * all.iter().filter(|it| it.has_unchosen_queues() || it.breaks_bans()).count() > all.len();
+    let (cause, text) = if let Some(locked_up) = all.iter().find(|iteration| iteration.is_locked_up()) {
+        (Cause::LockedUp, unfinished_warning(locked_up, expansion)?)
+    } else if any(Iteration::has_extra_storage) {
+        (Cause::LockedUp, "The network locked up, and had extra storage in iterations that were averaged. Give more --iterations.".into())
+    } else if unfinished > 0 {
+        let text = format!(
+            "{unfinished} trips had not arrived a day after the scenario's end. They are counted only until then, \
+             so the true time is longer. Look for a link that lets hardly anyone through."
+        );
+        (Cause::UnfinishedTrips, text)
+    } else if is_blocked {
+        let text = "In iterations that were averaged, drivers queued for links that they might go round, or met bans. \
+                    Give more --iterations.";
+        (Cause::NotSettled, text.into())
+    } else if gap > tolerated {
+        (
+            Cause::NotSettled,
+            format!("The gap is still {}, so routes have not settled. Give more --iterations.", percent(gap)),
+        )
+    } else {
+        return None;
+    };
+    Some(Doubt { cause, case: Some(case.into()), text: format!("In the {case} case: {text}") })
+}
+
+fn is_steady(iterations: &[Iteration]) -> bool {
+    let hours = || iterations.iter().map(Iteration::vehicle_hours);
+    iterations.len() > 2
+        && iterations.iter().all(|iteration| iteration.turns() > 0)
+        && hours().fold(0.0, f64::max) <= (1.0 + STEADY_SHARE) * hours().fold(f64::MAX, f64::min)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_assign::FinishedRun;
+
+    use super::*;
+    use crate::margins::later_half;
+
+    /// Every trip finishes, as it does even in gridlock when the end is late enough.
+    fn iteration(forced_releases: u64) -> Iteration {
+        let run = || FinishedRun { id: String::new(), digest: String::new(), totals: Default::default() };
+        Iteration {
+            plans: run(),
+            loading: run(),
+            replanning: run(),
+            planned: None,
+            admission: None,
+            trips: 1000,
+            unfinished: 0,
+            traversals: 5000,
+            forced_releases,
+            travel_ms: 0,
+            travel_before_ms: None,
+            expected_ms: 0,
+            gap: 0.0,
+            storage_percent: 100,
+            step: 0,
+            switched: 0,
+        }
+    }
+
+    #[test]
+    fn gridlock_in_any_averaged_iteration_of_any_seed_leaves_no_verdict() {
+        for (seed, number) in (0..2).flat_map(|seed| (0..6).map(move |number| (seed, number))) {
+            let mut seeds = [(); 2].map(|()| vec![iteration(0); 6]);
+            seeds[seed][number] = iteration(500);
+            let doubt = doubt_of("base", 0.01, 1.0, &seeds.each_ref().map(|seed| later_half(seed)));
+            let is_averaged = number >= 3;
+            assert_eq!(
+                doubt.is_some_and(|it| it.cause == Cause::LockedUp && it.text.contains("gridlock")),
+                is_averaged,
+                "{seed} {number}"
+            );
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! What a comparison tells the user.
+
+use tidewarp::Folder;
+
+use crate::appraisal::Appraisal;
+use crate::changed_links::listing;
+use crate::comparison::{ComparisonRecord, Effect};
+use crate::interval::Interval;
+use crate::margins::Margins;
+use crate::standing::Cause;
+
+pub const CLONES: &str = "The study is of a sample, and the whole table is not at hand, so its trips were cloned to full size for \
+                          this verdict. The interval does not allow for the chance of which trips were sampled.";
+
+pub fn edge_warning(Margins { edge, .. }: Margins) -> String {
+    format!(
+        "The equilibrium is on a knife's edge: a way round a full link is so nearly as fast that a second decides how long the \
+         queue before it grows. The interval has been widened by {edge:.1} vehicle-hours either way."
+    )
+}
+
+pub fn sample_warning(margins: Margins) -> String {
+    format!(
+        "This is an estimate on a sample, and no verdict. A sample can misjudge a project. With every trip simulated, the effect could be anywhere in the interval, \
+         which reaches {:.1} vehicle-hours either way; {:.1} of that is for the sample. In trials, samples of 10% were \
+         typically out by a tenth and samples of 2% by a third, and some by far more. \
+         Leave out --sample-only for a verdict.",
+        margins.sum(),
+        margins.sample
+    )
+}
+
+pub fn drift_warning(Margins { drift, .. }: Margins, iterations: usize) -> String {
+    format!(
+        "The effect was still moving after {iterations} iterations, so the interval has been widened by {drift:.1} \
+         vehicle-hours either way. --iterations {} may narrow it.",
+        (2 * iterations).min(999)
+    )
+}
+
+fn in_words(hours_saved: f64) -> String {
+    format!("{} {:.1}", if hours_saved < 0.0 { "costs" } else { "saves" }, hours_saved.abs())
+}
+
+pub fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
+    let ComparisonRecord {
+        project,
+        base_vehicle_hours,
+        project_vehicle_hours,
+        iterations,
+        digest,
+        wall_s,
+        ..
+    } = record;
+    let Interval { mean, low, high } = record.vehicle_hours_saved;
+    let Margins { seeds: noise, drift, sample, edge, rounding } = record.margins;
+    let (verdict, range) = match record.effect {
+        Effect::Unknown => {
+            let why = match record.doubts.first().map(|doubt| doubt.cause) {
+                Some(Cause::SampleOnly) => "this is an estimate on a sample",
+                Some(Cause::LockedUp) => "the network locks up",
+                Some(Cause::UnfinishedTrips) => "some trips never arrive",
+                Some(Cause::NotSettled) | None => "routes have not settled",
+            };
+            (
+                format!("gets no verdict, since {why}"),
+                format!("{} so far, give or take {:.1}", in_words(mean), high - mean),
+            )
+        }
+        Effect::Saves => {
+            (format!("{} vehicle-hours", in_words(mean)), format!("saves {low:.1} to {high:.1}"))
+        }
+        Effect::Costs => {
+            (format!("{} vehicle-hours", in_words(mean)), format!("costs {:.1} to {:.1}", -high, -low))
+        }
+        Effect::None => (
+            if mean.abs() > noise {
+                "has an effect that is too uncertain to call"
+            } else {
+                "has no effect that can be told from the noise"
+            }
+            .into(),
+            format!("lies between a cost of {:.1} and a saving of {high:.1}", low.abs()),
+        ),
+    };
+    let others = [(rounding, "rounding"), (edge, "ties at forks"), (sample, "the sample")]
+        .into_iter()
+        .filter(|&(margin, _)| margin >= 0.05);
+    let others = String::from_iter(others.map(|(margin, cause)| format!(", {margin:.1} for {cause}")));
+    let confidence = match record.effect {
+        Effect::Unknown => "which is not to be relied on".into(),
+        _ => format!("with {:.0}% confidence", 100.0 * record.confidence),
+    };
+    let appraisal = record.appraisal.as_ref().map(Appraisal::lines).unwrap_or_default();
+    let seeds = Vec::from_iter(record.seeds.iter().map(|seed| in_words(seed.vehicle_hours_saved)));
+    format!(
+        "The project `{project}` {verdict}\n  \
+         effect   {range} vehicle-hours, {confidence}\n  \
+         margin   {noise:.1} for noise, {drift:.1} for drift{others}\n  \
+         seeds    {}\n  \
+         changes  {}\n  \
+         totals   {base_vehicle_hours:.1} vehicle-hours in the base, {project_vehicle_hours:.1} with the project{appraisal}\n  \
+         work     {iterations} iterations of each case and seed, in {wall_s:.1} s\n  \
+         digest   {digest}\n  \
+         results  {}",
+        seeds.join(", "),
+        listing(&record.changes),
+        folder.path().display()
+    )
+}
