@@ -9,6 +9,8 @@
 Each of those warnings is now a doubt, which first makes the comparison iterate further, and then makes its effect `unknown`. The exit code stays 0, since the folder is whole and the other codes
 mean that it is not. Refusing a study that has not converged was considered. But a comparison iterates its base anyway, and what counts is where that ends.
 
+The gap alone is too strict. In a town with one bridge, drivers jump each other's queues for ever: the gap stayed near 6%, and the hours at 1,329 in all 80 iterations. So steady hours count as settled.
+
 ## A knife's edge
 
 With its detour 5 s faster, 2 s faster, unchanged, 2 s slower and 5 s slower, one random fork takes 97, 198, 460, 873 and 1,099 hours. The seeds agree on any of these, so they cannot show it.

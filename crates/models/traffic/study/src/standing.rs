@@ -9,8 +9,8 @@ use crate::study::{expanded, percent, unfinished_warning};
 /// A case's mean gap may be this many times the study's goal, but within these bounds.
 const TOLERATED_GOALS: f64 = 2.0;
 const TOLERATED_GAPS: [f64; 2] = [0.02, 0.05];
-/// Times by bins cannot follow the order of drivers at a fork, and show a gap that is not there. So the upper bound holds for a
-/// case whose hours keep within this share under each seed.
+/// A case has settled whatever its gap if its hours keep within this share under each seed, although drivers switch. They then only
+/// take each other's places, as in the queues for a town's only bridge. The margin for drift allows for the gap.
 const STEADY_SHARE: f64 = 0.002;
 
 /// Why a comparison gives no verdict.
@@ -38,11 +38,8 @@ pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -
     let gap = mean(all.iter().map(|iteration| iteration.gap));
     let unfinished = all.iter().map(|iteration| expanded(iteration.unfinished, expansion)).max().unwrap_or(0);
     let [least, most] = TOLERATED_GAPS;
-    let tolerated = if seeds.iter().all(|seed| is_steady(seed)) {
-        most
-    } else {
-        (TOLERATED_GOALS * goal).clamp(least, most)
-    };
+    let is_tolerated =
+        gap <= (TOLERATED_GOALS * goal).clamp(least, most) || seeds.iter().all(|seed| is_steady(seed));
     // A large network blocks some new fork now and then, however long it goes on.
     let is_blocked =
         4 * all.iter().filter(|it| it.has_unchosen_queues() || it.breaks_bans()).count() > all.len();
@@ -60,7 +57,7 @@ pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -
         let text = "In iterations that were averaged, drivers queued for links that they might go round, or met bans. \
                     Give more --iterations.";
         (Cause::NotSettled, text.into())
-    } else if gap > tolerated {
+    } else if !is_tolerated {
         (
             Cause::NotSettled,
             format!("The gap is still {}, so routes have not settled. Give more --iterations.", percent(gap)),
@@ -74,7 +71,7 @@ pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -
 fn is_steady(iterations: &[Iteration]) -> bool {
     let hours = || iterations.iter().map(Iteration::vehicle_hours);
     iterations.len() > 2
-        && iterations.iter().all(|iteration| iteration.turns() > 0)
+        && iterations.iter().all(|iteration| iteration.switched > 0)
         && hours().fold(0.0, f64::max) <= (1.0 + STEADY_SHARE) * hours().fold(f64::MAX, f64::min)
 }
 
