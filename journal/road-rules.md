@@ -38,3 +38,26 @@ and that would swamp a comparison. So routes keep a minute's margin, and the few
 One queue for each link cannot serve a protected left turn: the first vehicle that waits for the arrow stops the through lanes for a cycle. Each lane group is therefore an approach of its own
 inside the intersection, so booking, merging and forced releases needed no change. The groups' tallies are added up at the end of a bin. The mean wait for green is charged to the turn
 and taken out of the link's delay, or a route would pay it twice.
+
+Telling a study's forecast of the capacity that a plan takes away gained nothing, and was removed. Lima with its 165 plans converged in 4 iterations at 1.5 times its demand and in 5 at twice,
+with it or without.
+
+## What it costs
+
+User time for each event of a whole sequential run, in release builds on a busy machine: the median of nine runs taken in turn, and their range. Lima has eight times its trips, over a day.
+"Every rule" is its own bans and plans, two classes of different sizes, a penalty on every left turn, tolls on 5% of the links, truck bans on 1%, and 200 links that change in the morning.
+
+| | `ca1633c` | with the rules built in |
+|---|---|---|
+| `small.toml` with 100,000 trips | 396 ns (365 to 404) | 393 ns (368 to 416) |
+| Lima, no rules | 319 ns (267 to 337) | 327 ns (308 to 348) |
+| Lima, every rule | | 469 ns (431 to 482) |
+
+That is 1.43 times, and the aim was 1.3. It was 1.6 while every link with a ban sent each vehicle to the rulebook. Skipping the bans that always hold, and keeping for each exit the
+approaches that have a rule, halved the time spent there. Most of what is left is spread through the handler. Not tried: the class in spare bits of the route, and a vehicle's size in its
+approach's first cell, each of which would save a cache line.
+
+The import at first searched for each trip alone if any rule changed within three hours of its period, and took 144 core-seconds for that network at 15 times its trips, in a development build.
+Sharing trees among the trips that cannot meet a change, together with a table of the turns on which no rule bears, made that 43. Without rules it takes 6.
+
+On a fork whose closed form sends 537 of 1,500 drivers over the tolled road, a study sends 527. Link times in bins of five minutes are the likely cause.

@@ -25,7 +25,7 @@ impl Rig {
     /// Compares `study` with a project, in place of any earlier one.
     fn judge(&self, project: &str) -> Value {
         std::fs::remove_dir_all(self.path("project")).ok();
-        self.saving(project, 60);
+        self.saving(project, 12);
         self.json("project/comparison.json")
     }
 

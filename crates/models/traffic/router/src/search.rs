@@ -293,7 +293,7 @@ impl Search {
     }
 
     fn route_to_vertex(&self, mut at: Vertex) -> Vec<ArcId> {
-        let mut arcs = Vec::new();
+        let mut arcs = Vec::with_capacity(32);
         while at != self.first {
             let Label { arc, previous, .. } = self.labels[at as usize];
             arcs.push(arc);
