@@ -152,3 +152,21 @@ fn the_hosts_can_be_changed_back() {
 fn so_can_they_with_an_operators_etcd() {
     assert_a_spare_can_stand_in_for_a_while(Cluster::only_operators_etcd(3));
 }
+
+#[test]
+fn a_deletion_holds_for_disks_that_have_each_served_alone_and_are_adopted_back() {
+    let (cluster, _) = after_a_missed_deletion();
+    let slips = [0, 1, 2].map(|machine| {
+        let alone = cluster.beside(1);
+        move_disk((&cluster, machine), (&alone, 0));
+        let mut alone = alone.booted();
+        eventually("it to be relabelled", || has_file(&alone, 0, "heir-of").then_some(()));
+        let id = switch_off(&mut alone);
+        move_disk((&alone, 0), (&cluster, machine));
+        id
+    });
+    let cluster = cluster.booted();
+    slips.iter().for_each(|id| adopt(&cluster, id));
+    digest_of(&cluster, KEPT);
+    assert_eq!(status_of(&cluster, RUN), 404);
+}

@@ -114,7 +114,15 @@ impl Api {
         };
         let answers = stream::iter(machines).map(ask).buffered(MOST_ASKED_AT_ONCE).try_collect::<Vec<_>>();
         let (mut held, mut deleted) = (BTreeMap::<_, (BTreeSet<u64>, Vec<Address>)>::new(), BTreeSet::new());
+        let mut inherited = Vec::new();
         for (machine, portions) in answers.await.map_err(Failure::unsure)? {
+            // A run that lies beside its parent's tombstone is a later one with that id. Any other may have missed it.
+            for (portion, parent) in portions.iter().filter_map(|it| Some((it, Some(it.parent?)))) {
+                let is_later = |run| portions.iter().any(|it| it.owner == parent && it.deleted.contains(run));
+                inherited.extend(
+                    portion.runs.keys().filter(|run| !is_later(run)).map(|&run| (portion.owner, parent, run)),
+                );
+            }
             for portion in portions {
                 deleted.extend(portion.deleted.into_iter().map(|run| (portion.owner, run)));
                 for (run, scenarios) in portion.runs {
@@ -124,6 +132,8 @@ impl Api {
                 }
             }
         }
+        inherited.retain(|&(_, parent, run)| deleted.contains(&(parent, run)));
+        deleted.extend(inherited.into_iter().map(|(heir, _, run)| (heir, run)));
         held.retain(|key, _| !deleted.contains(key));
         let record = self.record().await?;
         let judge = move |agent: &Agent| {

@@ -34,6 +34,8 @@ struct Place {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Portion {
     pub owner: Owner,
+    /// That cluster's own.
+    pub parent: Option<ClusterId>,
     /// Each with the scenarios that its pieces name.
     pub runs: BTreeMap<RunId, BTreeSet<u64>>,
     pub deleted: BTreeSet<RunId>,
@@ -73,15 +75,17 @@ impl Home {
         })
     }
 
-    /// One for each other cluster that any folder knows of.
+    /// One for each cluster that any folder knows of, leaving out the home's own runs and deletions.
     pub(crate) fn portions(&self) -> io::Result<Vec<Portion>> {
         let mut portions = BTreeMap::<Owner, Portion>::new();
         for folder in SavedFolder::all_on(&*self.volume)? {
-            for owner in folder.clusters_known().filter(|&owner| owner != Some(self.cluster)) {
+            let is_home = folder.owner == Some(self.cluster);
+            for owner in folder.clusters_known().filter(|&owner| !is_home || owner != folder.owner) {
                 let portion = portions.entry(owner).or_insert(Portion { owner, ..Portion::default() });
                 portion.deleted.extend(folder.deleted_by(owner)?.iter().map(|tombstone| tombstone.run));
             }
-            let Some(portion) = portions.get_mut(&folder.owner) else { continue };
+            let Some(portion) = portions.get_mut(&folder.owner).filter(|_| !is_home) else { continue };
+            portion.parent = portion.parent.or(folder.parent());
             let contents = PieceStore(&*folder.storage).contents()?;
             contents.manifests.iter().for_each(|&(run, _)| _ = portion.runs.entry(run).or_default());
             for history in contents.pieces.iter().map(|piece| piece.history) {
