@@ -29,7 +29,7 @@ I expected the size in use to fall when the operator compacts. It had not fallen
 answer's head, and so would still cut an upload. Uploads have a client of their own, with a limit by size.
 
 **Scrubbing.** Three idle agents fetched 166 MB in 200 s, of 81 MB stored. S3 guards against decay itself, so an object is skipped while
-its listed ETag is the one that was read or written. A service that lists none is read as before. The listings remain, since a deleted file is promised to be found in 10 s.
+its listed ETag is the one that was read or written. A service that lists none is read as before. Against `moto`, three idle agents then fetched no part in 200 s, and listed 183 times. The listings remain, since a deleted file is promised to be found in 10 s.
 
 ## What was not restored
 

@@ -75,6 +75,9 @@ fn a_studys_last_run_is_kept_while_the_study_needs_it() {
     let town = "small.toml --set city.intersections=400 --set demand.trips=1000 --iterations 2";
     rig.ok(&format!("assign {town} --workers 2 {} --out study", machines.through(0)));
     rig.start("delete study").exits_with(2);
+    assert!(rig.ok("runs study").contains(&id_of(&rig, "study/final")));
+    let watch = rig.start("watch study");
+    poll(|| watch.complaints().contains("live page: ").then_some(())).unwrap();
     fs::remove_file(&rig.parts("study/final", "trips")[0]).unwrap();
     rig.start("delete study/final").exits_with(2).says("trips/part-000000.parquet");
     rig.ok("resume study");

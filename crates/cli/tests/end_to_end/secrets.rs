@@ -47,12 +47,20 @@ fn only_the_agents_user_can_read_what_it_saves_even_in_a_folder_that_was_open() 
         };
         let folders = hosts.each_ref().map(folder_of);
         fs::create_dir_all(&folders[0]).unwrap();
+        // It may be one that the agent leaves to another cluster.
+        fs::create_dir_all(&folders[1])
+            .and_then(|()| fs::write(folders[1].join("cluster-00000000000000aa"), ""))
+            .unwrap();
         fs::set_permissions(&folders[0], Permissions::from_mode(0o755)).unwrap();
         let store = format!("--store file://{}", rig.path("store").display());
         let machines = Machines::start_on(&rig, hosts, if has_store { &store } else { "" });
         rig.ok(&format!("run {PHOLD} --workers 3 --copies 3 {} --out out", machines.through(0)));
         drop(machines);
-        for path in folders.iter().flat_map(|folder| files_under(folder)).chain(folders.clone()) {
+        for path in [&folders[0], &folders[2]]
+            .into_iter()
+            .flat_map(|folder| files_under(folder))
+            .chain(folders.clone())
+        {
             assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
         }
     }

@@ -197,7 +197,13 @@ fn open_disk(
     identity: &Identity,
 ) -> anyhow::Result<(SharedStorage, Option<Arc<Home>>)> {
     let volume: Box<dyn Volume> = match &options.store {
-        Some(url) => Box::new(AgentInBucket(Bucket::open(url).context("--store")?, identity.address.clone())),
+        Some(url) => {
+            let bucket = Bucket::open(url).context("--store")?;
+            if let Some(folder) = bucket.of_agent(&identity.address).mounted_folder() {
+                data_folder::make_private(&folder);
+            }
+            Box::new(AgentInBucket(bucket, identity.address.clone()))
+        }
         None => Box::new(DataFolder(options.data.clone())),
     };
     // A local run's disks never leave it, and its ports differ at each launch.

@@ -3,6 +3,7 @@ use std::ffi::OsString;
 use anyhow::Context;
 use tidewarp_results::Folder;
 
+use crate::Chain;
 use crate::distributed::{block_on, live_page};
 use crate::exit::{Exit, from_client};
 use crate::interrupt::Interrupt;
@@ -11,7 +12,7 @@ use crate::request::Request;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// A results folder or a run's URL, or an agent's URL to follow whichever run is under way
+    /// A results folder or a run's URL, or a study's folder or an agent's URL to follow whichever run is under way
     #[arg(value_name = "DIR|URL", required_unless_present = "cluster")]
     target: Option<OsString>,
     /// The port on 127.0.0.1, as for `ssh -L` [default: any that is free]
@@ -24,6 +25,7 @@ pub struct Options {
 pub fn watch(options: &Options) -> anyhow::Result<()> {
     let run = match &options.target {
         Some(url) if url.to_string_lossy().contains("://") => run_in_url(&url.to_string_lossy())?,
+        Some(folder) if Chain::is_in(&Folder::at(folder)) => None,
         Some(folder) => Request::load(&Folder::at(folder))?.engine.job().map(|job| job.run),
         None => None,
     };

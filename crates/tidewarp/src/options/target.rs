@@ -10,6 +10,7 @@ use tidewarp_results::Folder;
 use tokio::time::sleep;
 
 use super::Access;
+use crate::Chain;
 use crate::distributed::{ClusterFile, LocalCluster};
 use crate::exit::{Exit, from_client};
 use crate::progress::note;
@@ -44,7 +45,9 @@ impl AgentsOptions {
     /// The agents named by a folder or by URLs, with any named by `--cluster`.
     pub fn reach(&self, target: Option<&OsStr>) -> anyhow::Result<Agents> {
         if let Some((path, folder)) = target.map(OsStr::display).zip(folder_in(target)) {
-            let agents = self.of_folder(&folder, &Request::load(&folder)?.engine)?;
+            let request =
+                if Chain::is_in(&folder) { Chain::request_of(&folder) } else { Request::load(&folder) };
+            let agents = self.of_folder(&folder, &request?.engine)?;
             return agents.ok_or_else(|| Exit::BadInput.because(format!("{path} has no agents to ask")));
         }
         let urls = self.urls(target);

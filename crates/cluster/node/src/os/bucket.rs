@@ -85,8 +85,13 @@ impl Bucket {
         Self { folder: self.path(address), ..self.clone() }
     }
 
+    /// Where it is, if it is a `file://` store.
+    pub(crate) fn mounted_folder(&self) -> Option<std::path::PathBuf> {
+        LocalFileSystem::new().path_to_filesystem(&self.folder).ok().filter(|_| self.is_on_this_machine)
+    }
+
     /// In a folder on this machine, an object is written as `NAME#NUMBER` and then renamed, and no listing shows such a file.
-    /// Nothing else may be writing. The folder is closed to other users too.
+    /// Nothing else may be writing.
     pub(crate) fn remove_half_written(&self) {
         let is_staged = |file: &fs::DirEntry| {
             // Agents also keep empty files under other names. The rest may be a user's.
@@ -94,9 +99,7 @@ impl Bucket {
             let name = file.file_name().into_string().unwrap_or_default();
             name.rsplit_once('#').is_some_and(|(name, end)| end.parse::<u64>().is_ok() && is_own(name))
         };
-        let folder = self.is_on_this_machine.then(|| LocalFileSystem::new().path_to_filesystem(&self.folder));
-        folder.iter().flatten().for_each(|folder| super::data_folder::make_private(folder));
-        let files = folder.into_iter().flatten().flat_map(fs::read_dir).flatten().flatten();
+        let files = self.mounted_folder().into_iter().flat_map(fs::read_dir).flatten().flatten();
         for file in files.filter(is_staged) {
             fs::remove_file(file.path()).ok();
         }
