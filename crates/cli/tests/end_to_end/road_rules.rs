@@ -148,6 +148,27 @@ fn a_plans_first_turn_can_be_banned_though_its_first_link_is_not_driven() {
     assert_near(&rig.saving("[[ban]]\nlinks = ['a-b', 'b-c']", 2).into(), -72.0 * 50.0 / 3600.0, 1e-9);
 }
 
+/// Cars come every 37 s, so they meet all parts of the cycle alike, and wait `red² / (2 * cycle)`.
+#[test]
+fn an_imported_plan_can_be_retimed_and_an_added_link_is_no_way_past_its_red() {
+    let rig = fork(3000, 97);
+    rig.write("files/movement.csv", "mvmt_id,node_id,ib_link_id,ob_link_id\n1,2,in,main\n");
+    rig.write("files/signal_timing_plan.csv", "timing_plan_id,controller_id,cycle_length\nday,2,100\n");
+    let phases = "timing_phase_id,timing_plan_id,signal_phase_num,min_green,clearance,barrier,ring,position";
+    rig.write(
+        "files/signal_timing_phase.csv",
+        &format!("{phases}\na,day,2,20,0,1,1,1\nb,day,4,80,0,2,1,1\n"),
+    );
+    rig.write("files/signal_phase_mvmt.csv", "timing_phase_id,mvmt_id\na,1\n");
+    rig.import("");
+    rig.assign("", "study");
+    let retimed =
+        rig.judge("[[signal]]\nnode = 2\ncycle = 100\ngreens = [{ from = ['in'], start = 0, length = 80 }]");
+    assert_near(&retimed["vehicle_hours_saved"]["mean"], 97.0 * (32.0 - 2.0) / 3600.0, 0.1);
+    let twin = rig.judge("[[add]]\nid = 'twin'\nfrom = 2\nto = 3\nlength_m = 3000\nspeed_kph = 60");
+    assert_near(&twin["vehicle_hours_saved"]["mean"], 0.0, 0.01);
+}
+
 const INTERCHANGE: &str = "[[node]]\nid = 'new'\nx = 3500\ny = -200\n\
     [[add]]\nid = 'on'\nfrom = 2\nto = 'new'\nlength_mi = 1\nspeed_mph = 120\n\
     [[add]]\nid = 'off'\nfrom = 'new'\nto = 3\nlength_ft = 5280\nspeed_mph = 120\n";

@@ -7,7 +7,7 @@ use tidewarp_assign::{AddedNode, Changes, LinkChange};
 use tidewarp_import::find_links;
 use tidewarp_report::Roads;
 use tidewarp_traffic::Link;
-use tidewarp_traffic::rules::{Classes, Rules};
+use tidewarp_traffic::rules::{Classes, Movement, Rulebook, Rules};
 
 use super::figures::{HOUR_MS, whole_ms};
 use crate::guessed_units::GuessedUnits;
@@ -79,6 +79,24 @@ impl<'a> Editor<'a> {
         {
             *lanes = (*lanes * factor).clamp(0.1, 100.0);
             self.ruled.insert(link.id);
+        }
+    }
+
+    /// Gives the turns into a new link the greens of each approach's main lane group, or they would be a way past the red.
+    pub fn light_turns_into(&mut self, new: &Link) {
+        for approach in self.links.iter().filter(|link| link.to == new.from) {
+            let own = Rulebook::new(self.rules.of_link(approach.id));
+            let Some(main) = own.lane_groups(approach.id).first() else { continue };
+            for plan in &mut self.rules.signal_plans {
+                let models =
+                    plan.movements.iter().filter(|movement| movement.links == [approach.id, main.exits[0]]);
+                let copies = Vec::from_iter(
+                    models.map(|model| Movement { links: [approach.id, new.id], ..model.clone() }),
+                );
+                plan.movements.extend(copies);
+            }
+            self.changes.entry(approach.id).or_insert_with(|| LinkChange::of(approach));
+            self.ruled.insert(approach.id);
         }
     }
 
