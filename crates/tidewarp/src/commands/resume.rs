@@ -106,6 +106,12 @@ fn carry_on<C: Commands>(mut options: Options, models: &Models) -> anyhow::Resul
                 folder.set_aside(table.name.as_ref())?;
             }
         }
+        for moved in folder.take_set_aside() {
+            note(format_args!(
+                "Its old parts are in {}, and can go once it has finished.",
+                moved.to.display()
+            ));
+        }
     }
     let is_local = matches!(request.engine, Engine::Local { .. });
     if whole.is_none()
