@@ -94,3 +94,36 @@ fn every_error_of_a_file_is_named_by_its_line() {
 fn an_id_that_cannot_be_decoded_is_refused() {
     assert!(refusal("node.csv", b"node_id\nA\nStra\xdfe\n").contains("UTF-8"));
 }
+
+#[test]
+fn spaces_may_separate_and_a_matrix_may_lack_its_corner() {
+    let run = |demand: &str| {
+        let files = town().with("node.csv", "node_id,zone_id\nA,1\nB,2\nC,\nD,3\n");
+        files.with("demand.csv", demand).import(&[]).run("")
+    };
+    let expected = run("o,d,trips\n1,2,1\n1,3,3\n2,3,2\n");
+    for demand in [
+        "1,2,3\n1,0,1,3\n2,0,0,2\n3,0,0,0\n",
+        "Trips\n1;2;3\n\n2;0;0;2\n1;0;1;3\n3;;;\n",
+        "\"1\" \"2\" \"3\"\n\"1\" 0 1 3\n\"2\" 0 0 2\n\"3\" 0 0 0\n",
+        "     1  2  3\n1    0  1  3\n2    0  0  2\n3    0  0  0\n",
+        "zone 1 2 3\n1 0 1 3\n2 0 0 2\n",
+        "I J TRIPS\n1 2 1\n1 3 3\n2 3 2\n",
+        "Trips by origin and destination, 2030\n  o   d  trips \r\n\n  1   2    1.0\n# The rest\n  1   3    3.0 \n  2   3    2.0\nTotal 6\n",
+    ] {
+        assert_eq!(run(demand), expected, "{demand}");
+    }
+}
+
+#[test]
+fn a_gap_that_could_be_in_any_column_is_refused() {
+    for (demand, says) in [
+        ("o d car truck\nA D 1 2\nA B   2\n", ":3: this row has 3 fields"),
+        ("o d trips\nA B 30\nA D 1 200\n", ":3: this row has 4 fields"),
+        ("A,B,D\nA,0,1,3\nB,0,2\nD,0,0,0\n", ":3: this row has 3 fields"),
+        ("A,B,D\nA,0,1,5\nC,0,2,5\n", "no heading"),
+    ] {
+        let said = refusal("demand.csv", demand);
+        assert!(said.contains(says), "{said}");
+    }
+}

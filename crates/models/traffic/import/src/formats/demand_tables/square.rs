@@ -50,8 +50,9 @@ pub fn read(mut table: Table, trips: &mut OdTable) -> Result<()> {
         }
         Ok(())
     })?;
-    // With a number in its corner, it may well be nothing but trips.
-    if table.label(0).starts_with(|c: char| c.is_ascii_digit()) && origins != destinations {
+    // With a number in its corner, or with no corner, it may well be nothing but trips.
+    let is_doubtful = table.lacks_corner() || table.label(0).starts_with(|c: char| c.is_ascii_digit());
+    if is_doubtful && origins != destinations {
         return Err(table.heading_place().error("the table has no heading", IDS_FIX));
     }
     Ok(())

@@ -9,6 +9,8 @@ use crate::problem::{Located, Place, Result};
 
 /// The last of those that fit equally well is taken.
 const SEPARATORS: [u8; 4] = *b"|\t;,";
+/// Any number of these is one separator, in a file that has no other.
+const SPACE: u8 = b' ';
 /// The heading is sought among so many lines.
 const MOST_TITLE_LINES: usize = 50;
 const TOTALS: [&str; 5] = ["total", "totals", "grand total", "subtotal", "sum"];
@@ -45,6 +47,8 @@ pub struct Rows {
     pub headings: Vec<Heading>,
     pub heading_line: u64,
     pub separator: u8,
+    /// The first heading was added, since the file has none above the ids of a matrix's rows.
+    pub lacks_corner: bool,
     /// The column that names the rows, or else the first.
     key: usize,
     has_key: bool,
@@ -73,14 +77,16 @@ impl Rows {
         // A title may hold a key too, but has fewer fields. With no key, the heading is the first of the fullest
         // rows. The first field does not count, since a matrix leaves its corner empty.
         let fit = |&(line, separator): &(usize, u8)| {
-            let headings = split(&lines[line], separator);
+            let (headings, _) = headings_of(&lines[line..], separator);
             (key_in(&headings).is_some(), headings.iter().skip(1).filter(|it| !it.label.is_empty()).count())
         };
         let layouts = (0..lines.len()).rev().flat_map(|line| SEPARATORS.map(|separator| (line, separator)));
-        let Some((line, separator)) = layouts.max_by_key(fit) else {
+        let best = layouts.max_by_key(fit);
+        let spaced = || spaced_headings(&lines).rev().map(|line| (line, SPACE)).max_by_key(fit);
+        let Some((line, separator)) = best.filter(|best| fit(best).0).or_else(spaced).or(best) else {
             return Err(input.error("the file is empty", "export or copy it again"));
         };
-        let (headings, below) = (split(&lines[line], separator), &lines[line + 1..]);
+        let ((headings, lacks_corner), below) = (headings_of(&lines[line..], separator), &lines[line + 1..]);
         let line_ends = below.iter().scan(0, |end, line| {
             *end += line.len() as u64;
             Some(*end)
@@ -91,6 +97,7 @@ impl Rows {
             headings,
             heading_line: line as u64 + 1,
             separator,
+            lacks_corner,
             line_ends: line_ends.collect(),
             reader: builder(separator).from_reader(Cursor::new(below.concat()).chain(input)),
             row: StringRecord::new(),
@@ -102,6 +109,9 @@ impl Rows {
     pub fn advance(&mut self) -> Result<bool> {
         while self.reader.read_record(&mut self.row).map_err(|error| self.input().unreadable(error))? {
             self.reader.get_mut().get_mut().1.release();
+            if self.separator == SPACE {
+                self.row = self.row.iter().filter(|field| !field.is_empty()).collect();
+            }
             if self.width.is_none() && self.gives_units() {
                 for (heading, unit) in self.headings.iter_mut().zip(&self.row) {
                     heading.unit = plain_unit(unit).or(heading.unit.take());
@@ -153,7 +163,8 @@ impl Rows {
         let mut filled = (0..self.row.len()).filter(|&at| !self.field(at).is_empty());
         let Some(first) = filled.next() else { return false };
         let (start, key) = (self.field(first), self.field(self.key));
-        let is_comment = (start.starts_with('#') || start.starts_with("```")) && filled.next().is_none();
+        let is_comment = (start.starts_with('#') || start.starts_with("```"))
+            && (self.separator == SPACE || filled.next().is_none());
         let is_name = || !key.is_empty() && self.headings.get(first).is_some_and(|it| it.name == "name");
         let is_heading = || self.headings.iter().enumerate().all(|(at, it)| it.label == self.field(at));
         !(is_comment || is_total(key) || (is_total(start) && !is_name()) || is_heading())
@@ -177,10 +188,47 @@ fn builder(separator: u8) -> ReaderBuilder {
     builder
 }
 
+/// The fields of the first row below the first line.
+fn next_row(lines: &[String], separator: u8) -> Vec<Heading> {
+    let next = lines[1..].iter().find(|line| !line.trim().is_empty() && !line.starts_with('#'));
+    next.map(|line| split(line, separator)).unwrap_or_default()
+}
+
+/// Those of the first line, and whether a corner was added: R writes a matrix with only the columns' ids above it.
+fn headings_of(lines: &[String], separator: u8) -> (Vec<Heading>, bool) {
+    let (mut headings, row) = (split(&lines[0], separator), next_row(lines, separator));
+    let lacks_corner = headings.len() > 1
+        && row.len() == headings.len() + 1
+        && headings.iter().all(|heading| !heading.label.is_empty())
+        && match headings.iter().position(|heading| heading.label == row[0].label) {
+            Some(0) => true,
+            // Otherwise it has a corner, and the row ends with a separator.
+            Some(_) => !row[headings.len()].label.is_empty(),
+            None => false,
+        };
+    if lacks_corner {
+        headings.insert(0, Heading::new(""));
+    }
+    (headings, lacks_corner)
+}
+
+/// The lines that could head columns with spaces between them. Only a title and comments may have another separator.
+fn spaced_headings(lines: &[String]) -> impl DoubleEndedIterator<Item = usize> {
+    let has_another = |line: &&String| !line.starts_with('#') && line.contains(SEPARATORS.map(char::from));
+    let is_spaced = lines.iter().filter(has_another).count() < 2;
+    (0..lines.len()).filter(move |_| is_spaced).filter(|&line| {
+        let row = next_row(&lines[line..], SPACE);
+        row.len() > 1
+            && row.len() == headings_of(&lines[line..], SPACE).0.len()
+            && row.iter().any(|field| field.label.starts_with(|c: char| c.is_ascii_digit()))
+    })
+}
+
 fn split(line: &str, separator: u8) -> Vec<Heading> {
+    let is_field = |field: &&str| separator != SPACE || !field.trim().is_empty();
     if !line.contains('"') {
-        return line.split(char::from(separator)).map(Heading::new).collect();
+        return line.split(char::from(separator)).filter(is_field).map(Heading::new).collect();
     }
     let row = builder(separator).from_reader(line.as_bytes()).records().flatten().next();
-    row.iter().flatten().map(Heading::new).collect()
+    row.iter().flatten().filter(is_field).map(Heading::new).collect()
 }

@@ -113,6 +113,11 @@ impl Table {
         self.rows.headings[column?].unit.as_deref()
     }
 
+    /// Whether the heading begins above the second column.
+    pub fn lacks_corner(&self) -> bool {
+        self.rows.lacks_corner
+    }
+
     pub fn heading_place(&self) -> Place {
         Place::line(self.source.path(), self.rows.heading_line)
     }
