@@ -40,6 +40,17 @@ Arlington's morning plan adds up to 161 s by its rings and barriers, against a s
 Lima's has no rings at all. So three layouts are tried against the cycle. Arlington also keeps two controllers under one plan. Giving each
 phase to the first controller that lacked its number moved the second's phase 9 into the first, and no layout fitted. A controller now ends where a number repeats.
 
+## Lanes
+
+With `lane.csv` unread, cars got the bus lanes. The specification's `lanes` counts those, and no lanes for bicycles or parking.
+
+| Option | Outcome |
+|---|---|
+| Take every closed lane off `lanes` | Arlington's link 31 has 2, beside a bicycle lane and a parking lane, and would be left with none |
+| Count the open rows | Closes a road whose only row is its bus lane |
+| A parallel link for each reserved lane | Not built: turns, signals, counts and projects all name the one link |
+| Take off reserved motor lanes, within what the rows and their numbers allow (kept) | A car pool's lane is shared by all once the demand has car pools |
+
 ## Wrong guesses
 
 - `trip_count` looked like a heading for volumes. In ActivitySim it is the number of trips in the tour.

@@ -76,9 +76,16 @@ pub struct Definition {
     pub size: Option<f64>,
     pub occupancy: Option<f64>,
     pub value_of_time: Option<f64>,
+    /// What its figures state, for when its names mean nothing.
+    pub is_driven: Option<bool>,
 }
 
 impl Definition {
+    /// What is smaller than a car may be a bicycle or a motorcycle.
+    pub fn is_driven_by_size(size: Option<f64>) -> Option<bool> {
+        (size? >= 1.0).then_some(true)
+    }
+
     pub fn is_called(&self, name: &str) -> bool {
         self.names.iter().any(|own| own.eq_ignore_ascii_case(name))
     }
@@ -126,7 +133,9 @@ impl Modes {
     /// Whether trips by this mode are vehicles on the road. Trips by bus are its riders', unless it has a bus's size.
     pub fn is_driven(&self, name: &str) -> Option<bool> {
         let is_large = || self.definitions(name).iter().any(|it| it.size > Some(1.0));
-        self.meaning(name).map(|it| it != Meaning::NoTraffic && (it != Meaning::Buses || is_large()))
+        let by_name =
+            self.meaning(name).map(|it| it != Meaning::NoTraffic && (it != Meaning::Buses || is_large()));
+        by_name.or_else(|| self.definitions(name).iter().find_map(|it| it.is_driven))
     }
 
     pub fn class(&self, name: &str) -> Result<Class, String> {

@@ -139,3 +139,53 @@ fn a_unit_in_a_heading_is_obeyed() {
         assert!(files.import(&[]).text("links.csv").contains(",1609.344,60000,"), "{links}");
     }
 }
+
+#[test]
+fn settings_that_cannot_be_parsed_are_refused_by_their_line() {
+    for (name, text, line) in [
+        ("settings.yml", "unit:\n  length_unit: mile\n  speed_unit: mph: 1\nother: 1\n", 3),
+        ("settings.yml", "length_unit = mile\n", 1),
+        ("settings.csv", "[agent_type],agent_type,name\n,p,\"car\n[unit],length_unit\n,mile\n", 2),
+        ("mode_type.csv", "mode_type,pce\r\nauto,1\r\n\"hov,1\r\ntruck,2", 3),
+    ] {
+        let said = town().with(name, text).refusal(&[]);
+        assert!(said.contains(&format!("{name}:{line}: ")), "{said}");
+    }
+}
+
+/// One trip by car and five by the mode `x`: in a table of its own, and under each heading for modes.
+fn with_strange_mode(keys: &str) -> [Files; 3] {
+    let settings =
+        |more| path4gmns(more).replace("type: c, name: cycling", &format!("type: x, name: xe{keys}"));
+    let by_column = |heading| {
+        let demand = format!("o,d,{heading},trips\nA,D,a,1\nA,D,x,5\n");
+        town().with("settings.yml", settings("")).with("demand.csv", demand)
+    };
+    let listed = town()
+        .with("settings.yml", settings("- {file_name: more.csv, period: AM, agent_type: x}\n"))
+        .with("more.csv", "o,d,trips\nA,D,5\n");
+    [listed, by_column("mode"), by_column("agent_type")]
+}
+
+#[test]
+fn a_mode_with_a_strange_name_is_what_the_settings_state() {
+    for (keys, trips) in [
+        (", pce: 1, free_speed: 10, use_link_ffs: false", 1),
+        (", pce: 0", 1),
+        (", pce: 2", 6),
+        (", pce: 0.5, free_speed: 10, use_link_ffs: true", 6),
+    ] {
+        assert_eq!(with_strange_mode(keys).map(|it| it.import(&[]).summary.trips), [trips; 3], "{keys}");
+    }
+}
+
+#[test]
+fn a_mode_that_nothing_explains_needs_the_option() {
+    for keys in ["", ", pce: 0.5", ", pce: 1, free_speed: 60, use_link_ffs: false"] {
+        for files in with_strange_mode(keys) {
+            let said = files.refusal(&[]);
+            assert!(said.contains("the mode `x`") && said.contains("--modes"), "{said}");
+            assert_eq!(["auto", "a,x"].map(|modes| files.import(&["--modes", modes]).summary.trips), [1, 6]);
+        }
+    }
+}

@@ -8,6 +8,7 @@ mod coordinates;
 mod demand_tables;
 mod gmns;
 mod gmns_dialects;
+mod gmns_lanes;
 mod gmns_rules;
 mod gmns_signals;
 mod gravity;

@@ -63,6 +63,7 @@ impl Entry {
             size,
             occupancy,
             value_of_time,
+            is_driven: Some(true),
             ..Definition::default()
         })
     }

@@ -42,6 +42,8 @@ pub struct DemandFile {
     pub class: Option<String>,
     /// It is for a tool that passes over a row with no volume.
     pub may_have_gaps: bool,
+    /// The settings list it under a mode that `--modes` names.
+    pub has_mode: bool,
     /// What the names in its rows stand for. Those of the periods are in lower case.
     pub modes: Modes,
     pub periods: BTreeMap<String, Period>,
@@ -121,7 +123,7 @@ pub fn read(
             let problem = "it is listed for several periods or classes, although its rows give their own";
             return Err(Place::whole(&file.path).error(problem, "list it once, or name it with --demand"));
         }
-        (any.when, any.class) = (any.when || says.when, any.class || says.class);
+        (any.when, any.class) = (any.when || says.when, any.class || says.class || file.has_mode);
     }
     let idle = [
         ("--modes", !options.modes.is_empty() && !any.class),

@@ -86,15 +86,14 @@ impl<'a> Vehicles<'a> {
             }
             _ if mode.is_empty() && AGENTS.contains(&row.heading(self.class)) => match modes.is_driven(class)
             {
-                None if class.parse::<char>().is_ok() && !modes.defines(class) => self.doubt(class, row),
+                None if class.parse::<char>().is_ok() || modes.defines(class) => self.doubt(class, row),
                 is_driven => is_driven != Some(false),
             },
             _ if mode.is_empty() => modes.meaning(class) != Some(Meaning::NoTraffic) || class.len() == 1,
             // Beside drivers, passengers make no further cars.
             _ if mode.eq_ignore_ascii_case("passenger") => modes.defines(mode),
             Some(meaning) => ![Meaning::NoTraffic, Meaning::Buses].contains(&meaning),
-            None if modes.defines(mode) => true,
-            None => self.doubt(mode, row),
+            None => modes.is_driven(mode).unwrap_or_else(|| self.doubt(mode, row)),
         };
         if !is_driven {
             return Ok((None, 1.0));

@@ -86,6 +86,24 @@ impl LinkRow {
         self.for_cars || self.changes.iter().any(|it| it.value.admitted.is_some_and(|it| it != Classes::NONE))
     }
 
+    /// Takes off the lanes that are not for its traffic, with their share of a whole link's capacity.
+    pub fn lose_lanes(&mut self, units: &Units) {
+        let lost = self.lost_lanes;
+        let Some(stated) = self.lanes.filter(|&stated| lost.all > 0.0 && lost.all < stated) else { return };
+        let usual = [stated - lost.all, stated];
+        let share = |capacity: Option<f64>, [left, all]: [f64; 2]| match units.capacity_per {
+            CapacityPer::Lane => capacity,
+            CapacityPer::Link => capacity.map(|capacity| capacity * left / all),
+        };
+        (self.lanes, self.capacity) = (Some(usual[0]), share(self.capacity, usual));
+        self.link_capacity = self.link_capacity.map(|capacity| capacity * usual[0] / stated);
+        for Timed { value: change, .. } in &mut self.changes {
+            let own = change.lanes.filter(|&all| all >= 1.0).map(|all| [(all - lost.reserved).max(1.0), all]);
+            change.capacity = share(change.capacity, own.unwrap_or(usual));
+            change.lanes = own.map(|[left, _]| left).or(change.lanes);
+        }
+    }
+
     /// A link that opens only at times, such as a reversible lane, needs figures that its changes can be factors on.
     pub fn widen_if_it_opens(&self, link: &mut Link, units: &Units) {
         let opens = self.changes.iter().any(|it| it.value.lanes > Some(0.0) || it.value.capacity > Some(0.0));

@@ -3,6 +3,7 @@
 mod calendar;
 mod centroids;
 mod geometry;
+mod lanes;
 mod link_rules;
 mod links;
 mod movements;
@@ -53,6 +54,9 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let files = settings.demand_files(folder, &uses.modes, options, notes)?;
     let mut trips = demand_tables::read(&files, options, &mut roads.rules, notes)?;
     uses.apply(&roads.rules.classes, &mut links, notes)?;
+    if let Some(table) = open_table(folder, "lane", &["link_id"], options, notes)? {
+        lanes::read(table, &mut links, &mut uses, notes)?;
+    }
     let listed = zones::listed(folder, &files, &mut trips, &links, options, roads, notes)?;
     let (mut zones, column) = zones::find(&mut trips, listed, options, roads, notes);
     let evidence = centroids::Evidence {
@@ -72,6 +76,7 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     if let Some(table) = open_table(folder, "link_tod", &["link_id"], options, notes)? {
         rules.read_changes(table, &mut links, &calendar, notes)?;
     }
+    links.iter_mut().for_each(|link| link.lose_lanes(&units));
     links::add(&links, &units, &rules, roads, notes)?;
     roads.sort();
     settings.add_events(&periods, roads, notes)?;

@@ -30,6 +30,17 @@ const USES_BY_TYPE: [(&str, &str); 3] = [
     ("hov", "hov"),
 ];
 
+/// Whom a lane is for.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum Purpose {
+    NoTraffic,
+    /// Motor vehicles that the demand has none of.
+    OtherVehicles,
+    /// Of the demand's classes, only its buses.
+    Buses,
+    Traffic,
+}
+
 #[derive(Default)]
 pub struct Uses {
     pub modes: Modes,
@@ -59,6 +70,7 @@ impl Uses {
                     size: row.amount_in(pce)?,
                     occupancy: row.amount_in(persons)?,
                     value_of_time: row.amount_in(vot)?.filter(|&money| money > 0.0),
+                    is_driven: Definition::is_driven_by_size(row.amount_in(pce)?),
                 });
                 Ok(())
             })?;
@@ -97,7 +109,8 @@ impl Uses {
             }
             lists.entry(row.uses.clone()).or_default().push(row);
         }
-        self.settle_auto(&lists, notes);
+        let ends = lists.iter().map(|(list, rows)| (list.clone(), rows.iter().map(|row| row.ends).collect()));
+        self.settle_auto(&ends.collect(), notes);
         let mut errors = Errors::default();
         for (list, mut rows) in lists {
             rows.sort_by_key(|row| row.place().line);
@@ -126,15 +139,15 @@ impl Uses {
     }
 
     /// To some tools `auto` is all motor traffic. It must be where no link names trucks, and the links that would be
-    /// left to them are the fewer, or fall apart.
-    fn settle_auto(&mut self, lists: &BTreeMap<String, Vec<&mut LinkRow>>, notes: &mut Notes) {
+    /// left to them are the fewer, or fall apart. Each list of uses comes with the ends of its links.
+    pub fn settle_auto(&mut self, lists: &BTreeMap<String, Vec<[usize; 2]>>, notes: &mut Notes) {
         let large = Vec::from_iter(self.classes.iter().filter(|class| class.kind != VehicleKind::Car));
         let (mut for_cars, mut for_all) = (0, Vec::new());
-        for (list, rows) in lists.iter().filter(|_| !large.is_empty()) {
+        for (list, rows) in lists.iter().filter(|_| !large.is_empty() && !self.auto_is_all_traffic) {
             let names = self.names_in(list);
             let means = |meaning| names.iter().any(|name| self.modes.meaning(name) == Some(meaning));
             if names.is_empty() || means(Meaning::MotorTraffic) {
-                for_all.extend(rows.iter().map(|row| row.ends));
+                for_all.extend(rows.iter().copied());
             } else if means(Meaning::Trucks)
                 || large.iter().any(|class| names.iter().any(|it| self.admits(it, class)))
             {
@@ -195,6 +208,25 @@ impl Uses {
                  as auto, sov, hov2, truck, bus, bike and walk",
             )),
         }
+    }
+
+    pub fn purpose(&self, list: &str, at: &impl Located) -> Result<Purpose> {
+        let (admitted, names, car) = (self.admitted(list, at)?, self.names_in(list), Class::named("car"));
+        let buses = self.classes_where(|class| class.kind == VehicleKind::Bus);
+        let has_a_motor = |name: &String| {
+            name == "transit"
+                || !(self.groups.contains_key(name) || self.modes.meaning(name) == Some(Meaning::NoTraffic))
+        };
+        let takes_cars = names.is_empty() || names.iter().any(|name| self.admits(name, &car));
+        Ok(if takes_cars || admitted.without(buses) != Classes::NONE {
+            Purpose::Traffic
+        } else if admitted != Classes::NONE {
+            Purpose::Buses
+        } else if names.iter().any(has_a_motor) {
+            Purpose::OtherVehicles
+        } else {
+            Purpose::NoTraffic
+        })
     }
 
     /// In lower case, with the members of every group.

@@ -6,6 +6,7 @@ use tidewarp_traffic::rules::Classes;
 
 use super::{Direction, LinkRow};
 use crate::formats::gmns::geometry::line_string;
+use crate::formats::gmns::lanes::LostLanes;
 use crate::formats::gmns::link_rules::TollColumns;
 use crate::formats::modes::Modes;
 use crate::formats::table::{Column, Table, plain_id};
@@ -115,6 +116,7 @@ impl Columns {
             speed: row.amount_in(self.speed)?.filter(|&speed| speed > 0.0),
             capacity: row.amount_in(self.capacity)?,
             lanes: row.amount_in(self.lanes)?,
+            lost_lanes: LostLanes::default(),
             miles: extra(self.miles),
             mph: extra(self.mph).filter(|&mph| mph > 0.0),
             minutes: extra(self.minutes),

@@ -10,6 +10,7 @@ use tidewarp_traffic::rules::{Ban, Classes, Hours};
 
 use super::calendar::Timed;
 use super::geometry::read_geometry;
+use super::lanes::LostLanes;
 use super::link_rules::{Change, LinkRules, Tolls};
 use super::settings::Settings;
 use super::units::Units;
@@ -45,11 +46,12 @@ pub struct LinkRow {
     pub speed: Option<f64>,
     pub capacity: Option<f64>,
     pub lanes: Option<f64>,
+    pub lost_lanes: LostLanes,
     /// These four come from columns of static assignment, whose units are fixed.
     pub miles: Option<f64>,
     pub mph: Option<f64>,
     pub minutes: Option<f64>,
-    link_capacity: Option<f64>,
+    pub link_capacity: Option<f64>,
     curve: Curve,
     /// What each column of types calls it, in lower case.
     pub types: [String; 3],

@@ -1,5 +1,7 @@
 //! Which tables hold the demand, and what the settings say of them.
 
+use std::collections::BTreeSet;
+
 use super::{FILES, Record, Settings};
 use crate::demand::Period;
 use crate::formats::demand_tables::{self, DemandFile};
@@ -8,7 +10,7 @@ use crate::formats::input::{Folder, is_same_file};
 use crate::formats::modes::Modes;
 use crate::notes::{Notes, file_name};
 use crate::options::Options;
-use crate::problem::Result;
+use crate::problem::{Errors, Result};
 
 /// A profile of departures has a weight for each such time.
 const SLOT_MS: u32 = 300_000;
@@ -25,8 +27,9 @@ impl Settings {
         options: &Options,
         notes: &mut Notes,
     ) -> Result<Vec<DemandFile>> {
-        let mut listings =
-            Vec::from_iter(self.records.iter().filter_map(|it| self.listing(it, folder, modes, notes)));
+        let mut listings = Vec::from_iter(
+            self.records.iter().filter_map(|it| self.listing(it, folder, modes, options, notes)),
+        );
         for (file, record) in &mut listings {
             file.scale = record.amount(&["scale_factor", "loading_scale_factor"])?;
         }
@@ -40,12 +43,15 @@ impl Settings {
                 folder.named(likely).into_iter().filter(|path| !usual.contains(path)),
             ));
             let of_other_modes = folder.named(|name| {
-                self.records.iter().any(|it| it.file_name() == Some(name) && !is_driven(it, modes))
+                self.records.iter().any(|it| {
+                    it.file_name() == Some(name) && self.is_driven(it, modes, options) == Some(false)
+                })
             });
             usual.retain(|path| !of_other_modes.contains(path));
             files = demand_tables::choose(folder, usual, "demand.csv", options, notes)?;
             files.iter_mut().try_for_each(|file| self.complete(file, &listings, options, notes))?;
         } else {
+            self.refuse_unknown_modes(&listings, modes, options)?;
             for (mut file, record) in of_one_tool(listings, modes, options, notes)? {
                 file.period = if options.period.is_some() { None } else { self.known_period(&file, record)? };
                 if let Some(period) = file.period {
@@ -57,12 +63,6 @@ impl Settings {
                         .profile(record, period)
                         .filter(|_| options.profile.is_empty())
                         .unwrap_or_default();
-                }
-                if let Some(mode) = record.mode().filter(|mode| modes.meaning(mode).is_none()) {
-                    let name = file_name(&file.path);
-                    notes.guess(format!(
-                        "the trips of {name}, by the mode `{mode}`, are taken to be driven (--demand)"
-                    ));
                 }
                 files.push(file);
             }
@@ -89,15 +89,39 @@ impl Settings {
         Ok(files)
     }
 
+    /// `--modes` settles it, unless it is only about the modes within the tables.
+    fn is_driven(&self, listing: &Record, modes: &Modes, options: &Options) -> Option<bool> {
+        let Some(mode) = listing.mode() else { return Some(true) };
+        if self.records.iter().any(|it| it.file_name().is_some() && is_chosen(it, modes, options)) {
+            return Some(is_chosen(listing, modes, options));
+        }
+        modes.is_driven(mode)
+    }
+
+    fn refuse_unknown_modes(&self, listings: &[Listing], modes: &Modes, options: &Options) -> Result<()> {
+        let all =
+            Vec::from_iter(BTreeSet::from_iter(listings.iter().filter_map(|(_, it)| it.mode()))).join(",");
+        let mut errors = Errors::default();
+        for (file, record) in listings.iter().filter(|(_, it)| self.is_driven(it, modes, options).is_none()) {
+            let (name, mode) = (file_name(&file.path), record.mode().unwrap_or_default());
+            errors.push(record.place.clone().error(
+                format!("cannot tell whether the trips of {name}, by the mode `{mode}`, are driven"),
+                format!("list all the modes whose trips are vehicles on the road, as in --modes {all}"),
+            ));
+        }
+        errors.finish()
+    }
+
     fn listing<'a>(
         &self,
         record: &'a Record,
         folder: &Folder,
         modes: &Modes,
+        options: &Options,
         notes: &mut Notes,
     ) -> Option<Listing<'a>> {
         let name = record.file_name().filter(|_| record.mode().or(record.period_name()).is_some())?;
-        if !is_driven(record, modes) {
+        if self.is_driven(record, modes, options) == Some(false) {
             notes.unused(format!(
                 "the trips of {name} by the mode `{}`, which is no road traffic",
                 record.mode()?
@@ -116,8 +140,9 @@ impl Settings {
             ));
         }
         let (period, class) = (self.period_of(record), record.mode().map(String::from));
+        let has_mode = is_chosen(record, modes, options);
         Some((
-            DemandFile { path: path?, period, class, may_have_gaps: true, ..DemandFile::default() },
+            DemandFile { path: path?, period, class, has_mode, may_have_gaps: true, ..DemandFile::default() },
             record,
         ))
     }
@@ -188,8 +213,8 @@ impl Settings {
     }
 }
 
-fn is_driven(listing: &Record, modes: &Modes) -> bool {
-    listing.mode().and_then(|mode| modes.is_driven(mode)) != Some(false)
+fn is_chosen(listing: &Record, modes: &Modes, options: &Options) -> bool {
+    listing.mode().is_some_and(|mode| options.modes.iter().any(|name| modes.are_alike(name, mode)))
 }
 
 /// Each tool reads only its own settings, so several that list the same demand mean it once.

@@ -15,7 +15,7 @@ use crate::demand::Period;
 use crate::formats::input::Folder;
 use crate::formats::modes::{Definition, Modes};
 use crate::formats::table::{Column, Table};
-use crate::notes::{Notes, file_name};
+use crate::notes::Notes;
 use crate::problem::Result;
 use crate::roads::standard_crs;
 use crate::units::{LengthUnit, SpeedUnit};
@@ -58,10 +58,7 @@ impl Settings {
     pub fn read(folder: &Folder, notes: &mut Notes) -> Result<Self> {
         let mut records = Vec::new();
         for path in FILES.iter().flat_map(|wanted| folder.named(|name| name == *wanted)) {
-            // These are other programs' files, and the network may do without them.
-            if let Err(error) = records::read(&path, &mut records) {
-                notes.unused(format!("{}, which cannot be read: {}", file_name(&path), error));
-            }
+            records::read(&path, &mut records)?;
             notes.mark_read(&path);
         }
         records.retain(|record| record.is_active() || record.get(&["vot"]).is_some());
@@ -123,6 +120,7 @@ impl Settings {
                 size: record.amount(&["pce"])?,
                 occupancy: record.amount(&["person_occupancy", "occ"])?,
                 value_of_time: record.amount(&["vot"])?.filter(|&money| money > 0.0),
+                is_driven: record.is_driven()?,
             };
             // The entry for a table only refers to its mode, unless it gives figures too.
             if record.file_name().is_none() || definition.size.or(definition.value_of_time).is_some() {

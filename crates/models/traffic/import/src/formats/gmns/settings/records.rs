@@ -10,12 +10,15 @@ use yaml_rust2::{Yaml, YamlLoader};
 
 use crate::demand::Period;
 use crate::formats::input::{Input, plain_name};
+use crate::formats::modes::Definition;
 use crate::formats::table::{parse_span, plain_id};
 use crate::problem::{Located, Place, Result};
 use crate::units::HOUR;
 
 /// In YAML, these hold for all that is nested beside them.
 const INHERITED: [&str; 4] = ["period", "demand_period", "enable", "activate"];
+/// A mode that is no faster is no motor traffic, in either unit of speed.
+const FASTEST_CYCLING: f64 = 20.0;
 
 pub struct Record {
     pub place: Place,
@@ -58,9 +61,13 @@ impl Record {
         self.get(keys).map(|text| self.place.amount(keys[0], &with_point(text))).transpose()
     }
 
+    fn flag(&self, keys: &[&str]) -> Option<bool> {
+        self.get(keys).map(|flag| !["0", "false", "no", "off"].contains(&flag))
+    }
+
     /// Whether it is switched on, in the base case.
     pub fn is_active(&self) -> bool {
-        self.get(&["activate", "enable"]).is_none_or(|flag| !["0", "false", "no", "off"].contains(&flag))
+        self.flag(&["activate", "enable"]) != Some(false)
             && self.get(&["scenario_index_vector"]).is_none_or(|list| list.split(';').any(|n| n == "0"))
     }
 
@@ -70,6 +77,18 @@ impl Record {
 
     pub fn mode(&self) -> Option<&str> {
         self.get(&["mode_type", "agent_type"])
+    }
+
+    /// What it states of the mode that it defines. Path4GMNS gives walkers a `pce` of 1 too, but a speed of their own.
+    pub fn is_driven(&self) -> Result<Option<bool>> {
+        let is_slow =
+            self.amount(&["free_speed"])?.is_some_and(|speed| speed > 0.0 && speed <= FASTEST_CYCLING);
+        Ok(match self.flag(&["use_link_ffs"]) {
+            Some(true) => Some(true),
+            _ if is_slow => Some(false),
+            Some(false) => None,
+            None => Definition::is_driven_by_size(self.amount(&["pce"])?),
+        })
     }
 
     pub fn names_a_link(&self) -> bool {
@@ -93,30 +112,48 @@ impl Record {
     }
 }
 
-type Failure = Box<dyn std::error::Error>;
-
-pub fn read(path: &Path, records: &mut Vec<Record>) -> std::result::Result<(), Failure> {
+pub fn read(path: &Path, records: &mut Vec<Record>) -> Result<()> {
     if plain_name(path).ends_with(".csv") {
         return read_csv(path, records);
     }
-    let mut text = String::new();
-    Input::open(path)?.read_to_string(&mut text)?;
-    YamlLoader::load_from_str(&text)?.iter().for_each(|document| gather(document, &[], path, records));
+    let (mut input, mut text) = (Input::open(path)?, String::new());
+    input.read_to_string(&mut text).map_err(|error| input.unreadable(error))?;
+    let wrong = |line: usize, problem: &str| {
+        let fix = "correct it, or move the file out of the folder";
+        Place::line(path, line as u64).error(format!("this cannot be read as YAML: {problem}"), fix)
+    };
+    for document in YamlLoader::load_from_str(&text).map_err(|it| wrong(it.marker().line(), it.info()))? {
+        if document.as_str().is_some() {
+            let before =
+                text.lines().map(str::trim).take_while(|line| line.is_empty() || line.starts_with('#'));
+            return Err(wrong(before.count() + 1, "it has no `key: value`"));
+        }
+        gather(&document, &[], path, records);
+    }
     Ok(())
 }
 
 /// Such a file holds several tables. The first row is a heading, and so is any that starts a `[section]`.
-fn read_csv(path: &Path, records: &mut Vec<Record>) -> std::result::Result<(), Failure> {
+fn read_csv(path: &Path, records: &mut Vec<Record>) -> Result<()> {
     let mut input = Input::open(path)?;
-    let separator = input.fill_buf()?.iter().copied().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
+    let separator = input.fill_buf().map(|line| line.iter().copied().find(|byte| b",;\t".contains(byte)));
+    let separator = separator.map_err(|error| input.unreadable(error))?.unwrap_or(b',');
     let mut reader =
         csv::ReaderBuilder::new().has_headers(false).flexible(true).delimiter(separator).from_reader(input);
     let (mut heading, mut row) = (csv::StringRecord::new(), csv::StringRecord::new());
-    while reader.read_record(&mut row)? {
+    while reader.read_record(&mut row).map_err(|error| reader.get_ref().unreadable(error))? {
+        // A quote that is left open swallows the rows below it, up to the next quote or the file's end.
+        let (text, place) = (row.as_slice(), reader.get_ref().place());
+        let has_rows = text.lines().skip(1).any(|line| line.starts_with(['[', separator.into()]));
+        let runs_on = row.iter().next_back().is_some_and(|last| last.contains('\n'));
+        if has_rows || (runs_on && !reader.get_ref().text().contains('"')) {
+            let line = place.line.map(|last| last.saturating_sub(text.lines().count() as u64 - 1));
+            return Err(Place { line, ..place }.error("a quote is never closed", "close it, or delete it"));
+        }
         if heading.get(0).is_none_or(|first| first == "sep=") || row[0].starts_with('[') {
             heading = row.clone();
         } else {
-            records.push(Record::new(reader.get_ref().place(), heading.iter().zip(&row)));
+            records.push(Record::new(place, heading.iter().zip(&row)));
         }
     }
     Ok(())
