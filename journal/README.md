@@ -69,6 +69,7 @@ The open ones are listed under the README's [known issues](../README.md#known-is
 | [fuzzing](fuzzing.md) | What does damaged input do to the decoders? |
 | [black-box-check](black-box-check.md) | Do the promises hold for someone who has read only the documents? |
 | [black-box-excuses](black-box-excuses.md) | What did that check let pass, and why did some of its stories time out? |
+| [outside-check-of-adoption](outside-check-of-adoption.md) | Do the promises hold through upgrades, changed hosts and `adopt`, and which tests now ask less? |
 | [replaced-tests](replaced-tests.md) | Are the tests that were replaced as strict as before? |
 | [quick-tests](quick-tests.md) | How can the tests run side by side, without starving the clusters among them? |
 
