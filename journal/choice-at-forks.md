@@ -50,8 +50,14 @@ The first five rows are from a prototype on the sequential engine.
 | **Until then, at most a minute out of sight** | Forks exact, Winnipeg 6, tangles 0.40% |
 
 The prototype chose only before short links. But a long full link hides its queue from the gap just as well. With choice whenever any long way was a quarter full,
-Chicago Sketch stuck at a gap of 3%. With choice only once the driver's own way was nearly full, it stuck at 2.6%. So before a long way, drivers choose only among ways that end at the same node,
-and it converges in 18 iterations, against 17 with no choice at all. For other long links, a study does not end while its hours still change.
+Chicago Sketch stuck at a gap of 3%. With choice only once the driver's own way was nearly full, it stuck at 2.6%. With none before long ways it took 18 iterations, against 17 with no choice at all.
+But then a link of 200 places, whose way round crossed a junction, "converged" at 783 hours for 310, and Winnipeg took 11 iterations. So the line is drawn at 300 places, and a study does not end while its hours still change.
+
+That state was run on 300 fresh forks, of which three were over 2% off. They and the case above showed three more faults:
+
+- One was 49% off. A link's clock left out the wait for a place on the next link, which costs nothing unless the first one shuts meanwhile.
+- Two were 3% off, and never blocked. So a fork with two ways to one node now always has choice.
+- Only drivers for a short way chose. Every chance peak then took some off it for good, and the gap stayed at 8%.
 
 **Closures needed sharper times.** Drivers now use a link until its last second, and marks five minutes apart charged them with much of the closure. 19 of 100 forks had the exact hours and never converged.
 With the closure taken out of the bins' means and added back to the millisecond, 5 were left, whose narrow links' times swing within a bin.
@@ -59,5 +65,5 @@ So the gap also leaves out a trip whose driver had both routes in sight, and all
 
 ## What is left
 
-A fifth of the tangles do not converge, with gaps of up to 10%, and say so. A lower floor for the step did not help them.
+Up to a fifth of the tangles do not converge, with gaps of up to 10%, and say so. A lower floor for the step did not help them. Very long links are among the [known issues](../README.md#known-issues).
 [The evidence](../docs/evidence/verdicts.md) has the figures on fresh cases.

@@ -28,6 +28,7 @@ A desk's searches may look at 8 links for each that its trips drive. 30 gained n
 | Both, on a sample | Kelheim at 1% was at a gap of 1.3% after 40 iterations. With vetoes alone it converges in 5 |
 | A sample's vehicles allow for their own size from the start; or never | Kelheim was no better; a town at 20% stayed between 2% and 4% |
 | A gain of 2.5 | Sioux Falls at half its demand took 20 iterations for 11 |
+| Rounds by bin of departure, or 512 of them | Neither helped Winnipeg, or a town whose drivers jump each other's queues for its only bridge |
 | 8 rounds (this and the rest are the prototype's) | Anaheim 10 for 5 |
 | Rounds in order of departure | Anaheim 7 for 6 |
 | Bins of 60 or 100 s | No change |

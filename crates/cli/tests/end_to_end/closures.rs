@@ -249,6 +249,43 @@ fn they_go_round_a_long_full_link_too() {
     assert_converged_at(&rig.assign("", "study"), 1750.0 * (270.0 + delay_s) / 3600.0);
 }
 
+/// The way round crosses another road, and so is not wholly in sight.
+fn assert_shared_out(main_m: f64, capacity: f64, round_m: f64) {
+    let main = format!("main,2,3,{main_m},{capacity}");
+    let [first, second] = ["r1,2,5", "r2,5,3"].map(|link| format!("{link},{},1800", round_m / 2.0));
+    let rig = fork_with(&[&main, &first, &second, "x,7,5,500,1800", "y,5,8,500,1800"], [1750, 0]);
+    let most_s = 0.06 * (round_m - main_m);
+    let delay_s = most_s * (1.0 - most_s / (3600.0 * (1750.0 / capacity - 1.0)) / 2.0);
+    let (found, right) =
+        (hours(&rig.assign("", "study")), 1750.0 * (180.0 + 0.06 * main_m + delay_s) / 3600.0);
+    assert!((found / right - 1.0).abs() < 0.02, "the hours are off: {found} for {right}");
+}
+
+#[test]
+fn and_by_a_way_that_they_cannot_see_to_its_end() {
+    assert_shared_out(1500.0, 900.0, 8000.0);
+    assert_shared_out(600.0, 600.0, 4500.0);
+}
+
+/// This bug is open, and is among the README's known issues. `main` holds 400, and takes 1,000 s when full. The way round takes 978.
+#[test]
+#[should_panic(expected = "the hours are off")]
+fn so_they_do_round_a_very_long_link_that_is_hardly_slower() {
+    assert_shared_out(3000.0, 900.0, 16_300.0);
+}
+
+/// They would wait on `gate` for a place on `neck`. The bound is what the trips take if all go round.
+#[test]
+fn nobody_is_caught_on_a_link_that_shuts_while_its_queue_stands() {
+    let rig = fork_with(&["gate,2,7,77,1800", "neck,7,3,80,500", "round,2,3,2000,1800"], [1200, 0]);
+    let study = rig.assign(&incident("links=['gate']", "07:18", "07:33", 0.0), "study");
+    assert!(
+        study["converged"] == true && hours(&study) < 1.01 * 1200.0 * 5000.0 / 60_000.0,
+        "{}",
+        hours(&study)
+    );
+}
+
 /// `main` takes 90 s when it is full, with the wait for a place. With a detour of 90.3 s the queue grows for the whole hour, and
 /// with one of 89.7 s it stays short.
 #[test]

@@ -26,10 +26,12 @@ const MOST_TURNS_IN_A_ROW: u8 = 2;
 const WARINESS: u32 = 4;
 /// Each driver adds up to this part to those links' times, so that not all turn off at once.
 const DOUBTED_PART: u64 = 5;
-/// A way is filling once its queue takes this part of its places.
+/// A way is filling once its queue takes this part of its places, and leaves only a few.
 const FILLING_PART: Time = 4;
-/// One with more places is long. The order of its drivers hardly matters, and turning them out of sight keeps a study from converging.
+/// One with more than a few is long, and the order of its drivers hardly matters until it fills.
 const FEW_PLACES: Time = 100;
+/// Turning drivers out of sight before a still longer one keeps a regional study from converging.
+const MOST_PLACES: Time = 300;
 /// Until their way is filling, drivers go no further than this out of sight.
 const CALM_VENTURE_MS: u32 = 60_000;
 
@@ -50,7 +52,7 @@ struct InSight {
     arc: ArcId,
     /// The time to its end from the fork on empty roads, and the delay from which the way is filling up.
     empty_ms: Time,
-    filling_ms: Time,
+    filling_ms: Option<Time>,
     /// The exit with which its way begins, and where that ends.
     way: u16,
     end: LpId,
@@ -58,22 +60,27 @@ struct InSight {
 }
 
 impl Forks {
-    /// `None` if that loading had none blocked.
+    /// Those that were blocked in that loading, and those with two ways to one node, whose choice is exact. `None` if there are none.
     pub fn read<N: BaseNetwork>(
         roads: &Roads<N>,
         yesterday: &EarlierRun,
         perceived_percent: u32,
     ) -> Option<Self> {
-        let forks = Vec::from_iter(Ways::forks_of(yesterday).into_iter().map(|(fork, _)| fork));
-        forks.first()?;
         let graph = Graph::new(roads);
+        let mut forks = Ways::forks_of_twins(&graph);
+        forks.extend(Ways::forks_of(yesterday).into_iter().map(|(fork, _)| fork));
+        forks.sort_unstable();
+        forks.dedup();
+        forks.first()?;
         let (ways, mut in_sight) = (Ways::new(roads, &graph, &forks), HashMap::<_, Vec<_>>::new());
         for way in ways.links.chunk_by(|one, next| (one.fork, one.way) == (next.fork, next.way)) {
             let (mut places, mut empty_ms) = (0, 0);
             for WayLink { fork, link, .. } in way {
                 (places, empty_ms) =
                     (places + Time::from(link.places()), empty_ms + Time::from(link.free_flow_ms));
-                let filling_ms = places * Time::from(link.mean_headway_ms()) / FILLING_PART;
+                let filling = (places <= MOST_PLACES)
+                    .then(|| (places / FILLING_PART).max(places.saturating_sub(FEW_PLACES)));
+                let filling_ms = filling.map(|places| places * Time::from(link.mean_headway_ms()));
                 in_sight.entry(*fork).or_default().push(InSight {
                     arc: graph.arc_id(link.from, link.exit),
                     empty_ms,
@@ -108,11 +115,14 @@ impl Forks {
         let (graph, &Sight { fork, came_by, ready, leaves, .. }) = (&self.router.graph, sight);
         let in_sight = &self.in_sight[&fork][..];
         let own_way = in_sight.iter().find(|link| link.way == sight.exit)?;
-        let is_filling = in_sight.iter().zip(leaves).any(|(link, left)| {
-            left - ready >= link.empty_ms + link.filling_ms && link.way == sight.exit && link.is_short
-        });
-        let has_twin = || in_sight.iter().any(|link| link.way != own_way.way && link.end == own_way.end);
-        if !(is_filling || own_way.is_short || has_twin()) {
+        let filling = in_sight
+            .iter()
+            .zip(leaves)
+            .filter(|(link, left)| link.filling_ms.is_some_and(|ms| *left - ready >= link.empty_ms + ms));
+        let is_filling = filling.clone().any(|(link, _)| link.way == sight.exit);
+        // Those bound for the other ways choose too. Otherwise every chance peak would take drivers off a way for good.
+        let is_twin = |link: &InSight| link.way != own_way.way && link.end == own_way.end;
+        if filling.count() == 0 && !in_sight.iter().any(|link| link.is_short || is_twin(link)) {
             return None;
         }
         let ahead = self.look_ahead(sight, route, long_routes);

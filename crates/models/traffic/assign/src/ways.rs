@@ -27,16 +27,30 @@ impl Ways {
         forks
     }
 
+    /// The intersections with two ways that end at the same one, in order.
+    pub fn forks_of_twins(graph: &Graph) -> Vec<LpId> {
+        let (follows_merge, mut ends) = (merges(graph), Vec::new());
+        let has_twins = |&at: &LpId| {
+            let way = |first| {
+                std::iter::successors(Some((at, first)), |&link| next_of_way(graph, &follows_merge, link))
+            };
+            ends.clear();
+            ends.extend(
+                open_exits(graph, at)
+                    .filter_map(|first| Some(graph.arc(way(first).take(LONGEST_WAY).last()?.1).to)),
+            );
+            ends.sort_unstable();
+            ends.windows(2).any(|pair| pair[0] == pair[1])
+        };
+        (0..graph.intersections()).filter(has_twins).collect()
+    }
+
     /// The forks are in order.
     pub fn new<N: BaseNetwork>(roads: &Roads<N>, graph: &Graph, forks: &[LpId]) -> Self {
         let (follows_merge, mut links) =
             (if forks.is_empty() { Vec::new() } else { merges(graph) }, Vec::new());
-        let next = |&(from, arc): &(LpId, ArcId)| {
-            let at = graph.arc(arc).to;
-            let mut onward = open_exits(graph, at).filter(|&next| graph.arc(next).to != from);
-            let next =
-                onward.next().filter(|&next| onward.next().is_none() && !follows_merge[next as usize])?;
-            (!graph.arc(arc).enters_centroid && forks.binary_search(&at).is_err()).then_some((at, next))
+        let next = |&link: &_| {
+            next_of_way(graph, &follows_merge, link).filter(|(at, _)| forks.binary_search(at).is_err())
         };
         for &fork in forks {
             // Positions have 16 bits.
@@ -88,6 +102,14 @@ impl Ways {
         let of_others = lps.iter().flat_map(ending_at).filter(|way| !lps.contains(way.fork));
         lps.iter().flat_map(|lp| self.of_fork(lp)).chain(of_others).copied().collect()
     }
+}
+
+/// Each is an arc, with the intersection that it leaves.
+fn next_of_way(graph: &Graph, follows_merge: &[bool], (from, arc): (LpId, ArcId)) -> Option<(LpId, ArcId)> {
+    let at = graph.arc(arc).to;
+    let mut onward = open_exits(graph, at).filter(|&next| graph.arc(next).to != from);
+    let next = onward.next().filter(|&next| onward.next().is_none() && !follows_merge[next as usize])?;
+    (!graph.arc(arc).enters_centroid).then_some((at, next))
 }
 
 fn open_exits(graph: &Graph, at: LpId) -> impl Iterator<Item = ArcId> {

@@ -222,7 +222,17 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
             + Time::from(rules.map_or(road.free_flow_ms, |it| it.drive_ms(road.free_flow_ms, entered)));
         let crossing = self.next_crossing(road, at_end, clock.leaves as i64 - at_end as i64);
         let next = post.ways.get(position + 1).filter(|(next, _)| next.way == way.way);
-        next.map_or(crossing, |(_, next)| next_opening(self.incidents(next.incidents), crossing))
+        let Some((next_way, next)) = next else { return crossing };
+        let its_incidents = self.incidents(next.incidents);
+        if incidents.is_empty() {
+            return next_opening(its_incidents, crossing);
+        }
+        // The wait for a place on the next link costs nothing in the end, unless this one shuts meanwhile.
+        let Clock { leaves, .. } = cast(self.lp.cells()[self.post_cell(post, 2 * position + 2)]);
+        let others_ms = Time::from(next_way.link.places() - 1)
+            * Time::from(next.headway_despite(its_incidents, crossing));
+        let has_room = (leaves + Time::from(next.wave_ms)).saturating_sub(others_ms);
+        next_opening(its_incidents, next_opening(incidents, crossing.max(has_room)))
     }
 
     /// [`Sight::leaves`].
