@@ -100,3 +100,18 @@ fn a_draft_may_come_first_by_its_name() {
     assert!(sample(&files, &[]) == (0.1, false) && files.import(&[]).has_note("draft.xml"));
     assert!(files.without("run.xml").try_import(&[]).is_err());
 }
+
+#[test]
+fn a_broken_configuration_that_may_be_the_scenarios_is_refused() {
+    for (name, sound) in [("config.xml", naming_no_plans("1")), ("old.xml", config("plans.xml", "1"))] {
+        let broken = config("plans.xml", "0.1").replace("</config>", "<module></config>");
+        let said = ring().with(name, sound).with("run.xml", broken).refusal(&[]);
+        assert!(said.contains("run.xml:"), "{said}");
+    }
+}
+
+#[test]
+fn so_is_one_that_breaks_before_its_first_tag() {
+    let said = ring().with("config.xml", format!("<!-- mine {}", config("plans.xml", "0.1"))).refusal(&[]);
+    assert!(said.contains("config.xml:"), "{said}");
+}

@@ -41,12 +41,17 @@ pub fn read(
     factors: &mut Factors,
     notes: &mut Notes,
 ) -> Result<Demand> {
-    let (mut configs, none) = (read_configs(folder, notes)?, Config::default());
+    let ((mut configs, broken), none) = (read_configs(folder), Config::default());
     let populations = with_root(folder, &PLANS_ROOTS);
     if takes_tables(folder, options) {
+        broken.refuse_unless_drafts(configs.first(), notes)?;
         return read_with_tables(folder, configs.first().unwrap_or(&none), options, roads, notes);
     }
-    let plans = choose(folder, configs.first().unwrap_or(&none), PLANS, &options.demand, notes)?;
+    let plans = choose(folder, configs.first().unwrap_or(&none), PLANS, &options.demand, notes);
+    let own =
+        configs.iter().find(|it| plans.as_ref().is_ok_and(|plans| it.fit(plans) == sample::Fit::NamesThem));
+    broken.refuse_unless_drafts(own, notes)?;
+    let plans = plans?;
     configs.sort_by_cached_key(|config| Reverse(config.fit(&plans)));
     let config = configs.first().unwrap_or(&none);
     if let [first, second, ..] = &configs[..]
@@ -125,24 +130,47 @@ fn add_rules(
     Ok(())
 }
 
-/// The usual name comes first. A broken file beside a sound one may well be a draft.
-fn read_configs(folder: &Folder, notes: &mut Notes) -> Result<Vec<Config>> {
-    let (mut paths, mut configs) = (with_root(folder, &["config"]), Vec::new());
-    let is_usual = |path: &Path| plain_name(path) == "config.xml";
-    paths.sort_by_key(|path| !is_usual(path));
-    let outcomes = Vec::from_iter(paths.iter().map(|path| Config::read(path)));
-    let has_sound = outcomes.iter().any(Result::is_ok);
-    for (path, outcome) in paths.iter().zip(outcomes) {
-        match outcome {
+/// The configurations that cannot be read, with their faults.
+struct Broken(Vec<(PathBuf, Result<()>)>);
+
+/// The usual name comes first.
+fn read_configs(folder: &Folder) -> (Vec<Config>, Broken) {
+    let (mut paths, mut configs, mut broken) = (with_root(folder, &["config"]), Vec::new(), Vec::new());
+    // One may break before its root shows what it is.
+    let by_name =
+        folder.named(|name| name.contains("config") && name.ends_with(".xml") && !name.starts_with('.'));
+    paths.extend(by_name.into_iter().filter(|path| Xml::root(path).is_none() && Config::read(path).is_err()));
+    paths.sort_by_key(|path| !has_usual_name(path));
+    for path in paths {
+        match Config::read(&path) {
             Ok(config) => configs.push(config),
-            Err(error) if is_usual(path) || !has_sound => return Err(error),
-            Err(error) => {
-                notes.mark_read(path);
-                notes.unused(format!("{}, which cannot be read: {}", file_name(path), error.problem));
-            }
+            Err(error) => broken.push((path, Err(error))),
         }
     }
-    Ok(configs)
+    (configs, Broken(broken))
+}
+
+fn has_usual_name(path: &Path) -> bool {
+    plain_name(path) == "config.xml"
+}
+
+impl Broken {
+    /// One is a draft only if `own`, which is known to be the scenario's, has the usual name, or if it sets nothing.
+    fn refuse_unless_drafts(self, own: Option<&Config>, notes: &mut Notes) -> Result<()> {
+        for (path, outcome) in self.0 {
+            let sets_nothing = || std::fs::read_to_string(&path).is_ok_and(|text| !text.contains("param"));
+            match (outcome, own) {
+                (Err(error), Some(own))
+                    if !has_usual_name(&path) && (has_usual_name(&own.path) || sets_nothing()) =>
+                {
+                    notes.mark_read(&path);
+                    notes.unused(format!("{}, which cannot be read: {}", file_name(&path), error.problem));
+                }
+                (outcome, _) => outcome?,
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Whether the demand is origin-destination tables, given or made up, in place of plans.
