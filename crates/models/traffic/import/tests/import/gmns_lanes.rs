@@ -1,7 +1,7 @@
-//! `lane.csv`, on the town's bridge.
+//! Lanes and segments, on the town's bridge.
 
 use crate::gmns::town;
-use crate::rig::Files;
+use crate::rig::{Files, Trip};
 
 /// `lanes` is what `link.csv` says, and each of `rows` is a lane's number and uses.
 fn bridge(lanes: &str, rows: &str) -> Files {
@@ -83,4 +83,108 @@ fn lanes_that_leave_a_doubt_are_refused() {
         let said = files.refusal(&[]);
         assert!(said.contains(says), "{said}");
     }
+}
+
+const PEAK: &str = "11111111_0730_0900";
+
+fn crowded(files: Files) -> Vec<Trip> {
+    files.edit("demand.csv", "A,D,1", "B,D,3000").import(&["--accept", "demand"]).run("")
+}
+
+fn link_at_peak(files: Files, column: &str, value: &str) -> Files {
+    files.with("link_tod.csv", format!("link_id,time_day,{column}\nbridge,{PEAK},{value}\n"))
+}
+
+/// The first lane is for all, and the second changes its uses.
+fn kerb(lanes: &str, usual: &str, at_peak: &str) -> Files {
+    bridge(lanes, "")
+        .with(
+            "lane.csv",
+            format!("lane_id,link_id,lane_num,allowed_uses\na,bridge,1,all\nb,bridge,2,{usual}\n"),
+        )
+        .with("lane_tod.csv", format!("lane_id,time_day,lane_num,allowed_uses\nb,{PEAK},2,{at_peak}\n"))
+}
+
+fn segment(column: &str, value: &str) -> Files {
+    let rows = format!("segment_id,link_id,ref_node_id,start_lr,end_lr,{column}\ns,bridge,B,0,500,{value}\n");
+    bridge("2", "").with("segment.csv", rows)
+}
+
+#[test]
+fn a_lane_opens_or_closes_at_the_peak() {
+    for (lanes, usual, at_peak, for_motors, left) in
+        [("2", "all", "bus", "2", "1"), ("1", "parking", "all", "2", "2"), ("2", "all", "parking", "1", "1")]
+    {
+        let expected = crowded(link_at_peak(bridge(lanes, ""), "lanes", left));
+        assert!(expected != crowded(bridge(lanes, "")));
+        assert!(crowded(kerb(lanes, usual, at_peak)) == expected, "{usual} to {at_peak}");
+        let said_twice = link_at_peak(kerb(lanes, usual, at_peak), "lanes", for_motors);
+        assert!(crowded(said_twice) == expected, "{usual} to {at_peak}, in both tables");
+    }
+    assert!(crowded(kerb("2", "bus", "all")) == crowded(kerb("1", "parking", "all")));
+}
+
+#[test]
+fn a_link_is_open_only_while_one_of_its_lanes_is() {
+    for (usual, at_peak, expected) in
+        [("all", "bus", ["west bridge", "ring1 ring2"]), ("bus", "all", ["ring1 ring2", "west bridge"])]
+    {
+        let files = kerb("2", usual, at_peak).edit("lane.csv", "1,all", "1,bus");
+        let trips = files.with("demand.csv", "o,d,depart\nA,D,6:00\nA,D,8:00\n").import(&[]).run("");
+        assert_eq!(Vec::from_iter(trips.into_iter().map(|trip| trip.route)), expected);
+    }
+}
+
+#[test]
+fn a_narrow_segment_is_its_links_bottleneck() {
+    let last = |files| crowded(files).iter().map(|trip| trip.arrive).max().unwrap();
+    let halved = last(bridge("2", "").edit("link.csv", "900", "450"));
+    for (column, value) in [("lanes", "1"), ("r_lanes_added", "-1"), ("capacity", "450")] {
+        assert!(last(segment(column, value)).abs_diff(halved) < 10_000, "{column}");
+    }
+    assert!(crowded(segment("lanes", "3")) == crowded(bridge("2", "")));
+    let works =
+        segment("lanes", "2").with("segment_tod.csv", format!("segment_id,time_day,lanes\ns,{PEAK},1\n"));
+    assert!(crowded(works) == crowded(link_at_peak(bridge("2", ""), "capacity", "450")));
+}
+
+#[test]
+fn changes_of_lanes_that_leave_a_doubt_are_refused() {
+    for (files, says) in [
+        (
+            kerb("2", "all", "bus").edit("lane_tod.csv", "\nb,", "\nc,"),
+            "lane_tod.csv:2: there is no lane `c`",
+        ),
+        (kerb("2", "all", "bus").edit("link.csv", "B,D,true", "B,D,false"), "runs both ways"),
+        (segment("lanes", "1").edit("link.csv", "B,D,true", "B,D,false"), "runs both ways"),
+        (segment("lanes", "1").edit("segment.csv", "bridge", "tunnel"), "segment.csv:2: there is no link"),
+    ] {
+        let said = files.refusal(&[]);
+        assert!(said.contains(says), "{said}");
+    }
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "the segment is ignored")]
+fn a_slow_segment_slows_its_link() {
+    let trips = segment("free_speed", "24").import(&[]).run("");
+    assert_eq!(trips[0].arrive - trips[0].depart, 225_000, "the segment is ignored");
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "the lane is ignored")]
+fn a_bus_lane_along_a_segment_narrows_its_link() {
+    let files = segment("lanes", "2").with("segment_lane.csv", "segment_id,lane_num,allowed_uses\ns,2,bus\n");
+    assert!(crowded(files) == crowded(segment("lanes", "1")), "the lane is ignored");
+}
+
+/// This bug is open, and is among the README's known issues. One lane takes two hours over 1,800 cars.
+#[test]
+#[should_panic(expected = "lone drivers took both lanes")]
+fn a_lane_for_car_pools_is_theirs_alone() {
+    let demand = format!("o,d,depart,class\n{}B,D,7:00,hov2\n", "B,D,7:00,sov\n".repeat(1800));
+    let trips = bridge("2", "1,hov2 2,all").with("demand.csv", demand).import(&[]).run("");
+    assert!(trips.iter().any(|trip| trip.arrive - trip.depart > 7_000_000), "lone drivers took both lanes");
 }

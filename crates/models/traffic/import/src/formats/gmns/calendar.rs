@@ -136,3 +136,23 @@ pub fn timeline<'a, Change, Value: Copy + PartialEq>(
     }
     Ok(line)
 }
+
+/// Makes one timeline of two.
+pub fn overlay<A: Copy, B: Copy, Value: PartialEq>(
+    first: &[(Hours, A)],
+    second: &[(Hours, B)],
+    join: impl Fn(A, B) -> Value,
+) -> Vec<(Hours, Value)> {
+    let mut line = Vec::<(Hours, Value)>::new();
+    for &(one, a) in first {
+        for &(other, b) in second.iter().filter(|(other, _)| other.from < one.to && one.from < other.to) {
+            let (hours, value) =
+                (Hours { from: one.from.max(other.from), to: one.to.min(other.to) }, join(a, b));
+            match line.last_mut() {
+                Some((last, same)) if *same == value => last.to = hours.to,
+                _ => line.push((hours, value)),
+            }
+        }
+    }
+    line
+}

@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use tidewarp_traffic::rules::Classes;
 
+use super::calendar::{Calendar, Timed};
+use super::lane_changes::{self, Lane, LaneChange, Layout, layouts};
 use super::links::LinkRow;
 use super::uses::{Purpose, Uses};
 use crate::formats::table::Table;
@@ -18,16 +20,51 @@ pub struct LostLanes {
     pub reserved: f64,
 }
 
+/// A link's lanes while `lane_tod.csv` changes them.
+#[derive(Clone, Copy)]
+pub struct OpenLanes {
+    /// All that its traffic may use, and those of them that have rows.
+    left: f64,
+    listed: f64,
+    reserved: f64,
+    /// The classes that the link itself admits, and those that it loses by its lanes.
+    of_link: Classes,
+    barred: Classes,
+}
+
+impl OpenLanes {
+    /// `stated` is the count of `link_tod.csv`, which may tell of the same change.
+    pub fn count(self, stated: Option<f64>) -> f64 {
+        match stated {
+            Some(all) => (all - self.reserved).max(all.min(self.listed.max(1.0))),
+            // With no lane it admits nobody, and those who are on it drive out.
+            None => self.left.max(1.0),
+        }
+    }
+
+    /// `stated` is what `link_tod.csv` admits.
+    pub fn admitted(self, stated: Option<Classes>) -> Classes {
+        stated.unwrap_or(self.of_link).without(self.barred)
+    }
+}
+
 /// A link's lanes by their numbers, with their allowed uses.
 #[derive(Default)]
 struct Lanes(BTreeMap<i8, (Purpose, String)>);
 
-pub fn read(mut table: Table, links: &mut [LinkRow], uses: &mut Uses, notes: &mut Notes) -> Result<()> {
+pub fn read(
+    mut table: Table,
+    changes: Option<Table>,
+    links: &mut [LinkRow],
+    uses: &mut Uses,
+    calendar: &Calendar,
+    notes: &mut Notes,
+) -> Result<()> {
     let [id, number] = table.required_columns([&["link_id"], &["lane_num", "lane_number", "lane_no"]])?;
-    let [list, ..] =
+    let [list, lane_id, ..] =
         ["allowed_uses", "lane_id", "width", "r_barrier", "l_barrier"].map(|name| table.column(&[name]));
     let mut by_link: HashMap<_, _> = links.iter().map(|link| (link.id.clone(), Lanes::default())).collect();
-    let mut purposes = BTreeMap::new();
+    let (mut purposes, mut by_id) = (BTreeMap::new(), HashMap::<_, Vec<_>>::new());
     table.each_row(|row| {
         let (id, list) = (row.required_id(id)?, row.text(list).unwrap_or_default());
         let unknown =
@@ -40,6 +77,9 @@ pub fn read(mut table: Table, links: &mut [LinkRow], uses: &mut Uses, notes: &mu
         }
         if lanes.0.entry(number).or_insert((purposes[list], list.into())).1 != list {
             return Err(row.error("another row gives this lane other uses", "give each lane one row"));
+        }
+        if let Some(lane) = row.id(lane_id).filter(|_| changes.is_some()) {
+            by_id.entry(lane.to_owned()).or_default().push((id.to_owned(), number));
         }
         Ok(())
     })?;
@@ -55,9 +95,15 @@ pub fn read(mut table: Table, links: &mut [LinkRow], uses: &mut Uses, notes: &mu
     uses.settle_auto(&lists, notes);
     let admitted = purposes.keys().map(|list| Ok((list.as_str(), uses.admitted(list, &table)?)));
     let admitted = admitted.collect::<Result<_>>()?;
+    let changes = changes.map(|table| lane_changes::read(table, &by_id, uses, calendar, notes));
+    let changes = changes.transpose()?.unwrap_or_default();
     let mut errors = Errors::default();
     for link in links.iter_mut().filter(|link| link.for_cars) {
-        errors.keep(by_link[&link.id].apply(link, &admitted, notes));
+        let lanes = &by_link[&link.id];
+        errors.keep(match changes.get(&link.id) {
+            Some(changes) => lanes.apply_with_changes(link, changes, &admitted, notes),
+            None => lanes.apply(link, &admitted, notes),
+        });
     }
     errors.finish()
 }
@@ -92,6 +138,44 @@ impl Lanes {
             Some(stated) => listed > 0.0 && (for_motors >= stated || listed >= stated.max(self.span(link))),
             None => listed == self.span(link) && self.count(link, Purpose::Traffic) > 0.0,
         }
+    }
+
+    fn apply_with_changes(
+        &self,
+        link: &mut LinkRow,
+        changes: &[Timed<LaneChange>],
+        admitted: &HashMap<&str, Classes>,
+        notes: &mut Notes,
+    ) -> Result<()> {
+        let (are_all, of_link) = (self.are_all_of(link), link.admitted);
+        let first = self.counted(link).next().map_or(0, |(number, _)| number.min(0));
+        self.apply(link, admitted, notes)?;
+        let lanes =
+            Vec::from_iter(self.0.iter().map(|(&number, (purpose, list))| Lane {
+                number,
+                uses: (*purpose, admitted[list.as_str()]),
+            }));
+        let (usual, line) = (layouts(&lanes, first, &[])?[0].1, layouts(&lanes, first, changes)?);
+        if line.iter().all(|(_, layout)| *layout == usual) {
+            return Ok(());
+        }
+        if link.may_run_both_ways() {
+            let problem = "this link runs both ways, and lane_tod.csv cannot say which of them changes";
+            return Err(link.error(problem, "give each direction a link of its own"));
+        }
+        let empty = || link.error("lanes is empty, and lane_tod.csv changes them", "fill it in");
+        let usually_left = link.lanes.ok_or_else(empty)? - link.lost_lanes.all;
+        let open = |it: Layout| if are_all && it.for_traffic == 0.0 { it.with_buses } else { it.for_traffic };
+        let changed = |layout: Layout| {
+            let listed = open(layout);
+            let left = (usually_left + listed - open(usual)).max(listed.min(1.0));
+            let admitted = if are_all { layout.admitted } else { Classes::ALL };
+            let barred = if left > 0.0 { Classes::ALL.without(admitted) } else { Classes::ALL };
+            OpenLanes { left, listed, reserved: layout.for_motors - listed, of_link, barred }
+        };
+        link.open_lanes =
+            Some(line.into_iter().map(|(hours, it)| (hours, (it != usual).then(|| changed(it)))).collect());
+        Ok(())
     }
 
     fn apply(&self, link: &mut LinkRow, admitted: &HashMap<&str, Classes>, notes: &mut Notes) -> Result<()> {

@@ -1,10 +1,11 @@
-//! A link's allowed uses and tolls, and how `link_tod.csv` changes those and its figures through the day.
+//! A link's allowed uses and tolls, and how other tables change those and its figures through the day.
 
 use std::collections::HashMap;
 
 use tidewarp_traffic::rules::{Ban, Class, Classes, Hours, Rules, Toll, Variation};
 
-use super::calendar::{Calendar, Timed, timeline};
+use super::calendar::{Calendar, Timed, overlay, timeline};
+use super::lanes::OpenLanes;
 use super::links::LinkRow;
 use super::units::Units;
 use super::uses::Uses;
@@ -76,14 +77,26 @@ impl Tolls {
 pub struct Change {
     capacity: Option<f64>,
     lanes: Option<f64>,
+    /// With those that are not for its traffic.
+    all_lanes: Option<f64>,
     speed: Option<f64>,
     admitted: Option<Classes>,
     tolls: Tolls,
 }
 
 impl LinkRow {
+    fn lanes_by_hour(&self) -> &[(Hours, Option<OpenLanes>)] {
+        self.open_lanes.as_deref().unwrap_or(&[(Hours::ALWAYS, None)])
+    }
+
+    fn opens_a_lane(&self) -> bool {
+        self.lanes_by_hour().iter().any(|(_, open)| open.is_some_and(|it| it.admitted(None) != Classes::NONE))
+    }
+
     pub fn is_ever_driven(&self) -> bool {
-        self.for_cars || self.changes.iter().any(|it| it.value.admitted.is_some_and(|it| it != Classes::NONE))
+        self.for_cars
+            || self.opens_a_lane()
+            || self.changes.iter().any(|it| it.value.admitted.is_some_and(|it| it != Classes::NONE))
     }
 
     /// Takes off the lanes that are not for its traffic, with their share of a whole link's capacity.
@@ -107,7 +120,7 @@ impl LinkRow {
     /// A link that opens only at times, such as a reversible lane, needs figures that its changes can be factors on.
     pub fn widen_if_it_opens(&self, link: &mut Link, units: &Units) {
         let opens = self.changes.iter().any(|it| it.value.lanes > Some(0.0) || it.value.capacity > Some(0.0));
-        if opens && (link.lanes == 0.0 || link.capacity == 0.0) {
+        if (opens || self.opens_a_lane()) && (link.lanes == 0.0 || link.capacity == 0.0) {
             link.lanes = link.lanes.max(1.0);
             link.capacity = link.lanes * LANE_CAPACITY / units.capacity_scale;
         }
@@ -160,6 +173,7 @@ impl<'a> LinkRules<'a> {
             let value = Change {
                 capacity: row.amount_in(capacity)?,
                 lanes: row.amount_in(lanes)?,
+                all_lanes: row.amount_in(lanes)?,
                 speed: row.amount_in(speed)?.filter(|&speed| speed > 0.0),
                 admitted: row.text(uses).map(|list| self.uses.admitted(list, row)).transpose()?,
                 tolls: tolls.read(row)?,
@@ -185,8 +199,11 @@ impl<'a> LinkRules<'a> {
     ) -> Result<()> {
         let changes = &row.changes[..];
         let by_type = self.bans_by_type.iter().filter(|(kind, ..)| *kind == row.types[2]);
-        let by_use = timeline(row.admitted, changes, |change| change.admitted)?.into_iter();
-        let barred = by_use.map(|(hours, admitted)| (self.uses.all().without(admitted), hours));
+        let stated = timeline(None, changes, |change| change.admitted.map(Some))?;
+        let by_use = overlay(&stated, row.lanes_by_hour(), |stated, open| {
+            open.map_or(stated.unwrap_or(row.admitted), |open| open.admitted(stated))
+        });
+        let barred = by_use.into_iter().map(|(hours, admitted)| (self.uses.all().without(admitted), hours));
         for (classes, hours) in barred.chain(by_type.map(|&(_, classes, hours)| (classes, hours))) {
             rules.bans.extend((classes != Classes::NONE).then(|| Ban {
                 links: vec![number],
@@ -214,7 +231,10 @@ impl<'a> LinkRules<'a> {
                 }
             }
         }
-        if changes.is_empty() {
+        if changes.is_empty()
+            && row.open_lanes.is_none()
+            && (row.segments.is_empty() || link.capacity == 0.0 || link.lanes == 0.0)
+        {
             return Ok(());
         }
 
@@ -229,13 +249,24 @@ impl<'a> LinkRules<'a> {
         let of = |hours| Variation::of(number, hours);
         let capacities =
             timeline(usual, changes, |it| Some(for_a_lane(it.capacity?, it.lanes.unwrap_or(lanes))))?;
+        let stated = timeline((lanes, None), changes, |change| Some((change.lanes?, change.all_lanes)))?;
+        let widths =
+            overlay(&stated, row.lanes_by_hour(), |(left, all), open| open.map_or(left, |it| it.count(all)));
+        let own = overlay(&widths, &capacities, |width, capacity| (width, capacity));
+        // A segment limits what passes, and leaves the room for queues.
+        let capacities = row.segments.iter().fold(capacities, |least, segment| {
+            let passing = overlay(&own, segment, |(width, capacity), stretch| {
+                let all = stretch.lanes.unwrap_or(lanes + row.lost_lanes.all);
+                let share = stretch.lanes.filter(|&lanes| lanes < width).map_or(1.0, |lanes| lanes / width);
+                stretch.capacity.map_or(capacity, |it| for_a_lane(it, all)) * share
+            });
+            overlay(&least, &passing, f64::min)
+        });
         let capacities =
             capacities.into_iter().map(|(hours, it)| Variation { capacity: it / base, ..of(hours) });
-        let widths = timeline(lanes, changes, |change| change.lanes)?.into_iter().map(|(hours, lanes)| {
-            match lanes / link.lanes {
-                0.0 => Variation::closure(number, hours),
-                lanes => Variation { capacity: lanes, lanes, ..of(hours) },
-            }
+        let widths = widths.into_iter().map(|(hours, lanes)| match lanes / link.lanes {
+            0.0 => Variation::closure(number, hours),
+            lanes => Variation { capacity: lanes, lanes, ..of(hours) },
         });
         let own_speed = row.speed.unwrap_or(link.length_m / link.free_flow_s / units.speed.metres_a_second());
         let speeds =

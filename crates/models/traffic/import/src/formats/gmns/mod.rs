@@ -3,10 +3,12 @@
 mod calendar;
 mod centroids;
 mod geometry;
+mod lane_changes;
 mod lanes;
 mod link_rules;
 mod links;
 mod movements;
+mod segments;
 mod settings;
 mod signals;
 mod units;
@@ -54,8 +56,10 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let files = settings.demand_files(folder, &uses.modes, options, notes)?;
     let mut trips = demand_tables::read(&files, options, &mut roads.rules, notes)?;
     uses.apply(&roads.rules.classes, &mut links, notes)?;
+    let calendar = Calendar::read(folder, options, notes)?;
     if let Some(table) = open_table(folder, "lane", &["link_id"], options, notes)? {
-        lanes::read(table, &mut links, &mut uses, notes)?;
+        let changes = open_table(folder, "lane_tod", &["lane_id"], options, notes)?;
+        lanes::read(table, changes, &mut links, &mut uses, &calendar, notes)?;
     }
     let listed = zones::listed(folder, &files, &mut trips, &links, options, roads, notes)?;
     let (mut zones, column) = zones::find(&mut trips, listed, options, roads, notes);
@@ -69,12 +73,15 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     evidence.mark(options.centroids, roads, notes);
 
     let units = Units::settle(&links, &Place::whole(&path), &settings, options, roads, notes)?;
-    let (calendar, periods) =
-        (Calendar::read(folder, options, notes)?, Periods::new(trips.starts(), options));
+    let periods = Periods::new(trips.starts(), options);
     let rules = LinkRules::new(&uses, settings.bans_by_type(&uses, &periods)?, settings.tolls_are_cents);
     rules.change_by_period(&mut links, &settings.hours_of_periods(&periods))?;
     if let Some(table) = open_table(folder, "link_tod", &["link_id"], options, notes)? {
         rules.read_changes(table, &mut links, &calendar, notes)?;
+    }
+    if let Some(table) = open_table(folder, "segment", &["link_id"], options, notes)? {
+        let changes = open_table(folder, "segment_tod", &["segment_id"], options, notes)?;
+        segments::read(table, changes, &mut links, &calendar, notes)?;
     }
     links.iter_mut().for_each(|link| link.lose_lanes(&units));
     links::add(&links, &units, &rules, roads, notes)?;

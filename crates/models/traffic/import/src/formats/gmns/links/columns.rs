@@ -116,6 +116,8 @@ impl Columns {
             speed: row.amount_in(self.speed)?.filter(|&speed| speed > 0.0),
             capacity: row.amount_in(self.capacity)?,
             lanes: row.amount_in(self.lanes)?,
+            open_lanes: None,
+            segments: Vec::new(),
             lost_lanes: LostLanes::default(),
             miles: extra(self.miles),
             mph: extra(self.mph).filter(|&mph| mph > 0.0),

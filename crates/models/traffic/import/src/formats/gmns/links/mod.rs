@@ -10,8 +10,9 @@ use tidewarp_traffic::rules::{Ban, Classes, Hours};
 
 use super::calendar::Timed;
 use super::geometry::read_geometry;
-use super::lanes::LostLanes;
+use super::lanes::{LostLanes, OpenLanes};
 use super::link_rules::{Change, LinkRules, Tolls};
+use super::segments::Stretch;
 use super::settings::Settings;
 use super::units::Units;
 use crate::formats::modes::Modes;
@@ -47,6 +48,10 @@ pub struct LinkRow {
     pub capacity: Option<f64>,
     pub lanes: Option<f64>,
     pub lost_lanes: LostLanes,
+    /// The timeline of `lane_tod.csv`, if it names the link. It has `None` while the lanes are as usual.
+    pub open_lanes: Option<Vec<(Hours, Option<OpenLanes>)>>,
+    /// A timeline for each.
+    pub segments: Vec<Vec<(Hours, Stretch)>>,
     /// These four come from columns of static assignment, whose units are fixed.
     pub miles: Option<f64>,
     pub mph: Option<f64>,
