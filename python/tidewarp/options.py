@@ -74,7 +74,6 @@ class ImportOptions(TypedDict, total=False):
     capacity_scale: float
     centroids: Literal["zones", "none"]
     zones: Literal["node-id", "zone-id"]
-    decimal_mark: str
     crs: str
     accept: Sequence[Literal["lengths", "speeds", "capacities", "demand", "routes"]]
 
