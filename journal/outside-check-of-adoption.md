@@ -29,6 +29,9 @@ Not checked here: real machines, S3 under faults, the balancer's promises, compa
 | | Operations | 54 cases | Held |
 | `4d906bd6` | 2 storms | 124 runs, 636 commands, 53 faults, 17 of them disks | Held |
 | | Operations | 54 cases | Held |
+| `b1f43f47` | 5 stories | 20 faults, 60 million rows | Held |
+| | 3 shorter storms | 84 runs, 648 commands, 57 faults, 17 of them disks | Held |
+| | Operations | 54 cases | Held |
 
 No row was wrong, and no GVT went back.
 
@@ -63,7 +66,7 @@ Two things remain, and lose nothing. While a cluster is down, another with the s
 | `wait-without-copying` | One kept case. No random seed caught it in 400 s |
 | `start-from-the-latest-epoch`, again with one failure allowed | Seed 12 |
 
-## The tests that changed, from `ca1633c` to `7ab815f0`
+## The tests that changed, from `ca1633c` to `74305570`
 
 The changes that remove or alter lines were read, except that `two_clusters.rs`, which was rewritten, and the unit tests within source files were compared by their tests' names.
 
@@ -73,7 +76,7 @@ The changes that remove or alter lines were read, except that `two_clusters.rs`,
 |---|---|
 | The checker's `judge_stop` | It excuses any stop for a shortage by a coordinator of another build, and no longer asks that the usual build take office. Two planted bugs, four tests and a mark in one case's path went too. The promise about mixed builds was withdrawn with them |
 | `two_machines_relays_cannot_be_reached` | Its victims were 1 and 3, and are 1 and 2. The fault is harsher now, but no scripted test filters both holders of a piece |
-| The tolled road in `road_rules.rs`, which is itself new | Its tolerance went from 10 trips to 12 |
+| The comparison in `testing/browser/test_study.py` | Its default options. It now sets `queues.stuck=1h`, since its queues would otherwise count as gridlock and get no verdict |
 | `files_from_spreadsheets_are_read` | Its id in Latin-1. Such ids are now refused, as the changelog says |
 | The slow coordinator's known bug | It shows at attempt 3,722, and no longer at 0 |
 
@@ -81,3 +84,5 @@ The changes that remove or alter lines were read, except that `two_clusters.rs`,
 notes that tolls and bans are unused, and carrying on by the earlier method of a study. The old reproducer `new-disk-passes-for-one-at-home` fails for that reason: an unlabelled disk now keeps its files.
 
 **The rest are as strict or stricter.** The closures' studies must now converge, within 2% and not 25%.
+
+The tolerance of the tolled road in `road_rules.rs` was widened from 6 trips to 10 and then to 12, when the product gave 527 for 537. The test was right. At `b1f43f47` the product gives 537 under three seeds, and the tolerance is 6 again.

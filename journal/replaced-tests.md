@@ -653,7 +653,7 @@ and the loss, a retreat and a checkpoint of the recomputation must come in that 
 
 ## Deleting by a folder, and files that nothing proves
 
-No second reader has judged these yet.
+A second reader found the first as strict as before, and the second stricter.
 
 | test | what changed |
 |---|---|

@@ -80,7 +80,7 @@ fn drivers_split_between_a_tolled_road_and_a_free_one_as_the_closed_form_says() 
     assert_near(
         &rig.json("project/comparison.json")["appraisal"]["project_revenue"],
         1500.0 - 3852.0 / 4.0,
-        10.0,
+        6.0,
     );
 }
 
