@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_simulator::{Fault, Mark};
+use tidewarp_simulator::{Fault, Mark, Stop};
 
 use crate::wire::{Blow, finish_after, needed_an_operator};
 
@@ -45,6 +45,13 @@ fn most_machines_kill_a_runs_workers_and_the_rest_are_enough() {
 #[test]
 fn two_machines_relays_cannot_be_reached() {
     goes_on(5, &[1, 2].map(|machine| (Fault::FilteredPort, machine, 1000, 120_000)));
+}
+
+#[test]
+fn a_run_whose_holders_are_both_filtered_stops_for_their_pieces_and_finishes_later() {
+    let blows = [1, 3].map(|machine| (Fault::FilteredPort, machine, 1000, 120_000));
+    let story = finish_after(0, 5, &blows, |plan| plan.settings.patience = Duration::from_secs(3));
+    assert!(story.marks.contains_key(&Mark::Stopped(Stop::MissingPieces)), "{story:?}");
 }
 
 #[test]
