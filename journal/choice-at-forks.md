@@ -66,5 +66,5 @@ So the gap also leaves out a trip whose driver had both routes in sight, and all
 ## What is left
 
 Three sets of fresh tangles, of 60, 60 and 120, had median true gaps of 0.40%, 1.07% and 0.53%. That of `ca1633c` was 3.02% on another 60.
-Of the 240, 52 did not converge, with gaps of up to 11% among the worst, and said so. A lower floor for the step did not help them. Very long links are among the [known issues](../README.md#known-issues).
+Of the 240, 52 did not converge, with gaps of up to 11% among the worst, and said so. A lower floor for the step did not help them. Very long links are among the [known issues](../docs/known-issues.md).
 [The evidence](../docs/evidence/verdicts.md) has the figures for fresh forks.

@@ -267,7 +267,7 @@ fn and_by_a_way_that_they_cannot_see_to_its_end() {
     assert_shared_out(600.0, 600.0, 4500.0);
 }
 
-/// This bug is open, and is among the README's known issues. `main` holds 400, and takes 1,000 s when full. The way round takes 978.
+/// This bug is open, and is among the known issues. `main` holds 400, and takes 1,000 s when full. The way round takes 978.
 #[test]
 #[should_panic(expected = "the hours are off")]
 fn so_they_do_round_a_very_long_link_that_is_hardly_slower() {

@@ -265,7 +265,7 @@ fn a_large_lp_that_sends_many_messages_is_not_held_three_times() {
     keeps_to_its_budget(trial(Heavy { more_cells: (12 << 20) / 8, ..model }, &[8; 8]));
 }
 
-/// This bug is open, and is among the README's known issues.
+/// This bug is open, and is among the known issues.
 #[test]
 #[should_panic(expected = "the messages are all held at once")]
 fn a_large_lp_that_fills_dozens_of_workers_keeps_its_own_to_the_budget() {
@@ -322,7 +322,7 @@ fn tiles_from_many_workers_leave_their_committed_rows_behind() {
     assert!(findings.counters.lps_migrated > 0, "{findings:?}");
 }
 
-/// This bug is open, and is among the README's known issues.
+/// This bug is open, and is among the known issues.
 #[test]
 #[should_panic(expected = "the bursts leave no room")]
 fn bursts_of_messages_keep_a_very_small_worker_to_its_budget() {

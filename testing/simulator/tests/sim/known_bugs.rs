@@ -1,4 +1,4 @@
-//! Bugs that are open, and are among the README's known issues. Each test is expected to fail.
+//! Bugs that are open, and are among the known issues. Each test is expected to fail.
 
 use std::time::Duration;
 

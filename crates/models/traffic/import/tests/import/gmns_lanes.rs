@@ -164,7 +164,7 @@ fn changes_of_lanes_that_leave_a_doubt_are_refused() {
     }
 }
 
-/// This bug is open, and is among the README's known issues.
+/// This bug is open, and is among the known issues.
 #[test]
 #[should_panic(expected = "the segment is ignored")]
 fn a_slow_segment_slows_its_link() {
@@ -172,7 +172,7 @@ fn a_slow_segment_slows_its_link() {
     assert_eq!(trips[0].arrive - trips[0].depart, 225_000, "the segment is ignored");
 }
 
-/// This bug is open, and is among the README's known issues.
+/// This bug is open, and is among the known issues.
 #[test]
 #[should_panic(expected = "the lane is ignored")]
 fn a_bus_lane_along_a_segment_narrows_its_link() {
@@ -180,7 +180,7 @@ fn a_bus_lane_along_a_segment_narrows_its_link() {
     assert!(crowded(files) == crowded(segment("lanes", "1")), "the lane is ignored");
 }
 
-/// This bug is open, and is among the README's known issues. One lane takes two hours over 1,800 cars.
+/// This bug is open, and is among the known issues. One lane takes two hours over 1,800 cars.
 #[test]
 #[should_panic(expected = "lone drivers took both lanes")]
 fn a_lane_for_car_pools_is_theirs_alone() {
