@@ -36,4 +36,6 @@ its listed ETag is the one that was read or written. A service that lists none i
 - **A stopped stream cannot give rows that are lost.** Answering 503 for ever would keep the letter of "every saved row", but no reader would hear of the stop.
   The stream says how many rows it leaves out.
 - **`--dead` rests on the operator's word** where neither the command nor the agent can reach the hosts. A further option to confirm it would only break scripts.
+  To fence the old side, a majority would have to stop whenever a minority is silent, which is the outage that `--dead` exists to end. So a split was tried instead (`end_to_end/split.rs`):
+  two hosts of five declared the other three dead, both sides finished the same run and one of their own, and after they met all five agents served every row of all four runs.
 - **Unreadable tombstones** are set aside only while the cluster answers without that agent. If all did so at once, as when a store refuses every read, the deletions would be forgotten.

@@ -33,6 +33,7 @@ mod salvaging;
 mod samples;
 mod secrets;
 mod skims;
+mod split;
 mod stopping;
 mod studies;
 mod study_commands;

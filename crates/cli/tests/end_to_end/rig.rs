@@ -291,6 +291,19 @@ impl Process {
         kill_process(Pid::from_raw(self.0 as i32).unwrap(), signal).unwrap();
     }
 
+    /// Signals it and all that it has started, of which some may be ending.
+    pub fn signal_family(self, signal: Signal) {
+        kill_process(Pid::from_raw(self.0 as i32).unwrap(), signal).ok();
+        self.children().into_iter().for_each(|child| child.signal_family(signal));
+    }
+
+    fn children(self) -> Vec<Self> {
+        let tasks = fs::read_dir(format!("/proc/{}/task", self.0)).into_iter().flatten().flatten();
+        let children: String =
+            tasks.flat_map(|task| fs::read_to_string(task.path().join("children"))).collect();
+        children.split_whitespace().map(|pid| Self(pid.parse().unwrap())).collect()
+    }
+
     /// A zombie counts as dead, since reaping an orphan is up to the system.
     pub fn is_alive(self) -> bool {
         self.status("State:").is_some_and(|state| state != "Z")
@@ -313,11 +326,7 @@ impl Process {
 
     /// The most that any worker under it now holds, without the program's pages, which they all share.
     pub fn largest_workers_own_bytes(self) -> u64 {
-        let tasks = fs::read_dir(format!("/proc/{}/task", self.0)).into_iter().flatten().flatten();
-        let children: String =
-            tasks.flat_map(|task| fs::read_to_string(task.path().join("children"))).collect();
-        let below =
-            children.split_whitespace().map(|pid| Self(pid.parse().unwrap()).largest_workers_own_bytes());
+        let below = self.children().into_iter().map(Self::largest_workers_own_bytes);
         let own = self.status("Name:").filter(|name| name.contains("worker")).and(self.status("RssAnon:"));
         below.chain(own.map(|kib| kib.parse::<u64>().unwrap() * 1024)).max().unwrap_or(0)
     }
