@@ -94,7 +94,10 @@ def cancel(folder: StrPath, *, reason: str | None = None, **options: Unpack[Acce
 
 
 def verify(folder: StrPath, *, progress: Progress = True) -> str:
-    """Checks results against the sequential engine, and says what was checked. It raises `Different` if they differ."""
+    """Checks results against the sequential engine, and says what was checked.
+
+    It raises `Different` if they differ, and `TidewarpError` if they cannot be checked.
+    """
     return program.call("verify", [folder], {}, progress).strip()
 
 

@@ -57,3 +57,21 @@ fn verify_names_what_is_wrong_with_a_study_or_a_comparison() {
         fs::remove_dir_all(rig.path(folder)).unwrap();
     }
 }
+
+#[test]
+fn verify_fails_on_a_study_that_it_cannot_prove() {
+    let rig = fork(3000, 2500);
+    rig.import("");
+    rig.assign("--gap 0 --iterations 2", "study");
+    rig.edit("study/chain-record.json", |record| {
+        record["runs"][1]["digest"] = "0123456789abcdef".into();
+        record["runs"].as_array_mut().unwrap().iter_mut().for_each(|it| it["maker"] = "another".into());
+    });
+    rig.start("verify study").exits_with(1).says("NOT verified").says("another build");
+    fs::remove_dir_all(rig.path("study/final")).unwrap();
+    rig.edit("study/chain-record.json", |record| {
+        record["runs"].as_array_mut().unwrap().clear();
+        record["has_finished"] = false.into();
+    });
+    rig.start("verify study").exits_with(1).says("NOT verified");
+}

@@ -45,13 +45,13 @@ impl Expected {
 }
 
 impl Chain<'_> {
-    /// Says what was found, unless it was a difference. The folder is only read.
+    /// Succeeds only if every run has come out the same. The folder is only read.
     pub(crate) fn repeat<C: Commands>(folder: &Folder, models: &Models) -> anyhow::Result<String> {
         let (record, scratch) = (Record::load(folder)?, tempfile::tempdir()?);
         let (adopted, own): (Vec<_>, Vec<_>) =
             record.runs.iter().partition(|it| it.name.starts_with(ADOPTED));
         if own.is_empty() {
-            return Ok("No run has finished yet.".into());
+            anyhow::bail!("it is NOT verified: none of its own runs has finished yet");
         }
         let request = Request { engine: Engine::Sequential, ..Self::request_of(folder)? };
         let (access, report) = (Access::default(), AfterRun { no_report: true });
@@ -77,9 +77,9 @@ impl Chain<'_> {
         if is_this_builds {
             return Err(difference);
         }
-        Ok(format!(
-            "The runs before those are NOT verified: another build made them, which may have gone about it otherwise. \
-             Here {difference}. That build's `verify` can check them."
-        ))
+        anyhow::bail!(
+            "its runs are NOT verified: another build made them, which may have gone about it otherwise. \
+             Here {difference}. That build's `verify` can check them"
+        )
     }
 }
