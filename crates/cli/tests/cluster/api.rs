@@ -35,6 +35,7 @@ fn pyarrow_tells_a_stopped_run_from_a_finished_one() {
     let saved = job.manifest(&cluster).digests()[0].rows as usize;
     assert!(words == job.oracle_rows[..3 * saved]);
     assert_eq!((&seen["stopped"], &seen["end"]), (&json!("lunch"), &json!("cut")));
+    assert_eq!(seen["missing_rows"], 0);
     let again = cluster.api.request(Method::GET, 2, &format!("{}/tables/events?from={saved}", job.path));
     assert_eq!(again.send().unwrap().status(), StatusCode::GONE);
 
@@ -74,7 +75,15 @@ fn a_stream_that_stops_at_a_lost_part_says_how_many_saved_rows_it_leaves_out() {
     let saved = job.wait_for_end(&cluster).digests()[0].rows;
     let (words, seen) = read_with_pyarrow(&cluster, &job, 0);
     assert!(seen["stopped"].as_str().unwrap().contains(&lost) && job.oracle_rows.starts_with(&words));
-    assert_eq!(seen["missing_rows"], saved - words.len() as u64 / 3);
+    let (sent, reason) = (words.len() as u64 / 3, seen["stopped"].as_str().unwrap());
+    assert_eq!(seen["missing_rows"], saved - sent);
+    assert!(reason.starts_with(&format!("{} saved rows are out of reach", saved - sent)), "{reason}");
+    for (from, missing) in [(sent, saved - sent), (saved, 0)] {
+        let again = cluster.api.request(Method::GET, 2, &format!("{}/tables/events?from={from}", job.path));
+        let again = again.send().unwrap();
+        assert_eq!(again.status(), StatusCode::GONE);
+        assert_eq!(serde_json::from_str::<Value>(&again.text().unwrap()).unwrap()["missing_rows"], missing);
+    }
 }
 
 #[test]

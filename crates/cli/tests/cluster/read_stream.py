@@ -22,7 +22,6 @@ try:
         seen["words"] += [word for row in zip(*batch.to_pydict().values()) for word in row]
         if metadata and b"stopped" in metadata:
             seen["stopped"] = metadata[b"stopped"].decode()
-        if metadata and b"missing_rows" in metadata:
             seen["missing_rows"] = int(metadata[b"missing_rows"])
 except StopIteration:
     seen["end"] = "clean"

@@ -31,7 +31,7 @@ pub(super) fn batch(batch: &RecordBatch) -> Result<Bytes, ArrowError> {
 }
 
 /// A batch of no rows, with custom metadata, which the library's writer cannot attach.
-pub(super) fn note(schema: &Schema, key: &str, value: &str) -> Result<Bytes, ArrowError> {
+pub(super) fn note(schema: &Schema, metadata: &[(&str, &str)]) -> Result<Bytes, ArrowError> {
     let (mut builder, columns) = (FlatBufferBuilder::new(), schema.fields().len());
     let nodes = Some(builder.create_vector(&vec![FieldNode::new(0, 0); columns]));
     // Every column is of a primitive type, with one buffer for validity and one for values.
@@ -40,15 +40,16 @@ pub(super) fn note(schema: &Schema, key: &str, value: &str) -> Result<Bytes, Arr
         &mut builder,
         &RecordBatchArgs { nodes, buffers, ..Default::default() },
     );
-    let pair =
-        KeyValueArgs { key: Some(builder.create_string(key)), value: Some(builder.create_string(value)) };
-    let pair = KeyValue::create(&mut builder, &pair);
+    let pairs = Vec::from_iter(metadata.iter().map(|(key, value)| {
+        let [key, value] = [key, value].map(|text| Some(builder.create_string(text)));
+        KeyValue::create(&mut builder, &KeyValueArgs { key, value })
+    }));
     let message = MessageArgs {
         version: MetadataVersion::V5,
         header_type: MessageHeader::RecordBatch,
         header: Some(batch.as_union_value()),
         bodyLength: 0,
-        custom_metadata: Some(builder.create_vector(&[pair])),
+        custom_metadata: Some(builder.create_vector(&pairs)),
     };
     let message = Message::create(&mut builder, &message);
     builder.finish(message, None);

@@ -9,11 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow_schema::SchemaRef;
-use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
-use axum::http::header;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use serde::Deserialize;
@@ -61,7 +61,7 @@ pub(super) async fn rows(
     Path((_, table)): Path<(String, String)>,
     Query(start): Query<Start>,
     Extension(handle): Extension<ConnectionHandle>,
-) -> Result<Response, Failure> {
+) -> Result<Response, Halt> {
     let news = api.published.news();
     let published = api.published(run).await?;
     let table = table_number(&published.manifest, &table)?;
@@ -77,6 +77,47 @@ pub(super) async fn rows(
     let headers =
         [(header::CONTENT_TYPE, "application/vnd.apache.arrow.stream"), (header::CONNECTION, "close")];
     Ok((headers, Body::from_stream(messages.fuse())).into_response())
+}
+
+/// Why a stream goes no further.
+pub(super) struct Halt {
+    failure: Failure,
+    /// The saved rows that the reader has not been given. Without a manifest they cannot be counted.
+    missing_rows: Option<u64>,
+}
+
+impl From<Failure> for Halt {
+    fn from(failure: Failure) -> Self {
+        Self { failure, missing_rows: None }
+    }
+}
+
+impl Halt {
+    /// If the run has stopped. A stop's reason alone would say that the reader has every saved row.
+    fn reason(&self) -> Option<String> {
+        let reason = &self.failure.error;
+        (self.failure.status == StatusCode::GONE).then(|| match self.missing_rows {
+            Some(0) => reason.clone(),
+            Some(rows) => format!("{rows} saved rows are out of reach, and were not sent: {reason}"),
+            None => format!("saved rows may be out of reach, and not sent: {reason}"),
+        })
+    }
+
+    fn note(&self, schema: &SchemaRef) -> Option<Bytes> {
+        let missing_rows = self.missing_rows.map_or("unknown".into(), |rows| rows.to_string());
+        match self.reason() {
+            Some(reason) => ipc::note(schema, &[("stopped", &reason), ("missing_rows", &missing_rows)]).ok(),
+            None => ipc::note(schema, &[("unsure", &self.failure.error)]).ok(),
+        }
+    }
+}
+
+impl IntoResponse for Halt {
+    fn into_response(self) -> Response {
+        let Some(reason) = self.reason() else { return self.failure.into_response() };
+        let body = serde_json::json!({ "error": reason, "missing_rows": self.missing_rows });
+        (StatusCode::GONE, Json(body)).into_response()
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -112,33 +153,28 @@ impl Reader {
                 }
                 (None, None) => {}
             }
-            if let Err(failure) = self.wait_for_more().await {
-                let key = if failure.status == axum::http::StatusCode::GONE { "stopped" } else { "unsure" };
-                let missing =
-                    self.published.manifest.digests()[self.table].rows.saturating_sub(self.position);
-                if key == "stopped" && missing > 0 {
-                    self.ready.extend(ipc::note(&self.schema, "missing_rows", &missing.to_string()));
-                }
-                self.ready.extend(ipc::note(&self.schema, key, &failure.error));
+            if let Err(halt) = self.wait_for_more().await {
+                self.ready.extend(halt.note(&self.schema));
                 self.ready.push_back(Bytes::from_static(ipc::HALF_A_MESSAGE));
                 self.ending = Some(Ending::Cut);
             }
         }
     }
 
-    async fn wait_for_more(&mut self) -> Result<(), Failure> {
+    async fn wait_for_more(&mut self) -> Result<(), Halt> {
         let (began, mut last_sure) = (Instant::now(), Instant::now());
         let mut taken = self.take_saved().await;
         loop {
             match taken {
                 Ok(()) if !self.ready.is_empty() => return Ok(()),
                 Ok(()) if self.heartbeat && began.elapsed() >= HEARTBEAT_INTERVAL => {
-                    self.ready.push_back(ipc::note(&self.schema, "waiting", "").map_err(Failure::unsure)?);
+                    self.ready
+                        .push_back(ipc::note(&self.schema, &[("waiting", "")]).map_err(Failure::unsure)?);
                     return Ok(());
                 }
                 Ok(()) => last_sure = Instant::now(),
-                Err(failure) if failure.is_unsure() && last_sure.elapsed() < LONGEST_RETRY => {}
-                Err(failure) => return Err(failure),
+                Err(halt) if halt.failure.is_unsure() && last_sure.elapsed() < LONGEST_RETRY => {}
+                Err(halt) => return Err(halt),
             }
             self.news.changed().await.ok();
             taken = async {
@@ -150,13 +186,14 @@ impl Reader {
     }
 
     /// Makes ready the rest of the part or tail at this position, or the table's end, if either is published.
-    async fn take_saved(&mut self) -> Result<(), Failure> {
+    async fn take_saved(&mut self) -> Result<(), Halt> {
         loop {
             let Err(failure) = self.take_from_manifest().await else { return Ok(()) };
             // A tail is deleted as soon as a later checkpoint has its rows.
             let latest = self.api.published(self.published.entry.run()).await?;
             if std::mem::replace(&mut self.published, latest).entry == self.published.entry {
-                return Err(failure);
+                let saved = self.published.manifest.digests()[self.table].rows;
+                return Err(Halt { failure, missing_rows: Some(saved.saturating_sub(self.position)) });
             }
         }
     }
