@@ -31,10 +31,13 @@ answer's head, and so would still cut an upload. Uploads have a client of their 
 **Scrubbing.** Three idle agents fetched 166 MB in 200 s, of 81 MB stored. S3 guards against decay itself, so an object is skipped while
 its listed ETag is the one that was read or written. A service that lists none is read as before. Against `moto`, three idle agents then fetched no part in 200 s, and listed 183 times. The listings remain, since a deleted file is promised to be found in 10 s.
 
+That left decay with no bound in time, and not every store that speaks S3 guards against it. Now the trust in an ETag lapses after a day, oldest first, and at most 400 kB/s of it, so an idle agent reads
+the lesser of its store and 35 GB a day. A budget that the pass spends in its own order was rejected on paper: in a large store the first files lapse again before the last are reached.
+
 ## What was not restored
 
 - **A stopped stream cannot give rows that are lost.** Answering 503 for ever would keep the letter of "every saved row", but no reader would hear of the stop.
-  The stream says how many rows it leaves out.
+  The stream says how many rows it leaves out, in the batch that tells of the stop, in the reason and in a 410. At first only a batch of its own did, which a reader that had reconnected never saw.
 - **`--dead` rests on the operator's word** where neither the command nor the agent can reach the hosts. A further option to confirm it would only break scripts.
   To fence the old side, a majority would have to stop whenever a minority is silent, which is the outage that `--dead` exists to end. So a split was tried instead (`end_to_end/split.rs`):
   two hosts of five declared the other three dead, both sides finished the same run and one of their own, and after they met all five agents served every row of all four runs.

@@ -321,3 +321,33 @@ fn a_machine_that_was_down_for_a_refusal_removes_the_scenario_when_it_is_back() 
     eventually("the scenario to go", || (!left.exists()).then_some(()));
     assert!(kept.exists());
 }
+
+#[test]
+fn a_disk_that_is_nearly_full_is_told_of_before_any_write_fails() {
+    let unshare = "unshare --map-root-user --mount";
+    if !Command::new("sh").args(["-c", &format!("{unshare} true")]).status().unwrap().success() {
+        return eprintln!("skipped, since there are no user namespaces here");
+    }
+    let mut cluster = Cluster::only_operators_etcd(2);
+    let (data, program) = (cluster.data(0), cluster.path("on-a-small-disk"));
+    let script = format!("mount -t tmpfs -o size=20m none {}; exec \"$0\" \"$@\"", data.display());
+    let line =
+        format!("#!/bin/sh\nexec {unshare} sh -ec '{script}' {} \"$@\"", env!("CARGO_BIN_EXE_tidewarp"));
+    fs::create_dir_all(&data).and_then(|()| fs::write(&program, line)).unwrap();
+    fs::set_permissions(&program, std::os::unix::fs::PermissionsExt::from_mode(0o700)).unwrap();
+    cluster.boot_program(0, &program);
+    cluster.boot(1);
+    let shows = |path, text: &str| {
+        eventually(text, || String::from_utf8(cluster.api.get(0, path)?).ok().filter(|it| it.contains(text)))
+    };
+    shows("/metrics", "tidewarp_disk_bytes 20971520");
+    assert_eq!((&*shows("/health", "ok"), cluster.log(0).contains("nearly full")), ("ok", false));
+
+    let filler = format!("/proc/{}/root{}/filler", cluster.agent_pid(0).as_raw_nonzero(), data.display());
+    fs::write(&filler, vec![1; 19 << 20]).unwrap();
+    shows("/health", "ok, but its disk is nearly full");
+    shows("/metrics", "tidewarp_disk_nearly_full 1");
+    assert_eq!(cluster.log(0).matches("nearly full").count(), 1);
+    fs::remove_file(filler).unwrap();
+    shows("/metrics", "tidewarp_disk_nearly_full 0");
+}

@@ -29,7 +29,7 @@ use crate::http::{Context, Server, provenance};
 use crate::listener;
 use crate::os::bucket::Bucket;
 use crate::os::spool::RealSpool;
-use crate::os::{SharedStorage, build, data_folder};
+use crate::os::{SharedStorage, build, data_folder, room};
 use crate::saved::{AgentInBucket, DataFolder, Home, Volume, unreadable_tombstones};
 use crate::transport::doors::Doors;
 use crate::transport::net;
@@ -148,6 +148,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         identity,
         agent: handle.clone(),
         disk: disk.clone(),
+        room: room::watch(&options.data, options.store.as_deref())?,
         home: home.clone(),
         unreadable_runs,
         coordination,

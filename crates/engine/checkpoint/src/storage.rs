@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 
@@ -45,9 +46,15 @@ pub trait Storage {
         None
     }
 
-    /// Whether a store that guards against decay by itself last listed a file just as it had been read or written.
+    /// Whether a store that guards against decay by itself last listed a file just as it had been read or written, and
+    /// that was not too long ago.
     fn vouches_for(&self, _name: &str) -> bool {
         false
+    }
+
+    /// For how long such a file may have gone unread.
+    fn longest_vouched(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// Finds out whether this many bytes can be written.

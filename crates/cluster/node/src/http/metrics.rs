@@ -46,7 +46,14 @@ pub(super) async fn scrape(State(api): Shared) -> Result<impl IntoResponse, Fail
         agent.traffic.links_broken.clone(),
     );
 
-    describe_copies(&mut registry, agent.inspect(Agent::copy_status).await);
+    let mut copies = agent.inspect(Agent::copy_status).await;
+    copies.scrub_pass_age = copies.scrub_pass_age.max(api.context.disk.longest_vouched());
+    describe_copies(&mut registry, copies);
+    if let Some(room) = *api.context.room.borrow() {
+        gauge(&mut registry, "disk_free_bytes", "The room on this agent's disk", room.free_bytes);
+        gauge(&mut registry, "disk_bytes", "The size of that disk", room.bytes);
+        gauge(&mut registry, "disk_nearly_full", "Whether it needs room", room.is_short().into());
+    }
 
     // Each name may be registered only once, so the figures are those of the run that began its epoch last.
     let overviews = agent.inspect(|agent| agent.overviews()).await;

@@ -48,6 +48,7 @@ pub(crate) struct Context {
     pub identity: Identity,
     pub agent: Handle,
     pub disk: SharedStorage,
+    pub room: crate::os::room::Watch,
     /// The same disk, unless the agent is a local run's.
     pub home: Option<Arc<Home>>,
     /// Runs on that disk that were saved in a format which this build does not serve.

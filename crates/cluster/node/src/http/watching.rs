@@ -14,7 +14,9 @@ use super::peers::BufferedRequest;
 use super::{Api, Failure, Run, Shared};
 
 pub(super) async fn health(State(api): Shared) -> Result<&'static str, Failure> {
-    let look = |agent: &Agent| match (agent.is_led(), agent.obstacle()) {
+    let is_short = api.context.room.borrow().is_some_and(|room| room.is_short());
+    let look = move |agent: &Agent| match (agent.is_led(), agent.obstacle()) {
+        (true, _) if is_short => Ok("ok, but its disk is nearly full"),
         (true, _) => Ok("ok"),
         (false, Some(obstacle)) => Err(Failure::unsure(obstacle)),
         (false, None) => Err(Failure::unsure("this agent knows no coordinator")),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use anyhow::{Context, bail, ensure};
@@ -22,6 +22,8 @@ use tidewarp_checkpoint::{Parcel, Storage, is_stores_name};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
+
+use super::trust::Trust;
 
 /// After this a request fails like one to a broken disk, and the cluster carries on without this machine's copy.
 const LONGEST_RETRY: Duration = Duration::from_secs(5);
@@ -47,8 +49,7 @@ pub struct Bucket {
     upload_room: Arc<Semaphore>,
     /// Whether each object was intact.
     checked: Arc<Mutex<BTreeMap<Path, bool>>>,
-    /// Each object's ETag when it was last read or written, and whether the last listing showed the same.
-    tags: Arc<Mutex<BTreeMap<Path, (String, bool)>>>,
+    trust: Arc<Mutex<Trust>>,
 }
 
 impl Bucket {
@@ -76,7 +77,7 @@ impl Bucket {
             runtime: runtime.into(),
             upload_room: Semaphore::new(UPLOAD_BYTES).into(),
             checked: Arc::default(),
-            tags: Arc::default(),
+            trust: Arc::default(),
         })
     }
 
@@ -165,11 +166,13 @@ impl Bucket {
 
     /// A file system does not guard against decay.
     fn note_tag(&self, path: Path, tag: Option<String>) {
-        self.tags().extend(tag.filter(|_| !self.is_on_this_machine).map(|tag| (path, (tag, false))));
+        if let Some(tag) = tag.filter(|_| !self.is_on_this_machine) {
+            self.trust().note_transfer(path, tag, Instant::now());
+        }
     }
 
-    fn tags(&self) -> MutexGuard<'_, BTreeMap<Path, (String, bool)>> {
-        self.tags.lock().expect("nothing panics while holding the lock")
+    fn trust(&self) -> MutexGuard<'_, Trust> {
+        self.trust.lock().expect("nothing panics while holding the lock")
     }
 
     fn checked(&self) -> MutexGuard<'_, BTreeMap<Path, bool>> {
@@ -268,18 +271,13 @@ impl Storage for Bucket {
 
     fn list(&self) -> io::Result<Vec<String>> {
         let objects = self.wait(self.store.list_with_delimiter(Some(&self.folder)))?.objects;
-        for object in &objects {
-            if let Some((tag, is_unchanged)) = self.tags().get_mut(&object.location) {
-                *is_unchanged =
-                    object.e_tag.as_ref().is_some_and(|it| it.trim_matches('"') == tag.trim_matches('"'));
-            }
-        }
+        self.trust().note_listing(&objects, Instant::now());
         Ok(objects.iter().filter_map(|object| object.location.filename()).map(Into::into).collect())
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {
         self.checked().remove(&self.path(name));
-        self.tags().remove(&self.path(name));
+        self.trust().forget(&self.path(name));
         self.wait(self.store.delete(&self.path(name)))
     }
 
@@ -300,7 +298,11 @@ impl Storage for Bucket {
     }
 
     fn vouches_for(&self, name: &str) -> bool {
-        self.tags().get(&self.path(name)).is_some_and(|&(_, is_unchanged)| is_unchanged)
+        self.trust().covers(&self.path(name))
+    }
+
+    fn longest_vouched(&self) -> Duration {
+        self.trust().longest(Instant::now())
     }
 
     fn last_check(&self, name: &str) -> Option<bool> {
@@ -384,14 +386,16 @@ mod tests {
     }
 
     #[test]
-    fn a_scrub_downloads_an_object_again_only_if_the_store_shows_a_change() {
+    fn a_scrub_downloads_an_object_again_only_after_a_day_or_if_the_store_shows_a_change() {
         static DOWNLOADS: AtomicU32 = AtomicU32::new(0);
         static IS_REPLACED: AtomicBool = AtomicBool::new(false);
+        static HAS_DECAYED: AtomicBool = AtomicBool::new(false);
         fn piece() -> FileId {
             FileId::Piece(PieceId::of(HistoryId { run: RunId(1), scenario: 1 }, PieceKind::Part, b"good"))
         }
         let bucket = bucket_served_by(|head, stream| {
             let (tag, contents) = if IS_REPLACED.load(SeqCst) { ("f", "evil") } else { ("e", "good") };
+            let contents = if HAS_DECAYED.load(SeqCst) { "goof" } else { contents };
             let body = if head.contains("list-type") {
                 format!(
                     "<ListBucketResult><Contents><Key>folder/{}</Key><Size>4</Size><ETag>\"{tag}\"</ETag>\
@@ -408,6 +412,15 @@ mod tests {
         let pass = || PieceStore(&bucket).scrub(&[piece()], &mut vec![piece()], 1).bad;
         assert_eq!([pass(), pass(), pass()].concat(), []);
         assert_eq!(DOWNLOADS.load(SeqCst), 1);
+
+        HAS_DECAYED.store(true, SeqCst);
+        assert_eq!(pass(), []);
+        let listing = bucket.wait(bucket.store.list_with_delimiter(Some(&bucket.folder))).unwrap().objects;
+        bucket.trust().note_listing(&listing, Instant::now() + Duration::from_hours(24));
+        assert!(pass().contains(&piece()));
+        HAS_DECAYED.store(false, SeqCst);
+        assert_eq!(pass(), []);
+
         IS_REPLACED.store(true, SeqCst);
         assert!(pass().contains(&piece()));
     }

@@ -7,7 +7,9 @@ pub(crate) mod courtesy;
 pub(crate) mod data_folder;
 pub(crate) mod disk;
 pub(crate) mod host_sample;
+pub(crate) mod room;
 pub(crate) mod spool;
+mod trust;
 
 use std::sync::Arc;
 

@@ -241,6 +241,10 @@ impl Storage for Home {
         self.place().storage.vouches_for(name)
     }
 
+    fn longest_vouched(&self) -> std::time::Duration {
+        self.place().storage.longest_vouched()
+    }
+
     fn last_check(&self, name: &str) -> Option<bool> {
         self.place().storage.last_check(name)
     }
