@@ -13,6 +13,7 @@ The open ones are listed under the [known issues](../docs/known-issues.md). [lea
 |---|---|
 | [prior-work](prior-work.md) | What does the published work say, and what did we take from it? |
 | [baseline](baseline.md) | What are later versions measured against? |
+| [earlier-timings](earlier-timings.md) | How fast was each build up to `ca1633c`, and which targets did it miss? |
 | [sequential-engine](sequential-engine.md) | How plain can the oracle be, and still manage the main job? |
 | [rollback-grain](rollback-grain.md) | How much does one straggler undo? |
 | [state-saving](state-saving.md) | How is an event undone without reverse code? |
@@ -69,6 +70,8 @@ The open ones are listed under the [known issues](../docs/known-issues.md). [lea
 | [fuzzing](fuzzing.md) | What does damaged input do to the decoders? |
 | [black-box-check](black-box-check.md) | Do the promises hold for someone who has read only the documents? |
 | [black-box-excuses](black-box-excuses.md) | What did that check let pass, and why did some of its stories time out? |
+| [fault-campaigns](fault-campaigns.md) | What did each campaign of faults up to `ca1633c` try, and find? |
+| [promises-checked](promises-checked.md) | What exactly did `bd93a2d` promise, and which promises did each outside check see broken? |
 | [outside-check-of-adoption](outside-check-of-adoption.md) | Do the promises hold through upgrades, changed hosts and `adopt`, and which tests now ask less? |
 | [replaced-tests](replaced-tests.md) | Are the tests that were replaced as strict as before? |
 | [quick-tests](quick-tests.md) | How can the tests run side by side, without starving the clusters among them? |

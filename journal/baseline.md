@@ -20,6 +20,6 @@ collapsed to one tick ([pacing.md](pacing.md)).
 The run was not made first, as it should have been. The first attempt, on a cluster where several machines were starved by
 other tenants, was cut off at 150 s with 62% of the trips saved, and tuning went on meanwhile. The figure above is from later
 the same day, on the same machines and in the same quarter of an hour as those in
-[docs/evidence/performance.md](../docs/evidence/performance.md). The bare loop took 6.7 s there.
+[earlier-timings](earlier-timings.md). The bare loop took 6.7 s there.
 
 Workers spent 160 of the 166 seconds waiting for GVT.

@@ -2,7 +2,7 @@
 
 The simulator shares its author's idea of the system, and leaves out the sockets, etcd, the HTTP server and the client. So a
 second check was written from the documents, before its author had read any of the code. The code was read afterwards, to plant
-bugs and to fix what the check found. Counts are in [the record of the fault tests](../docs/evidence/fault-tests.md).
+bugs and to fix what the check found. Counts are in [the record of the fault tests](fault-campaigns.md).
 
 ## Choices
 
@@ -51,7 +51,7 @@ different machines from their own disks, which check its hash, and a part that l
 the same is the business of *parts never change*.
 
 **The repeat found two more places where the check is wrong**, and one flaw in `GET /runs`. They are in
-[the record](../docs/evidence/fault-tests.md#the-later-passes). The first looked like the worst breach there could be, a saved part
+[the record](fault-campaigns.md#the-later-passes). The first looked like the worst breach there could be, a saved part
 with other rows, until two runs' folders turned out to hold the same id.
 
 ## When etcd loses its contents

@@ -1,6 +1,6 @@
 # What the black-box check let pass
 
-A reader who had written neither the system nor the check went through [the promises](../docs/evidence/fault-tests.md#which-check-tests-which-promise),
+A reader who had written neither the system nor the check went through [the promises](fault-campaigns.md#which-check-tests-which-promise),
 and then through every line of the judge, asking of each what a wrong cluster could get away with.
 
 ## The excuses
@@ -64,7 +64,7 @@ The story now has both, after a power cut each.
 | `vanished` | `b9e9477` | The part had one copy after 180 s |
 | `restarts` | `b9e9477` | 31 of the forty runs had one copy after 180 s |
 | `relays` | `d2a2f1a` | "The channel broke" in 10 runs of 50, against none of 50 since `88d6fae` |
-| `deletion`, `queue` | Planted bugs | [The record](../docs/evidence/fault-tests.md#the-first-check) lists them |
+| `deletion`, `queue` | Planted bugs | [The record](fault-campaigns.md#the-first-check) lists them |
 
 `relays` passed the old code at first, in 50 runs of 50. We had guessed that the paused agent's own relay was the one without the ports. But
 that relay is paused too. The relays at risk are those *below* the paused agent in the tree, so it must be one of the first hosts, and there must be more than

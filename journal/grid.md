@@ -70,7 +70,7 @@ removed the other start.
 
 ## What it gains, and why not more
 
-[The evidence](../docs/evidence/balancing.md) has every run. With ten slow machines it gains 1.3x. On a calm night it gains 1.05x by medians, which is within the noise of five runs, and
+[The evidence](earlier-timings.md#what-balancing-gains) has every run. With ten slow machines it gains 1.3x. On a calm night it gains 1.05x by medians, which is within the noise of five runs, and
 the aim was 1.1x. The path shows why. A new grid takes about 0.6 s off the waiting for cores, and puts back 0.3 s of moving and waiting for GVT; and the first 1.5 s pass before it. The busiest machine of a quarter hour
 falls only from 1.74 times the mean to 1.54, since most of the unevenness comes and goes. The trial that gained 1.11x paid for neither the learning nor the move.
 

@@ -5,7 +5,7 @@ Do the promises still hold, and are the tests as strict as they were? A model th
 
 ## The method
 
-The promises are those of [guarantees.md](../docs/reference/guarantees.md), numbered as in [promises.md](../docs/evidence/promises.md). Clients record what they
+The promises are those of [guarantees.md](../docs/reference/guarantees.md), numbered as in [promises-checked](promises-checked.md). Clients record what they
 send and get back, and the record is held against a sequential run. The builds were the tests' own, on a machine of 32 cores whose load was between 50 and 150.
 
 | check | what befalls the cluster | promises |

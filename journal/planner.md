@@ -90,7 +90,7 @@ These are single runs of **the first version**, with its many neighbours, on two
 **The balancer lost, where paper had promised 1.3x.** On the noisy cluster it brought the busiest machine's committed time over the
 whole night from 1.65 to 1.14 times the mean. But cores were only about 35% busy, the run was waiting for its neighbours' clocks, and
 the frames nearly doubled. Two changes followed in e91002b: the torus of workers, and a rule that tiles change machine only while
-some overloaded machine is idle for under a tenth of its time. [performance.md](../docs/evidence/performance.md) has whatever has been
+some overloaded machine is idle for under a tenth of its time. [earlier-timings](earlier-timings.md) has whatever has been
 measured on a cluster since. Cells of 3 by 3 won on both clusters and lose on paper, so they deserve another trial.
 
 ### With real processes on three cores

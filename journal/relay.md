@@ -91,7 +91,7 @@ for waking a worker. A relay now also stands still while its agent is paused, as
 
 The average worker executes for 1.2 s, waits about 6 s for neighbours and 1 s for GVT; at `49da2ab` it waited 10 to 12 s for GVT. The
 machine with the earliest clock is most often the one with the most committed time, which has 1.7 to 2 times the mean. That should
-leave something for the balancer to win, and it does not yet: see [performance.md](../docs/evidence/performance.md).
+leave something for the balancer to win, and it does not yet: see [earlier-timings](earlier-timings.md).
 
 **The stalls are still there**, a few in most nights, of 0.3 to 1.2 s. Some begin with a checkpoint and some do not. Over four nights, a
 process of real-time priority on every machine never overslept by 150 ms, so in those the machines were not paused. TCP counted about

@@ -221,7 +221,7 @@ can see. It had one loose end, which is mended.**
 
 The mend is *salvage names the gvt of its rows*. The rows in the summary must be exactly the oracle's before `salvaged_gvt`, no later row may be given, and the
 exit code is 0 only if all were. It only adds demands, and `test_salvage.py` has histories on both sides of it. Seeds 401 and 416 were
-[played again](../docs/evidence/fault-tests.md#with-reused-worker-processes) and passed. A seed does not fix the timing, so that alone shows little.
+[played again](fault-campaigns.md#with-reused-worker-processes) and passed. A seed does not fix the timing, so that alone shows little.
 
 The same reader added the story `idle-workers`, and split `stops.cancel` in two for it, with the same steps and draws. Nobody else has read either addition.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/evidence/performance.md from what night.py leaves behind. Needs pandas, pyarrow and matplotlib.
+"""Draws plots of load and of scaling from what night.py leaves behind. Needs pandas, pyarrow and matplotlib.
 
     benchmarks/cluster/plots.py load OUT.png "fixed compact"=runs/compact-1.parquet default=runs/default-1.parquet
     benchmarks/cluster/plots.py scaling OUT.png 25=runs25/default-*.json 50=... 100=...

@@ -1,6 +1,6 @@
 # Documents contradicted each other or the code
 
-All were found by reading. In each the code does what it must or should, so the document was mended, and there is no test. The ids are those of [the list of promises](../../docs/evidence/promises.md).
+All were found by reading. In each the code does what it must or should, so the document was mended, and there is no test. The ids are those of [the list of promises](../promises-checked.md).
 
 | | what was said | what is said now |
 |---|---|---|

@@ -1,6 +1,6 @@
 """Each promise as a function of a run's history. It yields, for every chance to break it, whether it held and the evidence.
 
-Every function in these modules is one. docs/evidence/fault-tests.md says where each promise is made.
+Every function in these modules is one. docs/evidence/promises.md says where each promise is made.
 """
 
 from inspect import isfunction
