@@ -22,6 +22,7 @@ mod object_store;
 mod passage;
 mod queue;
 mod releases;
+mod returning_disks;
 mod rig;
 mod run_order;
 mod salvaging;

@@ -69,7 +69,7 @@ fn a_disk_from_another_cluster_is_left_untouched_and_finds_its_tombstones_again_
 /// It is down. Its third host alone has two runs. The other hosts' disks served another cluster at the same addresses, which
 /// has another scenario under the first id, has deleted the second, and has a third run. Gives that cluster's id too, and
 /// the first run's digest here.
-fn with_two_strangers() -> (Cluster, String, Value) {
+pub fn with_two_strangers() -> (Cluster, String, Value) {
     let mut first = Cluster::start(3);
     [RUN, OTHER].iter().for_each(|run| finish(&first, run));
     let digest = digest_of(&first, RUN);

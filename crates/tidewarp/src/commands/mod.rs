@@ -36,12 +36,14 @@ pub struct CommandLine<C: Commands> {
 
 #[derive(Subcommand)]
 enum Command<C: Commands> {
+    #[command(flatten)]
+    Own(C),
     /// Runs a scenario to its end, on this machine or on a cluster
     Run(run::Options),
     /// Carries on a stopped or killed run from its last saved GVT
     Resume(resume::Options),
-    /// Makes the keys and the token of a new cluster
-    Credentials(credentials::Options),
+    /// Draws a run's maps and charts in one HTML file, or its differences from another run
+    Report(report::Options),
     /// Shows how far a run has come
     Status(status::Options),
     /// Prints a table's saved rows from any position, and waits for more
@@ -60,10 +62,8 @@ enum Command<C: Commands> {
     Salvage(salvage::Options),
     /// Checks saved output against a sequential run, and names the first row that differs
     Verify(verify::Options),
-    /// Draws a run's maps and charts in one HTML file, or its differences from another run
-    Report(report::Options),
-    #[command(flatten)]
-    Own(C),
+    /// Makes the keys and the token of a new cluster
+    Credentials(credentials::Options),
     /// Makes this machine part of a cluster. The same line works on every machine
     Agent(tidewarp_node::AgentOptions),
     /// Prints a script that lets a shell complete commands and options

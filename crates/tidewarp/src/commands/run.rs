@@ -43,9 +43,9 @@ pub struct Launcher {
     #[command(flatten)]
     report: AfterRun,
     #[command(flatten)]
-    engine: EngineOptions,
-    #[command(flatten)]
     access: Access,
+    #[command(flatten)]
+    engine: EngineOptions,
 }
 
 pub fn run(options: Options, models: &Models) -> anyhow::Result<()> {

@@ -19,6 +19,7 @@ const FEWEST_LPS_FOR_A_WORKER: u32 = 256;
 /// A few workers must hold as large a model as many do, so they get larger budgets, up to this in all.
 const MOST_BYTES_SHARED: u64 = 8 << 30;
 const LEAST_BUDGET: u64 = 32 << 20;
+const EXPERIMENTS: &str = "For experiments";
 
 /// Whatever is left out keeps its default, or on `resume` the value that the run had.
 #[derive(Clone, clap::Args)]
@@ -59,23 +60,23 @@ pub struct EngineOptions {
     /// Writes every worker's steps, and the critical path, to trace.json, which Perfetto opens
     #[arg(long)]
     trace: bool,
-    /// For experiments: lock-step is a conservative engine's pace, and off has no limit, not even on memory
-    #[arg(long, value_parser = pacing())]
+    /// `lock-step` is a conservative engine's pace, and `off` has no limit, not even on memory
+    #[arg(long, value_parser = pacing(), help_heading = EXPERIMENTS)]
     pacing: Option<Pacing>,
-    /// For experiments: fixes the virtual time between a worker's frames, which otherwise adapts
-    #[arg(long, value_name = "TICKS")]
+    /// Fixes the virtual time between a worker's frames, which otherwise adapts
+    #[arg(long, value_name = "TICKS", help_heading = EXPERIMENTS)]
     step: Option<u64>,
-    /// For experiments: how many steps a worker may run ahead of its slowest neighbour
-    #[arg(long, value_name = "STEPS")]
+    /// How many steps a worker may run ahead of its slowest neighbour
+    #[arg(long, value_name = "STEPS", help_heading = EXPERIMENTS)]
     lead: Option<u32>,
-    /// For experiments: moves this share of the tiles at random, in place of each rebalance
-    #[arg(long, value_name = "SHARE")]
+    /// Moves this share of the tiles at random, in place of each rebalance
+    #[arg(long, value_name = "SHARE", help_heading = EXPERIMENTS)]
     churn: Option<f64>,
-    /// For experiments: the least time between two such moves
-    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    /// The least time between two such moves
+    #[arg(long, value_name = "DURATION", value_parser = duration, help_heading = EXPERIMENTS)]
     churn_interval: Option<Duration>,
-    /// For experiments: the side of a machine's cell on the map, in tiles
-    #[arg(long, value_name = "TILES")]
+    /// The side of a machine's cell on the map, in tiles
+    #[arg(long, value_name = "TILES", help_heading = EXPERIMENTS)]
     cell: Option<u32>,
 }
 
