@@ -21,3 +21,21 @@ links of cars, as a listed guess.
 
 **Left undone.** A toll for an area, or for a cordon whose links can be entered from within, depends on a vehicle's past, and no rule can say that.
 Nor can one keep through traffic off a street with `access=destination`, or give one lane of a link to car pools. Each is listed as not used.
+
+## Checked against their sources
+
+The table of general speed limits and several of MATSim's rules had been written from memory. They were later set against the OpenStreetMap wiki's
+page of default limits (February 2026), OSRM's profile for cars, MATSim's source, and the validator of the `openmatrix` package.
+
+| rule | finding |
+|---|---|
+| `XX:urban` was 50 km/h in any country | Wrong in some 70, and in every American state. Only listed countries have a limit now. The rest get their class's speed, as a listed guess |
+| `XX:living_street` was 20 km/h but in four countries | It is walking pace in four more, and 10 km/h in four others |
+| Motorways | Serbia's limit is 120, and not 130. A region such as `BE-VLG` now has its country's limits |
+| A value of time came from the first `scoringParameters` and the first `modeParams` | MATSim goes by the person's subpopulation, and then the default one. With a set for freight first, cars had got its value |
+| `traveling` held for every mode | It is the cars' alone, and `traveling_MODE` was not read |
+| Of overlapping tolls, the first in the file counts | True of the general costs. A link's own are sorted by their start |
+| Change events, cordons, teleportation, `startTime` and `endTime`; OMX's `NA` and `DIM` | As they were written |
+
+The two sources differ on `ES:urban`, which is 30 km/h on streets of one lane, and on `PL:rural`. We kept 50 and 90. We found no source for OMX's `pa-format`, which only
+causes a refusal, and did not read MATSim's code for the ends of activities.

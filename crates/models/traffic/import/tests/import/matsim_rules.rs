@@ -1,7 +1,7 @@
 //! The rules of the road that MATSim's files give.
 
 use crate::matsim::{COMMUTE, population, ring};
-use crate::matsim_days::config;
+use crate::matsim_days::{config, parameters};
 use crate::rig::Files;
 
 const FAST: &str = "fast work";
@@ -89,6 +89,8 @@ fn a_toll_is_weighed_by_the_scoring() {
         ("link", String::new(), cost(morning, 0.7), SLOW),
         ("link", String::new(), cost(morning, 0.6).repeat(2), FAST),
         ("link", cost(evening, 9.0), cost(morning, 9.0), FAST),
+        ("link", cost(["07:30", "09:00"], 0.1) + &cost(morning, 0.7), String::new(), SLOW),
+        ("link", String::new(), cost(["07:30", "09:00"], 0.1) + &cost(morning, 0.7), FAST),
         ("distance", cost(morning, 0.0007), String::new(), SLOW),
         ("cordon", String::new(), cost(morning, 0.7), SLOW),
     ] {
@@ -96,5 +98,42 @@ fn a_toll_is_weighed_by_the_scoring() {
             .with("toll.xml", format!("<roadpricing type='{kind}'><links><link id='fast'>{own}</link></links>{general}</roadpricing>"))
             .with("config.xml", config(&[("roadpricing", "tollLinksFile=toll.xml"), ("planCalcScore", "marginalUtilityOfMoney=0.5")]));
         assert_eq!(files.import(&[]).routes(), [expected], "{kind} {own} {general}");
+    }
+}
+
+/// The toll is worth paying at 18 an hour or more. Each driver has a subpopulation, or none.
+fn tolled(scoring: &str, subpopulations: &[&str]) -> Files {
+    let persons = subpopulations.iter().enumerate().map(|(id, name)| {
+        let own = format!("<attributes><attribute name='subpopulation'>{name}</attribute></attributes>");
+        format!(
+            "<person id='{id}'>{}<plan>{COMMUTE}</plan></person>",
+            if name.is_empty() { "" } else { &own }
+        )
+    });
+    let toll = "<roadpricing type='link'><links><link id='fast'/></links><cost amount='0.5'/></roadpricing>";
+    ring()
+        .with("plans.xml", format!("<population>{}</population>", String::from_iter(persons)))
+        .with("toll.xml", toll)
+        .with("config.xml", config(&[("roadpricing", "tollLinksFile=toll.xml"), ("scoring", scoring)]))
+}
+
+#[test]
+fn a_value_of_time_is_that_of_the_drivers_subpopulation_and_mode() {
+    let set = |kind, pairs, inside: &str| {
+        format!("<parameterset type='{kind}'>{}{inside}</parameterset>", parameters(pairs))
+    };
+    let hurried = set("modeParams", "mode=car marginalUtilityOfTraveling_util_hr=-60", "");
+    let scoring = set("scoringParameters", "subpopulation=couriers", &hurried)
+        + &set("scoringParameters", "subpopulation=default", "");
+    for (subpopulation, expected) in [("", SLOW), ("pupils", SLOW), ("couriers", FAST)] {
+        assert_eq!(tolled(&scoring, &[subpopulation]).import(&[]).routes(), [expected], "{subpopulation}");
+    }
+    let mixed = tolled(&scoring, &["couriers", "", "couriers"]).import(&[]);
+    assert!(mixed.routes() == [FAST; 3] && mixed.has_note("guess: the drivers of `car` differ"));
+
+    for (scoring, expected) in
+        [("traveling=-60", FAST), ("traveling_car=-60", FAST), ("traveling_pt=-60", SLOW)]
+    {
+        assert_eq!(tolled(scoring, &[""]).import(&[]).routes(), [expected], "{scoring}");
     }
 }

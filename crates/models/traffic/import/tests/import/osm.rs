@@ -151,10 +151,25 @@ fn a_speed_limit_may_be_that_of_the_country() {
         ("zone:maxspeed=FR:30", 30),
         ("maxspeed=70,source:maxspeed=DE:urban", 70),
         ("maxspeed=40 kph", 40),
+        ("maxspeed=GE:urban", 60),
+        ("maxspeed=NO:motorway", 110),
+        ("maxspeed=BE-BRU:urban", 30),
+        ("maxspeed=BE-VLG:motorway", 120),
     ] {
         assert_eq!(kph(&block(tags)), expected, "{tags}");
     }
-    assert!(block("maxspeed=XX:rural").import(&[]).has_note("speed limits that vary or are not understood"));
+    // So slow a road would be driven round.
+    for (country, expected) in [("SI", 10), ("SE", 7), ("FR", 20)] {
+        let tags = format!("{MAIN_ROAD},maxspeed={country}:living_street");
+        let nodes =
+            [(1, [0.0, 0.0], ""), (2, [1000.0, 0.0], ""), (3, [3000.0, 0.0], ""), (4, [5000.0, 0.0], "")];
+        let ways = [(10, vec![1, 2], &*tags), (11, vec![2, 3], MAIN_ROAD), (12, vec![3, 4], MAIN_ROAD)];
+        assert_eq!(kph(&map(&nodes, &ways, "1,2")), expected, "{country}");
+    }
+    for unknown in ["XX:rural", "US:urban", "TH:urban", "IL:living_street"] {
+        let import = block(&format!("maxspeed={unknown}")).import(&[]);
+        assert!(import.has_note("speed limits that vary or are not understood"), "{unknown}");
+    }
 }
 
 #[test]

@@ -40,10 +40,16 @@ type Parameter = (String, Place);
 /// A `<parameterset>`.
 pub struct Set {
     kind: String,
+    /// The set that it lies in.
+    parent: Option<usize>,
     parameters: BTreeMap<String, Parameter>,
 }
 
 impl Set {
+    fn get(&self, name: &str) -> Option<&str> {
+        self.parameters.get(name).map(|(value, _)| value.as_str())
+    }
+
     pub fn number(&self, name: &str) -> Result<Option<f64>> {
         self.parameters.get(name).map(|(text, place)| place.number(name, text)).transpose()
     }
@@ -64,11 +70,12 @@ impl Config {
                         .replace("plancalcscore", "scoring");
                 }
                 Tag::Open(element) if element == "parameterset" => {
-                    open_sets.push(config.sets.len());
                     config.sets.push(Set {
                         kind: xml.get("type").unwrap_or_default().into(),
+                        parent: open_sets.last().copied(),
                         parameters: BTreeMap::new(),
                     });
+                    open_sets.push(config.sets.len() - 1);
                 }
                 Tag::Close(element) if element == "parameterset" => drop(open_sets.pop()),
                 Tag::Open(_)
@@ -91,11 +98,24 @@ impl Config {
         self.parameter(module, name).map(|(text, place)| place.number(name, text)).transpose()
     }
 
-    /// The first of this kind that is for the mode, or for no one mode.
-    pub fn set(&self, kind: &str, mode: &str) -> Option<&Set> {
-        self.sets
-            .iter()
-            .find(|set| set.kind == kind && set.parameters.get("mode").is_none_or(|(own, _)| own == mode))
+    pub fn teleporting(&self, mode: &str) -> Option<&Set> {
+        self.set_for(mode, "teleportedModeParameters", None)
+    }
+
+    /// A subpopulation's scoring, or else the default one; and its parameters for the mode.
+    pub fn scoring(&self, subpopulation: Option<&str>, mode: &str) -> [Option<&Set>; 2] {
+        let named = |name| {
+            self.sets
+                .iter()
+                .position(|set| set.kind == "scoringParameters" && set.get("subpopulation") == name)
+        };
+        let own = [subpopulation, None, Some("default")].into_iter().find_map(named);
+        let of_mode = self.set_for(mode, "modeParams", own).or(self.set_for(mode, "modeParams", None));
+        [own.map(|own| &self.sets[own]), of_mode]
+    }
+
+    fn set_for(&self, mode: &str, kind: &str, parent: Option<usize>) -> Option<&Set> {
+        self.sets.iter().find(|set| set.kind == kind && set.parent == parent && set.get("mode") == Some(mode))
     }
 
     /// When the simulation runs. Nobody leaves before it starts.

@@ -1,6 +1,6 @@
 //! The modes that MATSim drives on the roads, and the classes that their vehicles become.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
 use tidewarp_traffic::rules::{Class, ClassId, Classes};
@@ -14,11 +14,15 @@ use crate::problem::{Located, Result};
 /// They have their own speed, and are overtaken. In the model's one queue they would move as cars.
 const UNMOTORISED: [&str; 4] = ["bike", "bicycle", "walk", "scooter"];
 
+/// The trips of each mode and subpopulation.
+pub type Drivers = BTreeMap<(String, Option<String>), u64>;
+
 #[derive(Default)]
 pub struct Fleet {
     pub modes: Vec<String>,
     /// Those that have trips, each with its mode.
     pub classes: Vec<(Class, String)>,
+    pub drivers: Drivers,
     types: HashMap<String, VehicleType>,
     /// The type of each vehicle, unless there is one type for each mode.
     vehicles: Option<HashMap<String, String>>,
@@ -80,6 +84,7 @@ impl Fleet {
     /// A mode's vehicles of one size are a class.
     pub fn class_of(&mut self, plan: &Plan, leg: &PlannedLeg) -> Result<ClassId> {
         let (mode, name) = (&leg.mode, self.type_of(plan, leg)?.clone());
+        *self.drivers.entry((mode.clone(), plan.subpopulation.clone())).or_default() += 1;
         let size = self.types.get_mut(&name).map_or(1.0, |own| {
             own.is_driven = true;
             own.size

@@ -27,7 +27,7 @@ use crate::options::Options;
 use crate::problem::{Place, Result};
 use crate::roads::{Roads, id_order, standard_crs};
 use config::Config;
-use fleet::Fleet;
+use fleet::{Drivers, Fleet};
 use uses::Uses;
 use xml::Xml;
 
@@ -82,7 +82,7 @@ pub fn read(
     demand.trips.iter_mut().for_each(|trip| trip.journey.class = numbers[usize::from(trip.journey.class)]);
     let (classes, modes): (Vec<_>, Vec<_>) = fleet.classes.into_iter().unzip();
     roads.rules.classes = classes;
-    add_rules(config, &uses, &modes, roads, notes)?;
+    add_rules(config, &uses, &modes, &fleet.drivers, roads, notes)?;
     Ok(demand)
 }
 
@@ -107,6 +107,7 @@ fn add_rules(
     config: &Config,
     uses: &Uses,
     modes: &[String],
+    drivers: &Drivers,
     roads: &mut Roads,
     notes: &mut Notes,
 ) -> Result<()> {
@@ -120,7 +121,8 @@ fn add_rules(
     if let Some(path) = config.file(["roadpricing", "tollLinksFile"], "toll", MISSING_FIX, notes)? {
         pricing::read(&path, roads, notes)?;
         for (class, mode) in roads.rules.classes.iter_mut().zip(modes) {
-            class.value_of_time = class.value_of_time.or(pricing::value_of_time(config, mode)?);
+            class.value_of_time =
+                class.value_of_time.or(pricing::value_of_time(config, mode, drivers, notes)?);
         }
     }
     if roads.rules.classes == [Class::named("car")] {
@@ -194,7 +196,7 @@ fn read_with_tables(
     }
     let modes = Vec::from_iter(roads.rules.classes.iter().map(|class| class.name.clone()));
     let uses = read_network(folder, config, &modes, options, roads, notes)?;
-    add_rules(config, &uses, &modes, roads, notes)?;
+    add_rules(config, &uses, &modes, &Drivers::new(), roads, notes)?;
     trips.into_trips(Zone::for_each_node(roads), roads, |place: Place, id| {
         place.error(format!("there is no node `{id}`"), "on a MATSim network, name each zone by its node")
     })

@@ -13,6 +13,7 @@ use crate::roads::{Point, standard_crs};
 #[derive(Default)]
 pub struct Plan {
     pub person: String,
+    pub subpopulation: Option<String>,
     selected: bool,
     /// Whether it is in the format `plans_v4`.
     pub is_old: bool,
@@ -72,7 +73,7 @@ pub fn read(
         }
     };
     let (mut person, mut plan, mut chosen) = (String::new(), Plan::default(), None::<Plan>);
-    let (mut crs, mut vehicles) = (None, <[HashMap<_, _>; 2]>::default());
+    let (mut crs, mut subpopulation, mut vehicles) = (None, None, <[HashMap<_, _>; 2]>::default());
     while let Some(tag) = xml.next_tag()? {
         match tag {
             Tag::Open(name) => match name.as_str() {
@@ -94,6 +95,9 @@ pub fn read(
                 "attribute" if xml.get("name") == Some("coordinateReferenceSystem") => {
                     crs = standard_crs(xml.text())
                 }
+                "attribute" if xml.get("name") == Some("subpopulation") => {
+                    subpopulation = Some(xml.text().into())
+                }
                 "attribute" if let Some(name @ ("vehicles" | "vehicleTypes")) = xml.get("name") => {
                     vehicles[usize::from(name != "vehicles")] =
                         serde_json::from_str(xml.text()).unwrap_or_default();
@@ -106,8 +110,8 @@ pub fn read(
                     chosen = Some(std::mem::take(&mut plan));
                 }
                 "person" => {
-                    let vehicles = std::mem::take(&mut vehicles);
-                    chosen.take().map_or(Ok(()), |plan| take(Plan { vehicles, ..plan }))?;
+                    let (vehicles, subpopulation) = (std::mem::take(&mut vehicles), subpopulation.take());
+                    chosen.take().map_or(Ok(()), |plan| take(Plan { vehicles, subpopulation, ..plan }))?;
                 }
                 _ => {}
             },

@@ -6,6 +6,7 @@ use std::path::Path;
 use tidewarp_traffic::rules::{Class, Classes, Hours, Toll};
 
 use super::config::Config;
+use super::fleet::Drivers;
 use super::xml::{Tag, Xml};
 use crate::notes::{Kind, Notes, file_name};
 use crate::problem::{Located, Result};
@@ -53,10 +54,11 @@ pub fn read(path: &Path, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
         ));
         return Ok(());
     }
-    for (link, own) in tolled {
+    for (link, mut own) in tolled {
+        own.sort_by_key(|(hours, _)| hours.from);
         let costs = if own.is_empty() { &general } else { &own };
         let units = if kind == "distance" { roads.links[link].length_m } else { 1.0 };
-        // Where hours overlap, the first cost counts alone.
+        // Where hours overlap, one cost counts: the first of the general ones, or the earliest of a link's own.
         let changes =
             Vec::from_iter(BTreeSet::from_iter(costs.iter().flat_map(|(hours, _)| [hours.from, hours.to])));
         roads.rules.tolls.extend(changes.windows(2).filter_map(|ends| {
@@ -86,17 +88,41 @@ fn keep_entrances(tolled: &mut BTreeMap<usize, Costs>, roads: &Roads) -> bool {
     is_clear
 }
 
+/// That of the subpopulation with most of the mode's trips, since a class has only one.
+pub fn value_of_time(
+    config: &Config,
+    mode: &str,
+    drivers: &Drivers,
+    notes: &mut Notes,
+) -> Result<Option<f64>> {
+    let mut values = Vec::new();
+    for ((_, subpopulation), trips) in drivers.iter().filter(|((own, _), _)| own == mode) {
+        values.push((trips, scored_value(config, subpopulation.as_deref(), mode)?));
+    }
+    let Some(&(_, value)) = values.iter().max_by_key(|(trips, _)| trips) else {
+        return scored_value(config, None, mode);
+    };
+    if values.iter().any(|&(_, other)| other != value) {
+        notes.guess(format!(
+            "the drivers of `{mode}` differ in their value of time, and all get that of their largest subpopulation"
+        ));
+    }
+    Ok(value)
+}
+
 /// An hour on the road loses an hour of activity, and has a cost of its own. What is not stated has MATSim's default.
-pub fn value_of_time(config: &Config, mode: &str) -> Result<Option<f64>> {
-    let (scoring, of_mode) = (config.set("scoringParameters", mode), config.set("modeParams", mode));
+fn scored_value(config: &Config, subpopulation: Option<&str>, mode: &str) -> Result<Option<f64>> {
+    let [scoring, of_mode] = config.scoring(subpopulation, mode);
     if scoring.or(of_mode).is_none() && !config.has_module("scoring") {
         return Ok(None);
     }
     let general =
         |name| Ok(scoring.map_or(Ok(None), |set| set.number(name))?.or(config.number("scoring", name)?));
-    let travelling = of_mode.map_or(Ok(None), |set| set.number("marginalUtilityOfTraveling_util_hr"))?;
-    let utility =
-        general("performing")?.unwrap_or(6.0) - travelling.or(general("traveling")?).unwrap_or(-6.0);
+    let travelling = of_mode
+        .map_or(Ok(None), |set| set.number("marginalUtilityOfTraveling_util_hr"))?
+        .or(config.number("scoring", &format!("traveling_{mode}"))?)
+        .or(config.number("scoring", "traveling")?.filter(|_| mode == "car"));
+    let utility = general("performing")?.unwrap_or(6.0) - travelling.unwrap_or(-6.0);
     let value = utility / general("marginalUtilityOfMoney")?.unwrap_or(1.0);
     Ok(Some(value).filter(|value| Class::VALUES_OF_TIME.contains(value)))
 }

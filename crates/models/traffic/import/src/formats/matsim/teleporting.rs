@@ -17,7 +17,7 @@ pub enum Pace {
 
 /// By the configuration, or else by MATSim's defaults. `None` if neither knows the mode.
 pub fn pace(config: &Config, mode: &str) -> Result<Option<Pace>> {
-    let set = config.set("teleportedModeParameters", mode);
+    let set = config.teleporting(mode);
     // Each has had two other names.
     let stated = |name: &str, oldest: &str| -> Result<_> {
         let own = set.map_or(Ok(None), |set| set.number(name))?;

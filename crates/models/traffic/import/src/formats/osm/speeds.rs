@@ -9,11 +9,13 @@ const UNITS: [(&str, f64); 6] =
     [("mph", KPH_PER_MPH), ("knots", 1.852), ("km/h", 1.0), ("kmh", 1.0), ("kph", 1.0), ("", 1.0)];
 /// Where a way has no `maxspeed`, these may name the general limit that holds there.
 const GENERAL_KEYS: [&str; 4] = ["maxspeed:type", "zone:maxspeed", "source:maxspeed", "zone:traffic"];
-/// For cars, by day and in the dry: the kind of road, the limit, and where it holds. An empty list is everywhere else.
-const GENERAL_LIMITS: [(&str, f64, &str); 24] = [
+/// For cars, by day and in the dry: the kind of road, the limit, and where it holds. A region comes before its
+/// country, and an empty list is everywhere.
+const GENERAL_LIMITS: [(&str, f64, &str); 26] = [
     ("urban", 30.0, "BE-BRU"),
-    ("urban", 60.0, "BY KZ RU ZA"),
-    ("urban", 50.0, ""),
+    ("urban", 60.0, "AM AZ BY GE KG KZ RU ZA"),
+    ("urban", 50.0, "AT BE BG CH CZ DE DK EE ES FI FR GR HR HU IE IT LT LU LV NL NO PL PT RO RS SE SI SK UA"),
+    ("urban", 50.0, "AU BA CA CY IL IS LI MD MK MT NZ TR XK"),
     ("rural", 70.0, "BE-BRU BE-VLG SE"),
     ("rural", 80.0, "CH DK FI FR NL NO RS"),
     ("rural", 90.0, "BE-WAL BG BY CZ EE ES GR HR HU IT LT LU LV PL PT RO RU SI SK TR UA"),
@@ -21,13 +23,14 @@ const GENERAL_LIMITS: [(&str, f64, &str); 24] = [
     ("trunk", 90.0, "ES SK"),
     ("trunk", 100.0, "AT CH NL RO RS"),
     ("trunk", 110.0, "CZ FR HR HU IT SI UA"),
-    ("motorway", 110.0, "BY RU SE"),
-    ("motorway", 120.0, "BE CH ES FI IE PT ZA"),
-    ("motorway", 130.0, "AT CZ DK FR GR HR HU IT LU NL RO RS SI SK UA"),
+    ("motorway", 110.0, "BY NO RU SE"),
+    ("motorway", 120.0, "BE CH ES FI IE PT RS TR ZA"),
+    ("motorway", 130.0, "AT CZ DK FR GR HR HU IT LT LU NL RO SI SK UA"),
     ("motorway", 140.0, "BG PL"),
-    ("living_street", WALKING_KPH, "AT DE"),
+    ("living_street", WALKING_KPH, "AT BA DE HR NO SE"),
+    ("living_street", 10.0, "IS NZ RS SI"),
     ("living_street", 15.0, "DK NL"),
-    ("living_street", 20.0, ""),
+    ("living_street", 20.0, "BE BG BY CH CZ EE ES FI FR GR HU KZ LT LU LV MD PL PT RO RU SK UA"),
     ("walk", WALKING_KPH, ""),
     ("bicycle_road", 30.0, ""),
     ("cyclestreet", 30.0, ""),
@@ -69,6 +72,7 @@ fn general_limit(country: &str, kind: &str) -> Option<f64> {
         "motorway" if is_british => "nsl_dual",
         kind => kind,
     };
-    let holds = |places: &str| places.is_empty() || places.split(' ').any(|place| place == country);
+    let is_here = |place| place == country || country.split('-').next() == Some(place);
+    let holds = |places: &'static str| places.is_empty() || places.split(' ').any(is_here);
     GENERAL_LIMITS.iter().find(|&&(known, _, places)| known == kind && holds(places)).map(|&(_, kph, _)| kph)
 }
