@@ -51,8 +51,9 @@ def play(options, story):
     """Runs inside the story's own namespaces. Whatever goes wrong is written to the history."""
     rows = json.loads((oracle_folder(options, story) / "summary.json").read_text())["rows"]
     folder = options.out / story.name
-    cluster = Cluster(options.binary, folder, story.machines, story.operators_etcd, story.zones, story.agent_options)
-    arguments = [*story.workload.scenario, "--checkpoint-interval", "200ms", *story.options]
+    shape = story.machines, story.operators_etcd, story.zones, story.agent_options, story.has_store
+    cluster = Cluster(options.binary, folder, *shape)
+    arguments = [*story.workload.arguments(options.binary, options.out), "--checkpoint-interval", "200ms", *story.options]
     trial = Trial(cluster, options.binary, arguments, rows, random.Random(story.name))
     try:
         trial.start_run()
@@ -79,7 +80,7 @@ def check(options, chosen):
     for story in chosen:
         if story.workload not in oracles:
             arguments = [
-                *story.workload.scenario,
+                *story.workload.arguments(options.binary, options.out),
                 *story.workload.oracle_options,
                 "--out",
                 oracle_folder(options, story),

@@ -4,7 +4,8 @@ import random
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from rig import copies, deletions, episodes, folders, idle_workers, lost_record, queue, relays, sickness, small_runs, stops, study
+from rig import comparison, copies, deletions, episodes, folders, idle_workers, lost_record, queue, relays, ruled_town
+from rig import sickness, small_runs, stops, store, study
 
 HERE = Path(__file__).resolve().parent
 
@@ -15,12 +16,23 @@ class Workload:
     scenario: tuple
     oracle_options: tuple = ()
 
+    def arguments(self, binary, out):
+        return self.scenario
+
+
+class RuledTown(Workload):
+    def arguments(self, binary, out):
+        if not (out / self.name).exists():
+            ruled_town.make(binary, out / self.name, side=40, trips=500_000, hours=14)
+        return (out / self.name / "scenario.toml", *self.scenario)
+
 
 PHOLD = Workload("phold", (HERE / "phold.toml",), ("--set", "phold.work_ns=0"))
 BULKY = Workload("bulky", (HERE / "bulky.toml",), PHOLD.oracle_options)
 LEDGER = Workload("ledger", (HERE / "ledger.toml",), PHOLD.oracle_options)
 SCATTERED = Workload("scattered", (HERE / "scattered.toml",))
 TRAFFIC = Workload("traffic", (HERE / "town.toml",))
+RULES = RuledTown("ruled-town", ("--set", "end=22:00"))
 
 
 @dataclass
@@ -36,6 +48,7 @@ class Story:
     afterwards: list = field(default_factory=list)
     zones: str = ""
     agent_options: list = field(default_factory=list)
+    has_store: bool = False
 
     @property
     def is_crowded(self):
@@ -47,6 +60,7 @@ IMPATIENT = ["--patience", "8s"]
 # For more machines, so that the run lasts as long.
 SLOWER = ["--set", "phold.work_ns=16_000"]
 AT_ONCE = ["--set", "phold.work_ns=0"]
+CHURN = ["--churn", "0.05"]
 # So that two machines are at it for longer than the others are sick.
 LONGER = ["--set", "phold.work_ns=100_000"]
 
@@ -72,6 +86,8 @@ IDLE_WORKERS = [
     idle_workers.pause_idle_workers,
     idle_workers.kill_the_agent_of_idle_workers,
 ]
+
+STORE = [*map(store.fail_for_one_machine, store.AILMENTS), store.fail_for_all, store.lose_every_disk]
 
 
 def stutter(name, machines, runs):
@@ -99,6 +115,9 @@ SHORT = [
     Story("earlier", PHOLD, 3, [episodes.harm_an_earlier_run]),
     Story("deletion", PHOLD, 3, [], options=AT_ONCE, afterwards=DELETIONS),
     Story("queue", PHOLD, 3, [], options=AT_ONCE, afterwards=[queue.keep_the_queue_through_faults]),
+    Story("store", PHOLD, 3, [*STORE, episodes.kill_coordinator], has_store=True),
+    Story("rules", RULES, 3, [episodes.kill_worker, episodes.return_with_old_disk, episodes.kill_all], options=CHURN),
+    Story("comparison", PHOLD, 3, [], options=AT_ONCE, afterwards=[comparison.compare_through_faults]),
     Story("study", PHOLD, 3, [], options=AT_ONCE, afterwards=[study.study_through_faults]),
     Story(
         "manifest",
@@ -138,7 +157,7 @@ SHORT = [
 def long(seeds):
     tight = [*IMPATIENT, "--memory", "64MiB", "--step", "1000"]
     memory = Story("memory", BULKY, 5, [stops.shrink_until_the_state_cannot_fit], operators_etcd=True, options=tight)
-    random_stories = (draw(seed) for seed in seeds for draw in (drawn, drawn_with_a_lost_record))
+    random_stories = (draw(seed) for seed in seeds for draw in (drawn, drawn_with_a_lost_record, drawn_with_rules))
     # With the usual timeout, a machine that is short of a core may be taken for lost, and that must cost only time.
     crowd = Story("crowd", PHOLD, 25, [episodes.kill_agent, episodes.kill_coordinator], options=SLOWER)
     return [memory, crowd, stutter("many-relays", 25, runs=50), *random_stories]
@@ -157,6 +176,16 @@ def drawn(seed):
     options = ["--patience", "15s", *draws.choice([[], ["--churn", "0.05"], ["--workers", "9"]])]
     workload = draws.choice([PHOLD, TRAFFIC])
     return Story(f"seed-{seed}", workload, draws.randint(5, 7), draws.sample(choices, 12), operators_etcd, options)
+
+
+def drawn_with_rules(seed):
+    """Half of these keep their runs in an object store."""
+    draws = random.Random(f"rules-{seed}")
+    has_store = draws.random() < 0.5
+    choices = [*NETWORK, episodes.kill_worker, episodes.kill_agent, episodes.kill_during_recovery, episodes.kill_all]
+    choices += [stops.cancel, episodes.add_machine, *(STORE if has_store else [episodes.return_with_old_disk, episodes.salvage])]
+    options = draws.choice([[], CHURN, ["--workers", "9"]])
+    return Story(f"rules-{seed}", RULES, 5, draws.sample(choices, 7), options=options, has_store=has_store)
 
 
 def drawn_with_a_lost_record(seed):

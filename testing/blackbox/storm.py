@@ -23,6 +23,7 @@ from record.owner import SEEDS, Client, Onlooker, Owner, scenario
 from record.run import wait_for
 from rig.cluster import Cluster
 from rig.disk_storm import DiskStorm
+from rig.store import StoreStorm
 from rig.storm import Storm
 from rig.trial import ALARMS
 
@@ -78,7 +79,7 @@ def finish_every_run(client):
 
 def play(options, seed, folder):
     draws, history, seeds = random.Random(seed), History(folder), {}
-    cluster = Cluster(options.binary, folder, draws.choice([3, 3, 5]), operators_etcd=draws.random() < 0.25)
+    cluster = Cluster(options.binary, folder, draws.choice([3, 3, 5]), draws.random() < 0.25, has_store=options.store)
     cluster.on_record_lost = lambda began: history.add("record lost", began)
     cluster.api.agents += [cluster.add_machine().url for _ in range(draws.choice([0, 2, 3]))]
     clients = [kind(cluster.api, history, seeds) for kind in [Owner] * 4 + [Onlooker] * 3]
@@ -88,7 +89,7 @@ def play(options, seed, folder):
             is_over = threading.Event()
             threads = [keep_stepping(client, is_over) for client in clients]
             wait_for("the cluster", inspector.list_runs)
-            (DiskStorm if options.disks else Storm)(cluster, history, draws).blow(50)
+            (DiskStorm if options.disks else StoreStorm if options.store else Storm)(cluster, history, draws).blow(50)
             is_over.set()
             ended = {it.name: it.agent.returncode for it in cluster.others(*cluster.living())}
             assert not ended, f"agents ended by themselves, with these codes: {ended}"
@@ -142,7 +143,9 @@ def main():
     parser.add_argument("--binary", type=Path, default=PROJECT / "target/release/tidewarp")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1], help="each decides a cluster and its faults")
     parser.add_argument("--rounds", type=int, default=3, help="storms for each cluster, with a calm after each")
-    parser.add_argument("--disks", action="store_true", help="in each storm one disk comes back old or empty")
+    storage = parser.add_mutually_exclusive_group()
+    storage.add_argument("--store", action="store_true", help="runs are kept in an imitation of S3, which fails too")
+    storage.add_argument("--disks", action="store_true", help="in each storm one disk comes back old or empty")
     parser.add_argument("--out", type=Path, help="keep histories and logs here; those that are there are judged again")
     parser.add_argument("--inside", type=int, help=argparse.SUPPRESS)
     options = parser.parse_args()

@@ -147,7 +147,10 @@ def first_submissions(history):
 def deletions_asked(history):
     """For each run, when someone first asked for a deletion that may have been made. A study deletes its own runs."""
     asked = [(e.began, e.run) for e in history("deletion") if e.is_over and e.status in (None, 204, 503)]
-    asked += [(study.began, run["id"]) for study in history("study") for run in study.runs if run["place"] == "discarded"]
+    asked += [(study.began, run["id"]) for study in history("study", "outputs") for run in study.runs if run["place"] == "discarded"]
+    # A comparison also moves some to its folder. Those that it has adopted are its study's.
+    for entry in history("outputs"):
+        asked += [(entry.began, run["id"]) for run in entry.runs if "folder" in run["place"] and "adopted" not in run["name"]]
     return {run: moment for moment, run in sorted(asked, reverse=True)}
 
 

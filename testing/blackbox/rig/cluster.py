@@ -13,6 +13,7 @@ from record.api import Api
 from record.history import now
 from record.run import wait_for
 
+from . import store
 from .machine import ROUTER, Machine, address, mount_disk, shell, start_router
 
 
@@ -59,7 +60,7 @@ class Etcd:
 
 
 class Cluster:
-    def __init__(self, binary, folder, size, operators_etcd, zones="", agent_options=()):
+    def __init__(self, binary, folder, size, operators_etcd, zones="", agent_options=(), has_store=False):
         """Each letter of `zones` is one machine's."""
         self.folder, self.zones = folder, zones
         self.etcd_members = max(count for count in (1, 3, 5) if count <= size)
@@ -73,6 +74,9 @@ class Cluster:
         self.etcd = Etcd(folder) if operators_etcd else None
         if self.etcd:
             self.agent_command += ["--etcd", ",".join(self.etcd.urls)]
+        self.store = store.Store(folder) if has_store else None
+        if self.store:
+            self.agent_command += ["--store", store.URL]
         self.machines = []
         for _ in range(size):
             self.add_machine()
@@ -82,6 +86,8 @@ class Cluster:
         number = len(self.machines)
         machine = Machine(number, self.folder, self.agent_command, self.zones[number : number + 1])
         self.machines.append(machine)
+        if self.store:
+            self.store.connect(machine)
         machine.start()
         return machine
 

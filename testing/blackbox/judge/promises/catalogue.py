@@ -24,7 +24,7 @@ def no_run_is_made_up(history, oracle):
     """A cluster may have had runs before the history began, which its first complete list shows."""
     lists = answers(history, "list")
     real = {entry.run for entry in history("accepted", "submission")}
-    real |= {run["id"] for study in history("study") for run in study.runs}
+    real |= {run["id"] for study in history("study", "outputs") for run in study.runs}
     real |= next(({run["run"] for run in entry.runs} for entry in lists if not entry.incomplete), set())
     for entry in lists:
         listed = [run["run"] for run in entry.runs]

@@ -38,6 +38,16 @@ def exactly_the_rows_below_the_gvt_are_saved(history, oracle):
             yield rows_told(entry) == {table: oracle.rows_before(table, gvt) for table in oracle.tables}, entry
 
 
+def a_comparison_has_one_verdict(history, oracle):
+    """It and its study leave the sequential ones' figures and tables."""
+    right = {entry.name: entry for entry in history("sequential outputs")}
+    for entry in history("outputs"):
+        yield entry.exit_code == 0, entry.said
+        for name in entry.outputs.keys() | right[entry.name].outputs.keys():
+            own, expected = (it.outputs.get(name) for it in (entry, right[entry.name]))
+            yield own == expected, (entry.name, name, own, expected)
+
+
 def a_study_has_one_digest(history, oracle):
     """So has each of its runs, and one that had finished before a `resume` is not made again."""
     for right, study in product(history("sequential study"), history("study")):

@@ -1,0 +1,97 @@
+"""A study of a town with every rule of the road, and a project's comparison, each through faults from start to end."""
+
+import json
+import signal
+from contextlib import suppress
+from hashlib import sha1
+from os import kill
+
+import pyarrow.parquet as pq
+from record.run import wait_for
+
+from . import ruled_town
+from .study import Study
+
+INCIDENTAL = ("id", "wall_s", "recoveries")
+
+
+def outputs(folder):
+    """Its figures and tables, but for those that say how the work went."""
+    found = {}
+    for path in [*folder.glob("study.json"), *folder.glob("comparison.json")]:
+        found |= json.loads(path.read_text(), object_pairs_hook=lambda pairs: {k: v for k, v in pairs if k not in INCIDENTAL})
+    for path in sorted(folder.rglob("*.parquet")):
+        name = path.relative_to(folder)
+        if name.parts[0] != "runs" and ".made" not in name.parts and path.name != "timeline.parquet":
+            table = pq.read_table(path)
+            timings = [column for column in INCIDENTAL if column in table.column_names]
+            found[str(name)] = sha1(str(table.drop_columns(timings).to_pydict()).encode()).hexdigest()
+    return found
+
+
+def record(study, kind, name):
+    wait_for("a study's command to end", lambda: not study.thread.is_alive())
+    facts = {"exit_code": study.command.exit_code, "said": study.command.said, "runs": study.finished_runs()}
+    study.run.history.add(kind, study.began, name=name, outputs=outputs(study.folder), **facts)
+
+
+def kill_workers(trial, study):
+    for machine in trial.cluster.machines:
+        for process in trial.cluster.describe(machine).get("worker_pids", []):
+            with suppress(ProcessLookupError):
+                kill(process, signal.SIGKILL)
+    trial.run.note("kill every worker during a chain of runs")
+
+
+def pause_the_coordinator(trial, study):
+    machine = trial.cluster.coordinator()
+    with trial.cluster.paused(machine):
+        trial.run.note("pause the coordinator during a chain of runs", machine)
+        study.advance()
+
+
+def cut_off_a_machine(trial, study):
+    machine = trial.any_machine()
+    with trial.cluster.cut([machine], trial.cluster.others(machine)):
+        trial.run.note("cut off a machine during a chain of runs", machine)
+        study.advance()
+
+
+def lose_a_disk(trial, study):
+    machine = trial.any_machine()
+    with trial.cluster.down(machine):
+        machine.wipe()
+        trial.run.note("lose a machine and its disk during a chain of runs", machine)
+        study.advance()
+
+
+def cut_the_power(trial, study):
+    with trial.cluster.down(*trial.cluster.machines):
+        trial.run.note("cut the power during a chain of runs")
+
+
+def kill_the_command(trial, study):
+    study.process.kill()
+    study.thread.join()
+    trial.run.note("kill the command of a chain of runs")
+    study.start("resume", study.folder, "--no-report")
+
+
+def compare_through_faults(trial):
+    run, town = trial.run, trial.cluster.folder / "town"
+    scenario = ruled_town.make(trial.binary, town, side=8, trips=12_000, hours=1)
+    faults = [kill_workers, pause_the_coordinator, cut_off_a_machine, cut_the_power, kill_the_command]
+    comparing = ["compare", run.folder / "study", "--project", town / "project.toml", "--seeds", 2, "--iterations", 3]
+    for name, command, own_faults in [
+        ("study", ["assign", scenario, "--gap", 0, "--iterations", 8], [kill_workers, cut_the_power]),
+        ("comparison", comparing, [*faults, lose_a_disk]),
+    ]:
+        right, study = Study(run, f"sequential-{name}"), Study(run, name)
+        right.start(*command, "--no-report", "--out", right.folder, "--sequential")
+        study.start(*command, "--no-report", "--out", study.folder, *run.cluster)
+        for fault in trial.draws.sample(own_faults, len(own_faults)):
+            study.advance()
+            fault(trial, study)
+        study.advance()
+        record(study, "outputs", name)
+        record(right, "sequential outputs", name)
