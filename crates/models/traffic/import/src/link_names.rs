@@ -1,4 +1,5 @@
 //! How a user names links: by an id, or as `ID from NODE to NODE`, which picks one of the links that share an id.
+//! After either, `general` or `reserved` picks those lanes of a link that has both.
 
 use std::collections::HashMap;
 use std::fmt;
@@ -21,10 +22,18 @@ pub fn find_links<Link: Copy>(
 ) -> HashMap<String, Result<Vec<Link>, BadName>> {
     let mut found: HashMap<String, Vec<_>> = names.into_iter().map(|name| (name, Vec::new())).collect();
     let any_is_long = found.keys().any(|name| name.contains(" from "));
+    let any_is_of_lanes = found.keys().any(|name| name.ends_with(" general") || name.ends_with(" reserved"));
+    let mut last = None;
     for (link, id, ends) in links {
         let long = any_is_long.then(|| long_name(&id, ends.map(&node_id)));
+        let lanes = any_is_of_lanes.then(|| {
+            let own = Some((id.clone(), ends));
+            if std::mem::replace(&mut last, own.clone()) == own { "reserved" } else { "general" }
+        });
         for name in long.into_iter().chain([id]) {
-            found.entry(name).and_modify(|links| links.push((link, ends)));
+            for name in lanes.map(|lanes| format!("{name} {lanes}")).into_iter().chain([name]) {
+                found.entry(name).and_modify(|links| links.push((link, ends)));
+            }
         }
     }
     let judge = |name: &str, links: &[(Link, [LpId; 2])]| match links {

@@ -48,6 +48,11 @@ pub struct Link {
 }
 
 impl Link {
+    /// Whether they are one link of the user's. Its reserved lanes follow its general ones, under the same id.
+    pub fn is_beside(&self, other: &Self) -> bool {
+        (self.from, self.to, &self.id) == (other.from, other.to, &other.id)
+    }
+
     fn figures(&self) -> [f64; 4] {
         [self.length_m, self.free_flow_s, self.capacity, self.lanes]
     }
@@ -212,7 +217,6 @@ impl Roads {
     /// Puts back the links that the user took out. Done after routing, this leaves them empty but on the map,
     /// and gives runs with and without them the same link numbers, so that the two can be compared.
     pub fn restore_unwanted(&mut self) {
-        self.barred.dedup_by(|one, other| (one.from, one.to, &one.id) == (other.from, other.to, &other.id));
         self.links.append(&mut self.barred);
     }
 
@@ -257,7 +261,10 @@ impl Roads {
             .map(|&n| &self.links[n])
             .find(|twin| (twin.from, twin.to) == (link.from, link.to));
         let (kind, reason_to_leave_out) = if self.unwanted.contains(&link.id) {
-            self.barred.extend((for_cars && link.capacity > 0.0 && link.lanes > 0.0).then(|| link.clone()));
+            let is_new = !self.barred.iter().any(|other| other.is_beside(&link));
+            self.barred.extend(
+                (is_new && for_cars && link.capacity > 0.0 && link.lanes > 0.0).then(|| link.clone()),
+            );
             (Kind::Remark, "links that no route may use, by --without-link")
         } else if !for_cars {
             (Kind::Remark, "links left out because cars may not use them")
@@ -281,6 +288,30 @@ impl Roads {
         };
         notes.tally(kind, reason_to_leave_out, at);
         self.left_out.push(link);
+        Ok(())
+    }
+
+    /// The first of these has a link's general lanes, and the others go wherever that does.
+    pub fn add_with_reserved_lanes(
+        &mut self,
+        mut links: Vec<Link>,
+        for_cars: bool,
+        at: &impl Located,
+        notes: &mut Notes,
+    ) -> Result<()> {
+        let (open, barred) = (self.links.len(), self.barred.len());
+        self.add_link(links.remove(0), for_cars, at, notes)?;
+        if self.barred.len() > barred {
+            self.barred.extend(links);
+        } else if self.links.len() > open && !links.is_empty() {
+            notes.tally(
+                Kind::Remark,
+                "links whose reserved lanes have queues of their own, under the same id",
+                at,
+            );
+            self.link_numbers.entry(links[0].id.clone()).or_default().extend(open + 1..=open + links.len());
+            self.links.extend(links);
+        }
         Ok(())
     }
 

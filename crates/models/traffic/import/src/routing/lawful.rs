@@ -114,7 +114,11 @@ impl<'a> Lawful<'a> {
     /// In order, found on all cores. `seconds` has each link's time in traffic.
     pub fn routes(&self, seconds: &[f64], errands: &[Errand]) -> Vec<Option<Vec<usize>>> {
         let delay_s = |link: usize| (seconds[link] - self.roads.links[link].empty_s()).min(LONGEST_DELAY_S);
-        let delays_ms = Vec::from_iter(self.open.links.iter().map(|&link| (1000.0 * delay_s(link)) as u32));
+        // Whoever may use a reserved lane does so, unless the general ones are quicker.
+        let links = &self.roads.links;
+        let is_general = |link: usize| links.get(link + 1).is_some_and(|next| next.is_beside(&links[link]));
+        let delay_ms = |&link: &usize| (1000.0 * delay_s(link)) as u32 + u32::from(is_general(link));
+        let delays_ms = Vec::from_iter(self.open.links.iter().map(delay_ms));
         let outset = |&place: &usize| {
             let Errand { journey, period, departure_link } = errands[place];
             (journey.origin, journey.class, period, departure_link)

@@ -164,27 +164,184 @@ fn changes_of_lanes_that_leave_a_doubt_are_refused() {
     }
 }
 
-/// This bug is open, and is among the known issues.
 #[test]
-#[should_panic(expected = "the segment is ignored")]
+fn a_whole_links_capacity_at_the_peak_is_not_scaled_again_by_its_lanes() {
+    let run = |files: Files| {
+        files.edit("demand.csv", "A,D,1", "B,D,900").import(&["--capacity-per", "link"]).run("")
+    };
+    let both = |figures: &str| link_at_peak(bridge("2", ""), "lanes,capacity", figures);
+    assert!(run(link_at_peak(kerb("2", "all", "parking"), "capacity", "400")) == run(both("1,400")));
+    assert!(run(link_at_peak(kerb("2", "all", "bus"), "lanes,capacity", "1,400")) == run(both("1,400")));
+    assert!(run(link_at_peak(kerb("2", "all", "bus"), "lanes,capacity", "2,800")) == run(both("1,400")));
+    let in_two_rows = format!("link_id,time_day,lanes,capacity\nbridge,{PEAK},1,\nbridge,{PEAK},,400\n");
+    assert!(run(bridge("2", "").with("link_tod.csv", in_two_rows)) == run(both("1,400")));
+    let said = link_at_peak(kerb("2", "all", "bus"), "capacity", "400").refusal(&["--capacity-per", "link"]);
+    assert!(said.contains("link_tod.csv:2: lane_tod.csv reserves a lane"), "{said}");
+}
+
+/// Each row has a start, an end and its `columns`.
+fn segments(columns: &str, rows: &str) -> Files {
+    let rows = rows.split_whitespace().zip(1..).map(|(row, id)| format!("{id},bridge,{row}\n"));
+    let headings = format!("segment_id,link_id,ref_node_id,start_lr,end_lr,{columns}\n");
+    bridge("2", "").with("segment.csv", headings + &String::from_iter(rows))
+}
+
+/// Those of cars that cross the bridge before the peak and during it.
+fn seconds(files: Files) -> Vec<u64> {
+    let trips = files.with("demand.csv", "o,d,depart\nB,D,6:00\nB,D,8:00\n").import(&[]).run("");
+    trips.iter().map(|trip| (trip.arrive - trip.depart + 500) / 1000).collect()
+}
+
+#[test]
 fn a_slow_segment_slows_its_link() {
     let trips = segment("free_speed", "24").import(&[]).run("");
-    assert_eq!(trips[0].arrive - trips[0].depart, 225_000, "the segment is ignored");
+    assert_eq!(trips[0].arrive - trips[0].depart, 225_000);
+    // 200 m at 5 m/s, 300 m at 20 m/s and the rest at 10 m/s, measured from either end.
+    for rows in ["B,100,300,18 B,0,500,72", "B,0,500,72 D,700,900,18", "B,0,200,18 B,700,1000,72"] {
+        assert_eq!(seconds(segments("free_speed", rows)), [105; 2], "{rows}");
+    }
+    let in_feet = segment("free_speed", "18").edit("config.csv", ",meter,", ",foot,");
+    assert_eq!(seconds(in_feet), [115; 2]);
+    let school = format!("segment_id,time_day,free_speed\ns,{PEAK},18\n");
+    assert_eq!(seconds(segment("lanes", "2").with("segment_tod.csv", school)), [100, 150]);
+    assert_eq!(seconds(link_at_peak(segment("free_speed", "72"), "free_speed", "18")), [75, 125]);
+    assert_eq!(seconds(link_at_peak(segment("free_speed", "36"), "free_speed", "18")), [100, 200]);
 }
 
-/// This bug is open, and is among the known issues.
+/// Whether a car before the peak, and a car and a truck during it, take the bridge, which saves them 100 s.
+fn cross(files: Files) -> Vec<bool> {
+    let demand = "o,d,depart,class\nA,D,6:00,car\nA,D,8:00,car\nA,D,8:10,truck\n";
+    files.with("demand.csv", demand).import(&[]).run("").iter().map(|it| it.route == "west bridge").collect()
+}
+
 #[test]
-#[should_panic(expected = "the lane is ignored")]
+fn a_segments_uses_and_toll_hold_for_its_link() {
+    assert_eq!(cross(segment("allowed_uses", "auto")), [true, true, false]);
+    assert_eq!(cross(segment("allowed_uses", "bike")), [false; 3]);
+    let at_peak = |column, value| {
+        segment("lanes", "2")
+            .with("segment_tod.csv", format!("segment_id,time_day,{column}\ns,{PEAK},{value}\n"))
+    };
+    assert_eq!(cross(at_peak("allowed_uses", "truck")), [true, false, true]);
+    assert_eq!(cross(at_peak("toll", "1")), [true, false, false]);
+    // The time saved is worth 0.56.
+    assert_eq!(cross(segments("toll", "B,0,100,0.4 B,20,50,0.4 B,30,40,0")), [true; 3]);
+    assert_eq!(cross(segments("toll", "B,0,100,0.4 B,500,600,0.4")), [false; 3]);
+    assert_eq!(cross(link_at_peak(segments("toll", "B,0,100,0"), "toll", "1")), [true, false, false]);
+    assert_eq!(cross(link_at_peak(segments("toll", "B,0,1000,0.4"), "toll", "1")), [true; 3]);
+    // An inner segment prevails, but only where it is.
+    assert_eq!(cross(segments("allowed_uses", "B,0,500,auto B,100,200,auto;truck")), [true, true, false]);
+}
+
+#[test]
 fn a_bus_lane_along_a_segment_narrows_its_link() {
-    let files = segment("lanes", "2").with("segment_lane.csv", "segment_id,lane_num,allowed_uses\ns,2,bus\n");
-    assert!(crowded(files) == crowded(segment("lanes", "1")), "the lane is ignored");
+    let narrow = crowded(segment("lanes", "1"));
+    let with_rows = |files: Files, rows: &str| {
+        files.with(
+            "segment_lane.csv",
+            format!("segment_lane_id,segment_id,lane_num,parent_lane_id,allowed_uses\n{rows}\n"),
+        )
+    };
+    let listed =
+        || segment("grade", "").with("lane.csv", "lane_id,link_id,lane_num\na,bridge,1\nb,bridge,2\n");
+    for (files, rows) in [
+        (segment("lanes", "2"), "x,s,2,,bus"),
+        (segment("lanes", "1"), "x,s,2,,bus"),
+        (segment("lanes", "3"), "x,s,2,,bus\ny,s,-1,,all"),
+        (segment("grade", ""), "x,s,2,,parking"),
+        (listed(), "x,s,2,b,bus"),
+        (listed(), "x,s,0,a,"),
+    ] {
+        assert!(crowded(with_rows(files, rows)) == narrow, "{rows}");
+    }
+    for rows in ["x,s,3,,bus", "x,s,1,,bus", "x,s,-1,,"] {
+        assert!(crowded(with_rows(segment("lanes", "3"), rows)) == crowded(bridge("2", "")), "{rows}");
+    }
+    let changes = format!("segment_lane_id,time_day,lane_num,allowed_uses\nx,{PEAK},2,bus\n");
+    let at_peak = with_rows(listed(), "x,s,2,b,").with("segment_lane_tod.csv", changes);
+    assert!(crowded(at_peak) == crowded(link_at_peak(bridge("2", ""), "capacity", "450")));
 }
 
-/// This bug is open, and is among the known issues. One lane takes two hours over 1,800 cars.
 #[test]
-#[should_panic(expected = "lone drivers took both lanes")]
+fn a_segment_drops_the_lane_on_the_side_that_it_names() {
+    let beside_buses = |column| {
+        let rows = "link_id,lane_num,allowed_uses\nbridge,3,bus\n";
+        segment(column, "-1").edit("link.csv", "900,2,", "900,3,").with("lane.csv", rows)
+    };
+    assert!(crowded(beside_buses("r_lanes_added")) == crowded(bridge("2", "")));
+    assert!(crowded(beside_buses("l_lanes_added")) == crowded(segment("lanes", "1")));
+    let said = beside_buses("lanes").edit("segment.csv", "-1", "2").refusal(&[]);
+    assert!(said.contains("segment.csv:2: the segment drops a lane"), "{said}");
+}
+
+#[test]
+fn segments_that_leave_a_doubt_are_refused() {
+    let merging = segments("lanes", "B,0,500,1")
+        .with("lane.csv", "link_id,lane_num,allowed_uses\nbridge,1,auto\nbridge,2,truck\n")
+        .with("segment_lane.csv", "segment_id,lane_num,allowed_uses\n1,1,all\n1,2,bike\n")
+        .with("demand.csv", "o,d,depart,class\nA,D,6:00,car\nA,D,8:10,truck\n");
+    for (files, says) in [
+        (
+            segments("free_speed", "B,0,500,20 B,400,800,30"),
+            "segment.csv:3: the segment overlaps that of line 2",
+        ),
+        (segments("free_speed", "B,0,3000,20"), "segment.csv:2: the segment runs from 0.0 m to 3000.0 m"),
+        (segments("free_speed", "B,0.2,0.7,20"), "segment.csv:2: the segment runs from 0.2 m"),
+        (segments("free_speed", "B,,,20"), "segment.csv:2: the segment has a speed, but no start_lr"),
+        (segments("toll", "B,0,500,2 B,100,200,3"), "segment.csv:3: the segment has a toll"),
+        (merging, "link.csv:3: lanes for different classes merge"),
+    ] {
+        let said = files.refusal(&[]);
+        assert!(said.contains(says), "{said}");
+    }
+}
+
+/// The minutes that the slowest of 900 lone drivers takes, and those of a car pool that leaves just after them.
+fn minutes_of_a_rush(files: Files, hour: u32) -> [u64; 2] {
+    let demand =
+        format!("o,d,depart,class\n{}B,D,{hour}:01,hov2\n", format!("B,D,{hour}:00,sov\n").repeat(900));
+    let trips = files.with("demand.csv", demand).import(&["--accept", "demand"]).run("");
+    assert!(trips.iter().all(|trip| trip.route == "bridge"));
+    let minutes = Vec::from_iter(trips.iter().map(|trip| (trip.arrive - trip.depart) / 60_000));
+    [*minutes[..900].iter().max().unwrap(), minutes[900]]
+}
+
+#[test]
 fn a_lane_for_car_pools_is_theirs_alone() {
-    let demand = format!("o,d,depart,class\n{}B,D,7:00,hov2\n", "B,D,7:00,sov\n".repeat(1800));
-    let trips = bridge("2", "1,hov2 2,all").with("demand.csv", demand).import(&[]).run("");
-    assert!(trips.iter().any(|trip| trip.arrive - trip.depart > 7_000_000), "lone drivers took both lanes");
+    let along_a_segment =
+        segment("lanes", "2").with("segment_lane.csv", "segment_id,lane_num,allowed_uses\ns,1,hov2\n");
+    for files in
+        [bridge("2", "1,hov2 2,all"), bridge("2", "1,hov2"), bridge("2", "1,hov 2,sov"), along_a_segment]
+    {
+        let [alone, pooled] = minutes_of_a_rush(files, 7);
+        assert!((60..63).contains(&alone) && pooled == 1, "{alone} {pooled}");
+    }
+    let [alone, pooled] = minutes_of_a_rush(kerb("2", "all", "hov"), 8);
+    assert!((60..63).contains(&alone) && pooled == 1, "{alone} {pooled}");
+    assert_eq!(minutes_of_a_rush(kerb("2", "all", "hov"), 5), minutes_of_a_rush(bridge("2", ""), 5));
+}
+
+#[test]
+fn reserved_lanes_keep_their_links_id_and_can_be_named() {
+    let files = bridge("3", "3,truck").with("demand.csv", "o,d,depart,class\nB,D,7:00,car\nB,D,7:10,truck\n");
+    let import = files.import(&[]);
+    let links = import.text("links.csv");
+    assert!(links.contains(",bridge,B,D,1000.0,100000,1800.0,2.0,,false\n"), "{links}");
+    assert!(links.contains(",bridge,B,D,1000.0,100000,900.0,1.0,(reserved for truck),false\n"), "{links}");
+    for (name, held) in
+        [("bridge", [true; 2]), ("bridge general", [true, false]), ("bridge reserved", [false, true])]
+    {
+        let trips = import.run(&format!(
+            "[[incident]]\nlinks = [{name:?}]\nfrom = \"6:00\"\nto = \"7:30\"\ncapacity = 0\n"
+        ));
+        assert_eq!(
+            Vec::from_iter(trips.iter().map(|trip| trip.arrive - trip.depart > 200_000)),
+            held,
+            "{name}"
+        );
+    }
+    let without = files
+        .edit("demand.csv", "B,D,7:00,car\nB,D", "A,D,7:00,car\nA,D")
+        .import(&["--without-link", "bridge"]);
+    assert_eq!(without.labels().links.len(), import.labels().links.len());
 }

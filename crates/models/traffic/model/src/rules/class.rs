@@ -82,6 +82,18 @@ impl Classes {
         Self(self.0 | others.0)
     }
 
+    pub fn among(self, others: Self) -> Self {
+        Self(self.0 & others.0)
+    }
+
+    pub fn include(self, others: Self) -> bool {
+        self.among(others) == others
+    }
+
+    pub fn count(self) -> u32 {
+        self.0.count_ones()
+    }
+
     pub fn without(self, others: Self) -> Self {
         Self(self.0 & !others.0)
     }

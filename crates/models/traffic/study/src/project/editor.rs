@@ -105,6 +105,24 @@ impl<'a> Editor<'a> {
         added.unwrap_or_else(|| self.roads.link_id(link.id))
     }
 
+    /// Whether it is the reserved lanes of the link before it.
+    pub fn is_reserved(&self, link: &Link) -> bool {
+        let before = self.links.iter().take_while(|other| other.id != link.id).last();
+        before.is_some_and(|it| {
+            (it.from, it.to) == (link.from, link.to) && self.link_id(it) == self.link_id(link)
+        })
+    }
+
+    /// Whether it is reserved lanes that these links have only as a part of their road.
+    pub fn comes_with_its_road(&self, link: &Link, links: &[Link]) -> bool {
+        let is_its_road = |it: &Link| {
+            (it.from, it.to) == (link.from, link.to)
+                && self.link_id(it) == self.link_id(link)
+                && !self.is_reserved(it)
+        };
+        links.iter().any(|it| it.id != link.id && is_its_road(it)) && self.is_reserved(link)
+    }
+
     pub fn added_node(&self, intersection: LpId) -> Option<&AddedNode> {
         self.added_nodes.get(intersection.checked_sub(self.roads.intersections)? as usize)
     }

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use tidewarp::{ScenarioError, Setting};
 use tidewarp_assign::LinkChange;
+use tidewarp_traffic::Link;
 use tidewarp_traffic::rules::{Classes, Hours, Variation, lift};
 
 use super::editor::Editor;
@@ -16,7 +17,7 @@ pub fn close(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> 
     if table.get("lift").or(false).flag()? {
         return reopen(editor, table);
     }
-    edit_links(editor, table, |_, link| {
+    edit_links(editor, table, editor.links_of(table)?, |_, link| {
         link.closed = true;
         Ok(())
     })
@@ -35,7 +36,9 @@ fn reopen(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
 }
 
 pub fn widen(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
-    edit_links(editor, table, |_, link| {
+    let links = editor.links_of(table)?;
+    let general = links.iter().copied().filter(|link| !editor.comes_with_its_road(link, &links)).collect();
+    edit_links(editor, table, general, |_, link| {
         let (setting, before) = (table.get("lanes").or(1), f64::from(link.lanes));
         let lanes = before + setting.number(-100.0..=100.0)?;
         if lanes <= 0.0 {
@@ -58,7 +61,16 @@ pub fn change(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError>
             table.error("expected speed_kph, speed_mph, speed_factor, capacity, capacity_factor or lanes")
         );
     }
-    edit_links(editor, table, |editor, link| {
+    let links = editor.links_of(table)?;
+    if (lanes.is_some() || table.get("capacity").optional().is_some())
+        && let Some(link) = links.iter().find(|link| editor.comes_with_its_road(link, &links))
+    {
+        let id = editor.link_id(link);
+        return Err(table.get("links").error(format!(
+            "{id:?} has reserved lanes; expected \"{id} general\" or \"{id} reserved\", to say which this is for"
+        )));
+    }
+    edit_links(editor, table, links, |editor, link| {
         lanes.into_iter().for_each(|lanes| set_lanes(link, lanes));
         if let Some(capacity) = number("capacity", CAPACITIES)? {
             editor.guessed.allow(&table.get("capacity"), OF_CAPACITIES)?;
@@ -89,10 +101,11 @@ fn set_lanes(link: &mut LinkChange, lanes: f64) {
 fn edit_links(
     editor: &mut Editor,
     table: &Setting,
+    links: Vec<Link>,
     edit: impl Fn(&Editor, &mut LinkChange) -> Result<(), ScenarioError>,
 ) -> Result<(), ScenarioError> {
     let hours = hours(table)?;
-    for link in editor.links_of(table)? {
+    for link in links {
         let usual = editor.change(&link).clone();
         let mut edited = usual.clone();
         edit(editor, &mut edited)?;

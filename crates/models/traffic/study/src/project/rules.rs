@@ -35,10 +35,13 @@ pub fn restrict(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioErro
             );
         }
     };
-    let hours = hours(table)?;
-    for link in editor.links_of(table)? {
-        let bans = &mut editor.rules_of(&link).bans;
-        lift(bans, |ban| ban.links == [link.id], settled, hours);
+    let (hours, links) = (hours(table)?, editor.links_of(table)?);
+    for link in &links {
+        // Lanes stay reserved unless they are named, and a ban of every class marks the hours in which they are not there.
+        let (stays, is_reserved) = (editor.comes_with_its_road(link, &links), editor.is_reserved(link));
+        let is_kept = |ban: &Ban| stays || (is_reserved && ban.classes == Classes::ALL);
+        let bans = &mut editor.rules_of(link).bans;
+        lift(bans, |ban| ban.links == [link.id] && !is_kept(ban), settled, hours);
         bans.push(Ban { links: vec![link.id], classes, hours });
     }
     Ok(())

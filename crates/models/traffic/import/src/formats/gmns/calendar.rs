@@ -100,59 +100,61 @@ fn time_day(text: &str) -> Option<TimeSet> {
 }
 
 /// What a row of a `_tod` table says, and when.
+#[derive(Clone)]
 pub struct Timed<Value> {
     pub place: Place,
     pub hours: Vec<Hours>,
     pub value: Value,
 }
 
-/// Cuts all time into the hours in which one value holds. `field` gives what a change puts in place of the usual
-/// value, if anything. A change for the whole day gives way to the others, and those must not contradict each other.
+/// What the changes put in place of the usual value at a time, if anything. `field` gives what one does. A change
+/// for the whole day gives way to the others, and those must not contradict each other. With no time, none holds.
+pub fn holding<'a, Change, Value: Copy + PartialEq>(
+    changes: &'a [Timed<Change>],
+    time: Option<u32>,
+    field: impl Fn(&'a Change) -> Option<Value>,
+) -> Result<Option<Value>> {
+    let holds =
+        |it: &&Timed<Change>| time.is_some_and(|time| it.hours.iter().any(|it| it.contains(time.into())));
+    let mut holding =
+        Vec::from_iter(changes.iter().filter(holds).filter_map(|it| Some((it, field(&it.value)?))));
+    if holding.iter().any(|(change, _)| change.hours != [Hours::ALWAYS]) {
+        holding.retain(|(change, _)| change.hours != [Hours::ALWAYS]);
+    }
+    let Some(&(first, value)) = holding.first() else { return Ok(None) };
+    if let Some((change, _)) = holding.iter().find(|(_, other)| *other != value) {
+        let problem = format!("this row contradicts line {} at some times", first.place.line.unwrap_or(0));
+        return Err(change.place.clone().error(problem, "give them times that do not overlap"));
+    }
+    Ok(Some(value))
+}
+
+/// Cuts all time at the beginnings and ends of these hours.
+pub fn spells<'a>(hours: impl Iterator<Item = &'a Hours>) -> impl Iterator<Item = Hours> {
+    let edges = BTreeSet::from_iter(hours.chain([&Hours::ALWAYS]).flat_map(|hours| [hours.from, hours.to]));
+    Vec::from_iter(edges.iter().zip(edges.iter().skip(1)).map(|(&from, &to)| Hours { from, to })).into_iter()
+}
+
+/// Makes one of the spells that follow each other and have the same value.
+pub fn joined<Value: PartialEq>(spells: impl IntoIterator<Item = (Hours, Value)>) -> Vec<(Hours, Value)> {
+    let mut line = Vec::<(Hours, Value)>::new();
+    for (hours, value) in spells {
+        match line.last_mut() {
+            Some((last, same)) if *same == value => last.to = hours.to,
+            _ => line.push((hours, value)),
+        }
+    }
+    line
+}
+
+/// Cuts all time into the hours in which one value holds.
 pub fn timeline<'a, Change, Value: Copy + PartialEq>(
     usual: Value,
     changes: &'a [Timed<Change>],
     field: impl Fn(&'a Change) -> Option<Value>,
 ) -> Result<Vec<(Hours, Value)>> {
-    let changes = Vec::from_iter(changes.iter().filter_map(|change| Some((change, field(&change.value)?))));
-    let edges = changes.iter().flat_map(|(change, _)| &change.hours).flat_map(|hours| [hours.from, hours.to]);
-    let mut line = Vec::<(Hours, Value)>::new();
-    for from in BTreeSet::from_iter(edges.chain([0]).filter(|&edge| edge < u32::MAX)) {
-        let mut holding = Vec::from_iter(
-            changes.iter().filter(|(it, _)| it.hours.iter().any(|it| it.contains(from.into()))),
-        );
-        if holding.iter().any(|(change, _)| change.hours != [Hours::ALWAYS]) {
-            holding.retain(|(change, _)| change.hours != [Hours::ALWAYS]);
-        }
-        let value = holding.first().map_or(usual, |(_, value)| *value);
-        if let Some((change, _)) = holding.iter().find(|(_, other)| *other != value) {
-            let problem =
-                format!("this row contradicts line {} at some times", holding[0].0.place.line.unwrap_or(0));
-            return Err(change.place.clone().error(problem, "give them times that do not overlap"));
-        }
-        if line.last().is_none_or(|(_, last)| *last != value) {
-            line.last_mut().into_iter().for_each(|(hours, _)| hours.to = from);
-            line.push((Hours { from, to: u32::MAX }, value));
-        }
-    }
-    Ok(line)
-}
-
-/// Makes one timeline of two.
-pub fn overlay<A: Copy, B: Copy, Value: PartialEq>(
-    first: &[(Hours, A)],
-    second: &[(Hours, B)],
-    join: impl Fn(A, B) -> Value,
-) -> Vec<(Hours, Value)> {
-    let mut line = Vec::<(Hours, Value)>::new();
-    for &(one, a) in first {
-        for &(other, b) in second.iter().filter(|(other, _)| other.from < one.to && one.from < other.to) {
-            let (hours, value) =
-                (Hours { from: one.from.max(other.from), to: one.to.min(other.to) }, join(a, b));
-            match line.last_mut() {
-                Some((last, same)) if *same == value => last.to = hours.to,
-                _ => line.push((hours, value)),
-            }
-        }
-    }
-    line
+    let spell = |hours: Hours| Ok((hours, holding(changes, Some(hours.from), &field)?.unwrap_or(usual)));
+    Ok(joined(
+        spells(changes.iter().flat_map(|change| &change.hours)).map(spell).collect::<Result<Vec<_>>>()?,
+    ))
 }

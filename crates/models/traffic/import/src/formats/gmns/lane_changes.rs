@@ -1,85 +1,87 @@
-//! `lane_tod.csv`, which gives a lane another number or other uses at some times.
+//! `lane_tod.csv` and `segment_lane_tod.csv`, which give a lane another number or other uses at some times.
 
 use std::collections::HashMap;
 
-use tidewarp_traffic::rules::{Classes, Hours};
+use tidewarp_traffic::rules::Classes;
 
-use super::calendar::{Calendar, Timed, overlay, timeline};
+use super::calendar::{Calendar, Timed, holding};
 use super::uses::{Purpose, Uses};
-use crate::formats::table::Table;
+use crate::formats::table::{Column, Table};
 use crate::notes::Notes;
 use crate::problem::{Located, Result};
 
-pub struct LaneChange {
-    /// Its number in `lane.csv`.
-    lane: i8,
-    number: Option<i8>,
-    uses: Option<(Purpose, Classes)>,
-}
-
+/// What a row says of a lane.
 #[derive(Clone, Copy)]
-pub struct Lane {
+pub struct LaneTerms {
+    pub number: Option<i8>,
+    pub uses: Option<(Purpose, Classes)>,
+}
+
+/// A row of `lane.csv` or `segment_lane.csv`.
+#[derive(Clone)]
+pub struct LaneRow {
+    pub id: String,
     pub number: i8,
-    pub uses: (Purpose, Classes),
+    pub uses: Option<(Purpose, Classes)>,
+    pub changes: Vec<Timed<LaneTerms>>,
 }
 
-/// A link's lanes at one time. Each count includes the next.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Layout {
-    pub for_motors: f64,
-    pub with_buses: f64,
-    pub for_traffic: f64,
-    pub admitted: Classes,
+impl LaneTerms {
+    /// Those of the number and the uses.
+    pub fn columns(table: &mut Table) -> [Column; 2] {
+        ["width", "r_barrier", "l_barrier"].iter().for_each(|name| _ = table.column(&[name]));
+        [table.column(NUMBER), table.column(&["allowed_uses"])]
+    }
+
+    pub fn read(row: &Table, [number, list]: [Column; 2], uses: &Uses) -> Result<Self> {
+        let wrong = |_| row.wrong(number, "number the lanes from 1, from left to right");
+        let of_list = |list| Ok((uses.purpose(list, row)?, uses.admitted(list, row)?));
+        Ok(Self {
+            number: row.id(number).map(str::parse).transpose().map_err(wrong)?,
+            uses: row.text(list).map(of_list).transpose()?,
+        })
+    }
 }
 
-/// Gives the changes by link. `lanes` has the links and numbers that go with each `lane_id`.
-pub fn read(
+pub const NUMBER: &[&str] = &["lane_num", "lane_number", "lane_no"];
+
+impl LaneRow {
+    /// Its number and uses.
+    pub fn at(&self, time: Option<u32>) -> Result<(i8, Option<(Purpose, Classes)>)> {
+        let number = holding(&self.changes, time, |terms| terms.number)?.unwrap_or(self.number);
+        Ok((number, holding(&self.changes, time, |terms| terms.uses)?.or(self.uses)))
+    }
+}
+
+/// `key` heads the lanes' ids. Each lane comes with the id of its link or segment.
+pub fn read<'a>(
     mut table: Table,
-    lanes: &HashMap<String, Vec<(String, i8)>>,
+    key: &'static str,
+    lanes: impl Iterator<Item = (&'a str, &'a mut LaneRow)>,
     uses: &Uses,
     calendar: &Calendar,
     notes: &mut Notes,
-) -> Result<HashMap<String, Vec<Timed<LaneChange>>>> {
-    let ([id], when) = (table.required_columns([&["lane_id"]])?, Calendar::columns(&mut table));
-    let [number, list, ..] = ["lane_num", "allowed_uses", "lane_tod_id", "width", "r_barrier", "l_barrier"]
-        .map(|name| table.column(&[name]));
-    let mut changes = HashMap::<_, Vec<_>>::new();
+) -> Result<()> {
+    let ([id], when) = (table.required_columns([&[key]])?, Calendar::columns(&mut table));
+    let (terms, _) = (LaneTerms::columns(&mut table), table.column(&[&key.replace("_id", "_tod_id")]));
+    let mut by_id = HashMap::<_, Vec<_>>::new();
+    lanes.for_each(|(owner, lane)| by_id.entry(lane.id.clone()).or_default().push((owner, lane)));
     table.each_row(|row| {
         let id = row.required_id(id)?;
-        let (link, lane) = match lanes.get(id).map(Vec::as_slice) {
-            Some([first, others @ ..]) if others.iter().all(|other| other == first) => first,
-            Some(_) => return Err(row.error(format!("several lanes are called `{id}`"), "give each its own lane_id")),
-            None => return Err(row.error(format!("there is no lane `{id}`"), "correct the lane_id, or delete the row")),
-        };
-        let wrong = |_| row.wrong(number, "number the lanes from 1, from left to right");
-        let number = row.id(number).map(str::parse).transpose().map_err(wrong)?;
-        let uses = match row.text(list) {
-            Some(list) => Some((uses.purpose(list, row)?, uses.admitted(list, row)?)),
-            None => None,
-        };
-        let (hours, value) = (calendar.required_hours(row, when, notes)?, LaneChange { lane: *lane, number, uses });
-        changes.entry(link.clone()).or_default().push(Timed { place: row.place(), hours, value });
+        let unknown =
+            || row.error(format!("there is no lane `{id}`"), format!("correct the {key}, or delete the row"));
+        let lanes = by_id.get_mut(id).ok_or_else(unknown)?;
+        if lanes.iter().any(|(owner, lane)| (*owner, lane.number) != (lanes[0].0, lanes[0].1.number)) {
+            return Err(
+                row.error(format!("several lanes are called `{id}`"), format!("give each its own {key}"))
+            );
+        }
+        let (value, hours) = (LaneTerms::read(row, terms, uses)?, calendar.required_hours(row, when, notes)?);
+        for (_, lane) in lanes {
+            lane.changes.push(Timed { place: row.place(), hours: hours.clone(), value });
+        }
         Ok(())
     })?;
     table.note_unused(notes);
-    Ok(changes)
-}
-
-/// Lanes that are numbered before `first` are for turning, and are not counted.
-pub fn layouts(lanes: &[Lane], first: i8, changes: &[Timed<LaneChange>]) -> Result<Vec<(Hours, Layout)>> {
-    let none = Layout { for_motors: 0.0, with_buses: 0.0, for_traffic: 0.0, admitted: Classes::NONE };
-    lanes.iter().try_fold(vec![(Hours::ALWAYS, none)], |sums, lane| {
-        let numbers = timeline(lane.number, changes, |it| it.number.filter(|_| it.lane == lane.number))?;
-        let uses = timeline(lane.uses, changes, |it| it.uses.filter(|_| it.lane == lane.number))?;
-        let own = overlay(&numbers, &uses, |number, uses| (number >= first, uses));
-        Ok(overlay(&sums, &own, |sum, (counts, (purpose, admitted))| {
-            let one_if = |least| f64::from(counts && purpose >= least);
-            Layout {
-                for_motors: sum.for_motors + one_if(Purpose::OtherVehicles),
-                with_buses: sum.with_buses + one_if(Purpose::Buses),
-                for_traffic: sum.for_traffic + one_if(Purpose::Traffic),
-                admitted: sum.admitted.with(admitted),
-            }
-        }))
-    })
+    Ok(())
 }

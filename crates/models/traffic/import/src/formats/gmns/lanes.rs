@@ -1,56 +1,35 @@
-//! `lane.csv`. A link is one queue, so it keeps the lanes that its traffic may use, and loses the others.
+//! `lane.csv`, and how its rows fit the count of lanes in `link.csv`.
 
 use std::collections::{BTreeMap, HashMap};
 
 use tidewarp_traffic::rules::Classes;
 
-use super::calendar::{Calendar, Timed};
-use super::lane_changes::{self, Lane, LaneChange, Layout, layouts};
+use super::calendar::Calendar;
+use super::lane_changes::{self, LaneRow, LaneTerms, NUMBER};
 use super::links::LinkRow;
+use super::section::{Lane, Section};
 use super::uses::{Purpose, Uses};
 use crate::formats::table::Table;
-use crate::notes::{Kind, Notes};
+use crate::notes::Notes;
 use crate::problem::{Errors, Located, Result};
 
-/// Of the lanes that `link.csv` counts, those that are not for the link's traffic.
-#[derive(Clone, Copy, Default)]
-pub struct LostLanes {
-    pub all: f64,
-    /// Those for other motor vehicles, which `link_tod.csv` counts too.
-    pub reserved: f64,
-}
+pub const BOTH_WAYS_FIX: &str = "give each direction a link of its own";
 
-/// A link's lanes while `lane_tod.csv` changes them.
-#[derive(Clone, Copy)]
-pub struct OpenLanes {
-    /// All that its traffic may use, and those of them that have rows.
-    left: f64,
-    listed: f64,
-    reserved: f64,
-    /// The classes that the link itself admits, and those that it loses by its lanes.
-    of_link: Classes,
-    barred: Classes,
-}
-
-impl OpenLanes {
-    /// `stated` is the count of `link_tod.csv`, which may tell of the same change.
-    pub fn count(self, stated: Option<f64>) -> f64 {
-        match stated {
-            Some(all) => (all - self.reserved).max(all.min(self.listed.max(1.0))),
-            // With no lane it admits nobody, and those who are on it drive out.
-            None => self.left.max(1.0),
-        }
-    }
-
-    /// `stated` is what `link_tod.csv` admits.
-    pub fn admitted(self, stated: Option<Classes>) -> Classes {
-        stated.unwrap_or(self.of_link).without(self.barred)
-    }
-}
-
-/// A link's lanes by their numbers, with their allowed uses.
+/// A link's lanes from end to end.
 #[derive(Default)]
-struct Lanes(BTreeMap<i8, (Purpose, String)>);
+pub struct Layout {
+    pub rows: Vec<LaneRow>,
+    /// Lanes that are numbered before this are for turning.
+    first: i8,
+    /// The general lanes less those that have rows. `None` if the rows say nothing of the link's traffic.
+    unlisted: Option<f64>,
+    /// The reserved lanes that `link.csv` does not count.
+    pub uncounted: f64,
+}
+
+/// A link's lanes by their numbers, with their allowed uses and their ids.
+#[derive(Default)]
+struct Lanes(BTreeMap<i8, (Purpose, String, String)>);
 
 pub fn read(
     mut table: Table,
@@ -60,26 +39,22 @@ pub fn read(
     calendar: &Calendar,
     notes: &mut Notes,
 ) -> Result<()> {
-    let [id, number] = table.required_columns([&["link_id"], &["lane_num", "lane_number", "lane_no"]])?;
-    let [list, lane_id, ..] =
-        ["allowed_uses", "lane_id", "width", "r_barrier", "l_barrier"].map(|name| table.column(&[name]));
+    let [id, number] = table.required_columns([&["link_id"], NUMBER])?;
+    let ([_, list], lane_id) = (LaneTerms::columns(&mut table), table.column(&["lane_id"]));
     let mut by_link: HashMap<_, _> = links.iter().map(|link| (link.id.clone(), Lanes::default())).collect();
-    let (mut purposes, mut by_id) = (BTreeMap::new(), HashMap::<_, Vec<_>>::new());
+    let mut purposes = BTreeMap::new();
     table.each_row(|row| {
         let (id, list) = (row.required_id(id)?, row.text(list).unwrap_or_default());
         let unknown =
             || row.error(format!("there is no link `{id}`"), "correct the link_id, or delete the row");
         let lanes = by_link.get_mut(id).ok_or_else(unknown)?;
-        let wrong = |_| row.wrong(number, "number the lanes from 1, from left to right");
-        let number = row.required_id(number)?.parse().map_err(wrong)?;
+        let number = LaneTerms::read(row, [number, None], uses)?.number.ok_or_else(|| row.empty(number))?;
         if !purposes.contains_key(list) {
             purposes.insert(list.to_owned(), uses.purpose(list, row)?);
         }
-        if lanes.0.entry(number).or_insert((purposes[list], list.into())).1 != list {
+        let lane = (purposes[list], list.into(), row.id(lane_id).unwrap_or_default().into());
+        if lanes.0.entry(number).or_insert(lane).1 != list {
             return Err(row.error("another row gives this lane other uses", "give each lane one row"));
-        }
-        if let Some(lane) = row.id(lane_id).filter(|_| changes.is_some()) {
-            by_id.entry(lane.to_owned()).or_default().push((id.to_owned(), number));
         }
         Ok(())
     })?;
@@ -94,30 +69,84 @@ pub fn read(
     }
     uses.settle_auto(&lists, notes);
     let admitted = purposes.keys().map(|list| Ok((list.as_str(), uses.admitted(list, &table)?)));
-    let admitted = admitted.collect::<Result<_>>()?;
-    let changes = changes.map(|table| lane_changes::read(table, &by_id, uses, calendar, notes));
-    let changes = changes.transpose()?.unwrap_or_default();
+    let admitted: HashMap<_, _> = admitted.collect::<Result<_>>()?;
     let mut errors = Errors::default();
-    for link in links.iter_mut().filter(|link| link.for_cars) {
+    for link in &mut *links {
         let lanes = &by_link[&link.id];
-        errors.keep(match changes.get(&link.id) {
-            Some(changes) => lanes.apply_with_changes(link, changes, &admitted, notes),
-            None => lanes.apply(link, &admitted, notes),
-        });
+        let row = |(&number, (purpose, list, id)): (&i8, &(Purpose, String, String))| LaneRow {
+            id: id.clone(),
+            number,
+            uses: Some((*purpose, admitted[list.as_str()])),
+            changes: Vec::new(),
+        };
+        link.layout.rows = lanes.0.iter().map(row).collect();
+        if link.for_cars {
+            errors.keep(lanes.fit(link));
+        }
     }
-    errors.finish()
+    errors.finish()?;
+    let rows = links.iter_mut().flat_map(|LinkRow { id, layout, .. }| {
+        let id = id.as_str();
+        layout.rows.iter_mut().map(move |row| (id, row))
+    });
+    changes.map_or(Ok(()), |table| lane_changes::read(table, "lane_id", rows, uses, calendar, notes))
+}
+
+impl Layout {
+    fn listed(&self, time: Option<u32>, traffic: Classes) -> Result<Section> {
+        let lane = |(place, row): (usize, &LaneRow)| {
+            let (number, uses) = row.at(time)?;
+            let (purpose, admitted) = uses.unwrap_or((Purpose::Traffic, Classes::ALL));
+            Ok(Lane { number, row: Some(place), purpose, admitted, width: f64::from(number >= self.first) })
+        };
+        Ok(Section::new(self.rows.iter().enumerate().map(lane).collect::<Result<_>>()?, traffic))
+    }
+}
+
+impl LinkRow {
+    /// As `lane.csv` and `lane_tod.csv` have it, and whether that is as usual. `stated` is its count of lanes.
+    pub fn section(&self, time: Option<u32>, stated: f64) -> Result<(Section, bool)> {
+        let mut section = self.layout.listed(time, self.admitted)?;
+        let is_usual = !self.for_traffic || section.is_like(&self.layout.listed(None, self.admitted)?);
+        if !is_usual && self.may_run_both_ways() {
+            let problem = "this link runs both ways, and lane_tod.csv cannot say which of them changes";
+            return Err(self.error(problem, BOTH_WAYS_FIX));
+        }
+        let mut unlisted = match self.layout.unlisted {
+            Some(unlisted) => unlisted,
+            None if !is_usual => {
+                return Err(self.error("lanes is empty, and lane_tod.csv changes them", "fill it in"));
+            }
+            None => {
+                section.lanes.iter_mut().for_each(|lane| lane.width = 0.0);
+                stated
+            }
+        };
+        if unlisted < 0.0 {
+            let least = if is_usual { 0.0 } else { section.general().min(1.0) };
+            section.set_general((section.general() + unlisted).max(least));
+        }
+        let mut free = (1..i8::MAX).filter(|&number| self.layout.rows.iter().all(|row| row.number != number));
+        while unlisted > 0.0 {
+            let (number, width) =
+                free.next().map_or((i8::MAX, unlisted), |number| (number, unlisted.min(1.0)));
+            section.lanes.push(Lane::for_all(number, width));
+            unlisted -= width;
+        }
+        Ok((section, is_usual))
+    }
 }
 
 impl Lanes {
     fn lists(&self) -> impl Iterator<Item = &str> {
-        self.0.values().map(|(_, list)| list.as_str())
+        self.0.values().map(|(_, list, _)| list.as_str())
     }
 
     /// Those with negative numbers are for turning left, and count only if `link.csv` has counted them.
-    fn counted(&self, link: &LinkRow) -> impl Iterator<Item = (i8, Purpose)> {
-        let for_motors = self.0.values().filter(|(purpose, _)| *purpose > Purpose::NoTraffic).count();
+    fn counted(&self, link: &LinkRow) -> impl Iterator<Item = (i8, Purpose)> + use<'_> {
+        let for_motors = self.0.values().filter(|(purpose, ..)| *purpose > Purpose::NoTraffic).count();
         let first = if for_motors > 1 && link.lanes == Some(for_motors as f64) { i8::MIN } else { 0 };
-        self.0.range(first..).map(|(&number, &(purpose, _))| (number, purpose))
+        self.0.range(first..).map(|(&number, &(purpose, ..))| (number, purpose))
     }
 
     fn count(&self, link: &LinkRow, least: Purpose) -> f64 {
@@ -140,50 +169,12 @@ impl Lanes {
         }
     }
 
-    fn apply_with_changes(
-        &self,
-        link: &mut LinkRow,
-        changes: &[Timed<LaneChange>],
-        admitted: &HashMap<&str, Classes>,
-        notes: &mut Notes,
-    ) -> Result<()> {
-        let (are_all, of_link) = (self.are_all_of(link), link.admitted);
-        let first = self.counted(link).next().map_or(0, |(number, _)| number.min(0));
-        self.apply(link, admitted, notes)?;
-        let lanes =
-            Vec::from_iter(self.0.iter().map(|(&number, (purpose, list))| Lane {
-                number,
-                uses: (*purpose, admitted[list.as_str()]),
-            }));
-        let (usual, line) = (layouts(&lanes, first, &[])?[0].1, layouts(&lanes, first, changes)?);
-        if line.iter().all(|(_, layout)| *layout == usual) {
-            return Ok(());
-        }
-        if link.may_run_both_ways() {
-            let problem = "this link runs both ways, and lane_tod.csv cannot say which of them changes";
-            return Err(link.error(problem, "give each direction a link of its own"));
-        }
-        let empty = || link.error("lanes is empty, and lane_tod.csv changes them", "fill it in");
-        let usually_left = link.lanes.ok_or_else(empty)? - link.lost_lanes.all;
-        let open = |it: Layout| if are_all && it.for_traffic == 0.0 { it.with_buses } else { it.for_traffic };
-        let changed = |layout: Layout| {
-            let listed = open(layout);
-            let left = (usually_left + listed - open(usual)).max(listed.min(1.0));
-            let admitted = if are_all { layout.admitted } else { Classes::ALL };
-            let barred = if left > 0.0 { Classes::ALL.without(admitted) } else { Classes::ALL };
-            OpenLanes { left, listed, reserved: layout.for_motors - listed, of_link, barred }
-        };
-        link.open_lanes =
-            Some(line.into_iter().map(|(hours, it)| (hours, (it != usual).then(|| changed(it)))).collect());
-        Ok(())
-    }
-
-    fn apply(&self, link: &mut LinkRow, admitted: &HashMap<&str, Classes>, notes: &mut Notes) -> Result<()> {
-        let are_all = self.are_all_of(link);
-        let [listed, for_motors, with_buses, for_traffic] =
-            [Purpose::NoTraffic, Purpose::OtherVehicles, Purpose::Buses, Purpose::Traffic]
-                .map(|least| self.count(link, least));
-        let open = if are_all && for_traffic == 0.0 { with_buses } else { for_traffic };
+    fn fit(&self, link: &mut LinkRow) -> Result<()> {
+        link.layout.first = self.counted(link).next().map_or(0, |(number, _)| number.min(0));
+        let (are_all, section) = (self.are_all_of(link), link.layout.listed(None, link.admitted)?);
+        let (listed, for_motors) = (self.count(link, Purpose::NoTraffic), section.motors());
+        let is_for_all = |lane: &Lane| lane.purpose >= Purpose::Buses && lane.admitted.include(link.admitted);
+        let open = if are_all { section.general() } else { section.width(is_for_all) };
         let (reserved, span) = (for_motors - open, self.span(link));
         let stated = match link.lanes {
             Some(stated) => stated,
@@ -200,23 +191,11 @@ impl Lanes {
         let left = (stated - reserved).max(open.min(stated)).min(most);
         if left < stated && link.may_run_both_ways() {
             let problem = "this link runs both ways, and lane.csv cannot say which of them loses a lane";
-            return Err(link.error(problem, "give each direction a link of its own"));
+            return Err(link.error(problem, BOTH_WAYS_FIX));
         }
-        link.lanes = Some(stated);
-        link.lost_lanes = LostLanes { all: stated - left, reserved: reserved.min(stated - left) };
-        if are_all {
-            let barred = self.lists().fold(link.admitted, |barred, list| barred.without(admitted[list]));
-            link.admitted = link.admitted.without(barred);
-            link.for_cars = open > 0.0;
-        }
-        let is_for_some = |(purpose, list): &(Purpose, String)| {
-            let own = admitted[list.as_str()];
-            *purpose >= Purpose::Buses && link.admitted.without(own) != Classes::NONE
-        };
-        if self.0.values().any(is_for_some) {
-            let what = "links with a lane for only some classes, which share one queue with the others";
-            notes.tally(Kind::Guess, what, link);
-        }
+        (link.lanes, link.for_cars) = (Some(stated), !are_all || open > 0.0);
+        link.layout.unlisted = Some(left - open);
+        link.layout.uncounted = (reserved - (stated - left)).max(0.0);
         Ok(())
     }
 }

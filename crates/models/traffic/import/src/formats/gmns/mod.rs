@@ -5,12 +5,16 @@ mod centroids;
 mod geometry;
 mod lane_changes;
 mod lanes;
+mod link_day;
 mod link_rules;
 mod links;
 mod movements;
+mod queues;
+mod section;
 mod segments;
 mod settings;
 mod signals;
+mod stretches;
 mod units;
 mod uses;
 mod zone_file;
@@ -79,11 +83,7 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     if let Some(table) = open_table(folder, "link_tod", &["link_id"], options, notes)? {
         rules.read_changes(table, &mut links, &calendar, notes)?;
     }
-    if let Some(table) = open_table(folder, "segment", &["link_id"], options, notes)? {
-        let changes = open_table(folder, "segment_tod", &["segment_id"], options, notes)?;
-        segments::read(table, changes, &mut links, &calendar, notes)?;
-    }
-    links.iter_mut().for_each(|link| link.lose_lanes(&units));
+    segments::read(folder, &mut links, (&uses, &calendar), options, roads, notes)?;
     links::add(&links, &units, &rules, roads, notes)?;
     roads.sort();
     settings.add_events(&periods, roads, notes)?;

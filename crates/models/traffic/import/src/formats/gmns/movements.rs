@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tidewarp_traffic::rules::{Ban, Classes, Hours, Penalty};
 
-use super::calendar::{Calendar, Timed, timeline};
+use super::calendar::{Calendar, Timed, spells, timeline};
 use super::uses::Uses;
 use crate::formats::table::{Column, Table, says_something};
 use crate::notes::{Kind, Notes};
@@ -226,15 +226,14 @@ fn add_terms(links: [u32; 2], rows: &[MovementRow], uses: &Uses, roads: &mut Roa
     };
     let lines: Vec<_> = rows.iter().map(lines).collect::<Result<_>>()?;
     let changes = rows.iter().flat_map(|row| &row.changes).flat_map(|change| &change.hours);
-    let edges = BTreeSet::from_iter(changes.chain([&Hours::ALWAYS]).flat_map(|hours| [hours.from, hours.to]));
-    for (&from, &to) in edges.iter().zip(edges.iter().skip(1)) {
+    for hours @ Hours { from, .. } in spells(changes) {
         let mut ways =
             Vec::from_iter(lines.iter().map(|(admitted, seconds)| (at(admitted, from), at(seconds, from))));
         ways.retain(|(_, seconds)| (0.0..PROHIBITIVE_S).contains(seconds));
         ways.sort_by(|one, other| one.1.total_cmp(&other.1));
-        let (hours, mut barred) = (Hours { from, to }, uses.all());
+        let mut barred = uses.all();
         for (admitted, seconds) in ways {
-            let (classes, ms) = (barred.without(barred.without(admitted)), (seconds * 1000.0).round() as u32);
+            let (classes, ms) = (barred.among(admitted), (seconds * 1000.0).round() as u32);
             barred = barred.without(admitted);
             roads.rules.penalties.extend((ms > 0 && classes != Classes::NONE).then_some(Penalty {
                 links,

@@ -1,92 +1,242 @@
-//! `segment.csv` and `segment_tod.csv`. A link lets through no more than its narrowest stretch does.
+//! `segment.csv`, `segment_lane.csv` and their changes through the day, in the units of the files.
 
 use std::collections::HashMap;
 
-use tidewarp_traffic::rules::Hours;
+use tidewarp_traffic::rules::Classes;
 
-use super::calendar::{Calendar, Timed, overlay, timeline};
+use super::calendar::{Calendar, Timed};
+use super::lane_changes::{self, LaneRow, LaneTerms, NUMBER};
+use super::lanes::BOTH_WAYS_FIX;
+use super::link_rules::{TollColumns, Tolls};
 use super::links::LinkRow;
+use super::open_table;
+use super::uses::Uses;
+use crate::formats::input::Folder;
 use crate::formats::table::{Column, Table};
 use crate::notes::Notes;
-use crate::problem::{Located, Result};
+use crate::options::Options;
+use crate::problem::{Located, Place, Result};
+use crate::roads::Roads;
 
-const FIGURES: [&str; 4] = ["lanes", "l_lanes_added", "r_lanes_added", "capacity"];
-
-/// What a segment has in place of its link's figures, in the units of `link.csv`.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Stretch {
-    pub lanes: Option<f64>,
-    pub capacity: Option<f64>,
+pub struct Segment {
+    pub place: Place,
+    id: String,
+    /// Where it begins and ends, and whether that is measured from its link's downstream end.
+    pub span: Option<[f64; 2]>,
+    pub is_reversed: bool,
+    pub usual: Terms,
+    pub changes: Vec<Timed<Terms>>,
+    pub lanes: Vec<LaneRow>,
+    /// For each of those, the place of its parent among the link's.
+    pub parents: Vec<Option<usize>>,
 }
 
-impl Stretch {
-    fn read(row: &Table, [lanes, left, right, capacity]: [Column; 4], link: &LinkRow) -> Result<Self> {
-        let added = [row.number_in(left)?, row.number_in(right)?].into_iter().flatten().reduce(|a, b| a + b);
-        let lanes = row.amount_in(lanes)?.or(link.lanes.zip(added).map(|(own, added)| own + added));
+/// What a row puts in place of its link's figures.
+pub struct Terms {
+    pub width: Option<Width>,
+    pub capacity: Option<f64>,
+    pub speed: Option<f64>,
+    pub admitted: Option<Classes>,
+    pub tolls: Tolls,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Width {
+    /// Counted as `link.csv` counts.
+    pub lanes: f64,
+    /// On the left and on the right.
+    pub dropped: [f64; 2],
+}
+
+struct Columns([Column; 6], TollColumns);
+
+impl Columns {
+    fn find(table: &mut Table, uses: &Uses) -> Self {
+        let names = ["lanes", "l_lanes_added", "r_lanes_added", "capacity", "free_speed", "allowed_uses"];
+        Self(names.map(|name| table.column(&[name])), TollColumns::find(table, &uses.modes, ""))
+    }
+
+    fn read(&self, row: &Table, link: &LinkRow, uses: &Uses) -> Result<Terms> {
+        let [lanes, left, right, capacity, speed, list] = self.0;
+        let added =
+            [row.number_in(left)?, row.number_in(right)?].map(|added| added.filter(|_| link.lanes.is_some()));
+        let sum = added.into_iter().flatten().reduce(|a, b| a + b);
+        let lanes = row.amount_in(lanes)?.or(link.lanes.zip(sum).map(|(own, added)| own + added));
         if lanes.is_some_and(|lanes| lanes < 0.0) {
             return Err(row.error("the segment drops more lanes than its link has", "give its lanes"));
         }
         let capacity = row.amount_in(capacity)?;
         let is_less = |own: Option<f64>, usual| own.is_some() && own < usual;
         if link.may_run_both_ways() && (is_less(lanes, link.lanes) || is_less(capacity, link.capacity)) {
-            let problem = "the link runs both ways, and a segment cannot say which of them it narrows";
-            return Err(row.error(problem, "give each direction a link of its own"));
+            return Err(row.error(NARROWS_BOTH_WAYS, BOTH_WAYS_FIX));
         }
-        Ok(Self { lanes, capacity })
-    }
-
-    fn through_the_day(self, changes: &[Timed<Self>]) -> Result<Vec<(Hours, Self)>> {
-        let lanes = timeline(self.lanes, changes, |it| it.lanes.map(Some))?;
-        let capacities = timeline(self.capacity, changes, |it| it.capacity.map(Some))?;
-        Ok(overlay(&lanes, &capacities, |lanes, capacity| Self { lanes, capacity }))
+        Ok(Terms {
+            width: lanes
+                .map(|lanes| Width { lanes, dropped: added.map(|added| (-added.unwrap_or(0.0)).max(0.0)) }),
+            capacity,
+            speed: row.amount_in(speed)?.filter(|&speed| speed > 0.0),
+            admitted: row.text(list).map(|list| uses.admitted(list, row)).transpose()?,
+            tolls: self.1.read(row)?,
+        })
     }
 }
 
+pub const NARROWS_BOTH_WAYS: &str =
+    "the link runs both ways, and a segment cannot say which of them it narrows";
+
+/// The segments that have been read, each with the place of its link.
+struct Segments(Vec<(usize, Segment)>, HashMap<String, Vec<usize>>);
+
 pub fn read(
-    mut table: Table,
-    changes: Option<Table>,
+    folder: &Folder,
     links: &mut [LinkRow],
-    calendar: &Calendar,
+    (uses, calendar): (&Uses, &Calendar),
+    options: &Options,
+    roads: &Roads,
     notes: &mut Notes,
 ) -> Result<()> {
-    let ([link_id], id) = (table.required_columns([&["link_id"]])?, table.column(&["segment_id"]));
-    let figures = FIGURES.map(|name| table.column(&[name]));
-    let mut by_link = HashMap::<_, Vec<_>>::new();
-    links.iter().enumerate().for_each(|(at, link)| by_link.entry(link.id.as_str()).or_default().push(at));
-    let (mut segments, mut by_id) = (Vec::new(), HashMap::<_, Vec<_>>::new());
-    table.each_row(|row| {
-        let link = row.required_id(link_id)?;
-        let unknown =
-            || row.error(format!("there is no link `{link}`"), "correct the link_id, or delete the row");
-        for &at in by_link.get(link).ok_or_else(unknown)? {
-            let Stretch { lanes, capacity } = Stretch::read(row, figures, &links[at])?;
-            // One that drops no lane widens with its link. Tools write a capacity of 0 for one that is unknown.
-            let lanes = lanes.filter(|&lanes| lanes < links[at].lanes.unwrap_or(1.0));
-            by_id.entry(row.id(id).unwrap_or_default().to_owned()).or_default().push(segments.len());
-            segments.push((at, Stretch { lanes, capacity: capacity.filter(|&it| it > 0.0) }, Vec::new()));
-        }
-        Ok(())
-    })?;
-    table.note_unused(notes);
-    if let Some(mut table) = changes {
-        let ([id], when) = (table.required_columns([&["segment_id"]])?, Calendar::columns(&mut table));
-        let figures = FIGURES.map(|name| table.column(&[name]));
+    let Some(table) = open_table(folder, "segment", &["link_id"], options, notes)? else { return Ok(()) };
+    let mut segments = Segments::read(table, links, uses, roads, notes)?;
+    if let Some(table) = open_table(folder, "segment_tod", &["segment_id"], options, notes)? {
+        segments.read_changes(table, links, uses, calendar, notes)?;
+    }
+    if let Some(table) = open_table(folder, "segment_lane", &["segment_id"], options, notes)? {
+        segments.read_lanes(table, links, uses, notes)?;
+    }
+    if let Some(table) = open_table(folder, "segment_lane_tod", &["segment_lane_id"], options, notes)? {
+        let rows = segments.0.iter_mut().flat_map(|(_, Segment { id, lanes, .. })| {
+            let id = id.as_str();
+            lanes.iter_mut().map(move |row| (id, row))
+        });
+        lane_changes::read(table, "segment_lane_id", rows, uses, calendar, notes)?;
+    }
+    segments.0.into_iter().for_each(|(link, segment)| links[link].segments.push(segment));
+    Ok(())
+}
+
+impl Segments {
+    fn read(
+        mut table: Table,
+        links: &[LinkRow],
+        uses: &Uses,
+        roads: &Roads,
+        notes: &mut Notes,
+    ) -> Result<Self> {
+        let [link_id] = table.required_columns([&["link_id"]])?;
+        let [id, node, start, end] =
+            ["segment_id", "ref_node_id", "start_lr", "end_lr"].map(|name| table.column(&[name]));
+        let columns = Columns::find(&mut table, uses);
+        let mut by_link = HashMap::<_, Vec<_>>::new();
+        links.iter().enumerate().for_each(|(at, link)| by_link.entry(link.id.as_str()).or_default().push(at));
+        let mut all = Self(Vec::new(), HashMap::new());
         table.each_row(|row| {
-            let (id, hours) = (row.required_id(id)?, calendar.required_hours(row, when, notes)?);
-            let unknown = || {
-                row.error(format!("there is no segment `{id}`"), "correct the segment_id, or delete the row")
-            };
-            for &segment in by_id.get(id).ok_or_else(unknown)? {
-                let (at, _, changes) = &mut segments[segment];
-                let value = Stretch::read(row, figures, &links[*at])?;
-                changes.push(Timed { place: row.place(), hours: hours.clone(), value });
+            let (link, node) = (row.required_id(link_id)?, row.id(node).and_then(|id| roads.node(id)));
+            let unknown =
+                || row.error(format!("there is no link `{link}`"), "correct the link_id, or delete the row");
+            let namesakes = by_link.get(link).ok_or_else(unknown)?;
+            let has_node = |at: &&usize| node.is_some_and(|node| links[**at].ends.contains(&node));
+            let any_has = namesakes.iter().any(|at| has_node(&at));
+            for &at in namesakes.iter().filter(|at| has_node(at) || !any_has) {
+                let (link, mut usual) = (&links[at], columns.read(row, &links[at], uses)?);
+                // What only repeats its link changes with it. Tools write a capacity of 0 for one that is unknown.
+                usual.capacity.take_if(|it| *it == 0.0 || Some(*it) == link.capacity);
+                usual.speed.take_if(|it| Some(*it) == link.speed);
+                usual.admitted.take_if(|it| *it == link.admitted);
+                usual.tolls.forget_if_those_of(&link.tolls);
+                let id = row.id(id).unwrap_or_default().to_owned();
+                all.1.entry(id.clone()).or_default().push(all.0.len());
+                let segment = Segment {
+                    place: row.place(),
+                    id,
+                    span: row.number_in(start)?.zip(row.number_in(end)?).map(|(a, b)| [a.min(b), a.max(b)]),
+                    is_reversed: node == Some(link.ends[1]) && link.ends[0] != link.ends[1],
+                    usual,
+                    changes: Vec::new(),
+                    lanes: Vec::new(),
+                    parents: Vec::new(),
+                };
+                all.0.push((at, segment));
             }
             Ok(())
         })?;
         table.note_unused(notes);
+        Ok(all)
     }
-    for (at, usual, changes) in segments {
-        links[at].segments.push(usual.through_the_day(&changes)?);
+
+    fn named(&self, row: &Table, column: Column) -> Result<Vec<usize>> {
+        let id = row.required_id(column)?;
+        match self.1.get(id) {
+            Some(all) if all.iter().all(|&at| self.0[at].1.place.line == self.0[all[0]].1.place.line) => {
+                Ok(all.clone())
+            }
+            Some(_) => {
+                Err(row.error(format!("several segments are called `{id}`"), "give each its own segment_id"))
+            }
+            None => Err(
+                row.error(format!("there is no segment `{id}`"), "correct the segment_id, or delete the row")
+            ),
+        }
     }
-    Ok(())
+
+    fn read_changes(
+        &mut self,
+        mut table: Table,
+        links: &[LinkRow],
+        uses: &Uses,
+        calendar: &Calendar,
+        notes: &mut Notes,
+    ) -> Result<()> {
+        let ([id], when) = (table.required_columns([&["segment_id"]])?, Calendar::columns(&mut table));
+        let (columns, _) = (Columns::find(&mut table, uses), table.column(&["segment_tod_id"]));
+        table.each_row(|row| {
+            for at in self.named(row, id)? {
+                let ((link, segment), hours) = (&mut self.0[at], calendar.required_hours(row, when, notes)?);
+                segment.changes.push(Timed {
+                    place: row.place(),
+                    hours,
+                    value: columns.read(row, &links[*link], uses)?,
+                });
+            }
+            Ok(())
+        })?;
+        table.note_unused(notes);
+        Ok(())
+    }
+
+    fn read_lanes(
+        &mut self,
+        mut table: Table,
+        links: &[LinkRow],
+        uses: &Uses,
+        notes: &mut Notes,
+    ) -> Result<()> {
+        let [id, number] = table.required_columns([&["segment_id"], NUMBER])?;
+        let [own_id, parent_id] = ["segment_lane_id", "parent_lane_id"].map(|name| table.column(&[name]));
+        let terms = LaneTerms::columns(&mut table);
+        table.each_row(|row| {
+            let LaneTerms { number: own_number, uses } = LaneTerms::read(row, terms, uses)?;
+            let number = own_number.ok_or_else(|| row.empty(number))?;
+            for at in self.named(row, id)? {
+                let (link, segment) = &mut self.0[at];
+                let of_link = &links[*link].layout.rows;
+                let parent = row.id(parent_id).and_then(|id| of_link.iter().position(|lane| lane.id == id));
+                if parent.is_none() && row.id(parent_id).is_some() && !of_link.is_empty() {
+                    return Err(
+                        row.wrong(parent_id, "give the lane_id of one of the link's rows in lane.csv")
+                    );
+                }
+                if number != 0
+                    && segment.lanes.iter().any(|other| other.number == number && other.uses != uses)
+                {
+                    return Err(row.error("another row gives this lane other uses", "give each lane one row"));
+                }
+                let id = row.id(own_id).unwrap_or_default().into();
+                segment.lanes.push(LaneRow { id, number, uses, changes: Vec::new() });
+                segment.parents.push(parent);
+            }
+            Ok(())
+        })?;
+        table.note_unused(notes);
+        Ok(())
+    }
 }

@@ -26,6 +26,9 @@ const SPEED_FIX: &str = "find out whether they are kph or mph, and give that as 
 
 pub struct Units {
     pub length: LengthUnit,
+    /// That of places along a link.
+    pub short_length: LengthUnit,
+    pub is_short_length_stated: bool,
     pub speed: SpeedUnit,
     /// The metres in a unit of the coordinates, or `None` if they are degrees.
     pub map_m: Option<f64>,
@@ -59,22 +62,32 @@ impl Units {
         readings.explain(stated, ("speeds", Unit::Speed), SpeedUnit::name, matters, notes);
         let (length, speed) = readings.first();
         map.map_or(Ok(()), |map| map.confirm(length, place.clone(), notes))?;
+        let usual = if length.is_imperial() { LengthUnit::Feet } else { LengthUnit::Metres };
+        let short_length = settings.short_length.unwrap_or(usual);
         let map_m = is_flat.then(|| {
             map_unit_by_links(&rows, length, roads).or_else(|| roads.map_unit_m()).unwrap_or_else(|| {
-                let usual = if length.is_imperial() { LengthUnit::Feet } else { LengthUnit::Metres };
-                let unit = settings.short_length.unwrap_or(usual);
                 if links.iter().any(|row| row.length.or(row.miles).is_none()) {
                     notes.guess(format!(
                         "the coordinates are taken to be {}, since no link's length shows their unit",
-                        unit.name()
+                        short_length.name()
                     ));
                 }
-                unit.metres()
+                short_length.metres()
             })
         });
         let capacity_per =
             options.capacity_per.map_or_else(|| capacity_per(&rows, settings, options, place, notes), Ok)?;
-        Ok(Self { length, speed, map_m, capacity_per, capacity_scale: options.capacity_scale.unwrap_or(1.0) })
+        let (is_short_length_stated, capacity_scale) =
+            (settings.short_length.is_some(), options.capacity_scale.unwrap_or(1.0));
+        Ok(Self { length, short_length, is_short_length_stated, speed, map_m, capacity_per, capacity_scale })
+    }
+
+    /// `capacity` is as a file gives it for a road of so many lanes.
+    pub fn for_a_lane(&self, capacity: f64, lanes: f64) -> f64 {
+        match self.capacity_per {
+            CapacityPer::Lane => capacity,
+            CapacityPer::Link => capacity / lanes.max(1.0),
+        }
     }
 }
 

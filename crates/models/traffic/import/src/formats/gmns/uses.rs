@@ -129,6 +129,7 @@ impl Uses {
             };
             for row in rows {
                 (row.admitted, row.for_cars) = (admitted, !is_unused || takes_cars || takes_pools);
+                row.for_traffic = row.for_cars;
                 doubt
                     .filter(|_| is_unused)
                     .into_iter()

@@ -6,7 +6,7 @@ use tidewarp_traffic::rules::Classes;
 
 use super::{Direction, LinkRow};
 use crate::formats::gmns::geometry::line_string;
-use crate::formats::gmns::lanes::LostLanes;
+use crate::formats::gmns::lanes::Layout;
 use crate::formats::gmns::link_rules::TollColumns;
 use crate::formats::modes::Modes;
 use crate::formats::table::{Column, Table, plain_id};
@@ -107,6 +107,7 @@ impl Columns {
             },
             uses: row.text(self.uses).unwrap_or_default().into(),
             admitted: Classes::ALL,
+            for_traffic: true,
             for_cars: true,
             tolls: self.tolls.read(row)?,
             by_period: by_period.collect::<Result<_>>()?,
@@ -116,9 +117,8 @@ impl Columns {
             speed: row.amount_in(self.speed)?.filter(|&speed| speed > 0.0),
             capacity: row.amount_in(self.capacity)?,
             lanes: row.amount_in(self.lanes)?,
-            open_lanes: None,
+            layout: Layout::default(),
             segments: Vec::new(),
-            lost_lanes: LostLanes::default(),
             miles: extra(self.miles),
             mph: extra(self.mph).filter(|&mph| mph > 0.0),
             minutes: extra(self.minutes),

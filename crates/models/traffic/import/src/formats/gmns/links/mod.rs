@@ -10,9 +10,10 @@ use tidewarp_traffic::rules::{Ban, Classes, Hours};
 
 use super::calendar::Timed;
 use super::geometry::read_geometry;
-use super::lanes::{LostLanes, OpenLanes};
+use super::lanes::Layout;
+use super::link_day::LinkDay;
 use super::link_rules::{Change, LinkRules, Tolls};
-use super::segments::Stretch;
+use super::segments::Segment;
 use super::settings::Settings;
 use super::units::Units;
 use crate::formats::modes::Modes;
@@ -34,8 +35,9 @@ pub struct LinkRow {
     pub ends: [usize; 2],
     direction: Direction,
     pub uses: String,
-    /// These two follow from the uses, once the classes are known.
+    /// These follow from the uses, once the classes are known. The last also heeds those of its lanes.
     pub admitted: Classes,
+    pub for_traffic: bool,
     pub for_cars: bool,
     pub tolls: Tolls,
     /// DTALite's uses and tolls for each of its periods, in order.
@@ -47,11 +49,8 @@ pub struct LinkRow {
     pub speed: Option<f64>,
     pub capacity: Option<f64>,
     pub lanes: Option<f64>,
-    pub lost_lanes: LostLanes,
-    /// The timeline of `lane_tod.csv`, if it names the link. It has `None` while the lanes are as usual.
-    pub open_lanes: Option<Vec<(Hours, Option<OpenLanes>)>>,
-    /// A timeline for each.
-    pub segments: Vec<Vec<(Hours, Stretch)>>,
+    pub layout: Layout,
+    pub segments: Vec<Segment>,
     /// These four come from columns of static assignment, whose units are fixed.
     pub miles: Option<f64>,
     pub mph: Option<f64>,
@@ -140,21 +139,22 @@ pub fn add(
 ) -> Result<()> {
     let (mut errors, mut barred_turns) = (Errors::default(), Vec::new());
     let mut add = |row: &LinkRow| {
-        let mut link = row.link(units, roads, notes)?;
-        row.widen_if_it_opens(&mut link, units);
-        let opposite = row.stands_for_the_way_back(rows, notes).then(|| Link {
+        let day = LinkDay::new(row, row.link(units, roads, notes)?, rules, units, notes)?;
+        let (links, is_driven) = (day.links(), day.is_ever_driven());
+        let turn_round = |link: &Link| Link {
             from: link.to,
             to: link.from,
             shape: link.shape.iter().rev().copied().collect(),
             ..link.clone()
-        });
-        for link in std::iter::once(link).chain(opposite) {
-            let number = roads.links.len();
-            roads.add_link(link, row.is_ever_driven(), row, notes)?;
-            if let Some(link) = roads.links.get(number) {
-                rules.add(row, link, number as u32, units, &mut roads.rules)?;
+        };
+        let back = row.stands_for_the_way_back(rows, notes).then(|| links.iter().map(turn_round).collect());
+        for links in std::iter::once(links).chain(back) {
+            let first = roads.links.len();
+            roads.add_with_reserved_lanes(links, is_driven, row, notes)?;
+            for ((place, link), number) in roads.links[first..].iter().enumerate().zip(first as u32..) {
+                day.add_rules(place, link, number, &mut roads.rules);
                 let barred = row.barred_nodes.iter().filter(|_| link.to == row.ends[1]);
-                barred_turns.extend(barred.map(|&node| ([link.to, node], number as u32)));
+                barred_turns.extend(barred.map(|&node| ([link.to, node], number)));
             }
         }
         Ok(())

@@ -121,9 +121,12 @@ impl Settings {
         }
         notes.tally(Kind::Remark, "links that the settings close or change for a period", at);
         let variation = |(link, number): (&Link, u32)| {
-            let lanes = lanes.map(|lanes| lanes / link.lanes);
-            let capacity =
-                ratio.or(lanes).or(capacity.map(|capacity| capacity / link.capacity)).unwrap_or(1.0);
+            let whole = || roads.links.iter().filter(|other| other.is_beside(link));
+            let lanes = lanes.map(|lanes| lanes / whole().map(|link| link.lanes).sum::<f64>());
+            let capacity = ratio
+                .or(lanes)
+                .or(capacity.map(|capacity| capacity / whole().map(|link| link.capacity).sum::<f64>()))
+                .unwrap_or(1.0);
             Variation {
                 capacity,
                 lanes: lanes.filter(|&lanes| lanes > 0.0).unwrap_or(1.0),
