@@ -7,7 +7,7 @@ It is no speculation, and has nothing to do with [heavy ticks](heavy-tick-stops-
 **The cause,** found by reading. A worker kept up to 64 MiB of an earlier run's decoded parts (`rows/src/earlier.rs`), in case its next tile needed the same. Nothing counted them, and they were kept
 until its epoch ended. A plan took 64 bytes there, so 18 and 37 MiB in these studies, which is about the excess. The usual budget had room for it.
 
-**The fix.** A part is decoded 8,192 rows at a time, and four such stretches are kept. Besides those a worker holds one undecoded part of each table, and its place in it.
+**The fix,** which [sheaves](../study-inputs.md) have since replaced. A part is decoded 8,192 rows at a time, and four such stretches are kept. Besides those a worker holds one undecoded part of each table, and its place in it.
 
 **The tests.** `the_plans_that_a_worker_reads_keep_it_to_its_budget` in `cli/tests/end_to_end` is the reproducer, with the same study and limit. Its worker now has 45 MiB of its own, where 60 are allowed.
 `an_earlier_runs_rows_are_read_without_holding_its_parts_decoded` in `testing/simulator/tests/limits` weighs the heap with the largest parts, and `ranges_of_large_parts_are_exact_in_any_order` checks the rows.

@@ -38,8 +38,8 @@ pub use hooks::{Commands, Hooks};
 pub use models::Models;
 pub use progress::{note, say};
 pub use tidewarp_model::{
-    ColumnKind, Context, EarlierRun, LpId, Model, ModelSpec, Pod, Scenario, ScenarioError, Setting, Table,
-    Time, Total, TotalFormat, Zeroable, hash,
+    Array, ColumnKind, Context, EarlierRun, LpId, Model, ModelSpec, Pod, Scenario, ScenarioError, Setting,
+    Shelf, Table, Time, Total, TotalFormat, Zeroable, hash,
 };
 pub use tidewarp_results::{Folder, Needs, Summary};
 pub use tidewarp_web::report;

@@ -13,7 +13,7 @@ use tidewarp_sequential::{Fault, Oracle, Sequential};
 use tidewarp_web::report::Run;
 
 use crate::commands::CommandLine;
-use crate::earlier_runs::{OnlyRuns, OwnAgent, earlier_runs, with_attached_runs};
+use crate::earlier_runs::{OnlyRuns, with_attached_runs};
 use crate::exit::{self, Exit};
 use crate::hooks::{Commands, Hooks, NoCommands, NoHooks};
 use crate::request::{Request, another_scenario};
@@ -122,7 +122,7 @@ impl Models {
 
     /// Checks a scenario, and builds its model.
     pub(crate) fn build(&self, scenario: &Scenario) -> anyhow::Result<Box<dyn AnyModel>> {
-        self.build_with(scenario, None)
+        self.build_as_given(&with_attached_runs(scenario.clone()))
     }
 
     /// The same, under the rules that give the tables of this summary. Earlier ones are added to the scenario.
@@ -184,20 +184,17 @@ impl Models {
         Ok(self.earlier_models(scenario).filter(move |(_, model)| has_all(model.spec())))
     }
 
-    fn build_with(&self, scenario: &Scenario, agent: Option<OwnAgent>) -> anyhow::Result<Box<dyn AnyModel>> {
+    fn build_as_given(&self, scenario: &Scenario) -> anyhow::Result<Box<dyn AnyModel>> {
         let model = match self.find(scenario) {
-            Some(known) => (known.build)(&Scenario {
-                earlier_runs: earlier_runs(scenario.files.clone(), agent),
-                ..scenario.clone()
-            }),
+            Some(known) => (known.build)(scenario),
             None => scenario.root().and_then(|root| Err(self.unknown_model(&root.get("model")))),
         };
         model.and_then(|model| model.spec().check().map(|()| model)).map_err(Exit::BadInput.mark())
     }
 
     /// The models as agents and workers need them.
-    pub(crate) fn into_catalog(self, agent: Option<OwnAgent>) -> Catalog {
-        Arc::new(move |scenario| match self.build_with(scenario, agent.clone()) {
+    pub(crate) fn into_catalog(self) -> Catalog {
+        Arc::new(move |scenario| match self.build_as_given(scenario) {
             Ok(model) => Ok(model.into_simulation()),
             Err(error) => Err(ScenarioError(error.to_string())),
         })
@@ -300,7 +297,7 @@ mod tests {
         {
             let scenario = Scenario::new("span.toml", &format!("model = 'span'\n{keys}"), &[""; 0]).unwrap();
             assert_eq!(models().build(&scenario).is_ok(), is_valid, "{keys}");
-            assert_eq!(models().into_catalog(None)(&scenario).is_ok(), is_valid, "{keys}");
+            assert_eq!(models().into_catalog()(&scenario).is_ok(), is_valid, "{keys}");
         }
     }
 }

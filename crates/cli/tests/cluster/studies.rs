@@ -76,6 +76,31 @@ fn the_coordinator_is_lost_while_replanning() {
     lose_a_machine_during("replanning", Cluster::coordinator);
 }
 
+/// A machine fetches only the plans of its own tiles, and once for all its workers. The delays, which each needs whole, are
+/// slight here.
+#[test]
+fn the_inputs_that_a_cluster_fetches_do_not_grow_with_its_workers() {
+    let study = |machines: usize, workers: &str| {
+        let cluster = Cluster::with_operators_etcd(machines);
+        let mut study = cluster.command("assign");
+        study.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/small.toml"));
+        let options = "--set city.intersections=90000 --set demand.trips=150000 --set demand.mean_links=12 \
+                       --set demand.hotspot=[] --set incident=[] --iterations 1 --skim-minutes 0 --no-report";
+        study.args(options.split(' ')).args(["--workers", workers, "--out"]).arg(cluster.path("out"));
+        study.args(["--cluster", &format!("https://{}", cluster.api.addresses[0])]).stdout(Stdio::null());
+        assert!(study.status().unwrap().success());
+        let fetched = |machine| {
+            let metrics = String::from_utf8(cluster.api.get(machine, "/metrics").unwrap()).unwrap();
+            let bytes = metrics.lines().find_map(|line| line.strip_prefix("tidewarp_input_bytes_total "));
+            bytes.unwrap().parse::<u64>().unwrap()
+        };
+        ((0..machines).map(fetched).sum::<u64>(), json(&cluster.path("out/study.json"))["digest"].take())
+    };
+    let ((few, digest), (many, same)) = (study(2, "2"), study(8, "32"));
+    assert!(few > 1 << 20 && many < few * 3 / 2, "2 workers fetched {few} bytes, and 32 fetched {many}");
+    assert_eq!(digest, same);
+}
+
 #[test]
 fn a_run_whose_input_is_gone_stops_at_once() {
     let (cluster, path) = (Cluster::start(3), "/runs/0000000000000001");

@@ -128,18 +128,9 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     let neighbours = tidewarp_messages::neighbours(&identity.hosts, position, 0);
     neighbours.iter().filter(|&host| *host != identity.address).for_each(|host| links.introduce(host));
     let doors = Doors::default();
-    let site = Site {
-        agent_url: format!(
-            "{}://{}",
-            if options.local.is_some() { "http" } else { "https" },
-            identity.address
-        ),
-        credentials_folder: options.credentials,
-        credentials: credentials.clone(),
-        reach: match &options.local {
-            Some(folder) => Reach::Local(folder.clone()),
-            None => Reach::Relay(doors.clone(), links.clone()),
-        },
+    let reach = match &options.local {
+        Some(folder) => Reach::Local(folder.clone()),
+        None => Reach::Relay(doors.clone(), links.clone()),
     };
     let register = coordination.register.clone();
     tracing::info!(address = %identity.address, listen = %identity.listen, "agent started");
@@ -152,13 +143,14 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         home: home.clone(),
         unreadable_runs,
         coordination,
-        credentials,
+        credentials: credentials.clone(),
         local: options.local.is_some(),
         budget_bytes: options.memory.as_u64(),
         foreground: transfer.handle().clone(),
         background: background.handle().clone(),
     };
     let server = Arc::new(Server::new(context)?);
+    let site = Site { archive: server.archive(), transfer: transfer.handle().clone(), credentials, reach };
     transfer.block_on(async {
         tokio::spawn(listener::accept_all(
             tokio::net::TcpListener::from_std(listener)?,

@@ -1,6 +1,6 @@
 //! The process that builds a model for the coordinator, within limits on its memory and time.
 
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufReader, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use tidewarp_format::SCENARIO;
 use tidewarp_kernel::Catalog;
 use tidewarp_model::{ModelVersion, Scenario};
 
-use crate::transport::framing::{self, HEADER_BYTES, LARGEST_FRAME};
+use crate::transport::framing;
 
 /// The exit code of a builder that has used up its memory.
 pub(crate) const OUT_OF_MEMORY: i32 = 12;
@@ -50,7 +50,8 @@ pub fn run_builder(
     let mut agent = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     agent.peer_addr().map_err(|_| anyhow!("only an agent can start a builder"))?;
     rustix::thread::set_name(c"tidewarp-build").ok();
-    let Order { limits, budget_bytes, outline, precedent } = framing::decode(&receive(&mut agent)?)?;
+    let Order { limits, budget_bytes, outline, precedent } =
+        framing::decode(&framing::wait_for(&mut agent)?)?;
     let mut scenario = match outline {
         Some(outline) => fill_in(outline, &mut agent)?,
         None => SCENARIO.decode_from(BufReader::new(&agent))?,
@@ -75,16 +76,9 @@ pub fn run_builder(
 }
 
 fn fill_in(mut scenario: Scenario, agent: &mut UnixStream) -> anyhow::Result<Scenario> {
-    scenario.text = String::from_utf8(receive(agent)?)?.into();
+    scenario.text = String::from_utf8(framing::wait_for(agent)?)?.into();
     for file in scenario.files.values_mut() {
-        *file = receive(agent)?.into();
+        *file = framing::wait_for(agent)?.into();
     }
     Ok(scenario)
-}
-
-fn receive(agent: &mut UnixStream) -> io::Result<Vec<u8>> {
-    let mut header = [0; HEADER_BYTES];
-    agent.read_exact(&mut header)?;
-    let mut frame = vec![0; framing::length(header, LARGEST_FRAME)?];
-    agent.read_exact(&mut frame).map(|()| frame)
 }

@@ -25,4 +25,4 @@ pub use os::bucket::Bucket;
 pub use os::build::identify as identify_build;
 pub use os::disk::RealDisk;
 pub use saved::{Owner, SavedFolder};
-pub use worker::{end_for_want_of_input, run_worker};
+pub use worker::run_worker;

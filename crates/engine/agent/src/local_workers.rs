@@ -189,13 +189,14 @@ impl LocalWorkers {
         self.vigil.get_or_insert_with(|| Vigil::new(Concern::Lagging)).concern = Concern::Lagging;
     }
 
-    /// Starting or closing LPs cannot be broken off, so a worker has more time while it goes on from one to another. Says
-    /// whether any has.
+    /// Starting or closing LPs cannot be broken off, so a worker has more time while it goes on from one to another, or
+    /// prepares its input. Says whether any has.
     pub fn note_headway(&mut self, now: Duration, usages: &BTreeMap<WorkerId, Usage>) -> bool {
         let handlers = self.silent.iter().filter_map(|&worker| Some((worker, usages.get(&worker)?.lp?)));
         let before = std::mem::replace(&mut self.handlers, handlers.collect());
         let has_moved =
-            self.handlers.iter().any(|(worker, lp)| before.get(worker).is_some_and(|last| last != lp));
+            self.handlers.iter().any(|(worker, lp)| before.get(worker).is_some_and(|last| last != lp))
+                || self.silent.iter().any(|worker| usages.get(worker).is_some_and(|it| it.is_preparing));
         if has_moved {
             self.deadline = self.deadline.max(now + self.work.settings.worker_timeout);
         }

@@ -22,6 +22,10 @@ fn complaint(
     is_asleep: bool,
     lp: impl Fn(Duration) -> Option<LpId>,
 ) -> (String, Duration) {
+    complaint_of(worker_timeout, |now| Usage { is_asleep, lp: lp(now), ..Usage::default() })
+}
+
+fn complaint_of(worker_timeout: Duration, usage: impl Fn(Duration) -> Usage) -> (String, Duration) {
     let (tree, outbox) = (Tree::new(["a".into()].into(), [vec![0]].into()), &mut Outbox::new("a".into()));
     let work = Work {
         model_version: Default::default(),
@@ -50,7 +54,7 @@ fn complaint(
     loop {
         now += TICK;
         workers.keep_vigil(now, false, outbox);
-        let usages = [(0, Usage { cpu: Duration::ZERO, is_asleep, lp: lp(now) })].into();
+        let usages = [(0, usage(now))].into();
         let looks = matches!(outbox.outputs.pop_back(), Some(AgentOutput::LookAtWorkers(_)));
         if looks {
             workers.note_headway(now, &usages);
@@ -67,6 +71,21 @@ fn complaint(
 #[test]
 fn a_stopped_worker_is_found_within_a_second_however_long_the_timeout() {
     assert!(complaint(Duration::from_secs(3600), false, |_| None).1 < Duration::from_secs(1));
+}
+
+#[test]
+fn a_worker_is_waited_for_while_it_prepares_its_input() {
+    let usage =
+        |now: Duration| Usage { is_asleep: true, is_preparing: now.as_secs() < 50, ..Usage::default() };
+    assert!((51..=52).contains(&complaint_of(Duration::from_secs(2), usage).1.as_secs()));
+}
+
+#[test]
+fn a_worker_whose_core_the_host_withholds_has_until_the_timeout() {
+    let on_a_core = |had: fn(Duration) -> Duration| {
+        complaint_of(Duration::from_secs(5), |now| Usage { core: Some((1, had(now))), ..Usage::default() }).1
+    };
+    assert_eq!([on_a_core(|now| now / 10), on_a_core(|now| now)].map(|time| time.as_secs()), [5, 0]);
 }
 
 #[test]

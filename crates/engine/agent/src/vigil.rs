@@ -10,13 +10,17 @@ use tidewarp_model::{LpId, WorkerId};
 const LEAST_SHARE: f32 = 0.05;
 
 /// What the system tells of a worker's process.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
     pub cpu: Duration,
     /// Whether it is waiting of its own accord, as a model may. Only the worker timeout limits that.
     pub is_asleep: bool,
     /// Whose handler it is in, if it is starting or closing LPs, or is wary enough to say.
     pub lp: Option<LpId>,
+    /// Whether its input is being fetched, or it is making something that the machine's workers share.
+    pub is_preparing: bool,
+    /// The core that it was last on, and for how long the machine has had that core. A virtual machine's host can withhold one.
+    pub core: Option<(u32, Duration)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -65,9 +69,15 @@ impl Vigil {
             Concern::Silence => Duration::ZERO,
             Concern::Lagging => (now - *then).mul_f32(LEAST_SHARE / crowding.max(1.0)),
         };
+        // That passes sooner than a recovery would. If it does not, the worker timeout ends it.
+        let was_withheld = |before: &Usage, after: &Usage| {
+            let cores = before.core.zip(after.core);
+            cores.is_some_and(|(first, last)| first.0 == last.0 && last.1 < first.1 + (now - *then) / 2)
+        };
         let is_idle = |worker: &WorkerId| {
             before.get(worker).zip(usages.get(worker)).is_some_and(|(before, after)| {
-                !before.is_asleep && !after.is_asleep && after.cpu <= before.cpu + least_cpu
+                let is_excused = before.is_asleep || after.is_asleep || was_withheld(before, after);
+                !is_excused && after.cpu <= before.cpu + least_cpu
             })
         };
         let mut awaited = self.awaited.iter().filter(|&(_, &time)| time > (now - *then) / 2);

@@ -26,7 +26,7 @@ pub use codec::Garbled;
 pub use cut::{Cut, CutSums, Fault};
 pub use stint::{Allowance, Clock};
 use tidewarp_model::hash::mix;
-use tidewarp_model::{Model, ModelSpec, Scenario, ScenarioError, TileId, Time};
+use tidewarp_model::{LpId, Model, ModelSpec, Scenario, ScenarioError, TileId, Time};
 use tidewarp_model::{TileGeometry, TileLoad, WorkerId};
 
 /// Raise it whenever a saved tile is encoded otherwise.
@@ -39,6 +39,7 @@ pub type Catalog = Arc<dyn Fn(&Scenario) -> Result<Arc<dyn Simulation>, Scenario
 pub trait Simulation: Send + Sync {
     fn spec(&self) -> ModelSpec;
     fn map(&self) -> TileGeometry;
+    fn lps_of(&self, tiles: &[TileId]) -> Vec<LpId>;
     /// What an LP takes before it has any cells, queues or events.
     fn least_bytes_of_an_lp(&self) -> u64;
     /// Stands for all that the bytes of a saved tile depend on, if the model has a [`Model::STATE_VERSION`].
@@ -54,6 +55,11 @@ impl<M: Model> Simulation for M {
 
     fn map(&self) -> TileGeometry {
         Model::spec(self).geometry(self)
+    }
+
+    fn lps_of(&self, tiles: &[TileId]) -> Vec<LpId> {
+        let spec = Model::spec(self);
+        tiles.iter().flat_map(|&tile| spec.lps_of(self, tile).iter()).collect()
     }
 
     fn least_bytes_of_an_lp(&self) -> u64 {

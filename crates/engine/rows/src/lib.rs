@@ -3,16 +3,17 @@
 //! A row is a run of 64-bit words: `time`, `lp`, then its table's columns. A worker sorts and packs its
 //! rows with [`encode_blocks`]. Any machine can then [`assemble`] one [`Slice`] of all workers' blocks into a
 //! finished [`Part`], so the merge into order is spread over the cluster. [`PartSizes`] says how many rows each
-//! part has, and the rows that do not yet fill one wait in a [`Tail`].
+//! part has, and the rows that do not yet fill one wait in a [`Tail`]. A later run reads a part as a [`Sheaf`].
 
+mod attached;
 mod block;
 mod digest;
-mod earlier;
 mod order;
 mod packing;
 mod part;
 mod part_sizes;
 mod read;
+mod sheaf;
 mod slice;
 mod tail;
 mod version;
@@ -20,12 +21,13 @@ mod version;
 use serde::{Deserialize, Serialize};
 use tidewarp_model::{LpId, Time};
 
+pub use attached::{AttachedRuns, attachment_key};
 pub use block::{Block, BlockSpan, encode_blocks};
 pub use digest::{RowDigest, digest_without_asides, run_digest};
-pub use earlier::{PartReader, PartStore};
 pub use part::{Part, assemble, encode_part, schema};
 pub use part_sizes::{PartSizes, most_rows};
 pub use read::{ROWS_IN_A_BATCH, batch_words, count_rows, count_rows_in, read_batches, read_words};
+pub use sheaf::{Extent, Sheaf, Wanted};
 pub use slice::{BlockIndex, Slice};
 pub use tail::Tail;
 pub use version::{has_no_version, version_metadata};

@@ -19,16 +19,14 @@ pub const ROWS_IN_A_BATCH: usize = 65_536;
 pub fn read_batches(
     parquet: Bytes,
 ) -> Result<impl Iterator<Item = Result<RecordBatch, RowsError>> + Send + use<>, RowsError> {
-    read_batches_from(parquet, 0, ROWS_IN_A_BATCH)
+    read_batches_of(parquet, ROWS_IN_A_BATCH)
 }
 
-pub(crate) fn read_batches_from(
+pub(crate) fn read_batches_of(
     parquet: Bytes,
-    first_row: usize,
     rows_in_a_batch: usize,
 ) -> Result<impl Iterator<Item = Result<RecordBatch, RowsError>> + Send + use<>, RowsError> {
     let builder = open(parquet)?.with_batch_size(rows_in_a_batch);
-    let builder = if first_row > 0 { builder.with_offset(first_row) } else { builder };
     let mut reader = Some(guarded(|| builder.build())?);
     Ok(std::iter::from_fn(move || {
         let batch = guarded(|| reader.as_mut().and_then(Iterator::next).transpose());

@@ -23,12 +23,13 @@ pub use standing::ChainStatus;
 use tidewarp_client::Error;
 use tidewarp_model::{EarlierRun, Scenario, Table};
 use tidewarp_results::{Folder, Needs, State, Writer, hex, part_name};
+use tidewarp_rows::attachment_key;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Models;
 use crate::commands::report::AfterRun;
 use crate::distributed::{Cluster, local_files};
-use crate::earlier_runs::{attachment_key, earlier_runs};
+use crate::earlier_runs::earlier_runs;
 use crate::exit::{Exit, from_client};
 use crate::finish::{Stopwatch, tell_of_moves};
 use crate::interrupt::Interrupt;
@@ -294,7 +295,7 @@ impl<'a> Chain<'a> {
     /// Copies a run's tables into the folder, if they are not there, for the command to read.
     pub fn fetch(&mut self, id: &str) -> anyhow::Result<EarlierRun> {
         self.keep(id)?;
-        Ok(earlier_runs(self.record.runs[self.record.position(id)?].read(&self.folder)?, None).named(id))
+        Ok(earlier_runs(self.record.runs[self.record.position(id)?].read(&self.folder)?).named(id))
     }
 
     /// Lets later runs read one that another chain has fetched. Its tables travel with their scenarios.

@@ -10,9 +10,9 @@ use serde_json::Value;
 use tidewarp_checkpoint::RunId;
 use tidewarp_model::Table;
 use tidewarp_results::{Folder, Summary, hex, is_plain_name};
+use tidewarp_rows::attachment_key;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::earlier_runs::attachment_key;
 use crate::exit::Exit;
 
 pub const RECORD: &str = "chain-record.json";

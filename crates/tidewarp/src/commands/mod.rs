@@ -19,7 +19,6 @@ mod watch;
 
 use clap::{CommandFactory, Parser, Subcommand};
 
-use crate::earlier_runs::OwnAgent;
 use crate::{Chain, Commands, Folder, Models};
 
 /// Runs a discrete-event simulation on many processes and machines, with the results of a sequential run.
@@ -101,15 +100,13 @@ impl<C: Commands> CommandLine<C> {
             Command::Own(command) => command.carry_out(&models),
             Command::Report(options) => report::report::<C>(&options, &models),
             Command::Completions(options) => completions::completions(&options, Self::command()),
-            Command::Agent(options) => tidewarp_node::run_agent(options, models.into_catalog(None)),
+            Command::Agent(options) => tidewarp_node::run_agent(options, models.into_catalog()),
             Command::Builder => {
-                tidewarp_node::run_builder(models.clone().into_catalog(None), |scenario, precedent| {
+                tidewarp_node::run_builder(models.clone().into_catalog(), |scenario, precedent| {
                     models.rules_of(scenario, precedent)
                 })
             }
-            Command::Worker => tidewarp_node::run_worker(|url, credentials| {
-                models.into_catalog(Some(OwnAgent::at(url, credentials)))
-            }),
+            Command::Worker => tidewarp_node::run_worker(&models.into_catalog()),
         }
     }
 }

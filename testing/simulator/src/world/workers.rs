@@ -77,7 +77,7 @@ impl WorkerProcess {
         Usage {
             cpu: self.clock.busy_in_all.saturating_sub(still_to_come),
             is_asleep: still_to_come.is_zero() && now >= self.paused_until.max(self.starved_until),
-            lp: None,
+            ..Usage::default()
         }
     }
 

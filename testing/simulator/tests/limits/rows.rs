@@ -2,26 +2,12 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidewarp_model::hash::mix;
-use tidewarp_model::{ColumnKind, LpId, RowSource, Table};
-use tidewarp_rows::{PartReader, PartStore, encode_part};
+use tidewarp_model::{ColumnKind, LpId, Table};
+use tidewarp_rows::{Sheaf, Wanted, encode_part};
 use tidewarp_simulator::{Plan, Script, Stress, Subject, record_with};
 
 use crate::heap::Account;
-
-/// Each fetch makes a copy, as one over the network does.
-struct Store(Vec<Bytes>);
-
-impl PartStore for Store {
-    fn count(&mut self, _: &str, _: &str) -> Result<usize, String> {
-        Ok(self.0.len())
-    }
-
-    fn fetch(&mut self, _: &str, _: &str, part: usize) -> Result<Bytes, String> {
-        Ok(Bytes::copy_from_slice(&self.0[part]))
-    }
-}
 
 /// The rows are as wide as a study's plans, and the parts as large as any: 32 MiB each when they are decoded.
 #[test]
@@ -34,14 +20,20 @@ fn an_earlier_runs_rows_are_read_without_holding_its_parts_decoded() {
         let rows = (part * ROWS_IN_A_PART..(part + 1) * ROWS_IN_A_PART).flat_map(row);
         encode_part(&table, &Vec::from_iter(rows)).unwrap().parquet
     };
-    let (parts, mut heap) = (Vec::from_iter((0..2).map(part)), Account::default());
-    let (part_bytes, reader, mut next) = (parts[0].len(), PartReader::new(Store(parts)), 0);
+    // One process of a machine packs a part, and leaves the sheaf in memory that they all share.
+    let pack = |part: bytes::Bytes| {
+        let (part_bytes, mut heap) = (part.len(), Account::default());
+        let sheaf = heap.charge(|| Sheaf::pack(&table, part)).unwrap();
+        assert!(heap.peak as usize <= part_bytes + (5 << 20), "{} bytes, for {part_bytes}", heap.peak);
+        Sheaf::open(&table, sheaf).unwrap()
+    };
+    let (sheaves, mut heap, mut next) = (Vec::from_iter((0..2).map(part).map(pack)), Account::default(), 0);
     for lp in 0..(2 * ROWS_IN_A_PART / ROWS_OF_AN_LP) as LpId {
         let visit = &mut |row: &[u64]| next += u64::from(row[2] == next);
-        heap.charge(|| reader.read("run", &table, (0, lp)..(0, lp + 1), visit)).unwrap();
+        heap.charge(|| Sheaf::read(&sheaves, &table, &Wanted::Of([lp].into()), visit)).unwrap();
     }
     assert_eq!(next, 2 * ROWS_IN_A_PART);
-    assert!(heap.peak as usize <= part_bytes + (5 << 20), "{} bytes, with parts of {part_bytes}", heap.peak);
+    assert!(heap.peak <= 1 << 20, "{} bytes", heap.peak);
 }
 
 /// Real agents are given again all that they were given in a run. The rows themselves stay with the recording, as they would

@@ -180,7 +180,7 @@ async fn run(order: &ModelOrder, limits: Limits) -> Result<Built, Setback> {
     }
 }
 
-fn is_frozen(pid: u32) -> bool {
+pub(super) fn is_frozen(pid: u32) -> bool {
     std::fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| shows_a_stop(&status))
 }
 

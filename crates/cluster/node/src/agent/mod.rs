@@ -19,4 +19,4 @@ pub(crate) use links::{Greeting, Lane, Links};
 pub use options::AgentOptions;
 pub use options::USUAL_BUDGET;
 pub(crate) use options::{Identity, LogFormat};
-pub(crate) use workers::{Reach, Site, Workers};
+pub(crate) use workers::{Archive, Reach, Site, Workers};

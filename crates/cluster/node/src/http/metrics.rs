@@ -28,6 +28,7 @@ pub(super) async fn scrape(State(api): Shared) -> Result<impl IntoResponse, Fail
         tidewarp_process::resident_bytes().0,
     );
     gauge(&mut registry, "stream_cache_bytes", "Rows encoded for readers", api.encoded_parts.weighted_size());
+    registry.register("input_bytes", "Rows of earlier runs fetched for workers", api.input_bytes.clone());
     registry.register("open_streams", "Readers of tables", api.open_streams.clone());
     registry.register(
         "agent_cpu_seconds",

@@ -13,6 +13,7 @@ mod peers;
 mod pieces;
 mod published;
 mod results;
+mod selections;
 mod server;
 mod socket;
 mod stream;
@@ -29,6 +30,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use tidewarp_checkpoint::RunId;
 use tidewarp_credentials::Credentials;
@@ -70,6 +72,7 @@ struct Api {
     published: published::Memory,
     encoded_parts: stream::Cache,
     open_streams: Gauge,
+    input_bytes: Counter,
 }
 
 type Shared = State<Arc<Api>>;
@@ -83,6 +86,7 @@ impl Api {
             encoded_parts: stream::cache(budget.cache_bytes),
             budget,
             open_streams: Gauge::default(),
+            input_bytes: Counter::default(),
             context,
         })
     }
@@ -108,6 +112,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/runs/{run}/trace", get(watching::trace))
         .route("/runs/{run}/timeline", get(watching::timeline))
         .route("/pieces/{name}", get(pieces::serve))
+        .route("/pieces/{name}/rows", post(selections::serve))
         .route("/foreign", get(adoption::list))
         .route("/foreign/{from}/adopt", post(adoption::adopt))
         .route("/disk/origin", get(parentage::origin))

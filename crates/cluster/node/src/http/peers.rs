@@ -82,6 +82,10 @@ impl BufferedRequest {
         Self { method, uri, headers: HeaderMap::new(), body, is_spent: false, _room: None }
     }
 
+    fn get(path: &str) -> Option<Self> {
+        Some(Self::new(Method::GET, path.parse().ok()?, Bytes::new()))
+    }
+
     pub(super) fn was_passed_on(&self) -> bool {
         self.headers.contains_key(PASSED_ON)
     }
@@ -161,14 +165,20 @@ impl Api {
         check: impl Fn(Bytes) -> Option<T> + Sync,
     ) -> Option<T> {
         let check = &check;
-        let take = |mut response: reqwest::Response| async move {
-            let mut body = Vec::with_capacity(response.content_length().unwrap_or(0) as usize);
-            while let Some(chunk) = timeout(LONGEST_SILENCE, response.chunk()).await.ok()?.ok()? {
-                body.extend_from_slice(&chunk);
-            }
-            check(body.into())
-        };
-        self.take_from_any(agents, path, take).await
+        let take = |response| async move { check(whole_body(response).await?) };
+        self.take_from_any(agents, &BufferedRequest::get(path)?, HEAD_START, take).await
+    }
+
+    /// For a question that needs a body.
+    pub(super) async fn post_to_any(
+        &self,
+        agents: Vec<Address>,
+        path: &str,
+        body: Bytes,
+        head_start: Duration,
+    ) -> Option<Bytes> {
+        let request = BufferedRequest::new(Method::POST, path.parse().ok()?, body);
+        self.take_from_any(agents, &request, head_start, whole_body).await
     }
 
     /// Gets a piece into the spool, from the first of these agents to send it intact.
@@ -193,17 +203,17 @@ impl Api {
                 move || (PieceId::of_parcel(id.history, id.kind, &piece).ok()? == id).then_some(piece);
             tokio::task::spawn_blocking(check).await.ok()?
         };
-        self.take_from_any(agents, path, take).await
+        self.take_from_any(agents, &BufferedRequest::get(path)?, HEAD_START, take).await
     }
 
     async fn take_from_any<T, Taking: Future<Output = Option<T>>>(
         &self,
         agents: Vec<Address>,
-        path: &str,
+        request: &BufferedRequest,
+        head_start: Duration,
         take: impl Fn(reqwest::Response) -> Taking + Sync,
     ) -> Option<T> {
-        let request = BufferedRequest::new(Method::GET, path.parse().ok()?, Bytes::new());
-        let (request, take) = (&request, &take);
+        let take = &take;
         let mut untried = agents.into_iter().filter(|agent| *agent != self.context.identity.address);
         let mut asked = futures_util::stream::FuturesUnordered::new();
         loop {
@@ -214,7 +224,7 @@ impl Api {
                     .ok()?;
                 if response.status() == StatusCode::OK { take(response).await } else { None }
             }));
-            if let Ok(answer) = timeout(HEAD_START, asked.next()).await
+            if let Ok(answer) = timeout(head_start, asked.next()).await
                 && let Some(value) = answer?
             {
                 return Some(value);
@@ -257,4 +267,12 @@ impl Api {
         }
         Ok(request.body(original.body.clone()).send().await?)
     }
+}
+
+async fn whole_body(mut response: reqwest::Response) -> Option<Bytes> {
+    let mut body = Vec::with_capacity(response.content_length().unwrap_or(0) as usize);
+    while let Some(chunk) = timeout(LONGEST_SILENCE, response.chunk()).await.ok()?.ok()? {
+        body.extend_from_slice(&chunk);
+    }
+    Some(body.into())
 }

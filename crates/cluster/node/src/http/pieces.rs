@@ -32,13 +32,8 @@ pub(super) async fn serve(
         if matches!(id.kind, PieceKind::Scenario | PieceKind::State(_)) { Size::Any } else { Size::Modest };
     let turn =
         api.budget.answers.turn(if scope.local { Source::Here } else { Source::Elsewhere }, size).await?;
-    let not_here = |Lack { doubt, .. }| Failure::not_found(format!("this agent has no intact copy{doubt}"));
     if matches!(size, Size::Modest) {
-        let bytes = if scope.local {
-            api.piece_here(id, &turn, whole).await?.map_err(not_here)?
-        } else {
-            api.piece(id, &turn).await?
-        };
+        let bytes = if scope.local { api.own_piece(id, &turn).await? } else { api.piece(id, &turn).await? };
         return Ok((Extension(turn), bytes).into_response());
     }
     let spool = api.context.agent.spool.clone();
@@ -69,6 +64,10 @@ fn local_path(id: PieceId) -> String {
     format!("/pieces/{id}?local=true")
 }
 
+fn not_here(Lack { doubt, .. }: Lack) -> Failure {
+    Failure::not_found(format!("this agent has no intact copy{doubt}"))
+}
+
 fn no_copy(Lack { piece: PieceRef { id, holders }, doubt }: &Lack) -> Failure {
     Failure::unsure(format!("no intact copy of {id} can be had from {}{doubt}", holders.join(", ")))
 }
@@ -91,6 +90,10 @@ pub(super) async fn lately_kept(
 }
 
 impl Api {
+    pub(super) async fn own_piece(&self, id: PieceId, turn: &Turn) -> Result<Bytes, Failure> {
+        self.piece_here(id, turn, whole).await?.map_err(not_here)
+    }
+
     pub(super) async fn piece(&self, id: PieceId, turn: &Turn) -> Result<Bytes, Failure> {
         let lack = match self.piece_here(id, turn, whole).await? {
             Ok(bytes) => return Ok(bytes),

@@ -62,6 +62,10 @@ impl Server {
         Ok(Self { router: super::router(api.clone()), tls, api })
     }
 
+    pub(crate) fn archive(&self) -> Arc<dyn crate::agent::Archive> {
+        self.api.clone()
+    }
+
     /// Gives readers a moment to get their last rows. A local run's agents all end together, so there each also
     /// waits for the others' readers, who may need its parts.
     pub(crate) async fn let_streams_end(&self) {

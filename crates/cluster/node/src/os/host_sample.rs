@@ -15,6 +15,7 @@ use super::clocks::thread_cpu_time;
 const TICK_NS: u64 = 10_000_000;
 /// Columns of `/proc/stat`. A core is idle with or without a disk to wait for.
 const IDLE: &[usize] = &[3, 4];
+const NOT_STOLEN: &[usize] = &[0, 1, 2, 3, 4, 5, 6];
 
 /// Samples the thread that made it, and must stay on that thread.
 pub struct HostSampler {
@@ -38,7 +39,7 @@ impl HostSampler {
             wall_ns: self.started.elapsed().as_nanos() as u64,
             cpu_ns: thread_cpu_ns(),
             busy_ns: 0,
-            machine_idle_ns: idle_ticks(&read("/proc/stat"), &self.cores) * TICK_NS,
+            machine_idle_ns: ticks(&read("/proc/stat"), &self.cores, IDLE) * TICK_NS,
             cores: self.cores.count(),
             speed: speed(),
         };
@@ -57,7 +58,13 @@ pub fn usage_of(pid: u32) -> Option<Usage> {
     let stat = read(&format!("/proc/{pid}/stat"));
     let fields = stat.rsplit_once(')')?.1;
     let cpu = Duration::from_nanos((number(fields, 11)? + number(fields, 12)?) * TICK_NS);
-    Some(Usage { cpu, is_asleep: fields.trim_start().starts_with('S'), lp: None })
+    let core = number(fields, 36).map(|core| {
+        let mut cores = CpuSet::new();
+        cores.set(core as usize % CpuSet::MAX_CPU);
+        (core as u32, Duration::from_nanos(ticks(&read("/proc/stat"), &cores, NOT_STOLEN) * TICK_NS))
+    });
+    let is_asleep = fields.trim_start().starts_with('S');
+    Some(Usage { cpu, is_asleep, core: core.filter(|(_, time)| !time.is_zero()), ..Usage::default() })
 }
 
 fn read(path: &str) -> String {
@@ -73,11 +80,11 @@ pub(crate) fn thread_cpu_ns() -> u64 {
 }
 
 /// From `/proc/stat`, summed over some cores.
-fn idle_ticks(stat: &str, cores: &CpuSet) -> u64 {
+fn ticks(stat: &str, cores: &CpuSet, columns: &[usize]) -> u64 {
     let of_core = |line: &str| {
         let (core, times) = line.strip_prefix("cpu")?.split_once(' ')?;
         core.parse().ok().filter(|&core| core < CpuSet::MAX_CPU && cores.is_set(core))?;
-        IDLE.iter().map(|&column| number(times, column)).sum::<Option<u64>>()
+        columns.iter().map(|&column| number(times, column)).sum::<Option<u64>>()
     };
     stat.lines().filter_map(of_core).sum()
 }
@@ -112,7 +119,7 @@ mod tests {
         let mut cores = CpuSet::new();
         cores.set(1);
         let stat = "cpu  1 1 1 900 90 0 0 7\ncpu0 1 1 1 800 80 0 0 4\ncpu1 1 1 1 100 10 0 0 3\nintr 5";
-        assert_eq!(idle_ticks(stat, &cores), 110);
+        assert_eq!([IDLE, NOT_STOLEN].map(|columns| ticks(stat, &cores, columns)), [110, 113]);
     }
 
     #[test]

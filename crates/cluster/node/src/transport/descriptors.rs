@@ -9,11 +9,14 @@ use rustix::net::{
     SendFlags, recvmsg, sendmsg,
 };
 
-const COUNT: usize = 4;
-const SPACE: usize = rustix::cmsg_space!(ScmRights(COUNT));
+const MOST: usize = 5;
+const SPACE: usize = rustix::cmsg_space!(ScmRights(MOST));
 
 /// They ride on one byte.
-pub(crate) fn send(socket: impl AsFd, descriptors: [BorrowedFd; COUNT]) -> io::Result<()> {
+pub(crate) fn send<const COUNT: usize>(
+    socket: impl AsFd,
+    descriptors: [BorrowedFd; COUNT],
+) -> io::Result<()> {
     let mut space = [MaybeUninit::uninit(); SPACE];
     let mut control = SendAncillaryBuffer::new(&mut space);
     control.push(SendAncillaryMessage::ScmRights(&descriptors));
@@ -21,7 +24,7 @@ pub(crate) fn send(socket: impl AsFd, descriptors: [BorrowedFd; COUNT]) -> io::R
     Ok(())
 }
 
-pub(crate) fn receive(socket: impl AsFd) -> io::Result<[OwnedFd; COUNT]> {
+pub(crate) fn receive<const COUNT: usize>(socket: impl AsFd) -> io::Result<[OwnedFd; COUNT]> {
     let mut space = [MaybeUninit::uninit(); SPACE];
     let mut control = RecvAncillaryBuffer::new(&mut space);
     recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC)?;
@@ -29,5 +32,5 @@ pub(crate) fn receive(socket: impl AsFd) -> io::Result<[OwnedFd; COUNT]> {
         Some(RecvAncillaryMessage::ScmRights(descriptors)) => descriptors.collect(),
         _ => Vec::new(),
     };
-    descriptors.try_into().map_err(|_| io::Error::other("the agent sent no shared memory"))
+    descriptors.try_into().map_err(|_| io::Error::other("no shared memory came"))
 }

@@ -42,6 +42,14 @@ pub(crate) fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<T> {
     postcard::from_bytes(frame).map_err(io::Error::other)
 }
 
+/// Blocks until a whole frame has come.
+pub(crate) fn wait_for(stream: &mut impl io::Read) -> io::Result<Vec<u8>> {
+    let mut header = [0; HEADER_BYTES];
+    stream.read_exact(&mut header)?;
+    let mut frame = vec![0; length(header, LARGEST_FRAME)?];
+    stream.read_exact(&mut frame).map(|()| frame)
+}
+
 /// [`encode`] for a task, whose thread has others to serve.
 pub(crate) async fn encode_without_blocking(value: impl Serialize + Send + 'static) -> io::Result<Vec<u8>> {
     if postcard::to_io(&value, Allowance(QUICK_BYTES)).is_ok() {

@@ -9,6 +9,6 @@ pub(crate) mod parcels;
 mod peer_sockets;
 pub(crate) mod reading;
 pub(crate) mod relay;
-pub(crate) mod scenario_files;
 pub(crate) mod shared;
+pub(crate) mod shared_files;
 pub(crate) mod unauthenticated;

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tidewarp_messages::Cargo;
 use tidewarp_worker::Notice;
 
-use crate::transport::framing::{self, HEADER_BYTES, LARGEST_FRAME, Splitter};
+use crate::transport::framing::{self, LARGEST_FRAME, Splitter};
 use crate::transport::parcels::{self, Waybill};
 use crate::transport::reading::read_once;
 
@@ -44,11 +44,7 @@ impl AgentLink {
     }
 
     pub(super) fn wait_for_bytes(&mut self) -> io::Result<Vec<u8>> {
-        let mut header = [0; HEADER_BYTES];
-        self.socket.read_exact(&mut header)?;
-        let mut frame = vec![0; framing::length(header, LARGEST_FRAME)?];
-        self.socket.read_exact(&mut frame)?;
-        Ok(frame)
+        framing::wait_for(&mut self.socket)
     }
 
     pub(super) fn stop_blocking(&mut self) -> io::Result<()> {

@@ -1,13 +1,13 @@
 //! The worker process: one thread that takes turns between its inbox and its simulation.
 
 mod agent_link;
+pub(crate) mod inputs;
 mod turns;
 
-use std::ffi::OsString;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -16,16 +16,17 @@ use anyhow::anyhow;
 use serde::{Deserialize, Serialize};
 use tidewarp_balance::HostSample;
 use tidewarp_kernel::Catalog;
-use tidewarp_model::{LpId, Time, WorkerId};
+use tidewarp_model::{EarlierRuns, LpId, Time, WorkerId};
 use tidewarp_worker::{Assignment, Host, Notice, Origin, Packet, Rest, Stamp, Worker, WorkerOutput};
 
 use self::agent_link::AgentLink;
+use self::inputs::Inputs;
 use self::turns::Turns;
 use crate::os::clocks::{machine_time, thread_cpu_time};
 use crate::os::host_sample::HostSampler;
 use crate::transport::relay::Batching;
-use crate::transport::scenario_files::ScenarioFiles;
 use crate::transport::shared::{Endpoint, Layout, Segment, Signal};
+use crate::transport::shared_files::SharedFiles;
 use crate::transport::{descriptors, framing};
 
 /// The exit code that `sysexits.h` has for it.
@@ -42,16 +43,11 @@ const SPIN: Duration = Duration::from_micros(50);
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Setup {
     pub agent_pid: u32,
-    pub agent_url: String,
-    /// A path would have to be UTF-8 to be sent.
-    pub credentials_folder: OsString,
     pub layout: Layout,
 }
 
 /// Serves the agent that started this process, until that kills it. Standard input is a socket to the agent.
-///
-/// `catalog` is given the agent's URL and the folder of credentials, with which a model can read earlier runs.
-pub fn run_worker(catalog: impl FnOnce(&str, &Path) -> Catalog) -> anyhow::Result<()> {
+pub fn run_worker(catalog: &Catalog) -> anyhow::Result<()> {
     if crate::agent::stand_trial() {
         return Ok(());
     }
@@ -61,24 +57,17 @@ pub fn run_worker(catalog: impl FnOnce(&str, &Path) -> Catalog) -> anyhow::Resul
     std::panic::catch_unwind(serve).unwrap_or_else(|_| Err(anyhow!("a worker {}", LAST_PANIC.take())))
 }
 
-/// Ends a worker whose model reads an earlier run that is gone. Its run then stops, and does not try again.
-pub fn end_for_want_of_input(reason: &str) -> ! {
-    eprintln!("{reason}");
-    std::process::exit(INPUT_GONE)
-}
-
 /// Each epoch has a socket and shared memory of its own, so nothing that was sent in one can reach the next. All that stays
 /// is the allocator's free memory, whose pages need not be cleared again.
-fn serve_epochs(catalog: impl FnOnce(&str, &Path) -> Catalog) -> anyhow::Result<()> {
+fn serve_epochs(catalog: &Catalog) -> anyhow::Result<()> {
     let mut control = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     control.peer_addr().map_err(|_| anyhow!("only an agent can start a worker"))?;
     let mut epoch = Invitation::receive(&control)?;
     // The agent has seen to this already, but the system forgets it if the program has privileges of its own.
     tidewarp_process::die_with_parent(epoch.setup.agent_pid)?;
     take_role();
-    let catalog = catalog(&epoch.setup.agent_url, epoch.setup.credentials_folder.as_ref());
     loop {
-        Process::start(epoch, &catalog)?.serve()?;
+        Process::start(epoch, catalog)?.serve()?;
         control.write_all(&[0])?;
         epoch = Invitation::receive(&control)?;
         tidewarp_process::forget_peak_bytes();
@@ -91,13 +80,14 @@ struct Invitation {
     setup: Setup,
     segment: [OwnedFd; 2],
     files: OwnedFd,
+    supply: OwnedFd,
 }
 
 impl Invitation {
     fn receive(control: &UnixStream) -> io::Result<Self> {
-        let [socket, frames, bell, files] = descriptors::receive(control)?;
+        let [socket, frames, bell, files, supply] = descriptors::receive(control)?;
         let mut agent = AgentLink::new(socket);
-        Ok(Self { setup: agent.wait_for()?, agent, segment: [frames, bell], files })
+        Ok(Self { setup: agent.wait_for()?, agent, segment: [frames, bell], files, supply })
     }
 }
 
@@ -118,16 +108,27 @@ struct Process {
     segment: Arc<Segment>,
     endpoint: Endpoint,
     host: Machine,
+    inputs: Arc<Inputs>,
+    local_workers: Range<WorkerId>,
 }
 
 impl Process {
     fn start(invitation: Invitation, catalog: &Catalog) -> anyhow::Result<Self> {
-        let Invitation { mut agent, setup, segment, files: memory } = invitation;
+        let Invitation { mut agent, setup, segment, files: memory, supply } = invitation;
         let mut assignment: Assignment = agent.wait_for_cargo()?;
         assignment.scenario.text = String::from_utf8(agent.wait_for_bytes()?)?.into();
-        let files = ScenarioFiles { memory, ranges: agent.wait_for()? }.map()?;
+        let files = SharedFiles { memory, ranges: agent.wait_for()? }.map()?;
         assignment.scenario.files.values_mut().zip(files).for_each(|(emptied, file)| *emptied = file);
         agent.stop_blocking()?;
+
+        let local_workers = assignment.local_workers();
+        let tiles = (0..).zip(&assignment.owners).filter(|(_, owner)| local_workers.contains(owner));
+        let tiles = tiles.map(|(tile, _)| tile).collect();
+        let inputs = Arc::new(Inputs::new(supply, assignment.scenario.files.clone(), tiles));
+        assignment.scenario.earlier_runs = EarlierRuns(Some(inputs.clone()));
+        let (catalog, served) = (catalog.clone(), inputs.clone());
+        let catalog: &Catalog =
+            &(Arc::new(move |it: &_| catalog(it).inspect(|model| served.serve(model))) as _);
 
         let segment = Arc::new(Segment::open(setup.layout, segment)?);
         let (id, slot) = (assignment.worker, setup.layout.endpoint_of(assignment.worker));
@@ -143,6 +144,8 @@ impl Process {
         Ok(Self {
             worker: Worker::new(assignment, catalog, &mut host).map_err(|reason| anyhow!(reason))?,
             host,
+            inputs,
+            local_workers,
             id,
             slot,
             endpoint: Endpoint::new(segment.clone(), slot),
@@ -162,10 +165,12 @@ impl Process {
             self.endpoint
                 .receive(|packet| self.worker.handle_frame(packet.origin.from, packet.frame, &mut self.host));
             if signals.has(Signal::Orders) {
-                let mut polls = Vec::new();
+                let mut polls = Vec::<tidewarp_messages::Poll>::new();
                 self.host
                     .agent
                     .receive(&mut buffer, |frame| framing::decode(frame).map(|poll| polls.push(poll)))?;
+                let moves = polls.iter().flat_map(|poll| &poll.moves);
+                self.inputs.expect(moves.filter(|it| self.local_workers.contains(&it.to)).map(|it| it.tile));
                 polls.iter().for_each(|poll| self.worker.handle_poll(poll, &mut self.host));
                 // An answer to a poll holds up the whole round, so it does not wait for the next slice of work.
                 self.dispatch()?;

@@ -4,6 +4,7 @@ mod bounded;
 mod clock;
 mod earlier_run;
 mod setting;
+mod shelf;
 mod text;
 mod tree;
 mod version;
@@ -16,8 +17,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use clock::{format_clock, parse_clock, parse_duration};
-pub use earlier_run::{EarlierRun, EarlierRuns, RowKeys, RowSource};
+pub use earlier_run::{EarlierRun, EarlierRuns, RowKeys, RowSource, Selection};
 pub use setting::Setting;
+pub use shelf::{Array, Arrays, Label, Shelf};
 use text::Text;
 pub use version::ModelVersion;
 

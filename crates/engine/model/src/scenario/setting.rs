@@ -156,6 +156,11 @@ impl<'a> Setting<'a> {
         })
     }
 
+    /// The shelf of this scenario, and of every other that differs from it only by overrides of these keys at the top.
+    pub fn shelf(&self, ignored: &[&str]) -> super::Shelf {
+        super::Shelf::new(self.scenario, ignored)
+    }
+
     /// An error at this key, for rules of the model's own. The problem should say what is allowed.
     pub fn error(&self, problem: impl Display) -> ScenarioError {
         let separator = if self.key.is_empty() { "" } else { ": " };

@@ -170,11 +170,8 @@ impl<N: BaseNetwork> Admission<N> {
     fn loaded(&self) -> &(Loaded, Landmarks) {
         self.loaded.get_or_init(|| {
             let loaded = Loaded::read(&self.roads, &self.loading);
-            let landmarks = if self.switching.hears_all {
-                Landmarks::new(&loaded.router.graph)
-            } else {
-                Landmarks::none()
-            };
+            let landmarks =
+                if self.switching.hears_all { loaded.router.graph.landmarks() } else { Landmarks::none() };
             (loaded, landmarks)
         })
     }

@@ -91,7 +91,7 @@ impl Forks {
                 });
             }
         }
-        let (landmarks, times) = (Landmarks::new(&graph), TravelTimes::read(yesterday, &graph));
+        let (landmarks, times) = (graph.landmarks(), TravelTimes::read(yesterday, &graph));
         Some(Self {
             router: Router { graph, times },
             landmarks,

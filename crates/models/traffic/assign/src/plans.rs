@@ -1,18 +1,15 @@
 //! The tables that hold each trip's present route between the runs of a study.
 //!
-//! A trip's rows are emitted by its origin, and all at one time. So a tile's plans are one block of the table.
+//! A trip's rows are emitted by its origin, and all of an origin's at one time.
 
-use std::collections::HashMap;
 use std::ops::Range;
 
 use tidewarp_model::ColumnKind::{Bool, U32, U64};
-use tidewarp_model::{Context, EarlierRun, LpId, Model, ModelSpec, Table, Time};
+use tidewarp_model::{Array, Context, EarlierRun, LpId, LpSet, Model, ModelSpec, Shelf, Table, Time};
 use tidewarp_traffic::Departure;
 
 use crate::route::{Code, Encoded, Route};
 
-/// The `time` of a run's plans is one of these.
-const PLANNING_TIMES: [Time; 2] = [0, 1];
 const PLANS: usize = 0;
 const LONG_ROUTES: usize = 1;
 
@@ -44,69 +41,79 @@ fn emit<M: Model>(origin: &mut Context<M>, plan: &Plan, long_route: &[u64]) {
     long_route.iter().for_each(|&word| origin.emit(LONG_ROUTES, &[trip, word]));
 }
 
-fn read_rows(run: &EarlierRun, table: usize, origins: &Range<LpId>, mut visit: impl FnMut(&[u64])) {
-    for time in PLANNING_TIMES {
-        run.read(&Plans::tables()[table], (time, origins.start)..(time, origins.end), &mut visit);
-    }
-}
-
 /// The codes that are too long to carry.
 #[derive(Default)]
 pub struct LongRoutes {
-    pub words: Vec<u64>,
-    /// The words of each trip, without the zeros that end them.
-    spans: HashMap<u32, Range<usize>>,
+    pub words: Array<u64>,
+    /// By trip: its number, and where its words begin and end, without the zeros that follow them.
+    spans: Array<[u32; 3]>,
 }
 
 impl LongRoutes {
-    pub fn read(run: &EarlierRun, origins: Range<LpId>) -> Self {
-        let Self { mut words, mut spans } = Self::default();
-        read_rows(run, LONG_ROUTES, &origins, |row| {
-            let span = spans.entry(row[2] as u32).or_insert_with(|| {
-                words.push(0);
-                words.len()..words.len()
-            });
-            span.end += 1;
-            words.push(row[3]);
+    /// Those of all trips.
+    pub fn read_all(run: &EarlierRun, shelf: &Shelf) -> Self {
+        let (words, spans) = shelf.get("long routes", &[run], || {
+            let Self { words, spans } = Self::of(|table, visit| run.read(table, EarlierRun::ALL_ROWS, visit));
+            (words, spans)
         });
         Self { words, spans }
+    }
+
+    fn of(read: impl FnOnce(&Table, &mut dyn FnMut(&[u64]))) -> Self {
+        let (mut words, mut spans) = (Vec::new(), Vec::<[u32; 3]>::new());
+        read(&Plans::tables()[LONG_ROUTES], &mut |row| {
+            let [trip, start, _] = spans.pop_if(|last| last[0] == row[2] as u32).unwrap_or_else(|| {
+                words.push(0);
+                [row[2] as u32, words.len() as u32, 0]
+            });
+            words.push(row[3]);
+            spans.push([trip, start, words.len() as u32]);
+        });
+        spans.sort_unstable();
+        Self { words: words.into(), spans: spans.into() }
+    }
+
+    fn span(&self, trip: u32) -> Range<usize> {
+        let place = self.spans.binary_search_by_key(&trip, |span| span[0]).expect("a long route has words");
+        self.spans[place][1] as usize..self.spans[place][2] as usize
     }
 }
 
 /// The plans of the trips that start at some intersections.
 #[derive(Default)]
 pub struct Timetable {
-    first: LpId,
-    /// Where each origin's plans begin, and then where the last one's end.
-    starts: Vec<u32>,
+    pub origins: LpSet,
+    /// By an origin's index, where its plans begin and end.
+    spans: Vec<[u32; 2]>,
     plans: Vec<Plan>,
 }
 
 impl Timetable {
-    pub fn read(run: &EarlierRun, origins: Range<LpId>, long_routes: &LongRoutes) -> Self {
-        let (mut starts, mut plans) = (vec![0; origins.len() + 1], Vec::new());
-        read_rows(run, PLANS, &origins, |row| {
+    pub fn read(run: &EarlierRun, origins: LpSet, long_routes: &LongRoutes) -> Self {
+        let (mut spans, mut plans) = (vec![[0; 2]; origins.len()], Vec::new());
+        run.read_of(&Plans::tables()[PLANS], &origins, |row| {
             let &[_, origin, trip, time, destination, is_long, low, high] = row else { unreachable!() };
             let code = match is_long {
                 0 => Code::Carried(u128::from(high) << 64 | u128::from(low)),
-                _ => Code::Stored(64 * long_routes.spans[&(trip as u32)].start as u64),
+                _ => Code::Stored(64 * long_routes.span(trip as u32).start as u64),
             };
+            let ([start, end], next) = (&mut spans[origins.index(origin as LpId)], plans.len() as u32);
+            assert!(*end == 0 || *end == next, "an origin's plans are not all together");
+            (*start, *end) = (if *end == 0 { next } else { *start }, next + 1);
             plans.push(Plan { time, trip: trip as u32, route: Route::new(destination as LpId, code) });
-            starts[(origin as LpId - origins.start) as usize + 1] += 1;
         });
-        (1..starts.len()).for_each(|index| starts[index] += starts[index - 1]);
         plans.shrink_to_fit();
-        Self { first: origins.start, starts, plans }
+        Self { origins, spans, plans }
     }
 
     /// In order of departure.
     pub fn from(&self, origin: LpId) -> &[Plan] {
-        let index = (origin - self.first) as usize;
-        &self.plans[self.starts[index] as usize..self.starts[index + 1] as usize]
+        let [start, end] = self.spans[self.origins.index(origin)];
+        &self.plans[start as usize..end as usize]
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.starts) + size_of_val(&*self.plans)
+        size_of_val(&*self.spans) + size_of_val(&*self.plans)
     }
 }
 
@@ -130,8 +137,9 @@ impl Plans {
         [Table::new("plans", &plans), Table::new("long_routes", &[("trip", U32), ("word", U64)])]
     }
 
-    pub fn read(run: &EarlierRun, origins: Range<LpId>) -> Self {
-        let long_routes = LongRoutes::read(run, origins.clone());
+    pub fn read(run: &EarlierRun, origins: impl Into<LpSet>) -> Self {
+        let origins = origins.into();
+        let long_routes = LongRoutes::of(|table, visit| run.read_of(table, &origins, visit));
         Self { timetable: Timetable::read(run, origins, &long_routes), long_routes }
     }
 
@@ -146,10 +154,9 @@ impl Plans {
 
     /// Writes a plan whose route is one of these.
     pub(crate) fn emit<M: Model>(&self, origin: &mut Context<M>, plan: &Plan) {
-        let LongRoutes { words, spans } = &self.long_routes;
         match plan.route.code() {
             Code::Carried(_) => emit(origin, plan, &[]),
-            Code::Stored(_) => emit(origin, plan, &words[spans[&plan.trip].clone()]),
+            Code::Stored(_) => emit(origin, plan, &self.long_routes.words[self.long_routes.span(plan.trip)]),
         }
     }
 }

@@ -4,7 +4,9 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use tidewarp_model::LpId;
+use bytemuck::{Pod, Zeroable};
+use bytes::Bytes;
+use tidewarp_model::{Array, Arrays, LpId};
 
 use crate::roadmap::{NEVER, Roadmap};
 
@@ -13,11 +15,11 @@ const LANDMARKS: usize = 8;
 /// Longer times are cut to this, which keeps the bounds true and their differences within 32 bits.
 const UNREACHED: i32 = i32::MAX;
 
-pub struct Landmarks(Vec<Distances>);
+pub struct Landmarks(Array<Distances>);
 
 /// An intersection's times to each landmark, and the negatives of its times from each.
-#[derive(Clone, Copy)]
-#[repr(align(64))]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
 struct Distances([i32; 2 * LANDMARKS]);
 
 impl Landmarks {
@@ -37,12 +39,12 @@ impl Landmarks {
                 to_nearest[at] = to_nearest[at].min(from[at]).min(to[at]);
             }
         }
-        Self(distances)
+        Self(distances.into())
     }
 
     /// For searches that are too short to repay any.
-    pub const fn none() -> Self {
-        Self(Vec::new())
+    pub fn none() -> Self {
+        Self(Array::default())
     }
 
     /// The least time from each intersection.
@@ -50,6 +52,16 @@ impl Landmarks {
     pub fn bounds_to(&self, goal: LpId) -> impl Fn(LpId) -> u32 {
         let goal = self.0.get(goal as usize);
         move |at| goal.map_or(0, |goal| self.0[at as usize].least_ms_to(goal))
+    }
+}
+
+impl Arrays for Landmarks {
+    fn into_bytes(self) -> Vec<Bytes> {
+        self.0.into_bytes()
+    }
+
+    fn from_bytes(arrays: &mut dyn Iterator<Item = Bytes>) -> Self {
+        Self(Array::from_bytes(arrays))
     }
 }
 

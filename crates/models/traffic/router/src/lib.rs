@@ -10,5 +10,5 @@ mod roadmap;
 mod search;
 
 pub use landmarks::Landmarks;
-pub use roadmap::{Arc, ArcId, NEVER, Road, Roadmap};
+pub use roadmap::{Arc, ArcId, NEVER, Road, RoadArrays, Roadmap};
 pub use search::{Journey, Reach, Search, Start, Ties};

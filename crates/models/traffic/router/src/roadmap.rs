@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::sync;
 
-use tidewarp_model::{LpId, Time};
+use tidewarp_model::{Array, LpId, Time};
 use tidewarp_traffic::rules::{Classes, Hours, LinkRules, Rulebook};
 
 use crate::histories::{Histories, Vertex};
@@ -17,16 +17,21 @@ pub const NEVER: u32 = u32::MAX;
 
 pub struct Roadmap {
     /// Where each intersection's arcs begin, and then where the last one's end.
-    starts: Vec<ArcId>,
-    arcs: Vec<Arc>,
+    starts: Array<ArcId>,
+    arcs: Array<PackedArc>,
+    links: Array<u32>,
     pub(crate) ruled: Option<Ruled>,
 }
+
+/// All of a roadmap but its rules, in a form that processes can share.
+pub type RoadArrays = (Array<ArcId>, Array<PackedArc>, Array<u32>);
+type PackedArc = [u32; 3];
 
 /// What a roadmap has only if some rule bears on routes.
 pub(crate) struct Ruled {
     pub rulebook: sync::Arc<Rulebook>,
     /// By arc, the number under which the rules know it.
-    pub links: Vec<u32>,
+    pub links: Array<u32>,
     pub histories: Histories,
     inside_bans: HashSet<u32>,
     /// For each vertex and each of its exits: the vertex that it leads to if no rule applies, or else one of the constants.
@@ -43,7 +48,7 @@ impl Ruled {
     /// On the class or the time, so the rulebook has to be asked.
     pub const DEPENDS: Vertex = Vertex::MAX - 1;
 
-    fn new(rulebook: &sync::Arc<Rulebook>, starts: &[ArcId], arcs: &[Arc], links: Vec<u32>) -> Self {
+    fn new(rulebook: &sync::Arc<Rulebook>, starts: &[ArcId], arcs: &[Arc], links: Array<u32>) -> Self {
         let (rules, mut turns, mut rows) = (rulebook.rules(), Vec::new(), Vec::new());
         let histories = Histories::new(rules, starts.len() as u32 - 1, arcs, &links);
         for vertex in 0..histories.vertices() {
@@ -88,8 +93,30 @@ pub struct Arc {
     pub enters_centroid: bool,
 }
 
+impl Arc {
+    fn pack(self) -> PackedArc {
+        [self.to, self.empty_ms, u32::from(self.straight_on) | u32::from(self.enters_centroid) << 16]
+    }
+
+    #[inline(always)]
+    fn unpack(&[to, empty_ms, rest]: &PackedArc) -> Self {
+        Self { to, empty_ms, straight_on: rest as u16, enters_centroid: rest >> 16 != 0 }
+    }
+}
+
 impl Roadmap {
     pub fn new(intersections: u32, roads: &[Road], rulebook: Option<&sync::Arc<Rulebook>>) -> Self {
+        Self::of(Self::arrays(intersections, roads), rulebook)
+    }
+
+    pub fn of((starts, arcs, links): RoadArrays, rulebook: Option<&sync::Arc<Rulebook>>) -> Self {
+        let ruled = rulebook.filter(|rulebook| rulebook.rules().bear_on_routes()).map(|rulebook| {
+            Ruled::new(rulebook, &starts, &Vec::from_iter(arcs.iter().map(Arc::unpack)), links.clone())
+        });
+        Self { starts, arcs, links, ruled }
+    }
+
+    pub fn arrays(intersections: u32, roads: &[Road]) -> RoadArrays {
         let mut starts = vec![0; intersections as usize + 1];
         for road in roads {
             let exits = &mut starts[road.from as usize + 1];
@@ -98,14 +125,12 @@ impl Roadmap {
         (1..starts.len()).for_each(|index| starts[index] += starts[index - 1]);
         let place = |road: &Road| starts[road.from as usize] as usize + usize::from(road.exit);
         let gap = Arc { to: 0, empty_ms: NEVER, straight_on: 0, enters_centroid: false };
-        let mut arcs = vec![gap; starts[starts.len() - 1] as usize];
-        roads.iter().for_each(|road| arcs[place(road)] = road.arc);
-        let ruled = rulebook.filter(|rulebook| rulebook.rules().bear_on_routes()).map(|rulebook| {
-            let mut links = vec![u32::MAX; arcs.len()];
-            roads.iter().for_each(|road| links[place(road)] = road.link);
-            Ruled::new(rulebook, &starts, &arcs, links)
-        });
-        Self { starts, arcs, ruled }
+        let mut arcs = vec![gap.pack(); starts[starts.len() - 1] as usize];
+        let mut links = vec![u32::MAX; arcs.len()];
+        for road in roads {
+            (arcs[place(road)], links[place(road)]) = (road.arc.pack(), road.link);
+        }
+        (starts.into(), arcs.into(), links.into())
     }
 
     pub fn intersections(&self) -> u32 {
@@ -122,8 +147,14 @@ impl Roadmap {
     }
 
     #[inline]
-    pub fn arc(&self, id: ArcId) -> &Arc {
-        &self.arcs[id as usize]
+    pub fn arc(&self, id: ArcId) -> Arc {
+        Arc::unpack(&self.arcs[id as usize])
+    }
+
+    /// The [`Road::link`] of an arc.
+    #[inline]
+    pub fn link(&self, id: ArcId) -> u32 {
+        self.links[id as usize]
     }
 
     #[inline]

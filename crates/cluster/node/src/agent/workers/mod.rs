@@ -2,6 +2,8 @@
 
 mod pool;
 mod process;
+mod shelf;
+mod supply;
 pub(crate) mod trial;
 
 use std::collections::BTreeMap;
@@ -15,6 +17,9 @@ use bytes::Bytes;
 use pool::Pool;
 pub(super) use process::stderr_tail;
 use process::{SharedScenario, WorkerProcess};
+use shelf::Shelf;
+pub(crate) use supply::Archive;
+use supply::Supply;
 use tidewarp_agent::{AgentInput, Usage};
 use tidewarp_checkpoint::{EpochId, Parcel};
 use tidewarp_credentials::Credentials;
@@ -25,6 +30,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use super::Links;
+use super::builders::is_frozen;
 use super::handle::Handle;
 use crate::os::host_sample::usage_of;
 use crate::transport::doors::Doors;
@@ -35,8 +41,9 @@ use crate::worker::Setup;
 
 /// What is the same for every epoch.
 pub(crate) struct Site {
-    pub agent_url: String,
-    pub credentials_folder: PathBuf,
+    pub archive: Arc<dyn Archive>,
+    /// For the work of supplying workers with their input.
+    pub transfer: tokio::runtime::Handle,
     pub credentials: Credentials,
     pub reach: Reach,
 }
@@ -53,6 +60,7 @@ pub(crate) struct Workers {
     agent: Handle,
     site: Site,
     pool: Pool,
+    shelf: Shelf,
     groups: BTreeMap<EpochId, Group>,
 }
 
@@ -83,7 +91,7 @@ impl Group {
 
 impl Workers {
     pub(crate) fn new(agent: Handle, site: Site) -> io::Result<Self> {
-        Ok(Self { agent, site, pool: Pool::new()?, groups: BTreeMap::new() })
+        Ok(Self { agent, site, pool: Pool::new()?, shelf: Shelf::default(), groups: BTreeMap::new() })
     }
 
     pub(crate) fn start(&mut self, assignment: Box<Assignment>, scenario: Parcel) {
@@ -132,9 +140,12 @@ impl Workers {
         // Whoever stops workers on purpose wants them left alone until the worker timeout.
         let is_debugged = std::env::var_os("TIDEWARP_DEBUG_WORKERS").is_some();
         let usage = |(pid, (_, worker))| {
-            let (usage, segment) = (usage_of(pid)?, &self.groups.get(&epoch)?.process.segment);
+            let (usage, WorkerProcess { segment, supply, .. }) =
+                (usage_of(pid)?, &self.groups.get(&epoch)?.process);
             let lp = segment.running_lp(segment.layout.endpoint_of(worker)).load(Relaxed).checked_sub(1);
-            Some((worker, Usage { is_asleep: usage.is_asleep || is_debugged, lp, ..usage }))
+            let is_asleep = usage.is_asleep || is_debugged || supply.has_just_served(worker);
+            let is_preparing = supply.is_preparing(worker) && !is_frozen(pid);
+            Some((worker, Usage { is_asleep, lp, is_preparing, ..usage }))
         };
         pids.filter_map(usage).collect()
     }
@@ -170,17 +181,14 @@ impl Workers {
                 (segment, None)
             }
         };
-        let setup = Setup {
-            agent_pid: std::process::id(),
-            agent_url: self.site.agent_url.clone(),
-            credentials_folder: self.site.credentials_folder.clone().into(),
-            layout: segment.layout,
-        };
+        let setup = Setup { agent_pid: std::process::id(), layout: segment.layout };
         let earlier_kills = tidewarp_process::kills_for_memory();
         let (_epoch_end, epoch_end) = watch::channel(());
         let (agent, pool) = (self.agent.clone(), self.pool.clone());
+        let supply =
+            Supply::new(self.site.archive.clone(), self.shelf.clone(), self.site.transfer.clone()).into();
         Ok(Group {
-            process: WorkerProcess { agent, pool, setup, segment, earlier_kills, epoch_end },
+            process: WorkerProcess { agent, pool, supply, setup, segment, earlier_kills, epoch_end },
             _epoch_end,
             scenario: Weak::new(),
             go,

@@ -20,10 +20,11 @@ use tokio::process::{Child, ChildStderr};
 use tokio::sync::{OnceCell, mpsc, watch};
 
 use super::pool::Pool;
+use super::supply::Supply;
 use crate::agent::handle::Handle;
 use crate::os::spool::RealSpool;
-use crate::transport::scenario_files::ScenarioFiles;
 use crate::transport::shared::{Segment, Signal};
+use crate::transport::shared_files::SharedFiles;
 use crate::transport::{descriptors, framing, parcels};
 use crate::worker::{INPUT_GONE, Setup};
 
@@ -42,7 +43,7 @@ struct Opened {
     /// With its text and its files emptied.
     outline: Scenario,
     text: Parcel,
-    files: ScenarioFiles,
+    files: SharedFiles,
 }
 
 /// What a worker needs to fill in the outline.
@@ -65,7 +66,7 @@ impl SharedScenario {
                 let mut outline = open_scenario(piece).map_err(io::Error::other)?;
                 let files: Vec<_> = outline.files.values_mut().map(std::mem::take).collect();
                 let text = spool.take_all(&mut std::mem::take(&mut outline.text).as_bytes())?;
-                Ok(Opened { outline, text, files: ScenarioFiles::share(&files)? })
+                Ok(Opened { outline, text, files: SharedFiles::share(files)? })
             };
             tokio::task::spawn_blocking(open).await?
         };
@@ -77,6 +78,7 @@ impl SharedScenario {
 pub(super) struct WorkerProcess {
     pub agent: Handle,
     pub pool: Pool,
+    pub supply: Arc<Supply>,
     pub setup: Setup,
     pub segment: Arc<Segment>,
     /// What [`kills_for_memory`] gave as the epoch began.
@@ -103,9 +105,13 @@ impl WorkerProcess {
         let (theirs, [frames, bell]) = (theirs.into_std()?, self.segment.descriptors());
         theirs.set_nonblocking(false)?;
         socket2::SockRef::from(&theirs).set_send_buffer_size(SOCKET_BYTES)?;
-        descriptors::send(&process.control, [theirs.as_fd(), frames, bell, files.memory.as_fd()])?;
+        let supply = self.supply.clone().open(worker)?;
+        descriptors::send(
+            &process.control,
+            [theirs.as_fd(), frames, bell, files.memory.as_fd(), supply.as_fd()],
+        )?;
         let contents = Contents { text: text.clone(), ranges: files.ranges.clone() };
-        drop((theirs, scenario));
+        drop((theirs, supply, scenario));
 
         let mut epoch_end = self.epoch_end.clone();
         tokio::select! {

@@ -2,9 +2,8 @@
 //!
 //! Entering later never means leaving earlier, which is what lets a search settle each intersection once.
 
-use std::collections::{BTreeMap, HashMap};
-
-use tidewarp_model::{EarlierRun, LpId, Time};
+use bytemuck::{Pod, Zeroable};
+use tidewarp_model::{Array, EarlierRun, LpId, Time};
 use tidewarp_traffic::delay_tables;
 
 use super::{ArcId, Graph, NEVER};
@@ -15,15 +14,18 @@ pub const BIN_MS: Time = 300_000;
 
 pub struct TravelTimes {
     /// By arc. Most links are never delayed, and have an empty one.
-    profiles: Vec<Profile>,
-    marks_ms: Vec<u32>,
+    profiles: Array<Profile>,
+    marks_ms: Array<u32>,
     shut_links: Vec<ShutLink>,
     /// For each first link, the departures that had to wait for it and when they got on, in order.
-    origin_waits: HashMap<ArcId, Vec<[Time; 2]>>,
+    origin_waits: Array<[Time; 2]>,
+    /// Where each arc's begin among those, and then where the last one's end.
+    wait_starts: Array<u32>,
 }
 
 /// A link's times at some consecutive multiples of [`BIN_MS`]. The first and the last are the empty link's.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C)]
 struct Profile {
     first_mark: u32,
     /// How many, less one.
@@ -42,40 +44,18 @@ pub struct Passage {
 
 impl TravelTimes {
     pub fn read(loading: &EarlierRun, graph: &Graph) -> Self {
-        let [link_delays, origin_waits] = delay_tables();
-        let mut times = Self {
-            profiles: vec![Profile::default(); graph.arcs()],
-            marks_ms: Vec::new(),
-            shut_links: Vec::new(),
-            origin_waits: HashMap::new(),
+        let mut shut = Vec::from_iter(graph.closures.keys().copied());
+        shut.retain(|&arc| graph.arc(arc).empty_ms != NEVER);
+        shut.sort_unstable();
+        let make = || (read_profiles(loading, graph, &shut), read_waits(loading, graph));
+        let ((profiles, marks_ms), (origin_waits, wait_starts)) = graph.shelf.get("times", &[loading], make);
+        let times = Self { profiles, marks_ms, shut_links: Vec::new(), origin_waits, wait_starts };
+        let shut_link = |arc: ArcId| {
+            let open_ms =
+                |entered| times.delayed_while_open_ms(arc, entered).unwrap_or(graph.arc(arc).empty_ms);
+            ShutLink::new(&graph.closures[&arc], times.open_marks(arc).map(|(mark, _)| mark), open_ms)
         };
-        let mut passages: BTreeMap<ArcId, Vec<Passage>> =
-            graph.closures.keys().map(|&arc| (arc, Vec::new())).collect();
-        loading.read(&link_delays, EarlierRun::ALL_ROWS, |row| {
-            let &[_, _, from, exit, entered, travel_ms] = row else { unreachable!() };
-            let passage = Passage { entered, travel_ms: travel_ms as u32 };
-            let arc = graph.arc_id(from as LpId, exit as u16);
-            // The loading may be from before a project made the link slower than its traffic was.
-            if passage.travel_ms > graph.arc(arc).empty_ms {
-                passages.entry(arc).or_default().push(passage);
-            }
-        });
-        for (arc, passages) in passages.into_iter().filter(|(arc, _)| graph.arc(*arc).empty_ms != NEVER) {
-            let empty_ms = graph.arc(arc).empty_ms;
-            times.profiles[arc as usize] = times.add_profile(&passages, empty_ms);
-            if let Some(closures) = graph.closures.get(&arc) {
-                let open_ms = |entered| times.delayed_while_open_ms(arc, entered).unwrap_or(empty_ms);
-                let link = ShutLink::new(closures, times.marks(arc).map(|(mark, _)| mark), open_ms);
-                times.shut_links.push(link);
-                times.profiles[arc as usize].shut = times.shut_links.len() as u32;
-            }
-        }
-        loading.read(&origin_waits, EarlierRun::ALL_ROWS, |row| {
-            let &[got_on, origin, exit, wait_ms] = row else { unreachable!() };
-            let waits = times.origin_waits.entry(graph.arc_id(origin as LpId, exit as u16)).or_default();
-            waits.push([got_on - wait_ms, got_on]);
-        });
-        times
+        Self { shut_links: shut.into_iter().map(shut_link).collect(), ..times }
     }
 
     /// `None` if it is as fast as the empty link.
@@ -112,45 +92,93 @@ impl TravelTimes {
     }
 
     pub fn origin_waits(&self, arc: ArcId) -> &[[Time; 2]] {
-        self.origin_waits.get(&arc).map_or(&[], Vec::as_slice)
+        &self.origin_waits
+            [self.wait_starts[arc as usize] as usize..self.wait_starts[arc as usize + 1] as usize]
     }
 
     /// The moments between which a delayed link's time runs straight, with its time at each.
     pub fn marks(&self, arc: ArcId) -> impl Iterator<Item = (Time, u32)> {
-        let (Profile { first_mark, spans, position, .. }, shut) =
-            (self.profiles[arc as usize], self.shut_link(arc));
-        let marks = (0..=spans).filter(move |_| spans > 0 && shut.is_none());
-        let marks = marks.map(move |mark| {
-            (Time::from(first_mark + mark) * BIN_MS, self.marks_ms[(position + mark) as usize])
-        });
-        marks.chain(shut.into_iter().flat_map(|link| &link.marks).map(|mark| (mark.entered, mark.travel_ms)))
+        let shut = self.shut_link(arc);
+        let of_shut =
+            shut.into_iter().flat_map(|link| &link.marks).map(|mark| (mark.entered, mark.travel_ms));
+        self.open_marks(arc).filter(move |_| shut.is_none()).chain(of_shut)
     }
 
-    fn add_profile(&mut self, delayed: &[Passage], empty_ms: u32) -> Profile {
-        let curve = with_empty_bins(delayed, empty_ms);
-        let &[Passage { entered: first, .. }, .., Passage { entered: last, .. }] = &curve[..] else {
-            return Profile::default();
-        };
-        let (first_mark, position, mut travel_ms) = (first / BIN_MS, self.marks_ms.len(), empty_ms);
-        self.marks_ms.push(travel_ms);
-        for entered in (first_mark + 1..).map(|mark| mark * BIN_MS) {
-            let (before, after) = curve.split_at(curve.partition_point(|passage| passage.entered <= entered));
-            let seen_ms = before
-                .last()
-                .zip(after.first())
-                .map_or(empty_ms, |(before, after)| interpolate(*before, *after, entered));
-            travel_ms = seen_ms.max(travel_ms.saturating_sub(BIN_MS as u32)).min(NEVER - 1);
-            self.marks_ms.push(travel_ms);
-            if entered >= last && travel_ms == empty_ms {
-                break;
-            }
+    fn open_marks(&self, arc: ArcId) -> impl Iterator<Item = (Time, u32)> {
+        let Profile { first_mark, spans, position, .. } = self.profiles[arc as usize];
+        (0..=spans).filter(move |_| spans > 0).map(move |mark| {
+            (Time::from(first_mark + mark) * BIN_MS, self.marks_ms[(position + mark) as usize])
+        })
+    }
+}
+
+/// With their marks. `shut` has the open links that incidents shut, in order.
+fn read_profiles(loading: &EarlierRun, graph: &Graph, shut: &[ArcId]) -> (Array<Profile>, Array<u32>) {
+    let ([link_delays, _], mut delays) = (delay_tables(), Vec::new());
+    loading.read(&link_delays, EarlierRun::ALL_ROWS, |row| {
+        let &[_, _, from, exit, entered, travel_ms] = row else { unreachable!() };
+        let arc = graph.arc_id(from as LpId, exit as u16);
+        // The loading may be from before a project made the link slower than its traffic was.
+        if travel_ms as u32 > graph.arc(arc).empty_ms {
+            delays.push((arc, Passage { entered, travel_ms: travel_ms as u32 }));
         }
-        Profile {
-            first_mark: first_mark as u32,
-            spans: (self.marks_ms.len() - position - 1) as u32,
-            position: position as u32,
-            shut: 0,
+    });
+    let (passages, starts) = by_arc(delays, graph);
+    let (mut profiles, mut marks_ms) = (vec![Profile::default(); graph.arcs()], Vec::new());
+    for (arc, ends) in (0..).zip(starts.windows(2)).filter(|(_, ends)| ends[0] < ends[1]) {
+        let delayed = &passages[ends[0] as usize..ends[1] as usize];
+        profiles[arc as usize] = add_profile(&mut marks_ms, delayed, graph.arc(arc).empty_ms);
+    }
+    shut.iter().zip(1..).for_each(|(&arc, place)| profiles[arc as usize].shut = place);
+    (profiles.into(), marks_ms.into())
+}
+
+fn read_waits(loading: &EarlierRun, graph: &Graph) -> (Array<[Time; 2]>, Array<u32>) {
+    let ([_, origin_waits], mut waits) = (delay_tables(), Vec::new());
+    loading.read(&origin_waits, EarlierRun::ALL_ROWS, |row| {
+        let &[got_on, origin, exit, wait_ms] = row else { unreachable!() };
+        waits.push((graph.arc_id(origin as LpId, exit as u16), [got_on - wait_ms, got_on]));
+    });
+    let (waits, starts) = by_arc(waits, graph);
+    (waits.into(), starts.into())
+}
+
+/// Sorts items stably by their arcs. Says where each arc's begin, and then where the last one's end.
+fn by_arc<T: Copy>(items: Vec<(ArcId, T)>, graph: &Graph) -> (Vec<T>, Vec<u32>) {
+    let (mut sorted, mut starts) = (Vec::from_iter(items.iter().map(|it| it.1)), vec![0; graph.arcs() + 1]);
+    items.iter().for_each(|&(arc, _)| starts[arc as usize] += 1);
+    (1..starts.len()).for_each(|index| starts[index] += starts[index - 1]);
+    for (arc, item) in items.into_iter().rev() {
+        starts[arc as usize] -= 1;
+        sorted[starts[arc as usize] as usize] = item;
+    }
+    (sorted, starts)
+}
+
+fn add_profile(marks_ms: &mut Vec<u32>, delayed: &[Passage], empty_ms: u32) -> Profile {
+    let curve = with_empty_bins(delayed, empty_ms);
+    let &[Passage { entered: first, .. }, .., Passage { entered: last, .. }] = &curve[..] else {
+        return Profile::default();
+    };
+    let (first_mark, position, mut travel_ms) = (first / BIN_MS, marks_ms.len(), empty_ms);
+    marks_ms.push(travel_ms);
+    for entered in (first_mark + 1..).map(|mark| mark * BIN_MS) {
+        let (before, after) = curve.split_at(curve.partition_point(|passage| passage.entered <= entered));
+        let seen_ms = before
+            .last()
+            .zip(after.first())
+            .map_or(empty_ms, |(before, after)| interpolate(*before, *after, entered));
+        travel_ms = seen_ms.max(travel_ms.saturating_sub(BIN_MS as u32)).min(NEVER - 1);
+        marks_ms.push(travel_ms);
+        if entered >= last && travel_ms == empty_ms {
+            break;
         }
+    }
+    Profile {
+        first_mark: first_mark as u32,
+        spans: (marks_ms.len() - position - 1) as u32,
+        position: position as u32,
+        shut: 0,
     }
 }
 

@@ -1,12 +1,12 @@
 //! Carries out a study's runs on a synthetic city.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewarp_assign::{Admission, ChoosingLoading, FinishedRun, FirstPlans, Loading, Replanning, Runner};
 use tidewarp_model::{EarlierRuns, Model, Scenario};
-use tidewarp_rows::{PartReader, PartStore, encode_part};
+use tidewarp_rows::{AttachedRuns, attachment_key, encode_part};
 use tidewarp_traffic::City;
 
 /// A congested town of 12,000 trips, with a closure.
@@ -28,25 +28,11 @@ pub fn town(overrides: &[&str]) -> Scenario {
 
 /// Each table of each run, as one part.
 #[derive(Clone, Default)]
-pub struct Memory(HashMap<(String, String), Bytes>);
-
-impl PartStore for Memory {
-    fn has(&mut self, run: &str, table: &str) -> Result<bool, String> {
-        Ok(self.0.contains_key(&(run.into(), table.into())))
-    }
-
-    fn count(&mut self, _: &str, _: &str) -> Result<usize, String> {
-        Ok(1)
-    }
-
-    fn fetch(&mut self, run: &str, table: &str, _: usize) -> Result<Bytes, String> {
-        self.0.get(&(run.into(), table.into())).cloned().ok_or_else(|| "there is no such table".into())
-    }
-}
+pub struct Memory(BTreeMap<String, Bytes>);
 
 impl Memory {
     pub fn runs(&self) -> EarlierRuns {
-        EarlierRuns(Some(Arc::new(PartReader::new(self.clone()))))
+        EarlierRuns(Some(Arc::new(AttachedRuns::new(self.0.clone()))))
     }
 
     pub fn model<M: Model>(&self, scenario: &Scenario) -> M {
@@ -57,7 +43,7 @@ impl Memory {
         let model: M = M::accepts(scenario).then(|| self.model(scenario))?;
         let (spec, (outcome, rows)) = (model.spec(), tidewarp_sequential::run(&model).unwrap());
         for (table, words) in spec.tables.iter().zip(rows) {
-            self.0.insert((name.into(), table.name.clone()), encode_part(table, &words).unwrap().parquet);
+            self.0.insert(attachment_key(name, &table.name, 0), encode_part(table, &words).unwrap().parquet);
         }
         let totals = spec.totals.into_iter().map(|total| total.name).zip(outcome.totals).collect();
         Some(FinishedRun { id: name.into(), digest: String::new(), totals })
@@ -66,7 +52,7 @@ impl Memory {
 
 impl Runner for Memory {
     fn has_finished(&self, name: &str) -> bool {
-        self.0.keys().any(|(run, _)| run == name)
+        self.0.keys().any(|key| key.split('/').next() == Some(name))
     }
 
     fn run(&mut self, name: &str, scenario: Scenario, _: &[&FinishedRun]) -> anyhow::Result<FinishedRun> {

@@ -1,0 +1,245 @@
+//! Supplies an epoch's workers with the rows of earlier runs, and with the arrays that one of them makes for all.
+//!
+//! The first to ask for a tile's rows has those of all the machine's tiles fetched. Holders send only the rows that are asked
+//! for, so the cluster as a whole moves each row once.
+
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::os::fd::AsFd;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use futures_util::{StreamExt, stream};
+use roaring::RoaringBitmap;
+use tidewarp_checkpoint::{Manifest, RunId};
+use tidewarp_messages::timing::VIGIL;
+use tidewarp_model::{Label, Table, WorkerId};
+use tidewarp_rows::{RowsError, Sheaf, Wanted};
+use tokio::io::{AsyncWriteExt, Interest};
+use tokio::net::UnixStream;
+use tokio::runtime::Handle as Runtime;
+use tokio::sync::OwnedMutexGuard;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::shelf::{Item, Shelf, Stock};
+use crate::transport::descriptors;
+use crate::transport::framing::{self, LARGEST_FRAME};
+use crate::transport::shared_files::{Draft, SharedFiles};
+use crate::worker::inputs::{Answer, Lack, Request};
+
+const PARTS_AT_ONCE: usize = 6;
+/// A worker that takes longer than this to make its arrays is held to the worker timeout again.
+const LONGEST_MAKING: Duration = Duration::from_secs(600);
+
+/// The cluster's finished runs.
+pub(crate) trait Archive: Send + Sync {
+    fn manifest(&self, run: RunId) -> BoxFuture<'_, Result<Arc<Manifest>, Lack>>;
+
+    /// A sheaf of some rows of a part, which is named by its table and its position.
+    fn select<'a>(
+        &'a self,
+        manifest: Arc<Manifest>,
+        part: [usize; 2],
+        wanted: &'a Wanted,
+    ) -> BoxFuture<'a, Result<Bytes, Lack>>;
+}
+
+pub(super) struct Supply {
+    archive: Arc<dyn Archive>,
+    shelf: Shelf,
+    runtime: Runtime,
+    manifests: tokio::sync::Mutex<HashMap<RunId, Arc<Manifest>>>,
+    notes: Mutex<Notes>,
+}
+
+#[derive(Default)]
+struct Notes {
+    /// Those that the machine has had in this epoch, or is about to have.
+    lps: RoaringBitmap,
+    in_use: HashMap<Label, Item>,
+    workers: HashMap<WorkerId, Errand>,
+}
+
+/// How things stand with a worker's requests.
+#[derive(Clone, Copy, Default)]
+struct Errand {
+    is_awaiting_rows: bool,
+    making_since: Option<Instant>,
+    answered_at: Option<Instant>,
+}
+
+type Batches = Vec<Arc<(RoaringBitmap, SharedFiles)>>;
+
+impl Supply {
+    pub(super) fn new(archive: Arc<dyn Archive>, shelf: Shelf, runtime: Runtime) -> Self {
+        shelf.begin_epoch();
+        Self { archive, shelf, runtime, manifests: Default::default(), notes: Mutex::default() }
+    }
+
+    /// Gives the worker's end of a socket, which is served until the worker closes it. So a fetch outlives a failed epoch.
+    pub(super) fn open(self: Arc<Self>, worker: WorkerId) -> io::Result<std::os::unix::net::UnixStream> {
+        let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
+        ours.set_nonblocking(true)?;
+        self.runtime.clone().spawn(async move { self.serve(worker, UnixStream::from_std(ours)?).await });
+        Ok(theirs)
+    }
+
+    /// Whether the worker has been waiting for an answer so lately that its use of a core shows nothing.
+    pub(super) fn has_just_served(&self, worker: WorkerId) -> bool {
+        self.errand(worker).answered_at.is_some_and(|time| time.elapsed() < VIGIL)
+    }
+
+    /// See [`tidewarp_agent::Usage::is_preparing`]. One that waits for a sibling is not, since that may be stuck.
+    pub(super) fn is_preparing(&self, worker: WorkerId) -> bool {
+        let Errand { is_awaiting_rows, making_since, .. } = self.errand(worker);
+        let is_making = making_since.is_some_and(|time| time.elapsed() < LONGEST_MAKING);
+        is_awaiting_rows || is_making || self.has_just_served(worker)
+    }
+
+    async fn serve(&self, worker: WorkerId, mut socket: UnixStream) -> io::Result<()> {
+        // Making one thing may need another. If the worker ends meanwhile, a sibling that waits takes its place.
+        let mut making: Vec<(Instant, OwnedMutexGuard<Stock>)> = Vec::new();
+        let mut errand = Errand::default();
+        loop {
+            errand.making_since = making.first().map(|(since, _)| *since);
+            self.notes().workers.insert(worker, errand);
+            let request = framing::receive(&mut socket, LARGEST_FRAME).await?;
+            let is_awaiting_rows = matches!(request, Request::Outline { .. } | Request::Rows { .. });
+            self.notes().workers.insert(worker, Errand { is_awaiting_rows, ..errand });
+            let mut batches = Batches::new();
+            let answer = match request {
+                Request::Expect(lps) => {
+                    self.notes().lps |= lps;
+                    continue;
+                }
+                Request::Made(ranges) => {
+                    let [memory] =
+                        socket.async_io(Interest::READABLE, || descriptors::receive(&socket)).await?;
+                    let (_, mut stock) = making.pop().ok_or(io::ErrorKind::InvalidData)?;
+                    stock.batches.push(Arc::new((RoaringBitmap::new(), SharedFiles { memory, ranges })));
+                    continue;
+                }
+                Request::Shelved(label) => {
+                    let stock = self.item(label).lock_owned().await;
+                    batches.clone_from(&stock.batches);
+                    making.extend(batches.is_empty().then(|| (Instant::now(), stock)));
+                    Ok(Answer::default())
+                }
+                Request::Outline { run } => self.manifest(&run).await.map(|manifest| Answer {
+                    tables: manifest.spec.tables.iter().map(|table| table.name.clone()).collect(),
+                    fingerprint: hash_of(&manifest, 0..manifest.parts.len(), ()),
+                    batches: Vec::new(),
+                }),
+                Request::Rows { run, table, wanted, known } => {
+                    self.rows(&run, &table, wanted).await.map(|all| {
+                        batches.extend(all.into_iter().skip(known));
+                        Answer::default()
+                    })
+                }
+            };
+            let listed = batches.iter().map(|batch| (batch.0.clone(), batch.1.ranges.clone())).collect();
+            socket.write_all(&framing::encode(&answer.map(|it| Answer { batches: listed, ..it }))).await?;
+            for batch in batches {
+                let send = || descriptors::send(&socket, [batch.1.memory.as_fd()]);
+                socket.async_io(Interest::WRITABLE, send).await?;
+            }
+            errand.answered_at = Some(Instant::now());
+        }
+    }
+
+    /// It is asked for in each epoch, so a run whose input has been deleted stops, whatever the shelf holds.
+    async fn manifest(&self, run: &str) -> Result<Arc<Manifest>, Lack> {
+        let run = run.parse().map_err(|_| Lack::Other("that is not the id of a run".into()))?;
+        let mut manifests = self.manifests.lock().await;
+        if let Some(manifest) = manifests.get(&run) {
+            return Ok(manifest.clone());
+        }
+        self.archive.manifest(run).await.inspect(|manifest| drop(manifests.insert(run, manifest.clone())))
+    }
+
+    async fn rows(&self, run: &str, table: &Table, wanted: Wanted) -> Result<Batches, Lack> {
+        let manifest = self.manifest(run).await?;
+        let number = manifest.spec.tables.iter().position(|it| it.name == table.name);
+        let number = number.ok_or_else(|| Lack::Gone(format!("it has no table `{}`", table.name)))?;
+        if manifest.spec.tables[number] != *table {
+            return Err(Lack::Other(RowsError::WrongColumns(table.name.clone()).to_string()));
+        }
+        let times = if let Wanted::During(times) = &wanted { Some(times) } else { None };
+        let label = Label { hash: hash_of(&manifest, number..number + 1, times), is_lasting: false };
+        let mut stock = self.item(label).lock_owned().await;
+        let unstocked = |lps| stock.batches.iter().fold(lps, |lps: RoaringBitmap, batch| lps - &batch.0);
+        let missing = match wanted {
+            Wanted::Of(lps) => Some(unstocked(lps)).filter(|lps| !lps.is_empty()).map(|lps| {
+                let mut share = unstocked(lps | &self.notes().lps);
+                share.optimize();
+                Wanted::Of(share)
+            }),
+            times => stock.batches.is_empty().then_some(times),
+        };
+        if let Some(missing) = missing {
+            let files = self.fetch(&manifest, number, &missing, &mut stock).await?;
+            let lps = if let Wanted::Of(lps) = missing { lps } else { RoaringBitmap::new() };
+            stock.batches.push(Arc::new((lps, files)));
+        }
+        Ok(stock.batches.clone())
+    }
+
+    async fn fetch(
+        &self,
+        manifest: &Arc<Manifest>,
+        table: usize,
+        wanted: &Wanted,
+        stock: &mut Stock,
+    ) -> Result<SharedFiles, Lack> {
+        let mut parts = Vec::from_iter(0..manifest.parts[table].len());
+        parts.retain(|part| stock.extents.get(part).copied().is_none_or(wanted.may_be_in()));
+        // Machines that all began with the same part would all wait for its holders.
+        let first = RandomState::new().hash_one(()) as usize % parts.len().max(1);
+        parts.rotate_left(first);
+        let select = |part| self.archive.select(manifest.clone(), [table, part], wanted);
+        let mut sheaves =
+            stream::iter(Vec::from_iter(parts.iter().copied().map(select))).buffered(PARTS_AT_ONCE);
+        let mut draft = Draft::new()?;
+        for &part in &parts {
+            let bytes = sheaves.next().await.expect("there is one for each part")?;
+            let sheaf = Sheaf::open(&manifest.spec.tables[table], bytes.clone()).map_err(io::Error::other)?;
+            stock.extents.insert(part, sheaf.extent());
+            draft.add(&bytes)?;
+        }
+        let mut files = draft.seal()?;
+        files.ranges.rotate_right(first);
+        Ok(files)
+    }
+
+    fn item(&self, label: Label) -> Item {
+        self.notes().in_use.entry(label).or_insert_with(|| self.shelf.item(label)).clone()
+    }
+
+    fn errand(&self, worker: WorkerId) -> Errand {
+        self.notes().workers.get(&worker).copied().unwrap_or_default()
+    }
+
+    fn notes(&self) -> MutexGuard<'_, Notes> {
+        self.notes.lock().expect("nothing panics while holding the lock")
+    }
+}
+
+impl Drop for Supply {
+    fn drop(&mut self) {
+        self.runtime.spawn(self.shelf.clone().clear_when_idle());
+    }
+}
+
+/// Of the contents of some tables, and of something else.
+fn hash_of(manifest: &Manifest, tables: std::ops::Range<usize>, other: impl serde::Serialize) -> u128 {
+    let contents = tables.map(|table| {
+        (
+            &manifest.spec.tables[table],
+            Vec::from_iter(manifest.parts[table].iter().map(|it| it.piece.id.hash)),
+        )
+    });
+    xxh3_128(&framing::encode(&(Vec::from_iter(contents), other)))
+}

@@ -1,0 +1,37 @@
+# How do 600 workers get the plans and the graph?
+
+## The problem
+
+At `ca1633c` a study of the main job's city never finished its first loading on 100 machines. One try restarted it 25 times in 330 s, and another 13 times in 125 s. Nearly every
+restart was for a worker that "does not answer, and is hardly running". One machine sent 59 GB and received 11, where the plans are 0.7 GB.
+
+- Each worker found a tile's plans by bisection over whole parts, which it fetched and decoded on its own thread. All began with the same part, and scattered tiles touch nearly every one.
+- Each restart threw that away.
+- Each worker built the graph and the landmarks in each run: 3.8 + 5.0 s and 304 MiB. On 600 workers that is 5,300 core-seconds a run.
+
+## The options
+
+| | why not |
+|---|---|
+| The agent fetches whole parts, once for its machine | A part is 18 rows of the city, and a scattered machine has tiles in a quarter of them or more. That is 15 to 70 GB for 100 machines (by arithmetic) |
+| Small row groups, and HTTP ranges | It changes every part's bytes and slows the main job, and a range cannot be checked against the part's hash |
+| The plans travel as a checkpoint's state | Nothing else could read them, and a tile's plans would be saved again at every cut |
+| **Holders pick out the rows** | Chosen |
+
+## The design
+
+- A holder decodes a part once, into a **sheaf**: blocks of 256 packed rows, with an index. It answers each machine with a sheaf of just that machine's LPs.
+- A worker tells its agent which LPs the machine has, and which are moving to it. The first read of a table fetches them all. The rows lie in sealed shared memory, are named by the
+  hashes of their parts, and outlive the epoch. So a recovery or a move fetches only the LPs that are new to the machine.
+- The same memory is a **shelf** for arrays. The first worker to ask for one makes it, and its siblings sleep meanwhile. If it dies, the next takes its place. A label is a hash of the scenario, less the
+  overrides that the model says do not matter, so a forgotten key can only cost a miss.
+- `Array` has one line of `unsafe`. The safe way checks the alignment and divides the length at every read of a search. Its cost was not measured.
+- A worker whose input is being fetched, or that is making an array, counts as making headway. One whose core the host has withheld for half of a vigil is left to the worker timeout.
+  The counter of stolen time would not show that, since it moves only when the core comes back. So the test is that the core's other counters stood still.
+
+With 1/40 of the city, two iterations and a tenth of the tiles moving at each rebalance, the study has the digest that it had before.
+
+## The question for a cluster
+
+One machine cannot show whether 100 agents that all ask each holder at once, through real TLS and tunnels on two cores, start a run without a false alarm. Nor can it show what a lost
+machine costs while its parts are inputs. Ten machines with a tenth of the city have the same work for each, and come first.
