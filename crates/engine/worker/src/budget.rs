@@ -41,6 +41,8 @@ const LONGEST_RETREAT: Duration = Duration::from_millis(100);
 const MOVABLE_PERCENT: usize = 15;
 /// A call that would by itself add this much to the state is not let finish.
 const HIGHEST_PEAK_PERCENT: usize = 125;
+/// Whatever their budgets, a machine's workers speculate within this part of it. The rest is for its agent and etcd.
+const MACHINE_PERCENT: usize = 60;
 const TRIM_PERCENT: usize = 90;
 /// The process is weighed this often, and whenever this much has been allocated.
 const TRIM_STEP_PERCENT: usize = 5;
@@ -48,12 +50,10 @@ const TRIM_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Budget {
     memory: usize,
-    /// The same, or `None` if pacing is off.
+    /// The same, or less on a small machine, or `None` if pacing is off.
     bytes: Option<usize>,
     /// What the worker holds whatever its tiles: the program, and the scenario's files.
     fixed: usize,
-    /// What its speculation may put into any one neighbour. Any other worker takes that much less.
-    share: usize,
     strangers_weight: usize,
     workers: usize,
     /// How far past GVT the worker has found that it can afford to run.
@@ -92,12 +92,10 @@ enum Remedy {
 impl Budget {
     pub fn new(settings: &Settings, scenario: &Scenario, workers: usize, gvt: Time, is_wary: bool) -> Self {
         let bytes = (settings.pacing != Pacing::Off).then_some(settings.memory as usize);
-        let senders = workers.saturating_sub(1).clamp(1, MOST_SENDERS);
         Self {
             memory: settings.memory as usize,
             bytes,
             fixed: PROCESS_BYTES + scenario.files.values().map(|file| file.len()).sum::<usize>(),
-            share: bytes.map_or(usize::MAX, |bytes| (bytes / 100 * INCOMING_PERCENT / senders).max(1)),
             strangers_weight: workers.saturating_sub(1).div_ceil(MOST_SENDERS).max(1),
             workers,
             reach: Time::MAX,
@@ -123,6 +121,13 @@ impl Budget {
             let peak = (bytes / 100).saturating_mul(HIGHEST_PEAK_PERCENT) - PROCESS_BYTES;
             kernel.limit_state(peak, bytes.saturating_mul(self.workers));
         }
+    }
+
+    /// Only speculation is held to this. What the state may take is for the coordinator to say.
+    pub fn fit_machine(&mut self, machine_bytes: u64, workers_here: usize) {
+        let most =
+            (machine_bytes as usize / 100 * MACHINE_PERCENT / workers_here.max(1)).max(2 * PROCESS_BYTES);
+        self.bytes = self.bytes.map(|bytes| bytes.min(most));
     }
 
     /// `neighbours` are the workers that tell this one their clocks. Each tells only a few, so it can spare them more room.
@@ -155,7 +160,7 @@ impl Budget {
             return;
         }
         let (committed, half) = (ROW_WEIGHT * kernel.committed_rows(), self.room(footprint) / 2);
-        let is_speculation_large = charge(footprint) - committed > half || footprint.sent > self.share;
+        let is_speculation_large = charge(footprint) - committed > half || footprint.sent > self.share();
         if (was_retreating || is_speculation_large) && kernel.latest() > gvt {
             if !was_retreating {
                 self.reach = (self.reach.min(kernel.latest() - gvt) / 2).max(1);
@@ -278,7 +283,7 @@ impl Budget {
     pub fn allowance(&self, kernel: &dyn Kernel, deadline: Duration) -> Allowance {
         let footprint = kernel.footprint();
         let bytes = self.room(footprint) / SLICES_IN_THE_ROOM;
-        let sent_bytes = self.share / SLICES_IN_THE_ROOM.max(2 * self.strangers_weight);
+        let sent_bytes = self.share() / SLICES_IN_THE_ROOM.max(2 * self.strangers_weight);
         let unused = self.percent(100).saturating_sub(self.fixed + footprint.total + footprint.rows);
         let call_bytes = unused.max(self.percent(LEAST_ROOM_PERCENT));
         Allowance { deadline, bytes, sent_bytes, call_bytes, is_wary: self.is_wary }
@@ -293,7 +298,7 @@ impl Budget {
 
     /// If so, the outboxes should not wait for the end of the sweep.
     pub fn has_sent_enough(&self, kernel: &dyn Kernel) -> bool {
-        kernel.footprint().sent > self.share
+        kernel.footprint().sent > self.share()
     }
 
     pub fn doubtful_bytes(&self) -> usize {
@@ -322,7 +327,7 @@ impl Budget {
 
     fn percent_used(&self, footprint: Footprint, buffered: u64) -> usize {
         let here = (charge(footprint) + buffered as usize) * 100 / self.room(footprint);
-        here.max(footprint.sent * 100 / self.share)
+        here.max(footprint.sent * 100 / self.share())
     }
 
     /// The bytes that speculation, unsaved rows and buffers may take.
@@ -331,6 +336,12 @@ impl Budget {
         // A tile's events are copied when their list grows, when they are put in order, and when they are saved.
         let rest = rest + footprint.crowd;
         self.percent(USABLE_PERCENT).saturating_sub(rest).max(self.percent(LEAST_ROOM_PERCENT)).max(1)
+    }
+
+    /// What its speculation may put into any one neighbour. Any other worker takes that much less.
+    fn share(&self) -> usize {
+        let senders = self.workers.saturating_sub(1).clamp(1, MOST_SENDERS);
+        self.bytes.map_or(usize::MAX, |_| (self.percent(INCOMING_PERCENT) / senders).max(1))
     }
 
     fn percent(&self, percent: usize) -> usize {

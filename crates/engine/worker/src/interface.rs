@@ -114,6 +114,10 @@ pub trait Host {
     fn sample(&mut self) -> HostSample;
     /// At present, and at the peak.
     fn resident_bytes(&mut self) -> (u64, u64);
+    /// What the machine has, or its control group allows.
+    fn machine_bytes(&mut self) -> Option<u64> {
+        None
+    }
     fn release_free_memory(&mut self);
     /// Unsent or unparsed.
     fn buffered_bytes(&mut self) -> u64;

@@ -62,6 +62,7 @@ pub struct Worker {
 impl Worker {
     /// Loads the worker's tiles.
     pub fn new(assignment: Assignment, catalog: &Catalog, host: &mut impl Host) -> Result<Self, String> {
+        let workers_here = assignment.local_workers().len();
         let Assignment { worker: id, scenario, settings, gvt, owners, saved_tiles, .. } = assignment;
         let simulation = catalog(&scenario).map_err(|error| error.to_string())?;
         let spec = simulation.spec();
@@ -71,8 +72,11 @@ impl Worker {
         let machines = assignment.machines.into_iter();
         let machine_of_worker: Vec<_> =
             machines.flat_map(|(machine, workers)| vec![machine; workers as usize]).collect();
-        let budget = Budget::new(&settings, &scenario, machine_of_worker.len(), gvt, assignment.is_wary);
+        let mut budget = Budget::new(&settings, &scenario, machine_of_worker.len(), gvt, assignment.is_wary);
         budget.limit_state(&mut *kernel);
+        if let Some(bytes) = host.machine_bytes() {
+            budget.fit_machine(bytes, workers_here);
+        }
         match saved_tiles {
             None => own.iter().for_each(|&tile| kernel.create(tile, &mut HostClock(host))),
             Some(tiles) => {

@@ -54,6 +54,14 @@ fn speculative_rows_do_not_stall_gvt() {
 }
 
 #[test]
+fn workers_with_the_usual_budget_keep_to_a_small_machine() {
+    rig::MACHINE_BYTES.set(Some(4 * BUDGET));
+    let trial = trial(Heavy { rows: 10, ..tokens(64, 4000 * DELAY) }, &[80, 80]);
+    let findings = finishes(&Trial { settings: Settings::default(), ..trial });
+    assert!(2 * (PROGRAM_BYTES + findings.peak_bytes) <= 3 * BUDGET, "{findings:?}");
+}
+
+#[test]
 fn events_that_speculation_sends_count_against_their_sender() {
     let broadcast = Heavy { holders: 1, opens: 1000 * DELAY, messages: 20_000, ..tokens(4096, 1150 * DELAY) };
     keeps_to_its_budget(trial(broadcast.clone(), &[8, 1, 1]));

@@ -1,6 +1,6 @@
 //! Real workers in one thread, with a coordinator that does no more than find GVT and grant cuts.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -189,6 +189,7 @@ fn copy(blocks: &Blocks) -> Vec<Block> {
 }
 
 thread_local! {
+    pub static MACHINE_BYTES: Cell<Option<u64>> = const { Cell::new(None) };
     static SENT_AHEAD: RefCell<Vec<Vec<Block>>> = const { RefCell::new(Vec::new()) };
 }
 
@@ -223,6 +224,10 @@ impl Host for Clock {
 
     fn resident_bytes(&mut self) -> (u64, u64) {
         (0, 0)
+    }
+
+    fn machine_bytes(&mut self) -> Option<u64> {
+        MACHINE_BYTES.get()
     }
 
     fn release_free_memory(&mut self) {}

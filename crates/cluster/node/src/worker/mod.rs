@@ -281,6 +281,10 @@ impl Host for Machine {
         tidewarp_process::resident_bytes()
     }
 
+    fn machine_bytes(&mut self) -> Option<u64> {
+        Some(tidewarp_process::machine_bytes()).filter(|&bytes| bytes > 0)
+    }
+
     fn release_free_memory(&mut self) {
         tidewarp_process::release_free_memory();
     }

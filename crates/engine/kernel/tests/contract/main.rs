@@ -1,9 +1,12 @@
 //! Several kernels under a hostile scheduler must agree with the sequential engine: any order of sweeps and
 //! deliveries, work broken off anywhere, tiles moved with their history, retreats, and restarts from cuts.
 
+mod tangle;
+
 use std::sync::Arc;
 use std::time::Duration;
 
+use tangle::Tangle;
 use tidewarp_kernel::{Activity, Allowance, Batch, CutSums, Kernel, Released, Simulation, Sweep};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{Model, ModelSpec, Scenario, Time};
@@ -68,11 +71,11 @@ impl Rig {
         };
         match self.draw(100) {
             0..30 => {
-                _ = self.kernels[worker].sweep(
-                    Sweep { horizon: ahead, step },
-                    allowance,
-                    &mut Duration::default,
-                )
+                let (kernel, sweep) = (&mut self.kernels[worker], Sweep { horizon: ahead, step });
+                let before = kernel.latest();
+                let has_finished = kernel.sweep(sweep, allowance, &mut Duration::default);
+                assert!(!has_finished || kernel.next_time() >= ahead, "the sweep left work behind");
+                assert!(kernel.latest() <= before.max(ahead), "the sweep ran too far");
             }
             30..45 => self.batches.extend(self.kernels[worker].take_batches()),
             45..85 if !self.batches.is_empty() => {
@@ -126,6 +129,10 @@ impl Rig {
 
 fn agrees_with_the_oracle<M: Model>(text: &str, seeds: u64) {
     let model = Arc::new(M::from_scenario(&Scenario::new("test.toml", text, &[""; 0]).unwrap()).unwrap());
+    model_agrees(model, seeds);
+}
+
+fn model_agrees<M: Model>(model: Arc<M>, seeds: u64) {
     let (expected, expected_rows) = tidewarp_sequential::run(&*model).unwrap();
     for seed in 0..seeds {
         let mut rig = Rig::new(model.clone(), seed);
@@ -166,4 +173,48 @@ fn congested_traffic() {
     let text = "model = 'traffic'\nseed = 5\nstart = '07:00'\nend = '07:40'\ncity.intersections = 600\n\
                 demand.trips = 30000\noutput.tables = ['trips', 'link_stats', 'events']";
     agrees_with_the_oracle::<SyntheticTraffic>(text, 3);
+}
+
+#[test]
+fn large_tiles_with_delays_of_every_length() {
+    model_agrees(Arc::new(Tangle { lps: 6000, tiles: 6, tokens: 1, end: 2500, ..Tangle::USUAL }), 3);
+}
+
+#[test]
+fn tiles_of_scattered_lps() {
+    for run in [1, 40] {
+        model_agrees(Arc::new(Tangle { lps: 1200, tiles: 30, run, end: 3000, ..Tangle::USUAL }), 3);
+    }
+}
+
+#[test]
+fn floods_in_a_step_and_in_a_tick() {
+    let flood = Tangle { lps: 2000, tiles: 4, tokens: 30, end: 120, ..Tangle::USUAL };
+    model_agrees(Arc::new(flood), 2);
+    model_agrees(Arc::new(Tangle { grain: 20, ..flood }), 2);
+}
+
+#[test]
+fn many_ties_in_one_lp() {
+    model_agrees(Arc::new(Tangle { lps: 8, tiles: 4, run: 1, tokens: 150, grain: 25, end: 500 }), 4);
+}
+
+#[test]
+fn every_committed_event_is_metered_once() {
+    let mut rig = Rig::new(Arc::new(Tangle::USUAL), 1);
+    let end = rig.spec.end;
+    while rig.gvt() < end {
+        for worker in 0..rig.kernels.len() {
+            let sweep = Sweep { horizon: end.min(rig.gvt() + 300), step: 100 };
+            rig.kernels[worker].sweep(sweep, Allowance::UNLIMITED, &mut Duration::default);
+            for batch in rig.kernels[worker].take_batches() {
+                rig.kernels[batch.to as usize].receive(&batch.events).unwrap();
+            }
+        }
+    }
+    rig.kernels.iter_mut().for_each(|kernel| kernel.commit(end));
+    let loads = Vec::from_iter(rig.kernels.iter_mut().flat_map(|kernel| kernel.take_loads(usize::MAX)));
+    let events = rig.cut(end + 1).events;
+    assert_eq!(loads.iter().map(|load| load.committed_events).sum::<u64>(), events);
+    assert!(loads.iter().map(|load| load.executed_events).sum::<u64>() > events);
 }
