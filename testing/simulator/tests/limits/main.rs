@@ -273,13 +273,29 @@ fn a_large_lp_that_sends_many_messages_is_not_held_three_times() {
     keeps_to_its_budget(trial(Heavy { more_cells: (12 << 20) / 8, ..model }, &[8; 8]));
 }
 
-/// This bug is open, and is among the known issues.
 #[test]
-#[should_panic(expected = "the messages are all held at once")]
 fn a_large_lp_that_fills_dozens_of_workers_keeps_its_own_to_the_budget() {
     let model = Heavy { holders: 1, messages: 1_500_000, start_together: true, ..tokens(4096, 1) };
     let settings = Settings { memory: BUDGET / 2, ..Settings::default() };
     let model = Heavy { more_cells: (4 << 20) / 8, ..model };
+    keeps_to_its_budget(Trial { settings, ..trial(model, &[8; 24]) });
+}
+
+#[test]
+fn a_call_that_is_run_again_for_its_messages_finds_its_cells_as_they_were() {
+    let model = Heavy { holders: 1, messages: 300_000, start_together: true, ..tokens(4096, 1) };
+    let model = Heavy { more_cells: 5000, rewrites_cells: true, cell_writes: 5001, closing_rows: 1, ..model };
+    let settings = Settings { memory: BUDGET / 2, ..Settings::default() };
+    keeps_to_its_budget(Trial { settings, ..trial(model, &[8; 8]) });
+}
+
+/// This bug is open, and is among the known issues.
+#[test]
+#[should_panic(expected = "the messages are all held at once")]
+fn a_call_that_rewrites_a_large_lp_and_fills_dozens_of_workers_keeps_its_own_to_the_budget() {
+    let model = Heavy { holders: 1, messages: 1_500_000, start_together: true, ..tokens(4096, 1) };
+    let settings = Settings { memory: BUDGET / 2, ..Settings::default() };
+    let model = Heavy { more_cells: (4 << 20) / 8, rewrites_cells: true, ..model };
     let findings = finishes(&Trial { settings, ..trial(model, &[8; 24]) });
     assert!(
         PROGRAM_BYTES + findings.peak_bytes <= BUDGET / 2 * 5 / 4,

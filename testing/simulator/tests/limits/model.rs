@@ -31,6 +31,8 @@ pub struct Heavy {
     pub cell_writes: u64,
     /// The cells of LP 0, besides the two that each has.
     pub more_cells: usize,
+    /// Whether each hop writes to all those.
+    pub rewrites_cells: bool,
     /// Events that nobody answers.
     pub messages: u64,
     /// Whether they all go to LP 0.
@@ -106,6 +108,8 @@ impl Model for Heavy {
         NOW.set(NOW.get() + self.takes);
         (0..self.rows).for_each(|row| lp.emit(0, &[state, row]));
         (0..self.cell_writes).for_each(|_| *lp.cell_mut(0) ^= state);
+        let cells = if self.rewrites_cells { lp.cells().len() } else { 0 };
+        (2..cells).for_each(|cell| *lp.cell_mut(cell) ^= state);
         for _ in 0..self.passing_items {
             lp.push_back(0, ());
             lp.pop_front(0);
@@ -121,6 +125,7 @@ impl Model for Heavy {
 
     fn close(&self, lp: &mut Context<Self>, unhandled: &[(Time, u64)]) {
         let state = unhandled.iter().fold(*lp.state, |state, (time, event)| mix(state ^ time ^ event));
+        let state = lp.cells().iter().fold(state, |state, cell| state.wrapping_add(*cell));
         let rows = if lp.id() < self.holders { self.closing_rows } else { 0 };
         (0..rows).for_each(|row| lp.emit(0, &[mix(state ^ row), row]));
     }

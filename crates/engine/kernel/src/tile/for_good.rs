@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidewarp_model::{Effects, LpId, Memory, Model, Phase, Table, TileId};
+use tidewarp_model::{ChangedCells, Effects, LpId, Memory, Model, Phase, Table, TileId};
 
 use super::{KEPT_BYTES, Scratch, Tile};
 use crate::Clock;
@@ -18,8 +18,6 @@ use crate::stint::Stint;
 const PORTION_BYTES: usize = 1 << 20;
 /// The rest of what a call may take is left for those of its messages that stay with this worker.
 const BACKLOGS_IN_AN_ALLOWANCE: usize = 3;
-/// While a call is run again, one copy of its LP is in use, and one is kept for the next time.
-const COPIES_OF_AN_LP: usize = 2;
 
 /// Gives the rows to the clock if there are enough, and says whether it did.
 pub fn offer_rows(rows: &mut [Vec<u64>], clock: &mut dyn Clock) -> bool {
@@ -80,7 +78,7 @@ impl Turns {
 }
 
 /// The messages of a call that has sent many. They cannot leave while it runs, so they wait packed. Those that have no room
-/// are dropped, and made again by running the call on a copy of its LP, once the others have gone.
+/// are dropped, and made again by putting its LP back as it was and running the call again, once the others have gone.
 pub(super) struct Backlog<M: Model> {
     portions: VecDeque<Box<[u8]>>,
     /// How many portions the call has made in this run, and how many have been kept in all its runs.
@@ -94,22 +92,12 @@ pub(super) struct Backlog<M: Model> {
 
 struct LpCopy<M: Model> {
     state: M::State,
-    cells: Vec<M::Cell>,
+    cells: ChangedCells<M::Cell>,
     queues: Vec<VecDeque<M::Item>>,
 }
 
-impl<M: Model> LpCopy<M> {
-    fn of(lp: &Memory<M>) -> Self {
-        Self { state: *lp.state, cells: lp.cells.to_vec(), queues: lp.queues.clone() }
-    }
-
-    fn bytes(lp: &Memory<M>) -> usize {
-        let items: usize = lp.queues.iter().map(VecDeque::len).sum();
-        size_of::<M::State>()
-            + size_of_val(lp.cells)
-            + size_of_val(&**lp.queues)
-            + items * size_of::<M::Item>()
-    }
+fn queue_bytes<M: Model>(lp: &Memory<M>) -> usize {
+    size_of_val(&**lp.queues) + lp.queues.iter().map(VecDeque::len).sum::<usize>() * size_of::<M::Item>()
 }
 
 impl<M: Model> Backlog<M> {
@@ -145,6 +133,17 @@ impl<M: Model> Backlog<M> {
         }
         self.made += 1;
         effects.sent.clear();
+    }
+
+    /// A call that changes too much to be put back keeps all its messages, unless it is too late for that.
+    fn weigh_changes(&mut self, effects: &mut Effects<M>, most_bytes: usize) {
+        if effects
+            .changed_cells
+            .take_if(|cells| self.made == self.kept && cells.bytes() > most_bytes)
+            .is_some()
+        {
+            (self.lp, self.room) = (None, usize::MAX);
+        }
     }
 
     fn is_empty(&self) -> bool {
@@ -244,31 +243,40 @@ impl<M: Model> Tile<M> {
     }
 
     fn run_large(&mut self, slot: Slot, scratch: &mut Scratch<M>, stint: &mut Stint) {
-        let lp_bytes = LpCopy::bytes(&self.lps.memory(self.pending.get(slot).lp, &self.constants));
-        let may_copy = COPIES_OF_AN_LP * lp_bytes <= stint.call_bytes;
+        let lp_bytes = queue_bytes(&self.lps.memory(self.pending.get(slot).lp, &self.constants));
+        let room = (stint.call_bytes - stint.call_bytes / BACKLOGS_IN_AN_ALLOWANCE).checked_sub(lp_bytes);
         // The copy would take longer than a call that makes less.
-        if may_copy && lp_bytes > KEPT_BYTES && self.run_if_small(slot, lp_bytes, scratch) {
+        if room.is_some() && lp_bytes > KEPT_BYTES && self.run_if_small(slot, lp_bytes, scratch) {
             return;
         }
         let Scratch { model, effects, spare_journal, backlog, .. } = scratch;
         let event = self.pending.get(slot);
         let memory = self.lps.memory(event.lp, &self.constants);
-        backlog.lp = may_copy.then(|| LpCopy::of(&memory));
+        let copy = |_| LpCopy {
+            state: *memory.state,
+            cells: ChangedCells::default(),
+            queues: memory.queues.clone(),
+        };
+        (backlog.lp, effects.changed_cells) = (room.map(copy), room.map(|_| ChangedCells::default()));
         backlog.begin_run(stint);
         let take = |effects: &mut Effects<M>| {
             offer_rows(&mut effects.rows, stint.clock);
+            backlog.weigh_changes(effects, room.unwrap_or(0));
             backlog.offer_messages(effects);
         };
         memory.run_for_good(Phase::Event, event.time, spare_journal, effects, take, |context| {
             model.handle(context, &event.payload)
         });
+        backlog.lp.iter_mut().zip(effects.changed_cells.take()).for_each(|(lp, cells)| lp.cells = cells);
     }
 
     fn refill_backlog(&mut self, slot: Slot, scratch: &mut Scratch<M>, stint: &mut Stint) {
         let Scratch { model, spec, effects, spare_journal, backlog, .. } = scratch;
         let (event, lp) = (self.pending.get(slot), backlog.lp.as_ref().expect("the call was large"));
-        let (state, cells, queues) = (&mut { lp.state }, &mut lp.cells.clone(), &mut lp.queues.clone());
-        let memory = Memory { state, cells, queues, ..self.lps.memory(event.lp, &self.constants) };
+        let memory = self.lps.memory(event.lp, &self.constants);
+        *memory.state = lp.state;
+        lp.cells.put_back(memory.cells);
+        memory.queues.clone_from(&lp.queues);
         let rows = std::mem::replace(&mut effects.rows, vec![Vec::new(); spec.tables.len()]);
         stint.clock.note_lp(event.lp);
         backlog.begin_run(stint);
