@@ -80,7 +80,7 @@ impl Model for Tangle {
             1..8 => (lp.id() + 1) % self.lps,
             _ => lp.id(),
         };
-        lp.send(to, self.delay(draw), (draw >> 16) as u16 % 16 ^ u16::from(state.is_multiple_of(16)));
+        lp.send(to, self.delay(draw), ((draw >> 16) as u16 % 16) ^ u16::from(state.is_multiple_of(16)));
     }
 
     fn close(&self, lp: &mut Context<Self>, unhandled: &[(Time, u16)]) {
