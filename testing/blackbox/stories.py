@@ -157,7 +157,7 @@ SHORT = [
 def long(seeds):
     tight = [*IMPATIENT, "--memory", "64MiB", "--step", "1000"]
     memory = Story("memory", BULKY, 5, [stops.shrink_until_the_state_cannot_fit], operators_etcd=True, options=tight)
-    random_stories = (draw(seed) for seed in seeds for draw in (drawn, drawn_with_a_lost_record, drawn_with_rules))
+    random_stories = (draw(seed) for seed in seeds for draw in (drawn, drawn_with_a_lost_record, drawn_with_rules, drawn_chain))
     # With the usual timeout, a machine that is short of a core may be taken for lost, and that must cost only time.
     crowd = Story("crowd", PHOLD, 25, [episodes.kill_agent, episodes.kill_coordinator], options=SLOWER)
     return [memory, crowd, stutter("many-relays", 25, runs=50), *random_stories]
@@ -176,6 +176,11 @@ def drawn(seed):
     options = ["--patience", "15s", *draws.choice([[], ["--churn", "0.05"], ["--workers", "9"]])]
     workload = draws.choice([PHOLD, TRAFFIC])
     return Story(f"seed-{seed}", workload, draws.randint(5, 7), draws.sample(choices, 12), operators_etcd, options)
+
+
+def drawn_chain(seed):
+    machines = random.Random(f"chain-{seed}").choice([3, 5])
+    return Story(f"chain-{seed}", PHOLD, machines, [], options=AT_ONCE, afterwards=[comparison.compare_in_a_storm])
 
 
 def drawn_with_rules(seed):

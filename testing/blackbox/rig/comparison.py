@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 from record.run import wait_for
 
 from . import ruled_town
+from .storm import Storm
 from .study import Study
 
 INCIDENTAL = ("id", "wall_s", "recoveries")
@@ -93,5 +94,27 @@ def compare_through_faults(trial):
             study.advance()
             fault(trial, study)
         study.advance()
+        record(study, "outputs", name)
+        record(right, "sequential outputs", name)
+
+
+def compare_in_a_storm(trial):
+    """Faults overlap and wait for nothing. Now and then the command is killed too."""
+    run, town = trial.run, trial.cluster.folder / "town"
+    scenario = ruled_town.make(trial.binary, town, side=16, trips=40_000, hours=2)
+    comparing = ["compare", run.folder / "study", "--project", town / "project.toml", "--seeds", 2, "--iterations", 3]
+    storm, options = Storm(trial.cluster, run.history, trial.draws), ["--no-report", "--patience", "120s"]
+    for name, command in [("study", ["assign", scenario, "--gap", 0, "--iterations", 8]), ("comparison", comparing)]:
+        right, study = Study(run, f"sequential-{name}"), Study(run, name)
+        right.start(*command, "--no-report", "--out", right.folder, "--sequential")
+        study.start(*command, *options, "--out", study.folder, *run.cluster, "--wait", "120s")
+        study.advance()
+        for _ in range(6):
+            storm.blow(1)
+            if not study.thread.is_alive():
+                break
+            run.history.add("at work")
+            if trial.draws.random() < 0.25:
+                kill_the_command(trial, study)
         record(study, "outputs", name)
         record(right, "sequential outputs", name)
