@@ -23,6 +23,7 @@ mod hooks;
 mod interrupt;
 mod models;
 mod options;
+mod outlook;
 mod progress;
 mod request;
 mod sequential;
@@ -36,6 +37,7 @@ pub use commands::run::{Launcher, Options as RunOptions};
 pub use exit::Exit;
 pub use hooks::{Commands, Hooks};
 pub use models::Models;
+pub use outlook::Outlook;
 pub use progress::{note, say};
 pub use tidewarp_model::{
     Array, ColumnKind, Context, EarlierRun, LpId, Model, ModelSpec, Pod, Scenario, ScenarioError, Setting,

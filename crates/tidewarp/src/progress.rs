@@ -9,8 +9,12 @@ use indicatif::{ProgressBar, ProgressStyle};
 use tidewarp_api::Overview;
 use tidewarp_model::{ModelSpec, Time, format_clock};
 
+use crate::outlook::{Shown, shown};
+
 const BAR_INTERVAL: Duration = Duration::from_millis(100);
 const LINE_INTERVAL: Duration = Duration::from_secs(2);
+/// The same for one of a chain's many runs, whose lines would otherwise bury those of the command.
+const BRIEF_LINE_INTERVAL: Duration = Duration::from_secs(15);
 /// Rates are taken over this long, since the pace changes through a run.
 const RATE_SPAN: Duration = Duration::from_secs(5);
 const BAR_STEPS: u64 = 1000;
@@ -35,8 +39,8 @@ pub struct Progress {
     spec: ModelSpec,
     bar: Option<ProgressBar>,
     recent: VecDeque<(Instant, Sample)>,
-    /// When the next plain line is due, if any are wanted.
-    next_line: Option<Instant>,
+    is_brief: bool,
+    last_line: Instant,
 }
 
 impl Progress {
@@ -46,18 +50,13 @@ impl Progress {
                 ProgressStyle::with_template("{wide_bar:.cyan/blue} {msg}").expect("the template is sound");
             ProgressBar::new(BAR_STEPS).with_style(style)
         });
-        Self {
-            spec: spec.clone(),
-            bar,
-            recent: VecDeque::new(),
-            next_line: Some(Instant::now() + LINE_INTERVAL),
-        }
+        Self { spec: spec.clone(), bar, recent: VecDeque::new(), is_brief: false, last_line: Instant::now() }
     }
 
-    /// For one of many short runs, whose plain lines would bury those of the command.
-    pub fn bar_only(spec: &ModelSpec) -> Self {
+    /// For a run of a chain, which shows the command's outlook in place of its own.
+    pub fn brief(spec: &ModelSpec) -> Self {
         let mut progress = Self::new(spec);
-        progress.next_line = None;
+        progress.is_brief = true;
         progress
     }
 
@@ -75,13 +74,18 @@ impl Progress {
         if let Some(bar) = &self.bar {
             bar.set_message(line);
             bar.set_position((share * BAR_STEPS as f64) as u64);
-        } else if self.next_line.is_some_and(|due| now >= due) {
-            self.next_line = Some(now + LINE_INTERVAL);
+        } else if now - self.last_line >= if self.is_brief { BRIEF_LINE_INTERVAL } else { LINE_INTERVAL } {
+            self.last_line = now;
             note(line);
         }
     }
 
     fn line(&self, now: Instant, sample: Sample) -> String {
+        if self.is_brief
+            && let Shown { outlook: Some(outlook), run: Some([name, _]) } = &*shown()
+        {
+            return format!("{outlook}; {name} is at {:.0}%", 100.0 * share_done(&self.spec, sample.gvt));
+        }
         let (then, earlier) = self.recent[0];
         let seconds = (now - then).as_secs_f64().max(1e-3);
         let share = share_done(&self.spec, sample.gvt);

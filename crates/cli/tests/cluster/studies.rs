@@ -1,13 +1,17 @@
 //! A study on a cluster that loses a machine, and its disk, in any phase, or that loses an input.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::thread::sleep;
+use std::time::Duration;
 
 use reqwest::StatusCode;
+use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::rig::{Cluster, eventually};
+use crate::rig::{Cluster, eventually, signal};
 use crate::scenarios::submit;
 
 fn assign(cluster: &Cluster, out: &str) -> Command {
@@ -99,6 +103,52 @@ fn the_inputs_that_a_cluster_fetches_do_not_grow_with_its_workers() {
     let ((few, digest), (many, same)) = (study(2, "2"), study(8, "32"));
     assert!(few > 1 << 20 && many < few * 3 / 2, "2 workers fetched {few} bytes, and 32 fetched {many}");
     assert_eq!(digest, same);
+}
+
+#[test]
+fn cancel_stops_the_run_that_a_killed_study_has_left_going() {
+    let cluster = Cluster::new(3).debugged().booted();
+    let (url, out) = (format!("https://{}", cluster.api.addresses[0]), cluster.path("out"));
+    let mut study =
+        assign(&cluster, "out").args(["--cluster", &url, "--worker-timeout", "10m"]).spawn().unwrap();
+    let states = || eventually("the runs", || cluster.api.json(0, "/runs")).to_string();
+    eventually("an iteration", || (json(&out.join("study.json"))["iterations"].as_u64()? > 0).then_some(()));
+    // A worker that is stopped in time holds its run.
+    let held = eventually("a run to be held", || {
+        let worker = cluster.workers(1).pop()?;
+        signal(worker, Signal::STOP);
+        let runs = states();
+        sleep(Duration::from_secs(1));
+        let is_held = runs.contains("running") && states() == runs && cluster.workers(1) == [worker];
+        is_held.then_some(worker).or_else(|| (signal(worker, Signal::CONT), None).1)
+    });
+    study.kill().and_then(|()| study.wait()).unwrap();
+    let said = cluster.command("cancel").arg(&out).output().unwrap();
+    assert!(String::from_utf8_lossy(&said.stdout).contains("has stopped"), "{said:?}");
+    assert!(!states().contains("running") && states().contains("stopped"), "{}", states());
+    signal(held, Signal::CONT);
+    assert!(cluster.command("resume").arg(&out).arg("--no-report").output().unwrap().status.success());
+}
+
+#[test]
+fn a_study_shows_its_iteration_its_gap_and_the_time_left() {
+    let cluster = Cluster::start(3);
+    let mut study = assign(&cluster, "out");
+    study.args(["--cluster", &format!("https://{}", cluster.api.addresses[0])]).stderr(Stdio::piped());
+    let mut study = study.spawn().unwrap();
+    let mut lines = BufReader::new(study.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let page = lines.find_map(|line| Some(line.strip_prefix("live page: ")?.to_owned())).unwrap();
+    let (url, token) = page.trim_end_matches(')').split_once("/live# (its token is in ").unwrap();
+    let line = lines.find(|line| line.starts_with("iteration   2")).unwrap();
+    assert!(line.contains("gap") && line.ends_with(" left)"), "{line}");
+    let ask = |token: &str| cluster.api.http.get(format!("{url}/outlook")).bearer_auth(token).send().unwrap();
+    let shown: Value =
+        serde_json::from_str(&ask(fs::read_to_string(token).unwrap().trim()).text().unwrap()).unwrap();
+    let outlook = &shown["outlook"];
+    assert!(outlook["stage"].as_str().unwrap().starts_with("iteration"), "{shown}");
+    assert!(outlook["figures"][0][0] == "gap" && outlook["seconds_left"].is_u64(), "{shown}");
+    assert_eq!(ask("another").status(), StatusCode::UNAUTHORIZED);
+    study.kill().and_then(|()| study.wait()).unwrap();
 }
 
 #[test]

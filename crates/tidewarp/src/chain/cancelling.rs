@@ -6,15 +6,18 @@
 use std::fs;
 use std::sync::{Arc, Weak};
 use std::thread::{sleep, spawn};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Context;
+use tidewarp_client::{Agents, Error, Run};
 use tidewarp_results::{Folder, Writer};
 
 use super::Chain;
-use crate::exit::Exit;
+use super::record::{COPIES, Record};
+use crate::distributed::block_on;
+use crate::exit::{Exit, from_client};
 use crate::interrupt::Interrupt;
-use crate::options::FOLDER_INTERVAL;
+use crate::options::{FOLDER_INTERVAL, Target};
 use crate::request::Engine;
 
 /// As a draft, it is cleared away by the next command that takes the folder.
@@ -42,7 +45,7 @@ pub fn watch(folder: &Arc<Writer>, interrupt: &Interrupt) {
 
 impl Chain<'_> {
     /// Waits until no command is at work on the chain in this folder, and says how it stands.
-    pub(crate) fn cancel_in(folder: &Folder, reason: &str, patience: Duration) -> anyhow::Result<String> {
+    pub(crate) fn cancel_in(folder: &Folder, reason: &str, target: &Target) -> anyhow::Result<String> {
         let (began, was_at_work, path) = (Instant::now(), folder.is_in_use()?, folder.path().display());
         while folder.is_in_use()? {
             // A command that is only starting clears it away.
@@ -50,23 +53,45 @@ impl Chain<'_> {
                 fs::write(folder.place(request_name()), reason)
                     .with_context(|| format!("cannot write in {path}"))?;
             }
-            if began.elapsed() > patience {
+            if began.elapsed() > target.patience() {
                 return Err(Exit::Stopped.because(format!(
                     "the command in {path} has been asked to stop, and has not done so yet"
                 )));
             }
             sleep(FOLDER_INTERVAL);
         }
-        Ok(if Self::has_finished_in(folder)? {
-            "The work had already finished.".into()
-        } else if was_at_work {
+        if Self::has_finished_in(folder)? {
+            return Ok("The work had already finished.".into());
+        }
+        // A command that was killed, or had lost touch, has left its runs going.
+        let is_on_cluster = matches!(Self::request_of(folder)?.engine, Engine::Cluster { .. });
+        let had_runs = is_on_cluster && block_on(cancel_runs(folder, reason, target.agents()?))?;
+        Ok(if was_at_work || had_runs {
             format!("The work has stopped. What it saved is kept, and `tidewarp resume {path}` carries on.")
-        } else if matches!(Self::request_of(folder)?.engine, Engine::Cluster { .. }) {
-            "No command is at work on it, so no further run will start. If its command was killed, one run may still \
-             be on the cluster; `tidewarp runs --cluster URL` shows that."
-                .into()
         } else {
             "The work had already stopped.".into()
         })
     }
+}
+
+/// Says whether any was going. Each run has a folder of its name from before it is submitted.
+async fn cancel_runs(folder: &Folder, reason: &str, agents: Agents) -> anyhow::Result<bool> {
+    let (record, mut was_going) = (Record::load(folder)?, false);
+    let mut names = folder.list("")?;
+    names.retain(|name| folder.place(name).join(Folder::REQUEST).exists());
+    for name in names.iter().chain(&folder.list(COPIES)?).filter_map(|name| name.file_name()?.to_str()) {
+        let run = Run { agents: agents.clone(), id: record.id_of(name) };
+        if record.runs.iter().any(|entry| entry.name == name) {
+            continue;
+        }
+        match run.status().await {
+            Ok(status) if matches!(&*status.state, "running" | "queued") => {
+                run.cancel(reason).await.map_err(from_client)?;
+                was_going = true;
+            }
+            Ok(_) | Err(Error::NotFound(_) | Error::Stopped(_)) => {}
+            Err(error) => return Err(from_client(error)),
+        }
+    }
+    Ok(was_going)
 }

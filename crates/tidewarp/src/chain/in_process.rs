@@ -25,7 +25,7 @@ pub fn simulate(
 ) -> anyhow::Result<Summary> {
     let spec = model.spec();
     let (mut oracle, mut progress) =
-        (model.start_sequential().map_err(Exit::Stopped.mark())?, Progress::bar_only(&spec));
+        (model.start_sequential().map_err(Exit::Stopped.mark())?, Progress::brief(&spec));
     while oracle.advance(EVENTS_IN_A_STEP).map_err(Exit::Stopped.mark())? {
         if interrupt.is_raised() {
             return Err(Exit::Stopped.because(interrupt::REASON));

@@ -11,7 +11,7 @@ use tidewarp_checkpoint::RunId;
 use tidewarp_model::Table;
 use tidewarp_results::{Folder, Summary, hex, is_plain_name};
 use tidewarp_rows::attachment_key;
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 use crate::exit::Exit;
 
@@ -129,6 +129,15 @@ impl Record {
         let mut own = self.runs.iter().filter(|entry| !entry.name.starts_with(ADOPTED));
         self.earlier_digests.contains_key(name)
             && own.all(|entry| self.earlier_digests.get(&entry.name) == Some(&entry.run.digest))
+    }
+
+    /// A run that is made again gets a new one.
+    pub fn id_of(&self, name: &str) -> RunId {
+        let mut id = RunId(xxh3_64_with_seed(name.as_bytes(), self.nonce));
+        while self.forgotten.contains(&id.to_string()) {
+            id = RunId(xxh3_64_with_seed(name.as_bytes(), id.0));
+        }
+        id
     }
 
     pub fn position(&self, id: &str) -> anyhow::Result<usize> {

@@ -14,6 +14,7 @@ use crate::earlier_runs::with_attached_runs;
 use crate::exit::Exit;
 use crate::finish::{Stopwatch, complete, unless_stopped};
 use crate::hooks::Reviewer;
+use crate::outlook::shown;
 use crate::progress::note;
 use crate::request::Request;
 use crate::sequential;
@@ -45,7 +46,7 @@ impl Chain<'_> {
             Some(saved) => saved.with_own_inputs(&self.folder.within(name))?,
             None => {
                 inputs.iter().try_for_each(|input| self.keep(input))?;
-                let scenario = self.with_attachments(scenario.clone(), inputs, |_| true)?;
+                let scenario = self.with_attachments(scenario.clone(), inputs)?;
                 Request { engine: self.request.engine.for_run(id), scenario }
             }
         };
@@ -71,12 +72,12 @@ impl Chain<'_> {
             return Ok(run.clone());
         }
         self.begin_work()?;
+        shown().run = Some([name.into(), id.to_string()]);
         request.save(&folder, self.models)?;
         folder.withdraw_summary()?;
         let reviewer = Reviewer { models: self.models, scenario: &ruled };
         let summary = if finished.is_none() && request.engine.job().is_some() {
-            let scenario =
-                self.with_attachments(scenario, inputs, |place| matches!(place, Place::Folder(_)))?;
+            let scenario = self.with_what_agents_lack(scenario, inputs)?;
             let mut summary = self.attend(id, &scenario, &spec, &folder, Tables::Copied)?;
             // The agents' scenario lacks the inputs that they hold themselves.
             summary.scenario_fingerprint = Some(request.fingerprint());

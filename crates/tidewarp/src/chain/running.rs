@@ -6,7 +6,6 @@ use tidewarp_checkpoint::RunId;
 use tidewarp_model::{ModelSpec, Scenario, Table};
 use tidewarp_results::{Summary, Writer, named_totals};
 use tidewarp_rows::RowDigest;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::record::{Entry, Place, check_name, copy_path};
 use super::{Chain, ChainedRun, in_process};
@@ -14,9 +13,13 @@ use crate::distributed::{Cluster, Order, Start, Tables};
 use crate::exit::Exit;
 use crate::finish::{Stopwatch, unless_stopped};
 use crate::interrupt;
+use crate::outlook::shown;
 use crate::progress::note;
 use crate::request::Engine;
 use crate::sequential::EVENTS_IN_A_STEP;
+
+/// Larger tables are not sent to a cluster that still has them.
+const MOST_BYTES_SENT_ANYWAY: usize = 16 << 20;
 
 impl Chain<'_> {
     /// Runs a scenario to its end, unless a run of this name has finished already. `inputs` are the ids of the runs
@@ -27,7 +30,8 @@ impl Chain<'_> {
         if let Some(finished) = self.finished(id)? {
             return Ok(finished);
         }
-        let scenario = self.with_attachments(scenario, inputs, |place| matches!(place, Place::Folder(_)))?;
+        let scenario = self.with_what_agents_lack(scenario, inputs)?;
+        shown().run = Some([name.into(), id.to_string()]);
         let (model, path) = (self.models.build(&scenario)?, copy_path(name));
         let spec = model.spec();
         self.begin_work()?;
@@ -94,7 +98,7 @@ impl Chain<'_> {
         inputs: &[&str],
     ) -> anyhow::Result<Option<Vec<String>>> {
         inputs.iter().try_for_each(|input| self.keep(input))?;
-        let scenario = self.with_attachments(scenario, inputs, |_| true)?;
+        let scenario = self.with_attachments(scenario, inputs)?;
         let earlier = self.models.earlier_models(&scenario).map(|(rules, model)| (vec![rules], model));
         for (overrides, model) in std::iter::once((Vec::new(), self.models.build(&scenario)?)).chain(earlier)
         {
@@ -129,13 +133,8 @@ impl Chain<'_> {
         self.enter(entry, Some(Place::AgentsAndFolder))
     }
 
-    /// A run that is made again gets a new one.
     pub(super) fn id(&self, name: &str) -> RunId {
-        let mut id = RunId(xxh3_64_with_seed(name.as_bytes(), self.record.nonce));
-        while self.record.forgotten.contains(&id.to_string()) {
-            id = RunId(xxh3_64_with_seed(name.as_bytes(), id.0));
-        }
-        id
+        self.record.id_of(name)
     }
 
     pub(super) fn entry(&self, name: &str, run: &ChainedRun, tables: Vec<Table>, place: Place) -> Entry {
@@ -151,17 +150,32 @@ impl Chain<'_> {
         Ok(self.record.position(&id.to_string()).ok().map(|position| self.record.runs[position].run.clone()))
     }
 
-    /// Adds the tables of some of the inputs to a scenario's files.
+    /// Adds the tables of the inputs to a scenario's files.
     pub(super) fn with_attachments(
         &self,
         mut scenario: Scenario,
         inputs: &[&str],
-        is_wanted: fn(&Place) -> bool,
+    ) -> anyhow::Result<Scenario> {
+        for input in inputs {
+            scenario.files.extend(self.record.runs[self.record.position(input)?].read(&self.folder)?);
+        }
+        Ok(scenario)
+    }
+
+    /// The same for those that the run could not get otherwise.
+    pub(super) fn with_what_agents_lack(
+        &self,
+        mut scenario: Scenario,
+        inputs: &[&str],
     ) -> anyhow::Result<Scenario> {
         for input in inputs {
             let entry = &self.record.runs[self.record.position(input)?];
-            if is_wanted(&entry.place) {
-                scenario.files.extend(entry.read(&self.folder)?);
+            if matches!(entry.place, Place::Folder(_)) {
+                let files = entry.read(&self.folder)?;
+                let is_on_cluster = matches!(self.request.engine, Engine::Cluster { .. })
+                    && files.values().map(|file| file.len()).sum::<usize>() > MOST_BYTES_SENT_ANYWAY
+                    && self.cluster()?.has_finished(input.parse()?, &entry.run.digest);
+                scenario.files.extend(files.into_iter().filter(|_| !is_on_cluster));
             }
         }
         Ok(scenario)
@@ -172,6 +186,7 @@ impl Chain<'_> {
             return Ok(cluster);
         }
         let cluster = Cluster::reach(&self.request.engine, &self.folder, &self.access)?;
+        cluster.serve_page(None);
         Ok(self.cluster.get_or_init(|| cluster))
     }
 

@@ -18,7 +18,7 @@ pub struct Options {
 
 pub fn cancel(options: &Options) -> anyhow::Result<()> {
     if let Some(folder) = options.target.chain() {
-        return say(Chain::cancel_in(&folder, &options.reason, options.target.patience())?);
+        return say(Chain::cancel_in(&folder, &options.reason, &options.target)?);
     }
     let said = block_on(options.target.ask(Doubt::Refuse, async |place| match place {
         Place::Agents(run) => {

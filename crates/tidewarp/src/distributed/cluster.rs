@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use tidewarp_checkpoint::{Address, RunId};
+use tidewarp_checkpoint::{Address, Manifest, Outcome, RunId};
 use tidewarp_client::{Agents, Error, Run, Watch, collect};
-use tidewarp_results::{Summary, Writer};
+use tidewarp_results::{Summary, Writer, hex};
+use tidewarp_rows::digest_without_asides;
 
 use super::follower::{Order, RunFollower};
 use super::local::LocalCluster;
@@ -61,13 +62,27 @@ impl Cluster {
     /// Tells the user where to watch a run.
     pub fn announce(&self, run: RunId) {
         let Some((local, url)) = self.local.as_ref().zip(self.agents.url("/live")) else {
-            let serve = async { live_page::open(self.agents.clone(), Some(run), 0).await.map(tokio::spawn) };
-            if let Err(error) = self.runtime.block_on(serve) {
-                note(format_args!("warning: there is no live page: {error}"));
-            }
-            return;
+            return self.serve_page(Some(run));
         };
         live_page::announce(&url, Some(run), local.token(), &self.folder.path().join(ClusterFile::NAME));
+    }
+
+    /// From this command. With no run, the page follows the command's.
+    pub fn serve_page(&self, run: Option<RunId>) {
+        let serve = async { live_page::open(self.agents.clone(), run, 0).await.map(tokio::spawn) };
+        if let Err(error) = self.runtime.block_on(serve) {
+            note(format_args!("warning: there is no live page: {error}"));
+        }
+    }
+
+    /// Whether a cluster that outlasts the command has this run, finished with these rows.
+    pub fn has_finished(&self, id: RunId, digest: &str) -> bool {
+        let is_same = |it: Manifest| {
+            it.outcome == Outcome::Finished
+                && hex(digest_without_asides(&it.spec.tables, &it.digests())) == digest
+        };
+        let run = Run { agents: self.agents.clone(), id };
+        self.local.is_none() && self.runtime.block_on(run.manifest()).is_ok_and(is_same)
     }
 
     /// Starts or resumes a run, and stays with it to its end.

@@ -28,6 +28,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::outlook::shown;
 use crate::progress::note;
 
 /// Other users of the machine must not be able to use up the command's files or memory.
@@ -62,6 +63,7 @@ pub async fn open(
     for path in ["/runs", "/runs/{run}", "/runs/{run}/overview", "/runs/{run}/tiles"] {
         router = router.route(path, get(pass_on));
     }
+    router = router.route("/outlook", get(outlook));
     let others: MethodRouter = get(async || refusal(StatusCode::NOT_FOUND, "there is no such path"));
     let router = router.fallback_service(others).with_state(Arc::new((agents, token)));
     Ok(async move {
@@ -88,10 +90,20 @@ async fn serve(listener: TcpListener, router: Router) {
     }
 }
 
+fn refuse_stranger(token: &Token, request: &Request) -> Option<Response> {
+    let is_known =
+        request.headers().get(header::AUTHORIZATION).is_some_and(|it| token.accepts_header(it.as_bytes()));
+    (!is_known).then(|| refusal(StatusCode::UNAUTHORIZED, "the token is missing or wrong"))
+}
+
+async fn outlook(State(shared): State<Arc<(Agents, Token)>>, request: Request) -> Response {
+    refuse_stranger(&shared.1, &request).unwrap_or_else(|| Json(shown().clone()).into_response())
+}
+
 async fn pass_on(State(shared): State<Arc<(Agents, Token)>>, request: Request) -> Response {
     let ((agents, token), path) = (&*shared, request.uri().path().to_owned());
-    if !request.headers().get(header::AUTHORIZATION).is_some_and(|it| token.accepts_header(it.as_bytes())) {
-        return refusal(StatusCode::UNAUTHORIZED, "the token is missing or wrong");
+    if let Some(refusal) = refuse_stranger(token, &request) {
+        return refusal;
     }
     if path.split('/').nth(2).is_some_and(|run| run.parse::<RunId>().is_err()) {
         return refusal(StatusCode::NOT_FOUND, "a run is named by 16 hexadecimal digits");

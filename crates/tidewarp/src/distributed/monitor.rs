@@ -25,7 +25,7 @@ impl<'a> Monitor<'a> {
         Self { run, watch, timeline, rows_received: 0 }
     }
 
-    /// One of a chain's many runs is `brief`: it shows only a bar, and the incidents after its start.
+    /// One of a chain's many runs is `brief`: it says little, and shows only the incidents after its start.
     pub async fn show_until_the_end(&mut self, is_brief: bool) {
         let watch = self.watch;
         tokio::select! {
@@ -36,7 +36,7 @@ impl<'a> Monitor<'a> {
 
     async fn keep_showing(&mut self, is_brief: bool) -> Infallible {
         let mut progress =
-            if is_brief { Progress::bar_only } else { Progress::new }(&self.watch.manifest().spec);
+            if is_brief { Progress::brief } else { Progress::new }(&self.watch.manifest().spec);
         let mut shown = Vec::new();
         if self.run.status().await.is_ok_and(|status| status.state == "queued") {
             note(format_args!("The run is queued behind others, and is safe on the cluster's disks."));

@@ -155,6 +155,10 @@ impl Target {
         self.folder().filter(|folder| self.run.is_none() && crate::Chain::is_in(folder))
     }
 
+    pub fn agents(&self) -> anyhow::Result<Agents> {
+        self.agents.reach(self.target.as_deref())
+    }
+
     /// What `--wait` gives.
     pub fn patience(&self) -> Duration {
         self.agents.access.wait

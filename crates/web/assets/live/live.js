@@ -257,14 +257,30 @@ function showQueue(runs, shown) {
   byId("queue").replaceChildren("On this cluster: ", ...unfinished.flatMap((run, index) => [index ? ", " : "", link(run)]));
 }
 
-/** Follows the run that the address names, or else the oldest that is running, or else the cluster's latest. */
+/** How far the command that serves the page has come, if it makes many runs. Gives the id of its present one. */
+async function showOutlook() {
+  const { outlook, run } = IS_RELAYED ? await ask("/outlook") : {};
+  byId("outlook").hidden = !outlook;
+  if (!outlook) return undefined;
+  const left = outlook.seconds_left === null ? "–" : format.duration(1000 * outlook.seconds_left);
+  byId("outlook").replaceChildren(
+    figure("Now at", outlook.stage, run?.[0]),
+    ...outlook.figures.map(([name, value]) => figure(`Last ${name}`, value)),
+    figure("Time left in all", left, "by the trend so far"),
+  );
+  return run?.[1];
+}
+
+/** Follows the run that the address names, or else the command's own, or else the oldest that is running, or else the cluster's latest. */
 async function watch() {
   for (let dashboard; ; await new Promise((resolve) => setTimeout(resolve, POLL_MS))) {
     if (document.hidden) continue;
     try {
       // A named run may be known while the list is not.
       const runs = await (fragment.has("run") ? ask("/runs").catch(() => []) : ask("/runs"));
-      const run = fragment.get("run") ?? (runs.find(({ state }) => state === "running") ?? runs.at(-1))?.run;
+      const own = await showOutlook();
+      const likeliest = runs.find(({ run }) => run === own) ?? runs.find(({ state }) => state === "running") ?? runs.at(-1);
+      const run = fragment.get("run") ?? likeliest?.run;
       showQueue(runs, run);
       if (!run) throw new Refusal(404, "no run has been submitted yet");
       const path = `/runs/${encodeURIComponent(run)}`;

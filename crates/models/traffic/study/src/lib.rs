@@ -22,6 +22,7 @@ mod runner;
 mod standing;
 mod status;
 mod study;
+mod time_left;
 mod verdict_words;
 
 use anyhow::Result;

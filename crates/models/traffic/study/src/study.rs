@@ -2,11 +2,12 @@
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tidewarp::{Chain, Exit, Folder, Scenario, Time, note};
+use tidewarp::{Chain, Exit, Folder, Outlook, Scenario, Time, note};
 use tidewarp_assign::{Equilibrium, Iteration, Rule};
 use tidewarp_import::{Provenance, TripCounts};
 
 use crate::runner::{ChainRunner, check_own};
+use crate::time_left::{ENDING, Pace, iterations_left};
 use crate::{outputs, page};
 
 /// The results folder of the last loading.
@@ -133,20 +134,27 @@ impl Study {
                 .transpose()
         };
         save(runner, history)?;
-        let mut equilibrium = Equilibrium::start(runner, &scenario, self.rule)?;
+        Outlook { stage: "iteration 1".into(), ..Outlook::default() }.show();
+        let (mut equilibrium, mut pace) = (Equilibrium::start(runner, &scenario, self.rule)?, Pace::start());
         for left in (0..self.most_iterations).rev() {
             let mut damping = equilibrium.damping(left);
             damping.step = steps_taken.get(history.len()).copied().unwrap_or(damping.step);
+            let is_own = !runner.chain.has_finished(&equilibrium.next_names()[0]);
             let iteration = equilibrium.iterate(runner, damping)?.clone();
+            pace.end_iteration(is_own);
             if iteration.had_choice() && history.last().is_some_and(|before| !before.had_choice()) {
                 note(format_args!(
                     "An earlier build began this study. It goes on from its last routes, by the present method."
                 ));
             }
             history.last().map(|previous| runner.discard_iteration(previous, &iteration)).transpose()?;
-            note(format_args!("iteration {:3}  {}", history.len() + 1, describe(&iteration, expansion)));
-            let is_last = self.ends_with(&iteration, &runner.chain)?;
+            let (is_last, line) =
+                (self.ends_with(&iteration, &runner.chain)?, describe(&iteration, expansion));
             history.push(iteration);
+            let outlook = self.outlook(history, is_last || left == 0, &pace);
+            let time_left = outlook.time_left().map(|text| format!("  ({text})")).unwrap_or_default();
+            note(format_args!("iteration {:3}  {line}{time_left}", history.len()));
+            outlook.show();
             save(runner, history)?;
             if is_last {
                 break;
@@ -159,6 +167,19 @@ impl Study {
             return Err(Exit::Stopped.because(OTHER_TRAFFIC));
         }
         outputs::write_last_iteration(&mut runner.chain, &loading, last, self.skim_period_ms)
+    }
+
+    fn outlook(&self, history: &[Iteration], has_ended: bool, pace: &Pace) -> Outlook {
+        let gaps = Vec::from_iter(history.iter().map(|iteration| iteration.gap));
+        let (stage, left) = match has_ended {
+            true => ("last loading".into(), 0.0),
+            false => (
+                format!("iteration {}", gaps.len() + 1),
+                iterations_left(&gaps, self.goal, self.most_iterations),
+            ),
+        };
+        let figures = Vec::from_iter(gaps.last().map(|&gap| ("gap", percent(gap))));
+        Outlook { stage, figures, end: pace.end_after(left + ENDING) }
     }
 
     /// What an earlier command did after it stands, even if this build would have done otherwise.

@@ -1,0 +1,65 @@
+//! When a study is likely to end, by the time that its iterations take and the trend of its gap.
+
+use std::time::{Duration, Instant};
+
+/// The trend is taken over so many iterations, since a gap swings as it falls.
+const RECENT: usize = 4;
+/// A gap falls about as a power of the iteration's number. Until there is a trend, it is taken to be this one.
+const USUAL_POWER: f64 = 2.0;
+/// The last loading and the outputs, in iterations.
+pub const ENDING: f64 = 0.5;
+
+/// Times the iterations that this command carries out.
+pub struct Pace {
+    began: Instant,
+    usual: Option<Duration>,
+}
+
+impl Pace {
+    pub fn start() -> Self {
+        Self { began: Instant::now(), usual: None }
+    }
+
+    /// One that an earlier command had begun says nothing of the pace.
+    pub fn end_iteration(&mut self, is_own: bool) {
+        let took = std::mem::replace(&mut self.began, Instant::now()).elapsed();
+        if is_own {
+            self.usual = Some(self.usual.map_or(took, |usual| (usual + took) / 2));
+        }
+    }
+
+    pub fn end_after(&self, iterations: f64) -> Option<Instant> {
+        Some(self.began + self.usual?.mul_f64(iterations))
+    }
+}
+
+/// For a study that goes on after these gaps.
+pub fn iterations_left(gaps: &[f64], goal: f64, most: usize) -> f64 {
+    let (done, first) = (gaps.len() as f64, gaps.len().saturating_sub(RECENT));
+    let power = match &gaps[first..] {
+        [earlier, .., last] => (earlier / last).ln() / (done / (first + 1) as f64).ln(),
+        _ => USUAL_POWER,
+    };
+    let needed = match gaps.last() {
+        Some(&gap) if gap < goal => 0.0,
+        Some(gap) if power > 0.0 => done * (gap / goal).powf(1.0 / power),
+        _ => f64::INFINITY,
+    };
+    needed.ceil().min(most as f64).max(done + 1.0) - done
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_iterations_left_follow_the_trend_as_far_as_the_limit() {
+        let falling = Vec::from_iter((1..=5).map(|number| 0.195 / f64::from(number)));
+        assert_eq!([60, 12].map(|most| iterations_left(&falling, 0.01, most)), [15.0, 7.0]);
+        assert_eq!(iterations_left(&[0.2], 0.01, 60), 4.0);
+        assert_eq!(iterations_left(&[0.2, 0.005], 0.01, 60), 1.0);
+        for gaps in [[0.05, 0.06], [0.0, 0.0]] {
+            assert_eq!(iterations_left(&gaps, 0.0, 60), 58.0);
+        }
+    }
+}
