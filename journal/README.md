@@ -51,6 +51,7 @@ The open ones are listed under the [known issues](../docs/known-issues.md). [lea
 | [client](client.md) | How does a client get every row once, and soon? |
 | [failure-detection](failure-detection.md) | When is a machine taken for lost? |
 | [eviction](eviction.md) | When is a machine that is alive left out? |
+| [churn](churn.md) | Which machines are worth their risk, and how often should a failing run save? |
 | [coordination](coordination.md) | Who keeps the one record, and what if they fail? |
 | [keeping-members](keeping-members.md) | When may a host give up its member of etcd? |
 | [saved-rules](saved-rules.md) | How does a run keep its rules, and whose state can a build load? |

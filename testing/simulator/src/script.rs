@@ -46,6 +46,11 @@ pub trait Script {
         drawn
     }
 
+    /// May overrule how many times as long as usual a new machine takes over its work.
+    fn slowness(&self, drawn: u32) -> u32 {
+        drawn
+    }
+
     /// Sees a message leave an agent.
     fn told(&mut self, _message: &Message) {}
 

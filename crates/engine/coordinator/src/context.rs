@@ -7,6 +7,7 @@ use std::time::Duration;
 use tidewarp_checkpoint::{Address, Demand, EpochId, RunId, StopReason};
 use tidewarp_messages::{Ailment, Refusal};
 
+use super::outlook::Outlook;
 use super::queue::Queue;
 use super::roster::Roster;
 use super::suspects::Shunned;
@@ -34,6 +35,8 @@ pub struct JobContext<'a> {
     pub telemetry: &'a mut Telemetry,
     pub outbox: &'a mut Outbox,
     pub shunned: Shunned,
+    /// The job's own, lent for this call.
+    pub outlook: Outlook,
     /// Whether a run that may have ended earlier coordinators has lately been taken up, so that another such should wait.
     pub is_suspects_turn: bool,
     pub events: Vec<JobEvent>,
@@ -104,6 +107,8 @@ pub enum EpochEnd {
     Failure(String),
     /// Nothing failed, but this machine wants to join.
     Join(Address),
+    /// Nothing failed, but the run is better off without this machine.
+    Leave(Address),
     /// Machines are missing, with pieces or memory that the run needs, and may return.
     Shortage(StopReason),
     /// No epoch could do better.
@@ -123,6 +128,9 @@ impl fmt::Display for EpochEnd {
         match self {
             Self::Failure(what) => what.fmt(formatter),
             Self::Join(machine) => write!(formatter, "{machine} joins"),
+            Self::Leave(machine) => {
+                write!(formatter, "{machine} is left out, because it keeps pausing or failing")
+            }
             Self::Shortage(reason) | Self::Fatal(reason) => reason.fmt(formatter),
         }
     }

@@ -49,8 +49,8 @@ enum Phase {
     Running(Rounds),
     /// There are no workers, for the run is over, stopped or queued. The epoch ends when its opening manifest is saved.
     RepairOnly,
-    /// A checkpoint has been saved for this machine's sake, and the next epoch is to take it in.
-    Admitting(Address),
+    /// A checkpoint has been saved so that the next epoch may have other machines.
+    Changing(EpochEnd),
     /// It has failed, and only waits to hear on which machines.
     Failed {
         end: EpochEnd,
@@ -82,7 +82,8 @@ impl Epoch {
         let mut members = Members::new(id, tree.clone(), incarnations, working, least_members, context);
         let (mut phase, mut work) = (Phase::RepairOnly, None);
         let follows_failure = start.as_ref().is_some_and(|start| start.follows_failure);
-        let schedule = CutSchedule::new(now, settings.checkpoint_interval, follows_failure);
+        let first_cut = context.outlook.note_epoch(now, follows_failure, &tree.members[..working]);
+        let schedule = CutSchedule::new(now, settings.checkpoint_interval, follows_failure, first_cut);
         let mut worker_timeout = settings.worker_timeout;
         if let Some(start) = start {
             context.telemetry.begin_epoch(
@@ -196,10 +197,11 @@ impl Epoch {
             self.watch_for_stall(context)?;
         }
         self.phase = match std::mem::replace(&mut self.phase, Phase::RepairOnly) {
-            Phase::Admitting(newcomer) => return Err(EpochEnd::Join(newcomer)),
+            Phase::Changing(change) => return Err(change),
             Phase::Loading { ready, rounds } if ready.len() == self.members.tree.members.len() => {
                 self.members.broadcast(&Broadcast::Go, context);
                 context.telemetry.note_ready(context.now);
+                context.outlook.note_ready(context.now);
                 // The tiles have just been loaded, so a cut now would save nothing new.
                 self.schedule.note_cut(context.now);
                 Phase::Running(rounds)
@@ -222,7 +224,7 @@ impl Epoch {
                 return Err(EpochEnd::Fatal(StopReason::RecomputationDiffers));
             }
             self.ahead.take_if(|ahead| ahead.gvt <= manifest.gvt);
-            self.schedule.note_cost(checkpoint.cost());
+            self.schedule.note_cost(context.now, checkpoint.cost(), &mut context.outlook);
             context.telemetry.note_saving(context.now, manifest.id, SaveStep::Merged);
             self.saving = Saving::Publishing(Publication::new(manifest));
         }
@@ -233,7 +235,7 @@ impl Epoch {
             return Ok(None);
         };
         (self.saving, self.manifest) = (Saving::Idle, manifest.clone());
-        self.schedule.note_published(context.now);
+        self.schedule.note_published(context.now, &mut context.outlook);
         // The published manifest may be out of reach, and come back.
         let is_published_ahead = context.record.entry(manifest.run()).is_some_and(|it| it.gvt > manifest.gvt);
         let is_behind = self.ahead.is_some() || manifest.is_catching_up || is_published_ahead;
@@ -244,8 +246,8 @@ impl Epoch {
         self.members.broadcast(&Broadcast::Saved(manifest.id, completeness), context);
         if manifest.outcome != Outcome::Running || matches!(self.phase, Phase::RepairOnly) {
             self.members.broadcast(&Broadcast::Dismiss, context);
-        } else if let Some(newcomer) = self.members.newcomer.take_if(|_| manifest.id.sequence > 0) {
-            self.phase = Phase::Admitting(newcomer);
+        } else if let Some(change) = self.members.change.take_if(|_| manifest.id.sequence > 0) {
+            self.phase = Phase::Changing(change);
         }
         Ok(Some(manifest))
     }
@@ -263,9 +265,10 @@ impl Epoch {
         if gvt > manifest.spec.end {
             context.telemetry.note_last_event(now);
         }
+        context.outlook.note_progress(now, manifest.spec.end.saturating_sub(gvt));
         let is_scheduled = self.schedule.is_due(now, manifest.spec.end.saturating_sub(gvt));
         let is_wanted =
-            gvt == fixed_cut || is_scheduled || rounds.wants_cut() || self.members.newcomer.is_some();
+            gvt == fixed_cut || is_scheduled || rounds.wants_cut() || self.members.change.is_some();
         let is_due = is_wanted && matches!(self.saving, Saving::Idle) && gvt > manifest.gvt;
         let cut = (is_due && rounds.is_everyone_home()).then_some(manifest.id.sequence + 1);
         if let Some(sequence) = cut {
@@ -358,6 +361,7 @@ mod tests {
             telemetry: &mut Telemetry::default(),
             outbox: &mut Recorder::new(machine.clone()),
             shunned: BTreeMap::new(),
+            outlook: Default::default(),
             is_suspects_turn: false,
             events: Vec::new(),
         };

@@ -12,6 +12,7 @@ use tidewarp_model::Scenario;
 use super::attempts;
 use super::context::{EpochEnd, JobContext, JobEvent};
 use super::epoch::Epoch;
+use super::outlook::Outlook;
 use super::planning::Plan;
 use super::queue::{ALL_MACHINES, Pool};
 use super::recovery::{Base, Findings, Goal, Launch, Model, Needs, plan_epoch};
@@ -101,6 +102,7 @@ pub struct Job {
     /// Whether a manifest of the run may have been written, by this job or an earlier one.
     pub may_be_saved: bool,
     pub last_epoch: Option<EpochId>,
+    pub outlook: Outlook,
     intent: Intent,
     /// Known once a manifest has been read, if not before.
     settings: Option<Settings>,
@@ -173,6 +175,7 @@ impl Job {
             stage: Stage::Waiting { until: now },
             may_be_saved: !matches!(intent, Intent::Submit { standing: Standing::Current, .. }),
             last_epoch: None,
+            outlook: Outlook::default(),
             settings: intent.settings().cloned(),
             model: match &intent {
                 Intent::Submit { scenario, .. } => Model::new(Some(scenario.clone())),
@@ -259,7 +262,8 @@ impl Job {
             context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
             return context.events.push(JobEvent::CrowdedOut(others));
         }
-        self.follows_failure |= matches!(self.stage, Stage::Active(_)) && !matches!(end, EpochEnd::Join(_));
+        self.follows_failure |=
+            matches!(self.stage, Stage::Active(_)) && !matches!(end, EpochEnd::Join(_) | EpochEnd::Leave(_));
         match self.rest_after(end, context) {
             Ok(rest) => self.stage = Stage::Waiting { until: context.now + rest },
             Err(reason) => self.give_up(reason.abridged(StopReason::LONGEST_TEXT), context),
@@ -420,7 +424,7 @@ impl Job {
         let (now, patience, setbacks) = (context.now, self.patience(), &mut self.setbacks);
         setbacks.short_since.take_if(|_| !matches!(end, EpochEnd::Shortage(_)));
         match end {
-            EpochEnd::Join(_) => Ok(Duration::ZERO),
+            EpochEnd::Join(_) | EpochEnd::Leave(_) => Ok(Duration::ZERO),
             EpochEnd::Failure(last) => self.rest_after_failure(last, context),
             // The run may have to overlap with others, but a stop would need a user to undo it.
             EpochEnd::Shortage(StopReason::NoRoom(_)) | EpochEnd::Fatal(StopReason::NoRoom(_))
@@ -517,7 +521,8 @@ impl Job {
         if setbacks.bursts >= MOST_FAILURES && now >= setbacks.since + 2 * patience {
             return Err(StopReason::RepeatedFailures { last, absent: roster.absent() });
         }
-        Ok(timing::REST_AFTER_FAILURE * (setbacks.failures - 1).min(MOST_FAILURES))
+        let unexplained = setbacks.failures.saturating_sub(1 + roster.lapses.losses_since(setbacks.since));
+        Ok(timing::REST_AFTER_FAILURE * unexplained.min(MOST_FAILURES))
     }
 
     /// A run never counts as finished with part of its results missing.

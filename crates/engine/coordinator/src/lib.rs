@@ -24,14 +24,17 @@ mod gvt;
 mod holdups;
 mod incumbent;
 mod job;
+mod lapses;
 mod lateness;
 mod members;
 mod model_info;
 mod moving;
 mod outbox;
+mod outlook;
 mod pace;
 mod part_orders;
 mod planning;
+mod probation;
 mod publication;
 mod queue;
 mod reach;
@@ -478,10 +481,12 @@ impl Coordinator {
             telemetry: telemetry.entry(run).or_default(),
             outbox,
             shunned: job.shunned(now, roster),
+            outlook: std::mem::take(&mut job.outlook),
             is_suspects_turn: now < self.suspects_turn_ends,
             events: Vec::new(),
         };
         job.advance(&mut context);
+        job.outlook = context.outlook;
         for event in context.events {
             self.apply(now, run, event, outbox);
         }

@@ -11,6 +11,7 @@ use tidewarp_messages::{
 };
 
 use super::context::{EpochEnd, JobContext};
+use super::probation;
 use super::recovery::probe_number;
 
 pub struct Members {
@@ -36,8 +37,8 @@ pub struct Members {
     /// The members that have not answered the latest probe.
     silent: BTreeSet<Address>,
     failure: Option<String>,
-    /// A machine that can reach every member, and is to be let in or given workers after the next checkpoint.
-    pub newcomer: Option<Address>,
+    /// Why the epoch is to end after the next checkpoint: to let a machine in, to give it workers, or to leave it out.
+    pub change: Option<EpochEnd>,
 }
 
 impl Members {
@@ -65,7 +66,7 @@ impl Members {
             next_probe,
             silent: BTreeSet::new(),
             failure: None,
-            newcomer: None,
+            change: None,
         }
     }
 
@@ -111,7 +112,7 @@ impl Members {
         self.silent.remove(from);
         match (self.tree.rank(from), unreachable.first()) {
             (Some(_), Some(other)) => self.accuse(from, format!("{from} cannot reach {other}")),
-            (None, None) => self.newcomer = Some(from.clone()),
+            (None, None) => self.change = Some(EpochEnd::Join(from.clone())),
             _ => {}
         }
     }
@@ -150,6 +151,30 @@ impl Members {
         Some(format!("{machine} is left out, because {}", context.roster.ailment_of(machine)?))
     }
 
+    /// Gives the machines that are worth a restart to take in, and asks for one if that pays by leaving a member out.
+    fn weigh_changes(&mut self, context: &mut JobContext) -> BTreeSet<Address> {
+        let mut able = context.roster.alive();
+        able.retain(|(machine, it)| {
+            self.is_working(machine) || (it.is_fit() && !context.shunned.contains_key(*machine))
+        });
+        let able = Vec::from_iter(able.into_iter().map(|(machine, _)| machine));
+        let working = &self.tree.members[..self.working];
+        context.outlook.crew = working.iter().cloned().collect();
+        // A run that has lacked room, or that makes do with sick machines, takes any that it can get.
+        let is_in_need =
+            self.least > self.tree.copies() || working.iter().any(|it| context.ailment_of(it).is_some());
+        let choice = probation::choose(&able, if is_in_need { usize::MAX } else { self.least }, context);
+        if !is_in_need && !context.outlook.repays_change(context.now, choice.gain) {
+            return BTreeSet::new();
+        }
+        if let Some(member) = working.iter().find(|&it| choice.on_probation.contains(it)) {
+            self.change = Some(EpochEnd::Leave(member.clone()));
+        }
+        let chosen = able.into_iter().filter(|&it| !choice.on_probation.contains(it));
+        context.outlook.crew = chosen.cloned().collect();
+        context.outlook.crew.clone()
+    }
+
     /// Now and then has machines check that they can reach every member: the members if they have stalled, and any
     /// others if they are welcome.
     pub fn probe(&mut self, is_stalled: bool, are_others_welcome: bool, context: &mut JobContext) {
@@ -162,13 +187,13 @@ impl Members {
         }
         let timeout = context.roster.timeout();
         (self.probes, self.next_probe) = (self.probes + 1, context.now + timeout + timing::PROBE_GAP);
-        for (machine, heartbeat) in context.roster.alive() {
+        let wanted = if are_others_welcome { self.weigh_changes(context) } else { BTreeSet::new() };
+        for (machine, _) in context.roster.alive() {
             let (rank, is_member) = (self.tree.rank(machine), self.tree.rank(machine).is_some());
             let adds_a_zone = || context.adds_a_zone(machine, &self.tree.members, self.tree.copies());
-            let is_welcome = are_others_welcome
-                && (heartbeat.is_fit() && !context.shunned.contains_key(machine) || adds_a_zone());
+            let is_welcome = wanted.contains(machine) || (are_others_welcome && adds_a_zone());
             if is_welcome && rank >= Some(self.working) {
-                self.newcomer = Some(machine.clone());
+                self.change = Some(EpochEnd::Join(machine.clone()));
             }
             if if is_member { is_stalled } else { is_welcome } {
                 let probe = probe_number(self.epoch, self.probes);

@@ -9,6 +9,7 @@ use tidewarp_messages::copysets::Rule;
 use tidewarp_messages::timing::{self, MACHINE_SILENCE};
 use tidewarp_messages::{AgentConfig, AgentHeartbeat, Ailment, HoldingsUpdate, RunHoldings, Trouble};
 
+use super::lapses::Lapses;
 use super::lateness::Lateness;
 use crate::{Entry, Record};
 
@@ -33,8 +34,13 @@ pub struct Roster {
     pub changes: u64,
     /// The runs of which some machine has said something that the census has not yet seen.
     changed_runs: BTreeSet<RunId>,
-    /// Epochs that have failed in a row. Each makes the coordinator slower to suspect anyone.
+    /// Epochs that have failed in a row.
     pub failures: u32,
+    /// When that was last 0, less the time that it takes to notice a loss.
+    failing_since: Duration,
+    pub lapses: Lapses,
+    /// Of the members that were given up, and were back sooner than a recovery is over.
+    false_alarms: Lateness,
     /// The machines whose workers have kept failing since the last checkpoint, though their trials pass.
     suspects: BTreeSet<Address>,
     machine_timeout: Duration,
@@ -71,11 +77,15 @@ struct Machine {
 }
 
 impl Machine {
-    fn lateness_if_heard(&self, now: Duration) -> Lateness {
+    fn late_by(&self, now: Duration) -> Duration {
         let interval =
             if self.heartbeat.is_hurried() { timing::HURRIED_HEARTBEAT } else { timing::HEARTBEAT };
+        now.saturating_sub(self.heard_at + interval)
+    }
+
+    fn lateness_if_heard(&self, now: Duration) -> Lateness {
         let mut lateness = self.lateness;
-        lateness.note(now, now.saturating_sub(self.heard_at + interval));
+        lateness.note(now, self.late_by(now));
         lateness
     }
 }
@@ -97,6 +107,9 @@ impl Roster {
             changes: 0,
             changed_runs: BTreeSet::new(),
             failures: 0,
+            failing_since: now,
+            lapses: Lapses::default(),
+            false_alarms: Lateness::default(),
             suspects: BTreeSet::new(),
             machine_timeout: config.machine_timeout,
             own_lateness: Lateness::default(),
@@ -114,6 +127,7 @@ impl Roster {
     ) {
         self.suspects.extend((heartbeat.ailment == Some(Ailment::Suspect)).then(|| from.clone()));
         let old = self.machines.remove(from);
+        self.note_lapse(now, from, old.as_ref(), heartbeat.incarnation);
         if old.is_none() {
             let is_in_a_row = now < *self.arrivals.end() + timing::LONG_GRACE;
             self.arrivals = if is_in_a_row { *self.arrivals.start() } else { now }..=now;
@@ -165,6 +179,18 @@ impl Roster {
         );
     }
 
+    fn note_lapse(&mut self, now: Duration, machine: &Address, old: Option<&Machine>, incarnation: u64) {
+        let Some(old) = old else { return self.lapses.note_arrival(now, machine) };
+        let (is_same_process, late_by) = (old.heartbeat.incarnation == incarnation, old.late_by(now));
+        if !old.is_alive || !is_same_process || late_by >= timing::LEAST_LAPSE {
+            self.lapses.note_lapse(old.heard_at, machine);
+            self.lapses.note_return(now, machine, is_same_process);
+        }
+        if !old.is_alive && is_same_process && old.heartbeat.is_hurried() && late_by < MACHINE_SILENCE {
+            self.false_alarms.note(now, late_by);
+        }
+    }
+
     pub fn expect(&mut self, guests: &BTreeSet<Address>) {
         self.guests.extend(guests.iter().filter(|guest| !self.hosts.contains(guest)).cloned());
     }
@@ -192,6 +218,10 @@ impl Roster {
     pub fn tick(&mut self, now: Duration) {
         let gap = now - std::mem::replace(&mut self.last_tick, now);
         self.own_lateness.note(now, gap.saturating_sub(timing::TICK));
+        self.false_alarms.note(now, Duration::ZERO);
+        if self.failures == 0 {
+            self.failing_since = now.saturating_sub(self.timeout());
+        }
         let living = || self.machines.values().filter(|machine| machine.is_alive);
         let mut latenesses: Vec<_> = living().map(|machine| machine.lateness.worst()).collect();
         latenesses.sort_unstable();
@@ -201,14 +231,18 @@ impl Roster {
 
         let timeouts: Vec<_> =
             living().map(|it| self.hurried_timeout(it).unwrap_or(self.timeout())).collect();
-        for (machine, timeout) in self.machines.values_mut().filter(|machine| machine.is_alive).zip(timeouts)
+        for ((address, machine), timeout) in
+            self.machines.iter_mut().filter(|(_, it)| it.is_alive).zip(timeouts)
         {
             if gap > timing::OWN_PAUSE {
                 machine.heard_at = now.min(machine.heard_at + gap);
             }
             machine.is_alive = now < machine.heard_at + timeout;
-            machine.lost_at = (!machine.is_alive).then_some(now).or(machine.lost_at);
-            self.changes += u64::from(!machine.is_alive);
+            if !machine.is_alive {
+                machine.lost_at = Some(now);
+                self.changes += 1;
+                self.lapses.note_lapse(machine.heard_at, address);
+            }
         }
     }
 
@@ -229,19 +263,26 @@ impl Roster {
         self.hurried_timeout(self.machines.get(machine)?)
     }
 
-    /// One machine's pauses lengthen only its own timeout. A packet that is lost twice is three times as late as one that
+    /// A machine's pauses lengthen only its own timeout, unless one has raised a false alarm. A packet that is lost twice is three times as late as one that
     /// is lost once, so if most machines seem to lose some, four times their lateness is borne.
     fn hurried_timeout(&self, machine: &Machine) -> Option<Duration> {
         let pause = machine.lateness.worst().max(self.own_lateness.worst());
         let loss =
             if self.usual_lateness < timing::LOST_PACKET { Duration::ZERO } else { self.usual_lateness };
-        let learnt = timing::HURRIED_HEARTBEAT + (2 * pause).max(4 * loss);
+        let false_alarm = (2 * self.false_alarms.worst()).min(MACHINE_SILENCE);
+        let learnt = timing::HURRIED_HEARTBEAT + (2 * pause).max(4 * loss).max(false_alarm);
         let timeout = self.after_failures(learnt.max(self.machine_timeout)).min(self.timeout());
         machine.heartbeat.is_hurried().then_some(timeout)
     }
 
     fn after_failures(&self, timeout: Duration) -> Duration {
-        (timeout + MACHINE_SILENCE * self.failures.saturating_sub(1) / 2).min(timing::LONGEST_MACHINE_SILENCE)
+        (timeout + MACHINE_SILENCE * self.unexplained_failures() / 2).min(timing::LONGEST_MACHINE_SILENCE)
+    }
+
+    /// Those in a row that no machine's loss accounts for. They may be false alarms, or come of a cut that no probe has
+    /// found yet. The last is not counted, since a link often breaks before its machine is missed.
+    pub fn unexplained_failures(&self) -> u32 {
+        self.failures.saturating_sub(1 + self.lapses.losses_since(self.failing_since))
     }
 
     /// The office has just changed hands, or is claimed by an agent that may do better, or the register is failing, so
@@ -470,3 +511,6 @@ impl Roster {
         self.machines.get(machine).filter(|machine| machine.is_alive).map(|machine| &machine.heartbeat)
     }
 }
+
+#[cfg(test)]
+mod tests;

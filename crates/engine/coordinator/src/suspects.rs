@@ -24,8 +24,17 @@ pub struct Suspects {
     by_machine: BTreeMap<Address, Suspect>,
     /// The machines whose workers have died, once for each epoch, since the last checkpoint or [`Self::take_deaths`].
     deaths: Vec<Address>,
+    /// The broken channels that have been held against the machines that found them, since the last checkpoint.
+    channels: Vec<Channel>,
     failures: u32,
     failures_in_a_row: u32,
+}
+
+struct Channel {
+    finder: Address,
+    peer: Address,
+    /// The peer's, at the first look.
+    incarnation: Option<u64>,
 }
 
 #[derive(Default)]
@@ -65,6 +74,11 @@ impl Suspects {
                 TroubleSource::Channel(peer) => {
                     self.strike(machine, BROKEN_CHANNEL / 2);
                     self.strike(peer, BROKEN_CHANNEL);
+                    self.channels.push(Channel {
+                        finder: machine.clone(),
+                        peer: peer.clone(),
+                        incarnation: None,
+                    });
                 }
                 TroubleSource::WorkerDeath | TroubleSource::Memory => {
                     self.deaths.push(machine.clone());
@@ -94,8 +108,18 @@ impl Suspects {
         }
     }
 
-    /// A machine that has owned up tests itself, so the run holds nothing against it once it is well.
+    /// A machine that has owned up tests itself, so the run holds nothing against it once it is well. Nor is it to
+    /// blame for a channel whose other end has turned out to be lost.
     pub fn note_health(&mut self, roster: &Roster) {
+        let has_lost_its_peer = |channel: &mut Channel| {
+            let present = roster.heartbeat(&channel.peer).map(|it| it.incarnation);
+            present.is_none_or(|present| present != *channel.incarnation.get_or_insert(present))
+        };
+        for Channel { finder, .. } in self.channels.extract_if(.., has_lost_its_peer) {
+            self.by_machine
+                .entry(finder)
+                .and_modify(|it| it.points = it.points.saturating_sub(BROKEN_CHANNEL / 2));
+        }
         let suspects = self.by_machine.len();
         self.by_machine.retain(|machine, it| {
             let ailment = roster.heartbeat(machine).map(|heartbeat| heartbeat.ailment);
@@ -109,6 +133,7 @@ impl Suspects {
 
     pub fn note_checkpoint(&mut self, now: Duration, has_taken_part: impl Fn(&Address) -> bool) {
         self.deaths.clear();
+        self.channels.clear();
         self.failures_in_a_row = 0;
         self.by_machine.retain(|machine, it| it.points >= MOST_POINTS && !has_taken_part(machine));
         for suspect in self.by_machine.values_mut() {
@@ -190,6 +215,17 @@ mod tests {
             suspects.take_deaths()
         };
         assert_eq!(["a", "a", "a", "b", "a"].map(asks), [false, false, false, true, false]);
+    }
+
+    #[test]
+    fn a_machine_is_not_shunned_for_its_channels_to_machines_that_were_lost() {
+        let roster = Roster::new(Duration::ZERO, &tidewarp_fixtures::config(), None);
+        let mut suspects = Suspects::default();
+        for peer in 0..8 {
+            suspects.note(&"a".into(), &TroubleSource::Channel(peer.to_string().into()));
+            suspects.note_health(&roster);
+        }
+        assert!(shunned_at(&suspects, 0).is_empty());
     }
 
     #[test]

@@ -43,13 +43,17 @@ pub const REGISTER_RETRY: Duration = ms(100);
 pub const MEMBER_SILENCE: Duration = ms(400);
 /// The same for any other machine, and for an answer to a probe.
 pub const MACHINE_SILENCE: Duration = ms(1500);
-/// A slow network or a series of failures lengthens both, up to this.
+/// A slow network or a series of failures with no machine lost lengthens both, up to this.
 pub const LONGEST_MACHINE_SILENCE: Duration = ms(6000);
 /// A silence that proved harmless lengthens the timeout for between this long and twice as long.
 pub const SILENCE_MEMORY: Duration = ms(20_000);
 pub const LONGEST_HARMLESS_LATENESS: Duration = ms(2750);
 /// A lost packet is sent again after 200 ms at the soonest, which makes the next sign of life about this late or more.
 pub const LOST_PACKET: Duration = ms(130);
+/// A sign of life that is this late counts as a lapse of its machine, even if nobody had given it up.
+pub const LEAST_LAPSE: Duration = ms(300);
+/// Lapses that begin this close together are taken to have one cause.
+pub const ONE_CAUSE: Duration = ms(300);
 /// A gap between ticks this long means that the coordinator itself was not listening.
 pub const OWN_PAUSE: Duration = ms(100);
 /// How long a new coordinator waits for hosts that it has not heard from, if a run is waiting to go on.
@@ -101,7 +105,7 @@ pub const LONGEST_RETEST: Duration = ms(80_000);
 pub const JOINING: Duration = ms(1500);
 /// A machine that has joined is left out if it takes longer than this to read its files.
 pub const INVENTORY: Duration = ms(120_000);
-/// The same for one that is sick, unless the run has been found to need it.
+/// The same for one that is sick, unless the run has been found to need it. A newcomer has this much longer than the rest.
 pub const SICK_INVENTORY: Duration = ms(200);
 /// For a manifest or a scenario to come from the machine that has it.
 pub const FETCH: Duration = ms(20_000);
@@ -144,10 +148,10 @@ pub const SCRUB_PASS: Duration = ms(100_000);
 pub const SUSPICIOUS_STALL: Duration = ms(2000);
 /// From the end of one probe to the start of the next, which makes its answers worthless.
 pub const PROBE_GAP: Duration = ms(500);
-/// Unless the user fixes it, the time from one cut to the next lies between these, and follows what a cut costs.
+/// Unless the user fixes it, the time from one cut to the next lies between these, and follows costs and failures.
 pub const SHORTEST_CUT_INTERVAL: Duration = ms(1000);
 pub const LONGEST_CUT_INTERVAL: Duration = ms(60_000);
-/// After a failure the first cut comes this soon, so that a run under repeated failures still advances.
+/// After a failure the first of fixed cuts comes this soon, so that a run under repeated failures still advances.
 pub const FIRST_CUT_AFTER_FAILURE: Duration = ms(1000);
 /// A stall of this many worker timeouts ends the epoch even if no cause is found.
 pub const TIMEOUTS_IN_ENDLESS_STALL: u32 = 4;

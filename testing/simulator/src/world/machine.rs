@@ -103,7 +103,7 @@ pub fn machine_at(address: &str) -> MachineId {
 impl World<'_> {
     pub(super) fn add_machine(&mut self) {
         let machine = self.machines.len();
-        let work_time = self.plan.cluster.work_time * self.rng.pick(&[1, 1, 1, 4]);
+        let work_time = self.plan.cluster.work_time * self.script.slowness(self.rng.pick(&[1, 1, 1, 4]));
         let (address, disturbed_until) = (address_of(machine), self.now);
         self.machines.push(Machine { address, work_time, disturbed_until, ..Machine::default() });
         let delay = self.rng.millis(0..50);

@@ -4,6 +4,7 @@ mod audit;
 mod blackouts;
 mod blame;
 mod cases;
+mod churn;
 mod copies;
 mod costs;
 mod known_bugs;

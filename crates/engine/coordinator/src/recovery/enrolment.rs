@@ -10,6 +10,7 @@ use super::cuts::Cuts;
 use super::findings::{Machine, Role};
 use super::probe_number;
 use crate::context::{JobContext, JobEvent};
+use crate::probation;
 
 /// How far a job can do without sick machines.
 #[derive(Clone, Copy)]
@@ -24,6 +25,8 @@ pub struct Enrolment {
     epoch: EpochId,
     probe_timeout: Duration,
     began: Duration,
+    /// When the machines that the run had, if they are enough, had all taken their inventories.
+    crew_ready_at: Option<Duration>,
     /// In the roster's order.
     candidates: Vec<Candidate>,
 }
@@ -39,6 +42,7 @@ struct Candidate {
 
 impl Enrolment {
     pub fn begin(epoch: EpochId, history: HistoryId, context: &mut JobContext) -> Self {
+        context.outlook.note_enrolment(context.now);
         let mut candidates = Vec::new();
         for (address, heartbeat) in context.roster.alive() {
             context.outbox.send(address, Message::Enrol { epoch, history });
@@ -52,8 +56,13 @@ impl Enrolment {
                 unreachable: None,
             });
         }
-        let enrolment =
-            Self { epoch, probe_timeout: context.roster.timeout(), began: context.now, candidates };
+        let enrolment = Self {
+            epoch,
+            probe_timeout: context.roster.timeout(),
+            began: context.now,
+            crew_ready_at: None,
+            candidates,
+        };
         enrolment.probe(context);
         enrolment
     }
@@ -62,8 +71,7 @@ impl Enrolment {
     fn probe(&self, context: &mut JobContext) {
         let (probe, timeout) = (probe_number(self.epoch, 0), self.probe_timeout);
         let machines: Vec<_> = self.candidates.iter().map(|candidate| candidate.address.clone()).collect();
-        // One failure is most likely a lost machine. More in a row may come of a cut that no probe has found yet.
-        let doublings = 3 * context.roster.failures.saturating_sub(1);
+        let doublings = 3 * context.roster.unexplained_failures();
         for (position, candidate) in
             self.candidates.iter().enumerate().filter(|(_, it)| it.unreachable.is_none())
         {
@@ -115,11 +123,24 @@ impl Enrolment {
         }
         let before = self.candidates.len();
         let roles = self.roles(needs, context);
+        let is_crew = |it: &Address| context.outlook.crew.contains(it) && roles[it] == Role::Works;
+        let crew = || self.candidates.iter().filter(|it| is_crew(&it.address));
+        let is_crew_ready = !needs.their_pieces
+            && crew().count() >= needs.least_members
+            && crew().all(|it| it.inventory.is_some());
+        self.crew_ready_at = is_crew_ready.then(|| self.crew_ready_at.unwrap_or(context.now));
+        let are_others_late =
+            self.crew_ready_at.is_some_and(|then| context.now >= then + timing::SICK_INVENTORY);
         self.candidates.retain(|candidate| {
             let Candidate { address, incarnation, unreachable, .. } = candidate;
             let has_joined = unreachable.is_some() && roster.is_in(address, self.epoch);
-            let is_sick = roles[address] == Role::Lends || roster.has_disk_fault(address);
+            let is_sick = (roles[address] == Role::Lends && context.ailment_of(address).is_some())
+                || roster.has_disk_fault(address)
+                || candidate.inventory.as_ref().is_some_and(|it| it.disk_fault.is_some());
             let allowance = match (is_sick, has_joined) {
+                _ if are_others_late && candidate.inventory.is_none() && roles[address] != Role::Keeps => {
+                    Duration::ZERO
+                }
                 (true, _) if !needs.their_pieces => timing::SICK_INVENTORY,
                 (false, true) => timing::INVENTORY,
                 _ => self.probe_timeout + timing::JOINING,
@@ -157,7 +178,13 @@ impl Enrolment {
     fn roles(&self, needs: Needs, context: &JobContext) -> BTreeMap<Address, Role> {
         let can_write = |it: &&Candidate| it.inventory.as_ref().is_none_or(|it| it.disk_fault.is_none());
         let usable: Vec<_> = self.candidates.iter().filter(can_write).map(|it| it.address.clone()).collect();
-        let sick = context.unwanted(usable.iter(), needs.least_members);
+        let mut sick = context.unwanted(usable.iter(), needs.least_members);
+        let able = Vec::from_iter((0..usable.len()).filter(|at| !sick.contains(at)).map(|at| &usable[at]));
+        let is_in_need = needs.their_pieces
+            || needs.least_members > needs.copies
+            || able.iter().any(|it| context.ailment_of(it).is_some());
+        let choice = probation::choose(&able, if is_in_need { usize::MAX } else { needs.copies }, context);
+        sick.extend((0..usable.len()).filter(|&at| choice.on_probation.contains(&usable[at])));
         let working: Vec<_> =
             (0..usable.len()).filter(|at| !sick.contains(at)).map(|at| usable[at].clone()).collect();
         let keepers =

@@ -164,6 +164,7 @@ mod tests {
             telemetry: &mut Telemetry::default(),
             outbox: &mut Recorder::new("a".into()),
             shunned: BTreeMap::new(),
+            outlook: Default::default(),
             is_suspects_turn: false,
             events: Vec::new(),
         };

@@ -1,0 +1,147 @@
+//! The times that machines have lately died, restarted or paused, and what that foretells of those that are up.
+//!
+//! A machine is judged by its uptime: how long it has gone without a lapse. It is taken to share the fate of those
+//! that lapsed, until it has been up half as long again as they were. So one rule covers a machine that flaps, rented
+//! machines that never last long, and a cluster in which any may fail.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tidewarp_checkpoint::Address;
+use tidewarp_messages::timing::{LONGEST_HARMLESS_LATENESS, ONE_CAUSE};
+
+const MOST_KEPT: usize = 64;
+/// A lapse says nothing of a machine that has been up so many times as long as the one that lapsed.
+const OUTLIVING: f64 = 1.5;
+
+#[derive(Default)]
+pub struct Lapses {
+    /// The oldest first.
+    recent: VecDeque<Lapse>,
+    /// Since when each machine that is up has had none.
+    up: BTreeMap<Address, Duration>,
+}
+
+struct Lapse {
+    machine: Address,
+    /// The last sign of life before it.
+    at: Duration,
+    uptime: Duration,
+    /// `None` unless the same process has been heard from since.
+    length: Option<Duration>,
+}
+
+impl Lapses {
+    pub fn note_arrival(&mut self, now: Duration, machine: &Address) {
+        self.up.insert(machine.clone(), now);
+    }
+
+    /// It does nothing if the machine is known to be away already.
+    pub fn note_lapse(&mut self, heard_at: Duration, machine: &Address) {
+        let Some(since) = self.up.remove(machine) else { return };
+        let uptime = heard_at.saturating_sub(since);
+        let place = self.recent.partition_point(|other| other.at <= heard_at);
+        self.recent.insert(place, Lapse { machine: machine.clone(), at: heard_at, uptime, length: None });
+        if self.recent.len() > MOST_KEPT {
+            self.recent.pop_front();
+        }
+    }
+
+    pub fn note_return(&mut self, now: Duration, machine: &Address, is_same_process: bool) {
+        self.up.insert(machine.clone(), now);
+        if is_same_process && let Some(lapse) = self.recent.iter_mut().rfind(|it| it.machine == *machine) {
+            lapse.length = Some(now.saturating_sub(lapse.at));
+        }
+    }
+
+    pub fn uptime(&self, now: Duration, machine: &Address) -> Duration {
+        self.up.get(machine).map_or(Duration::ZERO, |&since| now - since)
+    }
+
+    /// How many of the machines that were last heard after this time have not come back as they were.
+    pub fn losses_since(&self, then: Duration) -> u32 {
+        self.recent.iter().filter(|it| it.at >= then && it.length.is_none()).count() as u32
+    }
+
+    /// The share of a run's time that each machine can be expected to waste. A short pause is waited out, and
+    /// anything else costs a `failure`.
+    pub fn risks(&self, now: Duration, failure: Duration, machines: &[&Address]) -> Vec<f64> {
+        let mut uptimes = Vec::from_iter(self.up.values().map(|&since| now - since));
+        uptimes.sort_unstable();
+        let peers = |it: &Lapse| uptimes.partition_point(|&uptime| uptime <= it.uptime.mul_f64(OUTLIVING));
+        let lapses = Vec::from_iter(self.recent.iter().rev().map(|it| (it, peers(it))));
+        let risk = |machine: &&Address| {
+            let uptime = self.uptime(now, machine);
+            let telling = lapses.iter().filter(|(it, _)| uptime <= it.uptime.mul_f64(OUTLIVING));
+            worst_rate(now, failure, telling.copied())
+        };
+        machines.iter().map(risk).collect()
+    }
+}
+
+/// The time lost for each second and each machine at risk, over whichever span up to now is the worst. The lapses come
+/// newest first, each with the number of machines at risk. One only opens a span, so a lone lapse foretells nothing.
+fn worst_rate<'a>(now: Duration, failure: Duration, lapses: impl Iterator<Item = (&'a Lapse, usize)>) -> f64 {
+    let (mut lost, mut at_risk, mut worst, mut later) = (Duration::ZERO, 1, 0.0_f64, Duration::MAX);
+    for (lapse, peers) in lapses {
+        if later - lapse.at >= ONE_CAUSE {
+            at_risk = at_risk.max(peers);
+            worst = worst.max(lost.div_duration_f64(now - lapse.at) / at_risk as f64);
+            lost += lapse.length.filter(|&length| length < LONGEST_HARMLESS_LATENESS).unwrap_or(failure);
+            later = lapse.at;
+        }
+    }
+    worst
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const fn seconds(seconds: u64) -> Duration {
+        Duration::from_secs(seconds)
+    }
+
+    fn cluster(machines: u64) -> Lapses {
+        let mut lapses = Lapses::default();
+        (0..machines).for_each(|machine| lapses.note_arrival(Duration::ZERO, &name(machine)));
+        lapses
+    }
+
+    fn name(machine: u64) -> Address {
+        machine.to_string().into()
+    }
+
+    /// In percent, if a failure costs 2 s.
+    fn risk(lapses: &Lapses, at: u64, machine: u64) -> u32 {
+        (100.0 * lapses.risks(seconds(at), seconds(2), &[&name(machine)])[0]).round() as u32
+    }
+
+    #[test]
+    fn a_machine_that_flaps_bears_its_own_risk_until_it_has_outlived_its_lapses() {
+        let mut lapses = cluster(100);
+        for at in [1000, 1004, 1008, 1012] {
+            lapses.note_lapse(seconds(at), &name(7));
+            lapses.note_return(seconds(at + 1), &name(7), true);
+        }
+        assert_eq!([7, 8].map(|machine| risk(&lapses, 1014, machine)), [20, 0]);
+        assert_eq!(risk(&lapses, 1020, 7), 0);
+    }
+
+    #[test]
+    fn newcomers_share_the_fate_of_those_that_they_replace() {
+        let mut lapses = cluster(6);
+        for turn in 0..20 {
+            lapses.note_lapse(seconds(2 * turn + 2), &name(3 + turn));
+            lapses.note_arrival(seconds(2 * turn + 2), &name(6 + turn));
+        }
+        assert_eq!([0, 23, 25].map(|machine| risk(&lapses, 40, machine)), [0, 33, 33]);
+    }
+
+    #[test]
+    fn many_machines_that_are_lost_together_foretell_nothing() {
+        let mut lapses = cluster(30);
+        (0..10).for_each(|machine| lapses.note_lapse(seconds(50), &name(machine)));
+        assert_eq!(risk(&lapses, 51, 20), 0);
+    }
+}

@@ -1,0 +1,155 @@
+//! What a run has learnt from one epoch to the next: what a cut and a restart cost it, and how often it fails.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tidewarp_checkpoint::Address;
+use tidewarp_messages::timing::{LONGEST_CUT_INTERVAL, MEMBER_SILENCE, SHORTEST_CUT_INTERVAL};
+use tidewarp_model::Time;
+
+use super::cut_schedule::Forecast;
+
+/// Workers spend at most one part in this many on copying out their state, unless the run keeps failing.
+const INTERVAL_PER_COST: u32 = 30;
+/// What failures were seen to cost counts for at most this many times what they should, since a run may have waited.
+const GREATEST_SURPRISE: u32 = 4;
+const FAILURES_KEPT: usize = 8;
+/// Long enough that a change of machines does not hang on a moment's pace.
+const FORECAST_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Outlook {
+    /// The machines that had its work last, and any that it has since chosen to take in.
+    pub crew: BTreeSet<Address>,
+    /// How long a worker took over the last two cuts, the later first. One may have been paused, so the lesser counts.
+    cut_costs: [Option<Duration>; 2],
+    /// From the last cut to its publication.
+    saving: Duration,
+    /// From the beginning of an epoch to its first event.
+    restart: Duration,
+    restarting_since: Option<Duration>,
+    /// When the work that it has not saved began.
+    saved_at: Duration,
+    /// From then until it was going again, at the last failure.
+    setback: Duration,
+    /// When it began, and then when each failure was, as far back as is kept.
+    milestones: VecDeque<Duration>,
+    /// Whether its last epoch has saved anything new.
+    has_advanced: bool,
+    forecast: Forecast,
+    time_left: Duration,
+}
+
+impl Outlook {
+    pub fn note_enrolment(&mut self, now: Duration) {
+        self.restarting_since = Some(now);
+    }
+
+    /// Gives the time from the first event to the first cut, where the user has not fixed the interval.
+    pub fn note_epoch(&mut self, now: Duration, follows_failure: bool, working: &[Address]) -> Duration {
+        self.crew = working.iter().cloned().collect();
+        if self.milestones.is_empty() {
+            self.milestones.push_back(now);
+            self.saved_at = now;
+        }
+        if follows_failure {
+            self.setback = now - self.saved_at + self.restart;
+            self.milestones.push_back(now);
+            self.milestones.drain(..self.milestones.len().saturating_sub(FAILURES_KEPT + 1));
+        }
+        if std::mem::take(&mut self.has_advanced) { self.cut_interval(now) } else { SHORTEST_CUT_INTERVAL }
+    }
+
+    pub fn note_ready(&mut self, now: Duration) {
+        self.restart = self.restarting_since.take().map_or(self.restart, |since| now - since);
+    }
+
+    /// `left` is the virtual time between GVT and the end.
+    pub fn note_progress(&mut self, now: Duration, left: Time) {
+        self.time_left = self.forecast.time_left(now, left, FORECAST_INTERVAL);
+    }
+
+    pub fn note_cut_cost(&mut self, cost: Duration) {
+        self.cut_costs = [Some(cost), self.cut_costs[0]];
+    }
+
+    pub fn note_checkpoint(&mut self, now: Duration, cut_at: Duration) {
+        (self.saving, self.saved_at, self.has_advanced) = (now - cut_at, cut_at, true);
+    }
+
+    /// Young's interval, `sqrt(2 * cost * MTBF)`, if that is shorter than a calm run's. Sending and writing the state cost
+    /// as much again as copying it out. Failures may be regular, so two cuts must also fit between them.
+    pub fn cut_interval(&self, now: Duration) -> Duration {
+        let cost = self.cut_costs.into_iter().flatten().min().unwrap_or_default();
+        let mut interval = cost.saturating_mul(INTERVAL_PER_COST);
+        if let Some(mtbf) = self.time_between_failures(now) {
+            let young = Duration::from_secs_f64((4.0 * cost.as_secs_f64() * mtbf.as_secs_f64()).sqrt());
+            interval = interval.min(young).min(mtbf.saturating_sub(self.cost_of_change()) / 2);
+        }
+        interval.clamp(SHORTEST_CUT_INTERVAL, LONGEST_CUT_INTERVAL)
+    }
+
+    /// To notice it, to restart, and to do again what was not saved. Failures that come faster than the run can save
+    /// anything cost more than their parts.
+    pub fn cost_of_failure(&self, now: Duration) -> Duration {
+        let expected = MEMBER_SILENCE + self.cost_of_change() + self.cut_interval(now) / 2;
+        let unsaved =
+            self.restarting_since.filter(|_| !self.milestones.is_empty()).map(|_| now - self.saved_at);
+        let seen = unsaved.map_or(self.setback, |unsaved| unsaved + self.restart);
+        seen.clamp(expected, expected * GREATEST_SURPRISE)
+    }
+
+    /// Whether to change machines at a cut, if that would save this share of the time. A recovery would do it for nothing.
+    pub fn repays_change(&self, now: Duration, gain: f64) -> bool {
+        let horizon = self.time_left.min(self.time_between_failures(now).unwrap_or(Duration::MAX));
+        gain * horizon.as_secs_f64() > self.cost_of_change().as_secs_f64()
+    }
+
+    /// What is done while the cut is being saved is lost.
+    fn cost_of_change(&self) -> Duration {
+        self.saving + self.restart
+    }
+
+    /// Over whichever span up to now is the worst, so that hours of calm do not hide a storm. The last failure counts
+    /// for half, since this is mostly asked just after one.
+    fn time_between_failures(&self, now: Duration) -> Option<Duration> {
+        let spans = self.milestones.iter().rev().skip(1).zip(0..);
+        spans.map(|(&since, earlier_failures)| (now - since) * 2 / (2 * earlier_failures + 1)).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const fn seconds(seconds: u64) -> Duration {
+        Duration::from_secs(seconds)
+    }
+
+    /// In whole seconds, if a cut takes each worker a second.
+    fn interval_at(now: u64, failures: &[u64]) -> u64 {
+        let mut outlook = Outlook::default();
+        outlook.note_epoch(Duration::ZERO, false, &[]);
+        outlook.note_cut_cost(seconds(1));
+        failures.iter().for_each(|&at| _ = outlook.note_epoch(seconds(at), true, &[]));
+        outlook.cut_interval(seconds(now)).as_secs()
+    }
+
+    #[test]
+    fn the_interval_follows_the_rate_of_failures() {
+        assert_eq!(interval_at(100, &[]), 30);
+        assert_eq!(interval_at(100, &[20, 40, 60, 80, 100]), 9);
+        assert_eq!(interval_at(1000, &[20, 40, 60, 80, 100]), 29);
+        assert_eq!(interval_at(36_060, &[36_000, 36_020, 36_040, 36_060]), 9);
+    }
+
+    #[test]
+    fn the_first_cut_comes_soon_only_if_the_last_epoch_saved_nothing() {
+        let mut outlook = Outlook::default();
+        assert_eq!(outlook.note_epoch(Duration::ZERO, false, &[]), SHORTEST_CUT_INTERVAL);
+        outlook.note_cut_cost(seconds(1));
+        outlook.note_checkpoint(seconds(4), seconds(2));
+        assert_eq!(outlook.note_epoch(seconds(50), true, &[]), seconds(20));
+        assert_eq!(outlook.note_epoch(seconds(60), true, &[]), SHORTEST_CUT_INTERVAL);
+    }
+}

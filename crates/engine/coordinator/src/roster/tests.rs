@@ -1,0 +1,52 @@
+use tidewarp_fixtures::{config, epoch, heartbeat};
+
+use super::*;
+
+/// Five machines in an epoch, and the time.
+struct Rig(Roster, Duration);
+
+impl Rig {
+    fn new() -> Self {
+        let config = AgentConfig { machine_timeout: timing::MEMBER_SILENCE, ..config() };
+        let mut rig = Self(Roster::new(Duration::ZERO, &config, None), Duration::ZERO);
+        rig.hear_for_a_second("abcde");
+        rig
+    }
+
+    fn hear_for_a_second(&mut self, machines: &str) {
+        for _ in 0..20 {
+            self.1 += timing::TICK;
+            self.0.tick(self.1);
+            for machine in machines.chars() {
+                let heartbeat = AgentHeartbeat { epochs: vec![(epoch(1), None)], ..heartbeat() };
+                self.0.hear(self.1, &machine.to_string().into(), heartbeat, None);
+            }
+        }
+    }
+
+    fn patience(&self) -> Duration {
+        self.0.patience_with(&"a".into()).unwrap()
+    }
+}
+
+#[test]
+fn failures_lengthen_the_timeout_only_if_no_loss_explains_them() {
+    let mut rig = Rig::new();
+    for survivors in ["abcd", "abc", "ab"] {
+        rig.hear_for_a_second(survivors);
+        rig.0.failures += 1;
+    }
+    assert_eq!(rig.patience(), timing::MEMBER_SILENCE);
+    rig.0.failures += 3;
+    assert!(rig.patience() > MACHINE_SILENCE);
+}
+
+#[test]
+fn a_false_alarm_lengthens_every_machines_timeout_for_a_time() {
+    let mut rig = Rig::new();
+    rig.hear_for_a_second("abcd");
+    rig.hear_for_a_second("abcde");
+    assert!(rig.patience() > MACHINE_SILENCE);
+    (0..2 * timing::SILENCE_MEMORY.as_secs()).for_each(|_| rig.hear_for_a_second("abcde"));
+    assert_eq!(rig.patience(), timing::MEMBER_SILENCE);
+}

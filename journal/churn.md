@@ -1,0 +1,48 @@
+# Churn
+
+**The problem.** Three steady machines and three rented ones, of which the oldest was replaced every 2 s. The main job saved
+nothing for three minutes, though the steady three could have run it alone. With 16M LPs, a loss every 20 s gave 0.05 of a calm
+run's goodput, and one every 5 s gave 0.19: *rarer* failures were worse. The answers were always right. There were five causes.
+
+1. After a failure one second of work was saved, and the next cut came only after 30 times its cost.
+2. Every recovery took in every machine, so the run always had some that were about to die.
+3. Each failure in a row lengthened the timeouts and the rest between epochs, though the machine really was dead.
+4. A machine that paused was dropped once, taken back, and then waited for each time.
+5. We had not foreseen this one. A machine that reported a broken channel got a share of the blame, even if the other end was
+   dead. After four losses with no checkpoint between, the *steady* machines were shunned, and the run went on with newcomers alone.
+
+## The interval
+
+It is the least of 30 times a cut's cost, Young's `sqrt(2 * cost * MTBF)`, and half of what is left between two failures
+(`outlook.rs`). The costs outlive the epoch, so a recovery no longer begins with a cut that saves one second. It does so
+only if the last epoch saved nothing. The MTBF is that of the worst span up to now, since a mean over a calm night would hide a storm.
+
+## Who is worth the risk
+
+A run's goodput is its cores, times the share of the time that none of its machines wastes. Machines are added, the least risky
+first, while that rises (`probation.rs`). If all are equally risky, that is until failures waste half of the time. The hard part is
+the risk, since a dead machine never comes back to be judged.
+
+| the risk of a machine | outcome |
+|---|---|
+| No estimate: a back-off on all newcomers, once failures waste half the time | Not built. Each retry costs a failure, and one machine that flaps among 100 never reaches a half |
+| Replay the past under each threshold of age | Not built. All survivors are older than the last loss, so every loss raises the threshold and the cluster dwindles |
+| **That of the machines which lapsed after about as long an uptime** (`lapses.rs`) | One rule covers flapping, short-lived machines and failures at random. Machines on probation go on lapsing in plain view, so nothing is retried |
+
+Wrong guesses on the way:
+
+- **A failure costs detection, restart and half an interval.** With real processes that came to 1.3 s, while epochs of 2 s saved nothing. The run kept
+  its rented machines for 20 s. What the last failure was seen to cost now counts, up to four times that.
+- **A recovery should keep all the machines that it has.** Each doomed one then cost one more failure. Now only the longest-lived are sure to stay.
+  These two changes together took a loss every 2 s from 0.19 to 0.29 (one run each).
+- **A pause costs at most a failure.** Once its machine's timeout has grown it is waited out, however cheap a failure would be.
+- **The coordinator remembers.** It sat on a rented machine three times in a row, and each successor began with no history. A guest that came well after the
+  coordinator now leaves the office to others for 0.8 s.
+
+## Joins and timeouts
+
+A change of machines costs a restart and the work done while its cut is saved. It is made if the gain, over what is left of the run or until
+the next failure, is more. A recovery takes in any that are worth their risk, but waits only 0.2 s longer for them than for its own.
+
+Only failures that no machine's loss explains lengthen the timeouts. The last failure never counts, since a link often breaks before its
+machine is missed. A false alarm of under 1.5 s lengthens everyone's timeout, so three machines that pause in turn cost one alarm and not three.
