@@ -6,4 +6,7 @@ This bug is open, and no fix has been tried. Seed 164012793 showed it, and `442a
 
 **The cause** has not been traced. The coordinator is slow enough to end epochs, but nobody takes its office, and it does not leave itself out.
 
+**Since the policies for [churn](../churn.md)** that plan has not stalled in some 9,000 attempts, where it did in about one of 4,000. That is too rare to call it fixed.
+It is now a kept case. With a coordinator whose delay grows to 2 s, the same plan stops for missing pieces in 6 attempts of 400, before those policies and after.
+
 **The test.** `a_run_goes_on_without_a_coordinator_whose_network_is_slow`, in `testing/simulator/tests/sim/known_bugs.rs`, is expected to fail.
