@@ -9,7 +9,7 @@ from typing import Any, Literal, TypeVar, Unpack
 from . import program
 from .errors import ResultWarning
 from .folders import Comparison, Example, Network, Results, Run, Study, open
-from .options import AccessOptions, AssignOptions, CompareOptions, EngineOptions, ImportOptions, ResumeOptions, StrPath
+from .options import AccessOptions, AssignOptions, CompareOptions, ImportOptions, ResumeOptions, RunOptions, StrPath
 from .progress import Progress
 
 Kind = TypeVar("Kind", bound=Results)
@@ -40,9 +40,13 @@ def run(
     *,
     set: Mapping[str, object] | None = None,
     progress: Progress = True,
-    **options: Unpack[EngineOptions],
+    **options: Unpack[RunOptions],
 ) -> Run:
-    """Simulates a scenario once. `set` overrides its keys, as in `{"seed": 2, "output.bin": "5m"}`."""
+    """Simulates a scenario once. `set` overrides its keys, as in `{"seed": 2, "output.bin": "5m"}`.
+
+    Given a study, it drives one day on its routes. A `project` then comes as a surprise, and the share of drivers who
+    are `informed` may divert.
+    """
     program.call("run", [scenario], {"out": out, "set": set, **options}, progress)
     return with_warnings(Run(out))
 

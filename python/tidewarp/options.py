@@ -31,6 +31,11 @@ class EngineOptions(AccessOptions, total=False):
     no_report: bool
 
 
+class RunOptions(EngineOptions, total=False):
+    project: StrPath
+    informed: float | str
+
+
 class AssignOptions(EngineOptions, total=False):
     gap: float | str
     iterations: int

@@ -5,7 +5,7 @@ mod traffic;
 
 use std::process::ExitCode;
 
-use tidewarp_assign::{Admission, ChoosingLoading, FirstPlans, Loading, Replanning};
+use tidewarp_assign::{Admission, ChoosingLoading, DayLoading, FirstPlans, Loading, Replanning};
 use tidewarp_import::Imported;
 use tidewarp_traffic::City;
 use traffic::{EarlierRules, TrafficHooks};
@@ -22,6 +22,8 @@ fn main() -> ExitCode {
         .with::<Admission<Imported>>()
         .with_hooks::<ChoosingLoading<City>>(&TrafficHooks)
         .with_hooks::<ChoosingLoading<Imported>>(&TrafficHooks)
+        .with_hooks::<DayLoading<City>>(&TrafficHooks)
+        .with_hooks::<DayLoading<Imported>>(&TrafficHooks)
         .with_hooks::<Loading<City>>(&TrafficHooks)
         .with_hooks::<Loading<Imported>>(&TrafficHooks)
         .with_hooks::<tidewarp_traffic::SyntheticTraffic>(&TrafficHooks)

@@ -6,7 +6,7 @@ use tidewarp_model::Scenario;
 use tidewarp_results::{Folder, State, Summary};
 use tidewarp_web::report::{ModelReport, Options, Run};
 
-use crate::{Chain, ChainStatus, Exit, Models};
+use crate::{Chain, ChainStatus, Exit, Models, RunOptions};
 
 const FOREIGN_CHAIN: &str = "the folder holds a chain of runs that another program began";
 
@@ -58,6 +58,16 @@ pub trait Hooks: Sync {
 pub trait Commands: clap::Subcommand {
     /// An error exits with 1, unless it is marked with an [`crate::Exit`].
     fn carry_out(self, models: &Models) -> anyhow::Result<()>;
+
+    /// More options for `run`.
+    fn run_arguments() -> Vec<clap::Arg> {
+        Vec::new()
+    }
+
+    /// Takes the place of `run`, unless it gives `None`. `own` has the values of those options.
+    fn run(_options: &RunOptions, _own: &clap::ArgMatches, _models: &Models) -> Option<anyhow::Result<()>> {
+        None
+    }
 
     /// Carries on a [`Chain`] that one of these commands started. `resume` calls it.
     fn resume_chain(_chain: Chain) -> anyhow::Result<()> {

@@ -62,9 +62,10 @@ pub fn assign(options: &Options, models: &Models) -> anyhow::Result<()> {
 }
 
 fn share(text: &str) -> Result<f64, &'static str> {
-    let (number, whole) = text.strip_suffix('%').map_or((text, 1.0), |percent| (percent, 100.0));
-    let share = number.trim().parse::<f64>().ok().map(|number| number / whole);
-    share.filter(|share| (0.0..1.0).contains(share)).ok_or("expected a share under 100%, such as 1% or 0.01")
+    super::share(text)
+        .ok()
+        .filter(|&share| share < 1.0)
+        .ok_or("expected a share under 100%, such as 1% or 0.01")
 }
 
 fn rule() -> impl TypedValueParser<Value = Rule> {

@@ -2,12 +2,13 @@
 
 mod assign;
 mod compare;
+mod day;
 mod example;
 mod import;
 
 use std::path::PathBuf;
 
-use tidewarp::{Chain, ChainStatus, Commands, Folder, Models};
+use tidewarp::{Chain, ChainStatus, Commands, Folder, Models, RunOptions};
 use tidewarp_study::Purpose;
 
 #[derive(clap::Subcommand)]
@@ -32,6 +33,14 @@ impl Commands for TrafficCommand {
         }
     }
 
+    fn run_arguments() -> Vec<clap::Arg> {
+        day::arguments()
+    }
+
+    fn run(options: &RunOptions, own: &clap::ArgMatches, models: &Models) -> Option<anyhow::Result<()>> {
+        day::run(options, own, models)
+    }
+
     fn resume_chain(chain: Chain) -> anyhow::Result<()> {
         Chain::purpose_in::<Purpose>(chain.folder())?.carry_out(chain)
     }
@@ -47,4 +56,12 @@ impl Commands for TrafficCommand {
     fn report_chain(folder: &Folder, models: &Models) -> anyhow::Result<PathBuf> {
         Chain::purpose_in::<Purpose>(folder)?.report(folder, models)
     }
+}
+
+fn share(text: &str) -> Result<f64, &'static str> {
+    let (number, whole) = text.strip_suffix('%').map_or((text, 1.0), |percent| (percent, 100.0));
+    let share = number.trim().parse::<f64>().ok().map(|number| number / whole);
+    share
+        .filter(|share| (0.0..=1.0).contains(share))
+        .ok_or("expected a share of up to 100%, such as 30% or 0.3")
 }

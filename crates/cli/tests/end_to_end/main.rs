@@ -8,6 +8,7 @@ mod counts;
 mod critical_path;
 mod deleting;
 mod described_outputs;
+mod diversion;
 mod editions;
 mod equality;
 mod file_systems;

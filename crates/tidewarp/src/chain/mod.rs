@@ -2,6 +2,7 @@
 
 mod cancelling;
 mod in_process;
+mod lending;
 mod record;
 mod repeating;
 mod results_folder;

@@ -38,7 +38,7 @@ enum Command<C: Commands> {
     #[command(flatten)]
     Own(C),
     /// Runs a scenario to its end, on this machine or on a cluster
-    Run(run::Options),
+    Run(run::Extended<C>),
     /// Carries on a stopped or killed run from its last saved GVT
     Resume(resume::Options),
     /// Draws a run's maps and charts in one HTML file, or its differences from another run
@@ -81,7 +81,7 @@ enum Command<C: Commands> {
 impl<C: Commands> CommandLine<C> {
     pub fn carry_out(self, models: Models) -> anyhow::Result<()> {
         match self.command {
-            Command::Run(options) => run::run(options, &models),
+            Command::Run(options) => options.run(&models),
             Command::Resume(options) => resume::resume::<C>(options, &models),
             Command::Credentials(options) => credentials::credentials(&options),
             Command::Status(options) => status::status::<C>(&options, &models),

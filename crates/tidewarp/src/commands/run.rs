@@ -1,7 +1,9 @@
 use std::hash::{BuildHasher, RandomState};
+use std::marker::PhantomData;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use clap::{ArgMatches, Args, FromArgMatches};
 use serde::Serialize;
 use tidewarp_checkpoint::{RunId, Settings};
 use tidewarp_model::Scenario;
@@ -16,7 +18,7 @@ use crate::hooks::Reviewer;
 use crate::models::AnyModel;
 use crate::options::{Access, EngineOptions};
 use crate::request::{Engine, Job, Request};
-use crate::{Chain, Models, sequential};
+use crate::{Chain, Commands, Models, sequential};
 
 /// All the options of `run`.
 #[derive(Clone, clap::Args)]
@@ -48,12 +50,35 @@ pub struct Launcher {
     engine: EngineOptions,
 }
 
-pub fn run(options: Options, models: &Models) -> anyhow::Result<()> {
-    let stopwatch = Stopwatch::start();
-    options
-        .launcher
-        .run_timed(options.load_scenario()?, &options.out, models, &stopwatch)
-        .map_err(Exit::stop_if_full)
+/// Those, with the program's own [`Commands::run_arguments`].
+pub struct Extended<C>(Options, ArgMatches, PhantomData<C>);
+
+impl<C: Commands> Extended<C> {
+    pub fn run(self, models: &Models) -> anyhow::Result<()> {
+        let (Self(options, own, _), stopwatch) = (self, Stopwatch::start());
+        let plain = || options.launcher.run_timed(options.load_scenario()?, &options.out, models, &stopwatch);
+        C::run(&options, &own, models).unwrap_or_else(plain).map_err(Exit::stop_if_full)
+    }
+}
+
+impl<C> FromArgMatches for Extended<C> {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        Ok(Self(Options::from_arg_matches(matches)?, matches.clone(), PhantomData))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|new| *self = new)
+    }
+}
+
+impl<C: Commands> Args for Extended<C> {
+    fn augment_args(command: clap::Command) -> clap::Command {
+        Options::augment_args(command.args(C::run_arguments()))
+    }
+
+    fn augment_args_for_update(command: clap::Command) -> clap::Command {
+        Self::augment_args(command)
+    }
 }
 
 impl Options {

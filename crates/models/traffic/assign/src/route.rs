@@ -86,7 +86,7 @@ pub struct OpenRoute {
 
 impl OpenRoute {
     pub fn is_on_detour(&self) -> bool {
-        self.detour.straight_on > 0 || self.detour.code() > 0
+        !self.detour.is_over()
     }
 
     /// How often the driver has turned off since last being on the plan.
@@ -116,26 +116,43 @@ impl From<Route> for OpenRoute {
     }
 }
 
-/// A short route from a fork.
+/// A route whose code takes no more than so many bytes, up to 16.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
-#[repr(C)]
-pub struct Detour {
+#[repr(C, packed)]
+pub struct ShortRoute<const BYTES: usize> {
     straight_on: u8,
-    code: [u8; 6],
+    code: [u8; BYTES],
 }
 
-impl Detour {
-    const BITS: u32 = 48;
+/// A short route from a fork.
+pub type Detour = ShortRoute<6>;
+
+impl<const BYTES: usize> ShortRoute<BYTES> {
+    const BITS: u32 = 8 * BYTES as u32;
 
     pub fn new(code: u64) -> Self {
+        Self::of_bits(code.into())
+    }
+
+    /// `None` if it is too long.
+    pub fn of(code: &Encoded) -> Option<Self> {
+        (code.bits <= Self::BITS).then(|| Self::of_bits(code.low_bits()))
+    }
+
+    fn of_bits(code: u128) -> Self {
         Self { straight_on: 0, code: std::array::from_fn(|byte| code.to_le_bytes()[byte]) }
     }
 
     #[inline]
-    fn code(&self) -> u64 {
-        let mut bytes = [0; 8];
-        bytes[..self.code.len()].copy_from_slice(&self.code);
-        u64::from_le_bytes(bytes)
+    fn code(&self) -> u128 {
+        let mut bytes = [0; 16];
+        bytes[..BYTES].copy_from_slice(&{ self.code });
+        u128::from_le_bytes(bytes)
+    }
+
+    #[inline]
+    pub fn is_over(&self) -> bool {
+        self.straight_on == 0 && self.code() == 0
     }
 
     pub fn next_exit(&mut self, straight: u16) -> Option<u16> {
@@ -143,8 +160,8 @@ impl Detour {
             self.straight_on = left;
             return Some(straight);
         }
-        let (leg, used) = Leg::read(self.code())?;
-        *self = Self { straight_on: leg.straight_on, ..Self::new(self.code() >> used) };
+        let (leg, used) = Leg::read(self.code() as u64)?;
+        *self = Self { straight_on: leg.straight_on, ..Self::of_bits(self.code() >> used) };
         Some(straight ^ leg.turn)
     }
 }
@@ -213,8 +230,11 @@ impl Encoded {
 
     /// The code, if it is short enough to carry.
     pub fn carried(&self) -> Option<u128> {
-        let bits = || self.words.iter().rev().fold(0, |bits, &word| bits << 64 | u128::from(word));
-        (self.bits <= CARRIED_BITS).then(bits)
+        (self.bits <= CARRIED_BITS).then(|| self.low_bits())
+    }
+
+    fn low_bits(&self) -> u128 {
+        self.words.iter().rev().fold(0, |bits, &word| bits << 64 | u128::from(word))
     }
 
     pub fn words(&self) -> &[u64] {

@@ -31,7 +31,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// Where the [`crate::choice_tables`] begin, in a run that has them.
+    /// Where the [`crate::choice_tables`] begin, or `diversions` is, in a run that has either.
     pub(crate) fn choice_tables(&self) -> usize {
         self.delay_tables.map_or(0, |first| first + 2)
     }

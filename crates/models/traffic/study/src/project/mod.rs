@@ -24,6 +24,9 @@ use crate::study::left_out;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Project {
     pub name: String,
+    /// What it takes to build, in any unit, if the file says.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cost: Option<f64>,
     pub changes: Changes,
     #[serde(default)]
     pub changed_links: Vec<ChangedLink>,
@@ -65,6 +68,7 @@ impl Project {
         let source = Scenario { file, text: text.into(), ..Scenario::default() };
         let (root, factors) = (source.root()?, sample_factors(scenario)?);
         let name = root.get("name").optional().map(|name| name.text()).transpose()?;
+        let cost = root.get("cost").optional().map(|cost| cost.number(0.0..=1e18)).transpose()?;
         let (confirm, guesses) = (root.get("confirm"), Provenance::of(scenario)?.caveats.guesses);
         let (guessed, confirmed) = GuessedUnits::read(&confirm, guesses)?;
         let trusts_lengths = confirm.get("lengths").or(false).flag()?;
@@ -98,6 +102,7 @@ impl Project {
         let name = name.unwrap_or_else(|| path.file_stem().unwrap_or_default().to_string_lossy().into());
         Ok(Self {
             name,
+            cost,
             changed_links: changed_links::describe(&changes, &roads, factors[0]),
             changes,
             confirmed,

@@ -1,0 +1,127 @@
+//! One day on a study's routes, with a change that nobody expected.
+
+use arrow_array::cast::AsArray;
+use arrow_array::types::Int64Type;
+
+use crate::fork::{fork, hours};
+use crate::rig::Rig;
+
+const WORKS: &str = "[[close]]\nlinks = ['main']\nfrom = '07:15'\nto = '07:45'\n";
+
+/// The trips have two ways, of which the second is 72 s longer. Gives the study's vehicle-hours too.
+fn studied(trips: u32) -> (Rig, f64) {
+    let rig = fork(2000, trips);
+    rig.import("");
+    let usual = hours(&rig.assign("", "study"));
+    (rig, usual)
+}
+
+impl Rig {
+    /// The vehicle-hours and the diversions of a day, all of whose trips finish.
+    fn day(&self, project: &str, informed: &str) -> (f64, u64) {
+        self.write("project.toml", project);
+        std::fs::remove_dir_all(self.path("day")).ok();
+        self.ok(&format!(
+            "run study --project project.toml --informed {informed} --sequential --no-report --out day"
+        ));
+        let summary = self.summary("day");
+        let total = |name: &str| summary.model[name].as_u64().unwrap();
+        assert_eq!(total("trips_finished"), self.json("study/study.json")["trips"].as_u64().unwrap());
+        assert_eq!(summary.rows["diversions"], total("diversions"));
+        (total("travel_ms") as f64 / 3.6e6, total("diversions"))
+    }
+}
+
+#[test]
+fn a_closure_costs_less_the_more_drivers_are_informed() {
+    let (rig, usual) = studied(400);
+    rig.ok("run roads/scenario.toml --sequential --out plain --set end=12:00 \
+            --set incident=[{links=['main'],from='07:15',to='07:45',capacity=0}]");
+    let plain = rig.summary("plain").model["travel_ms"].as_f64().unwrap() / 3.6e6;
+    let [none, some, most, all] = ["0", "30%", "70%", "100%"].map(|share| rig.day(WORKS, share));
+    assert_eq!(none, (plain, 0));
+    // 200 meet the closure, and those who go round lose 72 s. The 13 who are on the link as it shuts wait half an hour.
+    let least = 200.0 * 72.0 / 3600.0 + 13.3 * 0.5;
+    assert!(
+        (all.0 - usual - least).abs() < 1.0 && all.1.abs_diff(200) < 15,
+        "{all:?} against {usual} + {least}"
+    );
+    for (share, (hours, _)) in [(0.3, some), (0.7, most)] {
+        let in_proportion = none.0 + share * (all.0 - none.0);
+        assert!(
+            (hours - in_proportion).abs() < 0.15 * (none.0 - all.0),
+            "{share}: {hours} against {in_proportion}"
+        );
+    }
+}
+
+#[test]
+fn informed_drivers_avoid_a_queue_that_they_hear_of() {
+    let (rig, usual) = studied(900);
+    let narrowing = "[[change]]\nlinks = ['main']\ncapacity_factor = 0.25\nfrom = '07:00'\nto = '10:00'\n";
+    let [(none, _), (all, diverted)] = ["0", "100%"].map(|share| rig.day(narrowing, share));
+    // The queue grows to 450 vehicles, and takes an hour more to clear.
+    assert!((none - usual - 450.0).abs() < 25.0, "{none} against {usual}");
+    // With news about half go round, and nobody loses more than the longest threshold.
+    assert!(all - usual < 900.0 * 180.0 / 3600.0, "{all} against {usual}");
+    assert!((300..600).contains(&diverted), "{diverted}");
+}
+
+#[test]
+fn everyone_goes_round_what_is_closed_for_good_or_banned() {
+    let (rig, usual) = studied(400);
+    for project in [
+        "[[close]]\nlinks = ['main']",
+        "[[ban]]\nlinks = ['in', 'main']",
+        "[[ban]]\nlinks = ['in', 'main', 'out']",
+        "[[restrict]]\nlinks = ['main']\nclasses = ['car']",
+    ] {
+        for share in ["0", "50%"] {
+            let (hours, diverted) = rig.day(project, share);
+            assert!((hours - usual - 8.0).abs() < 0.1 && diverted == 400, "{project}: {hours}, {diverted}");
+        }
+    }
+}
+
+#[test]
+fn only_informed_drivers_take_a_new_road_or_avoid_a_new_toll() {
+    let (rig, _) = studied(400);
+    let toll = "[[toll]]\nlinks = ['main']\nprice = 5";
+    let slow = "[[change]]\nlinks = ['main']\nspeed_factor = 0.2";
+    let road = "[[add]]\nid = 'new'\nfrom = 2\nto = 4\nlength_m = 3000\nspeed_kph = 200";
+    for (project, all) in [(toll, 400..=400), (slow, 400..=400), (road, 220..=290)] {
+        assert_eq!(rig.day(project, "0").1, 0, "{project}");
+        let diverted = rig.day(project, "100%").1;
+        assert!(all.contains(&diverted), "{project}: {diverted}");
+    }
+}
+
+#[test]
+fn a_day_is_exact_on_workers_and_stands_alone() {
+    let rig = Rig::new();
+    rig.ok("assign small.toml --set city.intersections=4000 --set demand.trips=30000 --iterations 2 --skim-minutes 0 --sequential --no-report --out study");
+    let all = rig.batches("study/links.parquet").next().unwrap();
+    let numbers = all.column(0).as_primitive::<Int64Type>().values().iter().step_by(23);
+    let links = Vec::from_iter(numbers.map(i64::to_string)).join(",");
+    rig.write("works.toml", &format!("[[close]]\nlinks = [{links}]\nfrom = '07:00'\nto = '08:30'\n"));
+    let day = "study --project works.toml --informed 50%";
+    let expected = rig.sequential(day);
+    assert!(rig.summary("sequential").rows["diversions"] > 100);
+    let said = rig.ok(&format!("run {day} --workers 3 --placement scatter --out day"));
+    assert!(said.contains("more than the study's"), "{said}");
+    rig.assert_results("day", &expected);
+    rig.ok("report day --against study/final");
+    std::fs::remove_dir_all(rig.path("study")).unwrap();
+    rig.ok("verify day");
+}
+
+#[test]
+fn a_day_needs_a_study_and_keeps_its_trips() {
+    let (rig, usual) = studied(400);
+    rig.refuses("run roads/scenario.toml --informed 30% --out day", "need the folder of a study");
+    rig.refuses("run roads --out day", "holds no study");
+    rig.refuses("run study --informed 30 --out day", "expected a share");
+    rig.refuses("run study --set seed=2 --out day", "the study's roads and trips");
+    rig.ok("run study --informed 100% --sequential --out day");
+    assert_eq!(rig.summary("day").model["travel_ms"].as_f64().unwrap() / 3.6e6, usual);
+}

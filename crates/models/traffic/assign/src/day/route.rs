@@ -1,0 +1,115 @@
+//! What a vehicle carries that may divert: a detour, its plan from where that ends, and when its driver next wants news.
+
+use bytemuck::{Pod, Zeroable};
+use tidewarp_model::{LpId, Time};
+
+use crate::route::{Code, Encoded, Route, ShortRoute};
+use crate::router::{ArcId, Graph, Start};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[repr(C)]
+pub struct DayRoute {
+    plan: Route,
+    detour: ShortRoute<16>,
+    /// Whether the detour is only the beginning of one that was too long to carry. There is no plan then.
+    is_cut_short: u8,
+    /// It is 0 but on the way to a desk.
+    lead_ms: u16,
+    /// The second of the next look at the news; or on the way to a desk, the link that the vehicle is on.
+    errand: u32,
+}
+
+/// A link of a route, and what is left of the route on it.
+pub type Step = (ArcId, DayRoute);
+
+impl DayRoute {
+    pub fn new(plan: Route, is_informed: bool) -> Self {
+        Self { plan, errand: if is_informed { 0 } else { u32::MAX }, ..Self::zeroed() }
+    }
+
+    pub fn destination(&self) -> LpId {
+        self.plan.destination
+    }
+
+    pub fn is_cut_short(&self) -> bool {
+        self.is_cut_short != 0
+    }
+
+    #[inline]
+    pub fn wants_news_at(&self, time: Time) -> bool {
+        Time::from(self.errand) * 1000 <= time
+    }
+
+    pub fn calling(self, link: ArcId, lead_ms: u16) -> Self {
+        Self { errand: link, lead_ms, ..self }
+    }
+
+    pub fn calling_from(&self) -> Option<(ArcId, u32)> {
+        (self.lead_ms > 0).then_some((self.errand, self.lead_ms.into()))
+    }
+
+    pub fn looking_again_at(self, time: Time) -> Self {
+        Self { errand: (time / 1000) as u32, lead_ms: 0, ..self }
+    }
+
+    /// As [`Route::next_exit`].
+    #[inline]
+    pub fn next_exit(&mut self, straight: u16, long_routes: &[u64]) -> Option<u16> {
+        if self.detour.is_over() {
+            self.plan.next_exit(straight, long_routes)
+        } else {
+            self.detour.next_exit(straight)
+        }
+    }
+
+    /// The links after this one, on which the vehicle is.
+    pub fn steps_after(
+        mut self,
+        mut arc: ArcId,
+        graph: &Graph,
+        long_routes: &[u64],
+    ) -> impl Iterator<Item = Step> {
+        std::iter::from_fn(move || {
+            let last = graph.arc(arc);
+            arc = graph.arc_id(last.to, self.next_exit(last.straight_on, long_routes)?);
+            Some((arc, self))
+        })
+    }
+
+    /// The same vehicle's route from `start` by the links `other`, in place of `own`. It goes back to its plan as soon as it can.
+    pub fn by_way_of(self, other: &[ArcId], own: &[Step], start: Start, graph: &Graph) -> Self {
+        let shared =
+            own.iter().rev().zip(other.iter().rev()).take_while(|((one, _), other)| one == *other).count();
+        // A plan's turns are counted from the link before, so the detour includes the first link that they share.
+        let rejoins =
+            (1..=shared).rev().find(|&left| own[own.len() - left].1.detour.is_over() && !self.is_cut_short());
+        let nothing = Route::new(self.destination(), Code::Carried(0));
+        let (plan, whole) = rejoins
+            .map_or((nothing, other.len()), |left| (own[own.len() - left].1.plan, other.len() - left + 1));
+        let encode = |arcs: &[ArcId]| {
+            let (mut at, mut straight) = (start.origin, straight_on(start, graph));
+            Encoded::new(arcs.iter().map(|&arc| {
+                let step = ((arc - graph.arc_id(at, 0)) as u16, straight);
+                (at, straight) = (graph.arc(arc).to, graph.arc(arc).straight_on);
+                step
+            }))
+        };
+        let mut links = whole;
+        loop {
+            match ShortRoute::of(&encode(&other[..links])) {
+                Some(detour) if links == whole => return Self { plan, detour, is_cut_short: 0, ..self },
+                Some(detour) => return Self { plan: nothing, detour, is_cut_short: 1, ..self },
+                None => links = links * 3 / 4,
+            }
+            // The rest is found afresh, knowing only of the last link.
+            while links > 1 && graph.is_inside_ban(other[links - 1]) {
+                links -= 1;
+            }
+        }
+    }
+}
+
+/// The exit from which a route's first turn is counted.
+pub fn straight_on(start: Start, graph: &Graph) -> u16 {
+    start.came_by.filter(|_| !start.is_parked).map_or(0, |arc| graph.arc(arc).straight_on)
+}

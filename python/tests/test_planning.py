@@ -1,0 +1,23 @@
+from pathlib import Path
+
+import pytest
+
+import tidewarp
+
+pytestmark = pytest.mark.filterwarnings("ignore::tidewarp.ResultWarning")
+
+
+@pytest.fixture(scope="module")
+def study(town, tmp_path_factory):
+    return tidewarp.assign(town, out=tmp_path_factory.mktemp("study"), sequential=True)
+
+
+def test_informed_drivers_divert_on_a_day_with_road_works(study):
+    Path("works.toml").write_text("[[close]]\nlinks = ['D2-E2']\nfrom = '07:30'\nto = '08:00'\n")
+    none, some = (
+        tidewarp.run(study, out=f"day-{share}", project="works.toml", informed=share, sequential=True)
+        for share in (0, 0.5)
+    )
+    assert len(none.frame("diversions")) == 0
+    assert set(some.frame("diversions").trip) < set(some.frame("trips").trip)
+    assert some.summary["model"]["travel_ms"] < none.summary["model"]["travel_ms"]
