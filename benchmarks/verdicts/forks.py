@@ -39,8 +39,14 @@ class Road:
         return max(time, last + 3600 / self.capacity)
 
 
-def draw(number: int) -> tuple[list[list[Road]], int, int, int]:
-    """The ways, the trips through them and aside, and a seed. Every fourth has its first way shut for a while."""
+# The ways, the trips through them and aside, and a seed.
+Fork = tuple[list[list[Road]], int, int, int]
+# The study's error, the case, whether it converged, and its iterations.
+Judgement = tuple[float, int, bool, int]
+
+
+def draw(number: int) -> Fork:
+    """Every fourth has its first way shut for a while."""
     dice = random.Random(number)
     through = dice.randint(900, 1600)
     shares = [dice.uniform(1, 3) for _ in range(dice.choice([1, 2, 2, 3, 3]))]
@@ -89,18 +95,21 @@ def each_takes_the_faster(ways: list[list[Road]], departures: list[tuple[float, 
     return total / 3600
 
 
-def judge(case: Case) -> tuple[float, int, bool, int]:
-    """The study's error, the case, whether it converged, and its iterations."""
-    ways, through, aside, seed = draw(case.number)
+def judge(case: Case, fork: Fork, is_crossed: bool = False, importing: str = "") -> Judgement:
+    """If it is crossed, an empty road meets the ways between each two of their links."""
+    ways, through, aside, seed = fork
     links, incidents = list(COMMON), []
     for index, way in enumerate(ways):
         nodes = [2, *range(10 * index + 10, 10 * index + 9 + len(way)), 3]
         for place, road in enumerate(way):
             links.append((f"w{index}_{place}", nodes[place], nodes[place + 1], road.metres, road.capacity))
+            if is_crossed and place:
+                at = nodes[place]
+                links += [(f"to{at}", 100 + at, at, 500, 1800), (f"from{at}", at, 200 + at, 500, 1800)]
             begins, ends, share = road.incident
             if ends:
                 incidents.append(f"{{links=['{links[-1][0]}'],from='07:{begins:02}',to='07:{ends:02}',capacity={share}}}")
-    case.make_roads(links, [(1, 4, through), (1, 6, aside)])
+    case.make_roads(links, [(1, 4, through), (1, 6, aside)], importing)
     keys = f"--set end=18:00 --set seed={seed} --set incident=[{','.join(incidents)}]"
     case.run(f"assign roads/scenario.toml {keys} --sequential --no-report --skim-minutes 0 --out study")
     study, routes = case.record("study/study.json"), pyarrow.parquet.read_table(case.folder / "study/routes").to_pylist()
@@ -108,9 +117,15 @@ def judge(case: Case) -> tuple[float, int, bool, int]:
     return study["vehicle_hours"] / right - 1, case.number, study["converged"], study["iterations"]
 
 
-if __name__ == "__main__":
-    rows = sorted(each_case(__doc__, 300, judge), key=lambda row: -abs(row[0]))
+def report(rows: list[Judgement]) -> None:
+    rows.sort(key=lambda row: -abs(row[0]))
     errors = [abs(error) for error, *_ in rows]
     print(f"{len(rows)} forks: {sum(it > 0.02 for it in errors)} over 2% off, and {sum(it > 0.1 for it in errors)} over 10%")
     print(f"{sum(row[2] for row in rows)} converged; {statistics.mean(row[3] for row in rows):.1f} iterations on average")
+    wrong = [f"{error:+.0%} in {number}" for error, number, converged, _ in rows if converged and abs(error) > 0.02]
+    print(f"{len(wrong)} converged and were over 2% off", *wrong[:12], sep="; ")
     print("The worst:", ", ".join(f"{error:+.2%} in {number} after {iterations}" for error, number, _, iterations in rows[:6]))
+
+
+if __name__ == "__main__":
+    report(each_case(__doc__, 300, lambda case: judge(case, draw(case.number))))

@@ -267,11 +267,37 @@ fn and_by_a_way_that_they_cannot_see_to_its_end() {
     assert_shared_out(600.0, 600.0, 4500.0);
 }
 
-/// This bug is open, and is among the known issues. `main` holds 400, and takes 1,000 s when full. The way round takes 978.
+/// `main` holds 400, and takes 1,000 s when full. The way round takes 978.
 #[test]
-#[should_panic(expected = "the hours are off")]
 fn so_they_do_round_a_very_long_link_that_is_hardly_slower() {
     assert_shared_out(3000.0, 900.0, 16_300.0);
+}
+
+/// `main` takes 500 s and 100 s when it is full, and the ways round 495 s and 99 s.
+#[test]
+fn and_round_a_shorter_one_that_is_slower_by_seconds() {
+    assert_shared_out(1500.0, 900.0, 8250.0);
+    assert_shared_out(300.0, 900.0, 1650.0);
+}
+
+/// The way round saves 22 s, and half of the trips take it. A project then makes it 80 s longer, so that nobody should.
+#[test]
+fn they_come_back_to_a_full_link_that_is_hardly_faster() {
+    let round = ["r1,2,5,8150,1800", "r2,5,3,8150,1800", "x,7,5,500,1800", "y,5,8,500,1800"];
+    let rig = fork_with(&[&["main,2,3,3000,900"], &round[..]].concat(), [1750, 0]);
+    let base = hours(&rig.assign("", "study"));
+    let slowed = base - rig.saving("[[change]]\nlinks = ['r2']\nspeed_factor = 0.86", 10);
+    let all_queue = 1750.0 * (360.0 + 3600.0 * (1750.0 / 900.0 - 1.0) / 2.0) / 3600.0;
+    assert!((slowed / all_queue - 1.0).abs() < 0.02, "{slowed} for {all_queue}");
+}
+
+/// Only drivers who saw the queue on `r2`, beyond the crossing, could keep both ways busy. They would take 144 hours.
+#[test]
+fn a_study_that_cannot_find_the_hours_does_not_converge() {
+    let round = ["r1,2,5,480,1800", "r2,5,3,480,673", "x,7,5,500,1800", "y,5,8,500,1800"];
+    let study = fork_with(&[&["main,2,3,198,938"], &round[..]].concat(), [1664, 86]).assign("", "study");
+    let says_so = study["converged"] == false && study["warnings"].to_string().contains("could go round");
+    assert!(says_so || (hours(&study) / 144.0 - 1.0).abs() < 0.02, "{}", hours(&study));
 }
 
 /// They would wait on `gate` for a place on `neck`. The bound is what the trips take if all go round.

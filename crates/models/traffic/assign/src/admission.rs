@@ -16,7 +16,7 @@ use tidewarp_model::{
 use tidewarp_traffic::Settings;
 
 use crate::desk::{Brief, Desk};
-use crate::forecast::Loaded;
+use crate::loaded::Loaded;
 use crate::loading::is_study_run;
 use crate::plans::{Plans, emit_route, planning_spec};
 use crate::proposals::{Proposal, Proposals};
@@ -82,8 +82,8 @@ impl Docket {
 impl<N: BaseNetwork> Model for Admission<N> {
     const NAME: &'static str = "traffic";
 
-    /// The trips from here that switch.
-    type State = u64;
+    /// The trips from here that switch, and [`Desk::at_stake_ms`].
+    type State = [u64; 2];
     type Event = Notice;
     type Cell = ();
     type Item = Notice;
@@ -111,7 +111,7 @@ impl<N: BaseNetwork> Model for Admission<N> {
     }
 
     fn spec(&self) -> ModelSpec {
-        let totals = vec![Total::new("switched", TotalFormat::Count)];
+        let totals = ["switched", "at_stake_ms"].map(|name| Total::new(name, TotalFormat::Count)).into();
         ModelSpec { totals, ..planning_spec(self.roads.intersections(), 2) }
     }
 
@@ -162,7 +162,7 @@ impl<N: BaseNetwork> Model for Admission<N> {
     }
 
     fn close(&self, lp: &mut Context<Self>, _: &[(Time, Notice)]) {
-        lp.add_to_total(0, *lp.state);
+        (0..2).for_each(|total| lp.add_to_total(total, lp.state[total]));
     }
 }
 
@@ -199,7 +199,11 @@ impl<N: BaseNetwork> Admission<N> {
                 lp.send(proposal.origin, 1, Notice { trip: proposal.trip, index, word });
             }
         }
-        docket.memo.replace((round + 1 < docket.rounds().len()).then_some((round + 1, desk)));
+        if round + 1 < docket.rounds().len() {
+            docket.memo.replace(Some((round + 1, desk)));
+        } else {
+            lp.state[1] += desk.at_stake_ms;
+        }
     }
 }
 
@@ -211,7 +215,7 @@ fn write_plans<N: BaseNetwork>(lp: &mut Context<Admission<N>>) {
         if words.is_empty() {
             plans.emit(lp, plan);
         } else {
-            *lp.state += 1;
+            lp.state[0] += 1;
             emit_route(lp, plan.trip, plan.time, plan.route.destination, &Encoded::of_words(words));
         }
     }

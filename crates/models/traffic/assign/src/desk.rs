@@ -4,7 +4,9 @@ use std::cell::{Cell, RefCell};
 
 use tidewarp_model::Time;
 
-use crate::forecast::{Forecast, Loaded, Move};
+use crate::forecast::{Forecast, Move};
+use crate::hidden_queues::Course;
+use crate::loaded::Loaded;
 use crate::proposals::{Proposal, Proposals};
 use crate::route::Encoded;
 use crate::router::{ArcId, Journey, Landmarks, NEVER, Search, Start};
@@ -29,6 +31,8 @@ pub struct Desk {
     search: Search,
     /// How many more links its searches may look at.
     looks: i64,
+    /// The time in hidden queues that its switches so far should end or cause.
+    pub at_stake_ms: u64,
 }
 
 /// A route, and the bin in which it enters each of its links.
@@ -70,6 +74,7 @@ impl Desk {
             forecast: Forecast::new(brief.loaded, brief.switching.desks),
             search: Search::default(),
             looks: 0,
+            at_stake_ms: 0,
         }
     }
 
@@ -87,6 +92,14 @@ impl Desk {
                 Rule::Msa => !other.arcs.is_empty(),
                 Rule::Saving => self.decide(brief, proposal.trip, start, &mut own, &mut other),
             };
+            if switches {
+                for (one, other) in [(&own.arcs, &other.arcs), (&other.arcs, &own.arcs)] {
+                    self.at_stake_ms += Course::new(loaded, start, one)
+                        .queues_beside(other)
+                        .map(|it| it.lasts_ms)
+                        .sum::<u64>();
+                }
+            }
             // One who stays reaches the same links at other times, which tells links in a row of each other's queues.
             let chosen = if switches { &other } else { &own };
             driven.set(own.arcs.iter().copied());
@@ -107,7 +120,7 @@ impl Desk {
         let (own_ms, other_ms) = (own.by(loaded, start, clock), other.by(loaded, start, clock));
         let Some(own_ms) = own_ms else { return !other.arcs.is_empty() };
         let (to_beat_ms, mut other_ms) =
-            (brief.switching.to_beat_ms(trip, own_ms), other_ms.filter(|&ms| ms > 0).unwrap_or(NEVER));
+            (brief.switching.to_beat_ms(trip, own_ms, 0), other_ms.filter(|&ms| ms > 0).unwrap_or(NEVER));
 
         let goal = own.arcs.last().map_or(start.origin, |&last| graph.arc(last).to);
         self.looks += LOOKS_FOR_A_LINK * own.arcs.len() as i64;
@@ -138,10 +151,47 @@ impl Desk {
                     as u32,
             )
         };
-        other_ms < to_beat_ms
+        other_ms < NEVER
+            && self.pays(brief, trip, start, [own, other], [own_ms, other_ms])
             && (brief.own_headways == 0.0
                 || graph
                     .cost_of(start, other.arcs.iter().copied(), as_one_more)
                     .is_some_and(|it| it.cost_ms < own_ms))
+    }
+
+    /// A hidden queue takes up the changes in the times of the links that it waits for, as long as it lasts.
+    fn pays(
+        &self,
+        brief: &Brief,
+        trip: u32,
+        start: Start,
+        drives: [&Drive; 2],
+        [own_ms, other_ms]: [u32; 2],
+    ) -> bool {
+        let (loaded, [own, other]) = (brief.loaded, drives.map(|drive| &drive.arcs[..]));
+        let [staying, switching] = [own, other].map(|route| Course::new(loaded, start, route));
+        let change_ms =
+            |(arc, entered)| i64::from(self.forecast.change_ms(loaded, arc, entered).unwrap_or(0));
+        let (mut saved_ms, mut hidden_ms) = (i64::from(own_ms) - i64::from(other_ms), 0);
+        for queue in staying.queues_beside(other) {
+            let drained_ms = || {
+                staying
+                    .links_awaited(&queue, other)
+                    .map(|link| (-change_ms(link)).clamp(0, queue.wait_ms.into()))
+            };
+            let wait_ms = queue.wait_ms - drained_ms().next().unwrap_or(0) as u32;
+            saved_ms += drained_ms().sum::<i64>() + i64::from(queue.turn_ms[0].min(wait_ms));
+            hidden_ms = hidden_ms.max(wait_ms);
+        }
+        for queue in switching.queues_beside(own) {
+            let queued_ms: i64 =
+                switching.links_awaited(&queue, own).map(|link| change_ms(link).max(0)).sum();
+            saved_ms -= i64::from(queue.turn_ms[1]);
+            // Where the own way has a standing queue, that sets the hours, and the usual rule does.
+            if staying.chance_delays_ms(other).is_some_and(|ms| saved_ms + queued_ms > ms.into()) {
+                (saved_ms, hidden_ms) = (saved_ms + queued_ms, hidden_ms.max(queue.lasts_ms as u32));
+            }
+        }
+        saved_ms > (own_ms - brief.switching.to_beat_ms(trip, own_ms, hidden_ms)).into()
     }
 }

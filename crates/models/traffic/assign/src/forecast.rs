@@ -3,13 +3,10 @@
 //!
 //! Its floats are only added, multiplied and divided, in a fixed order, so every machine computes the same.
 
-use std::collections::HashMap;
+use tidewarp_model::Time;
 
-use tidewarp_model::{EarlierRun, LpId, Time};
-use tidewarp_traffic::choice_tables;
-
-use crate::roads::{BaseNetwork, Roads};
-use crate::router::{ArcId, BIN_MS, Graph, Router, TravelTimes};
+use crate::loaded::Loaded;
+use crate::router::{ArcId, BIN_MS, Router};
 
 const BIN: f32 = BIN_MS as f32;
 /// What a link with no row of volume is taken to use of its capacity.
@@ -23,63 +20,6 @@ const CHANCE_GAIN: f32 = 0.8;
 const HELD_DELAY_MS: f32 = 10_000.0;
 /// A link that is held up from beyond is taken to have no more than so many of its own headways.
 const MOST_HEADWAYS: f32 = 8.0;
-
-/// A loading's times and volumes.
-pub struct Loaded {
-    pub router: Router,
-    /// The bins that are forecast: from this multiple of [`BIN_MS`] until the last busy link has cleared.
-    first_bin: Time,
-    bins: usize,
-    /// For each busy link, the ends of its bins and the vehicles that left it in each, in order.
-    volumes: HashMap<ArcId, Vec<(Time, f32)>>,
-}
-
-impl Loaded {
-    pub fn read<N: BaseNetwork>(roads: &Roads<N>, loading: &EarlierRun) -> Self {
-        let (graph, [busy_links, ..], mut volumes) =
-            (Graph::new(roads), choice_tables(), HashMap::<_, Vec<_>>::new());
-        let mut last = roads.span.start;
-        // A loading from before choice at forks has none.
-        if loading.has(&busy_links) {
-            loading.read(&busy_links, EarlierRun::ALL_ROWS, |row| {
-                let &[end, _, from, exit, volume] = row else { unreachable!() };
-                volumes
-                    .entry(graph.arc_id(from as LpId, exit as u16))
-                    .or_default()
-                    .push((end, volume as f32));
-                last = end;
-            });
-        }
-        let (first_bin, times) = (roads.span.start / BIN_MS, TravelTimes::read(loading, &graph));
-        Self {
-            router: Router { graph, times },
-            first_bin,
-            bins: (last / BIN_MS - first_bin) as usize + 2,
-            volumes,
-        }
-    }
-
-    #[inline]
-    pub fn bin(&self, time: Time) -> Option<usize> {
-        Some((time / BIN_MS - self.first_bin) as usize).filter(|&bin| bin < self.bins)
-    }
-
-    fn mark(&self, bin: usize) -> Time {
-        (self.first_bin + bin as Time) * BIN_MS
-    }
-
-    fn travel_ms(&self, arc: ArcId, entered: Time) -> u32 {
-        self.router.times.delayed_while_open_ms(arc, entered).unwrap_or(self.router.graph.arc(arc).empty_ms)
-    }
-
-    /// The vehicles that left a link between two moments, as far as its rows tell.
-    fn volume(volumes: &[(Time, f32)], [from, to]: [Time; 2]) -> f32 {
-        let later = volumes[volumes.partition_point(|&(end, _)| end <= from)..].iter();
-        let overlap =
-            |end: Time| end.min(to).saturating_sub(end.saturating_sub(BIN_MS).max(from)) as f32 / BIN;
-        later.take_while(|&&(end, _)| end < to + BIN_MS).map(|&(end, volume)| volume * overlap(end)).sum()
-    }
-}
 
 /// A trip's joining or leaving of a link in a bin.
 #[derive(Clone, Copy)]
@@ -123,12 +63,18 @@ impl Forecast {
     pub fn after(&self, loaded: &Loaded, arc: ArcId, depart: Time, elapsed_ms: u32) -> u32 {
         let (entered, after_ms) =
             (depart + Time::from(elapsed_ms), loaded.router.warily_after(arc, depart, elapsed_ms));
-        let Some((row, bin)) = self.row(loaded, arc).zip(loaded.bin(entered)) else { return after_ms };
-        let [before, after] = [bin, bin + 1].map(|mark| self.changes[row + mark].travel_ms);
-        let change_ms = before + (after - before) * (entered % BIN_MS) as f32 / BIN;
+        let Some(change_ms) = self.change_ms(loaded, arc, entered) else { return after_ms };
         after_ms
-            .saturating_add_signed(change_ms as i32)
+            .saturating_add_signed(change_ms)
             .max(elapsed_ms.saturating_add(loaded.router.graph.alone_ms(arc, entered)))
+    }
+
+    /// In a link's time. `None` if it is as it was.
+    #[inline]
+    pub fn change_ms(&self, loaded: &Loaded, arc: ArcId, entered: Time) -> Option<i32> {
+        let (row, bin) = self.row(loaded, arc).zip(loaded.bin(entered))?;
+        let [before, after] = [bin, bin + 1].map(|mark| self.changes[row + mark].travel_ms);
+        Some((before + (after - before) * (entered % BIN_MS) as f32 / BIN) as i32)
     }
 
     pub fn take_in(&mut self, loaded: &Loaded, mut moves: Vec<Move>) {
@@ -146,7 +92,7 @@ impl Forecast {
             }
             let Some(bins) = changed else { continue };
             let load = self.weight * f32::from(most) * loaded.router.graph.headway_ms(arc) as f32 / BIN;
-            if self.row(loaded, arc).is_some() || load >= NOTICED_LOAD || loaded.volumes.contains_key(&arc) {
+            if self.row(loaded, arc).is_some() || load >= NOTICED_LOAD || loaded.volumes.of(arc).is_busy() {
                 self.queue_anew(loaded, arc, bins);
             }
         }
@@ -163,16 +109,14 @@ impl Forecast {
             self.rows[arc as usize] = (self.changes.len() / (loaded.bins + 1)) as u32;
             self.changes.len() - loaded.bins - 1
         });
-        let (Router { graph, times }, volumes) =
-            (&loaded.router, loaded.volumes.get(&arc).map_or(&[][..], Vec::as_slice));
+        let (Router { graph, times }, volumes) = (&loaded.router, loaded.volumes.of(arc));
         let (empty_ms, mut opening_ms) = (graph.arc(arc).empty_ms, loaded.travel_ms(arc, loaded.mark(first)));
         for bin in first..loaded.bins {
             let (start, end) = (loaded.mark(bin), loaded.mark(bin + 1));
             let closing_ms = loaded.travel_ms(arc, end);
             let headway_ms =
                 graph.headway_ms(arc) as f32 / graph.capacity_at(arc, start.midpoint(end)) as f32;
-            let volume =
-                Loaded::volume(volumes, [start + Time::from(opening_ms), end + Time::from(closing_ms)]);
+            let volume = volumes.between([start + Time::from(opening_ms), end + Time::from(closing_ms)]);
             let driven = Driven {
                 delays_ms: [opening_ms, closing_ms].map(|ms| (ms - empty_ms) as f32),
                 origin_wait_ms: if closing_ms > empty_ms {

@@ -30,7 +30,7 @@ const DOUBTED_PART: u64 = 5;
 const FILLING_PART: Time = 4;
 /// One with more than a few is long, and the order of its drivers hardly matters until it fills.
 const FEW_PLACES: Time = 100;
-/// Turning drivers out of sight before a still longer one keeps a regional study from converging.
+/// Turning drivers out of sight before a still longer one is full keeps a regional study from converging.
 const MOST_PLACES: Time = 300;
 /// Until their way is filling, drivers go no further than this out of sight.
 const CALM_VENTURE_MS: u32 = 60_000;
@@ -52,7 +52,9 @@ struct InSight {
     arc: ArcId,
     /// The time to its end from the fork on empty roads, and the delay from which the way is filling up.
     empty_ms: Time,
-    filling_ms: Option<Time>,
+    filling_ms: Time,
+    /// Whether that lets its own drivers go far out of sight.
+    is_escaped: bool,
     /// The exit with which its way begins, and where that ends.
     way: u16,
     end: LpId,
@@ -78,13 +80,18 @@ impl Forks {
             for WayLink { fork, link, .. } in way {
                 (places, empty_ms) =
                     (places + Time::from(link.places()), empty_ms + Time::from(link.free_flow_ms));
-                let filling = (places <= MOST_PLACES)
-                    .then(|| (places / FILLING_PART).max(places.saturating_sub(FEW_PLACES)));
-                let filling_ms = filling.map(|places| places * Time::from(link.mean_headway_ms()));
+                let is_escaped = places <= MOST_PLACES;
+                let filling = (places / FILLING_PART).max(if is_escaped {
+                    places.saturating_sub(FEW_PLACES)
+                } else {
+                    0
+                });
+                let filling_ms = filling * Time::from(link.mean_headway_ms());
                 in_sight.entry(*fork).or_default().push(InSight {
                     arc: graph.arc_id(link.from, link.exit),
                     empty_ms,
                     filling_ms,
+                    is_escaped,
                     way: way[0].way,
                     end: way[way.len() - 1].link.to,
                     is_short: places <= FEW_PLACES,
@@ -118,11 +125,13 @@ impl Forks {
         let filling = in_sight
             .iter()
             .zip(leaves)
-            .filter(|(link, left)| link.filling_ms.is_some_and(|ms| *left - ready >= link.empty_ms + ms));
-        let is_filling = filling.clone().any(|(link, _)| link.way == sight.exit);
+            .filter(|(link, left)| *left - ready >= link.empty_ms + link.filling_ms);
+        let is_filling =
+            sight.is_full || filling.clone().any(|(link, _)| link.way == sight.exit && link.is_escaped);
         // Those bound for the other ways choose too. Otherwise every chance peak would take drivers off a way for good.
         let is_twin = |link: &InSight| link.way != own_way.way && link.end == own_way.end;
-        if filling.count() == 0 && !in_sight.iter().any(|link| link.is_short || is_twin(link)) {
+        if !is_filling && filling.count() == 0 && !in_sight.iter().any(|link| link.is_short || is_twin(link))
+        {
             return None;
         }
         let ahead = self.look_ahead(sight, route, long_routes);
@@ -158,14 +167,16 @@ impl Forks {
     }
 
     /// Out of sight, the driver's own route counts as empty, and any other as worse than it was yesterday. So only a queue that
-    /// the fork sees moves anybody, and the moves stop when it is gone.
+    /// the fork sees moves anybody, and the moves stop when it is gone. A driver whose exit has no room needs less caution,
+    /// since only the overflow turns off.
     fn clock(&self, sight: &Sight, in_sight: &[InSight], own: &[ArcId]) -> impl Fn(ArcId, u32) -> u32 + Copy {
-        let (Router { graph, times }, &Sight { ready, leaves, trip, .. }) = (&self.router, sight);
-        let doubt = (mix(mix(ready) ^ u64::from(trip)) >> u32::BITS) / DOUBTED_PART;
+        let (Router { graph, times }, &Sight { ready, leaves, trip, is_full, .. }) = (&self.router, sight);
+        let doubt = if is_full { 0 } else { (mix(mix(ready) ^ u64::from(trip)) >> u32::BITS) / DOUBTED_PART };
         move |arc, elapsed_ms| {
             let entered = ready + Time::from(elapsed_ms);
             let alone_ms = graph.alone_ms(arc, entered);
             let least_ms = elapsed_ms.saturating_add(alone_ms);
+            let delay_ms = || times.delayed_ms(arc, entered).map_or(0, |ms| ms.saturating_sub(alone_ms));
             match in_sight.iter().zip(leaves).find(|(link, _)| link.arc == arc) {
                 Some((link, left)) => {
                     let delay_ms = (left - ready).saturating_sub(link.empty_ms)
@@ -173,11 +184,10 @@ impl Forks {
                         / 100;
                     least_ms.max((link.empty_ms + delay_ms).min(NEVER.into()) as u32)
                 }
-                None if own.contains(&arc) => least_ms,
+                None if own.contains(&arc) => least_ms.saturating_add(if is_full { delay_ms() } else { 0 }),
                 None => {
-                    let delay_ms = times.delayed_ms(arc, entered).map_or(0, |ms| ms.saturating_sub(alone_ms));
                     let doubt_ms = ((doubt * u64::from(alone_ms)) >> u32::BITS) as u32;
-                    least_ms.saturating_add(delay_ms.saturating_mul(WARINESS)).saturating_add(doubt_ms)
+                    least_ms.saturating_add(delay_ms().saturating_mul(WARINESS)).saturating_add(doubt_ms)
                 }
             }
         }

@@ -55,12 +55,15 @@ impl Switching {
     }
 
     /// A trip switches to a route that takes less than this. Knowing it before the search is what ends many searches early.
-    pub fn to_beat_ms(&self, trip: u32, own_ms: u32) -> u32 {
+    /// The wait in a [hidden queue](crate::hidden_queues) raises its chance as a saving would, so long as it saves anything.
+    pub fn to_beat_ms(&self, trip: u32, own_ms: u32, hidden_ms: u32) -> u32 {
         let share = (u64::from(self.roll(trip)) * u64::from(WHOLE_STEP)).checked_div(self.step.into());
         match share.filter(|share| share >> u32::BITS == 0) {
             None => 0,
             Some(_) if self.rule == Rule::Msa => own_ms,
-            Some(share) => own_ms - ((u64::from(own_ms) * share) >> u32::BITS) as u32,
+            Some(share) => {
+                own_ms - (((u64::from(own_ms) * share) >> u32::BITS) as u32).saturating_sub(hidden_ms)
+            }
         }
     }
 }

@@ -24,7 +24,7 @@ struct Taken {
 impl Turns {
     /// Those of the trips from these origins, in a loading with this end.
     pub fn read(loading: &EarlierRun, end: Time, origins: Range<LpId>) -> Self {
-        let ([.., table], Self(mut turns)) = (choice_tables(), Self::default());
+        let ([_, _, table, _], Self(mut turns)) = (choice_tables(), Self::default());
         loading.read(&table, (end, origins.start)..(end, origins.end), |row| {
             let &[_, _, trip, links, skipped, detour] = row else { unreachable!() };
             let taken = Taken { first: links as usize + 1, skipped: skipped as usize, detour };

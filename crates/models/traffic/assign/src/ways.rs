@@ -20,7 +20,7 @@ pub struct Ways {
 impl Ways {
     /// The forks that a loading found blocked, in order, and whether drivers had a choice at each in it.
     pub fn forks_of(loading: &EarlierRun) -> Vec<(LpId, bool)> {
-        let ([_, blocked, _], mut forks) = (choice_tables(), Vec::new());
+        let ([_, blocked, ..], mut forks) = (choice_tables(), Vec::new());
         if loading.has(&blocked) {
             loading.read(&blocked, EarlierRun::ALL_ROWS, |row| forks.push((row[1] as LpId, row[2] != 0)));
         }

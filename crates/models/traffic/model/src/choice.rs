@@ -24,6 +24,8 @@ pub struct Sight<'a> {
     pub origin: LpId,
     /// The exit that the route takes.
     pub exit: u16,
+    /// Whether that exit has no room now.
+    pub is_full: bool,
     /// When the vehicle could cross the stop line.
     pub ready: Time,
     /// When it would leave each link of the fork's ways, by [`WayLink::position`].

@@ -97,6 +97,8 @@ mod tests {
             forced_releases,
             travel_ms: 0,
             travel_before_ms: None,
+            follows_avoidable_queues: false,
+            at_stake_before_ms: None,
             expected_ms: 0,
             gap: 0.0,
             storage_percent: 100,

@@ -4,7 +4,7 @@
 //! would come out, unless something beyond holds it up. News from the links' far ends tells of that. Neither acts on the
 //! traffic, and a driver chooses just as the exit begins to matter. So the routes as driven give the same traffic with no choice.
 
-use bytemuck::{Pod, Zeroable, cast};
+use bytemuck::{Pod, Zeroable, cast, cast_mut};
 use tidewarp_model::ColumnKind::{Bool, U32, U64};
 use tidewarp_model::{LpSet, Table, Time};
 
@@ -24,17 +24,21 @@ const PARTS: u64 = 256;
 const FEWEST_AVERAGED: u32 = 6;
 /// A link gets a row of volume for a bin in which it uses this part of its capacity.
 const BUSY_PART: u64 = 5;
+/// An exit gets a row for a bin in which it holds up its fork for this part of the time.
+const HELD_PART: u64 = 100;
 
 pub const TOTALS: [&str; 2] = ["turns", "newly_blocked"];
 
 /// - `busy_links` has the vehicles that left a link in a bin, if they were delayed or many.
 /// - `blocked` has a row for each intersection that had a choice, or should have had one.
 /// - `turns` has the turns of each origin's trips: after how many links, and the [`crate::Turn`]'s own fields.
-pub fn choice_tables() -> [Table; 3] {
+/// - `full_exits` has the time for which an exit held up the first vehicles of a fork in a bin, if drivers had a choice there.
+pub fn choice_tables() -> [Table; 4] {
     [
         Table::new("busy_links", &[("from", U32), ("exit", U32), ("volume", U32)]),
         Table::new("blocked", &[("had_choice", Bool)]),
         Table::new("turns", &[("trip", U32), ("links", U32), ("skipped", U32), ("detour", U64)]),
+        Table::new("full_exits", &[("exit", U32), ("held_ms", U32)]),
     ]
 }
 
@@ -86,7 +90,9 @@ impl Post {
 #[repr(C)]
 struct Clock {
     leaves: Time,
-    sent: u64,
+    sent: u32,
+    /// For how long the link has held up the fork in this bin.
+    held_ms: u32,
 }
 
 /// A link's latest [`News`], and when its vehicle left.
@@ -168,8 +174,10 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         let (road, Vehicle { trip, origin, links, route, .. }) = (self.approach(approach), vehicle);
         let ready = self.ready_time(approach, road, exit);
         let (fork, came_by, leaves) = (self.lp.id(), (road.from, road.exit), &self.foresee(post, ready));
-        let turn =
-            self.model.network.turn(&Sight { fork, came_by, trip, origin, exit, ready, leaves }, route);
+        let turn = self.model.network.turn(
+            &Sight { fork, came_by, trip, origin, exit, ready, leaves, is_full: !self.has_room(exit) },
+            route,
+        );
         let Some(turn) = turn.filter(|_| links < u16::MAX) else { return (exit, route) };
         // It is due after the end, so it never rolls the origin back, which finds it as it closes.
         let delay = self.model.settings.end - self.now() + self.model.network.least_delay_ms();
@@ -239,6 +247,9 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     fn foresee(&self, post: &Post, ready: Time) -> Vec<Time> {
         let cell = |index| self.lp.cells()[self.post_cell(post, index)];
         let mut leaves = Vec::with_capacity(post.ways.len());
+        // If each vehicle needs a whole headway, old news still tells what slight hold-ups have cost a standing queue.
+        let network = &self.model.network;
+        let are_alike = network.sample().is_none() && network.rulebook().is_none_or(|it| !it.has_sizes());
         for way in post.ways.chunk_by(|(one, _), (next, _)| one.way == next.way) {
             // The clocks know all about a link that only its own way holds up.
             let last: Heard = cast(cell(2 * (leaves.len() + way.len()) - 1));
@@ -247,11 +258,10 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
             for (place, (_, road)) in way.iter().enumerate() {
                 let position = leaves.len();
                 time = self.by_clock(post, position, time);
-                if (is_held || place > 0) && self.incidents(road.incidents).is_empty() {
+                if (is_held || place > 0 || are_alike) && self.incidents(road.incidents).is_empty() {
                     let (clock, heard): (Clock, Heard) =
                         (cast(cell(2 * position)), cast(cell(2 * position + 1)));
-                    let ahead =
-                        if place == 0 { (clock.sent as u32).wrapping_sub(heard.count) } else { heard.count };
+                    let ahead = if place == 0 { clock.sent.wrapping_sub(heard.count) } else { heard.count };
                     let headway_ms = road.headway_ms.saturating_add(if is_held { heard.held_ms } else { 0 });
                     time = time.max(heard.left + (Time::from(ahead) + 1) * Time::from(headway_ms));
                 }
@@ -271,7 +281,7 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         for (position, (_, road)) in post.ways.iter().enumerate().filter(|(_, (way, _))| way.way == exit) {
             time = self.by_clock(post, position, time);
             let cell = self.post_cell(post, 2 * position);
-            let Clock { leaves, sent } = cast(self.lp.cells()[cell]);
+            let Clock { leaves, sent, held_ms } = cast(self.lp.cells()[cell]);
             let size_ms = ((size - 1.0) * f64::from(road.headway_ms)) as i64;
             let saved_up_ms = self.model.network.sample().map_or(0, |sample| {
                 self.for_sample(road, time).saved_up_ms(
@@ -283,20 +293,21 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
             });
             *self.lp.cell_mut(cell) = cast(Clock {
                 leaves: time.saturating_add_signed(size_ms).saturating_sub(saved_up_ms),
-                sent: sent + 1,
+                sent: sent.wrapping_add(1),
+                held_ms,
             });
         }
     }
 
     /// For a vehicle that is about to leave an approach at `time`, having waited so long at its end.
     #[inline(always)]
-    pub fn watch_leaving(&mut self, approach: u16, waited_ms: u32, time: Time) {
+    pub fn watch_leaving(&mut self, approach: u16, exit: u16, waited_ms: u32, time: Time) {
         if !N::CHOOSES {
             return;
         }
         // One that is booked out as it arrives has waited only for its own link.
         let held_ms = if self.outflow(approach).is_queued() {
-            self.count_hold_up(approach, waited_ms, time)
+            self.count_hold_up(approach, exit, waited_ms, time)
         } else {
             0
         };
@@ -309,13 +320,19 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     }
 
     /// Gives the part of the wait that was for the next link.
-    fn count_hold_up(&mut self, approach: u16, waited_ms: u32, time: Time) -> u32 {
+    fn count_hold_up(&mut self, approach: u16, exit: u16, waited_ms: u32, time: Time) -> u32 {
         let (road, arrived) = (self.approach(approach), time.saturating_sub(waited_ms.into()));
         let last_exit =
             self.outflow(approach).last_exit_from(time) + i64::from(waited_ms) + self.surcharge_ms(approach);
         let held_ms = time.saturating_sub(self.next_crossing(road, arrived, last_exit));
         if held_ms > 0 {
             self.sums_mut().lost_crossings += PARTS * held_ms / u64::from(road.headway_ms);
+            if let Some(post) = self.fork()
+                && let Some(position) = post.ways.iter().position(|(way, _)| way.way == exit)
+            {
+                let clock: &mut Clock = cast_mut(self.lp.cell_mut(self.post_cell(post, 2 * position)));
+                clock.held_ms = clock.held_ms.saturating_add(held_ms as u32);
+            }
         }
         held_ms as u32
     }
@@ -352,6 +369,22 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
                 || mean_ms > u64::from(road.free_flow_ms) + u64::from(road.red_ms()) + 1000)
         {
             self.lp.emit(self.model.settings.choice_tables(), &[road.from.into(), road.exit.into(), volume]);
+        }
+    }
+
+    /// For the bin that ends now.
+    pub fn emit_full_exits(&mut self) {
+        let Some(post) = self.fork() else { return };
+        for (position, (way, _)) in post.ways.iter().enumerate() {
+            let cell = self.post_cell(post, 2 * position);
+            let clock: Clock = cast(self.lp.cells()[cell]);
+            if HELD_PART * u64::from(clock.held_ms) >= self.model.settings.bin_ms {
+                self.lp
+                    .emit(self.model.settings.choice_tables() + 3, &[way.way.into(), clock.held_ms.into()]);
+            }
+            if clock.held_ms > 0 {
+                *self.lp.cell_mut(cell) = cast(Clock { held_ms: 0, ..clock });
+            }
         }
     }
 
