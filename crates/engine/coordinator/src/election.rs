@@ -403,7 +403,10 @@ impl Election {
         // Once coordinators are being lost, one that has only just started may be an agent that keeps restarting.
         let is_second_loss = old.attempts.windows(2).any(|pair| pair[0].incarnation != pair[1].incarnation);
         // A guest that came to take another's place may not last either, and what a coordinator has learnt ends with it.
-        let is_latecomer = self.incumbent.is_senior(now) && !self.config.hosts.contains(&self.config.address);
+        // But a new record learns of a guest that is cut off from the hosts only if the guest takes it.
+        let is_latecomer = expected.is_some()
+            && self.incumbent.is_senior(now)
+            && !self.config.hosts.contains(&self.config.address);
         let deference = match () {
             () if self.is_feeble || (is_second_loss && now < timing::BRIEF_LIFE) => timing::ABDICATION,
             () if is_latecomer => 2 * timing::DEFERENCE,
