@@ -49,6 +49,7 @@ The open ones are listed under the [known issues](../docs/known-issues.md). [lea
 | [repair](repair.md) | How do two copies stay two, and in two zones? |
 | [late-news](late-news.md) | How is a deletion kept safe from a heartbeat or a write that comes late? |
 | [client](client.md) | How does a client get every row once, and soon? |
+| [results-index](results-index.md) | How does a results folder know its own files? |
 | [failure-detection](failure-detection.md) | When is a machine taken for lost? |
 | [eviction](eviction.md) | When is a machine that is alive left out? |
 | [churn](churn.md) | Which machines are worth their risk, and how often should a failing run save? |

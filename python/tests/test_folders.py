@@ -63,8 +63,7 @@ def test_a_part_with_other_rows_is_refused(town):
 
 def test_a_run_with_no_checksums_is_held_to_its_digest(town):
     run = tidewarp.run(town, out="out", sequential=True)
-    shutil.rmtree("out/.made")
-    Path("out/.tidewarp-checksums").unlink(missing_ok=True)
+    Path("out/index.json").unlink()
     assert run.table("link_stats").num_rows == run.summary["rows"]["link_stats"]
     shutil.copy("out/link_stats/part-000001.parquet", "out/link_stats/part-000000.parquet")
     with pytest.raises(tidewarp.TidewarpError, match="not those that its summary describes"):
@@ -91,10 +90,10 @@ def stopped(town):
     """A folder as a stop leaves it, with the run's last part for its tail."""
     run = tidewarp.run(town, out="out", sequential=True)
     *parts, last = sorted(Path("out/link_stats").iterdir())
-    listing = Path("out/.tidewarp-checksums")
-    line = next(line for line in listing.read_text().splitlines() if line.endswith(f"link_stats/{last.name}"))
-    of_tail = line.replace(last.name, "tail.parquet")
-    listing.write_text(listing.read_text().replace(line, f"{of_tail}\n{of_tail} after {len(parts)}"))
+    index = json.loads(Path("out/index.json").read_text())
+    [version] = index["files"].pop(f"link_stats/{last.name}")
+    index["files"]["link_stats/tail.parquet"] = [version | {"after": len(parts)}]
+    Path("out/index.json").write_text(json.dumps(index))
     last.rename(last.with_name("tail.parquet"))
     Path("out/summary.json").unlink()
     assert run.table("link_stats").num_rows > 0
@@ -103,8 +102,8 @@ def stopped(town):
 
 def test_a_tail_is_not_joined_to_parts_that_it_does_not_follow(stopped):
     run, parts, _ = stopped
-    listing = Path("out/.tidewarp-checksums")
-    listing.write_text(listing.read_text().replace(f"after {len(parts)}", f"after {len(parts) - 1}"))
+    listing = Path("out/index.json")
+    listing.write_text(listing.read_text().replace(f'"after": {len(parts)}', f'"after": {len(parts) - 1}'))
     with pytest.raises(tidewarp.TidewarpError, match="that of an earlier stop"):
         run.table("link_stats")
     for part in parts[-2:]:
@@ -143,8 +142,7 @@ def test_another_runs_folder_is_not_taken_for_a_studys_own(town):
 def test_a_stopped_folder_without_checksums_is_held_to_its_summary(stopped):
     run, parts, following = stopped
     rows = run.table("link_stats").num_rows
-    shutil.rmtree("out/.made")
-    Path("out/.tidewarp-checksums").unlink()
+    Path("out/index.json").unlink()
     Path("out/summary.json").write_text(json.dumps({"state": "stopped", "rows": {"link_stats": rows}}))
     assert run.table("link_stats").num_rows == rows
     shutil.copy(parts[0], following)
@@ -156,8 +154,7 @@ def test_a_stopped_folder_without_checksums_is_held_to_its_summary(stopped):
 def test_a_folder_without_checksums_or_a_digest_takes_no_stray(town, has_summary):
     run = tidewarp.run(town, out="out", sequential=True)
     tidewarp.run(town, out="other", sequential=True, set={"seed": 2})
-    shutil.rmtree("out/.made")
-    Path("out/.tidewarp-checksums").unlink()
+    Path("out/index.json").unlink()
     first, second, *lost = sorted(Path("out/link_stats").iterdir())
     lost[1].rename("later")
     for part in lost:
@@ -177,8 +174,7 @@ def test_a_folder_without_checksums_or_a_digest_takes_no_stray(town, has_summary
 
 def kill_and_give_to_another_program():
     """Leaves `out` as that program would have, if it had been built before there were checksums."""
-    shutil.rmtree("out/.made")
-    Path("out/.tidewarp-checksums").unlink()
+    Path("out/index.json").unlink()
     Path("out/summary.json").unlink()
     request = json.loads(Path("out/run.json").read_text())
     request["scenario"]["model"] = "epidemic"
@@ -210,8 +206,7 @@ def test_another_studys_record_is_not_taken_for_a_studys_own(town, has_checksums
     study = tidewarp.assign(town, out="study", gap=0.9, sequential=True)
     tidewarp.assign(town, out="other", gap=0.9, sequential=True, set={"seed": 2})
     if not has_checksums:
-        shutil.rmtree("study/.made")
-        Path("study/.tidewarp-checksums").unlink()
+        Path("study/index.json").unlink()
     gap = study.gap
     shutil.copy("other/study.json", "study")
     with pytest.raises(tidewarp.TidewarpError, match="study.json"):
@@ -256,7 +251,6 @@ def test_nor_with_changed_labels_or_an_earlier_builds_missing_ones(town, label):
 
     file.write_text("".join(file.read_text().replace("2.0", "10.0").splitlines(keepends=True)[:20]))
     assert_refused_until_mended()
-    shutil.rmtree("out/.made")
-    Path("out/.tidewarp-checksums").unlink()
+    Path("out/index.json").unlink()
     file.unlink()
     assert_refused_until_mended()

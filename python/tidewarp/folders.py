@@ -239,7 +239,7 @@ class Run(Results):
         It joins `trips` by `class`. Hours and distance count unfinished trips as far as they had come.
         """
         file = self.path / "classes.csv"
-        if file not in parts.checksums(self.path) or not self._is_label(file):
+        if file not in parts.proved(self.path) or not self._is_label(file):
             return pd.DataFrame(columns=["class", "class_name"])
         classes = pd.read_csv(file, dtype={"class_name": str}, keep_default_na=False)
         totals = self.summary["model"] if self.finished else {}
@@ -257,8 +257,8 @@ class Run(Results):
     def _layer(self) -> pd.DataFrame:
         import geopandas
 
-        file, marks = self.path / "links.fgb", self.path / ".made"
-        is_own = file.exists() and file.stat().st_size > 0 and ((marks / file.name).exists() or not marks.exists())
+        file, index = self.path / "links.fgb", parts.index_of(self.path)
+        is_own = file.exists() and file.stat().st_size > 0 and (file.name in index["names"] or index["inherited"])
         # Until the run has ended, each part that arrives puts the file out of date.
         if not is_own or parts.first_changed(self.path, [file]) or not (self.path / self.RECORD).exists():
             program.call("report", [self.path], {"geometry": True}, progress=False)
@@ -266,7 +266,7 @@ class Run(Results):
 
     def _is_label(self, file: Path) -> bool:
         """A generated city has no labels, whatever else its folder holds. An imported network comes in a file."""
-        if file not in parts.checksums(self.path):
+        if file not in parts.proved(self.path):
             # Earlier builds listed no checksums, but wrote all the labels or none.
             has_others = all((self.path / name).exists() for name in LABELS - {file.name})
             if not ((file.exists() or has_others) and (self.path / "scenario-files.bin").exists()):
@@ -304,7 +304,7 @@ class Chain(Results):
         if parts.first_changed(self.path, [file]):
             raise TidewarpError(f"{file} is not as it was written; tidewarp.resume({str(self.path)!r}) mends it")
         # Earlier builds listed no checksums.
-        if summary["state"] == "finished" and file not in parts.checksums(self.path):
+        if summary["state"] == "finished" and file not in parts.proved(self.path):
             if summary["digest"] != digest_of_runs(self.path):
                 raise TidewarpError(f"{file} describes other runs; tidewarp.resume({str(self.path)!r}) mends it")
         return summary

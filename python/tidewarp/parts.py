@@ -1,6 +1,7 @@
 """A table's Parquet files, held to what its folder's record says of them."""
 
 import fcntl
+import json
 import os
 import re
 import zlib
@@ -8,17 +9,18 @@ from contextlib import suppress
 from functools import lru_cache
 from itertools import accumulate
 from pathlib import Path
+from typing import Any
 
 import pyarrow as pa
 import pyarrow.parquet
 
 from . import program
-from .errors import BadInput, TidewarpError
+from .errors import BadInput
 
 Stamp = tuple[int, int, int]
 
 TAIL = "tail.parquet"
-CHECKSUMS = ".tidewarp-checksums"
+INDEX = "index.json"
 
 
 def listed(folder: Path) -> list[Path]:
@@ -40,8 +42,7 @@ def checked(folder: Path, rows: int | None, is_finished: bool) -> tuple[list[Pat
             found += pyarrow.parquet.read_metadata(file).num_rows
         except (OSError, pa.ArrowException) as error:
             return files[:index], f"{file} cannot be read ({error})"
-    # The parts of a finished run can be held to its digest instead.
-    if changed := first_changed(folder.parent, files, lists_all=not is_finished):
+    if changed := first_changed(folder.parent, files, must_be_listed=True):
         return files[: files.index(changed)], f"{changed} is not as it was written"
     before = parts_before(files[-1]) if files and files[-1].name == TAIL else None
     if before is not None and before != len(files) - 1:
@@ -61,43 +62,38 @@ def has_uncounted(files: list[Path], rows: int | None) -> bool:
     """Whether one of a table's files goes past so many rows, with no checksum to show that it was saved since."""
     if rows is None or not files:
         return False
-    written = checksums(files[0].parent.parent)
-    if written.keys() >= set(files):
+    written = proved(files[0].parent.parent)
+    if written >= set(files):
         return False
     ends = accumulate(pyarrow.parquet.read_metadata(file).num_rows for file in files)
     return any(end > rows and file not in written for file, end in zip(files, ends, strict=True))
 
 
-def first_changed(results: Path, files: list[Path], lists_all: bool = False) -> Path | None:
-    """The first file whose checksum is none of those that were listed for it. Earlier builds listed none."""
-    has_marks = (results / ".made").exists()
-    if not has_marks and not (results / CHECKSUMS).is_file():
-        return None
-    # The files are read first, since a command adds to the list before it replaces one.
+def first_changed(results: Path, files: list[Path], must_be_listed: bool = False) -> Path | None:
+    """The first file whose checksum is none of those that are listed for it. Earlier builds listed none."""
+    # The files are read first, since a command adds to the index before it replaces one.
     found = {file: checksum(file) for file in files}
-    written = checksums(results)
+    written = versions(results)
     for file, sums in found.items():
-        # Each is listed before it is named.
-        needs_line = has_marks and (file.name == TAIL or (lists_all and bool(written)))
-        if sums and (file in written or needs_line) and sums not in written.get(file, ()):
+        known = [(version["crc32"], version["bytes"]) for version in written.get(file, [])]
+        # A resumed run may have taken its tail away.
+        if sums and (sums not in known if known else must_be_listed and file not in written and file.exists()):
             return file
     return None
 
 
 def parts_before(tail: Path) -> int | None:
     """How many parts a tail was written to follow. Earlier builds did not say."""
-    sums = checksum(tail)
-    for file, known in checksums(tail.parent.parent).items():
-        if sums in known and (found := re.fullmatch(rf"{re.escape(str(tail))} after (\d+)", str(file))):
-            return int(found[1])
-    return None
+    known = {(it["crc32"], it["bytes"]): it.get("after") for it in versions(tail.parent.parent).get(tail, [])}
+    return known.get(checksum(tail) or (0, 0))
 
 
 def lacking(folder: Path, files: list[Path]) -> Path | None:
     """The file that was saved after these, if the folder's command has been killed and the file is not there."""
-    written, parts = checksums(folder.parent), sum(file.name != TAIL for file in files)
+    written, parts = versions(folder.parent), sum(file.name != TAIL for file in files)
     part, tail = folder / part_name(parts), folder / TAIL
-    saved = part if part in written else tail if folder / f"{TAIL} after {parts}" in written else None
+    follows = any(version.get("after") == parts for version in written.get(tail, []))
+    saved = part if written.get(part) else tail if follows else None
     return saved if saved and not is_in_use(folder.parent) and not saved.exists() else None
 
 
@@ -112,18 +108,28 @@ def is_in_use(results: Path) -> bool:
     return False
 
 
-def checksums(results: Path) -> dict[Path, set[str]]:
-    """Those of every version of each file that was written."""
-    text = (results / CHECKSUMS).read_text("utf-8", "replace") if (results / CHECKSUMS).is_file() else ""
-    written: dict[Path, set[str]] = {}
-    for sums, name in re.findall(r"(?m)^(\w{8} \d+) (.+)$", text):
-        written.setdefault(results / name, set()).add(sums)
-    return written
+def index_of(results: Path) -> dict[str, Any]:
+    """The program makes one in memory for a folder that has none, and refuses one of a later version."""
+    with suppress(OSError, ValueError, TypeError):
+        saved = dict(json.loads((results / INDEX).read_bytes())) if (results / INDEX).is_file() else {}
+        if saved.get("format") == 1 and saved.keys() >= {"inherited", "names", "files"}:
+            return saved
+    return dict(json.loads(program.call("vet", [results], {"index": True}, progress=False)))
+
+
+def versions(results: Path) -> dict[Path, list[dict[str, int]]]:
+    """Of each file that the index lists. A part of an earlier build has none."""
+    return {results / name: known for name, known in index_of(results)["files"].items()}
+
+
+def proved(results: Path) -> set[Path]:
+    """The files that have checksums."""
+    return {file for file, known in versions(results).items() if known}
 
 
 def check_digest(run: Path, table: str, rows: int, files: list[Path]) -> None:
     """Has the program check a finished run for which no checksums were listed."""
-    if not checksums(run).keys() >= set(files):
+    if not proved(run) >= set(files):
         check_digest_when(run, table, rows, tuple(map(stamp, files)))
 
 
@@ -136,7 +142,7 @@ def check_digest_when(run: Path, table: str, rows: int, _stamps: tuple[Stamp, ..
 
 def vet(run: Path, table: str, files: list[Path]) -> None:
     """Refuses an unfinished run's files that have no checksums, unless the program can prove them in another way."""
-    if not checksums(run).keys() >= set(files):
+    if not proved(run) >= set(files):
         vet_when(run, table, tuple(map(stamp, files)))
 
 
@@ -151,7 +157,7 @@ def stamp(file: Path) -> Stamp:
     return status.st_ino, status.st_size, status.st_ctime_ns
 
 
-def checksum(file: Path) -> str | None:
+def checksum(file: Path) -> tuple[int, int] | None:
     try:
         return checksum_when(file, stamp(file))
     except FileNotFoundError:
@@ -159,12 +165,12 @@ def checksum(file: Path) -> str | None:
 
 
 @lru_cache(maxsize=1 << 16)
-def checksum_when(file: Path, _stamp: Stamp) -> str:
+def checksum_when(file: Path, _stamp: Stamp) -> tuple[int, int]:
     crc, length = 0, 0
     with file.open("rb") as stream:
         while block := stream.read(1 << 20):
             crc, length = zlib.crc32(block, crc), length + len(block)
-    return f"{crc:08x} {length}"
+    return crc, length
 
 
 def part_name(index: int) -> str:

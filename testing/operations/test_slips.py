@@ -57,7 +57,7 @@ def test_delete_spares_a_run_whatever_its_folder_has_lost(site, verb):
     losses = ["trips", "link_stats", "trips/part-000000.parquet", "summary.json"]
     losses += [max((whole / results).glob("link_stats/*")).relative_to(whole / results)]
     for number, lost in enumerate(losses):
-        for hidden in ([], [".tidewarp-checksums", ".made"]):
+        for hidden in ([], ["index.json"]):
             copy = shutil.copytree(whole, site.folder / f"copy-{number}-{len(hidden)}") / results
             for name in [lost, *hidden]:
                 remove(copy / name)

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use tidewarp_checkpoint::{Address, HistoryId, RunId, Settings};
 use tidewarp_model::Scenario;
-use tidewarp_results::{Error, Folder, Needs, Writer, hex};
+use tidewarp_results::{Folder, Needs, Writer, hex};
 
 use crate::commands::report::AfterRun;
 use crate::distributed::local_files;
@@ -16,8 +16,6 @@ use crate::{Chain, Models};
 
 /// The files that the scenario names, which are too large and too binary for JSON. Its version is the request's.
 pub const FILES: &str = "scenario-files.bin";
-/// What the list of checksums calls a run's [fingerprint](Request::fingerprint).
-const SCENARIO: &str = "run.json#scenario";
 /// Any one of them leads to the rest.
 const MOST_HOSTS_KEPT: usize = 5;
 
@@ -104,9 +102,9 @@ impl Request {
                 .because(format!("{path} holds a chain of runs; name one of the results folders in it")));
         }
         let request = Self::load_from(folder, Folder::REQUEST)?;
-        match folder.check_as_written(SCENARIO.as_ref(), request.fingerprint().as_bytes()) {
-            Err(Error::Flawed { .. }) => Err(another_scenario(folder, Folder::REQUEST)),
-            checked => Ok(checked.map(|_| request)?),
+        match folder.is_of_scenario(&request.fingerprint())? {
+            Some(false) => Err(another_scenario(folder, Folder::REQUEST)),
+            _ => Ok(request),
         }
     }
 
@@ -120,7 +118,7 @@ impl Request {
         let Scenario { text, overrides, files, .. } = &self.scenario;
         let ids = Vec::from_iter(self.inputs().filter(|id| id.parse::<RunId>().is_ok()));
         let is_named = |id: &&str| text.contains(id) || overrides.iter().any(|it| it.contains(id));
-        let are_gone = files.is_empty() && folder.has_marks()? && folder.owns(FILES)?;
+        let are_gone = files.is_empty() && !folder.index()?.inherited && folder.owns(FILES)?;
         if are_gone || !ids.is_empty() && !ids.iter().any(is_named) {
             return Err(another_scenario(folder, Folder::REQUEST));
         }
@@ -190,7 +188,7 @@ impl Request {
     pub fn save(&self, folder: &Writer, models: &Models) -> anyhow::Result<()> {
         // A chain's record vouches for its runs, whose scenarios change with `--recompute`.
         if !folder.has(Folder::REQUEST)? && !Chain::is_in(&folder.within("..")) {
-            folder.vouch_for(SCENARIO.as_ref(), self.fingerprint().as_bytes())?;
+            folder.note_scenario(self.fingerprint());
         }
         self.save_as(folder, Folder::REQUEST, models.hooks(&self.scenario).caveats(&self.scenario))
     }
@@ -213,10 +211,10 @@ pub fn fingerprint(scenario: &Scenario) -> String {
     hex(HistoryId::of(RunId(0), scenario).scenario)
 }
 
-/// Whether a run's summary or its list of checksums shows that its rows are of this scenario.
+/// Whether a run's summary or its index shows that its rows are of this scenario.
 pub fn is_noted_in(folder: &Folder, scenario: &Scenario) -> anyhow::Result<bool> {
     let own = fingerprint(scenario);
-    Ok(folder.check_as_written(SCENARIO.as_ref(), own.as_bytes())?
+    Ok(folder.is_of_scenario(&own)? == Some(true)
         || folder.summary_of_all_rows()?.is_some_and(|summary| summary.scenario_fingerprint == Some(own)))
 }
 

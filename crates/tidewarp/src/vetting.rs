@@ -1,5 +1,5 @@
-//! Stands in for the checksums that an unfinished folder lacks, if an earlier build made it or it was copied without its
-//! hidden files. Another run's part can have the right name, size and times, so the rows are computed again. So they
+//! Stands in for the checksums that an unfinished folder lacks, if an earlier build made it or it has lost its
+//! index. Another run's part can have the right name, size and times, so the rows are computed again. So they
 //! are for any run that has no fingerprint of its scenario.
 
 use anyhow::anyhow;

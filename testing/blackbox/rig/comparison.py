@@ -23,7 +23,7 @@ def outputs(folder):
         found |= json.loads(path.read_text(), object_pairs_hook=lambda pairs: {k: v for k, v in pairs if k not in INCIDENTAL})
     for path in sorted(folder.rglob("*.parquet")):
         name = path.relative_to(folder)
-        if name.parts[0] != "runs" and ".made" not in name.parts and path.name != "timeline.parquet":
+        if name.parts[0] != "runs" and path.name != "timeline.parquet":
             table = pq.read_table(path)
             timings = [column for column in INCIDENTAL if column in table.column_names]
             found[str(name)] = sha1(str(table.drop_columns(timings).to_pydict()).encode()).hexdigest()

@@ -64,10 +64,9 @@ fn a_run_of_an_earlier_build_is_verified_reported_on_and_mended() {
         rig.ok(&format!("report {out}"));
         let bare = format!("bare-{out}");
         rig.copy(out, &bare);
-        for name in [".tidewarp-checksums", "summary.json"] {
+        for name in ["index.json", "summary.json"] {
             fs::remove_file(rig.path(&bare).join(name)).unwrap();
         }
-        fs::remove_dir_all(rig.path(&bare).join(".made")).unwrap();
         let followed = rig.start(&format!("follow {bare} --table link_stats")).exits_with(3);
         let rows = followed.says("computed again").stdout.lines().count() - 1;
         assert_eq!(rows as u64, rig.summary(out).rows["link_stats"]);
@@ -92,8 +91,7 @@ fn a_killed_run_that_has_lost_parts_is_not_mended_by_other_rules() {
     rig.ok(&format!("{run} --out out"));
     let digest = rig.summary("out").digest;
     forget_edition(&rig, "out/run.json");
-    fs::remove_dir_all(rig.path("out/.made")).unwrap();
-    for name in [".tidewarp-checksums", "summary.json"] {
+    for name in ["index.json", "summary.json"] {
         fs::remove_file(rig.path("out").join(name)).unwrap();
     }
     for table in ["trips", "link_stats", "link_delays", "origin_waits"] {
@@ -119,10 +117,9 @@ fn wrong_incident_waits_do_not_pass_for_an_earlier_builds() {
     rig.start("verify out").exits_with(4).says("incident_waits row 0");
 
     fs::copy(&rig.parts("other", "incident_waits")[0], part).unwrap();
-    for name in [".tidewarp-checksums", "summary.json"] {
+    for name in ["index.json", "summary.json"] {
         fs::remove_file(rig.path("out").join(name)).unwrap();
     }
-    fs::remove_dir_all(rig.path("out/.made")).unwrap();
     rig.start("verify out").exits_with(4).says("incident_waits row 0");
     let followed = rig.start("follow out --table incident_waits").wait();
     assert!(followed.stderr.contains("another run's file") || followed.stderr.contains("not the run's"));
@@ -378,7 +375,7 @@ fn a_run_that_stops_behind_its_folder_counts_the_folders_rows() {
 fn a_run_that_stops_behind_a_folder_with_no_checksums_counts_its_rows_too() {
     let rig = folder_ahead_of_its_agents();
     let rows = rig.summary("out").rows;
-    for name in [".tidewarp-checksums", "summary.json"] {
+    for name in ["index.json", "summary.json"] {
         fs::remove_file(rig.path("out").join(name)).unwrap();
     }
     rig.start("resume out --patience 1s").exits_with(3);
@@ -388,7 +385,7 @@ fn a_run_that_stops_behind_a_folder_with_no_checksums_counts_its_rows_too() {
 #[test]
 fn but_not_a_stray_among_them() {
     let rig = folder_ahead_of_its_agents();
-    fs::remove_file(rig.path("out/.tidewarp-checksums")).unwrap();
+    fs::remove_file(rig.path("out/index.json")).unwrap();
     fs::remove_file(rig.path("out/summary.json")).unwrap();
     let (parts, folder) = (rig.parts("out", "link_delays"), tidewarp_results::Folder::at(rig.path("out")));
     parts[2..].iter().for_each(|part| fs::remove_file(part).unwrap());

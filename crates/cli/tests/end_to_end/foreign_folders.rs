@@ -37,7 +37,7 @@ fn a_link_in_place_of_what_resume_writes_to_is_refused() {
     let rig = town_with_study();
     rig.ok(&format!("run {PHOLD} --workers 2 --out out"));
     fs::remove_file(rig.path("out/summary.json")).unwrap();
-    let in_study = ["runs", "final", "final/trips", "routes", ".made"].map(|name| ("study", name));
+    let in_study = ["runs", "final", "final/trips", "routes", "index.json"].map(|name| ("study", name));
     let in_run = ["events", "local", "local/logs/0.log", "machines/0/saved"].map(|name| ("out", name));
     for (folder, name) in in_study.into_iter().chain(in_run) {
         let (link, elsewhere) = (rig.path(folder).join(name), rig.path("elsewhere"));

@@ -51,17 +51,27 @@ impl Rig {
     pub fn edit_overrides(&self, request: &str, change: impl FnOnce(&mut Vec<Value>)) {
         self.edit(request, |it| change(it["scenario"]["overrides"].as_array_mut().unwrap()));
         let (folder, name) = request.rsplit_once('/').unwrap();
-        let checksums = format!("{folder}/.tidewarp-checksums");
         if name == Folder::CHAIN {
             return self.edit(&format!("{folder}/chain-record.json"), |it| it["scenario"] = Value::Null);
         }
         if self.path(folder).join(Folder::SUMMARY).exists() {
             self.edit(&format!("{folder}/summary.json"), |it| it["scenario_fingerprint"] = Value::Null);
         }
+        if self.path(folder).join(Folder::INDEX).exists() {
+            self.edit(&format!("{folder}/index.json"), |it| it["scenario"] = Value::Null);
+        }
+        let checksums = format!("{folder}/.tidewarp-checksums");
         if let Ok(list) = std::fs::read_to_string(self.path(&checksums)) {
             let others = list.split_inclusive('\n').filter(|line| !line.contains("#scenario"));
             self.write(&checksums, &String::from_iter(others));
         }
+    }
+
+    /// Has a folder's index call a name the program's own.
+    pub fn claim(&self, folder: &str, name: &str) {
+        self.edit(&format!("{folder}/index.json"), |it| {
+            it["names"].as_array_mut().unwrap().push(name.into())
+        });
     }
 
     /// Runs a command that must be refused, for a reason that has this text, with nothing changed.

@@ -84,8 +84,7 @@ fn a_stopped_folder_without_checksums_is_held_to_its_summary() {
     let rig = Rig::new();
     stop(&rig, &format!("run {PHOLD} {ENDLESS} --set phold.work_ns=40000 --sequential --out out"), 2);
     let rows = rig.start("follow out").exits_with(3).stdout;
-    fs::remove_dir_all(rig.path("out/.made")).unwrap();
-    fs::remove_file(rig.path("out/.tidewarp-checksums")).unwrap();
+    strip(&rig, "out");
     assert!(rig.start("follow out").exits_with(3).stdout == rows);
 
     let next = parts(&rig, "out");

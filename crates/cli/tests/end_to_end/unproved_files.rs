@@ -7,10 +7,9 @@ use crate::rig::{PHOLD, Rig};
 use crate::samples::files;
 use crate::users_files::{STUDY, assert_kept, plant, town_with_study};
 
-/// Makes a folder look as if an earlier build had made it, or it had been copied without its hidden files.
+/// Makes a folder look as if an earlier build had made it, or it had lost its index.
 pub fn strip(rig: &Rig, folder: &str) {
-    fs::remove_dir_all(rig.path(folder).join(".made")).unwrap();
-    fs::remove_file(rig.path(folder).join(".tidewarp-checksums")).ok();
+    fs::remove_file(rig.path(folder).join("index.json")).unwrap();
 }
 
 #[test]
@@ -26,7 +25,9 @@ fn a_file_that_the_user_has_put_under_a_studys_name_is_set_aside() {
         let (in_final, beside) = (["links.fgb", "timeline.parquet"], "study/machines/0/list.txt");
         names.iter().for_each(|name| plant(&rig, &format!("study/{name}")));
         in_final.iter().for_each(|name| plant(&rig, &format!("study/final/{name}")));
-        fs::write(rig.path("study/.made/machines"), "").ok();
+        if has_marks {
+            rig.claim("study", "machines");
+        }
         plant(&rig, beside);
         rig.start("resume study --recompute").exits_with(0).says("set-aside/report.html");
         names.iter().for_each(|name| assert_kept(&rig, &format!("study/set-aside/{name}")));
@@ -57,19 +58,6 @@ fn report_keeps_a_page_that_it_did_not_write() {
 }
 
 #[test]
-fn marks_that_are_left_in_a_folder_give_a_new_run_no_right_to_its_files() {
-    let rig = Rig::new();
-    for name in ["thesis.txt", "timeline.parquet"] {
-        plant(&rig, &format!("out/{name}"));
-        plant(&rig, &format!("out/.made/{name}"));
-    }
-    rig.refuses(&format!("run {PHOLD} --sequential --out out"), "timeline.parquet");
-    fs::remove_file(rig.path("out/timeline.parquet")).unwrap();
-    rig.ok(&format!("run {PHOLD} --sequential --out out"));
-    assert_kept(&rig, "out/thesis.txt");
-}
-
-#[test]
 fn a_summary_of_the_users_own_is_set_aside() {
     let (rig, mine) = (Rig::new(), r#"{"mean": 3}"#);
     rig.ok(&format!("run {PHOLD} --sequential --out out"));
@@ -97,7 +85,7 @@ fn a_study_frees_its_working_folders_of_its_own_files_alone() {
         copies.iter().for_each(|name| plant(&rig, &format!("study/runs/002-loading/{name}")));
         let saved = ["study/machines/0/saved/notes.txt", "study/machines/0/saved/old/1.epoch"];
         saved.iter().for_each(|name| plant(&rig, name));
-        rig.write("study/.made/machines", "");
+        rig.claim("study", "machines");
         rig.ok("resume study --recompute");
         copies.iter().for_each(|name| assert_kept(&rig, &format!("study/set-aside/runs/002-loading/{name}")));
         saved.iter().for_each(|name| assert_kept(&rig, name));

@@ -104,7 +104,9 @@ fn a_study_does_not_take_over_a_run_in_place_of_its_own() {
 fn the_study_of_an_earlier_build_is_resumed() {
     let rig = town_with_study();
     let digest = rig.json("study/study.json")["digest"].clone();
-    ["study/.made", "study/final/.made"].iter().for_each(|marks| _ = fs::remove_dir_all(rig.path(marks)));
+    for index in ["study/index.json", "study/final/index.json"] {
+        rig.edit(index, |it| (it["inherited"], it["names"]) = (true.into(), serde_json::json!([])));
+    }
     for options in ["", "--recompute"] {
         rig.ok(&format!("resume study {options}"));
         assert_eq!(rig.json("study/study.json")["digest"], digest);
@@ -139,8 +141,7 @@ fn a_sequential_run_that_gives_other_rows_changes_nothing() {
         run.process().signal(signal);
         run.wait();
         if !has_marks {
-            fs::remove_dir_all(rig.path("out/.made")).ok();
-            fs::remove_file(rig.path("out/.earlier-summary.json")).ok();
+            crate::unproved_files::strip(&rig, "out");
         }
         let (saved, request) = (files(&rig.path("out/events")), rig.json("out/run.json"));
         rig.edit_overrides("out/run.json", |it| it.push("seed=9".into()));
@@ -233,8 +234,8 @@ fn a_local_study_frees_only_what_its_agents_wrote() {
     rig.ok("example town");
     rig.ok(&format!("{STUDY} --workers 2 --out study"));
     assert!(!rig.path("study/machines").exists() && !rig.path("study/local/register").exists());
-    // A stopped study has this mark.
-    rig.write("study/.made/machines", "");
+    // A stopped study has this name.
+    rig.claim("study", "machines");
     let saved =
         ["notes.draft", "thesis.1.draft", "book.draft/one.txt", "an.epoch", "backup-2027010509300000"];
     let saved = saved.into_iter().chain(["2027010509300000-notes.txt", "2027010509300000-1.deleted.old"]);

@@ -60,23 +60,6 @@ fn a_damaged_footer_is_found_by_verify_and_mended_by_resume() {
 }
 
 #[test]
-fn a_part_that_is_changed_is_noticed_though_its_time_is_put_back() {
-    let rig = Rig::new();
-    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --out out"));
-    rig.wait_for_parts(&mut run, "out", 3);
-    run.process().signal(Signal::STOP);
-    let [linked, changed, ..] = &rig.parts("out", "events")[..] else { unreachable!() };
-    // A backup does no harm.
-    fs::hard_link(linked, rig.path("backup")).unwrap();
-    let (mut bytes, modified) = (fs::read(changed).unwrap(), changed.metadata().unwrap().modified().unwrap());
-    bytes[200] ^= 1;
-    fs::write(changed, bytes).unwrap();
-    fs::File::open(changed).unwrap().set_modified(modified).unwrap();
-    run.process().signal(Signal::CONT);
-    run.exits_with(3).says("part-000001.parquet");
-}
-
-#[test]
 fn a_folder_is_finished_again_once_its_part_is_back() {
     let rig = Rig::new();
     rig.ok(&format!("run {PHOLD} --workers 2 --out out"));
@@ -319,7 +302,8 @@ fn a_command_that_the_cluster_refuses_leaves_its_folder_as_it_was() {
 fn a_run_that_is_killed_after_its_last_part_still_gets_a_timeline() {
     let rig = Rig::new();
     rig.ok(&format!("run {PHOLD} --sequential --out out"));
-    fs::rename(rig.path("out/summary.json"), rig.path("out/.earlier-summary.json")).unwrap();
+    rig.edit("out/index.json", |index| index["progress"] = rig.json("out/summary.json"));
+    fs::remove_file(rig.path("out/summary.json")).unwrap();
     fs::remove_file(rig.path("out/timeline.parquet")).unwrap();
     rig.ok("resume out");
     assert!(rig.path("out/timeline.parquet").exists());

@@ -59,10 +59,17 @@ async fn collect_table(
         };
         AbortOnDropHandle::new(tokio::spawn(download.check_or_fetch(part)))
     };
-    let mut downloads = pin!(watch.parts(table).map(start).buffered(DOWNLOADS_AT_ONCE));
-    while let Some(download) = downloads.next().await {
-        let (part, digest) = download.map_err(Error::local)??;
-        folder.append_part(&name, part, digest).map_err(Error::local)?;
+    let downloads = watch.parts(table).map(start).buffered(DOWNLOADS_AT_ONCE);
+    let mut batches = pin!(downloads.ready_chunks(DOWNLOADS_AT_ONCE));
+    while let Some(batch) = batches.next().await {
+        let mut parts = Vec::new();
+        let fetched = batch.into_iter().try_for_each(|download| {
+            let (part, digest) = download.map_err(Error::local)??;
+            parts.push((&*name, part, digest));
+            Ok(())
+        });
+        folder.append_parts(parts, None).map_err(Error::local)?;
+        fetched?;
     }
     // The parts end only with the run, so this is a stopped run's last tail.
     let manifest = watch.manifest();

@@ -5,6 +5,7 @@ use std::path::Path;
 use tidewarp_model::{ModelSpec, Table};
 use tidewarp_rows::{PartSizes, RowDigest, RowsError, count_rows_in, encode_part, read_words};
 
+use crate::reading::tail_of;
 use crate::{Error, Folder, State, Summary, is_plain_name, part_name};
 
 /// Their names have six digits.
@@ -21,9 +22,9 @@ impl Folder {
             let is_complete = summary.is_some_and(|summary| summary.is_complete(spec));
             // A listing may miss a part that is added meanwhile, so each is looked for by name.
             let parts = self.part_numbers(&table.name)?.last().map_or(0, |last| last.saturating_add(1));
-            let tail = folder.join(Self::TAIL);
+            let tail = tail_of(&table.name);
             let before_tail =
-                self.read(&tail).ok().flatten().map(|bytes| self.parts_before_tail(&tail, &bytes));
+                self.read(&tail).ok().flatten().map(|bytes| self.parts_before_tail(&table.name, &bytes));
             let parts = parts.max(before_tail.transpose()?.flatten().unwrap_or(0));
             for index in 0..MOST_PARTS {
                 let name = folder.join(part_name(index));
@@ -56,7 +57,7 @@ impl Folder {
         match flaw {
             // A resumed run takes the summary away before it touches the tail.
             Some(_) if self.summary()? != summary => self.check_rows(spec),
-            Some(flaw) => Err(Error::Flawed { folder: self.path().into(), flaw }),
+            Some(flaw) => Err(self.flawed(flaw)),
             None => Ok(()),
         }
     }
@@ -88,7 +89,7 @@ impl Folder {
         let Some(summary) = self.summary()?.filter(|it| it.state == State::Finished) else {
             return spec.tables.iter().try_for_each(|table| self.check_checksums(&table.name));
         };
-        let flawed = |flaw| Error::Flawed { folder: self.path().into(), flaw };
+        let flawed = |flaw| self.flawed(flaw);
         let digest_of = |table: &Table| {
             self.part_numbers(&table.name)?.into_iter().try_fold(RowDigest::default(), |digest, index| {
                 let name = Path::new(&table.name).join(part_name(index));
@@ -109,24 +110,39 @@ impl Folder {
         }
     }
 
+    /// Whether its rows make up its summary's digest, with none missing.
+    pub fn has_summarys_digest(&self, spec: &ModelSpec) -> Result<bool, Error> {
+        let Some(summary) = self.summary()? else { return Ok(false) };
+        if !summary.missing.is_empty() || !self.lacks(spec, Some(&summary))?.is_empty() {
+            return Ok(false);
+        }
+        let digest_of = |table: &Table| {
+            self.unbroken_files(&table.name)?.iter().try_fold(RowDigest::default(), |digest, name| {
+                let words = self.read(name)?.and_then(|bytes| read_words(table, bytes.into()).ok());
+                Ok(digest.then(RowDigest::of_rows(table.width(), &words.unwrap_or_default())))
+            })
+        };
+        let counted =
+            Vec::from_iter(spec.tables.iter().filter(|it| summary.rows.contains_key(&it.name)).cloned());
+        let digests = counted.iter().map(digest_of).collect::<Result<Vec<_>, Error>>()?;
+        Ok(summary.describes(&counted, &digests))
+    }
+
     fn check_checksums(&self, table: &str) -> Result<(), Error> {
-        let parts = self.part_numbers(table)?;
-        for name in parts.iter().map(|&index| Path::new(table).join(part_name(index))) {
+        for file in self.part_numbers(table)?.into_iter().map(part_name).chain([Self::TAIL.into()]) {
+            let name = Path::new(table).join(file);
             self.read(&name)?.map(|bytes| self.check_as_written(&name, &bytes)).transpose()?;
         }
-        // Read after the listing, since a resumed run removes the tail before it adds a part.
-        let tail = self.read(Path::new(table).join(Self::TAIL))?;
-        tail.map_or(Ok(()), |tail| self.check_tail(table, parts.len(), &tail).map(drop))
+        Ok(())
     }
 
     /// Whether a part's bytes are those that its rows give. Damage to a footer leaves the rows as they are, and yet
     /// misleads readers that skip by it.
     pub(crate) fn is_as_written(&self, table: &Table, words: &[u64], bytes: &[u8]) -> bool {
-        // Builds from before there were marks may have laid the same rows out in another way.
+        // Builds from that noted no names may have laid the same rows out in another way.
         let is_older = |length| {
             length != bytes.len()
-                && (self.has_marks().is_ok_and(|has_marks| !has_marks)
-                    || tidewarp_rows::has_no_version(bytes))
+                && (self.index().is_ok_and(|index| index.inherited) || tidewarp_rows::has_no_version(bytes))
         };
         encode_part(table, words).is_ok_and(|part| part.parquet == bytes || is_older(part.parquet.len()))
     }

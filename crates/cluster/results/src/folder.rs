@@ -10,6 +10,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use tidewarp_format::RESULTS;
 
+use crate::index::Amendment;
 use crate::{Error, SetAside};
 
 /// A JSON file's contents, with their version.
@@ -44,6 +45,10 @@ pub struct Folder {
     handle: Option<Arc<File>>,
     /// What the user has not yet been told of, here or in a folder within this one.
     pub(crate) set_aside: Arc<Mutex<Vec<SetAside>>>,
+    /// What its index has yet to be told.
+    pub(crate) amendments: Arc<Mutex<Vec<Amendment>>>,
+    /// Whether this command is the one that writes to it.
+    pub(crate) is_locked: bool,
 }
 
 impl Folder {
@@ -51,6 +56,8 @@ impl Folder {
     pub const REQUEST: &str = "run.json";
     /// The same for a chain of runs.
     pub const CHAIN: &str = "chain.json";
+    /// Lists all that the program has put in the folder.
+    pub const INDEX: &str = "index.json";
     pub const SUMMARY: &str = "summary.json";
     pub const TIMELINE: &str = "timeline.parquet";
     pub const TRACE: &str = "trace.json";
@@ -64,7 +71,8 @@ impl Folder {
 
     pub fn at(path: impl Into<PathBuf>) -> Self {
         let path = path.into();
-        Self { root: path.clone(), path, handle: None, set_aside: Arc::default() }
+        let (set_aside, amendments) = Default::default();
+        Self { root: path.clone(), path, handle: None, set_aside, amendments, is_locked: false }
     }
 
     /// The same folder, even if it is moved and another takes its name.
@@ -81,6 +89,8 @@ impl Folder {
             root: self.root.join(name),
             handle: self.handle.clone(),
             set_aside: self.set_aside.clone(),
+            amendments: Arc::default(),
+            is_locked: false,
         }
     }
 
@@ -146,14 +156,6 @@ impl Folder {
 
     pub fn read_part(&self, table: &str, index: usize) -> Result<Option<Vec<u8>>, Error> {
         self.read(Path::new(table).join(part_name(index)))
-    }
-
-    /// The table's tail, if it has one, and it follows directly on so many parts.
-    pub fn read_tail_after(&self, table: &str, parts: usize) -> Result<Option<Vec<u8>>, Error> {
-        let tail = self.read(Path::new(table).join(Self::TAIL))?;
-        // Listed after the tail is read, since a resumed run removes the tail before it adds a part.
-        let follows = self.part_numbers(table)?.into_iter().eq(0..parts);
-        Ok(tail.filter(|_| follows))
     }
 
     /// A table's Parquet files, in name order: its parts, and then any tail.

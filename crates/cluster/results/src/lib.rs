@@ -1,17 +1,17 @@
 //! The folder that a run leaves its results in, and their check against a sequential run.
 
-mod checksums;
 mod contents;
 mod folder;
+mod index;
 mod ledger;
-mod marks;
+mod names;
+mod reading;
 mod setting_aside;
 mod summary;
 mod tables;
 mod taking;
 mod timeline;
 mod trace;
-mod unproved;
 mod verify;
 mod writer;
 
@@ -19,6 +19,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 pub use folder::{Folder, is_plain_name, part_name};
+pub use index::Index;
 pub use ledger::Ledger;
 pub use setting_aside::SetAside;
 pub use summary::{State, Summary, hex, named_totals};

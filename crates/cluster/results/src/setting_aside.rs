@@ -5,8 +5,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{MutexGuard, PoisonError};
 
-use crate::checksums::{CHECKSUMS, Checksum};
-use crate::marks::{MARKS, is_run_file};
+use crate::index::{Checksum, Index};
+use crate::names::{is_run_file, top_of};
 use crate::writer::parent_of;
 use crate::{Error, Folder};
 
@@ -30,33 +30,43 @@ impl Folder {
 
     /// Refuses a link in what any write may touch, whatever its name.
     pub fn check_own_places(&self) -> Result<(), Error> {
-        [MARKS, CHECKSUMS, Self::SET_ASIDE].iter().try_for_each(|name| self.check_no_links(name))
+        [Self::INDEX, Self::SET_ASIDE].iter().try_for_each(|name| self.check_no_links(name))
     }
 
-    /// Comes just before a draft takes this name.
-    pub(crate) fn prepare_for(&self, draft: &Path, name: &Path) -> Result<(), Error> {
-        if !is_run_file(name) {
-            self.vouch(&[Checksum::of_file(draft).map_err(self.failed(name))?.line(name)])?;
-        }
+    /// Comes just before a draft takes this name. Gives the lock on the index, to hold until it has.
+    pub(crate) fn prepare_for(&self, draft: &Path, name: &Path, after: Option<usize>) -> Result<File, Error> {
+        let checksum = Checksum::of_file(draft).map_err(self.failed(name))?;
+        let (index, lock) = self.update(|index| {
+            if !is_run_file(name) {
+                index.names.insert(top_of(name).into());
+                index.list(name, checksum, after);
+            }
+        })?;
         match self.metadata(name)? {
-            _ if self.may_destroy(name)? => Ok(()),
-            // It keeps its name until it is replaced, since the command may be killed first.
-            Some(found) if found.is_file() => self.set_aside_by(name, |from, to| {
-                fs::hard_link(from, to)
-                    .or_else(|_| fs::copy(from, to).and_then(|_| File::open(to)?.sync_all()))
-            }),
-            _ => self.set_aside(name),
+            _ if self.may_destroy(name, &index)? => {}
+            Some(found) if found.is_file() => self.keep_a_copy(name)?,
+            _ => self.set_aside(name)?,
         }
+        Ok(lock)
+    }
+
+    /// The file keeps its name until it is replaced, since the command may be killed first.
+    pub(crate) fn keep_a_copy(&self, name: &Path) -> Result<(), Error> {
+        self.set_aside_by(name, |from, to| {
+            fs::hard_link(from, to).or_else(|_| fs::copy(from, to).and_then(|_| File::open(to)?.sync_all()))
+        })
     }
 
     /// Whether nothing of anyone else's would be lost with what has this name.
-    pub(crate) fn may_destroy(&self, name: &Path) -> Result<bool, Error> {
+    pub(crate) fn may_destroy(&self, name: &Path, index: &Index) -> Result<bool, Error> {
         if name == Path::new(Self::SUMMARY) && self.has(name)? {
             return Ok(self.version_of(Self::SUMMARY)? > Some(0));
         }
         // A tail is known by its rows.
         let is_known = is_run_file(name) || name.ends_with(Self::TAIL);
-        Ok(is_known || self.is_proved(name)? || self.is_vacant(name)? && !self.is_folder(name)?)
+        Ok(is_known
+            || index.proves(name, self.checksum_of(name)?)
+            || self.is_vacant(name)? && !self.is_folder(name)?)
     }
 
     fn set_aside_by(&self, name: &Path, keep: impl Fn(&Path, &Path) -> io::Result<()>) -> Result<(), Error> {
@@ -111,7 +121,7 @@ mod tests {
             fs::write(&draft, "new").unwrap();
             let replace = || {
                 start.wait();
-                Folder::at(place.path()).prepare_for(&draft, "report.html".as_ref()).unwrap();
+                Folder::at(place.path()).prepare_for(&draft, "report.html".as_ref(), None).unwrap();
             };
             std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(replace))));
             assert_eq!(fs::read(place.path().join("set-aside/report.html")).unwrap(), b"mine");

@@ -8,11 +8,9 @@ use tidewarp_format::RESULTS;
 use tidewarp_model::{ModelSpec, Table, Time, TotalFormat};
 use tidewarp_rows::{RowDigest, digest_without_asides, run_digest};
 
+use crate::index::Amendment;
 use crate::writer::USUAL_VERSION;
 use crate::{Error, Folder, Writer};
-
-/// What the folder is known to hold while it has no summary. If the command is killed, the next one is held to it.
-pub(crate) const EARLIER_SUMMARY: &str = ".earlier-summary.json";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -161,12 +159,13 @@ impl Folder {
 impl Writer {
     pub fn write_summary(&self, summary: &Summary) -> Result<(), Error> {
         self.write_json_as(summary.version(), Folder::SUMMARY, summary)?;
-        self.remove(EARLIER_SUMMARY)
+        self.amend_later(Amendment::Summarised);
+        Ok(())
     }
 
     /// The summary, or what a killed command last knew in its place.
     pub fn last_summary(&self) -> Result<Option<Summary>, Error> {
-        self.summary()?.map_or_else(|| self.read_json(EARLIER_SUMMARY), |summary| Ok(Some(summary)))
+        self.summary()?.map_or_else(|| Ok(self.index()?.progress), |summary| Ok(Some(summary)))
     }
 
     /// Takes away what is about to become untrue, before the tables change.
@@ -180,6 +179,7 @@ impl Writer {
 
     /// Keeps a summary for [`Writer::last_summary`] alone.
     pub fn note_progress(&self, summary: &Summary) -> Result<(), Error> {
-        self.write_json_as(summary.version(), EARLIER_SUMMARY, summary)
+        self.update(|index| index.progress = Some(summary.clone()))?;
+        self.sync_names("")
     }
 }

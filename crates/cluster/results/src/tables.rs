@@ -8,22 +8,20 @@ use std::sync::{MutexGuard, PoisonError};
 
 use tidewarp_model::Table;
 use tidewarp_rows::{Part, RowDigest, count_rows, encode_part, read_batches, read_words, run_digest};
-use xxhash_rust::xxh3::xxh3_128;
 
-use crate::checksums::Checksum;
 use crate::folder::{part_number, unless_absent};
+use crate::index::{Amendment, Checksum};
+use crate::reading::tail_of;
 use crate::writer::Draft;
 use crate::{Error, Folder, Ledger, Summary, Writer, hex, part_name};
 
 /// What a writer has done to the tables' folders.
 #[derive(Debug, Default)]
 pub(crate) struct Tables {
-    /// They know each part by its hash.
-    ledgers: BTreeMap<String, Ledger<Option<u128>>>,
+    /// They know each part by its checksum.
+    ledgers: BTreeMap<String, Ledger<Option<Checksum>>>,
     /// So that a file which nobody has touched is not read again.
-    hashes: BTreeMap<PathBuf, (FileStamp, u128)>,
-    /// Those of the parts that have been appended since the tables were last synced.
-    checksum_lines: Vec<String>,
+    checksums: BTreeMap<PathBuf, (FileStamp, Checksum)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -44,7 +42,6 @@ impl From<Metadata> for FileStamp {
 /// A file that is known to hold a part.
 pub struct CheckedPart {
     stamp: FileStamp,
-    hash: u128,
     checksum: Checksum,
     /// `None` if it is in its place already.
     draft: Option<Draft>,
@@ -68,23 +65,44 @@ impl Writer {
         // Taken first, so that a change during the reading is noticed too.
         let Some(stamp) = self.stamp(&name)? else { return Ok(None) };
         let Ok(Some(bytes)) = self.read(name) else { return Ok(None) };
-        let (hash, checksum) = (xxh3_128(&bytes), Checksum::of(&bytes));
-        Ok(is_right(bytes).then_some(CheckedPart { stamp, hash, checksum, draft: None }))
+        let checksum = Checksum::of(&bytes);
+        Ok(is_right(bytes).then_some(CheckedPart { stamp, checksum, draft: None }))
     }
 
     /// Writes a part that nobody sees yet. Many threads may do so at once.
     pub fn draft_part(&self, bytes: &[u8]) -> Result<CheckedPart, Error> {
         let draft = self.draft(bytes)?;
         let stamp = fs::metadata(draft.path()).map_err(Error::at(self.path()))?.into();
-        Ok(CheckedPart { stamp, hash: xxh3_128(bytes), checksum: Checksum::of(bytes), draft: Some(draft) })
+        Ok(CheckedPart { stamp, checksum: Checksum::of(bytes), draft: Some(draft) })
     }
 
-    /// Makes it the table's next part.
-    pub fn append_part(&self, table: &str, part: CheckedPart, digest: RowDigest) -> Result<(), Error> {
+    /// Makes each the next part of its table. One change of the index lists them all, and any `progress` that counts them.
+    pub fn append_parts(
+        &self,
+        parts: Vec<(&str, CheckedPart, RowDigest)>,
+        progress: Option<&Summary>,
+    ) -> Result<(), Error> {
+        let mut next = BTreeMap::new();
+        for (table, part, _) in &parts {
+            if !next.contains_key(table) && part.draft.is_some() {
+                self.make_room(table.as_ref(), true)?;
+            }
+            let index = next.entry(table).or_insert_with(|| self.parts_appended(table));
+            self.amend_later(Amendment::List(Path::new(table).join(part_name(*index)), part.checksum));
+            *index += 1;
+        }
+        match progress {
+            Some(progress) => self.note_progress(progress)?,
+            None if parts.iter().any(|(_, part, _)| part.draft.is_some()) => self.amend_now()?,
+            None => {}
+        }
+        parts.into_iter().try_for_each(|(table, part, digest)| self.name_part(table, part, digest))
+    }
+
+    fn name_part(&self, table: &str, part: CheckedPart, digest: RowDigest) -> Result<(), Error> {
         let index = self.parts_appended(table);
         let (name, mut stamp) = (Path::new(table).join(part_name(index)), Some(part.stamp));
         if let Some(draft) = part.draft {
-            self.vouch(&[part.checksum.line(&name)])?;
             if self.has(&name)? {
                 self.set_aside(&name)?;
             } else if self.has(tail_of(table))? && self.part_numbers(table)?.last() < Some(&index) {
@@ -95,16 +113,18 @@ impl Writer {
             stamp = self.stamp(&name)?.filter(|now| now.lasting == part.stamp.lasting);
         }
         let mut tables = self.tables();
-        tables.checksum_lines.push(part.checksum.line(&name));
-        tables.hashes.extend(stamp.map(|stamp| (name, (stamp, part.hash))));
-        tables.ledgers.entry(table.into()).or_default().enter(Some(part.hash), digest);
+        tables.checksums.extend(stamp.map(|stamp| (name, (stamp, part.checksum))));
+        tables.ledgers.entry(table.into()).or_default().enter(Some(part.checksum), digest);
         Ok(())
     }
 
     /// Appends a part, which is written only if it is not there.
     pub fn write_part(&self, table: &str, part: &Part) -> Result<(), Error> {
         let found = self.find_part(table, self.parts_appended(table), |bytes| bytes == part.parquet)?;
-        self.append_part(table, found.map_or_else(|| self.draft_part(&part.parquet), Ok)?, part.digest)
+        self.append_parts(
+            vec![(table, found.map_or_else(|| self.draft_part(&part.parquet), Ok)?, part.digest)],
+            None,
+        )
     }
 
     /// Each table's next part is its first again. The files stay.
@@ -131,8 +151,7 @@ impl Writer {
         if self.has(tail_of(table))? && !self.has_tail_of(table, &tail.parquet) {
             self.set_aside(&tail_of(table))?;
         }
-        self.vouch(&[Checksum::of(&tail.parquet).line_of_tail(&tail_of(table), self.parts_appended(table))])?;
-        self.write(tail_of(table), &tail.parquet)
+        self.publish_for_good(self.draft(&tail.parquet)?, &tail_of(table), Some(self.parts_appended(table)))
     }
 
     /// Reads the parts of a folder that was called finished, and says whether they are still the summary's rows. If they
@@ -150,7 +169,7 @@ impl Writer {
                     digest.is_some()
                 })?;
                 let Some((part, digest)) = found.zip(digest) else { return Ok(false) };
-                parts.push((&table.name, part, digest));
+                parts.push((&*table.name, part, digest));
                 (index, so_far) = (index + 1, so_far.then(digest));
             }
             digests.push(so_far);
@@ -158,7 +177,7 @@ impl Writer {
         if !summary.describes(tables, &digests) {
             return Ok(false);
         }
-        parts.into_iter().try_for_each(|(table, part, digest)| self.append_part(table, part, digest))?;
+        self.append_parts(parts, None)?;
         Ok(true)
     }
 
@@ -174,11 +193,13 @@ impl Writer {
             return Err(Error::WrongDigest { found, expected: digest.into() });
         }
         for Table { name: table, .. } in tables {
-            let entry = |name: PathBuf| Ok((name.file_name().unwrap_or_default().into(), self.hash(&name)?));
+            let entry =
+                |name: PathBuf| Ok((name.file_name().unwrap_or_default().into(), self.checksum(&name)?));
             let listing = self.list(table)?.into_iter().map(entry).collect::<Result<_, Error>>()?;
             let audit = self.tables().ledgers[table].audit(listing);
             for stranger in audit.map_err(|part| Error::PartChanged(self.path().join(table).join(part)))? {
-                self.set_aside(&Path::new(table).join(stranger))?;
+                self.set_aside(&Path::new(table).join(&stranger))?;
+                self.amend_later(Amendment::Unlist(Path::new(table).join(stranger)));
             }
         }
         self.sync_tables(tables)
@@ -186,8 +207,7 @@ impl Writer {
 
     /// A summary must not outlast the names of the parts in a power cut.
     pub fn sync_tables(&self, tables: &[Table]) -> Result<(), Error> {
-        let lines = std::mem::take(&mut self.tables().checksum_lines);
-        self.vouch(&lines)?;
+        self.amend_now()?;
         tables
             .iter()
             .filter(|table| self.place(&table.name).is_dir())
@@ -212,11 +232,11 @@ impl Writer {
     }
 
     /// `None` for a file that is not named like a part, or cannot be read.
-    fn hash(&self, name: &Path) -> Result<Option<u128>, Error> {
-        let known = self.tables().hashes.get(name).copied();
+    fn checksum(&self, name: &Path) -> Result<Option<Checksum>, Error> {
+        let known = self.tables().checksums.get(name).copied();
         Ok(match known {
-            Some((stamp, hash)) if self.stamp(name)? == Some(stamp) => Some(hash),
-            _ => part_number(name).and_then(|_| self.read(name).ok()?).map(|bytes| xxh3_128(&bytes)),
+            Some((stamp, checksum)) if self.stamp(name)? == Some(stamp) => Some(checksum),
+            _ => part_number(name).and_then(|_| self.read(name).ok()?).map(|bytes| Checksum::of(&bytes)),
         })
     }
 
@@ -231,10 +251,6 @@ impl Folder {
         let tail_rows = || count_rows(self.read_tail_after(table, parts).ok()??.into()).ok();
         self.place(table).join(part_name(parts)).exists() || tail_rows() >= Some(rows)
     }
-}
-
-fn tail_of(table: &str) -> PathBuf {
-    Path::new(table).join(Folder::TAIL)
 }
 
 /// Whether one Parquet file begins with all the rows of another.

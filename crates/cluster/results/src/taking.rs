@@ -1,15 +1,14 @@
 //! How a command takes a folder: it locks it, and makes sure of every name that it needs before it changes anything.
 
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use tidewarp_model::Table;
 
-use crate::checksums::CHECKSUMS;
 use crate::folder::is_granted;
-use crate::marks::{MARKS, RUN_FILES, is_run_file};
-use crate::summary::EARLIER_SUMMARY;
+use crate::index::{Amendment, Index};
+use crate::names::{RUN_FILES, is_run_file};
 use crate::{Error, Folder, Writer, is_plain_name};
 
 const LOCK_PATIENCE: Duration = Duration::from_millis(400);
@@ -41,30 +40,35 @@ impl Writer {
         if let Some(table) = find(tables, is_taken)? {
             return Err(Error::Taken(path.join(&table.name)));
         }
-        if find(&[Folder::REQUEST, Folder::SUMMARY, Folder::CHAIN], |name| writer.has(name))?.is_some()
+        if find(&RUN_FILES, |name| writer.has(name))?.is_some()
             || find(tables, |table| Ok(!writer.files(&table.name)?.is_empty()))?.is_some()
         {
             return Err(Error::Occupied(path.into()));
         }
         writer.check_own_places()?;
-        // Marks with no run are those of a command that was killed as it began, or else of a run that someone removed.
-        let marked = writer.marked()?;
-        let leftovers = if marked.iter().any(|name| is_run_file(name)) { &[][..] } else { &marked };
-        let is_left =
-            |name: &Path| Ok::<_, Error>(leftovers.iter().any(|it| it == name) && writer.is_proved(name)?);
+        if writer.saved_index()?.is_none() && !writer.is_vacant(Folder::INDEX.as_ref())? {
+            return Err(Error::Taken(path.join(Folder::INDEX)));
+        }
+        // An index with no run is that of a command that was killed as it began, or else of a run that someone removed.
+        let mut leftovers = writer.index()?.names;
+        if leftovers.iter().any(|name| is_run_file(name)) {
+            leftovers.clear();
+        }
+        let is_left = |name: &Path| Ok::<_, Error>(leftovers.contains(name) && writer.is_proved(name)?);
         let is_taken = |name: &&str| Ok(!(writer.is_vacant(name.as_ref())? || is_left(name.as_ref())?));
         if let Some(name) = find(&writer.wanted(needs)?, is_taken)? {
             return Err(Error::Taken(path.join(name)));
         }
         leftovers.iter().try_for_each(|name| writer.remove_leftover(name))?;
-        marked.iter().try_for_each(|name| writer.unmark(name))?;
-        [EARLIER_SUMMARY, CHECKSUMS].iter().try_for_each(|name| writer.unlink(name.as_ref()))?;
-        writer.make_folders(MARKS.as_ref())?;
+        // Any other files in the tables' folders are set aside in the end.
+        writer.update(|index| {
+            *index = Index::default();
+            index.names.extend(tables.iter().map(|table| PathBuf::from(&table.name)));
+        })?;
         for Table { name, .. } in tables {
-            // Any other files in it are set aside in the end.
-            writer.mark(name.as_ref())?;
-            writer.make_folders(name.as_ref())?;
+            fs::create_dir_all(writer.place(name)).map_err(writer.failed(name))?;
         }
+        writer.sync_names("")?;
         writer.settle_in(tables, needs)?;
         Ok(writer)
     }
@@ -79,7 +83,7 @@ impl Writer {
         self.make_folder(name)?;
         let inner = Self::lock(&self.within(name))?;
         if self.is_vacant(name.as_ref())? {
-            inner.make_folders(MARKS.as_ref())?;
+            inner.update(|index| *index = Index::default())?;
         }
         Ok(inner)
     }
@@ -106,19 +110,21 @@ impl Writer {
         self.settle_in(tables, needs)
     }
 
+    /// Comes before the request is first written.
+    pub fn note_scenario(&self, fingerprint: String) {
+        self.amend_later(Amendment::Scenario(fingerprint));
+    }
+
     /// Leaves a folder in which nothing was started free for another command.
     pub fn abandon(&self) -> Result<(), Error> {
-        RUN_FILES.iter().try_for_each(|name| self.unmark(name.as_ref()).and_then(|()| self.remove(name)))?;
-        for name in self.marked()? {
-            self.remove_leftover(&name)?;
-            self.unmark(&name)?;
-        }
-        self.unlink(CHECKSUMS.as_ref())?;
-        self.remove_if_empty(MARKS.as_ref())
+        self.update(|index| index.names.retain(|name| !is_run_file(name)))?;
+        RUN_FILES.iter().try_for_each(|name| self.remove(name))?;
+        self.index()?.names.iter().try_for_each(|name| self.remove_leftover(name))?;
+        self.remove_index()
     }
 
     fn lock(folder: &Folder) -> Result<Self, Error> {
-        let (folder, path) = (folder.pinned()?, folder.path());
+        let (mut folder, path) = (folder.pinned()?, folder.path());
         let lock = File::open(folder.place("")).map_err(Error::at(path))?;
         let deadline = Instant::now() + LOCK_PATIENCE;
         while !is_granted(lock.try_lock()).map_err(Error::at(path))? {
@@ -128,6 +134,8 @@ impl Writer {
             std::thread::sleep(LOCK_PATIENCE / 20);
         }
         RUN_FILES.iter().try_for_each(|name| folder.version_of(name).map(drop))?;
+        folder.saved_index()?;
+        folder.is_locked = true;
         Ok(Self::new(folder, lock))
     }
 

@@ -9,7 +9,7 @@ use tidewarp_rows::{RowDigest, RowsError, read_words};
 use tidewarp_sequential::{Outcome, Sequential};
 
 use self::Unverified::Difference;
-use crate::{Error, Folder, State, Summary, hex, named_totals};
+use crate::{Error, Folder, State, Summary, hex, named_totals, part_name};
 
 /// Few, so that little is computed past the end of a stopped run.
 const EVENTS_IN_A_STEP: u64 = 10_000;
@@ -144,6 +144,7 @@ struct SavedTable<'a> {
     tail: Option<Vec<u8>>,
     /// Whether the present file's bytes are those that its rows give.
     is_as_written: bool,
+    files_read: usize,
     part: PathBuf,
     words: Vec<u64>,
     /// The next word to check.
@@ -161,7 +162,18 @@ impl<'a> SavedTable<'a> {
             if file.ends_with(Folder::TAIL) { tail.is_some() } else { Some(file) <= last.as_ref() }
         });
         let (part, words, checked) = Default::default();
-        Ok(Self { folder, table, unread, tail, is_as_written: true, part, words, position: 0, checked })
+        Ok(Self {
+            folder,
+            table,
+            unread,
+            tail,
+            is_as_written: true,
+            files_read: 0,
+            part,
+            words,
+            position: 0,
+            checked,
+        })
     }
 
     /// One with other columns is whole, and another run's.
@@ -194,6 +206,7 @@ impl<'a> SavedTable<'a> {
                 return Err(Difference(format!("{part} has the right rows, but its bytes are damaged")));
             }
             let Some(name) = self.unread.pop_front() else { break };
+            self.files_read += 1;
             self.part = self.folder.path().join(&name);
             let unreadable = |problem: &dyn std::fmt::Display| {
                 let (table, row, part) = (&self.table.name, self.checked.rows, self.part.display());
@@ -226,6 +239,10 @@ impl<'a> SavedTable<'a> {
         let [saved, expected] =
             [saved, expected].map(|row| row.map_or("no more rows".into(), |row| self.show(row)));
         let (name, row) = (&self.table.name, self.checked.rows);
+        let skipped = self.folder.unbroken_files(name).ok().filter(|files| files.len() < self.files_read);
+        if let Some(files) = skipped {
+            return Difference(format!("{name} row {row} is missing, with {}", part_name(files.len())));
+        }
         Difference(format!(
             "{name} row {row} differs{place}\n  saved:      {saved}\n  sequential: {expected}"
         ))

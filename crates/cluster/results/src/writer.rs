@@ -10,15 +10,15 @@ use std::sync::Mutex;
 use serde::Serialize;
 use tempfile::{NamedTempFile, TempPath};
 
-use crate::checksums::CHECKSUMS;
 use crate::folder::{Versioned, unless_absent};
-use crate::marks::top_of;
+use crate::index::{Amendment, Index};
+use crate::names::top_of;
 use crate::tables::Tables;
 use crate::{Error, Folder};
 
 /// Of the JSON files that need no later one, so that earlier builds can read them.
 pub(crate) const USUAL_VERSION: u32 = 1;
-const FOR_ALL: u32 = 0o666;
+pub(crate) const FOR_ALL: u32 = 0o666;
 const FOR_THE_OWNER: u32 = 0o600;
 
 /// A results folder that no other command can write to while this lives. It replaces and removes only what it
@@ -38,7 +38,7 @@ impl Writer {
     }
 
     pub fn write(&self, name: impl AsRef<Path>, bytes: &[u8]) -> Result<(), Error> {
-        self.publish_for_good(self.draft(bytes)?, name.as_ref())
+        self.publish_for_good(self.draft(bytes)?, name.as_ref(), None)
     }
 
     pub fn write_json(&self, name: &str, value: &impl Serialize) -> Result<(), Error> {
@@ -52,14 +52,17 @@ impl Writer {
         value: &impl Serialize,
     ) -> Result<(), Error> {
         self.write(name, &self.json(version, name, value)?)?;
-        // A run's files are marked only afterwards, which shows that the run had begun.
-        self.mark(name.as_ref())
+        if [Folder::REQUEST, Folder::CHAIN].contains(&name) {
+            // Claimed only afterwards, which shows that the run had begun.
+            self.amend_later(Amendment::Claim(name.into()));
+        }
+        Ok(())
     }
 
     /// Writes a file that only its owner can read, at any moment.
     pub fn write_private_json(&self, name: &str, value: &impl Serialize) -> Result<(), Error> {
         let json = self.json(USUAL_VERSION, name, value)?;
-        self.publish_for_good(self.draft_with_mode(&json, FOR_THE_OWNER)?, name.as_ref())
+        self.publish_for_good(self.draft_with_mode(&json, FOR_THE_OWNER)?, name.as_ref(), None)
     }
 
     /// Gives its name to a file that a library has written, at a place that begins with [`Folder::DRAFT_PREFIX`].
@@ -68,18 +71,20 @@ impl Writer {
         self.publish_for_good(
             Draft(TempPath::try_from_path(draft).map_err(self.failed(name))?),
             name.as_ref(),
+            None,
         )
     }
 
     /// Makes a folder of its own, and those above it.
     pub fn make_folder(&self, name: impl AsRef<Path>) -> Result<(), Error> {
-        self.claim(name.as_ref(), true)?;
+        self.make_room(name.as_ref(), true)?;
+        self.update(|index| _ = index.names.insert(top_of(name.as_ref()).into()))?;
         self.make_folders(name.as_ref())
     }
 
     /// Removes a file, if the name is its own. One that is not as it was written is set aside.
     pub fn remove(&self, name: impl AsRef<Path>) -> Result<(), Error> {
-        self.remove_by(name.as_ref(), |_, name| match self.may_destroy(name)? {
+        self.remove_by(name.as_ref(), |name| match self.may_destroy(name, &self.index()?)? {
             true => self.unlink(name),
             false => self.set_aside(name),
         })
@@ -87,7 +92,7 @@ impl Writer {
 
     /// Removes a folder with all that is in it, if it is its own.
     pub fn remove_all(&self, name: impl AsRef<Path>) -> Result<(), Error> {
-        self.remove_by(name.as_ref(), |_, name| match self.is_folder(name)? {
+        self.remove_by(name.as_ref(), |name| match self.is_folder(name)? {
             true => fs::remove_dir_all(self.place(name)).map_err(self.failed(name)),
             false => self.unlink(name),
         })
@@ -95,12 +100,29 @@ impl Writer {
 
     /// The same for a folder of tables. Whatever else has been put in it is set aside.
     pub fn remove_tables(&self, name: impl AsRef<Path>) -> Result<(), Error> {
-        self.remove_by(name.as_ref(), |_, name| self.remove_proved(name, name))
+        self.remove_by(name.as_ref(), |top| {
+            // It has an index of its own if it had a writer of its own. That goes last.
+            let inner = self.within(top);
+            if !self.is_folder(top)? || inner.has(Folder::REQUEST)? {
+                // With a request, it is a run that someone has put in the place of the tables.
+                return self.set_aside(top);
+            }
+            let indexes = [self.index()?, inner.index()?];
+            let is_index = inner.saved_index()?.is_some();
+            for name in self.list(top)? {
+                let is_hidden = tidewarp_legacy::results::HIDDEN.iter().any(|hidden| name.ends_with(hidden));
+                if !(is_hidden || is_index && name.ends_with(Folder::INDEX)) {
+                    self.remove_proved(&name, top, &indexes)?;
+                }
+            }
+            inner.remove_index()?;
+            self.remove_if_empty(top)
+        })
     }
 
     /// Removes a folder, if it is its own and is empty.
     pub fn remove_empty(&self, name: impl AsRef<Path>) -> Result<(), Error> {
-        self.remove_by(name.as_ref(), Self::remove_if_empty)
+        self.remove_by(name.as_ref(), |name| self.remove_if_empty(name))
     }
 
     /// Removes what was made from the tables as they were.
@@ -115,76 +137,63 @@ impl Writer {
 
     /// The name is not synced.
     pub(crate) fn publish(&self, draft: Draft, name: &Path) -> Result<(), Error> {
-        self.claim(name, top_of(name) != name)?;
         self.make_folders(parent_of(name))?;
         draft.0.persist(self.place(name)).map_err(self.failed(name))
     }
 
-    pub(crate) fn unlink(&self, name: &Path) -> Result<(), Error> {
-        unless_absent(fs::remove_file(self.place(name))).map(drop).map_err(self.failed(name))
-    }
-
-    pub(crate) fn remove_if_empty(&self, name: &Path) -> Result<(), Error> {
-        match unless_absent(fs::remove_dir(self.place(name))) {
-            Err(error) if matches!(error.kind(), ErrorKind::DirectoryNotEmpty | ErrorKind::ResourceBusy) => {
-                Ok(())
-            }
-            removed => removed.map(drop).map_err(self.failed(name)),
-        }
-    }
-
-    fn publish_for_good(&self, draft: Draft, name: &Path) -> Result<(), Error> {
-        self.claim(name, top_of(name) != name)?;
-        self.prepare_for(draft.path(), name)?;
+    /// `after` is how many parts a tail follows.
+    pub(crate) fn publish_for_good(
+        &self,
+        draft: Draft,
+        name: &Path,
+        after: Option<usize>,
+    ) -> Result<(), Error> {
+        self.make_room(name, top_of(name) != name)?;
+        let lock = self.prepare_for(draft.path(), name, after)?;
         self.publish(draft, name)?;
+        drop(lock);
         self.sync_names(parent_of(name))
     }
 
-    /// The folder `top` has a list of its own if it had a writer of its own. That goes last.
-    fn remove_proved(&self, name: &Path, top: &Path) -> Result<(), Error> {
-        let (inner, list) = (name.strip_prefix(top).unwrap_or(name), top.join(CHECKSUMS));
-        // With a request, it is a run that someone has put in the place of the tables.
+    /// The indexes are this folder's and that of `top`.
+    fn remove_proved(&self, name: &Path, top: &Path, indexes: &[Index; 2]) -> Result<(), Error> {
         if self.is_folder(name)? && !self.has(name.join(Folder::REQUEST))? {
-            let mut names = self.list(name)?;
-            names.sort_by_key(|name| *name == list);
-            names.iter().try_for_each(|name| self.remove_proved(name, top))?;
-            self.remove_if_empty(name)
-        } else if name == list
-            || inner.to_string_lossy().starts_with(Folder::DRAFT_PREFIX)
-            || self.is_proved(name)?
-            || name != top && self.within(top).is_proved(inner)?
-        {
+            self.list(name)?.iter().try_for_each(|name| self.remove_proved(name, top, indexes))?;
+            return self.remove_if_empty(name);
+        }
+        let (inner, checksum) = (name.strip_prefix(top).unwrap_or(name), self.checksum_of(name)?);
+        let is_draft = inner.to_string_lossy().starts_with(Folder::DRAFT_PREFIX);
+        if is_draft || indexes[0].proves(name, checksum) || indexes[1].proves(inner, checksum) {
             self.unlink(name)
         } else {
             self.set_aside(name)
         }
     }
 
-    /// Makes the top of a name its own. It was free when the command began, but someone may have taken it since.
-    fn claim(&self, name: &Path, is_folder: bool) -> Result<(), Error> {
+    /// Comes before the top of a name is claimed. It was free when the command began, but someone may have taken it since.
+    pub(crate) fn make_room(&self, name: &Path, is_folder: bool) -> Result<(), Error> {
         self.check_inside(name)?;
         let top = top_of(name);
-        if !self.owns(top)? {
-            if self.has(top)? && !(self.is_folder(top)? == is_folder && self.is_vacant(top)?) {
-                self.set_aside(top)?;
-            }
-            self.mark(top)?;
+        if self.has(top)?
+            && !self.owns(top)?
+            && !(self.is_folder(top)? == is_folder && self.is_vacant(top)?)
+        {
+            self.set_aside(top)?;
         }
         Ok(())
     }
 
-    fn remove_by(
-        &self,
-        name: &Path,
-        remove: impl Fn(&Self, &Path) -> Result<(), Error>,
-    ) -> Result<(), Error> {
+    fn remove_by(&self, name: &Path, remove: impl Fn(&Path) -> Result<(), Error>) -> Result<(), Error> {
         self.check_inside(name)?;
         if self.owns(name)? && self.has(name)? {
-            remove(self, name)?;
-            if top_of(name) == name && !self.has(name)? {
-                // Or a power cut could leave the file without its mark.
+            remove(name)?;
+            if !self.has(name)? {
+                self.amend_later(Amendment::Unlist(name.into()));
+            }
+            if top_of(name) == name {
+                // Or a power cut could leave the file, and nothing to show whose it is.
                 self.sync_names("")?;
-                self.unmark(name)?;
+                self.amend_now()?;
             }
         }
         Ok(())
@@ -224,11 +233,23 @@ impl Folder {
         let draft = out.into_inner().map_err(|error| self.failed(name)(error.into_error()))?;
         draft.as_file().sync_data().map_err(self.failed(name))?;
         self.check_free(name)?;
-        self.check_own_places()?;
-        self.mark(name.as_ref())?;
-        self.prepare_for(draft.path(), name.as_ref())?;
+        let lock = self.prepare_for(draft.path(), name.as_ref(), None)?;
         draft.persist(self.place(name)).map_err(self.failed(name))?;
+        drop(lock);
         Ok(self.sync_names("")?)
+    }
+
+    pub(crate) fn unlink(&self, name: &Path) -> Result<(), Error> {
+        unless_absent(fs::remove_file(self.place(name))).map(drop).map_err(self.failed(name))
+    }
+
+    pub(crate) fn remove_if_empty(&self, name: &Path) -> Result<(), Error> {
+        match unless_absent(fs::remove_dir(self.place(name))) {
+            Err(error) if matches!(error.kind(), ErrorKind::DirectoryNotEmpty | ErrorKind::ResourceBusy) => {
+                Ok(())
+            }
+            removed => removed.map(drop).map_err(self.failed(name)),
+        }
     }
 
     pub(crate) fn make_folders(&self, name: &Path) -> Result<(), Error> {
@@ -241,13 +262,19 @@ impl Folder {
             Err(_) if self.is_folder(name)? => {}
             made => made.map_err(self.failed(name))?,
         }
-        self.sync_names(name)?;
         self.sync_names(parent_of(name))
     }
 
-    fn empty_draft(&self, mode: u32) -> io::Result<NamedTempFile> {
+    pub(crate) fn empty_draft(&self, mode: u32) -> io::Result<NamedTempFile> {
         let mut draft = tempfile::Builder::new();
         draft.prefix(Self::DRAFT_PREFIX).permissions(Permissions::from_mode(mode)).tempfile_in(self.place(""))
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        // None of them is needed for a right answer.
+        self.amend_now().ok();
     }
 }
 

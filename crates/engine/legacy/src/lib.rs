@@ -4,4 +4,5 @@ pub mod disk;
 mod format_0;
 pub mod network;
 pub mod record;
+pub mod results;
 pub mod rules;

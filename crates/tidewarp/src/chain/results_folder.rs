@@ -125,8 +125,9 @@ impl Chain<'_> {
         let folder = self.folder.within(name);
         let taken = || Error::Taken(folder.path().into()).into();
         if !folder.has(Folder::REQUEST)? && !Self::is_in(&folder) {
-            let is_own =
-                folder.has_marks()? || !self.folder.has_marks()? || self.folder.is_vacant(name.as_ref())?;
+            let is_own = !folder.index()?.inherited
+                || self.folder.index()?.inherited
+                || self.folder.is_vacant(name.as_ref())?;
             return if is_own { Ok(None) } else { Err(taken()) };
         }
         let saved = Request::load_within_chain(&folder)?;

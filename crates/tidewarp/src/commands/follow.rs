@@ -172,17 +172,9 @@ fn print_folder(
             printer.take(part)?;
             index += 1;
         }
-        if has_stopped
-            && let Some(tail) = folder.read_tail_after(&table.name, index)?
-            && (folder.parts_before_tail(&Path::new(&table.name).join(Folder::TAIL), &tail)? == Some(index)
-                || !folder.lacks(spec, summary.as_ref())?.contains(&format!(
-                    "{}/{}",
-                    table.name,
-                    part_name(index)
-                )))
-        {
-            let tail = Bytes::from(tail);
-            if !folder.check_tail(&table.name, index, &tail).map_err(stop_if_flawed)? {
+        if has_stopped && let Some(tail) = folder.read_tail_after(&table.name, index)? {
+            let (name, tail) = (Path::new(&table.name).join(Folder::TAIL), Bytes::from(tail));
+            if !folder.check_as_written(&name, &tail).map_err(stop_if_flawed)? {
                 unproved.admit(index, printer.position, &tail)?;
             }
             printer.take(tail)?;
@@ -251,7 +243,7 @@ fn stop_if_flawed(error: Error) -> anyhow::Error {
 /// A stop's reason alone would say that every saved row has been printed.
 fn stop(reason: &str, folder: &Folder, spec: &ModelSpec, table: &Table) -> anyhow::Result<anyhow::Error> {
     let mut lacks = folder.lacks(spec, folder.summary()?.as_ref())?;
-    lacks.extend(folder.lacks_by_its_list(spec)?);
+    lacks.extend(folder.lacks_by_its_index(spec)?);
     Ok(Exit::Stopped.because(match lacks.iter().find(|name| Path::new(name).starts_with(&table.name)) {
         Some(name) => format!("{reason}; and {name} is missing, so not every saved row was printed"),
         None => reason.into(),

@@ -41,7 +41,7 @@ fn report_on<C: Commands>(folder: &Folder, options: &Options, models: &Models) -
         let run = models.open_run(folder)?;
         folder.check_digest(&run.spec)?;
         let mut missing = folder.summary()?.map_or(Vec::new(), |summary| summary.missing);
-        missing.extend(folder.lacks_by_its_list(&run.spec)?);
+        missing.extend(folder.lacks_by_its_index(&run.spec)?);
         missing.first().inspect(|name| note(format_args!("warning: {}", lacking(folder, name))));
         vet_with_scenario(folder, &run.spec, models)?.refuse_stray()?;
         anyhow::Ok(run)
@@ -133,7 +133,7 @@ fn warnings(run: &Run, models: &Models) -> anyhow::Result<Vec<String>> {
         State::Finished => summary.warnings,
         State::Stopped => models.hooks(&run.scenario).caveats(&run.scenario),
     };
-    let missing = [summary.missing, run.folder.lacks_by_its_list(&run.spec)?].concat();
+    let missing = [summary.missing, run.folder.lacks_by_its_index(&run.spec)?].concat();
     warnings.extend(missing.first().map(|name| lacking(&run.folder, name)));
     Ok(warnings)
 }

@@ -1,5 +1,6 @@
 use std::path::PathBuf;
 
+use crate::progress::say;
 use crate::request::{Request, open_folder};
 use crate::{Models, vetting};
 
@@ -7,11 +8,17 @@ use crate::{Models, vetting};
 pub struct Options {
     dir: PathBuf,
     table: Option<String>,
+    /// Only prints its index, which is made in memory if it has none
+    #[arg(long)]
+    index: bool,
 }
 
 /// Fails if the table has a file that cannot be proved to be the run's. With no table, fails if the scenario is another's.
 pub fn vet(options: &Options, models: &Models) -> anyhow::Result<()> {
     let folder = open_folder(&options.dir)?;
+    if options.index {
+        return say(serde_json::to_string(&folder.index()?)?);
+    }
     let Some(name) = &options.table else { return vetting::check_scenario(&folder, models) };
     let Ok(model) = Request::load_for(&folder, models).and_then(|request| models.build(&request.scenario))
     else {

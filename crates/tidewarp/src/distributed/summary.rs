@@ -77,7 +77,7 @@ pub fn with_later_rows(
         later.extend(names.take_while(|name| folder.place(name).is_file()));
         let (tail, parts_held) = (Path::new(&table.name).join(Folder::TAIL), parts.len() + later.len());
         if let Ok(Some(bytes)) = folder.read_tail_after(&table.name, parts_held)
-            && folder.parts_before_tail(&tail, &bytes)?.is_none_or(|before| before == parts_held)
+            && folder.parts_before_tail(&table.name, &bytes)?.is_none_or(|before| before == parts_held)
             && folder.rows_of(&table.name)? > digest.rows
         {
             later.push(tail);

@@ -73,7 +73,7 @@ fn simulate_by(
     folder.rewind_tables();
     let spec = model.spec();
     let mut tables = Vec::from_iter(spec.tables.iter().map(|_| Output::default()));
-    if earlier.is_none_or(|earlier| earlier.rows.is_empty()) && !folder.has_marks()? {
+    if earlier.is_none_or(|earlier| earlier.rows.is_empty()) && folder.index()?.inherited {
         for (table, output) in spec.tables.iter().zip(&mut tables) {
             output.unnoted_parts =
                 folder.part_numbers(&table.name)?.last().map_or(0, |last| last.saturating_add(1));
@@ -203,7 +203,7 @@ impl Run<'_> {
         let name = Path::new(&table.name).join(part_name(output.parts));
         if has_other_rows
             && output.digest.rows + digest.rows > noted_rows
-            && (!self.folder.has_marks()? || self.folder.is_proved(&name)?)
+            && (self.folder.index()?.inherited || self.folder.is_proved(&name)?)
         {
             anyhow::bail!("{DIFFERS}, or if {} is damaged, move it away", name.display());
         }
@@ -214,25 +214,22 @@ impl Run<'_> {
 
     fn append_held_parts(&mut self, has_ended: bool) -> anyhow::Result<()> {
         self.catch_up = None;
-        if self.tables.iter().any(|output| !output.held.is_empty()) {
-            // Rows that wait for a part are not counted, so it has no GVT.
-            let under_way =
-                || Summary { published_gvt: None, ..self.summary(Some(interrupt::KILLED.into())) };
-            self.note(if has_ended { self.summary(None) } else { under_way() })?;
-        }
+        let mut parts = Vec::new();
         for (table, output) in self.spec.tables.iter().zip(&mut self.tables) {
-            output
-                .held
-                .drain(..)
-                .try_for_each(|(part, rows)| self.folder.append_part(&table.name, part, rows))?;
+            parts.extend(output.held.drain(..).map(|(part, rows)| (&*table.name, part, rows)));
         }
-        Ok(())
+        if parts.is_empty() {
+            return Ok(());
+        }
+        // Rows that wait for a part are not counted, so it has no GVT.
+        let under_way = || Summary { published_gvt: None, ..self.summary(Some(interrupt::KILLED.into())) };
+        self.note(if has_ended { self.summary(None) } else { under_way() }, parts)
     }
 
     /// Before the rows that it counts appear.
-    fn note(&mut self, summary: Summary) -> anyhow::Result<()> {
+    fn note(&mut self, summary: Summary, parts: Vec<(&str, CheckedPart, RowDigest)>) -> anyhow::Result<()> {
         let summary = summary.or_further(Some(&self.noted));
-        self.folder.note_progress(&summary)?;
+        self.folder.append_parts(parts, Some(&summary))?;
         self.noted = summary;
         Ok(())
     }
@@ -249,7 +246,7 @@ impl Run<'_> {
                 tails.push((&table.name, tail));
             }
         }
-        self.note(self.summary(Some(reason)))?;
+        self.note(self.summary(Some(reason)), Vec::new())?;
         tails.iter().try_for_each(|(table, tail)| self.folder.write_tail(table, tail))?;
         Ok(self.noted.clone())
     }

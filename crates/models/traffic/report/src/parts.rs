@@ -53,8 +53,8 @@ impl Parts {
     fn next(&self, taken: Option<usize>) -> Option<PathBuf> {
         let (parts, table) = (taken?, Path::new(&self.table));
         // A tail is written after the parts before it, so it is looked for first. If that fails, reading it says why.
-        let tail =
-            self.folder.has_tail_after(&self.table, parts).unwrap_or(true).then(|| table.join(Folder::TAIL));
+        let has_tail = !matches!(self.folder.read_tail_after(&self.table, parts), Ok(None));
+        let tail = has_tail.then(|| table.join(Folder::TAIL));
         Some(table.join(part_name(parts))).filter(|part| self.folder.has(part).unwrap_or(true)).or(tail)
     }
 

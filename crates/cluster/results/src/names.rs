@@ -1,30 +1,20 @@
 //! Which names in a folder are the program's own. Only those are ever used, and what they hold is destroyed only if
-//! its checksum shows that it is still what the program wrote.
-//!
-//! A name at the top of the folder is marked just before it is first used, by an empty file of the same name in `.made`.
-//! So a mark needs no lock, and `report` can add one while a run goes on.
+//! the index shows that it is still what the program wrote.
 
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::path::Path;
 
 use crate::folder::unless_absent;
-use crate::summary::EARLIER_SUMMARY;
 use crate::{Error, Folder};
 
-pub(crate) const MARKS: &str = ".made";
 /// Any of these shows that a folder holds a run, so they are never anyone else's.
-pub(crate) const RUN_FILES: [&str; 4] = [Folder::REQUEST, Folder::SUMMARY, Folder::CHAIN, EARLIER_SUMMARY];
+pub(crate) const RUN_FILES: [&str; 3] = [Folder::REQUEST, Folder::SUMMARY, Folder::CHAIN];
 
 impl Folder {
-    /// Earlier builds kept none. In their folders, a command may use every name that it needs.
-    pub fn has_marks(&self) -> Result<bool, Error> {
-        self.has(MARKS)
-    }
-
     /// Whether the program made what has this name, or the folder at the top that it is in.
     pub fn owns(&self, name: impl AsRef<Path>) -> Result<bool, Error> {
-        let top = top_of(name.as_ref());
-        Ok(is_run_file(top) || self.has(Path::new(MARKS).join(top))? || !self.has_marks()?)
+        let (top, index) = (top_of(name.as_ref()), self.index()?);
+        Ok(is_run_file(top) || index.inherited || index.names.contains(top))
     }
 
     /// Refuses a name that holds something of someone else's.
@@ -58,27 +48,6 @@ impl Folder {
 
     pub(crate) fn is_folder(&self, name: &Path) -> Result<bool, Error> {
         Ok(self.metadata(name)?.is_some_and(|found| found.is_dir()))
-    }
-
-    pub(crate) fn marked(&self) -> Result<Vec<PathBuf>, Error> {
-        Ok(self.list(MARKS)?.iter().filter_map(|mark| Some(mark.file_name()?.into())).collect())
-    }
-
-    pub(crate) fn mark(&self, name: &Path) -> Result<(), Error> {
-        let mark = Path::new(MARKS).join(name);
-        if self.is_folder(MARKS.as_ref())? && !self.has(&mark)? {
-            match File::create_new(self.place(&mark)) {
-                Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => {}
-                made => made.and_then(|mark| mark.sync_all()).map_err(self.failed(mark))?,
-            }
-            self.sync_names(MARKS)?;
-        }
-        Ok(())
-    }
-
-    pub(crate) fn unmark(&self, name: &Path) -> Result<(), Error> {
-        let mark = Path::new(MARKS).join(name);
-        unless_absent(fs::remove_file(self.place(&mark))).map(drop).map_err(self.failed(mark))
     }
 
     pub(crate) fn metadata(&self, name: &Path) -> Result<Option<fs::Metadata>, Error> {

@@ -1,0 +1,128 @@
+//! Which files a reader may take: those that the index lists, as it lists them.
+
+use std::path::{Path, PathBuf};
+
+use tidewarp_model::{ModelSpec, Table};
+
+use crate::folder::part_number;
+use crate::index::{Checksum, Fingerprint, Index};
+use crate::{Error, Folder, State, part_name};
+
+impl Folder {
+    /// Whether this is a plain file, with contents that the program gave it.
+    pub fn is_proved(&self, name: &Path) -> Result<bool, Error> {
+        // Read before the index, to which `report` adds before it replaces a file.
+        let checksum = self.checksum_of(name)?;
+        Ok(self.index()?.proves(name, checksum))
+    }
+
+    /// Refuses contents that were read under this name, if the index shows that they are not the program's. Returns whether
+    /// it shows that they are: earlier builds listed nothing.
+    pub fn check_as_written(&self, name: &Path, bytes: &[u8]) -> Result<bool, Error> {
+        let index = self.index()?;
+        let flaw = match (index.version(name, Checksum::of(bytes)), index.files.get(name)) {
+            (Some(version), _) => match version.after.map(|after| name.with_file_name(part_name(after))) {
+                // A resumed run removes the tail before it adds a part.
+                Some(next) if self.has(&next)? && self.has(name)? => "is that of an earlier stop",
+                _ => return Ok(true),
+            },
+            (None, Some(versions)) if !versions.is_empty() => "is not as it was written",
+            (None, None)
+                if part_number(name).is_some() || name.ends_with(Self::TAIL) && self.has(name)? =>
+            {
+                "is not the run's"
+            }
+            (None, _) => return Ok(false),
+        };
+        Err(self.flawed(format!("{} {flaw}", name.display())))
+    }
+
+    /// Whether the results are of the scenario with this fingerprint, if the index says.
+    pub fn is_of_scenario(&self, fingerprint: &str) -> Result<Option<bool>, Error> {
+        Ok(self.index()?.scenario.map(|own| match own {
+            Fingerprint::Whole(own) => own == fingerprint,
+            Fingerprint::Crc32(own) => own == Checksum::of(fingerprint.as_bytes()).crc32,
+        }))
+    }
+
+    /// The table's tail, if no part is missing between it and so many.
+    pub fn read_tail_after(&self, table: &str, parts: usize) -> Result<Option<Vec<u8>>, Error> {
+        let Some(tail) = self.read(tail_of(table))? else { return Ok(None) };
+        let follows = match self.parts_before_tail(table, &tail)? {
+            Some(before) => before <= parts,
+            None => {
+                let next = format!("{table}/{}", part_name(parts));
+                !self.summary()?.is_some_and(|summary| summary.missing.contains(&next))
+            }
+        };
+        // Listed after the tail is read, since a resumed run removes the tail before it adds a part.
+        Ok((follows && self.part_numbers(table)?.into_iter().eq(0..parts)).then_some(tail))
+    }
+
+    /// Earlier builds did not say.
+    pub fn parts_before_tail(&self, table: &str, tail: &[u8]) -> Result<Option<usize>, Error> {
+        Ok(self.index()?.version(&tail_of(table), Checksum::of(tail)).and_then(|version| version.after))
+    }
+
+    /// The files that readers come to: a table's parts up to the first gap, and a tail that follows them.
+    pub fn unbroken_files(&self, table: &str) -> Result<Vec<PathBuf>, Error> {
+        let parts = self.part_numbers(table)?.into_iter().zip(0..).take_while(|(it, index)| it == index);
+        let mut names = Vec::from_iter(parts.map(|(index, _)| Path::new(table).join(part_name(index))));
+        names.extend(self.read_tail_after(table, names.len())?.map(|_| tail_of(table)));
+        Ok(names)
+    }
+
+    /// Whether the folder is unfinished, and readers would come to a file of these tables that no checksum proves.
+    pub fn has_unproved_files(&self, tables: &[Table]) -> Result<bool, Error> {
+        if self.summary()?.is_some_and(|summary| summary.state == State::Finished) {
+            return Ok(false);
+        }
+        for table in tables {
+            let (names, index) = (self.unbroken_files(&table.name)?, self.index()?);
+            for name in names {
+                // A resumed run may have taken its tail away.
+                if !index.proves(&name, self.checksum_of(&name)?) && self.has(&name)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// For a folder whose command was killed, and so has no summary: the next file of each table, if that is listed and is
+    /// not there.
+    pub fn lacks_by_its_index(&self, spec: &ModelSpec) -> Result<Vec<String>, Error> {
+        let (index, mut missing) = (self.index()?, Vec::new());
+        let versions = |name: &str| index.files.get(Path::new(name)).into_iter().flatten();
+        for Table { name: table, .. } in &spec.tables {
+            let parts = self.part_numbers(table)?.last().map_or(0, |last| last.saturating_add(1));
+            let (part, tail) = (format!("{table}/{}", part_name(parts)), format!("{table}/{}", Self::TAIL));
+            if versions(&part).next().is_some() {
+                missing.push(part);
+            } else if versions(&tail).any(|version| version.after == Some(parts)) && !self.has(&tail)? {
+                missing.push(tail);
+            }
+        }
+        Ok(if self.has(Self::SUMMARY)? || self.is_in_use()? { Vec::new() } else { missing })
+    }
+
+    /// Of a plain file that can be read.
+    pub(crate) fn checksum_of(&self, name: &Path) -> Result<Option<Checksum>, Error> {
+        let file = self.metadata(name)?.filter(|found| found.is_file());
+        Ok(file.and_then(|_| Checksum::of_file(&self.place(name)).ok()))
+    }
+
+    pub(crate) fn flawed(&self, flaw: String) -> Error {
+        Error::Flawed { folder: self.path().into(), flaw }
+    }
+}
+
+impl Index {
+    pub(crate) fn proves(&self, name: &Path, checksum: Option<Checksum>) -> bool {
+        checksum.is_some_and(|checksum| self.version(name, checksum).is_some())
+    }
+}
+
+pub(crate) fn tail_of(table: &str) -> PathBuf {
+    Path::new(table).join(Folder::TAIL)
+}
