@@ -79,17 +79,23 @@ def finish_every_run(client):
 
 def play(options, seed, folder):
     draws, history, seeds = random.Random(seed), History(folder), {}
-    cluster = Cluster(options.binary, folder, draws.choice([3, 3, 5]), draws.random() < 0.25, has_store=options.store)
+    cluster = Cluster(options.earlier or options.binary, folder, draws.choice([3, 3, 5]), draws.random() < 0.25, has_store=options.store)
     cluster.on_record_lost = lambda began: history.add("record lost", began)
     cluster.api.agents += [cluster.add_machine().url for _ in range(draws.choice([0, 2, 3]))]
     clients = [kind(cluster.api, history, seeds) for kind in [Owner] * 4 + [Onlooker] * 3]
     inspector = Client(cluster.api, history, seeds)
     try:
-        for _ in range(options.rounds):
+        for number in range(options.rounds):
             is_over = threading.Event()
             threads = [keep_stepping(client, is_over) for client in clients]
             wait_for("the cluster", inspector.list_runs)
             (DiskStorm if options.disks else StoreStorm if options.store else Storm)(cluster, history, draws).blow(50)
+            if options.earlier and number == 0:
+                # The owners go on, and the last of their commands are cut short.
+                with cluster.down(*cluster.machines):
+                    history.add("upgrade")
+                    for machine in cluster.machines:
+                        machine.command[0] = options.binary
             is_over.set()
             ended = {it.name: it.agent.returncode for it in cluster.others(*cluster.living())}
             assert not ended, f"agents ended by themselves, with these codes: {ended}"
@@ -146,6 +152,7 @@ def main():
     storage = parser.add_mutually_exclusive_group()
     storage.add_argument("--store", action="store_true", help="runs are kept in an imitation of S3, which fails too")
     storage.add_argument("--disks", action="store_true", help="in each storm one disk comes back old or empty")
+    parser.add_argument("--earlier", type=Path, help="this build has the first storm, and the cluster is then upgraded")
     parser.add_argument("--out", type=Path, help="keep histories and logs here; those that are there are judged again")
     parser.add_argument("--inside", type=int, help=argparse.SUPPRESS)
     options = parser.parse_args()

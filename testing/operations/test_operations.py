@@ -29,7 +29,8 @@ def check_every_kind_of_run(cluster, runs):
     assert cluster.order(f"/runs/{runs['deleted']}", "GET") == 404
     assert cluster.gives(runs["finished"], 1)
     for run, seed in [(runs["unfinished"], 4), (runs["queued"], 5)]:
-        if "a different build saved this run" in cluster.site.run("follow", f"{cluster.url()}/runs/{run}", code=None).stderr:
+        said = cluster.site.run("follow", f"{cluster.url()}/runs/{run}", code=None).stderr
+        if "a different build saved this run" in said or "an earlier release left this run unfinished" in said:
             assert cluster.order(f"/runs/{run}/resume", "POST", {}) == 204
         assert cluster.gives(run, seed)
     assert cluster.states()[runs["cancelled"]] == "stopped"

@@ -109,7 +109,8 @@ def a_run_stops_only_when_it_is_cancelled(history, oracles):
     """No fault lasts as long as the runs' patience or harms a disk, but a run may lose four coordinators in a row."""
     for run, seen in sightings(history).items():
         for reason in {answer["reason"] for _, answer in seen if answer["state"] == "stopped"}:
-            yield "the owner says so" in reason or "coordinator" in reason, (run, reason)
+            is_upgraded = history("upgrade") and ("different build" in reason or "earlier release" in reason)
+            yield "the owner says so" in reason or "coordinator" in reason or is_upgraded, (run, reason)
 
 
 def a_resumption_holds_until_a_cancel(history, oracles):
