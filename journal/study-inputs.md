@@ -35,3 +35,24 @@ With 1/40 of the city, two iterations and a tenth of the tiles moving at each re
 
 One machine cannot show whether 100 agents that all ask each holder at once, through real TLS and tunnels on two cores, start a run without a false alarm. Nor can it show what a lost
 machine costs while its parts are inputs. Ten machines with a tenth of the city have the same work for each, and come first.
+
+## What was measured
+
+All with a debug build at `opt-level = 2`, one run each. On one machine, with 1/40 of the city, 500,000 trips and one iteration, each with the same digest and no recovery:
+
+| agents | workers | fetched in all, MB |
+|---|---|---|
+| 5 | 5 | 22.4 |
+| 5 | 50 | 21.7 |
+| 50 | 100 | 45.0 |
+
+What grows with the machines is the delays, which each needs whole.
+
+On machines of two cores with six workers each, and no recovery in either:
+
+| seconds | first plans | loading | replanning | admission |
+|---|---|---|---|---|
+| 10 machines, a tenth of the city | 2.5 | 22 | 48 | 59 |
+| 100 machines, the whole city | 8.4 | 73 | 76 | stopped |
+
+A machine had fetched 17 MB by the end of the whole city's first loading, moves included. That loading waited for GVT for 55 s of its 73, with its machines nine tenths idle. Its tiles were ranges of LPs.

@@ -93,11 +93,7 @@ fn the_inputs_that_a_cluster_fetches_do_not_grow_with_its_workers() {
         study.args(options.split(' ')).args(["--workers", workers, "--out"]).arg(cluster.path("out"));
         study.args(["--cluster", &format!("https://{}", cluster.api.addresses[0])]).stdout(Stdio::null());
         assert!(study.status().unwrap().success());
-        let fetched = |machine| {
-            let metrics = String::from_utf8(cluster.api.get(machine, "/metrics").unwrap()).unwrap();
-            let bytes = metrics.lines().find_map(|line| line.strip_prefix("tidewarp_input_bytes_total "));
-            bytes.unwrap().parse::<u64>().unwrap()
-        };
+        let fetched = |machine| input_bytes(&cluster, machine);
         ((0..machines).map(fetched).sum::<u64>(), json(&cluster.path("out/study.json"))["digest"].take())
     };
     let ((few, digest), (many, same)) = (study(2, "2"), study(8, "32"));
@@ -165,4 +161,35 @@ fn a_run_whose_input_is_gone_stops_at_once() {
     };
     let reason = reason.as_str().unwrap();
     assert!(reason.starts_with("its input, run 0000000000000002, is gone"), "{reason}");
+}
+
+/// With both machines still there, each has the tiles that it had.
+#[test]
+fn a_machine_keeps_its_inputs_through_a_recovery() {
+    let fetched = |kills_a_worker: bool| {
+        let cluster = Cluster::with_operators_etcd(2);
+        let mut study = cluster.command("assign");
+        study.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/small.toml"));
+        study.args("--iterations 1 --balancer none --skim-minutes 0 --no-report".split(' '));
+        study.args(["--cluster", &format!("https://{}", cluster.api.addresses[0]), "--out"]);
+        let mut study = study.arg(cluster.path("out")).stdout(Stdio::null()).spawn().unwrap();
+        eventually("the plans to be fetched", || (input_bytes(&cluster, 1) > 0).then_some(()));
+        cluster.workers(1).into_iter().filter(|_| kills_a_worker).for_each(|it| signal(it, Signal::KILL));
+        assert!(study.wait().unwrap().success());
+        let recoveries = json(&cluster.path("out/chain-record.json"))["runs"][1]["recoveries"].take();
+        assert_eq!(recoveries, u64::from(kills_a_worker));
+        input_bytes(&cluster, 0) + input_bytes(&cluster, 1)
+    };
+    assert_eq!(fetched(true), fetched(false));
+}
+
+fn input_bytes(cluster: &Cluster, machine: usize) -> u64 {
+    let metrics =
+        String::from_utf8(eventually("the metrics", || cluster.api.get(machine, "/metrics"))).unwrap();
+    metrics
+        .lines()
+        .find_map(|line| line.strip_prefix("tidewarp_input_bytes_total "))
+        .unwrap()
+        .parse()
+        .unwrap()
 }
