@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use tidewarp_model::{EarlierRun, LpId, LpSet, Scenario, ScenarioError, Setting, Time};
+use tidewarp_model::{EarlierRun, LpId, LpSet, Scenario, ScenarioError, Setting, Tiling, Time};
 use tidewarp_traffic::rules::{ClassId, Rulebook};
 use tidewarp_traffic::{Departure, Incident, Link, Network, Sample, Settings, Sight, Traffic, Turn, WayLink};
 
@@ -53,7 +53,7 @@ impl<N: BaseNetwork> Network for Choosing<N> {
     }
 
     fn ways(&self, lps: &LpSet) -> Vec<WayLink> {
-        self.forks().map_or_else(Vec::new, |forks| forks.ways.of_tile(lps))
+        self.forks().map_or_else(Vec::new, |forks| forks.ways.of_tile(&self.routed.roads, lps))
     }
 
     fn turn(&self, sight: &Sight, route: OpenRoute) -> Option<Turn<OpenRoute>> {
@@ -105,6 +105,11 @@ impl<N: BaseNetwork> Network for Choosing<N> {
 
     fn is_centroid(&self, intersection: LpId) -> bool {
         self.routed.is_centroid(intersection)
+    }
+
+    #[inline(always)]
+    fn tiling(&self) -> Option<(&impl Tiling, u32)> {
+        self.routed.tiling()
     }
 
     fn tile_position(&self, lps: Range<LpId>) -> Option<[f32; 2]> {

@@ -4,18 +4,17 @@
 //! depends on the order in which they take its ways. Only a choice on the spot finds that order. `journal/choice-at-forks.md`
 //! has the trials.
 
-use std::collections::HashMap;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, OnceLock, PoisonError};
 
 use tidewarp_model::hash::mix;
 use tidewarp_model::{EarlierRun, LpId, Time};
 use tidewarp_traffic::rules::ClassId;
-use tidewarp_traffic::{Sight, Turn, WayLink};
+use tidewarp_traffic::{Sight, Turn};
 
 use crate::roads::{BaseNetwork, Roads};
 use crate::route::OpenRoute;
 use crate::router::{ArcId, Graph, Journey, Landmarks, NEVER, Router, Search, Start, TravelTimes};
-use crate::ways::Ways;
+use crate::ways::{Step, Ways};
 
 /// A driver looks for a way back to the route before it has passed so many merges, or so many links.
 const MERGES_IN_REACH: usize = 6;
@@ -40,8 +39,8 @@ pub struct Forks {
     router: Router,
     landmarks: Landmarks,
     pub ways: Ways,
-    /// By fork, and then by position.
-    in_sight: HashMap<LpId, Vec<InSight>>,
+    /// By the place of a fork's first step, and then by position. A worker fills in only its own forks.
+    in_sight: Vec<OnceLock<Box<[InSight]>>>,
     /// What drivers take the delays in sight to be, in percent of the truth.
     perceived_percent: u32,
     search: Mutex<Search>,
@@ -69,43 +68,52 @@ impl Forks {
         perceived_percent: u32,
     ) -> Option<Self> {
         let graph = Graph::new(roads);
-        let mut forks = Ways::forks_of_twins(&graph);
-        forks.extend(Ways::forks_of(yesterday).into_iter().map(|(fork, _)| fork));
-        forks.sort_unstable();
-        forks.dedup();
-        forks.first()?;
-        let (ways, mut in_sight) = (Ways::new(roads, &graph, &forks), HashMap::<_, Vec<_>>::new());
-        for way in ways.links.chunk_by(|one, next| (one.fork, one.way) == (next.fork, next.way)) {
-            let (mut places, mut empty_ms) = (0, 0);
-            for WayLink { fork, link, .. } in way {
-                (places, empty_ms) =
-                    (places + Time::from(link.places()), empty_ms + Time::from(link.free_flow_ms));
-                let is_escaped = places <= MOST_PLACES;
-                let filling = (places / FILLING_PART).max(if is_escaped {
-                    places.saturating_sub(FEW_PLACES)
-                } else {
-                    0
-                });
-                let filling_ms = filling * Time::from(link.mean_headway_ms());
-                in_sight.entry(*fork).or_default().push(InSight {
-                    arc: graph.arc_id(link.from, link.exit),
-                    empty_ms,
-                    filling_ms,
-                    is_escaped,
-                    way: way[0].way,
-                    end: way[way.len() - 1].link.to,
-                    is_short: places <= FEW_PLACES,
-                });
-            }
-        }
+        let ways = Ways::new(roads, &graph, ("ways of the next day", yesterday), || {
+            let mut forks = Ways::forks_of_twins(&graph);
+            forks.extend(Ways::forks_of(yesterday).into_iter().map(|(fork, _)| fork));
+            forks.sort_unstable();
+            forks.dedup();
+            forks
+        });
+        ways.steps.first()?;
         let (landmarks, times) = (graph.landmarks(), TravelTimes::read(yesterday, &graph));
         Some(Self {
             router: Router { graph, times },
             landmarks,
+            in_sight: ways.steps.iter().map(|_| OnceLock::new()).collect(),
             ways,
-            in_sight,
             perceived_percent,
             search: Mutex::default(),
+        })
+    }
+
+    fn in_sight(&self, fork: LpId) -> &[InSight] {
+        let steps = self.ways.places_of(fork);
+        self.in_sight[steps.start].get_or_init(|| {
+            let mut in_sight = Vec::new();
+            for way in self.ways.steps[steps].chunk_by(|one, next| one.way == next.way) {
+                let (mut places, mut empty_ms) = (0, 0);
+                for step @ &Step { arc, .. } in way {
+                    (places, empty_ms) =
+                        (places + Time::from(step.places), empty_ms + Time::from(step.free_flow_ms));
+                    let is_escaped = places <= MOST_PLACES;
+                    let filling = (places / FILLING_PART).max(if is_escaped {
+                        places.saturating_sub(FEW_PLACES)
+                    } else {
+                        0
+                    });
+                    in_sight.push(InSight {
+                        arc,
+                        empty_ms,
+                        filling_ms: filling * Time::from(self.router.graph.headway_ms(arc)),
+                        is_escaped,
+                        way: way[0].way,
+                        end: way[way.len() - 1].to,
+                        is_short: places <= FEW_PLACES,
+                    });
+                }
+            }
+            in_sight.into()
         })
     }
 
@@ -120,7 +128,7 @@ impl Forks {
             return None;
         }
         let (graph, &Sight { fork, came_by, ready, leaves, .. }) = (&self.router.graph, sight);
-        let in_sight = &self.in_sight[&fork][..];
+        let in_sight = self.in_sight(fork);
         let own_way = in_sight.iter().find(|link| link.way == sight.exit)?;
         let filling = in_sight
             .iter()

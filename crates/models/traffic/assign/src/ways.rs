@@ -1,7 +1,10 @@
 //! The ways of a loading's forks: each exit, with the links after it that nothing else feeds.
 
-use tidewarp_model::{EarlierRun, LpId, LpSet};
-use tidewarp_traffic::{WayLink, choice_tables};
+use std::ops::Range;
+
+use bytemuck::{Pod, Zeroable};
+use tidewarp_model::{Array, EarlierRun, LpId, LpSet};
+use tidewarp_traffic::{Link, WayLink, choice_tables};
 
 use crate::roads::{BaseNetwork, Roads};
 use crate::router::{ArcId, Graph, NEVER};
@@ -10,11 +13,26 @@ const LONGEST_WAY: usize = 64;
 
 pub struct Ways {
     /// By arc: whether more than one road feeds it.
-    follows_merge: Vec<bool>,
+    follows_merge: Array<u8>,
     /// By fork, and then by position.
-    pub links: Vec<WayLink>,
+    pub steps: Array<Step>,
     /// The far end of each, with its place among them, in order.
-    ends: Vec<(LpId, usize)>,
+    ends: Array<[u32; 2]>,
+}
+
+/// A [`WayLink`], in a form that a machine's workers can share.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct Step {
+    fork: LpId,
+    position: u16,
+    pub way: u16,
+    pub arc: ArcId,
+    from: LpId,
+    pub to: LpId,
+    link: u32,
+    pub places: u32,
+    pub free_flow_ms: u32,
 }
 
 impl Ways {
@@ -29,6 +47,10 @@ impl Ways {
 
     /// The intersections with two ways that end at the same one, in order.
     pub fn forks_of_twins(graph: &Graph) -> Vec<LpId> {
+        graph.shelf.get("twins", &[], || Array::from(Self::find_twins(graph))).to_vec()
+    }
+
+    fn find_twins(graph: &Graph) -> Vec<LpId> {
         let (follows_merge, mut ends) = (merges(graph), Vec::new());
         let has_twins = |&at: &LpId| {
             let way = |first| {
@@ -45,12 +67,32 @@ impl Ways {
         (0..graph.intersections()).filter(has_twins).collect()
     }
 
-    /// The forks are in order.
-    pub fn new<N: BaseNetwork>(roads: &Roads<N>, graph: &Graph, forks: &[LpId]) -> Self {
-        let (follows_merge, mut links) =
-            (if forks.is_empty() { Vec::new() } else { merges(graph) }, Vec::new());
+    /// The forks are in order, and follow from the name and the loading.
+    pub fn new<N: BaseNetwork>(
+        roads: &Roads<N>,
+        graph: &Graph,
+        (name, loading): (&str, &EarlierRun),
+        forks: impl FnOnce() -> Vec<LpId>,
+    ) -> Self {
+        let follows_merge = merges(graph);
+        let (steps, ends) = graph.shelf.get(name, &[loading], || {
+            let steps = Self::walk(roads, graph, &follows_merge, &forks());
+            let mut ends = Vec::from_iter(steps.iter().zip(0..).map(|(step, place)| [step.to, place]));
+            ends.sort_unstable();
+            (steps.into(), ends.into())
+        });
+        Self { follows_merge, steps, ends }
+    }
+
+    fn walk<N: BaseNetwork>(
+        roads: &Roads<N>,
+        graph: &Graph,
+        follows_merge: &[u8],
+        forks: &[LpId],
+    ) -> Vec<Step> {
+        let mut links = Vec::new();
         let next = |&link: &_| {
-            next_of_way(graph, &follows_merge, link).filter(|(at, _)| forks.binary_search(at).is_err())
+            next_of_way(graph, follows_merge, link).filter(|(at, _)| forks.binary_search(at).is_err())
         };
         for &fork in forks {
             // Positions have 16 bits.
@@ -58,57 +100,70 @@ impl Ways {
                 (links.len(), LONGEST_WAY.min(usize::from(u16::MAX) / graph.leaving(fork).len()));
             for first in open_exits(graph, fork) {
                 for (from, arc) in std::iter::successors(Some((fork, first)), next).take(longest) {
-                    let mut around = roads.links(&(from..from + 1).into()).into_iter();
-                    let link = around
-                        .find(|link| graph.arc_id(link.from, link.exit) == arc)
-                        .expect("an open arc is a link");
+                    let link = link_from(roads, from, graph.link(arc));
                     let (position, way) =
                         ((links.len() - before) as u16, (first - graph.arc_id(fork, 0)) as u16);
-                    links.push(WayLink { fork, position, way, link });
+                    let (Link { id, to, free_flow_ms, .. }, places) = (link, link.places());
+                    links.push(Step { fork, position, way, arc, from, to, link: id, places, free_flow_ms });
                 }
             }
         }
-        let mut ends = Vec::from_iter(links.iter().map(|way| way.link.to).zip(0..));
-        ends.sort_unstable();
-        Self { follows_merge, links, ends }
+        links
     }
 
     pub fn follows_merge(&self, arc: ArcId) -> bool {
-        self.follows_merge[arc as usize]
+        self.follows_merge[arc as usize] != 0
     }
 
-    fn of_fork(&self, fork: LpId) -> impl Iterator<Item = &WayLink> {
-        self.links[self.links.partition_point(|way| way.fork < fork)..]
-            .iter()
-            .take_while(move |way| way.fork == fork)
+    /// The places of a fork's steps.
+    pub fn places_of(&self, fork: LpId) -> Range<usize> {
+        let first = self.steps.partition_point(|step| step.fork < fork);
+        first..first + self.steps[first..].iter().take_while(|step| step.fork == fork).count()
+    }
+
+    fn of_fork(&self, fork: LpId) -> impl Iterator<Item = &Step> {
+        self.steps[self.places_of(fork)].iter()
     }
 
     /// Whether two routes differ only in their ways out of one fork.
     pub fn part_in_sight(&self, graph: &Graph, [one, other]: [&[ArcId]; 2]) -> bool {
         let before = one.iter().zip(other).take_while(|(one, other)| one == other).count();
         let Some(fork) = one[..before].last().map(|&arc| graph.arc(arc).to) else { return false };
-        let is_seen =
-            |arc: &ArcId| self.of_fork(fork).any(|way| graph.arc_id(way.link.from, way.link.exit) == *arc);
+        let is_seen = |arc: &ArcId| self.of_fork(fork).any(|step| step.arc == *arc);
         let [one, other] = [one, other].map(|route| route[before..].iter().copied().skip_while(is_seen));
         one.eq(other)
     }
 
     /// As [`tidewarp_traffic::Network::ways`].
-    pub fn of_tile(&self, lps: &LpSet) -> Vec<WayLink> {
+    pub fn of_tile<N: BaseNetwork>(&self, roads: &Roads<N>, lps: &LpSet) -> Vec<WayLink> {
         let ending_at = |lp| {
-            let ends = self.ends[self.ends.partition_point(|end| end.0 < lp)..].iter();
-            ends.take_while(move |end| end.0 == lp).map(|end| &self.links[end.1])
+            let ends = self.ends[self.ends.partition_point(|end| end[0] < lp)..].iter();
+            ends.take_while(move |end| end[0] == lp).map(|end| &self.steps[end[1] as usize])
         };
         let of_others = lps.iter().flat_map(ending_at).filter(|way| !lps.contains(way.fork));
-        lps.iter().flat_map(|lp| self.of_fork(lp)).chain(of_others).copied().collect()
+        let in_full = |&Step { fork, position, way, from, link, .. }| WayLink {
+            fork,
+            position,
+            way,
+            link: link_from(roads, from, link),
+        };
+        lps.iter().flat_map(|lp| self.of_fork(lp)).chain(of_others).map(in_full).collect()
     }
 }
 
+fn link_from<N: BaseNetwork>(roads: &Roads<N>, from: LpId, id: u32) -> Link {
+    roads
+        .links(&(from..from + 1).into())
+        .into_iter()
+        .find(|link| link.id == id)
+        .expect("an open arc is a link")
+}
+
 /// Each is an arc, with the intersection that it leaves.
-fn next_of_way(graph: &Graph, follows_merge: &[bool], (from, arc): (LpId, ArcId)) -> Option<(LpId, ArcId)> {
+fn next_of_way(graph: &Graph, follows_merge: &[u8], (from, arc): (LpId, ArcId)) -> Option<(LpId, ArcId)> {
     let at = graph.arc(arc).to;
     let mut onward = open_exits(graph, at).filter(|&next| graph.arc(next).to != from);
-    let next = onward.next().filter(|&next| onward.next().is_none() && !follows_merge[next as usize])?;
+    let next = onward.next().filter(|&next| onward.next().is_none() && follows_merge[next as usize] == 0)?;
     (!graph.arc(arc).enters_centroid).then_some((at, next))
 }
 
@@ -116,18 +171,21 @@ fn open_exits(graph: &Graph, at: LpId) -> impl Iterator<Item = ArcId> {
     graph.leaving(at).filter(|&arc| graph.arc(arc).empty_ms != NEVER)
 }
 
+fn merges(graph: &Graph) -> Array<u8> {
+    graph.shelf.get("merges", &[], || find_merges(graph).into())
+}
+
 /// Nobody turns back, so an arc's reverse does not feed it.
-fn merges(graph: &Graph) -> Vec<bool> {
+fn find_merges(graph: &Graph) -> Vec<u8> {
     let all = || {
         (0..graph.intersections())
             .flat_map(|at| open_exits(graph, at).map(move |arc| (at, arc, graph.arc(arc).to)))
     };
-    let (mut entering, mut follows_merge) =
-        (vec![0; graph.intersections() as usize], vec![false; graph.arcs()]);
+    let (mut entering, mut follows_merge) = (vec![0; graph.intersections() as usize], vec![0; graph.arcs()]);
     all().for_each(|(.., to)| entering[to as usize] += 1_u32);
     for (at, arc, to) in all() {
         let reverses = open_exits(graph, to).filter(|&back| graph.arc(back).to == at).count();
-        follows_merge[arc as usize] = entering[at as usize] > reverses as u32 + 1;
+        follows_merge[arc as usize] = (entering[at as usize] > reverses as u32 + 1).into();
     }
     follows_merge
 }

@@ -33,7 +33,10 @@ impl Landmarks {
         for index in 0..LANDMARKS {
             let reached = (0..).zip(&to_nearest).filter(|(_, time)| **time < UNREACHED);
             let landmark = reached.max_by_key(|(_, time)| **time).map_or(busiest, |(at, _)| at);
-            let (from, to) = (forward.times_from(landmark), backward.times_from(landmark));
+            let (from, to) = std::thread::scope(|scope| {
+                let to = scope.spawn(|| backward.times_from(landmark));
+                (forward.times_from(landmark), to.join().expect("a search does not panic"))
+            });
             for (at, distances) in distances.iter_mut().enumerate() {
                 (distances.0[index], distances.0[LANDMARKS + index]) = (to[at], -from[at]);
                 to_nearest[at] = to_nearest[at].min(from[at]).min(to[at]);

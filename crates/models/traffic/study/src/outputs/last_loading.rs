@@ -1,26 +1,21 @@
 //! The last iteration's links, travel times and routes. They are enough to compute its gap again.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
-use std::path::Path;
-use std::sync::Arc;
-
 use anyhow::Result;
-use arrow_array::builder::{Int64Builder, ListBuilder};
-use tidewarp::{Chain, EarlierRun, LpId, Model, Needs, Scenario, Time};
-use tidewarp_assign::{BaseNetwork, Graph, Iteration, Loading, Plans, Router, TravelTimes, gap_sample_table};
+use rayon::prelude::*;
+use tidewarp::{Chain, EarlierRun, Model, Needs, Scenario, Time};
+use tidewarp_assign::{BaseNetwork, Graph, Iteration, Loading, Router, TravelTimes, gap_sample_table};
 use tidewarp_import::Imported;
 use tidewarp_report::Roads;
-use tidewarp_results::{Writer, part_name};
+use tidewarp_results::Writer;
 use tidewarp_traffic::{City, Link};
 
-use super::parquet_file::{column, write};
+use super::parquet_file::{column, write, write_batches};
+use super::routes::{Census, write_routes};
 use super::skims::write_skims;
 use crate::names::roads_of;
 
 pub const GAP_SAMPLE: &str = "gap_sample.parquet";
-const ORIGINS_AT_A_TIME: u32 = 64;
-const ROUTES_IN_A_PART: usize = 500_000;
+const LINKS_AT_A_TIME: usize = 1 << 16;
 
 pub struct LastLoading {
     pub roads: Roads,
@@ -69,19 +64,24 @@ impl LastLoading {
             Ok(Graph::new(&Loading::<N>::from_scenario(scenario)?.network.roads))
         }
         let roads = roads_of(scenario)?;
-        let graph = if roads.is_imported() { graph::<Imported>(scenario) } else { graph::<City>(scenario) }?;
-        let mut links: Vec<Link> = roads.links().collect();
-        links.sort_by_key(|link| link.id);
+        let read_router = || {
+            let graph =
+                if roads.is_imported() { graph::<Imported>(scenario) } else { graph::<City>(scenario) }?;
+            anyhow::Ok(Router { times: TravelTimes::read(loading, &graph), graph })
+        };
+        let read_links = || {
+            let mut links: Vec<Link> = roads.links().collect();
+            links.par_sort_unstable_by_key(|link| link.id);
+            links
+        };
+        let (router, links) = rayon::join(read_router, read_links);
+        let router = router?;
+        let graph = &router.graph;
         let mut positions = vec![0; graph.arcs()];
         (0..)
             .zip(&links)
             .for_each(|(position, link)| positions[graph.arc_id(link.from, link.exit) as usize] = position);
-        Ok(Self {
-            roads,
-            router: Router { times: TravelTimes::read(loading, &graph), graph },
-            links,
-            positions,
-        })
+        Ok(Self { roads, router, links, positions })
     }
 
     pub fn link(&self, arc: u32) -> &Link {
@@ -93,26 +93,34 @@ impl LastLoading {
     }
 
     fn write(&self, folder: &Writer, plans: &EarlierRun, skim_period_ms: Option<Time>) -> Result<()> {
-        self.write_links(folder)?;
-        self.write_times(folder)?;
-        let departures = self.write_routes(folder, plans)?;
-        skim_period_ms.map_or(Ok(()), |period_ms| write_skims(folder, self, period_ms, &departures))
+        let of_trips = || {
+            let census = Census::of(plans, self.roads.intersections, self.roads.span.start);
+            let skims = || skim_period_ms.map_or(Ok(()), |ms| write_skims(folder, self, ms, &census.minutes));
+            let (skims, routes) =
+                rayon::join(skims, || write_routes(folder, &self.router.graph, plans, &census));
+            routes.and(skims)
+        };
+        let of_links = || rayon::join(|| self.write_links(folder), || self.write_times(folder));
+        let ((links, times), trips) = rayon::join(of_links, of_trips);
+        links.and(times).and(trips)
     }
 
     fn write_links(&self, folder: &Writer) -> Result<()> {
         let Self { roads, links, router, .. } = self;
-        let columns = vec![
-            column("link", links, |link| link.id),
-            column("link_id", links, |link| roads.link_id(link.id)),
-            column("from_lp", links, |link| link.from),
-            column("to_lp", links, |link| link.to),
-            column("from_node_id", links, |link| roads.intersection_name(link.from)),
-            column("to_node_id", links, |link| roads.intersection_name(link.to)),
-            column("length_m", links, |link| Some(link.length_m)),
-            column("empty_ms", links, |link| router.graph.arc(self.arc(link)).empty_ms),
-            column("enters_centroid", links, |link| router.graph.arc(self.arc(link)).enters_centroid),
-        ];
-        write(folder, "links.parquet", columns)
+        let columns = |links: &[Link]| {
+            vec![
+                column("link", links, |link| link.id),
+                column("link_id", links, |link| roads.link_id(link.id)),
+                column("from_lp", links, |link| link.from),
+                column("to_lp", links, |link| link.to),
+                column("from_node_id", links, |link| roads.intersection_name(link.from)),
+                column("to_node_id", links, |link| roads.intersection_name(link.to)),
+                column("length_m", links, |link| Some(link.length_m)),
+                column("empty_ms", links, |link| router.graph.arc(self.arc(link)).empty_ms),
+                column("enters_centroid", links, |link| router.graph.arc(self.arc(link)).enters_centroid),
+            ]
+        };
+        write_batches(folder, "links.parquet", links.chunks(LINKS_AT_A_TIME).chain([&[][..]]).map(columns))
     }
 
     fn write_times(&self, folder: &Writer) -> Result<()> {
@@ -138,39 +146,6 @@ impl LastLoading {
             column("entered", &waits, |&(_, [_, entered])| entered as i64),
         ];
         write(folder, super::ORIGIN_WAITS, columns)
-    }
-
-    /// Returns the minutes, counted from the start, in which trips depart.
-    fn write_routes(&self, folder: &Writer, plans: &EarlierRun) -> Result<BTreeSet<Time>> {
-        let (count, mut minutes) = (self.roads.intersections, BTreeSet::new());
-        let block =
-            |first: LpId| -> Range<LpId> { first..count.min(first.saturating_add(ORIGINS_AT_A_TIME)) };
-        let (mut trips, mut routes, mut parts) = (Vec::new(), ListBuilder::new(Int64Builder::new()), 0);
-        for origins in (0..count).step_by(ORIGINS_AT_A_TIME as usize).map(block) {
-            let plans = Plans::read(plans, origins.clone());
-            for (origin, plan) in
-                origins.clone().flat_map(|origin| plans.from(origin).iter().map(move |plan| (origin, plan)))
-            {
-                minutes.insert(plan.time.saturating_sub(self.roads.span.start) / 60_000);
-                trips.push((origin, *plan));
-                routes.append_value(
-                    self.router.graph.follow(origin, plan, &plans).map(|arc| Some(self.link(arc).id.into())),
-                );
-            }
-            if trips.len() >= ROUTES_IN_A_PART || origins.end == count {
-                let columns = vec![
-                    column("trip", &trips, |(_, plan)| plan.trip),
-                    column("origin", &trips, |&(origin, _)| origin),
-                    column("destination", &trips, |(_, plan)| plan.route.destination),
-                    column("depart", &trips, |(_, plan)| plan.time as i64),
-                    ("links", Arc::new(routes.finish()) as _),
-                ];
-                write(folder, Path::new("routes").join(part_name(parts)), columns)?;
-                trips.clear();
-                parts += 1;
-            }
-        }
-        Ok(minutes)
     }
 }
 

@@ -5,6 +5,7 @@ mod last_loading;
 mod link_volumes;
 mod omx;
 mod parquet_file;
+mod routes;
 mod skims;
 mod zones;
 

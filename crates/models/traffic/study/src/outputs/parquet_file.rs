@@ -7,8 +7,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use arrow_array::{ArrayRef, BooleanArray, Float32Array, Float64Array, Int64Array, RecordBatch, StringArray};
 use parquet::arrow::ArrowWriter;
-use parquet::basic::{Compression, ZstdLevel};
-use parquet::file::properties::WriterProperties;
+use parquet::basic::{Compression, Encoding, ZstdLevel};
+use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
 use tidewarp_results::Writer;
 
 pub type Columns = Vec<(&'static str, ArrayRef)>;
@@ -60,14 +60,30 @@ pub fn write_batches(
 
 /// The same, for a table that may be too large to hold even when it is compressed.
 pub fn encode<Out: Write + Send>(out: Out, batches: impl Iterator<Item = Result<Columns>>) -> Result<Out> {
+    encode_with(WriterProperties::builder(), out, batches)
+}
+
+/// For a table of whole numbers that seldom repeat, of which a dictionary would be dear and useless.
+pub fn encode_numbers(batches: impl Iterator<Item = Columns>) -> Result<Vec<u8>> {
+    let by_differences = WriterProperties::builder()
+        .set_dictionary_enabled(false)
+        .set_encoding(Encoding::DELTA_BINARY_PACKED)
+        .set_statistics_enabled(EnabledStatistics::Chunk);
+    encode_with(by_differences, Vec::new(), batches.map(Ok))
+}
+
+fn encode_with<Out: Write + Send>(
+    properties: WriterPropertiesBuilder,
+    out: Out,
+    batches: impl Iterator<Item = Result<Columns>>,
+) -> Result<Out> {
     let batch = |columns: Result<Columns>| {
         let columns = columns?.into_iter().map(|(name, array)| (name, array, true));
         anyhow::Ok(RecordBatch::try_from_iter_with_nullable(columns)?)
     };
     let mut batches = batches.map(batch);
     let first = batches.next().context("a table needs its columns")??;
-    let properties =
-        WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default())).build();
+    let properties = properties.set_compression(Compression::ZSTD(ZstdLevel::default())).build();
     let mut writer = ArrowWriter::try_new(out, first.schema(), Some(properties))?;
     for batch in std::iter::once(Ok(first)).chain(batches) {
         writer.write(&batch?)?;
