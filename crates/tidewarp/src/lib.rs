@@ -32,7 +32,7 @@ mod vetting;
 
 use std::process::ExitCode;
 
-pub use chain::{Chain, ChainStatus, ChainedRun};
+pub use chain::{Chain, ChainStatus, ChainedRun, Side};
 pub use commands::run::{Launcher, Options as RunOptions};
 pub use exit::Exit;
 pub use hooks::{Commands, Hooks};

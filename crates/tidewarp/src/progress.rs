@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::fmt::Display;
 use std::io::{IsTerminal, Write, stderr};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
@@ -18,6 +19,9 @@ const BRIEF_LINE_INTERVAL: Duration = Duration::from_secs(15);
 /// Rates are taken over this long, since the pace changes through a run.
 const RATE_SPAN: Duration = Duration::from_secs(5);
 const BAR_STEPS: u64 = 1000;
+
+/// Of runs that go on side by side, one has the bar.
+static HAS_BAR: AtomicBool = AtomicBool::new(false);
 
 #[derive(Clone, Copy)]
 pub struct Sample {
@@ -45,7 +49,7 @@ pub struct Progress {
 
 impl Progress {
     pub fn new(spec: &ModelSpec) -> Self {
-        let bar = stderr().is_terminal().then(|| {
+        let bar = (stderr().is_terminal() && !HAS_BAR.swap(true, Ordering::Relaxed)).then(|| {
             let style =
                 ProgressStyle::with_template("{wide_bar:.cyan/blue} {msg}").expect("the template is sound");
             ProgressBar::new(BAR_STEPS).with_style(style)
@@ -104,14 +108,17 @@ impl Progress {
 
 impl Drop for Progress {
     fn drop(&mut self) {
-        self.bar.iter().for_each(ProgressBar::finish_and_clear);
+        if let Some(bar) = &self.bar {
+            bar.finish_and_clear();
+            HAS_BAR.store(false, Ordering::Relaxed);
+        }
     }
 }
 
 /// Prints a line, over the bar if there is one. Unlike `eprintln!`, it survives a terminal that has gone away.
 pub fn note(text: impl Display) {
     let erase_line = if stderr().is_terminal() { "\r\x1b[K" } else { "" };
-    writeln!(stderr(), "{erase_line}{text}").ok();
+    stderr().write_all(format!("{erase_line}{text}\n").as_bytes()).ok();
 }
 
 pub fn share_done(spec: &ModelSpec, gvt: Time) -> f64 {

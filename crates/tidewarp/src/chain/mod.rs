@@ -7,6 +7,8 @@ mod record;
 mod repeating;
 mod results_folder;
 mod running;
+mod saving;
+mod side_by_side;
 mod standing;
 
 use std::cell::OnceCell;
@@ -17,14 +19,15 @@ use std::sync::Arc;
 
 use anyhow::bail;
 pub use record::ChainedRun;
-use record::{ADOPTED, COPIES, Entry, Place, RECORD, Record, copy_path};
+use record::{ADOPTED, COPIES, Entry, Place, RECORD, Record, copy_path, hash_of};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+pub use side_by_side::Side;
+pub(crate) use side_by_side::is_small;
 pub use standing::ChainStatus;
 use tidewarp_client::Error;
-use tidewarp_model::{EarlierRun, Scenario, Table};
-use tidewarp_results::{Folder, Needs, State, Writer, hex, part_name};
-use tidewarp_rows::attachment_key;
+use tidewarp_model::{EarlierRun, Scenario};
+use tidewarp_results::{Folder, Needs, State, Writer, hex};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Models;
@@ -45,10 +48,11 @@ use crate::request::{self, Engine, Request, another_scenario};
 /// later runs read them, unless the command fetches them.
 pub struct Chain<'a> {
     /// Started or reached when a run first needs it.
-    cluster: OnceCell<Cluster>,
+    cluster: OnceCell<Arc<Cluster>>,
     folder: Arc<Writer>,
     request: Request,
     record: Record,
+    unsaved: saving::Unsaved,
     /// What [`Entry::maker`] is for this command's runs.
     maker: String,
     /// Whether this command began it.
@@ -62,7 +66,7 @@ pub struct Chain<'a> {
     access: Access,
     report: AfterRun,
     models: &'a Models,
-    interrupt: Interrupt,
+    interrupt: Arc<Interrupt>,
     stopwatch: Stopwatch,
 }
 
@@ -127,10 +131,15 @@ impl<'a> Chain<'a> {
         bail!("{} {flaw}; move them away, and `tidewarp resume` makes the right ones again", path.display())
     }
 
+    /// See [`Record::is_small`].
+    pub(crate) fn is_small_in(folder: &Folder) -> anyhow::Result<bool> {
+        Ok(Record::load(folder)?.is_small)
+    }
+
     pub(crate) fn create(
         out: &Path,
         outputs: Needs,
-        request: Request,
+        (request, is_small): (Request, bool),
         purpose: Value,
         access: Access,
         report: AfterRun,
@@ -147,6 +156,7 @@ impl<'a> Chain<'a> {
             forgotten: Vec::new(),
             earlier_digests: Default::default(),
             has_finished: false,
+            is_small,
         };
         folder.write_json(RECORD, &record)?;
         request.save_as(&folder, Folder::CHAIN, Vec::new())?;
@@ -214,13 +224,14 @@ impl<'a> Chain<'a> {
             folder,
             request,
             record,
+            unsaved: saving::Unsaved::nothing(),
             is_new: true,
             resumption: None,
             is_record_held_back: false,
             access,
             report,
             models,
-            interrupt,
+            interrupt: interrupt.into(),
             stopwatch,
         })
     }
@@ -296,7 +307,7 @@ impl<'a> Chain<'a> {
     /// Copies a run's tables into the folder, if they are not there, for the command to read.
     pub fn fetch(&mut self, id: &str) -> anyhow::Result<EarlierRun> {
         self.keep(id)?;
-        Ok(earlier_runs(self.record.runs[self.record.position(id)?].read(&self.folder)?).named(id))
+        Ok(earlier_runs(self.tables_of(&self.record.runs[self.record.position(id)?])?).named(id))
     }
 
     /// Lets later runs read one that another chain has fetched. Its tables travel with their scenarios.
@@ -307,15 +318,9 @@ impl<'a> Chain<'a> {
         let record = Record::load(other)?;
         let entry = &record.runs[record.position(id)?];
         let (files, name) = (entry.read(other)?, format!("{ADOPTED}{}", entry.name));
-        self.folder.remove_tables(copy_path(&name))?;
-        for Table { name: table, .. } in &entry.tables {
-            for (index, part) in
-                (0..).map_while(|index| files.get(&attachment_key(id, table, index))).enumerate()
-            {
-                self.folder.write(copy_path(&name).join(table).join(part_name(index)), part)?;
-            }
-        }
-        self.enter(Entry { name, ..entry.clone() }, Some(Place::Folder))
+        let entry = Entry { name, place: Place::Folder(hash_of(&files)), ..entry.clone() };
+        self.write_tables(&entry, &files)?;
+        self.enter(entry)
     }
 
     /// Frees a run's tables, both in the folder and on the agents. No later run may read it.
@@ -328,7 +333,7 @@ impl<'a> Chain<'a> {
         }
         let entry = &mut self.record.runs[position];
         (entry.place, entry.tables) = (Place::Discarded, Vec::new());
-        Ok(self.folder.remove_tables(copy_path(&entry.name))?)
+        self.remove_copy(position)
     }
 
     /// Frees the tables of a run that has been fetched on the agents, and keeps them in the folder.
@@ -372,6 +377,7 @@ impl<'a> Chain<'a> {
 
     /// Ends a chain that turns out to be bad input, and leaves its folder free for another.
     pub fn abandon(mut self) -> anyhow::Result<()> {
+        self.unsaved = saving::Unsaved::nothing();
         self.cluster.take();
         if matches!(self.request.engine, Engine::Local { .. }) {
             local_files::remove(&self.folder)?;
@@ -393,17 +399,18 @@ impl<'a> Chain<'a> {
         self.is_new && has_no_run && Exit::of(error) == Some(Exit::BadInput)
     }
 
-    /// Records a run. If it has been copied, `place` makes its place from the hash of the copy.
-    fn enter(&mut self, mut entry: Entry, place: Option<fn(String) -> Place>) -> anyhow::Result<()> {
+    /// Records a run for good.
+    fn enter(&mut self, entry: Entry) -> anyhow::Result<()> {
+        self.add(entry).and_then(|()| self.save())
+    }
+
+    fn add(&mut self, entry: Entry) -> anyhow::Result<()> {
         self.expected.iter_mut().try_for_each(|expected| expected.check(&entry))?;
-        if let Some(place) = place {
-            entry.place = place(entry.read_unchecked(&self.folder)?.1);
-        }
         match self.record.position(&entry.run.id) {
             Ok(position) => self.record.runs[position] = entry,
             Err(_) => self.record.runs.push(entry),
         }
-        self.save()
+        Ok(())
     }
 
     /// Called once a run has its inputs, and before it starts.
@@ -413,14 +420,6 @@ impl<'a> Chain<'a> {
             self.save()?;
         }
         Ok(())
-    }
-
-    fn save(&mut self) -> anyhow::Result<()> {
-        if self.is_record_held_back {
-            return Ok(());
-        }
-        self.record.wall_s = self.seconds();
-        Ok(self.folder.write_json(RECORD, &self.record)?)
     }
 }
 

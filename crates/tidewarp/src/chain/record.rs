@@ -68,6 +68,9 @@ pub struct Record {
     /// Whether a command has come to its end.
     #[serde(default)]
     pub has_finished: bool,
+    /// Whether it has no workers only because it is small.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_small: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -148,6 +151,13 @@ impl Record {
     }
 }
 
+/// What a [`Place`] has of a copy.
+pub fn hash_of(files: &Attachments) -> String {
+    let mut hash = Xxh3::new();
+    files.values().for_each(|part| hash.update(part));
+    hex(hash.digest())
+}
+
 /// Where the copy of a run's tables goes, within the chain's folder.
 pub fn copy_path(name: &str) -> PathBuf {
     Path::new(COPIES).join(name)
@@ -179,9 +189,8 @@ impl Entry {
                 );
             }
         }
-        let mut hash = Xxh3::new();
-        files.values().for_each(|part| hash.update(part));
-        Ok((files, hex(hash.digest())))
+        let hash = hash_of(&files);
+        Ok((files, hash))
     }
 
     pub fn read(&self, chain: &Folder) -> anyhow::Result<Attachments> {

@@ -55,8 +55,15 @@ impl Chain<'_> {
         }
         let request = Request { engine: Engine::Sequential, ..Self::request_of(folder)? };
         let (access, report) = (Access::default(), AfterRun { no_report: true });
-        let mut chain =
-            Chain::create(scratch.path(), Needs::default(), request, record.purpose, access, report, models)?;
+        let mut chain = Chain::create(
+            scratch.path(),
+            Needs::default(),
+            (request, false),
+            record.purpose,
+            access,
+            report,
+            models,
+        )?;
         adopted.iter().try_for_each(|entry| chain.adopt(folder, &entry.run.id))?;
         let is_this_builds = own.iter().all(|entry| entry.maker.as_ref() == Some(&chain.maker));
         chain.expected = Some(Expected(own.iter().map(|it| (it.name.clone(), it.run.clone())).collect()));

@@ -9,7 +9,7 @@ use tidewarp_web::report::Run;
 use super::record::Place;
 use super::{Chain, ChainedRun};
 use crate::commands::report::set_aside_stale_report;
-use crate::distributed::Tables;
+use crate::distributed::{Order, Tables};
 use crate::earlier_runs::with_attached_runs;
 use crate::exit::Exit;
 use crate::finish::{Stopwatch, complete, unless_stopped};
@@ -72,13 +72,18 @@ impl Chain<'_> {
             return Ok(run.clone());
         }
         self.begin_work()?;
+        self.save_runs()?;
         shown().run = Some([name.into(), id.to_string()]);
         request.save(&folder, self.models)?;
         folder.withdraw_summary()?;
         let reviewer = Reviewer { models: self.models, scenario: &ruled };
         let summary = if finished.is_none() && request.engine.job().is_some() {
             let scenario = self.with_what_agents_lack(scenario, inputs)?;
-            let mut summary = self.attend(id, &scenario, &spec, &folder, Tables::Copied)?;
+            let (start, models, interrupt) = (self.start(), self.models, &self.interrupt);
+            let (scenario, spec, folder, stopwatch) = (&scenario, &spec, &folder, &Stopwatch::start());
+            let order =
+                Order { scenario, spec, models, folder, start, tables: Tables::Copied, stopwatch, interrupt };
+            let mut summary = self.cluster()?.attend(id, order)?;
             // The agents' scenario lacks the inputs that they hold themselves.
             summary.scenario_fingerprint = Some(request.fingerprint());
             summary
@@ -96,7 +101,7 @@ impl Chain<'_> {
             Some(finished) if finished.digest == run.digest => Ok(finished),
             Some(_) => Err(Exit::Stopped.because(sequential::DIFFERS)),
             None => {
-                self.enter(self.entry(name, &run, Vec::new(), Place::Discarded), None)?;
+                self.enter(self.entry(name, &run, Vec::new(), Place::Discarded))?;
                 Ok(run)
             }
         }

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 
 use tidewarp_checkpoint::RunId;
-use tidewarp_model::{ModelSpec, Scenario, Table};
+use tidewarp_model::{Scenario, Table};
 use tidewarp_results::{Summary, Writer, named_totals};
 use tidewarp_rows::RowDigest;
 
-use super::record::{Entry, Place, check_name, copy_path};
+use super::record::{Attachments, Entry, Place, check_name, copy_path, hash_of};
 use super::{Chain, ChainedRun, in_process};
 use crate::distributed::{Cluster, Order, Start, Tables};
 use crate::exit::Exit;
 use crate::finish::{Stopwatch, unless_stopped};
-use crate::interrupt;
+use crate::interrupt::{self, Interrupt};
+use crate::models::{AnyModel, Models};
 use crate::outlook::shown;
 use crate::progress::note;
 use crate::request::Engine;
@@ -21,34 +22,99 @@ use crate::sequential::EVENTS_IN_A_STEP;
 /// Larger tables are not sent to a cluster that still has them.
 const MOST_BYTES_SENT_ANYWAY: usize = 16 << 20;
 
-impl Chain<'_> {
+pub(super) enum Next<'a> {
+    Finished(ChainedRun),
+    Errand(Box<Errand<'a>>),
+}
+
+/// All that it takes to carry out a run without the chain.
+pub(super) struct Errand<'a> {
+    name: String,
+    id: RunId,
+    scenario: Scenario,
+    model: Box<dyn AnyModel>,
+    agents: Option<(Arc<Cluster>, Arc<Writer>, Start)>,
+    models: &'a Models,
+    interrupt: Arc<Interrupt>,
+}
+
+pub(super) struct Done {
+    name: String,
+    run: ChainedRun,
+    tables: Vec<Table>,
+    /// Unless agents have them.
+    files: Option<Attachments>,
+}
+
+impl Errand<'_> {
+    pub(super) fn carry_out(self, may_have_begun: bool) -> anyhow::Result<Done> {
+        let Self { name, id, scenario, model, agents, models, interrupt } = self;
+        let (spec, stopwatch) = (model.spec(), &Stopwatch::start());
+        let (summary, files) = match agents {
+            Some((cluster, folder, start)) => {
+                let start = match start {
+                    Start::Submit if may_have_begun => resuming(Vec::new(), false),
+                    start => start,
+                };
+                let (scenario, spec, folder, interrupt) = (&scenario, &spec, &folder, &*interrupt);
+                let tables = Tables::LeftWithAgents;
+                let order = Order { scenario, spec, models, folder, start, tables, stopwatch, interrupt };
+                (unless_stopped(cluster.attend(id, order)?)?, None)
+            }
+            None => {
+                in_process::simulate(&*model, &id.to_string(), &interrupt).map(|it| (it.0, Some(it.1)))?
+            }
+        };
+        Ok(Done { name, run: ChainedRun::of(id.to_string(), summary), tables: spec.tables, files })
+    }
+}
+
+fn resuming(dead: Vec<String>, is_replacement: bool) -> Start {
+    Start::Resume { recompute: false, dead, earlier: None, is_replacement }
+}
+
+impl<'a> Chain<'a> {
     /// Runs a scenario to its end, unless a run of this name has finished already. `inputs` are the ids of the runs
     /// whose tables it reads.
     pub fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&str]) -> anyhow::Result<ChainedRun> {
+        match self.prepare(name, scenario, inputs)? {
+            Next::Finished(run) => Ok(run),
+            Next::Errand(errand) => self.take_in(errand.carry_out(false)?),
+        }
+    }
+
+    pub(super) fn prepare(
+        &mut self,
+        name: &str,
+        scenario: Scenario,
+        inputs: &[&str],
+    ) -> anyhow::Result<Next<'a>> {
         check_name(name)?;
         let id = self.id(name);
         if let Some(finished) = self.finished(id)? {
-            return Ok(finished);
+            return Ok(Next::Finished(finished));
         }
         let scenario = self.with_what_agents_lack(scenario, inputs)?;
-        shown().run = Some([name.into(), id.to_string()]);
-        let (model, path) = (self.models.build(&scenario)?, copy_path(name));
-        let spec = model.spec();
+        let model = self.models.build(&scenario)?;
         self.begin_work()?;
-        let (summary, place) = if self.request.engine.job().is_some() {
-            let folder = self.folder.scratch_within(&path, &spec.tables)?.into();
-            let summary = self.attend(id, &scenario, &spec, &folder, Tables::LeftWithAgents)?;
-            (unless_stopped(summary)?, None)
-        } else {
-            self.folder.remove_tables(&path)?;
-            (
-                in_process::simulate(&*model, &self.folder, &path, &self.interrupt)?,
-                Some(Place::Folder as fn(_) -> _),
-            )
+        let agents = match self.request.engine.job() {
+            Some(_) => {
+                let folder = self.folder.scratch_within(&copy_path(name), &model.spec().tables)?.into();
+                Some((self.cluster()?.clone(), folder, self.start()))
+            }
+            None => None,
         };
-        let run = ChainedRun::of(id.to_string(), summary);
-        self.enter(self.entry(name, &run, spec.tables, Place::Agents), place)?;
-        Ok(run)
+        shown().run = Some([name.into(), id.to_string()]);
+        let (name, models, interrupt) = (name.into(), self.models, self.interrupt.clone());
+        Ok(Next::Errand(Box::new(Errand { name, id, scenario, model, agents, models, interrupt })))
+    }
+
+    pub(super) fn take_in(&mut self, Done { name, run, tables, files }: Done) -> anyhow::Result<ChainedRun> {
+        let place = files.as_ref().map_or(Place::Agents, |files| Place::Folder(hash_of(files)));
+        let may_wait = files.is_some() && self.unsaved.may_wait();
+        files.into_iter().for_each(|files| self.unsaved.add(&run.id, files));
+        self.add(self.entry(&name, &run, tables, place))?;
+        if may_wait { Ok(run) } else { self.save().map(|()| run) }
     }
 
     /// For runs that come next in this order, and are of use only if one build makes them all. If another build has left
@@ -130,7 +196,8 @@ impl Chain<'_> {
         let folder = Arc::new(self.folder.scratch_within(&copy_path(&entry.name), &entry.tables)?);
         self.cluster()?.copy(id.parse()?, &folder, &self.interrupt)?;
         folder.finish_tables(&entry.tables, entry.run.digest_of_all())?;
-        self.enter(entry, Some(Place::AgentsAndFolder))
+        let place = Place::AgentsAndFolder(entry.read_unchecked(&self.folder)?.1);
+        self.enter(Entry { place, ..entry })
     }
 
     pub(super) fn id(&self, name: &str) -> RunId {
@@ -157,7 +224,7 @@ impl Chain<'_> {
         inputs: &[&str],
     ) -> anyhow::Result<Scenario> {
         for input in inputs {
-            scenario.files.extend(self.record.runs[self.record.position(input)?].read(&self.folder)?);
+            scenario.files.extend(self.tables_of(&self.record.runs[self.record.position(input)?])?);
         }
         Ok(scenario)
     }
@@ -171,7 +238,7 @@ impl Chain<'_> {
         for input in inputs {
             let entry = &self.record.runs[self.record.position(input)?];
             if matches!(entry.place, Place::Folder(_)) {
-                let files = entry.read(&self.folder)?;
+                let files = self.tables_of(entry)?;
                 let is_on_cluster = matches!(self.request.engine, Engine::Cluster { .. })
                     && files.values().map(|file| file.len()).sum::<usize>() > MOST_BYTES_SENT_ANYWAY
                     && self.cluster()?.has_finished(input.parse()?, &entry.run.digest);
@@ -181,40 +248,18 @@ impl Chain<'_> {
         Ok(scenario)
     }
 
-    pub(super) fn cluster(&self) -> anyhow::Result<&Cluster> {
+    pub(super) fn cluster(&self) -> anyhow::Result<&Arc<Cluster>> {
         if let Some(cluster) = self.cluster.get() {
             return Ok(cluster);
         }
         let cluster = Cluster::reach(&self.request.engine, &self.folder, &self.access)?;
         cluster.serve_page(None);
-        Ok(self.cluster.get_or_init(|| cluster))
+        Ok(self.cluster.get_or_init(|| cluster.into()))
     }
 
-    pub(super) fn attend(
-        &mut self,
-        id: RunId,
-        scenario: &Scenario,
-        spec: &ModelSpec,
-        folder: &Arc<Writer>,
-        tables: Tables,
-    ) -> anyhow::Result<Summary> {
-        // Only the first run after a stop can have been submitted before.
-        let start = self.resumption.take().map_or(Start::Submit, |resumption| Start::Resume {
-            recompute: false,
-            dead: resumption.dead,
-            earlier: None,
-            is_replacement: !self.record.forgotten.is_empty(),
-        });
-        let order = Order {
-            scenario,
-            spec,
-            models: self.models,
-            folder,
-            start,
-            tables,
-            stopwatch: &Stopwatch::start(),
-            interrupt: &self.interrupt,
-        };
-        self.cluster()?.attend(id, order)
+    /// Only the first run after a stop can have been submitted before.
+    pub(super) fn start(&mut self) -> Start {
+        let is_replacement = !self.record.forgotten.is_empty();
+        self.resumption.take().map_or(Start::Submit, |resumption| resuming(resumption.dead, is_replacement))
     }
 }

@@ -251,6 +251,13 @@ impl Options {
             Engine::Sequential | Engine::Local { .. } if !self.dead.is_empty() => {
                 return Err(Exit::BadInput.because("--dead: this run is not on a cluster"));
             }
+            Engine::Sequential
+                if !self.engine.are_absent() && Chain::is_in(folder) && Chain::is_small_in(folder)? =>
+            {
+                note(
+                    "Its runs are so small that they go on in this process, so the options for workers have no effect.",
+                );
+            }
             Engine::Sequential => self.engine.check_sequential()?,
             Engine::Local { machines, job } => {
                 job.settings = self.engine.settings(&job.settings)?;

@@ -11,6 +11,7 @@ use tidewarp_results::{Folder, Needs, Writer};
 use tidewarp_web::report::Run;
 
 use super::report::AfterRun;
+use crate::chain::is_small;
 use crate::distributed::{self, Start, local_files};
 use crate::exit::Exit;
 use crate::finish::Stopwatch;
@@ -111,7 +112,13 @@ impl Launcher {
         models: &'a Models,
     ) -> anyhow::Result<Chain<'a>> {
         let scenario = models.with_version(scenario)?;
-        let request = Request { engine: self.engine(&*models.build(&scenario)?)?, scenario };
+        let model = models.build(&scenario)?;
+        let is_small = !self.sequential
+            && self.access.cluster.is_empty()
+            && self.engine.are_absent()
+            && is_small(&*model);
+        let engine = if is_small { Engine::Sequential } else { self.engine(&*model)? };
+        let request = (Request { engine, scenario }, is_small);
         let (purpose, Self { access, report, .. }) = (serde_json::to_value(purpose)?, self.clone());
         Chain::create(out, outputs, request, purpose, access, report, models).map_err(Exit::stop_if_full)
     }

@@ -138,6 +138,10 @@ impl EngineOptions {
         refusal.map_or(Ok(()), |why| Err(Exit::BadInput.because(why)))
     }
 
+    pub fn are_absent(&self) -> bool {
+        self.workers.is_none() && self.check_sequential().is_ok()
+    }
+
     /// Refuses what comes too late for work that has finished. Most options cannot matter to that.
     pub fn check_finished(&self, settings: &Settings, is_on_cluster: bool) -> anyhow::Result<()> {
         if self.trace && !settings.trace {

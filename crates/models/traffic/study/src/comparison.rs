@@ -147,6 +147,7 @@ impl Comparison {
             }
             seeds => seeds?,
         };
+        runner.chain.save_runs()?;
         let classes = roads_of(runner.chain.scenario())?.rules.classes;
         let appraisal = Appraisal::of(&seeds, &classes, expansion(&runner)?);
         let record = ComparisonRecord { appraisal, ..self.record(seeds, &runner)? };
@@ -163,8 +164,8 @@ impl Comparison {
         let pairs = (0..self.seeds).map(|seed| Pair::start(runner, self, seed));
         let mut pairs = pairs.collect::<Result<Vec<_>>>()?;
         let iterations = self.iterations.map_or_else(|| self.iterations_to_settle(runner, &mut pairs), Ok)?;
-        let finish = |pair: &mut Pair| pair.iterate(runner, iterations).and_then(|()| pair.conclude(runner));
-        pairs.iter_mut().map(finish).collect()
+        runner.side_by_side(&mut pairs, |runner, pair| pair.iterate(runner, iterations))?;
+        pairs.iter().map(|pair| pair.conclude(runner)).collect()
     }
 
     pub(crate) fn most_iterations(&self) -> usize {
@@ -173,7 +174,7 @@ impl Comparison {
 
     fn iterations_to_settle(&self, runner: &mut ChainRunner, pairs: &mut [Pair]) -> Result<usize> {
         for iterations in STAGES {
-            pairs.iter_mut().try_for_each(|pair| pair.iterate(runner, iterations))?;
+            runner.side_by_side(pairs, |runner, pair| pair.iterate(runner, iterations))?;
             let (estimate, doubts) =
                 self.weigh(&Vec::from_iter(pairs.iter().map(Pair::iterations)), expansion(runner)?);
             let unsettled = match doubts.first().and_then(|doubt| doubt.case.as_deref()) {

@@ -9,7 +9,7 @@ use crate::comparison::{BASE, Case, Comparison, PROJECT, Seed, expansion};
 use crate::interval::mean;
 use crate::margins::later_half;
 use crate::outputs::write_case;
-use crate::runner::ChainRunner;
+use crate::runner::{ChainRunner, SideRunner};
 use crate::study::describe;
 
 /// How long loadings go on after the scenario's `end`. A trip that was counted only so far would hide a project's cost.
@@ -46,12 +46,12 @@ impl<'a> Pair<'a> {
     }
 
     /// Goes on until each case has had this many iterations of its own.
-    pub fn iterate(&mut self, runner: &mut ChainRunner, iterations: usize) -> Result<()> {
+    pub fn iterate(&mut self, runner: &mut SideRunner, iterations: usize) -> Result<()> {
         let (comparison, seed) = (self.comparison, self.seed + 1);
         for number in self.cases[0].1.own_iterations().len() + 1..=iterations {
             let [(_, project), (_, base)] = &self.cases;
             let damping = project.damping_beside(base, comparison.most_iterations() - number);
-            runner.chain.hold_together(&[project.next_names(), base.next_names()].concat())?;
+            runner.side.chain().hold_together(&[project.next_names(), base.next_names()].concat())?;
             for (name, branch) in &mut self.cases {
                 let iteration = describe(branch.iterate(runner, damping)?, self.expansion);
                 note(format_args!(

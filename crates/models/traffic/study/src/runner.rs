@@ -1,7 +1,7 @@
 //! A chain of runs, as a search for equilibrium uses it.
 
 use anyhow::{Result, ensure};
-use tidewarp::{Chain, Exit, Folder, Scenario, Summary};
+use tidewarp::{Chain, ChainedRun, Exit, Folder, Scenario, Side, Summary};
 use tidewarp_assign::{Equilibrium, FinishedRun, Iteration, Runner};
 use tidewarp_import::earlier_rules;
 use tidewarp_model::hash::mix;
@@ -15,6 +15,13 @@ pub struct ChainRunner<'a> {
     keeps_iterations: bool,
     /// Of the rows of every run so far, in order.
     digest: u64,
+}
+
+/// The same for one of several searches that go on side by side.
+pub struct SideRunner<'r, 's, 'c, 'a> {
+    pub side: &'r mut Side<'s, 'c, 'a>,
+    keeps_iterations: bool,
+    digests: Vec<String>,
 }
 
 impl<'a> ChainRunner<'a> {
@@ -61,13 +68,45 @@ impl<'a> ChainRunner<'a> {
 
     /// Lets go of what an iteration no longer needs once the next one is done.
     pub fn discard_iteration(&mut self, iteration: &Iteration, next: &Iteration) -> Result<()> {
-        let runs = [iteration.first_plans(), &iteration.plans, &iteration.loading, iteration.next_plans()];
-        self.discard(runs.into_iter().filter(|&run| *run != next.plans))
+        self.discard(spent(iteration, next))
+    }
+
+    /// As [`Chain::side_by_side`]. The digest takes their runs in the items' order.
+    pub fn side_by_side<T: Send>(
+        &mut self,
+        items: &mut [T],
+        work: impl Fn(&mut SideRunner, &mut T) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let keeps_iterations = self.keeps_iterations;
+        let digests = self.chain.side_by_side(items, |side, item| {
+            let mut runner = SideRunner { side, keeps_iterations, digests: Vec::new() };
+            work(&mut runner, item).map(|()| runner.digests)
+        })?;
+        digests.iter().flatten().for_each(|digest| self.absorb(digest));
+        Ok(())
     }
 
     fn absorb(&mut self, digest: &str) {
         self.digest = then(self.digest, digest);
     }
+}
+
+impl SideRunner<'_, '_, '_, '_> {
+    /// As [`ChainRunner::discard`].
+    pub fn discard<'r>(&mut self, runs: impl IntoIterator<Item = &'r FinishedRun>) -> Result<()> {
+        runs.into_iter()
+            .filter(|_| !self.keeps_iterations)
+            .try_for_each(|run| self.side.chain().discard(&run.id))
+    }
+
+    pub fn discard_iteration(&mut self, iteration: &Iteration, next: &Iteration) -> Result<()> {
+        self.discard(spent(iteration, next))
+    }
+}
+
+fn spent<'i>(iteration: &'i Iteration, next: &Iteration) -> impl Iterator<Item = &'i FinishedRun> {
+    let runs = [iteration.first_plans(), &iteration.plans, &iteration.loading, iteration.next_plans()];
+    runs.into_iter().filter(|&run| *run != next.plans)
 }
 
 /// What a plain loading of an iteration's routes must give. Its rows are others if the iteration's own had choice.
@@ -103,14 +142,35 @@ impl Runner for ChainRunner<'_> {
     }
 
     fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&FinishedRun]) -> Result<FinishedRun> {
-        let inputs: Vec<&str> = inputs.iter().map(|input| input.id.as_str()).collect();
-        let run = self.chain.run(name, scenario, &inputs)?;
+        let run = self.chain.run(name, scenario, &ids(inputs))?;
         if self.keeps_iterations {
             self.chain.keep(&run.id)?;
         }
         self.absorb(&run.digest);
-        let totals =
-            run.totals.into_iter().filter_map(|(name, total)| Some((name, total.as_u64()?))).collect();
-        Ok(FinishedRun { id: run.id, digest: run.digest, totals })
+        Ok(finished(run))
     }
+}
+
+impl Runner for SideRunner<'_, '_, '_, '_> {
+    fn has_finished(&self, name: &str) -> bool {
+        self.side.chain().has_finished(name)
+    }
+
+    fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&FinishedRun]) -> Result<FinishedRun> {
+        let run = self.side.run(name, scenario, &ids(inputs))?;
+        if self.keeps_iterations {
+            self.side.chain().keep(&run.id)?;
+        }
+        self.digests.push(run.digest.clone());
+        Ok(finished(run))
+    }
+}
+
+fn ids<'r>(runs: &[&'r FinishedRun]) -> Vec<&'r str> {
+    runs.iter().map(|run| run.id.as_str()).collect()
+}
+
+fn finished(run: ChainedRun) -> FinishedRun {
+    let totals = run.totals.into_iter().filter_map(|(name, total)| Some((name, total.as_u64()?))).collect();
+    FinishedRun { id: run.id, digest: run.digest, totals }
 }

@@ -106,11 +106,11 @@ impl Study {
             }
             if history.len() >= steps_taken.len() {
                 // A full disk may be why it stopped, and that is what to tell.
-                self.save(&runner, &history, State::Stopped, Some(format!("{error:#}"))).ok();
+                self.save(&mut runner, &history, State::Stopped, Some(format!("{error:#}"))).ok();
             }
             return Err(error);
         }
-        let record = self.save(&runner, &history, State::Finished, None)?;
+        let record = self.save(&mut runner, &history, State::Finished, None)?;
         let folder = Folder::clone(runner.chain.folder());
         runner.chain.finish(
             |models| page::write_study(&folder, models),
@@ -128,7 +128,7 @@ impl Study {
         let scenario = runner.chain.scenario().clone();
         let expansion = Provenance::of(&scenario)?.expansion();
         // The record stands until the iterations that it has have been gone through again.
-        let save = |runner: &ChainRunner, history: &[Iteration]| {
+        let save = |runner: &mut ChainRunner, history: &[Iteration]| {
             (history.len() >= steps_taken.len())
                 .then(|| self.save(runner, history, State::Running, None))
                 .transpose()
@@ -192,11 +192,12 @@ impl Study {
 
     fn save(
         &self,
-        runner: &ChainRunner,
+        runner: &mut ChainRunner,
         history: &[Iteration],
         state: State,
         reason: Option<String>,
     ) -> Result<StudyRecord> {
+        runner.chain.save_runs()?;
         let (last, provenance) = (history.last(), Provenance::of(runner.chain.scenario())?);
         let expansion = provenance.expansion();
         let last_of_all = last.filter(|_| state == State::Finished);

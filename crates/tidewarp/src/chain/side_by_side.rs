@@ -1,0 +1,98 @@
+//! Parts of a chain that do not depend on each other, and so can go on at once.
+
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+
+use tidewarp_model::Scenario;
+
+use super::running::Next;
+use super::{Chain, ChainedRun};
+use crate::models::AnyModel;
+use crate::request::Engine;
+
+/// A run of fewer events is over before workers could share it out. With them, that is about 200,000 trips.
+const FEWEST_EVENTS_FOR_WORKERS: u64 = 6_000_000;
+/// With more threads than cores, the last few parts do not leave cores idle.
+const THREADS_FOR_A_CORE: usize = 2;
+
+/// One part's way to the chain.
+pub struct Side<'s, 'c, 'a> {
+    chain: &'s Mutex<&'c mut Chain<'a>>,
+    /// The first of any part's.
+    error: &'s OnceLock<anyhow::Error>,
+    /// Whether its next run may have been submitted by an earlier command.
+    is_resumed: bool,
+    ids: Vec<String>,
+}
+
+pub(crate) fn is_small(model: &dyn AnyModel) -> bool {
+    model.expected_events().is_some_and(|events| events < FEWEST_EVENTS_FOR_WORKERS)
+}
+
+impl<'c, 'a> Side<'_, 'c, 'a> {
+    /// As [`Chain::run`].
+    pub fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&str]) -> anyhow::Result<ChainedRun> {
+        anyhow::ensure!(self.error.get().is_none(), "another part of the chain has stopped");
+        let next = self.chain().prepare(name, scenario, inputs)?;
+        let run = match next {
+            Next::Finished(run) => run,
+            Next::Errand(errand) => {
+                let done = errand.carry_out(std::mem::take(&mut self.is_resumed))?;
+                self.chain().take_in(done)?
+            }
+        };
+        self.ids.push(run.id.clone());
+        Ok(run)
+    }
+
+    /// For anything else. The other parts cannot begin or end a run while this is held.
+    pub fn chain(&self) -> MutexGuard<'_, &'c mut Chain<'a>> {
+        self.chain.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Chain<'_> {
+    /// Does the work for each item, and records their runs in the items' order. Small runs in this process go on several
+    /// threads. On a cluster, as many go on at once as `--runs-at-once` says. Other runs follow each other.
+    pub fn side_by_side<T: Send, R: Send>(
+        &mut self,
+        items: &mut [T],
+        work: impl Fn(&mut Side, &mut T) -> anyhow::Result<R> + Sync,
+    ) -> anyhow::Result<Vec<R>> {
+        let (threads, is_resumed) = (self.most_at_once()?.min(items.len()), self.resumption.is_some());
+        let (queue, done) = (Mutex::new(items.iter_mut().enumerate()), Mutex::new(Vec::new()));
+        let (earlier, chain, error) = (self.record.runs.len(), Mutex::new(&mut *self), OnceLock::new());
+        let take = || queue.lock().unwrap_or_else(PoisonError::into_inner).next();
+        let serve = || {
+            for (place, item) in std::iter::from_fn(take).take_while(|_| error.get().is_none()) {
+                let mut side = Side { chain: &chain, error: &error, is_resumed, ids: Vec::new() };
+                let answer = work(&mut side, item).map_err(|failure| error.set(failure)).ok();
+                done.lock().unwrap_or_else(PoisonError::into_inner).push((place, side.ids, answer));
+            }
+        };
+        std::thread::scope(|scope| {
+            (1..threads).for_each(|_| drop(scope.spawn(serve)));
+            serve();
+        });
+        let mut done = done.into_inner().unwrap_or_else(PoisonError::into_inner);
+        done.sort_by_key(|&(place, ..)| place);
+        let ids = Vec::from_iter(done.iter().flat_map(|(_, ids, _)| ids));
+        let first = self.record.runs.iter().position(|entry| ids.contains(&&entry.run.id));
+        if self.record.runs.len() > earlier {
+            let later = &mut self.record.runs[first.unwrap_or(earlier)..];
+            later.sort_by_cached_key(|entry| ids.iter().position(|id| **id == entry.run.id));
+        }
+        error
+            .into_inner()
+            .map_or_else(|| Ok(done.into_iter().filter_map(|(.., answer)| answer).collect()), Err)
+    }
+
+    fn most_at_once(&self) -> anyhow::Result<usize> {
+        Ok(match &self.request.engine {
+            Engine::Cluster { job, .. } => job.settings.runs_at_once.unwrap_or(1) as usize,
+            Engine::Sequential if is_small(&*self.models.build(self.scenario())?) => {
+                THREADS_FOR_A_CORE * std::thread::available_parallelism()?.get()
+            }
+            _ => 1,
+        })
+    }
+}
