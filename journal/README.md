@@ -98,6 +98,7 @@ The open ones are listed under the [known issues](../docs/known-issues.md). [lea
 | [router](router.md) | How are a million fastest routes found in half a second? |
 | [road-rules](road-rules.md) | How are classes, tolls, turn bans and signal plans obeyed, at no cost to a network without them? |
 | [study-inputs](study-inputs.md) | How do 600 workers get the plans and the graph? |
+| [cheap-runs](cheap-runs.md) | How does a study make hundreds of small runs quickly? |
 | [carried-routes](carried-routes.md) | How does a route get from one run to the next, and along with its vehicle? |
 | [comparing-projects](comparing-projects.md) | How is a project's effect told from the noise? |
 | [choice-at-forks](choice-at-forks.md) | How can a study find the right hours behind a fork that a full link blocks? |

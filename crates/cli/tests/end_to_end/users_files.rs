@@ -39,7 +39,7 @@ fn every_name_that_a_command_writes_is_refused_if_it_is_taken() {
     rig.ok("run town/scenario.toml --out saved");
     let commands = [
         ("run town/scenario.toml --trace".into(), &["cluster.json"][..]),
-        (format!("{STUDY} --counts town/counts.csv"), &["machines"]),
+        (format!("{STUDY} --counts town/counts.csv --workers 2"), &["machines"]),
         (format!("{COMPARISON} --iterations 1 --sequential"), &[]),
         ("salvage saved/machines/0".into(), &["after-gaps"]),
     ];

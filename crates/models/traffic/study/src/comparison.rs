@@ -164,7 +164,7 @@ impl Comparison {
         let pairs = (0..self.seeds).map(|seed| Pair::start(runner, self, seed));
         let mut pairs = pairs.collect::<Result<Vec<_>>>()?;
         let iterations = self.iterations.map_or_else(|| self.iterations_to_settle(runner, &mut pairs), Ok)?;
-        runner.side_by_side(&mut pairs, |runner, pair| pair.iterate(runner, iterations))?;
+        Pair::iterate_all(runner, &mut pairs, iterations)?;
         pairs.iter().map(|pair| pair.conclude(runner)).collect()
     }
 
@@ -174,7 +174,7 @@ impl Comparison {
 
     fn iterations_to_settle(&self, runner: &mut ChainRunner, pairs: &mut [Pair]) -> Result<usize> {
         for iterations in STAGES {
-            runner.side_by_side(pairs, |runner, pair| pair.iterate(runner, iterations))?;
+            Pair::iterate_all(runner, pairs, iterations)?;
             let (estimate, doubts) =
                 self.weigh(&Vec::from_iter(pairs.iter().map(Pair::iterations)), expansion(runner)?);
             let unsettled = match doubts.first().and_then(|doubt| doubt.case.as_deref()) {

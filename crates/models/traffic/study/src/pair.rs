@@ -10,7 +10,8 @@ use crate::interval::mean;
 use crate::margins::later_half;
 use crate::outputs::write_case;
 use crate::runner::{ChainRunner, SideRunner};
-use crate::study::describe;
+use crate::study::{describe, percent};
+use crate::time_left::Countdown;
 
 /// How long loadings go on after the scenario's `end`. A trip that was counted only so far would hide a project's cost.
 const OVERTIME_MS: Time = 24 * 3_600_000;
@@ -45,15 +46,24 @@ impl<'a> Pair<'a> {
         Ok(Self { comparison, seed, expansion, cases })
     }
 
-    /// Goes on until each case has had this many iterations of its own.
-    pub fn iterate(&mut self, runner: &mut SideRunner, iterations: usize) -> Result<()> {
+    /// Goes on until each case of each pair has had this many iterations of its own.
+    pub fn iterate_all(runner: &mut ChainRunner, pairs: &mut [Self], iterations: usize) -> Result<()> {
+        let done = pairs.iter().flat_map(Self::iterations).map(<[_]>::len).sum();
+        let countdown = Countdown::new("iterations", done, 2 * pairs.len() * iterations);
+        runner.side_by_side(pairs, |runner, pair| pair.iterate(runner, iterations, &countdown))
+    }
+
+    fn iterate(&mut self, runner: &mut SideRunner, iterations: usize, countdown: &Countdown) -> Result<()> {
         let (comparison, seed) = (self.comparison, self.seed + 1);
         for number in self.cases[0].1.own_iterations().len() + 1..=iterations {
             let [(_, project), (_, base)] = &self.cases;
             let damping = project.damping_beside(base, comparison.most_iterations() - number);
             runner.side.chain().hold_together(&[project.next_names(), base.next_names()].concat())?;
             for (name, branch) in &mut self.cases {
-                let iteration = describe(branch.iterate(runner, damping)?, self.expansion);
+                let is_own = !runner.has_finished(&branch.next_names()[0]);
+                let iteration = branch.iterate(runner, damping)?;
+                countdown.count(is_own, percent(iteration.gap));
+                let iteration = describe(iteration, self.expansion);
                 note(format_args!(
                     "seed {seed} of {}, iteration {number:3}, {name:7}  {iteration}",
                     comparison.seeds

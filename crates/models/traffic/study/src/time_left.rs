@@ -1,6 +1,9 @@
 //! When a study is likely to end, by the time that its iterations take and the trend of its gap.
 
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
+
+use tidewarp::Outlook;
 
 /// The trend is taken over so many iterations, since a gap swings as it falls.
 const RECENT: usize = 4;
@@ -30,6 +33,31 @@ impl Pace {
 
     pub fn end_after(&self, iterations: f64) -> Option<Instant> {
         Some(self.began + self.usual?.mul_f64(iterations))
+    }
+}
+
+/// Counts a known number of steps that take about as long as each other, and shows how far they have come.
+pub struct Countdown {
+    noun: &'static str,
+    all: usize,
+    /// Those that are done, and how many of them this command has carried out.
+    done: Mutex<[usize; 2]>,
+    began: Instant,
+}
+
+impl Countdown {
+    pub fn new(noun: &'static str, done: usize, all: usize) -> Self {
+        Outlook { stage: format!("{done} of {all} {noun}"), ..Outlook::default() }.show();
+        Self { noun, all, done: Mutex::new([done, 0]), began: Instant::now() }
+    }
+
+    pub fn count(&self, is_own: bool, gap: String) {
+        let [done, own] = &mut *self.done.lock().expect("nothing panics while holding the lock");
+        (*done, *own) = (*done + 1, *own + usize::from(is_own));
+        let left = (self.began.elapsed() * self.all.saturating_sub(*done) as u32).checked_div(*own as u32);
+        let (stage, end) =
+            (format!("{done} of {} {}", self.all, self.noun), left.map(|left| Instant::now() + left));
+        Outlook { stage, figures: vec![("gap", gap)], end }.show();
     }
 }
 
