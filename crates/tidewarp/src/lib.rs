@@ -27,7 +27,6 @@ mod outlook;
 mod progress;
 mod request;
 mod sequential;
-mod succession;
 mod vetting;
 
 use std::process::ExitCode;

@@ -6,7 +6,8 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{Disk, PieceStore, TOMBSTONES_FILE, Tombstones};
+use tidewarp_catalog::{Catalog, files};
+use tidewarp_checkpoint::{CATALOGS_ROOM, Disk, Tombstones};
 use tidewarp_model::hash::mix;
 
 use crate::rng::Rng;
@@ -46,6 +47,8 @@ struct State {
     half_removed: Files,
     backup: Files,
     is_full: bool,
+    /// Whether the catalog has given up the room that it had set aside.
+    has_room_for_catalog: bool,
     read_errors: Option<ReadErrors>,
     epoch: u64,
     /// How many more changes go through before the process dies.
@@ -64,14 +67,23 @@ impl FakeDisk {
         self.0.borrow().files.get(name).is_some_and(File::is_durable)
     }
 
-    /// Those that would outlive a power cut. They are read from a copy, since reading a file here leaves a trace.
     pub fn tombstones(&self) -> Tombstones {
+        self.catalog().tombstones()
+    }
+
+    /// What of it would outlive a power cut. It is read from a copy, since reading a file here leaves a trace.
+    pub fn catalog(&self) -> Catalog {
+        self.catalog_before(u64::MAX)
+    }
+
+    /// The same, of the files that it has held since before this epoch.
+    pub fn catalog_before(&self, epoch: u64) -> Catalog {
         let files = &self.0.borrow().files;
-        let kept = files.iter().filter(|(name, _)| *name == TOMBSTONES_FILE || name.ends_with(".deleted"));
-        let durable = kept.filter(|(_, file)| file.is_durable());
+        let kept = files.iter().filter(|(name, _)| files::is_catalogs(name));
+        let durable = kept.filter(|(_, file)| file.is_durable() && file.since < epoch);
         let files = durable.map(|(name, file)| (name.clone(), file.clone())).collect();
         let copy = Self(RefCell::new(State { files, ..State::default() }));
-        PieceStore(&copy).tombstones().expect("a disk in memory can be read")
+        files::read(&copy).expect("a disk in memory can be read").catalog
     }
 
     /// Whether it has held the file since before this epoch.
@@ -107,7 +119,8 @@ impl FakeDisk {
     }
 
     pub fn set_full(&mut self, is_full: bool) {
-        self.0.get_mut().is_full = is_full;
+        let state = self.0.get_mut();
+        (state.is_full, state.has_room_for_catalog) = (is_full, is_full && state.has_room_for_catalog);
     }
 
     pub fn set_read_errors(&self, errors: Option<ReadErrors>) {
@@ -244,7 +257,10 @@ impl File {
 impl Disk for FakeDisk {
     fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         self.change(|state| {
-            let written = &bytes[..if state.is_full { bytes.len() / 2 } else { bytes.len() }];
+            let has_room = state.has_room_for_catalog
+                && name.starts_with("catalog-")
+                && !name.starts_with(CATALOGS_ROOM);
+            let written = &bytes[..if state.is_full && !has_room { bytes.len() / 2 } else { bytes.len() }];
             let is_damaged = written.len() < bytes.len();
             let file = File {
                 bytes: Bytes::copy_from_slice(written),
@@ -290,6 +306,7 @@ impl Disk for FakeDisk {
             let file = state.files.remove(name).ok_or(io::ErrorKind::NotFound)?;
             state.removed.extend(file.is_durable().then(|| name.into()));
             state.half_removed.insert(name.into(), file);
+            state.has_room_for_catalog |= name == CATALOGS_ROOM;
             Ok(())
         })
     }

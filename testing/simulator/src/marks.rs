@@ -95,8 +95,8 @@ pub enum Mark {
     RecordRestored,
     /// It had not heard from every host.
     HostUnheard,
-    /// It named as unheard a machine that is not a host.
-    GuestUnheard,
+    /// The record left some runs to the copies of the catalog.
+    RunsLeftToDisks,
     /// A run was entered and copied between an agent's reading of the record and its answer.
     CopiedDuringAnswer,
     /// It claimed an epoch with a number that an earlier register had used.
@@ -110,12 +110,10 @@ pub enum Mark {
     Recomputing,
     CancelConfirmed,
     LateCommandRefused,
-    /// A listed host took note of a run that only unlisted machines were to hold.
-    HostReferred,
+    /// No copy in reach had those, and the record was begun anew.
+    CatalogGatheredAnew,
     /// Such a run had to wait, since none could.
     NoHostInReach,
-    /// A run was found finished on fewer machines than it has copies.
-    FinishedOnTooFew,
     /// The run saved a manifest with other copies than it was submitted with.
     CopiesChanged,
     OtherRunCancelled,

@@ -326,6 +326,11 @@ impl Plan {
             && self.subject.simulation.map().positions.is_some()
     }
 
+    /// Few plans have enough runs to outgrow a record of the usual size.
+    pub fn changes_in_record(&self) -> usize {
+        [128, 128, 1, 0][(self.seed / 4 % 4) as usize]
+    }
+
     /// Neighbours in the list share one, and so do all the machines that join later.
     pub fn zone_of(&self, machine: usize) -> Option<usize> {
         Some((machine * self.zones / self.cluster.machines).min(self.zones.checked_sub(1)?))

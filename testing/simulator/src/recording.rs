@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_agent::{Agent, AgentInput, AgentOutput};
-use tidewarp_checkpoint::DiskSummary;
+use tidewarp_agent::{Agent, AgentInput, AgentOutput, Saved};
 use tidewarp_kernel::{Catalog, Simulation};
 use tidewarp_messages::{AgentConfig, Message};
 
@@ -15,7 +14,7 @@ const AFTERMATH: usize = 300;
 
 pub struct Recording {
     pub(crate) config: AgentConfig,
-    pub(crate) disk: DiskSummary,
+    pub(crate) disk: Saved,
     pub(crate) simulation: Arc<dyn Simulation>,
     /// `None` is a tick.
     pub(crate) steps: Vec<(Duration, Option<AgentInput>)>,

@@ -46,7 +46,7 @@ fn a_disk_that_joins_later_is_relabelled_and_does_not_bring_back_what_it_missed_
     finish(&after, OTHER);
     after.boot(2);
     eventually("its files to go", || (!has_file(&after, 2, RUN)).then_some(()));
-    eventually("it to take a copy", || has_file(&after, 2, OTHER).then_some(()));
+    eventually("it to know of the later run", || after.api.json(2, &format!("/runs/{OTHER}")));
     assert_eq!([KEPT, RUN].map(|run| status_of(&after, run)), [200, 404]);
 }
 
@@ -97,11 +97,11 @@ fn assert_a_host_can_be_replaced(cluster: Cluster) {
 
     let cluster = cluster.booted();
     assert_serves_all_parts(&cluster, KEPT);
-    let list = eventually("a list that awaits only the host that was replaced", || {
+    let list = eventually("a list that awaits nobody", || {
         let list = cluster.api.request(Method::GET, 0, "/runs").send().ok()?;
-        (*list.headers().get(INCOMPLETE_HEADER)? == cluster.api.addresses[4]).then_some(list)
+        (list.status() == 200 && !list.headers().contains_key(INCOMPLETE_HEADER)).then_some(list.text().ok()?)
     });
-    assert!(!list.text().unwrap().contains(RUN));
+    assert!(list.contains(KEPT) && !list.contains(RUN));
     finish(&cluster, OTHER);
 }
 

@@ -8,7 +8,6 @@ use std::thread::{sleep, spawn};
 use std::time::Duration;
 
 use reqwest::Method;
-use rustix::process::Signal;
 use tidewarp_checkpoint::{RunId, Settings};
 
 use crate::job::{ENDLESS, command, settings, submission};
@@ -41,13 +40,13 @@ fn manifests(cluster: &Cluster) -> Vec<String> {
     names.filter(|name| name.ends_with(".manifest")).collect()
 }
 
-/// A stop is recorded first, and is then put on the disks in a new manifest, which replaces the one that the record named.
+/// A resumption saves a new manifest, which replaces the one that the record named for the stopped run.
 #[test]
 fn a_manifest_that_has_just_been_replaced_is_not_called_lost() {
     let (mut cluster, gate) = (Cluster::with_operators_etcd(3), Arc::<Mutex<()>>::default());
     cluster.boot_with_etcd_at(3, behind_a_gate(cluster.operators_etcd(), gate.clone()));
     cluster.wait_until_healthy(3);
-    let (coordinator, follower) = (cluster.coordinator(), cluster.follower());
+    let coordinator = cluster.coordinator();
     let settings = Settings { checkpoint_interval: Some(Duration::from_secs(3600)), ..settings() };
     // The question may share a read that came too late, so there are several tries.
     for run in 1..=5 {
@@ -58,15 +57,13 @@ fn a_manifest_that_has_just_been_replaced_is_not_called_lost() {
             .filter(|name| name.starts_with(&RunId(run).to_string()))
             .collect();
 
-        // The new manifest has to wait for this machine.
-        cluster.signal_machine(follower, Signal::STOP);
-        let cancel = cluster.api.request(Method::POST, coordinator, &format!("{path}/cancel"));
-        let cancel = spawn(|| cancel.send());
+        command(&cluster, Method::POST, &format!("{path}/cancel"), Vec::new());
         eventually("the stop", || cluster.api.json(coordinator, &path).filter(|it| it["state"] == "stopped"));
+        let resume = cluster.api.request(Method::POST, coordinator, &format!("{path}/resume"));
         let (closed, api) = (gate.lock(), cluster.api.clone());
         let status = spawn(move || eventually("a status", || api.json(3, &path)));
         sleep(Duration::from_millis(50));
-        cluster.signal_machine(follower, Signal::CONT);
+        let resume = spawn(|| resume.send());
         eventually("the manifest to be replaced", || {
             manifests(&cluster).iter().all(|name| !replaced.contains(name)).then_some(())
         });
@@ -74,6 +71,7 @@ fn a_manifest_that_has_just_been_replaced_is_not_called_lost() {
 
         let status = status.join().unwrap();
         assert!(status["tables"].is_array(), "{status}");
-        cancel.join().unwrap().ok();
+        resume.join().unwrap().ok();
+        command(&cluster, Method::POST, &format!("/runs/{}/cancel", RunId(run)), Vec::new());
     }
 }

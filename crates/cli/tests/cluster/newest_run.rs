@@ -40,12 +40,11 @@ fn status_does_not_take_an_older_run_that_was_found_late() {
     let said = status(&cluster);
     assert!(has_later(&said.stdout), "{said:?}");
 
-    // Under a third record, only a repair that came before it can show the order.
     cluster.kill_together(0..3);
     let cluster = cluster.booted();
     both_runs(&cluster);
     let said = status(&cluster);
-    assert!(has_later(&said.stdout) || said.status.code() == Some(2) && has_later(&said.stderr), "{said:?}");
+    assert!(has_later(&said.stdout), "{said:?}");
 }
 
 #[test]

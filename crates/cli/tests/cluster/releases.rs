@@ -58,7 +58,7 @@ fn runs_cancels_and_deletions_outlive_an_upgrade(release: &str) {
     let reason = wait_until("city-cancelled", "stopped")["reason"].to_string();
     assert!(reason.contains(if is_format_0 { "format 0" } else { "cancelled" }), "{reason}");
     if !is_format_0 {
-        assert_eq!(wait_until("city-queued", "finished")["digest"], digest_of("city"));
+        assert!(wait_until("city-queued", "stopped")["reason"].to_string().contains("`resume` goes on"));
         runs.push("city-queued");
         let deleted = id("city-deleted");
         let answer = cluster.api.request(Method::GET, 2, &format!("/runs/{deleted}")).send().unwrap();

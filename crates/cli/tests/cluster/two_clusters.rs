@@ -203,6 +203,11 @@ fn the_runs_that_ca1633c_had_marked_as_brought_wait_to_be_adopted() {
     finish(&cluster, KEPT);
     switch_off(&mut cluster);
     for machine in 0..2 {
+        // That release had no catalog.
+        let files = fs::read_dir(aside.data(machine).join("saved")).unwrap().map(Result::unwrap);
+        files
+            .filter(|it| it.file_name().to_string_lossy().starts_with("catalog-"))
+            .for_each(|it| fs::remove_file(it.path()).unwrap());
         copy(&aside.data(machine).join("saved"), &cluster.data(machine).join("saved"));
         for mark in [format!("brought-{record}-from-{FORMER}"), format!("came-from-{FORMER}")] {
             fs::write(cluster.data(machine).join("saved").join(mark), "").unwrap();
@@ -251,8 +256,12 @@ fn a_stray_that_was_full_at_its_first_start_deletes_nothing_at_its_next() {
     finish(&cluster, RUN);
     let stray = RealDisk::inside(cluster.data(2));
     PieceStore(&stray).keep_epoch(EpochId { number: 1, lineage: Lineage(7) }).unwrap();
-    let deleted = [Tombstone { run: RUN.parse().unwrap(), copies: 1 }];
-    PieceStore(&stray).keep_tombstones_as_names(&deleted.into_iter().collect()).unwrap();
+    tidewarp_checkpoint::Storage::put(
+        &stray,
+        &Tombstone { run: RUN.parse().unwrap(), copies: 1 }.name(),
+        b"",
+    )
+    .unwrap();
 
     boot_with_a_full_disk(&mut cluster, 2);
     prlimit(Some(cluster.agent_pid(2)), Resource::Fsize, getrlimit(Resource::Fsize)).unwrap();

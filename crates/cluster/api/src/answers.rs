@@ -8,6 +8,8 @@ use tidewarp_model::Time;
 
 /// A header of the answer to `GET /runs`, with the hosts that may hold runs which the list lacks.
 pub const INCOMPLETE_HEADER: &str = "tidewarp-incomplete";
+/// Another, if a `limit` has cut the list short. It is the `after` of the next page.
+pub const NEXT_HEADER: &str = "tidewarp-next";
 
 /// `GET /runs` gives a list of these.
 #[derive(Clone, Debug, Serialize, Deserialize)]

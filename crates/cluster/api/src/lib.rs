@@ -4,8 +4,8 @@ mod answers;
 mod requests;
 
 pub use answers::{
-    Adoption, AgentStatus, CLUSTER_HEADER, ErrorBody, ForeignRun, INCOMPLETE_HEADER, PartListing,
-    PartLocation, PartsKept, RunDetails, RunStatus, TableStatus, UNLABELLED,
+    Adoption, AgentStatus, CLUSTER_HEADER, ErrorBody, ForeignRun, INCOMPLETE_HEADER, NEXT_HEADER,
+    PartListing, PartLocation, PartsKept, RunDetails, RunStatus, TableStatus, UNLABELLED,
 };
 pub use requests::{Cancellation, Declaration, Resumption, Submission};
 pub use tidewarp_telemetry::{Overview, TileMap, TimelineRow, Trace};

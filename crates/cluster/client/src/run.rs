@@ -10,7 +10,7 @@ use tidewarp_api::{
     AgentStatus, Cancellation, Declaration, ForeignRun, INCOMPLETE_HEADER, Overview, PartsKept, Resumption,
     RunStatus, Submission, TimelineRow, Trace,
 };
-use tidewarp_checkpoint::{CancelsSeen, CheckpointId, Lineage, Manifest, PieceId, PieceRef, RunId, Settings};
+use tidewarp_checkpoint::{CheckpointId, Lineage, Manifest, PieceId, PieceRef, RunId, Settings};
 use tidewarp_format::{MANIFEST, SUBMISSION, TIMELINE, TRACE};
 use tidewarp_model::Scenario;
 use tidewarp_results::is_plain_name;
@@ -203,14 +203,12 @@ impl Run {
         Question::get(format!("/runs/{}{path}", self.id))
     }
 
-    /// Every try names the cancels that came before the first, so that one which is held up undoes no later command.
+    /// Every try is dated as the first was, so that one which is held up undoes no later command.
     async fn post(&self, path: &str, body: &impl Serialize) -> Result<(), Error> {
         let body = serde_json::to_vec(body).map_err(Error::local)?;
         let seen = self.ask_if_known(&self.get("/cancels")).await?;
-        let seen = seen
-            .map(|text| String::from_utf8_lossy(&text).parse::<CancelsSeen>())
-            .transpose()
-            .map_err(garbled)?;
+        let seen =
+            seen.map(|text| String::from_utf8_lossy(&text).parse::<u64>()).transpose().map_err(garbled)?;
         let query = seen.map_or(String::new(), |seen| format!("?after={seen}"));
         self.command(Method::POST, &format!("{path}{query}"), "application/json", body.into()).await
     }

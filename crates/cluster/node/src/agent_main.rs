@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
-use tidewarp_agent::{Agent, AgentInput};
+use tidewarp_agent::{Agent, AgentInput, Saved};
 use tidewarp_checkpoint::PieceStore;
 use tidewarp_credentials::Credentials;
 use tidewarp_kernel::Catalog;
@@ -30,13 +30,15 @@ use crate::listener;
 use crate::os::bucket::Bucket;
 use crate::os::spool::RealSpool;
 use crate::os::{SharedStorage, build, data_folder, room};
-use crate::saved::{AgentInBucket, DataFolder, Home, Volume, unreadable_tombstones};
+use crate::saved::{AgentInBucket, DataFolder, Home, Volume, unreadable_catalog};
 use crate::transport::doors::Doors;
 use crate::transport::net;
 
 /// How long an agent's last life may take to let go of its folder and its port.
 const HANDOVER: Duration = Duration::from_secs(5);
 
+/// Those of half a second, if 250 runs are submitted in each.
+const CHANGES_IN_RECORD: usize = 128;
 const UNREADABLE: &str = "cannot read what this agent has saved";
 
 /// Serves until the process is killed or gets SIGTERM. It returns only if it cannot start. Workers are started as
@@ -66,11 +68,9 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
 
     let (disk, home) = open_disk(&options, &identity)?;
     if home.is_some() {
-        unreadable_tombstones::set_aside_if_others_serve(&*disk, &identity, &credentials)
-            .context(UNREADABLE)?;
+        unreadable_catalog::set_aside_if_others_serve(&*disk, &identity, &credentials).context(UNREADABLE)?;
     }
-    PieceStore(&*disk).remove_leftovers().context(UNREADABLE)?;
-    let summary = PieceStore(&*disk).summary(&identity.address)?;
+    let saved = Saved::recover(&*disk, &identity.address).context(UNREADABLE)?;
     let provenance = home.as_ref().map(|home| provenance(home, false)).transpose()?.unwrap_or_default();
     if provenance.has_foreign_runs {
         tracing::info!(
@@ -87,9 +87,12 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         cores: options.cores.unwrap_or(cores as u32),
         zone: options.zone.as_deref().map(Into::into),
         machine_timeout: options.machine_timeout(),
+        is_record_lasting: !options.etcd.is_empty(),
         is_voter: coordination.is_one_of_few_voters,
         memory_bytes: Some(tidewarp_process::machine_bytes()).filter(|&bytes| bytes > 0).unwrap_or(u64::MAX),
         budget_bytes: options.memory.as_u64(),
+        changes_in_record: CHANGES_IN_RECORD,
+        keep: options.keep,
     };
     let greeting = Greeting {
         address: config.address.clone(),
@@ -173,7 +176,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         transfer.spawn(server.clone().look_for_parent());
     }
     transfer.spawn(server.clone().look_for_leftovers());
-    let mut agent = Agent::new(config, summary, Duration::ZERO);
+    let mut agent = Agent::new(config, saved, Duration::ZERO);
     agent.handle(Duration::ZERO, AgentInput::Provenance(provenance));
     main.block_on(async {
         let workers = Workers::new(handle.clone(), site)?;

@@ -4,17 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{Completeness, HistoryId, Manifest, PieceStore, RunId, Storage, TOMBSTONES_FILE};
-use tidewarp_coordinator::{Census, Entry, NoAnswer, Record, Standing, Swapped};
-use tidewarp_fixtures::{FINAL, Files, HISTORY, HOSTS, config, manifest};
+use tidewarp_catalog::files::{self, Stored};
+use tidewarp_catalog::{Entry, Item, Standing};
+use tidewarp_checkpoint::{HistoryId, Manifest, PieceStore, RunId, Storage, TOMBSTONES_FILE, Tombstone};
+use tidewarp_coordinator::{Census, NoAnswer, Record, Swapped};
+use tidewarp_fixtures::{FINAL, Files, HISTORY, HOSTS, config, entry, manifest};
 use tidewarp_kernel::Catalog;
 use tidewarp_messages::{AgentConfig, Command, Refusal, timing};
 
-use crate::{Agent, AgentInput, AgentOutput};
-
-pub fn entry(manifest: &Manifest, standing: Standing) -> Entry {
-    Entry::after_saving(None, standing, manifest, Completeness::Complete, None)
-}
+use crate::{Agent, AgentInput, AgentOutput, Saved};
 
 #[derive(Default)]
 struct Cluster {
@@ -24,25 +22,45 @@ struct Cluster {
     /// The first few hosts.
     agents: Vec<Agent>,
     answers: Vec<Result<(), Refusal>>,
+    keep: Option<Duration>,
 }
 
 impl Cluster {
-    /// Enters finished runs in the record, and starts so many hosts afresh.
-    fn add_runs(&mut self, runs: impl Iterator<Item = RunId>, hosts: usize) {
-        let mut record = self.register.as_ref().map_or_else(Record::default, |_| self.record());
-        let finished = entry(&manifest(1, FINAL), Standing::Current);
-        record
-            .runs
-            .extend(runs.map(|run| Entry { history: HistoryId { run, ..HISTORY }, ..finished.clone() }));
-        self.register = Some(record.encode());
-        self.restart(hosts);
+    /// The first host's disk gains finished runs.
+    fn add_runs(&mut self, runs: impl Iterator<Item = RunId>) {
+        let finished = Entry {
+            decided: self.now.as_millis() as u64 + 1,
+            ..entry(&manifest(1, FINAL), Standing::Current)
+        };
+        let items =
+            runs.map(|run| Item::from(Entry { history: HistoryId { run, ..HISTORY }, ..finished.clone() }));
+        let gained =
+            Saved { catalog: Stored { catalog: items.collect(), ..Stored::default() }, ..Saved::default() };
+        self.agents[0].handle(self.now, AgentInput::Gained(gained.into()));
+        self.wait(2 * timing::HEARTBEAT);
+    }
+
+    fn of(hosts: usize) -> Self {
+        let mut cluster = Self::default();
+        cluster.restart(hosts);
+        cluster
+    }
+
+    fn listed(&self) -> Vec<u64> {
+        Vec::from_iter(
+            self.agents[1].all_published(&self.record()).unwrap().entries.iter().map(|it| it.run().0),
+        )
     }
 
     fn restart(&mut self, hosts: usize) {
         let agent = |(host, disk): (&str, &Files)| {
-            let config =
-                AgentConfig { address: host.into(), incarnation: self.now.as_millis() as u64, ..config() };
-            Agent::new(config, PieceStore(disk).summary(&host.into()).unwrap(), self.now)
+            let config = AgentConfig {
+                address: host.into(),
+                incarnation: self.now.as_millis() as u64,
+                keep: self.keep,
+                ..config()
+            };
+            Agent::new(config, Saved::recover(disk, &host.into()).unwrap(), self.now)
         };
         self.agents = HOSTS.into_iter().zip(&self.disks).take(hosts).map(agent).collect();
         self.wait(timing::ABDICATION + timing::CHALLENGE);
@@ -105,17 +123,22 @@ impl Cluster {
     }
 
     fn tombstones(&self, at: usize) -> usize {
-        PieceStore(&self.disks[at]).tombstones().unwrap().count()
+        files::read(&self.disks[at]).unwrap().catalog.tombstones().count()
     }
 }
 
 #[test]
 fn a_hundred_thousand_deletions_leave_a_small_record_and_overrule_an_old_disk() {
-    let mut cluster = Cluster::default();
+    let mut cluster = Cluster::of(3);
+    cluster.add_runs((0..100_000).map(RunId));
+    cluster.wait(timing::LONG_GRACE);
     for batch in 0..100 {
         let runs = || (0..1000).map(|number| RunId(number * 100 + batch));
         // One host is away for half of the time.
-        cluster.add_runs(runs(), if batch < 50 { 3 } else { 2 });
+        if batch == 50 {
+            cluster.restart(2);
+        }
+
         cluster.delete(runs());
         assert!(cluster.record().encode().len() < 4000, "the record has grown");
     }
@@ -126,34 +149,57 @@ fn a_hundred_thousand_deletions_leave_a_small_record_and_overrule_an_old_disk() 
     assert_eq!([0, 1, 2].map(|at| cluster.tombstones(at)), [100_000; 3]);
     assert_eq!(PieceStore(&cluster.disks[0]).contents().unwrap().manifests.len(), 0);
     assert_eq!(cluster.agents[0].published(&cluster.record(), HISTORY.run), Err(NoAnswer::Deleted));
-    assert_eq!((cluster.record().runs, cluster.record().census), (Vec::new(), Census::Complete));
+    assert_eq!((cluster.listed(), cluster.record().census), (Vec::new(), Census::Complete));
 }
 
 #[test]
 fn a_record_that_outlives_every_tombstone_in_reach_names_the_hosts_that_may_have_them() {
-    let mut cluster = Cluster::default();
-    cluster.add_runs((0..1000).map(RunId), 3);
+    let mut cluster = Cluster::of(3);
+    cluster.add_runs((0..1000).map(RunId));
     cluster.delete((0..1000).map(RunId));
     cluster.wait(timing::LONG_GRACE);
-    assert!(!cluster.record().deleted.contains_key(&HISTORY.run));
+    assert!(cluster.record().held(HISTORY.run).is_none());
     (0..2).for_each(|at| cluster.put_back_old_disk(at, &manifest(1, FINAL)));
     cluster.restart(2);
     cluster.wait(2 * timing::LONG_GRACE);
     assert_eq!(cluster.record().census, Census::Incomplete { unheard: vec!["c".into()] });
     cluster.restart(3);
     cluster.wait(timing::LONG_GRACE);
-    assert_eq!((cluster.record().runs, cluster.record().census), (Vec::new(), Census::Complete));
+    assert_eq!((cluster.listed(), cluster.record().census), (Vec::new(), Census::Complete));
 }
 
 #[test]
-fn the_empty_files_of_earlier_builds_are_taken_up_and_a_lost_file_is_written_again() {
-    let mut cluster = Cluster::default();
+fn the_deletions_of_earlier_releases_are_taken_up_and_a_lost_file_is_written_again() {
+    let mut cluster = Cluster::of(3);
     cluster.disks[1].put(&format!("{}-2.deleted", HISTORY.run), b"").unwrap();
-    cluster.add_runs([HISTORY.run, RunId(8)].into_iter(), 3);
+    let filed = [Tombstone { run: RunId(9), copies: 2 }].into_iter().collect();
+    PieceStore(&cluster.disks[1]).keep_tombstones_in(TOMBSTONES_FILE, &filed).unwrap();
+    cluster.add_runs([HISTORY.run, RunId(8), RunId(9)].into_iter());
+    cluster.restart(3);
     cluster.delete([RunId(8)].into_iter());
-    assert_eq!(cluster.record().runs, []);
-    assert!(!cluster.disks[1].list().unwrap().iter().any(|name| name.ends_with(".deleted")));
-    cluster.disks[2].delete(TOMBSTONES_FILE).unwrap();
+    assert_eq!(cluster.listed(), [0; 0]);
+    assert!(
+        !cluster.disks[1]
+            .list()
+            .unwrap()
+            .iter()
+            .any(|name| name.ends_with(".deleted") || name == TOMBSTONES_FILE)
+    );
+    cluster.disks[2] = Files::default();
     cluster.wait(timing::SCRUB);
-    assert_eq!([0, 1, 2].map(|at| cluster.tombstones(at)), [2; 3]);
+    assert_eq!([0, 1, 2].map(|at| cluster.tombstones(at)), [3; 3]);
+}
+
+#[test]
+fn finished_runs_are_deleted_once_they_are_older_than_the_operator_keeps_them() {
+    let mut cluster = Cluster { keep: Some(Duration::from_secs(20)), ..Cluster::default() };
+    cluster.restart(3);
+    cluster.add_runs([RunId(1)].into_iter());
+    cluster.wait(Duration::from_secs(10));
+    cluster.add_runs([RunId(2)].into_iter());
+    let later = [8, 4, 10].map(|seconds| {
+        cluster.wait(Duration::from_secs(seconds));
+        cluster.listed()
+    });
+    assert_eq!(later, [vec![1, 2], vec![2], vec![]]);
 }

@@ -2,22 +2,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidewarp_catalog::Entry;
 use tidewarp_checkpoint::{
-    Address, CheckpointId, DiskSummary, EpochId, FileId, Flaws, Manifest, ManifestSummary, PieceId, Referral,
-    RunId, Share,
+    Address, CheckpointId, DiskSummary, EpochId, FileId, Flaws, Manifest, ManifestSummary, PieceId, RunId,
+    Share,
 };
-use tidewarp_coordinator::{Entry, Record};
-use tidewarp_messages::{HeldManifest, HoldingsUpdate, RunHoldings, TombstoneReport};
+use tidewarp_coordinator::Record;
+use tidewarp_messages::{HeldManifest, HoldingsUpdate, RunHoldings};
+
+/// About 100 kB.
+const RUNS_IN_AN_UPDATE: usize = 1024;
 
 pub struct Holdings {
     machine: Address,
     runs: BTreeMap<RunId, Run>,
-    /// The latest manifest, and the members that saved it.
-    latest: (CheckpointId, Vec<Address>),
     /// Rises with every change, so that a heartbeat need carry only what the coordinator lacks.
     version: u64,
-    /// The version at which it last took in a disk, or a part of one.
-    stocked_at: u64,
+    /// Each run under the version of its last change.
+    changes: BTreeMap<u64, RunId>,
+    /// The runs that may have files in doubt.
+    doubtful: BTreeSet<RunId>,
 }
 
 #[derive(Default)]
@@ -31,8 +35,6 @@ struct Run {
     in_doubt: BTreeSet<FileId>,
     /// Those that ever were. A read that keeps failing is logged once, however often the file is written anew.
     doubted: BTreeSet<FileId>,
-    /// See [`Referral`].
-    holders: Vec<Address>,
     is_unreadable: bool,
     changed_at: u64,
 }
@@ -71,15 +73,19 @@ impl Run {
 
 impl Holdings {
     pub fn new(machine: Address, disk: DiskSummary) -> Self {
-        let mut holdings =
-            Self { machine, runs: BTreeMap::new(), latest: Default::default(), version: 0, stocked_at: 0 };
+        let mut holdings = Self {
+            machine,
+            runs: BTreeMap::new(),
+            version: 0,
+            changes: BTreeMap::new(),
+            doubtful: BTreeSet::new(),
+        };
         holdings.take_in(disk);
         holdings
     }
 
     pub fn take_in(&mut self, disk: DiskSummary) {
-        let DiskSummary { shares, latest, in_doubt, referrals, unreadable, .. } = disk;
-        latest.iter().for_each(|manifest| self.note_members(manifest));
+        let DiskSummary { shares, in_doubt, unreadable, .. } = disk;
         for share in shares {
             let run = self.change(share.manifest.history.run);
             // A run that it knew may have gained pieces that a repair has looked for in vain.
@@ -87,62 +93,52 @@ impl Holdings {
             run.shares.retain(|known| known.manifest.id != share.manifest.id);
             run.shares.push(share);
         }
+        self.doubtful.extend(in_doubt.iter().map(|file| file.run()));
         in_doubt.into_iter().for_each(|file| _ = self.change(file.run()).in_doubt.insert(file));
-        referrals.into_iter().for_each(|referral| self.add_referral(referral));
         unreadable.into_iter().for_each(|run| self.change(run).is_unreadable = true);
         self.version += 1;
-        self.stocked_at = self.version;
     }
 
     /// For a run that has been deleted, which the coordinator forgets by itself.
     pub fn forget(&mut self, run: RunId) {
-        self.runs.remove(&run);
+        if let Some(old) = self.runs.remove(&run) {
+            self.changes.remove(&old.changed_at);
+        }
+        self.doubtful.remove(&run);
     }
 
-    pub fn since(
-        &self,
-        version: u64,
-        mut writing: Vec<RunId>,
-        tombstones: TombstoneReport,
-    ) -> HoldingsUpdate {
-        let changed = self.runs.iter().filter(|(_, run)| run.changed_at > version);
-        let runs = changed.map(|(&id, run)| (id, run.describe())).collect();
-        let members = if version < self.stocked_at { self.others_to_await() } else { Vec::new() };
+    pub fn since(&self, since: u64, mut writing: Vec<RunId>) -> HoldingsUpdate {
+        let mut changed = self.changes.range(since.saturating_add(1)..);
+        let runs = changed
+            .by_ref()
+            .take(RUNS_IN_AN_UPDATE)
+            .map(|(_, run)| (*run, self.runs[run].describe()))
+            .collect();
+        let next = changed.next().map(|(version, _)| version);
         writing.extend(
             self.files_in_doubt().filter(|file| matches!(file, FileId::Manifest(..))).map(FileId::run),
         );
-        HoldingsUpdate { since: version, version: self.version, runs, writing, members, tombstones }
+        let version = next.map_or(self.version, |next| next - 1);
+        HoldingsUpdate { since, version, is_partial: next.is_some(), runs, writing }
     }
 
-    /// A referral has served once the machine has a manifest of the run itself.
-    fn others_to_await(&self) -> Vec<Address> {
-        let referred = self.runs.values().filter(|run| run.readable_shares().next().is_none());
-        BTreeSet::from_iter(referred.flat_map(|run| &run.holders).chain(&self.latest.1))
-            .into_iter()
-            .cloned()
-            .collect()
+    /// Whether so much has changed since that it should not wait for the next heartbeat.
+    pub fn has_backlog(&self, since: u64) -> bool {
+        self.changes.range(since.saturating_add(1)..).nth(RUNS_IN_AN_UPDATE / 4).is_some()
     }
 
-    pub fn add_referral(&mut self, Referral { run, holder }: Referral) {
-        self.change(run).holders.push(holder);
+    /// The last few, which the coordinator may have yet to hear of.
+    pub fn lately_changed(&self) -> impl Iterator<Item = RunId> {
+        self.changes.values().rev().take(RUNS_IN_AN_UPDATE / 16).copied()
     }
 
     pub fn add_manifest(&mut self, manifest: &Manifest) {
         let share = Share::of(manifest, &self.machine);
         self.change(manifest.run()).shares.push(share);
-        self.note_members(manifest);
-    }
-
-    /// Every member has the scenario. If this machine had another address then, the others' are out of date too.
-    fn note_members(&mut self, manifest: &Manifest) {
-        if manifest.id > self.latest.0 && manifest.scenario.holders.contains(&self.machine) {
-            self.latest = (manifest.id, manifest.scenario.holders.clone());
-        }
     }
 
     pub fn remove_manifests(&mut self, run: RunId, removed: &[CheckpointId]) {
         let run = self.change(run);
-        run.holders.clear();
         run.in_doubt.retain(|file| !matches!(file, FileId::Manifest(_, id) if removed.contains(id)));
         run.shares.retain(|share| !removed.contains(&share.manifest.id));
         run.bad = run.files().filter(|file| run.bad.contains(file)).collect();
@@ -157,6 +153,7 @@ impl Holdings {
         pieces: &[PieceId],
         in_doubt: Vec<FileId>,
     ) {
+        self.doubtful.extend(in_doubt.first().map(|_| run));
         let shares = manifests.iter().map(|manifest| Share::of(manifest, &self.machine)).collect();
         let (run, intact) = (self.change(run), BTreeSet::from_iter(pieces));
         (run.shares, run.in_doubt) = (shares, in_doubt.into_iter().collect());
@@ -178,7 +175,7 @@ impl Holdings {
     }
 
     pub fn files_in_doubt(&self) -> impl Iterator<Item = FileId> {
-        self.runs.values().flat_map(|run| &run.in_doubt).copied()
+        self.doubtful.iter().filter_map(|run| self.runs.get(run)).flat_map(|run| &run.in_doubt).copied()
     }
 
     /// `pieces` and `manifests` were in doubt, and have proved intact.
@@ -199,6 +196,7 @@ impl Holdings {
 
     pub fn note_doubt(&mut self, file: FileId) {
         if self.is_expected(file) {
+            self.doubtful.insert(file.run());
             let run = self.runs.entry(file.run()).or_default();
             run.in_doubt.insert(file);
             let is_first = run.doubted.insert(file);
@@ -249,18 +247,11 @@ impl Holdings {
         self.manifests(entry.run()).any(|manifest| entry.is_behind(manifest))
     }
 
-    /// The runs here that the record is yet to enter. One that began under this record and has no entry was never
-    /// acknowledged, and does not count.
-    pub fn unentered(&self, record: &Record) -> impl Iterator<Item = RunId> {
-        let is_foreign = |manifest: &ManifestSummary| {
-            manifest.id.epoch.lineage != record.lineage() || record.has_forgotten(manifest.id.epoch)
-        };
-        let entered: BTreeSet<RunId> =
-            record.runs.iter().map(Entry::run).chain(record.deleted.keys().copied()).collect();
-        self.runs
-            .keys()
-            .copied()
-            .filter(move |run| !entered.contains(run) && self.manifests(*run).any(is_foreign))
+    /// For a run with no entry: whether the catalog is yet to get one from the manifests here. A run that began under
+    /// this record was never acknowledged, and does not count.
+    pub fn is_unentered(&self, record: &Record, run: RunId) -> bool {
+        self.manifests(run)
+            .any(|it| it.id.epoch.lineage != record.lineage() || record.has_forgotten(it.id.epoch))
     }
 
     fn manifests(&self, run: RunId) -> impl Iterator<Item = &ManifestSummary> {
@@ -269,8 +260,9 @@ impl Holdings {
 
     fn change(&mut self, run: RunId) -> &mut Run {
         self.version += 1;
+        self.changes.insert(self.version, run);
         let run = self.runs.entry(run).or_default();
-        run.changed_at = self.version;
+        self.changes.remove(&std::mem::replace(&mut run.changed_at, self.version));
         run
     }
 }

@@ -2,8 +2,9 @@
 
 #[cfg(test)]
 mod answer_tests;
+mod answers;
+mod catalog_keeper;
 mod copier;
-mod deleter;
 #[cfg(test)]
 mod deletion_tests;
 mod disk_health;
@@ -15,6 +16,7 @@ mod member;
 mod outbox;
 mod parts;
 mod prober;
+mod saved;
 mod scrubber;
 mod self_care;
 #[cfg(test)]
@@ -27,8 +29,9 @@ mod writes;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub use answers::RunList;
 use bytes::Bytes;
-use deleter::Deleter;
+use catalog_keeper::CatalogKeeper;
 use disk_health::DiskHealth;
 use health::Health;
 use heartbeat_timer::HeartbeatTimer;
@@ -37,13 +40,14 @@ use member::Member;
 pub use outbox::AgentOutput;
 pub(crate) use parts::Merge;
 use prober::Prober;
+pub use saved::Saved;
 use scrubber::Scrubber;
 pub use task::{BlockingTask, TaskResult};
-use tidewarp_checkpoint::{Address, DiskSummary, EpochId, FileId, HistoryId, PieceId, PieceKind, RunId};
-use tidewarp_coordinator::{Census, Election, Entry, Holders, NoAnswer, Record, Swapped, UnusableRecord};
+use tidewarp_checkpoint::{Address, EpochId, FileId, HistoryId, PieceId, PieceKind, RunId};
+use tidewarp_coordinator::{Election, Holders, NoAnswer, Record, Swapped, UnusableRecord};
 use tidewarp_messages::{
     AgentConfig, AgentHeartbeat, Ailment, Broadcast, Command, DiskFault, LeaderHeartbeat, Message, Post,
-    Provenance, Refusal, Stamp, ToAgent, ToCoordinator, timing, validation,
+    Provenance, Refusal, ToAgent, ToCoordinator, timing, validation,
 };
 use tidewarp_model::WorkerId;
 use tidewarp_telemetry::{Overview, TileMap, TimelineRow, Trace};
@@ -59,7 +63,7 @@ pub enum AgentInput {
     /// It replaces what was said before, and must come before the first tick.
     Provenance(Provenance),
     /// What the disk has gained, from its cluster's parent or by adoption.
-    Gained(Box<DiskSummary>),
+    Gained(Box<Saved>),
     /// Scenarios that the disk had without a manifest, and the record as it was read since.
     Leftovers {
         scenarios: Vec<HistoryId>,
@@ -109,15 +113,6 @@ pub enum AgentInput {
     },
 }
 
-/// What a client may be told of all the runs.
-#[derive(Clone, Debug, PartialEq)]
-pub struct RunList {
-    /// Oldest first.
-    pub entries: Vec<Entry>,
-    /// Hosts that may hold other runs.
-    pub unheard: Vec<Address>,
-}
-
 /// How far an agent can answer for the copies.
 pub struct CopyStatus {
     /// For how long a file of its own may have been gone or overwritten unseen, and for how long decayed.
@@ -139,7 +134,7 @@ pub struct Agent {
     /// Its part in the latest epoch of each run.
     members: BTreeMap<RunId, Member>,
     holdings: Holdings,
-    deleter: Deleter,
+    catalog: CatalogKeeper,
     disk: DiskHealth,
     scrubber: Scrubber,
     health: Health,
@@ -152,19 +147,18 @@ pub struct Agent {
     /// The coordinator and term that it last sent a heartbeat to, and the version of the holdings that they have.
     addressee: Option<(Address, u64)>,
     holdings_told: u64,
-    echo: Stamp,
     heartbeat: HeartbeatTimer,
     next_tick: Duration,
 }
 
 impl Agent {
-    pub fn new(config: AgentConfig, disk: DiskSummary, now: Duration) -> Self {
+    pub fn new(config: AgentConfig, Saved { runs: disk, catalog }: Saved, now: Duration) -> Self {
         Self {
             outbox: Outbox::new(config.address.clone()),
-            election: Election::new(config.clone(), disk.epoch.lineage),
+            election: Election::new(config.clone()),
             provenance: Provenance::default(),
             epoch: disk.epoch,
-            deleter: Deleter::new(disk.tombstones.clone()),
+            catalog: CatalogKeeper::new(now, catalog),
             holdings: Holdings::new(config.address.clone(), disk),
             scrubber: Scrubber::new(),
             config,
@@ -177,7 +171,6 @@ impl Agent {
             discarded: Vec::new(),
             addressee: None,
             holdings_told: 0,
-            echo: Stamp::default(),
             heartbeat: HeartbeatTimer::default(),
             next_tick: now,
         }
@@ -199,7 +192,9 @@ impl Agent {
             self.look_after_itself(now, late_by);
             self.prober.tick(now, &mut self.outbox);
             self.members.values_mut().for_each(|member| member.tick(now));
-            if let Some(task) = self.scrubber.next_task(now, &self.holdings, self.config.incarnation) {
+            if let Some(task) =
+                self.scrubber.next_task(now, &self.holdings, &self.catalog, self.config.incarnation)
+            {
                 self.outbox.push(task.for_epoch(self.epoch));
             }
             self.election.tick(now, &mut self.outbox);
@@ -207,16 +202,16 @@ impl Agent {
         self.settle(now);
     }
 
-    fn take_in(&mut self, now: Duration, gained: DiskSummary) {
+    fn take_in(&mut self, now: Duration, Saved { runs: gained, catalog }: Saved) {
         // Tidying takes a piece from a higher epoch for one that is yet to be listed.
         self.epoch = self.epoch.max(gained.epoch);
-        self.deleter.learn(now, gained.tombstones.iter());
+        self.catalog.gain(now, catalog).into_iter().for_each(|run| self.forget_deleted(run));
         let runs = Vec::from_iter(gained.shares.iter().map(|share| share.manifest.history.run));
         self.holdings.take_in(gained);
         for run in runs {
-            if self.deleter.is_deleted(run) {
+            if self.catalog.is_deleted(run) {
                 self.forget_deleted(run);
-                self.deleter.delete_again(now);
+                self.catalog.remove_again(run);
             }
         }
         self.heartbeat.bring_forward(now);
@@ -268,7 +263,9 @@ impl Agent {
             AgentInput::WorkersSeen { epoch, usages } => self.look_at_workers(now, epoch, usages),
             AgentInput::TaskDone(result) => self.take_result(now, result),
             AgentInput::RegisterRead(result) => self.election.take_read(now, result, outbox),
-            AgentInput::RegisterSwapped(result) => self.election.take_swap(now, result, outbox),
+            AgentInput::RegisterSwapped(result) => {
+                self.election.take_swap(now, result, &self.catalog.replica, outbox)
+            }
             AgentInput::Command { request, command } => match self.election.coordinator_mut() {
                 Some(coordinator) => coordinator.command(now, request, command, outbox),
                 None => outbox.push(AgentOutput::Answer { request, result: Err(Refusal::NotCoordinator) }),
@@ -314,32 +311,6 @@ impl Agent {
     /// Why the cluster has no coordinator, if the record is the reason.
     pub fn obstacle(&self) -> Option<&UnusableRecord> {
         self.election.obstacle()
-    }
-
-    /// What a client may be told of a run. `record` must come from a read begun after the client asked.
-    pub fn published(&self, record: &Record, run: RunId) -> Result<Entry, NoAnswer> {
-        match record.entry(run) {
-            _ if self.deleter.is_deleted(run) => Err(NoAnswer::Deleted),
-            Some(entry) => self.vouch_for(entry),
-            None if self.holdings.unentered(record).any(|held| held == run) => Err(NoAnswer::CensusUnderWay),
-            None => Err(record.explain_absence(run)),
-        }
-    }
-
-    /// A new record may lack some runs, and a list without them would take back what was said before. So there is no
-    /// list until the machines that are up have been heard, and then it names those that are not.
-    pub fn all_published(&self, record: &Record) -> Result<RunList, NoAnswer> {
-        let unheard = match &record.census {
-            Census::Complete => Vec::new(),
-            Census::Incomplete { unheard } if !unheard.is_empty() => unheard.clone(),
-            _ => return Err(NoAnswer::CensusUnderWay),
-        };
-        if self.holdings.unentered(record).next().is_some() {
-            return Err(NoAnswer::CensusUnderWay);
-        }
-        let kept = record.runs.iter().filter(|entry| !self.deleter.is_deleted(entry.run()));
-        let entries = kept.map(|entry| self.vouch_for(entry)).collect::<Result<_, _>>()?;
-        Ok(RunList { entries, unheard })
     }
 
     /// Only the coordinator knows.
@@ -388,16 +359,12 @@ impl Agent {
         }
     }
 
-    fn vouch_for(&self, entry: &Entry) -> Result<Entry, NoAnswer> {
-        if self.holdings.is_ahead_of(entry) { Err(NoAnswer::DiskAhead) } else { Ok(entry.clone()) }
-    }
-
     /// Acts on whatever an input or a tick has made possible, until nothing more follows.
     fn settle(&mut self, now: Duration) {
         let address = self.config.address.clone();
         loop {
             self.send_heartbeat_if_due(now);
-            while let Some(task) = self.deleter.next_task(now) {
+            while let Some(task) = self.catalog.next_task(now) {
                 self.outbox.push(task.for_epoch(self.epoch));
             }
             self.election.advance(now, &mut self.outbox);
@@ -416,6 +383,7 @@ impl Agent {
             self.heartbeat.bring_forward(now);
         }
         let has_news = self.ailment_told != self.health.ailment()
+            || self.catalog.has_awaited_news()
             || self.members.values().any(Member::has_untold_trouble);
         if now < self.heartbeat.due() && !has_news {
             return;
@@ -430,14 +398,14 @@ impl Agent {
             epochs: self.members.values_mut().filter_map(Member::report).collect(),
             disk_fault: self.disk.fault(),
             ailment: self.ailment_told,
-            tombstones_written: self.deleter.written(),
+
             has_foreign_runs: self.provenance.has_foreign_runs,
-            echo: self.echo,
+            catalog: self.catalog.report(),
         };
         self.heartbeat.note_sent(now, &heartbeat);
         let coming = self.outbox.writes.manifests.iter().chain(&self.provenance.undecided);
-        let writing = coming.copied().filter(|&run| !self.deleter.is_deleted(run));
-        let holdings = self.holdings.since(self.holdings_told, writing.collect(), self.deleter.report());
+        let writing = coming.copied().filter(|&run| !self.catalog.is_deleted(run));
+        let holdings = self.holdings.since(self.holdings_told, writing.collect());
         self.outbox.send(leader, Message::AgentHeartbeat(heartbeat, holdings));
     }
 
@@ -453,7 +421,7 @@ impl Agent {
                 self.prober.start(now, probe, timeout, from, machines, outbox)
             }
             Message::Enrol { epoch, history }
-                if epoch > self.epoch && !self.deleter.is_deleted(history.run) =>
+                if epoch > self.epoch && !self.catalog.is_deleted(history.run) =>
             {
                 self.epoch = epoch;
                 self.discarded.retain(|it| it.run != history.run);
@@ -483,15 +451,17 @@ impl Agent {
         if !self.election.hear_leader(now, from, &heartbeat, &mut self.outbox) {
             return;
         }
-        self.echo = heartbeat.sent;
         if let Some((_, version)) = heartbeat.holdings.filter(|&(of, _)| of == self.config.incarnation) {
-            self.holdings_told = version;
+            let has_taken_more = std::mem::replace(&mut self.holdings_told, version) < version;
+            if has_taken_more && self.holdings.has_backlog(version) {
+                self.heartbeat.bring_forward(now);
+            }
         }
-        // The same page is not sent again at once, since the coordinator may be waiting for the register.
-        if self.deleter.take_answer(now, &heartbeat.tombstones) && self.deleter.is_comparing() {
+        let (deleted, has_moved_on) = self.catalog.take_news(now, &heartbeat.catalog);
+        if has_moved_on {
             self.heartbeat.bring_forward(now);
         }
-        heartbeat.tombstones.missing.iter().for_each(|tombstone| self.forget_deleted(tombstone.run));
+        deleted.into_iter().for_each(|run| self.forget_deleted(run));
         for member in self.members.values_mut() {
             if member.epoch <= heartbeat.latest_epoch && !heartbeat.live_epochs.contains(&member.epoch) {
                 member.leave(&mut self.outbox);
@@ -557,9 +527,11 @@ impl Agent {
 
     /// A submission that may yet be saved has an attempt in the record by the time that it has an epoch.
     fn discard_leftovers(&mut self, scenarios: &[HistoryId], record: &Record) {
-        let knows_all = record.census == Census::Complete && self.epoch <= record.epoch;
+        let knows_all = self.epoch <= record.epoch;
         for &history in scenarios.iter().filter(|_| knows_all) {
-            if record.entry(history.run).is_none() && record.attempts.iter().all(|it| it.run != history.run) {
+            if self.published(record, history.run) == Err(NoAnswer::UnknownRun)
+                && record.attempts.iter().all(|it| it.run != history.run)
+            {
                 self.discard(history);
             }
         }
@@ -575,8 +547,8 @@ impl Agent {
         let TaskResult { epoch, mut output, bytes_written, manifest_of } = result;
         bytes_written.into_iter().for_each(|bytes| self.outbox.writes.finish(now, bytes, manifest_of));
         // A write that was under way when its run was deleted may have outlasted the deletion.
-        if output.run_written().is_some_and(|run| self.deleter.is_deleted(run)) {
-            return self.deleter.delete_again(now);
+        if let Some(run) = output.run_written().filter(|&run| self.catalog.is_deleted(run)) {
+            return self.catalog.remove_again(run);
         }
         self.discard_again(output.run_written());
         match &mut output {
@@ -603,13 +575,12 @@ impl Agent {
                     self.outbox.push(AgentOutput::PartKept(*piece));
                 }
             }
-            TaskOutput::Scrubbed { flaws, unread, pieces, manifests, tombstones } => {
-                tombstones.iter().for_each(|&found| self.deleter.note_found(now, found));
+            TaskOutput::Scrubbed { flaws, unread, pieces, manifests, bad_segments } => {
+                self.catalog.note_bad(now, bad_segments);
                 self.scrubber.note_done(std::mem::take(unread));
                 self.holdings.take_scrub(flaws, pieces, manifests);
                 flaws.bad.iter().chain(&flaws.in_doubt).for_each(|file| self.check_share(file.run()));
             }
-            TaskOutput::Referred(referral) => self.holdings.add_referral(referral.clone()),
             TaskOutput::ManifestKept(manifest) if manifest.id.epoch == epoch => {
                 self.holdings.add_manifest(manifest);
                 self.check_share(manifest.run());
@@ -628,13 +599,10 @@ impl Agent {
                 self.disk.note_recovery();
                 self.health.recover_from(|ailment| ailment == Ailment::DiskHangs);
             }
-            TaskOutput::TombstonesKept(written) => self.deleter.note_written(now, *written),
-            TaskOutput::DeletedRemoved(has_worked) => {
-                let has_news = self.deleter.note_removed(now, *has_worked);
-                if has_news {
-                    self.heartbeat.bring_forward(now);
-                    self.disk.test_soon(now);
-                }
+            TaskOutput::CatalogKept(written) => self.catalog.note_written(now, written.clone()),
+            TaskOutput::DeletedRemoved { left } => {
+                self.catalog.note_removed(now, left);
+                self.disk.test_soon(now);
             }
             _ => {}
         }

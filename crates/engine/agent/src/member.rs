@@ -3,9 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{
-    Address, Completeness, EpochId, HistoryId, Manifest, PieceId, PieceKind, Referral,
-};
+use tidewarp_checkpoint::{Address, Completeness, EpochId, HistoryId, Manifest, PieceId, PieceKind};
 use tidewarp_messages::validation::{Verdict, require};
 use tidewarp_messages::{
     Arrivals, Audience, Broadcast, Message, Poll, Post, Tally, ToAgent, ToCoordinator, Tree, Trouble,
@@ -148,9 +146,6 @@ impl Member {
         let epoch = self.epoch;
         let mut start = |task: Task| outbox.push(task.for_epoch(epoch));
         match body {
-            ToAgent::Refer(holders) => holders
-                .into_iter()
-                .for_each(|holder| start(Task::Refer(Referral { run: self.history.run, holder }))),
             ToAgent::Discard => start(Task::Discard(self.history)),
             ToAgent::SendManifest(id) => start(Task::ReadManifest { run: self.history.run, id }),
             ToAgent::KeepManifest(manifest) => start(Task::KeepManifest(manifest)),
@@ -229,9 +224,8 @@ impl Member {
             TaskOutput::Nothing
             | TaskOutput::SpaceFound
             | TaskOutput::Scrubbed { .. }
-            | TaskOutput::Referred(_)
-            | TaskOutput::TombstonesKept(_)
-            | TaskOutput::DeletedRemoved(_)
+            | TaskOutput::CatalogKept(_)
+            | TaskOutput::DeletedRemoved { .. }
             | TaskOutput::ModelInfo(_)
             | TaskOutput::Plan(_)
             | TaskOutput::Tidied { .. } => {}

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tidewarp_checkpoint::FileId;
 use tidewarp_messages::timing::{SCRUB, SCRUB_PASS};
 
+use super::catalog_keeper::CatalogKeeper;
 use super::holdings::Holdings;
 use crate::task::Task;
 
@@ -34,7 +35,13 @@ impl Scrubber {
     }
 
     /// Each process begins its passes at another file, so that one which keeps restarting still covers them all.
-    pub fn next_task(&mut self, now: Duration, holdings: &Holdings, incarnation: u64) -> Option<Task> {
+    pub fn next_task(
+        &mut self,
+        now: Duration,
+        holdings: &Holdings,
+        catalog: &CatalogKeeper,
+        incarnation: u64,
+    ) -> Option<Task> {
         let mut unread = self.unread.take_if(|_| self.scrub_began.is_none_or(|then| now >= then + SCRUB))?;
         let files = holdings.expected_files();
         self.scrub_began = Some(now);
@@ -50,6 +57,8 @@ impl Scrubber {
             unread,
             bytes: BYTES_IN_A_SCRUB,
             in_doubt: holdings.files_in_doubt().collect(),
+            segments: catalog.file_names(),
+            begins_a_pass: self.pass_began == Some(now),
         })
     }
 

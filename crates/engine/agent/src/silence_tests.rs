@@ -3,18 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewarp_catalog::Standing;
 use tidewarp_checkpoint::{DiskSummary, HistoryId, RunId, Settings, Storage};
-use tidewarp_coordinator::{Attempt, Census, Record, Standing};
-use tidewarp_fixtures::{FINAL, Files, HISTORY, config, epoch, manifest};
+use tidewarp_coordinator::{Attempt, Census, Record};
+use tidewarp_fixtures::{FINAL, Files, HISTORY, config, entry, epoch, manifest};
 use tidewarp_messages::timing::TICK;
 use tidewarp_messages::{Broadcast, Message, Pace, Poll, ToAgent, Tree, Work};
 use tidewarp_model::LpId;
 
 use super::local_workers::LocalWorkers;
 use super::{Agent, Usage};
-use crate::deletion_tests::entry;
 use crate::outbox::Outbox;
-use crate::{AgentInput, AgentOutput};
+use crate::{AgentInput, AgentOutput, Saved};
 
 /// Polls a worker that never answers and uses no core, and gives the complaint and its time.
 fn complaint(
@@ -102,7 +102,7 @@ fn a_worker_is_waited_for_while_it_goes_on_from_one_lp_to_another() {
 
 #[test]
 fn an_invalid_message_troubles_only_its_own_epoch() {
-    let mut agent = Agent::new(config(), DiskSummary::default(), Duration::ZERO);
+    let mut agent = Agent::new(config(), Saved::default(), Duration::ZERO);
     let mut tell = |message| agent.handle(Duration::ZERO, AgentInput::Message { from: "b".into(), message });
     tell(Message::Enrol { epoch: epoch(1), history: HISTORY });
     tell(Message::Enrol { epoch: epoch(2), history: HistoryId { run: RunId(8), ..HISTORY } });
@@ -114,7 +114,7 @@ fn an_invalid_message_troubles_only_its_own_epoch() {
 
 #[test]
 fn a_scenario_whose_write_outlasts_its_refusal_is_removed_all_the_same() {
-    let (mut agent, disk) = (Agent::new(config(), DiskSummary::default(), Duration::ZERO), Files::default());
+    let (mut agent, disk) = (Agent::new(config(), Saved::default(), Duration::ZERO), Files::default());
     let keep = ToAgent::Keep { piece: manifest(1, 0).scenario.id, bytes: Vec::new().into() };
     let orders = [keep, ToAgent::Discard].map(|body| Message::ToAgent { epoch: epoch(1), body });
     for message in [Message::Enrol { epoch: epoch(1), history: HISTORY }].into_iter().chain(orders) {
@@ -137,7 +137,10 @@ fn a_leftover_scenario_is_removed_only_if_no_run_can_need_it() {
     let whole = Record { census: Census::Complete, epoch: epoch(3), ..Record::default() };
     let attempt = Attempt { run: HISTORY.run, coordinator: "b".into(), incarnation: 1 };
     let cases = [
-        (Record { runs: vec![entry(&manifest(1, 0), Standing::Current)], ..whole.clone() }, false),
+        (
+            Record { recent: vec![(1, entry(&manifest(1, 0), Standing::Current).into())], ..whole.clone() },
+            false,
+        ),
         (Record { attempts: vec![attempt], ..whole.clone() }, false),
         (Record { census: Census::Incomplete { unheard: vec!["c".into()] }, ..whole.clone() }, false),
         // The submission may have been repeated since this was read.
@@ -145,15 +148,18 @@ fn a_leftover_scenario_is_removed_only_if_no_run_can_need_it() {
         (whole, true),
     ];
     for (record, is_removed) in cases {
-        let mut agent =
-            Agent::new(config(), DiskSummary { epoch: epoch(3), ..DiskSummary::default() }, Duration::ZERO);
+        let mut agent = Agent::new(
+            config(),
+            Saved { runs: DiskSummary { epoch: epoch(3), ..DiskSummary::default() }, ..Saved::default() },
+            Duration::ZERO,
+        );
         agent.handle(
             Duration::ZERO,
             AgentInput::Leftovers { scenarios: vec![HISTORY], record: record.into() },
         );
         let mut outputs = std::iter::from_fn(|| agent.poll_output());
         assert_eq!(
-            outputs.any(|it| matches!(it, AgentOutput::BlockingTask(task) if task.changes_disk())),
+            outputs.any(|it| matches!(it, AgentOutput::BlockingTask(task) if task.changes_disk() && !task.changes_catalog())),
             is_removed
         );
     }

@@ -1,12 +1,13 @@
 //! Work that would block an agent: reading, writing, merging rows, building a model and planning moves.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
+use tidewarp_catalog::files::{self, Stored, Written};
 use tidewarp_checkpoint::{
     Address, CheckpointId, Completeness, CutId, EpochId, FileId, Flaws, HistoryId, Manifest, Parcel, PieceId,
-    PieceKind, PieceStore, Referral, RunId, Spool, StopReason, Storage, StoreError, TombstoneDigest,
-    Tombstones, Unbounded,
+    PieceKind, PieceStore, RunId, Spool, StopReason, Storage, StoreError, Tombstones, Unbounded,
 };
 use tidewarp_coordinator::{ModelInfo, ModelOrder, Plan, PlanRequest};
 use tidewarp_kernel::Catalog;
@@ -41,8 +42,10 @@ pub(crate) enum Task {
         bytes: usize,
         /// Files to try again.
         in_doubt: Vec<FileId>,
+        /// The catalog's files, which are read in full once in a pass.
+        segments: Vec<String>,
+        begins_a_pass: bool,
     },
-    Refer(Referral),
     TakeInventory(HistoryId),
     Plan(PlanRequest),
     BuildModel(ModelOrder),
@@ -82,10 +85,10 @@ pub(crate) enum Task {
     TrySpace {
         bytes: usize,
     },
-    KeepTombstones {
-        all: Tombstones,
-        /// Whether the last try failed, so that the removal which followed it has freed what it could.
-        has_failed: bool,
+    KeepCatalog {
+        stored: Box<Stored>,
+        runs: BTreeSet<RunId>,
+        has_room: bool,
     },
     RemoveDeleted(Tombstones),
 }
@@ -99,10 +102,8 @@ pub(crate) enum TaskOutput {
         /// Of the files that were in doubt, those that are intact.
         pieces: Vec<PieceId>,
         manifests: Vec<Manifest>,
-        /// `None` if their read failed.
-        tombstones: Option<TombstoneDigest>,
+        bad_segments: Vec<String>,
     },
-    Referred(Referral),
     EpochKept(Result<(), String>),
     Inventory {
         inventory: Inventory,
@@ -130,10 +131,11 @@ pub(crate) enum TaskOutput {
         bytes: usize,
     },
     SpaceFound,
-    /// Of the tombstones that are now on the disk, unless it failed.
-    TombstonesKept(Option<TombstoneDigest>),
-    /// Whether their runs' files could be listed.
-    DeletedRemoved(bool),
+    CatalogKept(Written),
+    DeletedRemoved {
+        /// All of them, if their files could not be listed.
+        left: Tombstones,
+    },
     Trouble(String),
 }
 
@@ -155,7 +157,6 @@ impl TaskOutput {
         match self {
             Self::ForCoordinator(ToCoordinator::Kept(piece)) => Some(piece.history.run),
             Self::ManifestKept(manifest) => Some(manifest.run()),
-            Self::Referred(referral) => Some(referral.run),
             _ => None,
         }
     }
@@ -177,6 +178,10 @@ impl BlockingTask {
         if let Task::BuildModel(order) = &self.task { Some((self.epoch, order)) } else { None }
     }
 
+    pub fn changes_catalog(&self) -> bool {
+        matches!(self.task, Task::KeepCatalog { .. })
+    }
+
     pub fn changes_disk(&self) -> bool {
         self.bytes_to_write().is_some() || matches!(self.task, Task::RemoveDeleted(_))
     }
@@ -186,7 +191,7 @@ impl BlockingTask {
         match &self.task {
             Task::Keep { bytes, .. } => Some(bytes.len()),
             Task::TrySpace { bytes } => Some(2 * bytes),
-            Task::KeepEpoch | Task::Refer(_) | Task::KeepManifest(_) | Task::KeepTombstones { .. } => Some(0),
+            Task::KeepEpoch | Task::KeepManifest(_) | Task::KeepCatalog { .. } => Some(0),
             Task::Tidy { .. } | Task::Discard(_) => Some(0),
             _ => None,
         }
@@ -231,9 +236,8 @@ fn perform(
     Ok(match task {
         Task::KeepEpoch => TaskOutput::EpochKept(store.keep_epoch(epoch).map_err(|error| error.to_string())),
         Task::TakeInventory(history) => take_inventory(store, history),
-        Task::Scrub { files, unread, bytes, in_doubt } => scrub(store, &files, unread, bytes, in_doubt),
-        Task::Refer(referral) => {
-            store.keep_referral(&referral).map_or(TaskOutput::Nothing, |()| TaskOutput::Referred(referral))
+        Task::Scrub { files, unread, bytes, in_doubt, segments, begins_a_pass } => {
+            scrub(store, &files, unread, bytes, in_doubt, (segments, begins_a_pass))
         }
         Task::Plan(request) => TaskOutput::Plan(request.perform()),
         Task::BuildModel(ModelOrder { scenario, budget_bytes, .. }) => {
@@ -281,12 +285,12 @@ fn perform(
             store.discard(history).ok();
             TaskOutput::Tidied { run: history.run, removed: Vec::new() }
         }
-        Task::KeepTombstones { all, has_failed } => {
-            let is_kept = store.keep_tombstones(&all).is_ok()
-                || has_failed && store.keep_tombstones_as_names(&all).is_ok();
-            TaskOutput::TombstonesKept(is_kept.then(|| all.digest()))
+        Task::KeepCatalog { stored, runs, has_room } => {
+            TaskOutput::CatalogKept(files::write_somehow(store.0, &stored, &runs, has_room))
         }
-        Task::RemoveDeleted(tombstones) => TaskOutput::DeletedRemoved(store.remove_runs(&tombstones).is_ok()),
+        Task::RemoveDeleted(runs) => TaskOutput::DeletedRemoved {
+            left: store.remove_runs(&runs).map_or(runs, |()| Tombstones::default()),
+        },
         Task::TrySpace { bytes } => {
             store.try_space(2 * bytes + SPARE_BYTES).map_or(TaskOutput::Nothing, |()| TaskOutput::SpaceFound)
         }
@@ -303,13 +307,8 @@ fn scrub(
     mut unread: Vec<FileId>,
     bytes: usize,
     in_doubt: Vec<FileId>,
+    (segments, is_thorough): (Vec<String>, bool),
 ) -> TaskOutput {
-    // While any is kept as a name, all count as missing, and so are filed once there is room. A power cut can bring back
-    // the name of one that has been filed.
-    let tombstones = match store.has_loose_tombstones() {
-        Ok(true) => Some(TombstoneDigest::default()),
-        _ => store.filed_tombstones().ok().map(|tombstones| tombstones.digest()),
-    };
     let (mut flaws, mut pieces, mut manifests) =
         (store.scrub(files, &mut unread, bytes), Vec::new(), Vec::new());
     for file in in_doubt {
@@ -318,7 +317,13 @@ fn scrub(
             FileId::Manifest(run, id) => manifests.extend(flaws.sift(file, store.manifest(run, id))),
         }
     }
-    TaskOutput::Scrubbed { flaws, unread, pieces, manifests, tombstones }
+    TaskOutput::Scrubbed {
+        flaws,
+        unread,
+        pieces,
+        manifests,
+        bad_segments: files::find_bad(store.0, segments, is_thorough),
+    }
 }
 
 /// Reads the run's manifests, and any of its pieces that are unchecked. A file that cannot be read is left out, so that the
@@ -342,7 +347,6 @@ fn take_inventory(store: PieceStore, history: HistoryId) -> TaskOutput {
     let inventory = Inventory {
         manifests: manifests.iter().map(Manifest::summary).collect(),
         pieces: pieces.filter(|&it| flaws.sift(FileId::Piece(it), store.vouch_for(it)).is_some()).collect(),
-        referrals: contents.referrals.into_iter().map(|referral| referral.holder).collect(),
         disk_fault: None,
     };
     TaskOutput::Inventory { inventory, reading: Some((manifests, flaws)) }

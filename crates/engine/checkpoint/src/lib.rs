@@ -3,7 +3,6 @@
 //! A checkpoint is a [`Manifest`] and the immutable pieces that it lists. Every file carries or is named by its
 //! checksum, so a disk describes itself and a piece is good from any disk that has it intact.
 
-mod cancels;
 mod disk;
 mod holdups;
 mod id;
@@ -11,14 +10,12 @@ mod manifest;
 mod outcome;
 mod parcel;
 mod piece;
-mod referral;
 mod share;
 mod statistics;
 mod storage;
 mod store;
 mod tombstone;
 
-pub use cancels::{Cancels, CancelsSeen};
 pub use disk::Disk;
 pub use holdups::{ByCause, Cause, Holdups, MachineHoldup};
 pub use id::{Address, CheckpointId, ClusterId, EpochId, HistoryId, Lineage, RunId};
@@ -26,13 +23,12 @@ pub use manifest::{Demand, Manifest, ManifestSummary, Part, PieceRef, StatePiece
 pub use outcome::{Absent, Machines, Outcome, StopReason};
 pub use parcel::{PORTION_BYTES, Parcel, ParcelReader, Spool, Stowed, Unbounded};
 pub use piece::{CutId, PieceId, PieceKind};
-pub use referral::Referral;
 pub use share::{CopysetId, FileId, Share};
 pub use statistics::{Counters, SaveTimes, Statistics};
 pub use storage::Storage;
 pub use store::{
-    Completeness, Contents, DiskSummary, Flaws, PieceStore, StoreError, TOMBSTONES_FILE, has_checksum,
-    is_stores_name, manifest_name, with_checksum,
+    CATALOGS_ROOM, Completeness, Contents, DiskSummary, Flaws, PieceStore, StoreError, TOMBSTONES_FILE,
+    has_checksum, is_segment_name, is_stores_name, manifest_name, segment_name, with_checksum,
 };
 pub use tidewarp_settings::{Pacing, Settings};
-pub use tombstone::{Tombstone, TombstoneDigest, Tombstones};
+pub use tombstone::{Tombstone, Tombstones};

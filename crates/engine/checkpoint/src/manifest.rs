@@ -6,8 +6,8 @@ use tidewarp_model::{ModelSpec, ModelVersion, TileId, Time};
 use tidewarp_rows::RowDigest;
 
 use crate::{
-    Address, Cancels, CheckpointId, EpochId, HistoryId, Lineage, Outcome, PieceId, RunId, Settings,
-    Statistics, StopReason,
+    Address, CheckpointId, EpochId, HistoryId, Lineage, Outcome, PieceId, RunId, Settings, Statistics,
+    StopReason,
 };
 
 /// It is saved with its fields' names. A new field needs `#[serde(default)]`, so that earlier manifests can be read.
@@ -15,12 +15,9 @@ use crate::{
 pub struct Manifest {
     pub id: CheckpointId,
     pub submitted_in: EpochId,
-    /// The Unix time of that on the coordinator's clock, or 0 if it was not noted.
-    #[serde(default)]
-    pub submitted_at_ms: u64,
-    /// Some of the later records that saved the run before this one did. Nothing else keeps their order once they are gone.
-    #[serde(default)]
-    pub saved_under: Vec<Lineage>,
+    /// The catalog's clock at that time, or 0 if there was no catalog yet to keep what users decide.
+    #[serde(default, rename = "submitted")]
+    pub submitted_at: u64,
     /// See [`Manifest::cut_under`]. It is kept for the opening manifests that restate a checkpoint.
     #[serde(default)]
     pub restated_from: Option<Lineage>,
@@ -39,14 +36,6 @@ pub struct Manifest {
     /// The machines among which `settings.workers` were shared out, or the allotment that the queue gave the run.
     pub machines_planned: u32,
     pub outcome: Outcome,
-    /// When the run was last started or stopped. Of two manifests that disagree on that, the later decision holds.
-    pub decided_in: EpochId,
-    /// The user's words, if the last thing asked of the run was to cancel it. That holds even if a finish comes to be lost.
-    #[serde(default)]
-    pub cancellation: Option<String>,
-    /// One that is in force overrules any decision to go on.
-    #[serde(default)]
-    pub cancels: Cancels,
     /// Every row and event before this time is saved. It is `end + 1` once the closing rows are.
     pub gvt: Time,
     /// Whether a record that is gone may have published a later GVT, so that this one must not be given out as the run's.
@@ -88,12 +77,13 @@ impl Manifest {
         (!self.is_catching_up).then_some(self.gvt)
     }
 
-    /// Whether the run is to go or to stay, for as long as it is not proved to have finished.
-    pub fn decision(&self) -> Outcome {
-        match (&self.outcome, self.cancellation.clone()) {
-            (Outcome::Finished, Some(note)) => Outcome::Stopped { reason: StopReason::Cancelled(note) },
-            (Outcome::Finished, None) => Outcome::Running,
-            (outcome, _) => outcome.clone(),
+    /// What is to become of the run if no catalog knows of it, for as long as it is not proved to have finished.
+    fn decision(&self) -> Outcome {
+        match &self.outcome {
+            stopped @ Outcome::Stopped { .. } => stopped.clone(),
+            // Only the manifests showed a cancel then, and this one may not be the latest.
+            _ if self.submitted_at == 0 => Outcome::Stopped { reason: StopReason::Upgraded },
+            _ => Outcome::Running,
         }
     }
 
@@ -102,14 +92,15 @@ impl Manifest {
             has_moved: false,
             history: self.history(),
             id: self.id,
-            submitted_in: self.submitted_in,
-            submitted_at_ms: self.submitted_at_ms,
-            saved_under: self.saved_under.clone(),
+            submitted: if self.submitted_at > 0 {
+                self.submitted_at
+            } else {
+                self.submitted_in.number.into()
+            },
             gvt: self.gvt,
             outcome: self.outcome.clone(),
             decision: self.decision(),
-            decided_in: self.decided_in,
-            cancels: self.cancels.clone(),
+
             demand: Demand::of(&self.spec, &self.settings),
         }
     }
@@ -178,31 +169,21 @@ pub fn positioned<'a>(parts: impl IntoIterator<Item = &'a Part>) -> impl Iterato
     parts.into_iter().scan(0, |rows, part| Some((std::mem::replace(rows, *rows + part.digest.rows), part)))
 }
 
-/// As much of a manifest as a new record needs to enter its run.
+/// As much of a manifest as the coordinator needs to know of every run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ManifestSummary {
     pub history: HistoryId,
     pub id: CheckpointId,
-    pub submitted_in: EpochId,
-    pub submitted_at_ms: u64,
-    pub saved_under: Vec<Lineage>,
+    /// Runs from before the catalog have only the numbers of their epochs, and so come first.
+    pub submitted: u64,
     pub gvt: Time,
     pub outcome: Outcome,
     /// It is never [`Outcome::Finished`], which one manifest cannot prove.
     pub decision: Outcome,
-    pub decided_in: EpochId,
-    pub cancels: Cancels,
+
     pub demand: Demand,
     /// Whether the disk that has it served under another address then, and so perhaps in another cluster.
     pub has_moved: bool,
-}
-
-impl ManifestSummary {
-    /// The records that are known to have followed the one under which the run was submitted.
-    pub fn later_records(&self) -> impl Iterator<Item = Lineage> {
-        let all = self.saved_under.iter().copied().chain([self.id.epoch.lineage]);
-        all.filter(|&lineage| lineage != self.submitted_in.lineage)
-    }
 }
 
 /// What a run asks of the cluster, as far as the queue must know it.
@@ -210,7 +191,6 @@ impl ManifestSummary {
 pub struct Demand {
     pub lps: u32,
     /// `None` if the run takes an allotment of the machines.
-    #[serde(with = "none_as_zero")]
     pub runs_at_once: Option<u32>,
     pub copies: u32,
 }
@@ -218,19 +198,6 @@ pub struct Demand {
 impl Demand {
     pub fn of(spec: &ModelSpec, settings: &Settings) -> Self {
         Self { lps: spec.lps, runs_at_once: settings.most_runs_at_once(), copies: settings.copies }
-    }
-}
-
-/// Keeps the record's layout as it was when every run had a limit.
-mod none_as_zero {
-    use serde::{Deserialize, Deserializer, Serializer};
-
-    pub fn serialize<S: Serializer>(count: &Option<u32>, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_u32(count.unwrap_or(0))
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u32>, D::Error> {
-        Ok(Some(u32::deserialize(deserializer)?).filter(|&count| count > 0))
     }
 }
 

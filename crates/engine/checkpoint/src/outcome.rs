@@ -69,33 +69,27 @@ pub enum StopReason {
          Bring one back, or list another machine among the hosts"
     )]
     NoHost { absent: Absent },
+    #[error("an earlier release left this run unfinished; `resume` goes on with it")]
+    Upgraded,
 }
 
 impl StopReason {
     /// In bytes. A model's own words may be of any length, and they go into the cluster's record.
-    pub const LONGEST_TEXT: usize = 2000;
+    const LONGEST_TEXT: usize = 2000;
 
-    /// Cuts its text down to about this many bytes. If that is less than the longest, its lists of machines go too.
+    /// Cuts its text down to the longest.
     #[must_use]
-    pub fn abridged(mut self, bytes: usize) -> Self {
-        let (text, lists) = match &mut self {
-            Self::Cancelled(text) | Self::BadScenario(text) | Self::ModelFault(text) | Self::NoRoom(text) => {
-                (Some(text), vec![])
-            }
-            Self::MissingPieces { what, holders, absent } => (Some(what), vec![holders, &mut absent.0]),
-            Self::RepeatedFailures { last, absent } => (Some(last), vec![&mut absent.0]),
-            Self::TooFewMachines { absent, .. }
-            | Self::MissingManifest { absent }
-            | Self::DisksFull { absent, .. }
-            | Self::NoHost { absent } => (None, vec![&mut absent.0]),
-            Self::OtherBuild | Self::RecomputationDiffers | Self::CoordinatorsLost(_) => (None, vec![]),
-        };
-        if let Some(text) = text.filter(|text| text.len() > bytes) {
-            text.truncate(text.floor_char_boundary(bytes - CUT.len()));
+    pub fn abridged(mut self) -> Self {
+        if let Self::Cancelled(text)
+        | Self::BadScenario(text)
+        | Self::ModelFault(text)
+        | Self::NoRoom(text)
+        | Self::MissingPieces { what: text, .. }
+        | Self::RepeatedFailures { last: text, .. } = &mut self
+            && text.len() > Self::LONGEST_TEXT
+        {
+            text.truncate(text.floor_char_boundary(Self::LONGEST_TEXT - CUT.len()));
             text.push_str(CUT);
-        }
-        for list in lists.into_iter().filter(|_| bytes < Self::LONGEST_TEXT) {
-            list.others += std::mem::take(&mut list.named).len() as u32;
         }
         self
     }
@@ -132,7 +126,7 @@ impl fmt::Display for Machines {
         formatter.write_str(&self.named.join(", "))?;
         match self.others {
             0 => Ok(()),
-            all if self.named.is_empty() => write!(formatter, "{all} machines"),
+
             others => write!(formatter, " and {others} more"),
         }
     }
@@ -154,7 +148,7 @@ mod tests {
 
     #[test]
     fn a_long_text_is_cut_between_letters() {
-        let cut = |text: &str| StopReason::ModelFault(text.into()).abridged(8).to_string();
-        assert_eq!([cut("éééé"), cut("ééééé")], ["éééé", "éé..."]);
+        let cut = |letters| StopReason::ModelFault("é".repeat(letters)).abridged().to_string();
+        assert_eq!([cut(1000), cut(1001)], ["é".repeat(1000), "é".repeat(998) + "..."]);
     }
 }

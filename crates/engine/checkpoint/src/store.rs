@@ -5,17 +5,19 @@ use std::io::{self, BufRead, BufReader, Read};
 
 use bytes::Bytes;
 use tidewarp_format::{Format, MANIFEST, TOMBSTONES, Unreadable};
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_128};
 
 use crate::storage::{DRAFT, SPACE, drafted};
 use crate::{
-    Address, CheckpointId, EpochId, FileId, HistoryId, Manifest, Parcel, PieceId, PieceKind, Referral, RunId,
-    Share, Storage, Tombstone, Tombstones,
+    Address, CheckpointId, EpochId, FileId, HistoryId, Manifest, Parcel, PieceId, PieceKind, RunId, Share,
+    Storage, Tombstone, Tombstones,
 };
 
+/// Where releases before the catalog kept their deletions.
 pub const TOMBSTONES_FILE: &str = "tombstones";
-/// Each is a synced write of its own, and many would be taken for a hung disk.
-const MOST_NAMES: usize = 64;
+/// Room that the catalog keeps for itself.
+pub const CATALOGS_ROOM: &str = "catalog-room";
+const SEGMENT: &str = "catalog-";
 const MANIFEST_SUFFIX: &str = ".manifest";
 const EPOCH: &str = ".epoch";
 /// Reading a smaller file costs about as much as reading this many bytes.
@@ -45,7 +47,6 @@ pub struct Contents {
     pub epoch: EpochId,
     pub manifests: BTreeSet<(RunId, CheckpointId)>,
     pub pieces: BTreeSet<PieceId>,
-    pub referrals: Vec<Referral>,
     /// Runs with a manifest whose version this build does not read. None of their files is listed above.
     pub unreadable: BTreeMap<RunId, Unreadable>,
 }
@@ -56,12 +57,8 @@ pub struct DiskSummary {
     /// The highest that the machine has taken part in.
     pub epoch: EpochId,
     pub shares: Vec<Share>,
-    /// The last that the machine helped to save.
-    pub latest: Option<Manifest>,
     /// The manifests whose reads failed.
     pub in_doubt: Vec<FileId>,
-    pub referrals: Vec<Referral>,
-    pub tombstones: Tombstones,
     /// The runs that are in a format which this build does not read.
     pub unreadable: Vec<RunId>,
 }
@@ -114,54 +111,22 @@ impl PieceStore<'_> {
             contents.epoch = contents.epoch.max(epoch_of(&name).unwrap_or_default());
             contents.manifests.extend(manifest_of(&name));
             contents.pieces.extend(PieceId::parse(&name));
-            contents.referrals.extend(Referral::parse(&name));
         }
         contents
     }
 
-    pub fn tombstones(self) -> io::Result<Tombstones> {
-        let filed = self.filed_tombstones()?;
-        Ok(self.0.list()?.iter().filter_map(|name| Tombstone::parse(name)).chain(filed.iter()).collect())
-    }
-
-    /// A file of them that is missing or damaged counts as empty, since other disks will fill it again.
-    pub fn filed_tombstones(self) -> io::Result<Tombstones> {
-        match self.read_checked(TOMBSTONES_FILE) {
-            Ok(body) => {
-                Ok(Tombstones::from_iter(TOMBSTONES.unpack::<Vec<_>>(&body).map_err(io::Error::other)?))
-            }
-            Err(error) if error.leaves_doubt() => {
-                Err(io::Error::other(format!("cannot read the file `{TOMBSTONES_FILE}`: {error}")))
-            }
-            Err(_) => Ok(Tombstones::default()),
-        }
-    }
-
-    /// Earlier builds kept each in a file of its own, which [`Self::keep_tombstones`] gathers in.
-    pub fn has_loose_tombstones(self) -> io::Result<bool> {
-        Ok(self.0.list()?.iter().any(|name| Tombstone::parse(name).is_some()))
-    }
-
-    /// From a copy of their file under another name.
-    pub fn tombstones_in(self, name: &str) -> Result<Tombstones, StoreError> {
-        Ok(TOMBSTONES.unpack::<Vec<_>>(&self.read_checked(name)?)?.into_iter().collect())
-    }
-
     /// Reads every manifest, and leaves out those that are damaged or are of deleted runs.
-    pub fn summary(self, machine: &Address) -> io::Result<DiskSummary> {
-        let (Contents { epoch, mut manifests, mut referrals, unreadable, .. }, tombstones) =
-            (self.contents()?, self.tombstones()?);
-        manifests.retain(|&(run, _)| !tombstones.contains(run));
-        referrals.retain(|referral| !tombstones.contains(referral.run));
-        let (mut shares, mut latest, mut flaws) = (Vec::new(), None, Flaws::default());
+    pub fn summary(self, machine: &Address, deleted: &Tombstones) -> io::Result<DiskSummary> {
+        let (Contents { epoch, manifests, unreadable, .. }, mut flaws) = (self.contents()?, Flaws::default());
         let read = |(run, id)| flaws.sift(FileId::Manifest(run, id), self.manifest(run, id));
-        for manifest in manifests.into_iter().filter_map(read) {
-            shares.push(Share::of(&manifest, machine));
-            let own = manifest.scenario.holders.contains(machine).then_some(manifest);
-            latest = latest.into_iter().chain(own).max_by_key(|manifest: &Manifest| manifest.id);
-        }
-        let (in_doubt, unreadable) = (flaws.in_doubt, unreadable.into_keys().collect());
-        Ok(DiskSummary { epoch, shares, latest, in_doubt, referrals, tombstones, unreadable })
+        let kept = manifests.into_iter().filter(|&(run, _)| !deleted.contains(run)).filter_map(read);
+        let shares = kept.map(|manifest| Share::of(&manifest, machine)).collect();
+        Ok(DiskSummary {
+            epoch,
+            shares,
+            in_doubt: flaws.in_doubt,
+            unreadable: unreadable.into_keys().collect(),
+        })
     }
 
     /// Each epoch has a file of its own, so that a slow write of an old one cannot replace a newer.
@@ -169,10 +134,6 @@ impl PieceStore<'_> {
         self.0.put(&epoch_name(epoch), &[])?;
         // The older ones do no harm, and the inventory that follows will tell if the disk cannot be listed.
         self.remove_where(|name| epoch_of(name).is_some_and(|other| other < epoch)).or(Ok(()))
-    }
-
-    pub fn keep_referral(self, referral: &Referral) -> io::Result<()> {
-        self.0.put(&referral.to_string(), &[])
     }
 
     pub fn keep_piece(self, id: PieceId, bytes: &[u8]) -> io::Result<()> {
@@ -259,7 +220,7 @@ impl PieceStore<'_> {
         if let Some(unreadable) = self.unknown_version(&name) {
             return Err(io::Error::other(unreadable));
         }
-        self.keep(&name, &with_checksum(MANIFEST.encode(manifest)))
+        self.keep_checked(&name, MANIFEST.encode(manifest))
     }
 
     pub fn manifest(self, run: RunId, id: CheckpointId) -> Result<Manifest, StoreError> {
@@ -280,12 +241,9 @@ impl PieceStore<'_> {
         let pieces_of =
             |manifest: &Manifest| manifest.pieces().map(|piece| piece.id).collect::<BTreeSet<_>>();
         let listed = pieces_of(saved);
-        let is_replaced = |old: &Manifest| {
-            let is_covered = match completeness {
-                Completeness::Incomplete => old.gvt == saved.gvt && pieces_of(old) == listed,
-                _ => old.history() == saved.history() && old.gvt <= saved.gvt,
-            };
-            is_covered && old.decided_in <= saved.decided_in && saved.cancels.includes(&old.cancels)
+        let is_replaced = |old: &Manifest| match completeness {
+            Completeness::Incomplete => old.gvt == saved.gvt && pieces_of(old) == listed,
+            _ => old.history() == saved.history() && old.gvt <= saved.gvt,
         };
         let mut removed = Vec::new();
         for (run, id) in manifests.into_iter().filter(|&(_, id)| id != saved.id) {
@@ -323,39 +281,21 @@ impl PieceStore<'_> {
 
     /// Removes what a submission left that was refused before it had a manifest. If some manifest is here, all stays.
     pub fn discard(self, history: HistoryId) -> io::Result<()> {
-        let Contents { manifests, pieces, referrals, .. } = self.contents_of(history.run)?;
+        let Contents { manifests, pieces, .. } = self.contents_of(history.run)?;
         let is_its_scenario = |piece: &PieceId| (piece.history, piece.kind) == (history, PieceKind::Scenario);
         if manifests.is_empty() && pieces.iter().all(is_its_scenario) {
             pieces.iter().try_for_each(|piece| self.0.delete(&piece.to_string()))?;
-            referrals.iter().try_for_each(|referral| self.0.delete(&referral.to_string()))?;
         }
         Ok(())
     }
 
-    /// Takes all the tombstones that the disk is to have.
-    pub fn keep_tombstones(self, tombstones: &Tombstones) -> io::Result<()> {
-        self.keep_tombstones_in(TOMBSTONES_FILE, tombstones)?;
-        self.remove_where(|name| Tombstone::parse(name).is_some_and(|it| tombstones.contains(it.run)))
-    }
-
     pub fn keep_tombstones_in(self, name: &str, tombstones: &Tombstones) -> io::Result<()> {
-        self.keep(name, &with_checksum(TOMBSTONES.pack(&Vec::from_iter(tombstones.iter()))))
+        self.keep_checked(name, TOMBSTONES.pack(&Vec::from_iter(tombstones.iter())))
     }
 
-    /// For a disk that changes hands, since its tombstones would destroy the new owner's runs.
-    pub fn remove_tombstones(self) -> io::Result<()> {
-        let is_tombstone = |name: &&String| *name == TOMBSTONES_FILE || Tombstone::parse(name).is_some();
-        self.0.list()?.iter().filter(is_tombstone).try_for_each(|name| self.0.delete(name))
-    }
-
-    /// For a disk that is too full for a file of them, but takes empty files.
-    pub fn keep_tombstones_as_names(self, tombstones: &Tombstones) -> io::Result<()> {
-        let kept = self.tombstones()?;
-        let missing = Vec::from_iter(tombstones.iter().filter(|it| !kept.contains(it.run)));
-        if missing.len() > MOST_NAMES {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
-        missing.iter().try_for_each(|tombstone| self.0.put(&tombstone.name(), &[]))
+    /// Adds the checksum that [`Self::read_checked`] takes off.
+    pub fn keep_checked(self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        self.keep(name, &with_checksum(bytes))
     }
 
     /// Deletes runs at the user's word. One with a manifest of an unknown version is left to the build that wrote it.
@@ -373,11 +313,11 @@ impl PieceStore<'_> {
     }
 
     /// Deletes half-written files, and finishes deletions that were cut short. Nothing else may be writing.
-    pub fn remove_leftovers(self) -> io::Result<()> {
+    pub fn remove_leftovers(self, deleted: &Tombstones) -> io::Result<()> {
         // Agents also keep empty files under other names. The rest may be a user's.
         let is_empty = |name: &str| self.0.get_start(name, 1).is_ok_and(|start| start.is_empty());
         self.remove_where(|name| drafted(name).is_some() && (is_stores_name(name) || is_empty(name)))?;
-        self.remove_runs(&self.tombstones()?)
+        self.remove_runs(deleted)
     }
 
     /// Finds out whether the disk can be listed, and this many bytes written.
@@ -398,7 +338,7 @@ impl PieceStore<'_> {
     }
 
     /// Gives a file without the checksum that it ends in.
-    fn read_checked(self, name: &str) -> Result<Bytes, StoreError> {
+    pub fn read_checked(self, name: &str) -> Result<Bytes, StoreError> {
         self.read(name, has_checksum).map(|bytes| bytes.slice(..bytes.len() - size_of::<u128>()))
     }
 
@@ -442,14 +382,25 @@ pub fn manifest_name(run: RunId, id: CheckpointId) -> String {
 pub fn is_stores_name(name: &str) -> bool {
     let spellings = [
         Some(TOMBSTONES_FILE.into()),
+        Some(CATALOGS_ROOM.into()),
         PieceId::parse(name).map(|id| id.to_string()),
         manifest_of(name).map(|(run, id)| manifest_name(run, id)),
         epoch_of(name).map(epoch_name),
-        Referral::parse(name).map(|referral| referral.to_string()),
         Tombstone::parse(name).map(Tombstone::name),
     ];
     spellings.iter().flatten().any(|spelling| spelling == name)
+        || is_segment_name(name)
         || drafted(name).is_some_and(|name| name == SPACE || is_stores_name(name))
+}
+
+/// For a file of the catalog that has these bytes.
+pub fn segment_name(bytes: &[u8]) -> String {
+    format!("{SEGMENT}{:016x}", xxh3_64(bytes))
+}
+
+pub fn is_segment_name(name: &str) -> bool {
+    let hash = name.strip_prefix(SEGMENT).and_then(|hash| u64::from_str_radix(hash, 16).ok());
+    hash.is_some_and(|hash| name == format!("{SEGMENT}{hash:016x}"))
 }
 
 fn epoch_name(epoch: EpochId) -> String {
@@ -496,7 +447,6 @@ mod tests {
     #[test]
     fn nor_does_a_users_file_pass_for_a_runs() {
         assert_eq!(Tombstone::parse("2024-1.deleted"), None);
-        assert_eq!(Referral::parse("2024-notes.holder"), None);
         assert_eq!(PieceId::parse("2024-01-31.parquet"), None);
         assert_eq!(manifest_of("2024-1-31-2.manifest"), None);
     }

@@ -2,31 +2,31 @@
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::{
-    Address, CancelsSeen, CheckpointId, HistoryId, Outcome, RunId, Settings, StopReason,
-};
-use tidewarp_messages::{Command, Refusal, timing};
+use tidewarp_catalog::{Entry, Stamp, Standing};
+use tidewarp_checkpoint::{Address, CheckpointId, HistoryId, Outcome, RunId, Settings, StopReason};
+use tidewarp_messages::{Command, Refusal};
 
-use super::confirmation::Confirmation;
+use super::confirmation::Kind;
 use super::job::{Intent, Job};
 use super::{Coordinator, attempts, submissions};
 use crate::outbox::Outbox;
-use crate::{Census, Effect, Entry, NoAnswer, Standing};
+use crate::{Census, Effect, NoAnswer};
 
 enum Accepted {
     /// It leaves nothing to be saved.
     Done,
     /// It is done once the disks show what the record says.
-    AwaitsDisks,
-    /// It is done once the run's job has saved its opening manifest.
+    AwaitsDisks(Kind),
+    /// The same, once the run's job has saved its opening manifest.
     AwaitsJob,
 }
 
 impl Coordinator {
     pub fn command(&mut self, now: Duration, request: u64, command: Command, outbox: &mut Outbox) {
-        let is_deletion = matches!(command, Command::Delete { .. });
+        self.read_clock(now);
         let (run, accepted) = match command {
-            _ if self.record.census == Census::NotTaken => {
+            _ if !self.record.has_room() => return self.answers.push((0, request, Err(submissions::busy()))),
+            _ if self.record.census == Census::NotTaken || !self.replication.is_whole => {
                 return self.answers.push((
                     0,
                     request,
@@ -46,20 +46,19 @@ impl Coordinator {
             }
             Command::Resume { run, settings, recompute, dead, after } => {
                 self.declare_dead(&dead);
-                let after = after.no_later_than(self.record.lineage(), self.record.revision);
-                let intent = Intent::Resume { settings, recompute, after: after.clone() };
-                (run, self.resume(now, run, &after, intent))
+                // Nobody can have read a time that the clock has yet to reach.
+                let after = after.min(self.record.clock);
+                (run, self.resume(now, run, after, Intent::Resume { settings, recompute, after }))
             }
-            Command::Cancel { run, reason, after } => (run, self.cancel(now, run, &after, reason, outbox)),
-            Command::Delete { run } => (run, self.delete(run).map(|()| Accepted::AwaitsDisks)),
+            Command::Cancel { run, reason, after } => (run, self.cancel(run, after, reason, outbox)),
+            Command::Delete { run } => {
+                (run, self.delete(run).map(|()| Accepted::AwaitsDisks(Kind::Deletion)))
+            }
         };
         match accepted {
             Ok(Accepted::Done) => self.answers.push((self.record.revision, request, Ok(()))),
             Ok(Accepted::AwaitsJob) => self.await_job(run, request),
-            Ok(Accepted::AwaitsDisks) => {
-                let deadline = now + timing::CONFIRMATION;
-                self.confirmations.push(Confirmation { request, run, is_deletion, deadline })
-            }
+            Ok(Accepted::AwaitsDisks(kind)) => self.await_disks(now, request, run, kind),
             Err(refusal) => {
                 // The write shows that this record is still the cluster's, so that no newer one has the run, or has dated the command.
                 if matches!(refusal, Refusal::UnknownRun(_) | Refusal::Overtaken(_)) {
@@ -71,8 +70,8 @@ impl Coordinator {
     }
 
     pub(super) fn known(&self, run: RunId) -> Result<&Entry, Refusal> {
-        self.record.entry(run).ok_or_else(|| match self.record.explain_absence(run) {
-            _ if self.tombstone(run).is_some() => Refusal::Deleted(run),
+        self.record.entry(run).ok_or_else(|| match self.record.explain_absence() {
+            _ if self.record.runs.is_deleted(run) => Refusal::Deleted(run),
             _ if self.is_unreadable(run) => Refusal::OtherFormat(run),
             NoAnswer::UnknownRun => Refusal::UnknownRun(run),
             unsure => Refusal::NotYet(unsure.to_string()),
@@ -95,12 +94,11 @@ impl Coordinator {
     fn submit(&mut self, now: Duration, history: HistoryId, intent: Intent) -> Result<Accepted, Refusal> {
         let run = history.run;
         match (self.record.entry(run), self.jobs.get(&run)) {
-            _ if self.tombstone(run).is_some() => Err(Refusal::Deleted(run)),
+            _ if self.record.runs.is_deleted(run) => Err(Refusal::Deleted(run)),
             (Some(entry), _) if entry.history != history => Err(Refusal::OtherScenario(run)),
-            (Some(_), _) => Ok(Accepted::AwaitsDisks),
+            (Some(_), _) => Ok(Accepted::AwaitsDisks(Kind::Submission)),
             (None, Some(job)) if job.history != history => Err(Refusal::OtherScenario(run)),
             (None, _) if self.is_unreadable(run) => Err(Refusal::OtherFormat(run)),
-            (None, _) if !self.record.has_room_for_a_run() => Err(Refusal::RecordFull),
             (None, None) => {
                 let has_room = self.make_room_for_submission(now, intent.unsaved_bytes());
                 if has_room { self.start(now, history, intent) } else { Err(submissions::busy()) }
@@ -113,61 +111,47 @@ impl Coordinator {
         &mut self,
         now: Duration,
         run: RunId,
-        after: &CancelsSeen,
+        after: Stamp,
         intent: Intent,
     ) -> Result<Accepted, Refusal> {
-        let history = self.known(run)?.history;
-        // The census may have yet to take in what a disk has just shown.
-        let is_on_a_disk =
-            self.roster.manifests(run).any(|it| it.cancels.are_newer_than(after, self.record.lineage()));
-        if is_on_a_disk || self.was_cancelled_since(run, after) {
-            Err(Refusal::Overtaken(run))
-        } else if self.roster.is_new(now) {
-            Err(disks_unheard())
-        } else {
-            self.start(now, history, intent)
+        let mut entry = self.known(run)?.clone();
+        if entry.cancels.are_newer_than(after) {
+            return Err(Refusal::Overtaken(run));
         }
-    }
-
-    fn was_cancelled_since(&self, run: RunId, seen: &CancelsSeen) -> bool {
-        self.record.entry(run).is_some_and(|entry| entry.cancels.are_newer_than(seen, self.record.lineage()))
+        if !self.jobs.get(&run).is_some_and(|job| job.has_done(&intent)) {
+            return self.start(now, entry.history, intent);
+        }
+        // A disk that is yet to be heard may show a cancel or a stop.
+        entry.cancels.lift(after, intent.settings().is_some());
+        self.record.decide(entry);
+        Ok(Accepted::AwaitsDisks(Kind::Resumption))
     }
 
     fn start(&mut self, now: Duration, history: HistoryId, intent: Intent) -> Result<Accepted, Refusal> {
         if let Some(Err(reason)) = intent.settings().map(Settings::check) {
             return Err(Refusal::BadInput(reason.into()));
         }
-        // A disk that is yet to be heard may show a cancel, which only a resumption that is saved can lift.
-        let may_hide_a_cancel = self.record.entry(history.run).is_some_and(|entry| {
-            entry.standing == Standing::CatchingUp && !entry.cancels.was_resumed_under(self.record.lineage())
-        });
-        match self.jobs.get(&history.run) {
-            Some(job) if job.has_done(&intent) && !may_hide_a_cancel => return Ok(Accepted::AwaitsDisks),
-            Some(job) if job.intends(&intent) => {}
-            _ => {
-                self.answer(
-                    history.run,
-                    Err(Refusal::NotYet("a later command has taken this one's place".into())),
-                );
-                let mut job = Job::new(now, history, intent);
-                job.may_be_saved |= attempts::unconfirmed(&self.record).contains(&history.run);
-                self.start_run(now, job);
-            }
+        if !self.jobs.get_mut(&history.run).is_some_and(|job| job.takes_on(&intent)) {
+            self.answer(
+                history.run,
+                Err(Refusal::NotYet("a later command has taken this one's place".into())),
+            );
+            let mut job = Job::new(now, history, intent);
+            job.may_be_saved |= attempts::unconfirmed(&self.record).contains(&history.run);
+            self.start_run(now, job);
         }
         Ok(Accepted::AwaitsJob)
     }
 
-    /// The stop takes effect through the record at once. It is acknowledged when a repair has put it on the disks,
-    /// even if the run had ended.
+    /// The stop takes effect through the record at once. The cancel is noted even if the run had ended.
     fn cancel(
         &mut self,
-        now: Duration,
         run: RunId,
-        after: &CancelsSeen,
+        after: Stamp,
         note: String,
         outbox: &mut Outbox,
     ) -> Result<Accepted, Refusal> {
-        let is_repeat = self.was_cancelled_since(run, after);
+        let is_repeat = self.record.entry(run).is_some_and(|entry| entry.cancels.are_newer_than(after));
         let is_lifted = self.record.entry(run).is_some_and(|entry| !entry.cancels.is_in_force());
         if is_repeat && (is_lifted || self.jobs.get(&run).is_some_and(|job| !job.is_repair())) {
             return Err(Refusal::Overtaken(run));
@@ -192,31 +176,21 @@ impl Coordinator {
                 return Ok(Accepted::Done);
             }
         }
-        let (mut entry, epoch) = (self.known(run)?.clone(), self.record.epoch);
-        let (history, was_running) = (entry.history, entry.outcome == Outcome::Running);
-        if was_running {
+        let mut entry = self.known(run)?.clone();
+        if entry.outcome == Outcome::Running {
+            self.end_job(run);
             outbox.push(Effect::Stopping { run, reason: reason.clone() });
-            let settled = CheckpointId { epoch, sequence: u32::MAX };
-            entry = Entry { settled, ..entry.after_stopping(reason, epoch) };
-        } else if entry.decided_in.lineage != epoch.lineage {
-            // An end that was only found on the disks could yet be overruled by a later decision found on others.
-            entry.decided_in = epoch;
+            let settled = CheckpointId { epoch: self.record.epoch, sequence: u32::MAX };
+            entry = Entry { settled, ..entry.after_stopping(reason) };
         }
-        if !entry.cancels.surely_follow(after, epoch.lineage) {
-            entry.cancels.add(epoch.lineage, self.record.change().revision);
+        if !is_repeat {
+            entry.cancels.last = (self.record.stamp(), note);
         }
         if self.record.entry(run) != Some(&entry) {
-            self.record.enter(entry);
-        } else if self.requests.iter().any(|&(of, _)| of == run) {
-            return Ok(Accepted::AwaitsJob);
+            self.record.decide(entry);
         }
-        self.jobs.insert(run, self.repairs.for_cancel(now, history, note));
-        Ok(Accepted::AwaitsJob)
+        Ok(Accepted::AwaitsDisks(Kind::Cancel))
     }
-}
-
-fn disks_unheard() -> Refusal {
-    Refusal::NotYet("the coordinator is new, and has yet to hear from the disks".into())
 }
 
 #[cfg(test)]

@@ -1,84 +1,130 @@
-//! Holds back the answer to a command that needs no epoch, until enough living machines show it on their disks.
+//! Holds back the answer to a command until enough living machines show it on their disks.
 //!
-//! The record alone is not enough, since it may be lost, and the disks that it was written from may be gone by now. Nor is
-//! any heartbeat, since the network may have held it back. It counts only if it echoes one that was sent after the command.
+//! The record alone is not enough, since it may be lost. A machine counts only once its copy of the catalog has reached
+//! a revision that was made after the command, so no heartbeat that the network has held back can pass for a receipt.
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Outcome, RunId};
+use tidewarp_catalog::Item;
+use tidewarp_checkpoint::{Address, Outcome, RunId};
 use tidewarp_messages::{AgentHeartbeat, Refusal, RunHoldings, timing};
 
 use super::Coordinator;
+use crate::outbox::Outbox;
+
+/// So many machines beyond the copies are told of a change at once. The rest learn of it with their next heartbeats.
+const SPARE_RECEIPTS: usize = 3;
 
 pub struct Confirmation {
     pub request: u64,
-    pub run: RunId,
-    pub is_deletion: bool,
-    pub deadline: Duration,
+    run: RunId,
+    kind: Kind,
+    revision: u64,
+    deadline: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Submission,
+    Resumption,
+    Cancel,
+    Deletion,
 }
 
 impl Coordinator {
+    pub(super) fn await_disks(&mut self, now: Duration, request: u64, run: RunId, kind: Kind) {
+        // The next command that its client gives is then dated later than this one.
+        self.record.stamp();
+        let (revision, deadline) = (self.record.revision, now + timing::CONFIRMATION);
+        self.confirmations.push(Confirmation { request, run, kind, revision, deadline });
+    }
+
+    pub(super) fn drop_confirmations(&mut self) {
+        let dropped = self.confirmations.drain(..).map(|it| (0, it.request, Err(Refusal::NotCoordinator)));
+        self.answers.extend(dropped);
+    }
+
+    /// For when the register has taken a revision after `before`, with changes to these runs.
+    pub(super) fn ask_for_receipts(
+        &mut self,
+        before: u64,
+        changed: impl Iterator<Item = RunId>,
+        outbox: &mut Outbox,
+    ) {
+        let due = self
+            .confirmations
+            .iter()
+            .filter(|it| (before + 1..=self.replication.recorded).contains(&it.revision));
+        let Some(copies) = due.map(|it| it.run).chain(changed).map(|run| self.copies_of(run)).max() else {
+            return;
+        };
+        let fit = self.roster.alive().into_iter().filter(|(_, it)| it.can_keep_copies());
+        let asked: Vec<Address> =
+            fit.map(|(machine, _)| machine.clone()).take(copies + SPARE_RECEIPTS).collect();
+        asked.iter().for_each(|machine| self.send_heartbeat(machine, &[], outbox));
+    }
+
     pub(super) fn answer_confirmations(&mut self, now: Duration) {
         for confirmation in std::mem::take(&mut self.confirmations) {
-            // A coordinator that was paused past the deadline must not count what waited for it meanwhile.
-            let since = confirmation.deadline.max(now) - timing::CONFIRMATION;
-            match self.check_disks(confirmation.run, since) {
-                _ if !confirmation.is_deletion && self.tombstone(confirmation.run).is_some() => {
-                    let refusal = Refusal::Deleted(confirmation.run);
-                    self.answers.push((self.record.revision, confirmation.request, Err(refusal)))
+            let Confirmation { request, run, kind, deadline, .. } = confirmation;
+            let result = match self.check_disks(&confirmation) {
+                _ if kind != Kind::Deletion && self.record.runs.is_deleted(run) => Err(Refusal::Deleted(run)),
+                // A coordinator that was paused past the deadline must not count what waited for it meanwhile.
+                Ok(()) if now >= deadline => Err(Refusal::NotCoordinator),
+                Err(_) if now < deadline => {
+                    self.confirmations.push(confirmation);
+                    continue;
                 }
-                Err(_) if now < confirmation.deadline => self.confirmations.push(confirmation),
-                result => self.answers.push((self.record.revision, confirmation.request, result)),
-            }
+                result => result,
+            };
+            self.answers.push((if result.is_ok() { 0 } else { self.record.revision }, request, result));
         }
     }
 
-    fn check_disks(&self, run: RunId, since: Duration) -> Result<(), Refusal> {
-        let is_fresh = |heartbeat: &&AgentHeartbeat| {
-            heartbeat.echo.incarnation == self.record.incarnation && heartbeat.echo.time >= since
-        };
-        let count = |shows: &dyn Fn(&AgentHeartbeat, Option<&RunHoldings>) -> bool| {
-            let fresh = self.roster.holdings(run).filter(|(heartbeat, _)| is_fresh(heartbeat));
-            fresh.filter(|&(heartbeat, held)| shows(heartbeat, held)).count()
-        };
-        let (what, disks, copies) = if let Some(tombstone) = self.tombstone(run) {
-            let with_it = self.tombstones.contains(run).then(|| self.tombstones.digest());
-            let disks = count(&|heartbeat, _| Some(heartbeat.tombstones_written) == with_it);
-            // A new record may hear only the hosts.
-            let knows = |it: &AgentHeartbeat| Some(it.tombstones_written) == with_it;
-            let hosts = self.roster.hosts().iter().filter_map(|host| self.roster.heartbeat(host));
-            if !hosts.filter(is_fresh).any(knows) {
-                let absent = self.roster.absent();
-                return Err(Refusal::NotYet(format!(
-                    "the deletion has begun, but no listed host has it{absent}"
-                )));
-            }
-            ("the deletion has begun, but", disks, tombstone.copies)
-        } else {
+    fn copies_of(&self, run: RunId) -> usize {
+        match self.record.runs.get(run) {
+            Some(Item::Run(entry)) => entry.demand.copies as usize,
+            Some(Item::Deleted(tombstone)) => tombstone.copies as usize,
+            None => 0,
+        }
+    }
+
+    fn check_disks(&self, &Confirmation { run, kind, revision, .. }: &Confirmation) -> Result<(), Refusal> {
+        let (lineage, copies) = (self.record.lineage(), self.copies_of(run));
+        let has_written = |it: &AgentHeartbeat| it.catalog.has_written(run, lineage, revision);
+        let mut disks = self.roster.holdings(run).filter(|(it, _)| has_written(it)).count();
+        // The scenario cannot be computed again, and goes wherever a manifest does.
+        if matches!(kind, Kind::Submission | Kind::Resumption) {
             let entry = self.known(run)?;
-            let disks = count(&|_, held| {
-                let own = held
-                    .into_iter()
-                    .flat_map(|held| &held.manifests)
-                    .map(|it| &it.summary)
-                    .filter(|it| it.history == entry.history);
-                // What an earlier record wrote, another may have overruled since. A repair writes it afresh.
-                own.filter(|it| it.id.epoch.lineage == self.record.lineage())
-                    .any(|it| entry.outcome == Outcome::Running || it.outcome == entry.outcome)
-            });
+            let has_manifest =
+                |held: &RunHoldings| held.manifests.iter().any(|it| it.summary.history == entry.history);
+            let is_fresh =
+                |it: &AgentHeartbeat| it.catalog.position.is_some_and(|it| it.has_reached(lineage, revision));
+            let holders =
+                self.roster.holdings(run).filter(|(it, held)| is_fresh(it) && held.is_some_and(has_manifest));
+            disks = disks.min(holders.count());
             if let Outcome::Stopped { reason } = &entry.outcome
-                && disks < entry.demand.copies as usize
+                && disks < copies
             {
                 return Err(Refusal::Stopped(reason.clone()));
             }
-            ("the run", disks, entry.demand.copies)
-        };
-        if disks < copies as usize {
-            return Err(Refusal::NotYet(format!(
-                "{what} is on only {disks} of {copies} disks{}",
-                self.roster.absent()
-            )));
         }
-        Ok(())
+        let what = match kind {
+            Kind::Submission | Kind::Resumption => "the run is",
+            Kind::Cancel => "the run has ended, but the cancel is",
+            Kind::Deletion => "the deletion has begun, but is",
+        };
+        // A new record may hear only the hosts. But while those are away, the others carry on with the runs that they have.
+        let hosts = || self.roster.hosts().iter().filter_map(|host| self.roster.heartbeat(host));
+        let needs_a_host =
+            matches!(kind, Kind::Submission | Kind::Deletion) || hosts().any(AgentHeartbeat::can_keep_copies);
+        let lack = if disks < copies {
+            format!("on only {disks} of {copies} disks")
+        } else if needs_a_host && self.roster.needs_a_host && !hosts().any(has_written) {
+            "on no listed host's disk".into()
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::NotYet(format!("{what} {lack}{}", self.roster.absent())))
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tidewarp_checkpoint::{Address, Demand, EpochId, RunId, StopReason};
 use tidewarp_messages::{Ailment, Refusal};
 
+use super::confirmation::Kind;
 use super::outlook::Outlook;
 use super::queue::Queue;
 use super::roster::Roster;
@@ -72,9 +73,12 @@ pub enum JobEvent {
         allotment: u32,
         machines: Vec<Address>,
     },
-    Enter(Entry),
+    /// A manifest has its copies, and this is the run's entry with it.
+    Saved(Entry),
+    /// The run is given up, and this is its entry then.
+    Stopped(Entry),
     /// The epoch's opening manifest is saved and recorded, and with it whatever a client had asked for.
-    Opened,
+    Opened(Kind),
     /// The run has saved a new checkpoint.
     Advanced,
     /// An epoch has failed.

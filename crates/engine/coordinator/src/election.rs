@@ -11,13 +11,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewarp_catalog::Replica;
 use tidewarp_checkpoint::{Address, CheckpointId, ClusterId, Lineage};
 use tidewarp_messages::{AgentConfig, LeaderHeartbeat, Message, timing};
 
 use crate::incumbent::Incumbent;
 use crate::outbox::Outbox;
 use crate::reach::Reach;
-use crate::{Census, Coordinator, Effect, Record, Turn, UnusableRecord};
+use crate::{Census, Coordinator, Effect, Record, UnusableRecord};
 
 #[derive(Clone, Debug)]
 pub enum Swapped {
@@ -38,8 +39,6 @@ pub struct Election {
     next_request: Duration,
     /// Set while it asks the register in vain who coordinates.
     next_hail: Option<Duration>,
-    /// The record that this machine's disk last worked for, before this process began.
-    last_lineage: Lineage,
     /// See [`tidewarp_messages::Provenance::parent`].
     pub parent: Option<ClusterId>,
     /// The coordinator's patience with this agent, while there is an epoch and no challenge has been answered.
@@ -96,7 +95,7 @@ enum Request {
 }
 
 impl Election {
-    pub fn new(config: AgentConfig, last_lineage: Lineage) -> Self {
+    pub fn new(config: AgentConfig) -> Self {
         let role = Role::Follower { heard_at: None };
         Self {
             config,
@@ -109,7 +108,6 @@ impl Election {
             request: None,
             next_request: Duration::ZERO,
             next_hail: None,
-            last_lineage,
             parent: None,
             patience: None,
             is_feeble: false,
@@ -182,7 +180,7 @@ impl Election {
         self.hail_if_due(now, outbox);
     }
 
-    /// A new coordinator greets only the hosts, and a new record may not know to wait for a guest's runs.
+    /// A new coordinator greets only the hosts and the guests that its record names.
     fn hail_if_due(&mut self, now: Duration, outbox: &mut Outbox) {
         let AgentConfig { hosts, address, .. } = &self.config;
         if self.next_hail.is_some_and(|due| now >= due) && !hosts.contains(address) {
@@ -242,7 +240,7 @@ impl Election {
         if is_credible {
             self.resign(outbox);
             (self.leader, self.term, self.led_at) = (Some(from.clone()), term, Some(now));
-            self.incumbent.hear(now, from, heartbeat.sent);
+            self.incumbent.hear(now, from, heartbeat.incarnation, heartbeat.uptime);
             self.role = Role::Follower { heard_at: Some(now) };
             (self.patience, self.deferring_since) = (heartbeat.patience, None);
         }
@@ -266,9 +264,17 @@ impl Election {
         }
     }
 
-    pub fn take_swap(&mut self, now: Duration, result: Result<Swapped, String>, outbox: &mut Outbox) {
+    pub fn take_swap(
+        &mut self,
+        now: Duration,
+        result: Result<Swapped, String>,
+        own_copy: &Replica,
+        outbox: &mut Outbox,
+    ) {
         match (self.request.take(), result) {
-            (Some(Request::Claim(record)), Ok(Swapped::Done)) => self.become_coordinator(now, record, outbox),
+            (Some(Request::Claim(record)), Ok(Swapped::Done)) => {
+                self.become_coordinator(now, record, own_copy, outbox)
+            }
             (Some(Request::Challenge(record)), Ok(Swapped::Done)) if self.is_suspicious(now) => {
                 self.await_answer(now, record)
             }
@@ -309,7 +315,7 @@ impl Election {
             && let Some(Ok(record)) = bytes.as_deref().map(Record::decode)
             && record.incarnation == self.incumbent.incarnation
             // A run at work may be what ends the coordinator, and its attempts deal with that.
-            && record.unfinished().all(|entry| entry.turn == Turn::Queued)
+            && record.at_work().next().is_none()
         {
             self.write_claim(bytes, record, outbox);
         }
@@ -392,13 +398,6 @@ impl Election {
         Record::new(Lineage::draw(self.config.incarnation ^ now.as_nanos() as u64))
     }
 
-    /// Only its own record is believed, since another's deletions would destroy runs here. One from before version 4
-    /// names no cluster, and is this one's if the disk has worked for it.
-    fn is_own(&self, record: &Record) -> bool {
-        record.cluster == self.config.cluster
-            || (record.cluster.is_none() && record.lineage() == self.last_lineage)
-    }
-
     fn claim(&mut self, now: Duration, expected: Option<Bytes>, old: Record, outbox: &mut Outbox) {
         // Once coordinators are being lost, one that has only just started may be an agent that keeps restarting.
         let is_second_loss = old.attempts.windows(2).any(|pair| pair[0].incarnation != pair[1].incarnation);
@@ -414,7 +413,9 @@ impl Election {
             () => Duration::ZERO,
         };
         if now >= *self.deferring_since.get_or_insert(now) + deference {
-            let old = if self.is_own(&old) { old } else { self.fresh_record(now) };
+            // Only its own record is believed, since another's deletions would destroy runs here.
+            let mut old = if old.cluster == self.config.cluster { old } else { self.fresh_record(now) };
+            old.clock = old.clock.max((self.config.clock_origin + now).as_millis() as u64);
             self.write_claim(expected, old, outbox);
         }
     }
@@ -435,14 +436,14 @@ impl Election {
         self.request = Some(Request::Claim(claim));
     }
 
-    fn become_coordinator(&mut self, now: Duration, record: Record, outbox: &mut Outbox) {
+    fn become_coordinator(&mut self, now: Duration, record: Record, own_copy: &Replica, outbox: &mut Outbox) {
         tracing::info!(term = record.term, "coordinating the cluster");
         let predecessor = self.leader.replace(record.coordinator.clone());
         (self.term, self.next_request) = (record.term, now);
         (self.patience, self.deferring_since) = (None, None);
         // Others have got on with a run since, perhaps on a build whose checkpoints this agent does not help to save.
         self.has_had_turn &= started_manifests(&record).all(|it| self.left_behind.contains(&it));
-        let coordinator = Coordinator::new(now, &self.config, record.clone(), predecessor, outbox);
+        let coordinator = Coordinator::new(now, &self.config, record.clone(), own_copy, predecessor, outbox);
         self.role = Role::Leader(Leadership {
             coordinator,
             recorded: record,
@@ -484,7 +485,7 @@ impl Election {
 }
 
 fn started_manifests(record: &Record) -> impl Iterator<Item = CheckpointId> {
-    record.unfinished().filter(|entry| entry.turn == Turn::Started).map(|entry| entry.manifest)
+    record.at_work().map(|entry| entry.manifest)
 }
 
 #[cfg(test)]
@@ -496,8 +497,7 @@ mod tests {
 
     #[test]
     fn a_guest_hails_the_hosts_while_its_claim_goes_unanswered() {
-        let mut election =
-            Election::new(AgentConfig { address: "guest".into(), ..config() }, Lineage::UNKNOWN);
+        let mut election = Election::new(AgentConfig { address: "guest".into(), ..config() });
         let mut outbox = Recorder::new("guest".into());
         election.tick(Duration::ZERO, &mut outbox);
         election.take_read(Duration::ZERO, Ok(None), &mut outbox);

@@ -1,24 +1,56 @@
-//! Entries and an outbox for the tests.
+//! Records, heartbeats and an outbox for the tests.
 
+use std::time::Duration;
+
+use tidewarp_catalog::{Entry, Item, Replica, Report};
 use tidewarp_checkpoint::{Address, Manifest};
-use tidewarp_messages::{Message, Post};
+use tidewarp_fixtures::{config, epoch, heartbeat};
+use tidewarp_messages::{AgentHeartbeat, HeldManifest, HoldingsUpdate, Message, Post, RunHoldings};
 
-use crate::{Effect, Effects, Entry, Standing, Turn};
+use crate::{Census, Coordinator, Effect, Effects, Record};
 
-pub fn entry(manifest: &Manifest, standing: Standing) -> Entry {
-    let &Manifest { id, gvt, decided_in, .. } = manifest;
-    let (history, outcome) = (manifest.history(), manifest.outcome.clone());
-    Entry {
-        history,
-        outcome,
-        decided_in,
-        standing,
-        manifest: id,
-        gvt,
-        settled: id,
-        demand: manifest.summary().demand,
-        turn: Turn::Queued,
-        cancels: manifest.cancels.clone(),
+pub fn in_office(record: Record) -> Coordinator {
+    Coordinator::new(
+        Duration::ZERO,
+        &config(),
+        record,
+        &Replica::default(),
+        None,
+        &mut Recorder::new("a".into()),
+    )
+}
+
+/// One that has been in use, at revision 9 and time 20.
+pub fn record_with(entries: &[Entry]) -> Record {
+    let recent = entries.iter().map(|entry| (1, entry.clone().into())).collect();
+    let working = entries.iter().filter(|it| it.is_at_work()).map(|it| (it.run(), it.clone())).collect();
+    Record {
+        census: Census::Complete,
+        epoch: epoch(2),
+        revision: 9,
+        clock: 20,
+        recent,
+        working,
+        ..Record::default()
+    }
+}
+
+pub fn holdings(manifests: &[Manifest]) -> HoldingsUpdate {
+    let held = |it: &Manifest| HeldManifest { summary: it.summary(), copysets: 0, own_copysets: [].into() };
+    let runs = manifests
+        .iter()
+        .map(|it| (it.run(), RunHoldings { manifests: vec![held(it)], ..Default::default() }));
+    HoldingsUpdate { since: 0, version: 1, is_partial: false, runs: runs.collect(), writing: Vec::new() }
+}
+
+impl Coordinator {
+    /// A machine offers these entries, comes level, and tells what it holds.
+    pub fn hear_disk(&mut self, machine: &str, entries: &[Entry], holdings: HoldingsUpdate) {
+        let (offer, mut copy) =
+            (Vec::from_iter(entries.iter().cloned().map(Item::from)), self.replication.copy.clone());
+        offer.iter().for_each(|item| _ = copy.merge(item));
+        let catalog = Report { digest: copy.digest(), offer, ..Report::default() };
+        self.hear_agent(Duration::ZERO, &machine.into(), AgentHeartbeat { catalog, ..heartbeat() }, holdings);
     }
 }
 

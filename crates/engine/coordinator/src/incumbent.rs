@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tidewarp_checkpoint::Address;
-use tidewarp_messages::Stamp;
 use tidewarp_messages::timing::{BRIEF_GRACE, BRIEF_LIFE};
 
 #[derive(Default)]
@@ -18,7 +17,7 @@ pub struct Incumbent {
 }
 
 impl Incumbent {
-    pub fn hear(&mut self, now: Duration, from: &Address, Stamp { incarnation, time }: Stamp) {
+    pub fn hear(&mut self, now: Duration, from: &Address, incarnation: u64, uptime: Duration) {
         if incarnation != self.incarnation {
             let was_brief = *from == self.address && now < self.first_heard + BRIEF_LIFE;
             let brief_lives = if was_brief { self.brief_lives + 1 } else { 0 };
@@ -26,7 +25,7 @@ impl Incumbent {
                 address: from.clone(),
                 incarnation,
                 first_heard: now,
-                seniority: time.saturating_sub(now),
+                seniority: uptime.saturating_sub(now),
                 brief_lives,
             };
         }

@@ -3,19 +3,19 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{
-    Cancels, CancelsSeen, CheckpointId, Demand, EpochId, HistoryId, Outcome, RunId, Settings, StopReason,
-};
+use tidewarp_catalog::Stamp;
+use tidewarp_checkpoint::{CheckpointId, Demand, EpochId, HistoryId, Outcome, RunId, Settings, StopReason};
 use tidewarp_messages::{Ailment, Refusal, TroubleSource, timing};
 use tidewarp_model::Scenario;
 
 use super::attempts;
+use super::confirmation::Kind;
 use super::context::{EpochEnd, JobContext, JobEvent};
 use super::epoch::Epoch;
 use super::outlook::Outlook;
 use super::planning::Plan;
 use super::queue::{ALL_MACHINES, Pool};
-use super::recovery::{Base, Findings, Goal, Launch, Model, Needs, plan_epoch};
+use super::recovery::{Goal, Launch, Model, Needs, plan_epoch};
 use super::roster::Roster;
 use super::stage::Stage;
 use super::suspects::{Shunned, Suspects};
@@ -42,16 +42,14 @@ pub enum Intent {
     Resume {
         settings: Option<Settings>,
         recompute: bool,
-        after: CancelsSeen,
+        after: Stamp,
     },
     /// Nothing but to go on.
     Continue,
-    /// To start no workers, but to restore the run's copies and put its outcome on the disks.
+    /// To start no workers, but to restore the run's copies.
     Repair {
         /// Since when earlier tries have found pieces missing.
         lost_since: Option<Duration>,
-        /// The words of a user who waits for a cancel to be saved.
-        cancellation: Option<String>,
     },
 }
 
@@ -66,33 +64,6 @@ impl Intent {
 
     pub fn unsaved_bytes(&self) -> Option<u64> {
         if let Self::Submit { scenario, .. } = self { Some(scenario.bytes() as u64) } else { None }
-    }
-
-    /// Those that the record or any manifest in reach shows, as they will be once the intent is carried out.
-    fn cancels(&self, entry: Option<&Entry>, findings: &Findings) -> Cancels {
-        let (mut cancels, present) = (Cancels::default(), findings.epoch.lineage);
-        let found = findings.manifests.iter().map(|manifest| &manifest.cancels);
-        match entry {
-            Some(entry) => cancels = entry.cancels_with(found, present),
-            None => found.for_each(|other| cancels.merge(other, present)),
-        }
-        if let Self::Resume { settings, after, .. } = self {
-            if settings.is_some() {
-                cancels.overtake_all_before(after);
-            }
-            cancels.lift(after.lineage, present);
-        }
-        cancels
-    }
-
-    /// A cancel is passed on from manifest to manifest, until the run is set going again.
-    fn cancellation(&self, entry: Option<&Entry>, findings: &Findings) -> Option<String> {
-        let Self::Repair { cancellation, .. } = self else { return None };
-        match &entry?.outcome {
-            Outcome::Running => None,
-            Outcome::Stopped { reason: StopReason::Cancelled(note) } => Some(note.clone()),
-            _ => cancellation.clone().or_else(|| findings.latest()?.cancellation.clone()),
-        }
     }
 }
 
@@ -207,14 +178,26 @@ impl Job {
         matches!(self.intent, Intent::Repair { .. })
     }
 
-    pub fn intends(&self, intent: &Intent) -> bool {
-        match (&self.intent, intent) {
+    /// Says whether it is already doing what is asked. A resumption then lifts what either client had seen.
+    pub fn takes_on(&mut self, intent: &Intent) -> bool {
+        match (&mut self.intent, intent) {
             (
                 Intent::Resume { settings, recompute, after },
                 Intent::Resume { settings: new, recompute: anew, after: since },
-            ) => (settings, recompute, after.lineage) == (new, anew, since.lineage),
+            ) if (&*settings, &*recompute) == (new, anew) => {
+                *after = *since.max(after);
+                true
+            }
             (own, _) => own == intent,
         }
+    }
+
+    /// For the entry of a manifest that it has saved. Says whether that was at a user's command.
+    pub fn carry_out_command(&self, entry: &mut Entry) -> bool {
+        if let Intent::Resume { settings, after, .. } = &self.intent {
+            entry.cancels.lift(*after, settings.is_some());
+        }
+        matches!(self.intent, Intent::Submit { .. } | Intent::Resume { .. })
     }
 
     /// Whether the run is going, and the command would change nothing.
@@ -254,7 +237,7 @@ impl Job {
         self.may_be_saved |= matches!(&self.stage, Stage::Active(epoch) if epoch.has_sent_a_manifest());
         self.last_epoch = self.stage.epoch().or(self.last_epoch);
         let Err(end) = result else { return };
-        if let Intent::Repair { lost_since, .. } = self.intent {
+        if let Intent::Repair { lost_since } = self.intent {
             return self.fail_to_repair(end, lost_since, context);
         }
         context.telemetry.note_ending(context.now, self.run(), self.stage.epoch(), end.to_string());
@@ -266,7 +249,7 @@ impl Job {
             matches!(self.stage, Stage::Active(_)) && !matches!(end, EpochEnd::Join(_) | EpochEnd::Leave(_));
         match self.rest_after(end, context) {
             Ok(rest) => self.stage = Stage::Waiting { until: context.now + rest },
-            Err(reason) => self.give_up(reason.abridged(StopReason::LONGEST_TEXT), context),
+            Err(reason) => self.give_up(reason.abridged(), context),
         }
     }
 
@@ -310,22 +293,16 @@ impl Job {
                     Ok(base) => base,
                     Err(end) => return recovery.end(end, context),
                 };
-                let cancels = self.intent.cancels(entry, findings);
-                context
-                    .events
-                    .extend(entry.and_then(|it| findings.prove_finish(it, &base)).map(JobEvent::Enter));
+
                 let launch = if base.has_work() && !is_repair {
-                    if cancels.is_in_force() {
-                        return Err(EpochEnd::Fatal(findings.cancellation()));
-                    }
                     let Some((scenario, info)) =
                         self.model.advance(findings, base.manifest.as_deref(), entry.is_some(), context)?
                     else {
                         return Ok(());
                     };
                     // A run that a new record has found, and that nobody has stopped, was interrupted if it ever had workers.
-                    let is_found = base.standing == Standing::CatchingUp
-                        && !cancels.was_resumed_under(findings.epoch.lineage);
+                    let is_found = self.intent == Intent::Continue
+                        && entry.is_some_and(|it| it.saved.epoch.lineage != findings.epoch.lineage);
                     self.follows_failure |=
                         is_found && self.machines_tried == 0 && findings.machines_planned() > 0;
                     let settings = self.settings.clone().expect("work comes from a command or a manifest");
@@ -351,17 +328,12 @@ impl Job {
                     None
                 };
                 let is_resumed = matches!(self.intent, Intent::Resume { .. });
-                let base = Base {
-                    is_resumed,
-                    cancellation: self.intent.cancellation(entry, findings),
-                    cancels,
-                    ..base
-                };
+
                 (self.machines_tried, self.had_idle_machines) = (findings.working(), false);
                 self.planned_at = context.now;
                 let resumed_with = self.intent.settings().filter(|_| is_resumed);
                 let plan = plan_epoch(findings, base, launch, resumed_with, context)?;
-                findings.refer_hosts(context)?;
+                findings.check_for_a_host(context)?;
                 let started = plan.started();
                 if let Some(JobEvent::Started { machines, .. }) = &started {
                     self.had_idle_machines = machines.len() < self.machines_tried;
@@ -377,9 +349,16 @@ impl Job {
             Stage::Active(epoch) => {
                 let Some(saved) = epoch.advance(context)? else { return Ok(()) };
                 if saved.id.sequence == 0 {
-                    self.intent = Intent::Continue;
+                    let was_new = matches!(
+                        std::mem::replace(&mut self.intent, Intent::Continue),
+                        Intent::Submit { .. }
+                    );
                     self.model.note_saved();
-                    context.events.push(JobEvent::Opened);
+                    context.events.push(JobEvent::Opened(if was_new {
+                        Kind::Submission
+                    } else {
+                        Kind::Resumption
+                    }));
                 }
                 if saved.id.sequence > 0 || saved.is_final() {
                     self.setbacks = Setbacks::none(context.now);
@@ -539,29 +518,12 @@ impl Job {
             }
             _ => return context.events.push(JobEvent::RepairFailed(end)),
         };
-        if let Some(entry) = self.without_its_finish(context) {
-            return context.events.extend([JobEvent::Enter(entry), JobEvent::RepairFailed(end)]);
-        }
         let entry = context.record.entry(self.run());
         if let Some(entry) = entry.filter(|entry| !matches!(entry.outcome, Outcome::Stopped { .. })) {
             context.outbox.push(Effect::Stopping { run: self.run(), reason: reason.clone() });
-            context.events.push(JobEvent::Enter(entry.after_stopping(reason.clone(), context.record.epoch)));
+            context.events.push(JobEvent::Stopped(entry.after_stopping(reason.clone())));
         }
         context.events.push(JobEvent::GaveUp(Refusal::Stopped(reason)));
-    }
-
-    /// A run that was only found finished has named no GVT, so it may catch up from an earlier checkpoint if its last is lost.
-    fn without_its_finish(&self, context: &JobContext) -> Option<Entry> {
-        let (entry, findings) = (context.record.entry(self.run())?, self.stage.findings()?);
-        let was_found = entry.outcome == Outcome::Finished && entry.standing == Standing::CatchingUp;
-        findings.choose_base(Goal::GoOn, Some(entry), None, context.roster).ok().filter(|_| was_found)?;
-        let outcome = if self.intent.cancels(Some(entry), findings).is_in_force() {
-            let note = self.intent.cancellation(Some(entry), findings);
-            Outcome::Stopped { reason: note.map_or_else(|| findings.cancellation(), StopReason::Cancelled) }
-        } else {
-            Outcome::Running
-        };
-        Some(Entry { outcome, ..entry.clone() })
     }
 
     /// For the commands that wait for a job which ends early.
@@ -577,13 +539,12 @@ impl Job {
         context.events.extend(self.last_epoch.filter(|_| !self.may_be_saved).map(JobEvent::Discard));
         context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
         let epoch = context.record.epoch;
-        let stopped =
-            context.record.entry(self.run()).map(|entry| entry.after_stopping(reason.clone(), epoch));
+        let stopped = context.record.entry(self.run()).map(|entry| entry.after_stopping(reason.clone()));
         if stopped.as_ref().is_none_or(|entry| entry.outcome != Outcome::Finished) {
             context.outbox.push(Effect::Stopping { run: self.run(), reason: reason.clone() });
         }
         let settled = CheckpointId { epoch, sequence: u32::MAX };
-        context.events.extend(stopped.map(|entry| JobEvent::Enter(Entry { settled, ..entry })));
+        context.events.extend(stopped.map(|entry| JobEvent::Stopped(Entry { settled, ..entry })));
         context.events.push(JobEvent::GaveUp(match reason {
             StopReason::BadScenario(problem) if matches!(self.intent, Intent::Submit { .. }) => {
                 Refusal::BadInput(problem)

@@ -41,6 +41,7 @@ mod reach;
 mod record;
 mod recovery;
 mod repairs;
+mod replication;
 mod roster;
 mod rounds;
 mod stage;
@@ -61,15 +62,17 @@ pub use model_info::{HeldScenario, ModelInfo, ModelOrder, open_scenario};
 pub use outbox::{Effect, Effects};
 pub use planning::{Plan, PlanRequest};
 use queue::{Pool, Queue};
-pub use record::{Attempt, Census, Entry, NoAnswer, Record, Standing, Turn, UnusableRecord};
+pub use record::{Attempt, Census, NoAnswer, Record, UnusableRecord};
 use repairs::Repairs;
+use replication::Replication;
 pub use roster::Holders;
 use roster::Roster;
 use telemetry::Telemetry;
-use tidewarp_checkpoint::{Address, CheckpointId, EpochId, Lineage, Outcome, RunId, StopReason, Tombstones};
+use tidewarp_catalog::{Entry, Replica, Standing, Turn};
+use tidewarp_checkpoint::{Address, CheckpointId, EpochId, Outcome, RunId, StopReason};
 use tidewarp_messages::{
-    AgentConfig, AgentHeartbeat, Broadcast, HoldingsUpdate, LeaderHeartbeat, Message, Refusal, Stamp,
-    ToAgent, TombstoneAnswer, timing,
+    AgentConfig, AgentHeartbeat, Broadcast, HoldingsUpdate, LeaderHeartbeat, Message, Refusal, ToAgent,
+    timing,
 };
 use tidewarp_telemetry::Overview;
 
@@ -94,10 +97,12 @@ pub struct Coordinator {
     /// Commands that wait for a job.
     requests: Vec<(RunId, u64)>,
     confirmations: Vec<Confirmation>,
-    /// Every deletion that some register has held, as far as it has heard.
-    tombstones: Tombstones,
-    /// The last revision whose deletions it has taken into those.
-    spread_revision: u64,
+    replication: Replication,
+    /// See [`AgentConfig::keep`].
+    keep: Option<Duration>,
+    next_expiry: Duration,
+    /// As of the last input.
+    now: Duration,
     /// Answers that wait for the register to hold this revision.
     answers: Vec<(u64, u64, Result<(), Refusal>)>,
     /// Until then it answers no challenge, so that an agent which cannot hear it may take over.
@@ -119,21 +124,22 @@ impl Coordinator {
         now: Duration,
         config: &AgentConfig,
         mut record: Record,
+        own_copy: &Replica,
         predecessor: Option<Address>,
         outbox: &mut Outbox,
     ) -> Self {
         attempts::forget_own(&mut record);
         let mut roster = Roster::new(now, config, predecessor);
         roster.expect(&record.guests);
-        if record.census == Census::NotTaken {
-            roster.mention(&Vec::from_iter(record.guests.iter().cloned()));
-        }
+
         if record.term > 1 {
             roster.note_contest(now);
         }
-        let coordinator = Self {
-            tombstones: record.deleted.values().copied().collect(),
-            spread_revision: record.revision,
+        let mut coordinator = Self {
+            replication: Replication::new(config, &record, own_copy),
+            keep: config.keep,
+            next_expiry: now,
+            now,
             record,
             budget_bytes: config.budget_bytes,
             roster,
@@ -153,8 +159,12 @@ impl Coordinator {
             is_review_due: true,
             messages: 0,
         };
-        for machine in coordinator.roster.known() {
-            coordinator.send_heartbeat(now, machine, coordinator.latest_deletions(machine), outbox);
+        coordinator.read_clock(now);
+        if coordinator.record.floor == 0 || coordinator.record.is_completed_by(own_copy.position) {
+            coordinator.take_whole_copy();
+        }
+        for machine in Vec::from_iter(coordinator.roster.known().cloned()) {
+            coordinator.send_heartbeat(&machine, &[], outbox);
         }
         coordinator
     }
@@ -223,6 +233,7 @@ impl Coordinator {
             self.roster.vouch_for(&members.audience.regulars, members.polled_at);
         }
         self.roster.tick(now);
+        self.replication.items_sent = 0;
         let is_at_work = |run| self.jobs.get(run).is_some_and(|job| !job.is_repair());
         self.telemetry.iter_mut().filter(|(run, _)| !is_at_work(*run)).for_each(|(_, it)| it.note_end(now));
         telemetry::share_room(now, &mut self.telemetry, (self.budget_bytes / 4) as usize);
@@ -232,15 +243,12 @@ impl Coordinator {
     pub fn receive(&mut self, now: Duration, from: &Address, message: Message, outbox: &mut Outbox) {
         self.messages += 1;
         match message {
-            Message::AgentHeartbeat(heartbeat, holdings) => {
-                let answer = holdings.tombstones.page.as_ref().map(|page| self.take_page(page));
+            Message::AgentHeartbeat(mut heartbeat, holdings) => {
+                let buckets = std::mem::take(&mut heartbeat.catalog.buckets);
                 self.hear_agent(now, from, heartbeat, holdings);
-                self.send_heartbeat(now, from, answer.unwrap_or_else(|| self.latest_deletions(from)), outbox);
+                self.send_heartbeat(from, &buckets, outbox);
             }
-            Message::Hail => {
-                self.roster.mention(std::slice::from_ref(from));
-                self.send_heartbeat(now, from, self.latest_deletions(from), outbox)
-            }
+            Message::Hail => self.send_heartbeat(from, &[], outbox),
             Message::Probed { probe, unreachable } => {
                 self.jobs.values_mut().for_each(|job| job.stage.take_probe(from, probe, &unreachable));
             }
@@ -289,6 +297,7 @@ impl Coordinator {
 
     /// Acts on whatever has been received since the last call.
     pub fn advance(&mut self, now: Duration, recorded: &Record, has_had_turn: bool, outbox: &mut Outbox) {
+        self.read_clock(now);
         for epoch in std::mem::take(&mut self.abandoned) {
             self.tell_all(epoch, &ToAgent::Discard, outbox);
         }
@@ -303,22 +312,28 @@ impl Coordinator {
         for (_, run) in turns {
             self.advance_job(now, run, is_review_due, has_had_turn, recorded, outbox);
         }
-        self.spread_recorded_deletions(now, recorded, outbox);
+        self.take_recorded(recorded, outbox);
         self.answer_confirmations(now);
         for (_, request, result) in self.answers.extract_if(.., |answer| answer.0 <= recorded.revision) {
             outbox.push(Effect::Answer { request, result });
         }
     }
 
-    fn send_heartbeat(&self, now: Duration, to: &Address, tombstones: TombstoneAnswer, outbox: &mut Outbox) {
+    fn read_clock(&mut self, now: Duration) {
+        self.now = now;
+        self.record.wall_clock = (self.roster.clock_origin + now).as_millis() as u64;
+    }
+
+    fn send_heartbeat(&mut self, to: &Address, buckets: &[u64], outbox: &mut Outbox) {
         let heartbeat = LeaderHeartbeat {
             term: self.record.term,
-            sent: Stamp { incarnation: self.record.incarnation, time: now },
+            incarnation: self.record.incarnation,
+            uptime: self.now,
             latest_epoch: self.record.epoch,
             live_epochs: self.jobs.values().filter_map(|job| job.stage.epoch()).collect(),
             holdings: self.roster.holdings_version(to),
             patience: self.roster.patience_with(to),
-            tombstones,
+            catalog: self.news_for(to, buckets),
         };
         outbox.send(to, Message::LeaderHeartbeat(heartbeat));
     }
@@ -327,38 +342,40 @@ impl Coordinator {
         &mut self,
         now: Duration,
         from: &Address,
-        heartbeat: AgentHeartbeat,
+        mut heartbeat: AgentHeartbeat,
         mut holdings: HoldingsUpdate,
     ) {
+        self.read_clock(now);
         if self.record.has_forgotten(heartbeat.highest_epoch) {
             tracing::error!(
                 "the record has gone back in time, so it is checked against the disks as if it were new"
             );
-            let lineage = Lineage::draw(self.record.incarnation ^ now.as_nanos() as u64);
-            census::begin_again(&mut self.record, lineage);
-            while let Some(&run) = self.jobs.keys().next() {
-                self.end_job(run);
-                self.answer(run, Err(Refusal::NotCoordinator));
-            }
-            self.roster.forget_census();
+            self.begin_again(now);
         }
         self.is_review_due |= self.record.census == Census::NotTaken
             || heartbeat.epochs.iter().any(|(_, trouble)| trouble.is_some());
-        holdings.runs.retain(|&(run, _)| self.tombstone(run).is_none());
-        // A machine must not count as heard before its tombstones are known.
-        let is_complete = holdings.since > 0 || holdings.tombstones.digest == self.tombstones.digest();
-        self.roster.hear(now, from, heartbeat, is_complete.then_some(holdings));
+        // A machine must not count as heard before its copy of the catalog is merged.
+        let is_merged = self.take_report(&mut heartbeat.catalog);
+        holdings.runs.retain(|&(run, _)| !self.record.runs.is_deleted(run));
+        self.roster.hear(now, from, heartbeat, is_merged.then_some(holdings));
     }
 
     /// Brings the record up to date with the machines, and starts the jobs that are due.
     fn review(&mut self, now: Duration) {
+        if !self.replication.is_whole {
+            if !self.roster.is_ready_for_census(now) || !self.roster.has_settled(now) {
+                return;
+            }
+            tracing::warn!(
+                "no machine in reach has the whole catalog, so it is gathered as if the record were new"
+            );
+            self.begin_again(now);
+        }
         if self.record.census == Census::NotTaken && !self.roster.is_ready_for_census(now) {
             return;
         }
-        if self.account_for_tombstones(now) {
-            self.leave_tombstones_to_disks();
-            self.take_census(now);
-        }
+        self.take_census(now);
+        self.expire(now);
         if !self.roster.present_guests(now).eq(&self.record.guests) {
             self.record.change().guests = self.roster.present_guests(now).cloned().collect();
         }
@@ -370,22 +387,6 @@ impl Coordinator {
                 self.repairs.next(now, &self.record, &self.roster, |run| self.jobs.contains_key(&run));
             self.jobs.extend(repair.map(|job| (job.run(), job)));
         }
-    }
-
-    fn take_census(&mut self, now: Duration) {
-        let mut changed = self.roster.take_changed_runs();
-        changed.retain(|&run| self.tombstone(run).is_none());
-        self.repairs.is_look_due |= changed.iter().any(|run| !self.jobs.contains_key(run));
-        for run in census::take(now, &mut self.record, &mut self.roster, changed) {
-            self.note_found(run);
-        }
-    }
-
-    /// Any job of the run was begun on what the record said before.
-    fn note_found(&mut self, run: RunId) {
-        self.end_job(run);
-        self.answer(run, Err(Refusal::NotCoordinator));
-        self.repairs.forget(run);
     }
 
     fn serve_queue(&mut self, now: Duration) {
@@ -424,7 +425,7 @@ impl Coordinator {
 
     fn end_job(&mut self, run: RunId) -> Option<Job> {
         let job = self.jobs.remove(&run);
-        self.repairs.is_look_due = true;
+        self.repairs.note_change(run);
         if let Some(job) = job.as_ref().filter(|job| !job.is_repair()) {
             self.queue.end(run);
             attempts::forget(&mut self.record, run);
@@ -506,13 +507,21 @@ impl Coordinator {
             JobEvent::Started { demand, allotment, machines } => {
                 self.queue.start(run, demand, Some(allotment), machines)
             }
-            JobEvent::Enter(entry) => {
-                if entry.settled.sequence > 0 {
+            JobEvent::Saved(mut entry) => {
+                if entry.saved.sequence > 0 {
                     attempts::forget(&mut self.record, run);
                 }
-                let turn =
+                entry.turn =
                     if entry.outcome == Outcome::Running { self.queue.turn(run) } else { Turn::Queued };
-                self.record.enter(Entry { turn, ..entry });
+                if self.jobs.get(&run).is_some_and(|job| job.carry_out_command(&mut entry)) {
+                    self.record.decide(entry);
+                } else {
+                    self.record.enter(entry);
+                }
+            }
+            JobEvent::Stopped(entry) => {
+                attempts::forget(&mut self.record, run);
+                self.record.enter(entry);
             }
             JobEvent::Short => {
                 self.is_short = true;
@@ -525,9 +534,11 @@ impl Coordinator {
             JobEvent::LacksRoomSince(Some(since)) => _ = self.queue.without_room_since.insert(run, since),
             JobEvent::LacksRoomSince(None) => _ = self.queue.without_room_since.remove(&run),
             JobEvent::Resign => self.is_resigning = true,
-            JobEvent::Opened => {
+            JobEvent::Opened(kind) => {
                 self.is_short = false;
-                self.answer(run, Ok(()));
+                for (_, request) in Vec::from_iter(self.requests.extract_if(.., |&mut (of, _)| of == run)) {
+                    self.await_disks(now, request, run, kind);
+                }
             }
             JobEvent::Advanced => {
                 self.queue.note_checkpoint(run);
@@ -547,7 +558,6 @@ impl Coordinator {
                 self.is_short = false;
                 attempts::forget(&mut self.record, run);
                 self.end_job(run);
-                self.answer(run, Ok(()));
                 self.repairs.note_end(now, run, None);
                 // A queued run has got no further, so its faults may yet be the same ones.
                 if !self.record.entry(run).is_some_and(Entry::is_queued) {
@@ -557,11 +567,7 @@ impl Coordinator {
             JobEvent::RepairFailed(setback) => {
                 self.end_job(run);
                 self.settle(run);
-                let reason = setback.to_string();
-                let refusal = Refusal::NotYet(format!(
-                    "the run has ended, but the cancel is not yet on the disks: {reason}"
-                ));
-                self.answer(run, Err(refusal));
+
                 self.repairs.note_end(now, run, Some(&setback));
             }
             JobEvent::GaveUp(refusal) => {
@@ -591,7 +597,7 @@ impl Coordinator {
     fn face_challenge(&mut self, now: Duration, recorded: &Record, has_had_turn: bool) {
         // A challenger finds only the hosts, so one that finds as many may reach what is lacking here. A tie gets one turn.
         let hosts_to_match = self.roster.reach(&self.record.coordinator) + usize::from(has_had_turn);
-        let is_short = self.is_short || self.record.census == Census::NotTaken;
+        let is_short = self.is_short || self.record.census == Census::NotTaken || !self.replication.is_whole;
         let may_do_better = recorded
             .challenge
             .map(|reach| reach as usize)

@@ -163,11 +163,16 @@ impl Publication {
                     copies.completeness(),
                     ahead,
                 );
-                context.events.push(JobEvent::Enter(entry));
+                context.events.push(JobEvent::Saved(entry));
                 context.telemetry.note_saving(context.now, id, SaveStep::ManifestKept);
                 self.step = Step::Record;
             }
-            Step::Record if context.recorded.entry(run).is_some_and(|entry| entry.settled == id) => {
+            Step::Record
+                if context
+                    .recorded
+                    .held(run)
+                    .is_some_and(|it| it.entry().is_some_and(|it| it.saved == id)) =>
+            {
                 context.telemetry.note_saving(context.now, id, SaveStep::Published);
                 return Some(self.manifest.clone());
             }

@@ -1,27 +1,27 @@
-//! The one record that a cluster keeps in etcd: who coordinates, the epoch, and what each run has published.
+//! The one record that a cluster keeps in etcd: who coordinates, the epoch, and the head of the catalog.
+//!
+//! It holds the catalog's latest changes and the progress of the runs at work, and so stays small however many runs
+//! there are. The rest is in any copy of the catalog that has reached the record's `floor`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::{
-    Address, Cancels, CancelsSeen, CheckpointId, ClusterId, Completeness, Demand, EpochId, HistoryId,
-    Lineage, Machines, Manifest, ManifestSummary, Outcome, RunId, StopReason, Tombstone,
-};
+use tidewarp_catalog::{Catalog, Entry, Item, Position, Stamp};
+use tidewarp_checkpoint::{Address, ClusterId, EpochId, Lineage, Machines, RunId};
 use tidewarp_format::{RECORD, Unreadable};
-use tidewarp_model::Time;
 
-/// etcd takes values of 1.5 MiB. The rest is for the reasons, the attempts and the machines that are unheard.
-const ROOM_FOR_RUNS: usize = 1 << 20;
-const ROOM_FOR_REASONS: usize = 256 << 10;
-/// Once that is used up, the reasons of the oldest runs are cut down to this.
-const BRIEF_REASON: usize = 24;
-/// What an entry may come to need later: such a reason, a cancel, and larger numbers.
-const ROOM_TO_GROW: usize = BRIEF_REASON + 36;
+/// etcd takes values of 1.5 MiB. Changes are trimmed to half of this, and commands wait while they exceed it.
+const ROOM_FOR_CHANGES: usize = 512 << 10;
+/// What disks have brought passes through the record only while that has fewer changes than this.
+const MOST_FROM_DISKS: usize = 384;
+const FEW: usize = 32;
 
 /// It is packed without the names of its fields, so any change to them needs a new version of [`RECORD`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Record {
+    /// Whose it is.
+    pub cluster: Option<ClusterId>,
     pub term: u64,
     pub coordinator: Address,
     /// Tells the coordinator's process from an earlier one at the same address.
@@ -34,20 +34,23 @@ pub struct Record {
     /// The latest that has been claimed. It bears the record's lineage.
     pub epoch: EpochId,
     pub census: Census,
-    /// Oldest first, which is also the order of the queue. A run drops out only when the user deletes it.
-    pub runs: Vec<Entry>,
-    /// The deletions that are not yet on the disks, and a few that are.
-    pub deleted: BTreeMap<RunId, Tombstone>,
     pub attempts: Vec<Attempt>,
-    /// How many other deletions there have been. Version 2 adds it.
-    #[serde(skip)]
-    pub tombstones_on_disks: u64,
-    /// Whose it is. Version 4 adds this and the next.
-    #[serde(skip)]
-    pub cluster: Option<ClusterId>,
-    /// The unlisted machines that a successor is to wait for: those that are up, or before the census any that has coordinated.
-    #[serde(skip)]
+    /// The unlisted machines that are up, and that a successor is to wait for.
     pub guests: BTreeSet<Address>,
+    /// No stamp that the record knows of is later. A client quotes it with every try of a cancel or a resumption.
+    pub clock: Stamp,
+    /// The catalog's latest changes with their revisions, oldest first, and one for each run.
+    pub recent: Vec<(u64, Item)>,
+    /// The revision of the last change that is not among those.
+    pub floor: u64,
+    /// The runs at work. Their checkpoints are noted only here, so that no disk has to.
+    pub working: BTreeMap<RunId, Entry>,
+    /// All the runs, as the coordinator sees them. It is empty until [`Record::attach`].
+    #[serde(skip)]
+    pub runs: Catalog,
+    /// The Unix time in milliseconds.
+    #[serde(skip)]
+    pub wall_clock: Stamp,
 }
 
 /// A coordinator has taken up a run, which has saved nothing since. If the run ends that process, this is the only trace.
@@ -58,7 +61,7 @@ pub struct Attempt {
     pub incarnation: u64,
 }
 
-/// How far a new record has got with entering the runs that lie on the disks.
+/// How far a new record has got with merging the catalogs that lie on the disks.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Census {
     #[default]
@@ -68,46 +71,6 @@ pub enum Census {
         unheard: Vec<Address>,
     },
     Complete,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Entry {
-    pub history: HistoryId,
-    pub outcome: Outcome,
-    /// When the run was last started or stopped.
-    pub decided_in: EpochId,
-    pub standing: Standing,
-    /// The checkpoint whose rows clients are given.
-    pub manifest: CheckpointId,
-    /// That checkpoint's time. Clients are told [`Entry::published_gvt`].
-    pub gvt: Time,
-    /// Manifests up to this one are accounted for. A stop raises it without writing one.
-    pub settled: CheckpointId,
-    pub demand: Demand,
-    /// It matters only while the outcome is [`Outcome::Running`].
-    pub turn: Turn,
-    /// They are all that version 3 adds.
-    #[serde(skip)]
-    pub cancels: Cancels,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Turn {
-    Queued,
-    Started,
-}
-
-/// How a run's checkpoints stand to what its clients have been told.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
-    /// No client has been told of a later GVT than the entry's, and the run goes on only from there.
-    Current,
-    /// Pieces were lost, and the user has let the run go further back. The entry keeps its checkpoint until the run has
-    /// passed it.
-    Recomputing,
-    /// A record that is gone may have published more than any disk in reach shows. So no GVT is named until the run
-    /// reaches its end, which none can exceed.
-    CatchingUp,
 }
 
 /// Why an agent cannot tell a client what a run has published.
@@ -122,6 +85,8 @@ pub enum NoAnswer {
     HostsUnheard(Machines),
     #[error("this agent's disk is ahead of the cluster's record")]
     DiskAhead,
+    #[error("this agent's copy of the catalog is not yet up to date")]
+    CopyBehind,
     /// Only this and the next are final. After the others, ask again, here or elsewhere.
     #[error("the cluster knows of no such run")]
     UnknownRun,
@@ -144,8 +109,6 @@ pub enum UnusableRecord {
     OfOtherCluster(ClusterId),
 }
 
-type Fields = (Record, u64, BTreeMap<usize, Cancels>, Option<ClusterId>, BTreeSet<Address>);
-
 impl Record {
     /// What an empty register stands for.
     pub(crate) fn new(lineage: Lineage) -> Self {
@@ -153,55 +116,66 @@ impl Record {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, UnusableRecord> {
-        if let Some((record, count, cancels)) = tidewarp_legacy::record::fields(bytes) {
-            return Ok(Self::from_fields((record, count, cancels, None, BTreeSet::new())));
+        if let Some(lineage) = tidewarp_legacy::record::lineage_after(bytes) {
+            return Ok(Self::new(lineage));
         }
-        match RECORD.unpack(bytes).map(Self::from_fields) {
+        match RECORD.unpack::<Self>(bytes) {
             // A swap names the old value by encoding it again.
             Ok(record) if record.encode() == bytes => Ok(record),
             Ok(_) => Err(RECORD.undecodable("it has other fields").into()),
-            Err(unreadable) if unreadable.is_version_0() => {
-                let lineage = tidewarp_legacy::record::lineage_after_format_0(bytes);
-                lineage.map(Self::new).ok_or_else(|| RECORD.undecodable("it is not Tidewarp's").into())
-            }
+            Err(other) if other.is_version_0() => Err(RECORD.undecodable("it is not Tidewarp's").into()),
             Err(unreadable) => Err(unreadable.into()),
         }
     }
 
-    fn from_fields((mut record, tombstones_on_disks, cancels, cluster, guests): Fields) -> Self {
-        for (position, cancels) in cancels {
-            if let Some(entry) = record.runs.get_mut(position) {
-                entry.cancels = cancels;
-            }
-        }
-        Self { tombstones_on_disks, cluster, guests, ..record }
-    }
-
     pub fn encode(&self) -> Bytes {
-        let cancels = self.runs.iter().map(|entry| &entry.cancels).enumerate();
-        let cancels: BTreeMap<_, _> = cancels.filter(|(_, it)| **it != Cancels::default()).collect();
-        RECORD.pack(&(self, self.tombstones_on_disks, cancels, self.cluster, &self.guests)).into()
+        RECORD.pack(self).into()
     }
 
     pub fn lineage(&self) -> Lineage {
         self.epoch.lineage
     }
 
+    /// What the record itself has of a run, which overrides any copy of the catalog.
+    pub fn held(&self, run: RunId) -> Option<Item> {
+        let recent = || self.recent.iter().map(|(_, item)| item).rfind(|item| item.run() == run).cloned();
+        self.working.get(&run).cloned().map(Item::from).or_else(recent)
+    }
+
+    /// Whether a copy at this position has all that the record leaves out.
+    pub fn is_completed_by(&self, position: Option<Position>) -> bool {
+        position.is_some_and(|it| it.has_reached(self.lineage(), self.floor))
+    }
+
+    /// The copy with all that the record holds laid over it. Its entries are yet to be read [`Entry::under`] the record.
+    pub fn laid_over(&self, copy: &Catalog) -> Catalog {
+        let (mut all, working) = (copy.clone(), self.working.values().cloned().map(Item::from));
+        for item in self.recent.iter().map(|(_, item)| item.clone()).chain(working) {
+            if all.get(item.run()) != Some(&item) {
+                all.put(item);
+            }
+        }
+        all
+    }
+
+    pub fn attach(&mut self, copy: &Catalog) {
+        self.runs = self.laid_over(copy);
+        for entry in self.runs.clone().items().filter_map(Item::entry) {
+            self.clock = self.clock.max(entry.latest_stamp());
+            let meaning = entry.clone().under(self.lineage());
+            if meaning != *entry {
+                self.runs.put(meaning.into());
+            }
+        }
+    }
+
     pub fn entry(&self, run: RunId) -> Option<&Entry> {
-        self.runs.iter().rfind(|entry| entry.run() == run)
+        self.runs.entry(run)
     }
 
-    /// What a client quotes with every try of a cancel or a resumption.
-    pub fn cancels_seen(&self, run: RunId) -> CancelsSeen {
-        self.entry(run)
-            .map_or(&Cancels::default(), |entry| &entry.cancels)
-            .seen_at(self.lineage(), self.revision)
-    }
-
-    /// Why a run has no entry.
-    pub fn explain_absence(&self, run: RunId) -> NoAnswer {
+    /// Why a run has no item.
+    pub fn explain_absence(&self) -> NoAnswer {
         match &self.census {
-            _ if self.deleted.contains_key(&run) => NoAnswer::Deleted,
             Census::Complete => NoAnswer::UnknownRun,
             Census::Incomplete { unheard } if !unheard.is_empty() => {
                 NoAnswer::HostsUnheard(unheard.iter().cloned().collect())
@@ -217,7 +191,11 @@ impl Record {
 
     /// The runs that are running or queued, oldest first.
     pub(crate) fn unfinished(&self) -> impl Iterator<Item = &Entry> {
-        self.runs.iter().filter(|entry| entry.outcome == Outcome::Running)
+        self.runs.unfinished()
+    }
+
+    pub(crate) fn at_work(&self) -> impl Iterator<Item = &Entry> {
+        self.working.values()
     }
 
     /// Every change goes through here, so that one number tells whether the register has them all.
@@ -226,135 +204,95 @@ impl Record {
         self
     }
 
+    pub(crate) fn next_stamp(&self) -> Stamp {
+        self.wall_clock.max(self.clock.saturating_add(1))
+    }
+
+    pub(crate) fn stamp(&mut self) -> Stamp {
+        self.change().clock = self.next_stamp();
+        self.clock
+    }
+
+    /// Enters what a user has asked for, even if that is how the run stood already.
+    pub(crate) fn decide(&mut self, entry: Entry) {
+        self.amend(Entry { decided: self.next_stamp(), ..entry });
+    }
+
     pub(crate) fn enter(&mut self, entry: Entry) {
-        let has_reason = matches!(entry.outcome, Outcome::Stopped { .. });
-        self.change();
-        match self.runs.iter_mut().rfind(|old| old.run() == entry.run()) {
-            Some(old) => *old = entry,
-            None => self.runs.push(entry),
-        }
-        if has_reason {
-            self.make_room_for_reasons();
-        }
-    }
-
-    pub(crate) fn has_room_for_a_run(&self) -> bool {
-        self.encode().len() + self.runs.len() * ROOM_TO_GROW < ROOM_FOR_RUNS
-    }
-
-    fn make_room_for_reasons(&mut self) {
-        let mut room = ROOM_FOR_REASONS;
-        for entry in self.runs.iter_mut().rev() {
-            let Outcome::Stopped { reason } = &mut entry.outcome else { continue };
-            let bytes = postcard::experimental::serialized_size(reason).expect("plain data always encodes");
-            room = room.saturating_sub(bytes.saturating_sub(BRIEF_REASON));
-            if room == 0 && bytes > BRIEF_REASON {
-                *reason = reason.clone().abridged(BRIEF_REASON);
+        match self.entry(entry.run()) {
+            Some(old) if old.lineage == self.lineage() && old.is_at_work() && entry.is_at_work() => {
+                assert!(entry.published_gvt().is_none_or(|it| it >= old.gvt), "a published GVT never falls");
+                self.change().working.insert(entry.run(), entry.clone());
+                self.runs.put(entry.into());
             }
+            Some(old) if old.outcome == entry.outcome => self.amend(entry),
+            _ => self.decide(entry),
         }
     }
 
-    pub(crate) fn delete(&mut self, tombstone: Tombstone) {
-        self.change().deleted.insert(tombstone.run, tombstone);
-        self.runs.retain(|entry| entry.run() != tombstone.run);
+    /// Makes a change that the disks are to have.
+    pub(crate) fn amend(&mut self, entry: Entry) {
+        let (run, lineage, changed) = (entry.run(), self.lineage(), self.stamp());
+        assert!(!self.runs.is_deleted(run), "a deleted run is never entered again");
+        let submitted = if self.entry(run).is_some() { entry.submitted } else { changed };
+        let entry = Entry { lineage, changed, submitted, ..entry }.under(lineage);
+        self.push(entry.clone().into());
+        self.working.extend(entry.is_at_work().then_some((run, entry)));
+    }
+
+    /// Takes an item just as it is.
+    pub(crate) fn push(&mut self, item: Item) {
+        let (run, revision) = (item.run(), self.change().revision);
+        self.working.remove(&run);
+        self.recent.retain(|(_, other)| other.run() != run);
+        self.recent.push((revision, item.clone()));
+        self.show(item);
+    }
+
+    /// The same for one that is in the coordinator's copy already, and so need not be held if there are many.
+    pub(crate) fn take_from_disks(&mut self, item: Item) {
+        if (self.recent.len() < MOST_FROM_DISKS && self.has_room()) || self.held(item.run()).is_some() {
+            return self.push(item);
+        }
+        self.floor = self.change().revision;
+        self.show(item);
+    }
+
+    fn show(&mut self, item: Item) {
+        self.clock = self.clock.max(item.entry().map_or(0, Entry::latest_stamp));
+        let meaning = item.entry().map(|entry| entry.clone().under(self.lineage()).into());
+        self.runs.put(meaning.unwrap_or(item));
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        packed_size(&self.recent) < ROOM_FOR_CHANGES
+    }
+
+    /// Leaves all but the last `kept` changes to the copies, as far as the register has had them by revision `recorded`.
+    /// A few are not worth a write of their own.
+    pub(crate) fn trim(&mut self, kept: usize, recorded: u64) {
+        let mut bytes = 0;
+        let fitting = self.recent.iter().rev().take(kept).take_while(|change| {
+            bytes += packed_size(change);
+            bytes <= ROOM_FOR_CHANGES / 2
+        });
+        let excess = self.recent.len() - fitting.count();
+        let leaving = self.recent[..excess].partition_point(|&(revision, _)| revision <= recorded);
+        self.floor =
+            self.recent.drain(..leaving).fold(self.floor, |floor, (revision, _)| floor.max(revision));
+        self.revision += u64::from(leaving > FEW);
+    }
+
+    /// For a record that is found to be no better than a new one. All that it holds must be in `copy`.
+    pub(crate) fn begin_again(&mut self, lineage: Lineage, copy: &Catalog) {
+        (self.change().epoch.lineage, self.census, self.floor) = (lineage, Census::NotTaken, 0);
+        (self.recent, self.working, self.runs) = Default::default();
+        copy.items().for_each(|item| self.take_from_disks(item.clone()));
     }
 }
 
-impl Entry {
-    pub fn run(&self) -> RunId {
-        self.history.run
-    }
-
-    pub fn is_queued(&self) -> bool {
-        self.outcome == Outcome::Running && self.turn == Turn::Queued
-    }
-
-    /// `None` while the run catches up.
-    pub fn published_gvt(&self) -> Option<Time> {
-        (self.standing != Standing::CatchingUp).then_some(self.gvt)
-    }
-
-    /// Its own and those found. A run that is going has been resumed since any that the
-    /// record took.
-    pub(crate) fn cancels_with<'a>(
-        &self,
-        found: impl Iterator<Item = &'a Cancels>,
-        present: Lineage,
-    ) -> Cancels {
-        let mut cancels = self.cancels.clone();
-        found.for_each(|other| cancels.merge(other, present));
-        if self.outcome == Outcome::Running {
-            cancels.lift_those_under(present);
-        }
-        cancels
-    }
-
-    /// Whether a manifest is news to it. Then either that is about to be published, or etcd has lost writes.
-    pub fn is_behind(&self, manifest: &ManifestSummary) -> bool {
-        let is_accounted_for =
-            manifest.id.epoch.lineage == self.settled.epoch.lineage && manifest.id <= self.settled;
-        let is_further = manifest.history == self.history && manifest.gvt > self.gvt;
-        self.standing != Standing::CatchingUp && is_further && !is_accounted_for
-    }
-
-    /// Whether its checkpoint is the run's last, and no epoch has yet looked for all the pieces.
-    pub fn awaits_proof_of(&self, manifest: &Manifest) -> bool {
-        match self.outcome {
-            // They have been looked for, and some are being made again.
-            _ if self.standing == Standing::Recomputing => false,
-            Outcome::Running => manifest.is_final(),
-            Outcome::Stopped { reason: StopReason::Cancelled(_) } => manifest.outcome == Outcome::Finished,
-            _ => false,
-        }
-    }
-
-    /// The entry once a manifest has been saved by an epoch that began with this standing, and has yet to pass `ahead`.
-    pub fn after_saving(
-        old: Option<&Self>,
-        standing: Standing,
-        manifest: &Manifest,
-        completeness: Completeness,
-        ahead: Option<&Manifest>,
-    ) -> Self {
-        let is_complete = completeness == Completeness::Complete;
-        // A GVT that is named never falls, and rises only to a checkpoint that has all its copies.
-        let stands = |old: &&Self| old.gvt > manifest.gvt || (old.gvt < manifest.gvt && !is_complete);
-        // A run that catches up takes back no rows that this record has saved, even while their manifest is out of reach, nor
-        // any that it will pass again. Those of an unproved end were never offered.
-        let stays = |old: &&Self| {
-            let is_own = old.manifest.epoch.lineage == manifest.id.epoch.lineage;
-            let will_pass = manifest.outcome == Outcome::Running && ahead.is_some_and(|it| old.gvt <= it.gvt);
-            old.gvt <= manifest.spec.end && (is_own || will_pass)
-        };
-        let kept = old.filter(|old| standing != Standing::CatchingUp || stays(old)).filter(stands);
-        let has_caught_up = match standing {
-            Standing::CatchingUp => manifest.is_final(),
-            Standing::Current | Standing::Recomputing => kept.is_none(),
-        };
-        let (id, gvt) = kept.map_or((manifest.id, manifest.gvt), |old| (old.manifest, old.gvt));
-        let mut cancels = manifest.cancels.clone();
-        old.into_iter().for_each(|old| cancels.merge(&old.cancels, manifest.id.epoch.lineage));
-        Self {
-            history: manifest.history(),
-            outcome: manifest.outcome.clone(),
-            decided_in: manifest.decided_in,
-            standing: if has_caught_up && is_complete { Standing::Current } else { standing },
-            manifest: id,
-            gvt,
-            settled: manifest.id,
-            demand: manifest.summary().demand,
-            turn: old.map_or(Turn::Queued, |old| old.turn),
-            cancels,
-        }
-    }
-
-    /// The entry once the run has been given up. A finished run stays so, unless some of its results are lost.
-    pub(crate) fn after_stopping(&self, reason: StopReason, epoch: EpochId) -> Self {
-        if self.outcome == Outcome::Finished && !reason.is_loss() {
-            return self.clone();
-        }
-        Self { outcome: Outcome::Stopped { reason }, decided_in: epoch, turn: Turn::Queued, ..self.clone() }
-    }
+fn packed_size(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect("plain data always encodes")
 }
 
 #[cfg(test)]

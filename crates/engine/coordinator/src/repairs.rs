@@ -4,10 +4,10 @@
 //! and going, sets nothing back. A repair is an epoch with no workers, whose opening manifest names the new holders.
 //! It also completes a submission that was left half saved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewarp_checkpoint::{HistoryId, Outcome, RunId};
+use tidewarp_checkpoint::{ManifestSummary, Outcome, RunId};
 use tidewarp_messages::HeldManifest;
 use tidewarp_messages::copysets::Rule;
 use tidewarp_messages::timing::{REPAIR_GAP, REST_WHILE_SHORT};
@@ -25,8 +25,8 @@ const GREATEST_BACKOFF: u32 = 30;
 pub struct Repairs {
     /// The runs that broke the rule at the last look.
     cases: BTreeMap<RunId, Case>,
-    /// Whether a look could find anything to do. It costs some time for each run on each machine.
-    pub is_look_due: bool,
+    /// The others that may break it since.
+    changed: BTreeSet<RunId>,
     next_look: Duration,
     changes_seen: u64,
 }
@@ -44,7 +44,7 @@ struct Case {
 }
 
 struct Breach {
-    /// Whether the rule itself holds, and only the manifest is to be written again.
+    /// Whether the rule itself holds, and there is only a checkpoint to look into.
     is_slight: bool,
     /// Of the piece that has the fewest.
     copies: usize,
@@ -72,17 +72,25 @@ impl Repairs {
         roster: &Roster,
         has_job: impl Fn(RunId) -> bool,
     ) -> Option<Job> {
-        self.is_look_due |= std::mem::replace(&mut self.changes_seen, roster.changes) != roster.changes;
-        if now < self.next_look || !std::mem::take(&mut self.is_look_due) {
+        if now < self.next_look {
             return None;
         }
         self.next_look = now + REPAIR_GAP;
+        if std::mem::replace(&mut self.changes_seen, roster.changes) != roster.changes {
+            self.changed.extend(record.runs.entries().map(Entry::run));
+        }
         let (mut old, mut due) = (std::mem::take(&mut self.cases), Vec::new());
         let unconfirmed = attempts::unconfirmed(record).into_iter();
-        let unconfirmed: Vec<_> =
-            unconfirmed.filter_map(|run| census::unsaved_entry(run, roster, record.lineage())).collect();
-        for entry in record.runs.iter().chain(&unconfirmed).filter(|entry| !has_job(entry.run())) {
-            let Some(Breach { is_slight, copies, facts }) = find_breach(entry, record, roster) else {
+        let unconfirmed: Vec<_> = unconfirmed.filter_map(|run| census::unsaved_entry(run, roster)).collect();
+        let mut runs = std::mem::take(&mut self.changed);
+        runs.extend(old.keys());
+        for entry in runs
+            .iter()
+            .filter_map(|&run| record.entry(run))
+            .chain(&unconfirmed)
+            .filter(|entry| !has_job(entry.run()))
+        {
+            let Some(Breach { is_slight, copies, facts }) = find_breach(entry, roster) else {
                 continue;
             };
             let new = Case { rests_until: now + REST_WHILE_SHORT, ..Case::default() };
@@ -90,9 +98,12 @@ impl Repairs {
             let is_unchanged = case.tried_with == Some(facts);
             let backoff = if is_unchanged { case.tries.min(GREATEST_BACKOFF) - 1 } else { 0 };
             if !is_unchanged || case.is_worth_retrying {
-                self.is_look_due = true;
                 let is_rested = now >= case.rests_until + REST_WHILE_SHORT * backoff;
-                due.extend(is_rested.then_some(((is_slight, case.tries, copies), entry, facts)));
+                due.extend(is_rested.then_some((
+                    (is_slight, case.tries, copies, entry.submitted),
+                    entry,
+                    facts,
+                )));
             }
             self.cases.insert(entry.run(), case);
         }
@@ -101,25 +112,13 @@ impl Repairs {
         if record.unfinished().all(Entry::is_queued) {
             self.next_look = now;
         }
-        Some(self.begin(now, entry.history, Some(facts), None))
+        let case = self.cases.entry(entry.run()).or_default();
+        (case.tries, case.tried_with, case.is_worth_retrying) = (case.tries + 1, Some(facts), false);
+        Some(Job::new(now, entry.history, Intent::Repair { lost_since: case.lost_since }))
     }
 
-    /// A client is waiting. Its tries, however frequent, do not start one epoch after another.
-    pub fn for_cancel(&mut self, now: Duration, history: HistoryId, note: String) -> Job {
-        let failed = self.cases.get(&history.run).filter(|case| case.tries > 0);
-        self.begin(failed.map_or(now, |case| now.max(case.rests_until)), history, None, Some(note))
-    }
-
-    fn begin(
-        &mut self,
-        at: Duration,
-        history: HistoryId,
-        facts: Option<Facts>,
-        cancellation: Option<String>,
-    ) -> Job {
-        let case = self.cases.entry(history.run).or_default();
-        (case.tries, case.tried_with, case.is_worth_retrying) = (case.tries + 1, facts, false);
-        Job::new(at, history, Intent::Repair { lost_since: case.lost_since, cancellation })
+    pub fn note_change(&mut self, run: RunId) {
+        self.changed.insert(run);
     }
 
     /// A machine that is alive was left out of the run's epoch. No heartbeat will show when the cause has gone.
@@ -142,13 +141,15 @@ impl Repairs {
     }
 }
 
-/// Besides the rule, the disks must say what this record says, and every fit machine must have its share of the manifest.
-fn find_breach(entry: &Entry, record: &Record, roster: &Roster) -> Option<Breach> {
-    let is_whole = |HeldManifest { summary: it, own_copysets, .. }: &&HeldManifest| {
-        (it.id, &it.outcome, it.decided_in) == (entry.settled, &entry.outcome, entry.decided_in)
-            && !own_copysets.is_empty()
+/// Besides the rule, some disk may show a checkpoint that the run should take up, or an end that is yet to be proved.
+fn find_breach(entry: &Entry, roster: &Roster) -> Option<Breach> {
+    let is_whole = |it: &&HeldManifest| it.summary.id == entry.saved && !it.own_copysets.is_empty();
+
+    let is_news = |it: &ManifestSummary| {
+        let is_further = it.gvt > entry.gvt && it.id.epoch.lineage != entry.saved.epoch.lineage;
+        it.history == entry.history && (it.outcome == Outcome::Finished || is_further)
     };
-    let mut is_saved = entry.settled.epoch.lineage == record.lineage();
+    let is_saved = entry.outcome == Outcome::Finished || !roster.manifests(entry.run()).any(is_news);
     let is_stopped = matches!(entry.outcome, Outcome::Stopped { .. });
     let mut facts = Facts { changes_of_machines: roster.changes, files_lost: 0, is_stopped };
     let (mut zones, mut usable, mut copysets) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), 1);
@@ -160,7 +161,6 @@ fn find_breach(entry: &Entry, record: &Record, roster: &Roster) -> Option<Breach
             .for_each(|it| zones.entry(it).or_default().push(zone));
         usable.extend(heartbeat.can_keep_copies().then_some(zone));
         copysets = held.map_or(copysets, |held| held.copysets);
-        is_saved &= held.is_some() || !heartbeat.is_fit();
         facts.files_lost += holdings.map_or(0, |holdings| holdings.losses.into());
     }
     let rule = Rule::new(entry.demand.copies as usize, usable);

@@ -15,10 +15,10 @@ use crate::{Entry, Record};
 
 pub struct Roster {
     pub build: u64,
+    /// See [`AgentConfig::is_record_lasting`].
+    pub needs_a_host: bool,
     /// See [`AgentConfig::clock_origin`].
     pub clock_origin: Duration,
-    /// The machines that it has learnt of since the census last asked: from their own word, or from another's disk.
-    mentioned: BTreeSet<Address>,
     hosts: Vec<Address>,
     /// The machines that are not among the hosts, and that it or its predecessor has heard from.
     guests: BTreeSet<Address>,
@@ -26,7 +26,6 @@ pub struct Roster {
     machines: BTreeMap<Address, Machine>,
     /// The first and the last of the machines that have lately come, each soon after another.
     arrivals: RangeInclusive<Duration>,
-    began: Duration,
     last_tick: Duration,
     /// Until then, the machines that it does not hear may be following or choosing another coordinator.
     contested_until: Duration,
@@ -70,8 +69,9 @@ struct Machine {
     /// When it last fell silent or restarted.
     lost_at: Option<Duration>,
     holdings: BTreeMap<RunId, RunHoldings>,
-    /// 0 until they have come.
     holdings_version: u64,
+    /// Whether they have all come.
+    has_told_all: bool,
     /// See [`HoldingsUpdate::writing`].
     writing: Vec<RunId>,
 }
@@ -94,14 +94,13 @@ impl Roster {
     pub fn new(now: Duration, config: &AgentConfig, predecessor: Option<Address>) -> Self {
         Self {
             build: config.build,
+            needs_a_host: !config.is_record_lasting,
             clock_origin: config.clock_origin,
-            mentioned: BTreeSet::new(),
             hosts: config.hosts.clone(),
             guests: BTreeSet::new(),
             predecessor,
             machines: BTreeMap::new(),
             arrivals: now..=now,
-            began: now,
             last_tick: now,
             contested_until: now,
             changes: 0,
@@ -131,7 +130,6 @@ impl Roster {
         if old.is_none() {
             let is_in_a_row = now < *self.arrivals.end() + timing::LONG_GRACE;
             self.arrivals = if is_in_a_row { *self.arrivals.start() } else { now }..=now;
-            self.mentioned.insert(from.clone());
             self.guests.extend((!self.hosts.contains(from)).then(|| from.clone()));
         }
         let mut restarts = old.as_ref().map_or([None; 2], |old| old.restarts);
@@ -153,11 +151,12 @@ impl Roster {
         };
         self.changes += u64::from(!same.as_ref().is_some_and(is_as_before));
 
-        let (mut holdings, mut holdings_version, mut writing) =
-            same.map(|old| (old.holdings, old.holdings_version, old.writing)).unwrap_or_default();
+        let (mut holdings, mut holdings_version, mut writing, mut has_told_all) = same
+            .map(|old| (old.holdings, old.holdings_version, old.writing, old.has_told_all))
+            .unwrap_or_default();
         if let Some(update) = update.filter(|update| update.since <= holdings_version) {
             (holdings_version, writing) = (update.version, update.writing);
-            self.mentioned.extend(update.members);
+            has_told_all |= !update.is_partial;
             for (run, new) in update.runs {
                 self.changed_runs.insert(run);
                 holdings.insert(run, new);
@@ -174,6 +173,7 @@ impl Roster {
                 lost_at,
                 holdings,
                 holdings_version,
+                has_told_all,
                 writing,
             },
         );
@@ -199,11 +199,6 @@ impl Roster {
     pub fn present_guests(&self, now: Duration) -> impl Iterator<Item = &Address> {
         let is_early = !self.has_waited(now, timing::LONG_GRACE);
         self.guests.iter().filter(move |&guest| self.machines.get(guest).map_or(is_early, |it| it.is_alive))
-    }
-
-    /// The census is to take these up when it next asks.
-    pub fn mention(&mut self, machines: &[Address]) {
-        self.mentioned.extend(machines.iter().cloned());
     }
 
     /// These machines had all answered a poll by this time.
@@ -324,11 +319,6 @@ impl Roster {
         self.has_waited(now, timing::BRIEF_GRACE)
     }
 
-    /// Whether its term has only just begun, and some host has yet to say what it holds.
-    pub fn is_new(&self, now: Duration) -> bool {
-        now < self.began + timing::BRIEF_GRACE && !self.hosts.iter().all(|host| self.has_holdings_of(host))
-    }
-
     /// Whether no machine has come for this long. Machines that keep coming are not waited for without end.
     fn has_waited(&self, now: Duration, grace: Duration) -> bool {
         now >= (*self.arrivals.end() + grace).min(*self.arrivals.start() + timing::LONGEST_GRACE)
@@ -443,7 +433,7 @@ impl Roster {
             alive.filter_map(|(address, it)| Some((newest(it)?, address.clone()))).collect();
         holders.sort();
         let machines = holders.into_iter().rev().map(|(_, address)| address).collect();
-        let has_said = |machine: &Machine| !machine.is_alive || machine.holdings_version > 0;
+        let has_said = |machine: &Machine| !machine.is_alive || machine.has_told_all;
         Holders {
             machines,
             is_settled: self.has_settled(self.last_tick) && self.machines.values().all(has_said),
@@ -467,21 +457,19 @@ impl Roster {
 
     /// One that has fallen silent since may come back with another disk, so what it said no longer counts.
     pub fn has_holdings_of(&self, machine: &Address) -> bool {
-        self.machines.get(machine).is_some_and(|machine| machine.is_alive && machine.holdings_version > 0)
+        self.machines.get(machine).is_some_and(|machine| machine.is_alive && machine.has_told_all)
     }
 
-    /// Those that have yet to say what they hold: of the `awaited`, and of the guests that have been mentioned since.
-    /// One that is writing a manifest of a run which the record lacks cannot yet say, and nor can one that cannot read it.
-    pub fn take_unheard(&mut self, awaited: &[Address], record: &Record) -> Vec<Address> {
-        let mut guests = std::mem::take(&mut self.mentioned);
-        guests.retain(|it| !self.hosts.contains(it) && !awaited.contains(it));
+    /// Those that have yet to say what they hold. One that is writing a manifest of a run which the catalog lacks cannot
+    /// yet say, and nor can one that cannot read it.
+    pub fn unheard(&self, awaited: &[Address], record: &Record) -> Vec<Address> {
         let has_told_all = |machine: &Machine| {
             let unreadable =
                 machine.holdings.iter().filter(|(_, held)| held.is_unreadable).map(|(run, _)| run);
-            machine.writing.iter().chain(unreadable).all(|&run| record.entry(run).is_some())
+            machine.writing.iter().chain(unreadable).all(|&run| record.runs.get(run).is_some())
         };
         let has_said = |it: &Address| self.has_holdings_of(it) && has_told_all(&self.machines[it]);
-        awaited.iter().chain(&guests).filter(|it| !has_said(it)).cloned().collect()
+        awaited.iter().filter(|it| !has_said(it)).cloned().collect()
     }
 
     /// The machine's incarnation, and the version of its holdings.

@@ -8,7 +8,7 @@ use tidewarp_messages::{ToCoordinator, timing};
 use super::context::{JobContext, JobEvent};
 use super::epoch::Epoch;
 use super::members::Members;
-use super::recovery::{Findings, Needs, Recovery};
+use super::recovery::{Needs, Recovery};
 use super::roster::Roster;
 
 #[expect(clippy::large_enum_variant, reason = "there are only a few")]
@@ -34,10 +34,6 @@ impl Stage {
 
     pub fn members(&self) -> Option<&Members> {
         if let Self::Active(epoch) = self { Some(&epoch.members) } else { None }
-    }
-
-    pub fn findings(&self) -> Option<&Findings> {
-        if let Self::Recovering(recovery) = self { recovery.findings() } else { None }
     }
 
     pub fn next_poll(&self) -> Option<Duration> {

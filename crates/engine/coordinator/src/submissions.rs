@@ -62,7 +62,14 @@ mod tests {
     fn coordinator() -> Coordinator {
         let record = Record { census: Census::Complete, ..Record::default() };
         let config = AgentConfig { budget_bytes: 64 << 20, ..config() };
-        Coordinator::new(Duration::ZERO, &config, record, None, &mut Recorder::new("a".into()))
+        Coordinator::new(
+            Duration::ZERO,
+            &config,
+            record,
+            &Default::default(),
+            None,
+            &mut Recorder::new("a".into()),
+        )
     }
 
     fn submit(coordinator: &mut Coordinator, now: Duration, run: u64) {

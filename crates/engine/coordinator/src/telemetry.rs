@@ -395,6 +395,7 @@ mod tests {
             Duration::ZERO,
             &config,
             Record::default(),
+            &Default::default(),
             None,
             &mut Recorder::new("a".into()),
         );

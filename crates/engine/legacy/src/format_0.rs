@@ -7,14 +7,11 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 use tidewarp_checkpoint::{
-    Cancels, CheckpointId, Counters, CutId, EpochId, HistoryId, Manifest, Outcome, Part, PieceId, PieceKind,
-    PieceRef, RunId, Settings, StatePiece, Statistics, StopReason,
+    CheckpointId, Counters, CutId, EpochId, HistoryId, Manifest, Outcome, Part, PieceId, PieceKind, PieceRef,
+    RunId, Settings, StatePiece, Statistics, StopReason,
 };
 use tidewarp_model::{Column, ColumnKind, ModelSpec, ModelVersion, Scenario, Table, Total, TotalFormat};
 use tidewarp_rows::RowDigest;
-
-/// Its parts end wherever a checkpoint did, so agents can add none to them.
-const UNFINISHED: &str = "it was left unfinished in format 0; `tidewarp resume` finishes its results folder";
 
 pub(crate) fn scenario(bytes: &[u8]) -> Option<Scenario> {
     let (model, file, text, overrides, files): (_, _, _, _, BTreeMap<_, _>) =
@@ -29,6 +26,8 @@ pub(crate) fn scenario(bytes: &[u8]) -> Option<Scenario> {
         ..Scenario::default()
     })
 }
+
+const UNFINISHED: &str = "it was left unfinished in format 0; `tidewarp resume` finishes its results folder";
 
 /// Whether these bytes are a cluster's record.
 pub fn is_record(bytes: &[u8]) -> bool {
@@ -156,8 +155,7 @@ impl OldManifest {
         Manifest {
             id,
             submitted_in: id.epoch,
-            submitted_at_ms: Default::default(),
-            saved_under: Vec::new(),
+            submitted_at: 0,
             restated_from: None,
             model_version: ModelVersion::Unnoted,
             state_version: None,
@@ -171,9 +169,7 @@ impl OldManifest {
             } else {
                 Outcome::Stopped { reason: StopReason::Cancelled(UNFINISHED.into()) }
             },
-            decided_in: id.epoch,
-            cancellation: None,
-            cancels: Cancels::default(),
+
             gvt: self.gvt,
             is_catching_up: false,
             state: self.snapshot.1.into_iter().filter(|_| !is_final).map(state).collect(),

@@ -1,7 +1,8 @@
 //! What clients ask of the coordinator.
 
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::{Address, CancelsSeen, HistoryId, Lineage, RunId, Settings, StopReason};
+use tidewarp_catalog::Stamp;
+use tidewarp_checkpoint::{Address, HistoryId, Lineage, RunId, Settings, StopReason};
 use tidewarp_model::Scenario;
 
 /// Each is answered once its effect is in the record and on the disks, and each may safely be repeated.
@@ -26,14 +27,14 @@ pub enum Command {
         recompute: bool,
         /// Machines that are gone for good, with whatever runs they held.
         dead: Vec<Address>,
-        /// It is refused if there has been another cancel since.
-        after: CancelsSeen,
+        /// The catalog's clock before the client first sent this. It is refused if there has been a cancel since.
+        after: Stamp,
     },
     Cancel {
         run: RunId,
         reason: String,
         /// If there has been another cancel since, this is taken for a repeat of it.
-        after: CancelsSeen,
+        after: Stamp,
     },
     /// Frees the disk space of a run that is finished or stopped, on every machine that is there or ever returns.
     Delete { run: RunId },
@@ -57,8 +58,6 @@ pub enum Refusal {
     OtherFormat(RunId),
     #[error("a later command has overtaken this one, and run {0} is left as that one wanted it")]
     Overtaken(RunId),
-    #[error("the cluster's record has no room for another run; delete some")]
-    RecordFull,
     #[error("the cluster knows of no run {0}")]
     UnknownRun(RunId),
     #[error("{0}")]

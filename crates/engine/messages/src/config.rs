@@ -16,7 +16,7 @@ pub struct AgentConfig {
     pub incarnation: u64,
     /// A hash of the program.
     pub build: u64,
-    /// The Unix time at which the agent's own clock read zero. It only orders runs that nothing else does.
+    /// The Unix time at which the agent's own clock read zero. The catalog's stamps follow it.
     pub clock_origin: Duration,
     pub cores: u32,
     /// Machines that may fail together share one.
@@ -25,8 +25,14 @@ pub struct AgentConfig {
     pub machine_timeout: Duration,
     /// Whether it runs a member of etcd. If it also coordinated, losing it could take two elections, one after the other.
     pub is_voter: bool,
+    /// Whether the record outlives the agents, as the operator's etcd does. No listed host need then have a command.
+    pub is_record_lasting: bool,
     /// All that the machine has for the agent and its workers.
     pub memory_bytes: u64,
     /// What the agent itself may use.
     pub budget_bytes: u64,
+    /// How many of the catalog's latest changes the record holds, so that a copy may lag and still answer.
+    pub changes_in_record: usize,
+    /// After how long a finished run is deleted, when this agent coordinates.
+    pub keep: Option<Duration>,
 }

@@ -17,7 +17,6 @@ mod post;
 mod provenance;
 mod round;
 pub mod timing;
-mod tombstone_news;
 mod tree;
 pub mod validation;
 
@@ -29,14 +28,13 @@ pub use debt::Debt;
 pub use laggard::{Arrivals, Laggard};
 pub use message::{
     AgentHeartbeat, Ailment, Broadcast, DiskFault, HeldManifest, HoldingsUpdate, Inventory, LeaderHeartbeat,
-    MachineCut, Message, PartOrder, Product, RunHoldings, Source, Stamp, ToAgent, ToCoordinator, Trouble,
+    MachineCut, Message, PartOrder, Product, RunHoldings, Source, ToAgent, ToCoordinator, Trouble,
     TroubleSource, Work,
 };
 pub use neighbours::neighbours;
 pub use post::Post;
 pub use provenance::Provenance;
 pub use round::{Measurement, Pace, Poll, Report, Tally};
-pub use tombstone_news::{PAGE, TombstoneAnswer, TombstonePage, TombstoneReport};
 pub use tree::Tree;
 
 /// The bytes of anything that goes on a wire.

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidewarp_catalog as catalog;
 use tidewarp_checkpoint::{
     Address, CheckpointId, Completeness, CopysetId, EpochId, HistoryId, Manifest, ManifestSummary, Parcel,
-    PieceId, RunId, Settings, TombstoneDigest,
+    PieceId, RunId, Settings,
 };
 use tidewarp_kernel::CutSums;
 use tidewarp_model::{Table, TileId, Time, WorkerId};
@@ -15,7 +16,6 @@ use tidewarp_rows::{BlockSpan, RowDigest, Slice};
 
 use crate::Blocks;
 use crate::round::{Poll, Report};
-use crate::tombstone_news::{TombstoneAnswer, TombstoneReport};
 
 /// Messages between two agents may be lost, but those in one lane arrive in order and never twice.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,11 +87,9 @@ pub struct AgentHeartbeat {
     /// Why its disk takes no writes.
     pub disk_fault: Option<DiskFault>,
     pub ailment: Option<Ailment>,
-    pub tombstones_written: TombstoneDigest,
     /// See [`crate::Provenance`].
     pub has_foreign_runs: bool,
-    /// From the last heartbeat that it had of the coordinator, and so proof that this one is no older.
-    pub echo: Stamp,
+    pub catalog: catalog::Report,
 }
 
 /// Why a member cannot go on in an epoch.
@@ -114,13 +112,6 @@ pub enum TroubleSource {
     Input,
     /// Anything else on the machine itself.
     Machine,
-}
-
-/// A time on the clock of one agent's process.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Stamp {
-    pub incarnation: u64,
-    pub time: Duration,
 }
 
 /// Why a machine that is alive would be a drag on a run, from the mildest to the worst.
@@ -160,13 +151,11 @@ impl AgentHeartbeat {
 pub struct HoldingsUpdate {
     pub since: u64,
     pub version: u64,
+    /// Whether there is more to come, which did not fit.
+    pub is_partial: bool,
     pub runs: Vec<(RunId, RunHoldings)>,
     /// The runs of the manifests that its disk has not yet taken, or has failed to read. These may appear there at any time.
     pub writing: Vec<RunId>,
-    /// Those that saved its latest manifest, and those that it has been referred to, so that a new record waits for them
-    /// too. Only a first update names them, and the first after the disk has gained runs.
-    pub members: Vec<Address>,
-    pub tombstones: TombstoneReport,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -189,7 +178,8 @@ pub struct HeldManifest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LeaderHeartbeat {
     pub term: u64,
-    pub sent: Stamp,
+    pub incarnation: u64,
+    pub uptime: Duration,
     /// Every epoch up to this one is over, except for the live ones.
     pub latest_epoch: EpochId,
     pub live_epochs: Vec<EpochId>,
@@ -197,7 +187,7 @@ pub struct LeaderHeartbeat {
     pub holdings: Option<(u64, u64)>,
     /// How long a silence the coordinator would bear from the receiver, if that is in an epoch.
     pub patience: Option<Duration>,
-    pub tombstones: TombstoneAnswer,
+    pub catalog: catalog::News,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -208,8 +198,6 @@ pub enum ToAgent {
     Report(Report),
     /// The receiver has been holding up the rounds, and is to find out whether that is its own fault.
     Examine,
-    /// For a listed host that is no member: these are, and a new record is to wait for them.
-    Refer(Vec<Address>),
     /// The submission was refused before any manifest was sent, so its scenario can go.
     Discard,
     SendManifest(CheckpointId),
@@ -340,8 +328,6 @@ pub enum ToCoordinator {
 pub struct Inventory {
     pub manifests: Vec<ManifestSummary>,
     pub pieces: Vec<PieceId>,
-    /// See [`ToAgent::Refer`].
-    pub referrals: Vec<Address>,
     pub disk_fault: Option<DiskFault>,
 }
 

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use tidewarp_checkpoint::{
-    CheckpointId, Contents, FileId, Manifest, Part, PieceKind, PieceRef, PieceStore, RunId, StoreError,
-    positioned,
+    CheckpointId, Contents, EpochId, FileId, Manifest, Part, PieceKind, PieceRef, PieceStore, RunId,
+    StoreError, positioned,
 };
 use tidewarp_format::SCENARIO;
 use tidewarp_model::{Scenario, Table};
@@ -22,7 +22,6 @@ use crate::finish::{closing_report, tell_of_moves};
 use crate::hooks::Reviewer;
 use crate::progress::{note, say};
 use crate::request::{Engine, Request};
-use crate::succession::Succession;
 
 /// Where parts go that follow a missing one, so that a table's own folder never has a gap.
 const AFTER_GAPS: &str = "after-gaps";
@@ -291,30 +290,33 @@ impl Disks {
     /// stands in only for a run with no intact manifest, so that an older run cannot pass for that one.
     fn latest_run(&self, listed: &BTreeSet<(CheckpointId, RunId)>) -> anyhow::Result<Option<RunId>> {
         let (mut submitted, mut first_listed) = (BTreeMap::new(), BTreeMap::new());
-        let mut succession = Succession::default();
-        for (_, contents) in &self.0 {
-            // A disk takes part in no epoch that is lower than its last.
-            let epochs = contents.manifests.iter().map(|(_, id)| id.epoch).chain([contents.epoch]);
-            succession.note(BTreeSet::from_iter(epochs));
-        }
         for &(id, run) in listed {
             first_listed.entry(run).or_insert(id.epoch);
             if !submitted.contains_key(&run)
                 && let Some(manifest) = self.manifest(run, id, &mut Doubts::default())
             {
-                submitted.insert(run, manifest.submitted_in);
-                succession.note_run(&manifest.summary());
+                // Only the catalog dates a run.
+                let date = Some(manifest.summary().submitted).filter(|&it| it > u32::MAX.into());
+                submitted.insert(run, (date, manifest.submitted_in));
             }
-            succession.note(submitted.get(&run).copied().into_iter().chain([id.epoch]));
         }
-        first_listed.extend(submitted);
-        match succession.latest(first_listed)[..] {
-            [one, other, ..] => Err(Exit::BadInput.because(format!(
+        let latest = submitted.iter().max_by_key(|&(_, when)| when).map(|(&run, &when)| (run, when));
+        let is_later = |&(run, &epoch): &(&RunId, &EpochId)| {
+            !submitted.contains_key(run)
+                && latest.is_none_or(|(_, (_, other))| epoch > other || epoch.lineage != other.lineage)
+        };
+        if let Some((&damaged, _)) = first_listed.iter().filter(is_later).max_by_key(|&(_, epoch)| epoch) {
+            return Ok(Some(damaged));
+        }
+        if let Some((one, (None, epoch))) = latest
+            && let Some((other, _)) = submitted.iter().find(|(_, (_, other))| other.lineage != epoch.lineage)
+        {
+            return Err(Exit::BadInput.because(format!(
                 "these disks do not show whether run {one} or run {other} is the later, since they were submitted under \
                  different records; name one with --run"
-            ))),
-            ref latest => Ok(latest.first().copied()),
+            )));
         }
+        Ok(latest.map(|(run, _)| run))
     }
 
     fn parquet(

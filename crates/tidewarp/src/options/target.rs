@@ -3,7 +3,6 @@
 use std::ffi::{OsStr, OsString};
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewarp_checkpoint::{Manifest, Outcome, RunId};
 use tidewarp_client::{Agents, Error, Run, RunList};
 use tidewarp_results::Folder;
@@ -15,10 +14,8 @@ use crate::distributed::{ClusterFile, LocalCluster};
 use crate::exit::{Exit, from_client};
 use crate::progress::note;
 use crate::request::{Engine, Request};
-use crate::succession::Succession;
 
 pub const FOLDER_INTERVAL: Duration = Duration::from_millis(100);
-const MANIFESTS_AT_ONCE: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -268,24 +265,11 @@ async fn likeliest_run(agents: &Agents, doubt: Doubt) -> anyhow::Result<RunId> {
     let unfinished: Vec<_> = unfinished.map(|run| &*run.run).collect();
     let in_state = |state| runs.iter().find(|run| run.state == state);
     let under_way = in_state("running").or(in_state("queued"));
-    let mut likeliest = under_way.or(runs.last()).map(|run| run.run.parse::<RunId>()).transpose()?;
-    let mut reason = match unheard {
+    let likeliest = under_way.or(runs.last()).map(|run| run.run.parse::<RunId>()).transpose()?;
+    let reason = match unheard {
         Some(hosts) => Some(why_incomplete(&hosts)),
         None => (unfinished.len() > 1).then(|| format!("runs {} are all unfinished", unfinished.join(", "))),
     };
-    if under_way.is_none() && runs.len() > 1 {
-        let listed = runs.iter().map(|run| run.run.parse()).collect::<Result<Vec<_>, _>>()?;
-        match newest_runs(agents, &listed).await.as_deref() {
-            Ok([one, other, ..]) => {
-                return Err(Exit::BadInput.because(format!(
-                    "name the run with --run ID: nothing shows whether run {one} or run {other} is the later, since they \
-                     were submitted under different records"
-                )));
-            }
-            Ok(newest) => likeliest = newest.first().copied(),
-            Err(error) => reason = reason.or(Some(format!("another may be newer ({error})"))),
-        }
-    }
     match (likeliest, reason, doubt) {
         (None, None, _) => Err(Exit::BadInput.because("the cluster is up, and has had no run yet")),
         (Some(run), None, _) => Ok(run),
@@ -295,23 +279,4 @@ async fn likeliest_run(agents: &Agents, doubt: Doubt) -> anyhow::Result<RunId> {
         }
         (_, Some(reason), _) => Err(Exit::BadInput.because(format!("name the run with --run ID: {reason}"))),
     }
-}
-
-/// Those that no other is known to follow. Where nothing orders two earlier records, the list only guesses.
-async fn newest_runs(agents: &Agents, listed: &[RunId]) -> Result<Vec<RunId>, Error> {
-    let present = agents.lineage().await?;
-    let manifest_of = |id| async move {
-        Ok::<_, Error>((id, Run { agents: agents.clone(), id }.manifest().await?.summary()))
-    };
-    let mut last_first =
-        stream::iter(listed.iter().rev().copied()).map(manifest_of).buffered(MANIFESTS_AT_ONCE);
-    let (mut succession, mut earlier) = (Succession::default(), Vec::new());
-    while let Some((run, manifest)) = last_first.try_next().await? {
-        if manifest.submitted_in.lineage == present {
-            return Ok(vec![run]);
-        }
-        succession.note_run(&manifest);
-        earlier.push((run, manifest.submitted_in));
-    }
-    Ok(succession.latest(earlier))
 }

@@ -1,14 +1,13 @@
 //! What an acknowledged command is owed: it is on the disks, and no agent denies or omits its run.
 
 use tidewarp_agent::RunList;
-use tidewarp_checkpoint::{
-    Address, Contents, Lineage, Manifest, Outcome, PieceStore, Referral, RunId, manifest_name,
-};
-use tidewarp_coordinator::{Census, NoAnswer, Record};
+use tidewarp_catalog::Item;
+use tidewarp_checkpoint::{Address, Lineage, Manifest, RunId, manifest_name};
+use tidewarp_coordinator::{NoAnswer, Record};
 use tidewarp_messages::{Command, Refusal};
 
 use super::World;
-use super::machine::{Machine, MachineId, machine_at};
+use super::machine::{Machine, MachineId};
 use super::stops::SETTLING;
 use crate::Mark;
 
@@ -32,43 +31,42 @@ impl World<'_> {
         }
         let opened = self.checker.manifests_of(run).map(|it| self.checker.epochs_up_to(it.id.epoch));
         let inventory = opened.max().unwrap_or(0);
-        let shows_command = |machine: &&Machine| {
-            let was_kept =
-                |it: &&Manifest| self.counts_as_copy(machine, &manifest_name(run, it.id), inventory);
-            let kept = self.checker.manifests_of(run).filter(was_kept);
-            let latest = kept.max_by_key(|it| (self.checker.epochs_up_to(it.id.epoch), it.id.sequence));
-            latest.is_some_and(|it| {
-                !matches!(command, Command::Cancel { .. }) || it.outcome != Outcome::Running
+        let has_manifest = |machine: &Machine| {
+            self.checker
+                .manifests_of(run)
+                .any(|it| self.counts_as_copy(machine, &manifest_name(run, it.id), inventory))
+        };
+        let shows = |item: &Item| {
+            item.entry().is_none_or(|entry| match *command {
+                Command::Cancel { after, .. } => entry.cancels.are_newer_than(after),
+                Command::Resume { after, .. } => entry.decided > after,
+                _ => true,
             })
         };
-        let copies = self.machines.iter().filter(shows_command).count();
+        let mut copies = self.machines.iter().filter(|it| self.counts_as_shown(it, run, shows)).count();
+        if !matches!(command, Command::Cancel { .. }) {
+            copies = copies.min(self.machines.iter().filter(|it| has_manifest(it)).count());
+        }
         let wanted = match command {
             Command::Resume { settings: Some(settings), .. } if self.is_running() => settings.copies as usize,
             _ => *self.copies_of(run).start(),
         };
         assert!(copies >= wanted, "a command was confirmed, but is on {copies} disks");
-        if matches!(command, Command::Submit { .. }) && !self.checker.acknowledged.contains(&run) {
-            self.check_a_host_knows(run);
-        }
-        if matches!(command, Command::Cancel { .. }) {
-            self.note_acknowledged_cancel(run);
+        // A new record may hear nobody but the listed hosts.
+        let mut hosts = self.machines[..self.plan.cluster.machines].iter();
+        let needs_a_host =
+            matches!(command, Command::Submit { .. }) || hosts.clone().any(|it| self.is_sound(it));
+        assert!(
+            !needs_a_host || hosts.any(|it| self.counts_as_shown(it, run, shows)),
+            "a command was confirmed that no listed host knows of"
+        );
+        if let Command::Cancel { after, .. } = *command {
+            self.note_acknowledged_cancel(run, after);
         }
         self.checker.taken_on.extend(self.register.record.iter().map(|record| (run, record.lineage())));
         if !self.checker.acknowledged.contains(&run) {
             self.checker.acknowledged.push(run);
         }
-    }
-
-    /// A new record may hear nobody but the listed hosts, and those whom they name.
-    fn check_a_host_knows(&mut self, run: RunId) {
-        let mut names: Vec<_> = self.checker.manifests_of(run).map(|it| manifest_name(run, it.id)).collect();
-        let manifests = names.len();
-        names.extend(self.machines.iter().map(|it| Referral { run, holder: it.address.clone() }.to_string()));
-        let hosts = &self.machines[..self.plan.cluster.machines];
-        let has_had =
-            |name: &String| hosts.iter().any(|host| host.disk.holds(name) || host.disk.has_lost(name, 0));
-        let position = names.iter().position(has_had).expect("a run was taken that no listed host knows of");
-        self.mark_times(Mark::HostReferred, (position >= manifests).into());
     }
 
     /// A run that no record has entered may be refused outright only if it has left nothing that could be taken up. A
@@ -83,33 +81,6 @@ impl World<'_> {
                 "run {run} was refused outright, but may be on a disk"
             );
             self.mark_times(Mark::RefusedHalfSaved, matches!(refusal, Refusal::Unconfirmed(_)).into());
-        }
-    }
-
-    /// Called as a swap takes effect. A host that a new record has heard must tell it of the guests in its latest manifest.
-    pub(super) fn note_named_guests(&mut self, record: &Record) {
-        let is_first = self.register.record.as_ref().is_some_and(|old| old.census == Census::NotTaken);
-        let unheard = match &record.census {
-            Census::Incomplete { unheard } if is_first => &unheard[..],
-            Census::Complete if is_first => &[],
-            _ => return,
-        };
-        let born = self.checker.lineages[&record.lineage()];
-        let hosts = self.machines[..self.plan.cluster.machines].iter();
-        for host in hosts.filter(|host| host.disk_changed_at <= born && !unheard.contains(&host.address)) {
-            let name = |manifest: &Manifest| manifest_name(manifest.run(), manifest.id);
-            let all = self.checker.manifests.values().chain(self.checker.other_manifests.values());
-            let had = all.filter(|it| host.disk.holds(&name(it)) || host.disk.has_lost(&name(it), 0));
-            let latest = had.max_by_key(|it| it.id).filter(|it| host.disk.holds(&name(it)));
-            let members = latest.into_iter().flat_map(|manifest| &manifest.scenario.holders);
-            let Contents { manifests, referrals, .. } =
-                PieceStore(&host.disk).contents().expect("it can be listed");
-            let referrals = referrals.iter().filter(|it| manifests.iter().all(|&(run, _)| run != it.run));
-            let referrals = referrals.filter(|it| {
-                !self.deletions.asked.contains(&it.run) && self.checker.acknowledged.contains(&it.run)
-            });
-            let named = members.chain(referrals.map(|referral| &referral.holder));
-            self.checker.named.extend(named.map(|machine| (record.lineage(), machine_at(machine))));
         }
     }
 
@@ -155,8 +126,13 @@ impl World<'_> {
     fn witnesses(&self, run: RunId, record: &Record) -> impl Iterator<Item = &Machine> {
         let lineage = Some(record.lineage());
         self.owed_a_hearing(record).filter(move |machine| {
-            self.owed_manifests(run, lineage)
-                .any(|manifest| machine.disk.holds(&manifest_name(run, manifest.id)))
+            let mut manifests = self.owed_manifests(run, lineage);
+            manifests.any(|manifest| machine.disk.holds(&manifest_name(run, manifest.id)))
+                || machine
+                    .disk
+                    .catalog_before(self.checker.epochs_before(record.lineage()))
+                    .get(run)
+                    .is_some()
         })
     }
 
@@ -172,13 +148,12 @@ impl World<'_> {
             .filter(move |it| is_taken_on || Some(it.submitted_in.lineage) != lineage)
     }
 
-    /// The machines that this record had to ask, whether or not it can reach them. It cannot know of one that is neither
-    /// listed nor named by a host's disk, or that has been given another disk since, until that has had time to speak.
+    /// The machines that this record had to ask, whether or not it can reach them. It cannot know of one that is not
+    /// listed, or that has been given another disk since, until that has had time to speak.
     pub(super) fn owed_a_hearing(&self, record: &Record) -> impl Iterator<Item = &Machine> {
         let born = self.checker.lineages[&record.lineage()];
-        let lineage = record.lineage();
         let owed = (0..).zip(&self.machines).filter(move |&(id, machine)| {
-            let is_known = id < self.plan.cluster.machines || self.checker.named.contains(&(lineage, id));
+            let is_known = id < self.plan.cluster.machines;
             (is_known && machine.disk_changed_at <= born) || self.is_sound(machine)
         });
         owed.map(|(_, machine)| machine)

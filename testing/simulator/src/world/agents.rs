@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidewarp_agent::{AgentInput, AgentOutput, BlockingTask, TaskResult};
+use tidewarp_catalog::files::is_catalogs;
 use tidewarp_checkpoint::{EpochId, Outcome};
 use tidewarp_coordinator::open_scenario;
 use tidewarp_messages::{Broadcast, Message, ToAgent};
@@ -67,13 +68,17 @@ impl World<'_> {
         let machine = &mut self.machines[id];
         machine.disk.set_full(self.now < machine.full_until);
         machine.disk.set_epoch(self.checker.epochs());
-        let tombstones = machine.disk.tombstones();
+        let before = task.changes_catalog().then(|| machine.disk.catalog());
         let result = machine.with_its_disk(self.now, |disk| task.run(disk, &self.catalog));
         let removed = machine.disk.take_removed();
         self.check_removals(id, &removed);
+        assert!(
+            before.is_some() || !removed.iter().any(|name| is_catalogs(name)),
+            "m{id} removed a file of the catalog"
+        );
         self.machines[id].tidied.extend(removed);
-        if self.deletions.has_begun() {
-            self.check_tombstones(id, &tombstones);
+        if let Some(before) = before {
+            self.check_catalog_on_disk(id, &before);
         }
         self.read_logs(id);
         result

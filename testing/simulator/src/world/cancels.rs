@@ -1,8 +1,7 @@
 //! What an acknowledged cancel is owed: until a user asks for the run again, no disk that shows the cancel sees it go on.
 
-use std::collections::BTreeSet;
-
-use tidewarp_checkpoint::{CheckpointId, EpochId, RunId, manifest_name};
+use tidewarp_catalog::Stamp;
+use tidewarp_checkpoint::{EpochId, RunId};
 use tidewarp_messages::Command;
 
 use super::{RUN, World};
@@ -11,8 +10,8 @@ use crate::Mark;
 /// A cancel is the last of a run's commands to have reached an agent.
 #[derive(Default)]
 pub struct StopWish {
-    /// These manifests show it, and are none until it is acknowledged.
-    shown_by: BTreeSet<CheckpointId>,
+    /// When it was dated, once it has been acknowledged.
+    after: Option<Stamp>,
 }
 
 impl World<'_> {
@@ -31,9 +30,9 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn note_acknowledged_cancel(&mut self, run: RunId) {
-        if let Some(StopWish { shown_by }) = self.checker.stop_wishes.get_mut(&run) {
-            shown_by.extend(self.register.entry_of(run).map(|entry| entry.settled));
+    pub(super) fn note_acknowledged_cancel(&mut self, run: RunId, after: Stamp) {
+        if let Some(wish) = self.checker.stop_wishes.get_mut(&run) {
+            wish.after = Some(after);
             self.mark_times(Mark::CancelConfirmed, (run == RUN).into());
         }
     }
@@ -42,20 +41,21 @@ impl World<'_> {
     /// lost since the command was dated.
     pub(super) fn check_overtaken(&self, command: &Command) {
         let (Command::Cancel { after, .. } | Command::Resume { after, .. }) = command else { unreachable!() };
-        let is_same_record = self.register.record.as_ref().is_some_and(|it| it.lineage() == after.lineage);
+        let is_same_record = self.register.has_dated(*after);
         assert!(!is_same_record || self.has_rival_command(), "the latest command was refused as overtaken");
     }
 
-    /// Called as an epoch begins. If a member shows the cancel, it may only repair the run, and must pass the cancel on.
+    /// Called as an epoch begins. If a member had the cancel when it enrolled, the epoch may only repair the run.
     pub(super) fn check_cancel_holds(&mut self, epoch: EpochId, has_work: bool) {
         let (run, since) = (self.checker.run_of_epoch[&epoch], self.checker.epochs_up_to(epoch));
-        let Some(StopWish { shown_by }) = self.checker.stop_wishes.get_mut(&run) else { return };
-        let mut disks = self.checker.members[&epoch].iter().map(|&member| &self.machines[member].disk);
+        let Some(after) = self.checker.stop_wishes.get(&run).and_then(|wish| wish.after) else { return };
+        let mut catalogs =
+            self.checker.members[&epoch].iter().map(|&it| self.machines[it].disk.catalog_before(since));
         let is_shown =
-            disks.any(|disk| shown_by.iter().any(|&id| disk.has_held(&manifest_name(run, id), since)));
-        if is_shown {
-            assert!(!has_work, "a cancelled run goes again, though a member's disk shows the cancel");
-            shown_by.insert(CheckpointId { epoch, sequence: 0 });
-        }
+            catalogs.any(|it| it.entry(run).is_some_and(|entry| entry.cancels.are_newer_than(after)));
+        assert!(
+            !is_shown || !has_work,
+            "a cancelled run goes again, though a member's disk shows the cancel"
+        );
     }
 }

@@ -10,11 +10,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewarp_catalog::{Entry, Stamp, Standing};
 use tidewarp_checkpoint::{
-    Cancels, CheckpointId, EpochId, Lineage, Manifest, Outcome, PieceId, PieceRef, RunId, StopReason,
-    manifest_name,
+    CheckpointId, EpochId, Lineage, Manifest, Outcome, PieceId, PieceRef, RunId, StopReason, manifest_name,
 };
-use tidewarp_coordinator::{Entry, Record, Standing};
+use tidewarp_coordinator::{Census, Record};
 use tidewarp_messages::{Poll, Report, Work};
 use tidewarp_model::Time;
 use tidewarp_rows::RowDigest;
@@ -45,8 +45,8 @@ pub struct Checker {
     pub acknowledged: Vec<RunId>,
     /// Each run, with each record that has had an entry for it or under which it was confirmed.
     pub taken_on: BTreeSet<(RunId, Lineage)>,
-    /// Each record, with each machine that the hosts' disks named when its census began.
-    pub named: BTreeSet<(Lineage, MachineId)>,
+    /// Every change to a run's entry that any record has held.
+    pub changes: BTreeSet<(RunId, Stamp)>,
     pub stop_wishes: BTreeMap<RunId, StopWish>,
     /// The runs that somebody has set out to cancel since the faults began.
     pub cancelled: BTreeSet<RunId>,
@@ -103,6 +103,11 @@ impl Checker {
         self.epochs.len() as u64
     }
 
+    /// The same, up to the making of a record.
+    pub fn epochs_before(&self, lineage: Lineage) -> u64 {
+        self.epochs.iter().take_while(|it| it.lineage != lineage).count() as u64 + 1
+    }
+
     pub fn epochs_up_to(&self, epoch: EpochId) -> u64 {
         self.epochs.iter().position(|&other| other == epoch).expect("every epoch is recorded first") as u64
             + 1
@@ -140,19 +145,19 @@ impl World<'_> {
         }
         self.checker.lineages.entry(record.lineage()).or_insert(self.now);
         let (old, new) = (self.register.entry().cloned(), record.entry(RUN));
-        let known = self.register.record.iter().flat_map(|old| &old.runs);
+        let known = self.register.record.iter().flat_map(|old| old.runs.entries());
         assert!(
-            known.map(Entry::run).all(|run| record.entry(run).is_some() || record.deleted.contains_key(&run)),
+            known.map(Entry::run).all(|run| record.entry(run).is_some() || record.runs.is_deleted(run)),
             "a run has dropped out of the record"
         );
         self.checker.coordinators.insert((machine_at(&record.coordinator), record.incarnation), self.now);
-        self.checker.taken_on.extend(record.runs.iter().map(|entry| (entry.run(), record.lineage())));
-        self.note_named_guests(record);
+        self.checker.taken_on.extend(record.runs.entries().map(|entry| (entry.run(), record.lineage())));
+        self.checker.changes.extend(record.runs.entries().map(|entry| (entry.run(), entry.changed)));
         self.check_queue(record);
         self.note_checkpoints(record);
-        for other in record.runs.iter().filter(|entry| entry.run() != RUN) {
+        for other in record.runs.entries().filter(|entry| entry.run() != RUN) {
             self.check_stop(other, record);
-            self.check_last_command_holds(other, record);
+            self.check_last_command_holds(other);
             let old = self.register.entry_of(other.run()).cloned();
             old.iter().for_each(|old| self.check_stop_is_final(old, other, record));
             if self.check_named_gvt(other) {
@@ -167,8 +172,13 @@ impl World<'_> {
         self.check_prefix(&manifest);
         self.check_stop(entry, record);
         old.iter().for_each(|old| self.check_stop_is_final(old, entry, record));
-        old.iter().for_each(|old| self.check_rows_stay(old, entry));
-        self.check_finish_on_too_few(old.as_ref(), entry, &manifest);
+        // Nothing is offered before the census.
+        let has_offered = self.register.record.as_ref().is_some_and(|it| it.census != Census::NotTaken);
+        old.iter().filter(|_| has_offered).for_each(|old| self.check_rows_stay(old, entry));
+        assert!(
+            entry.outcome != Outcome::Finished || entry.published_gvt().is_some(),
+            "a finished run names no GVT"
+        );
         if entry.outcome == Outcome::Finished {
             self.story.finished_at.get_or_insert(self.now);
         }
@@ -180,7 +190,7 @@ impl World<'_> {
         let saved = self
             .checker
             .manifests
-            .get(&entry.settled)
+            .get(&entry.saved)
             .filter(|saved| saved.id.epoch.lineage == record.lineage());
         if let Some(saved) = saved.filter(|&saved| Some(saved) != self.checker.saved.as_ref()).cloned() {
             self.check_saved(entry, saved);
@@ -190,12 +200,12 @@ impl World<'_> {
 
     fn check_queue(&mut self, record: &Record) {
         assert!(
-            record.deleted.keys().all(|run| self.deletions.asked.contains(run)),
+            record.runs.tombstones().iter().all(|it| self.deletions.asked.contains(&it.run)),
             "a run was deleted unasked"
         );
-        self.deletions.recorded.extend(record.deleted.keys());
+        self.deletions.recorded.extend(record.runs.tombstones().iter().map(|it| it.run));
         self.check_started_runs(record);
-        self.mark_times(Mark::Queued, record.runs.iter().any(Entry::is_queued).into());
+        self.mark_times(Mark::Queued, record.runs.entries().any(Entry::is_queued).into());
     }
 
     /// Says whether it has risen.
@@ -281,45 +291,11 @@ impl World<'_> {
         }
     }
 
-    /// A run is called finished with no GVT only if it was found so, and no two sound machines show its last manifest.
-    fn check_finish_on_too_few(&mut self, old: Option<&Entry>, new: &Entry, last: &Manifest) {
-        let is_nameless =
-            |entry: &Entry| entry.outcome == Outcome::Finished && entry.published_gvt().is_none();
-        if is_nameless(new) && !old.is_some_and(is_nameless) {
-            assert!(old.and_then(Entry::published_gvt).is_none(), "a finished run has lost its GVT");
-            let name = manifest_name(RUN, last.id);
-            let holders = self.sound_machines().filter(|machine| machine.disk.holds(&name)).count();
-            let is_cut_off = !self.is_calm() || self.now < self.injector.calm_at + super::stops::SETTLING;
-            assert!(
-                self.register.has_forgotten && (holders < 2 || is_cut_off),
-                "a finished run names no GVT"
-            );
-            let was_held = |name: String| {
-                self.machines.iter().any(|it| it.disk.holds(&name) || it.disk.has_lost(&name, 0))
-            };
-            assert!(is_whole(last, was_held), "a run was called finished with a piece missing");
-            self.mark(Mark::FinishedOnTooFew);
-        }
-    }
-
     fn check_saved(&mut self, entry: &Entry, saved: Arc<Manifest>) {
         self.check_prefix(&saved);
         let copies = saved.settings.copies;
         assert!(self.copies_of(RUN).contains(&(copies as usize)), "the run has lost its settings");
-        // Otherwise it could outrank a stop or a resumption under a later record, whose epochs may have lower numbers.
-        let shows_a_command = |it: &Manifest| it.cancels != Cancels::default();
-        let may_be_hidden = self.machines.iter().any(|it| !it.other_build_until.is_zero());
-        let was_commanded =
-            shows_a_command(&saved) || may_be_hidden && self.checker.manifests_of(RUN).any(shows_a_command);
-        let is_only_submitted = saved.outcome == Outcome::Running && !was_commanded;
-        let has_rival_try = self.checker.manifests_of(RUN).any(|it| it.submitted_in != saved.submitted_in);
-        assert!(
-            !is_only_submitted
-                || has_rival_try
-                || self.register.has_forgotten
-                || saved.decided_in == saved.submitted_in,
-            "a submission was dated afresh"
-        );
+
         self.mark_times(Mark::CopiesChanged, (copies != self.plan.settings.copies).into());
         if self.check_copies(&saved, matches!(saved.outcome, Outcome::Stopped { .. })) {
             self.checker.complete.insert(saved.id);

@@ -91,9 +91,7 @@ impl World<'_> {
             Ok(entry) => {
                 let told = entry.published_gvt();
                 assert!(
-                    told.is_some()
-                        || entry.outcome != tidewarp_checkpoint::Outcome::Finished
-                        || self.story.marks.contains_key(&Mark::FinishedOnTooFew),
+                    told.is_some() || entry.outcome != tidewarp_checkpoint::Outcome::Finished,
                     "a finished run names no GVT"
                 );
                 assert!(

@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tidewarp_catalog::Entry;
 use tidewarp_checkpoint::{Disk, Manifest, Outcome, PieceRef, manifest_name};
-use tidewarp_coordinator::Entry;
 
 use super::checker::is_whole;
 use super::machine::{MachineId, machine_at};
@@ -102,7 +102,7 @@ impl World<'_> {
         let now = self.now;
         self.copies.simple_since = self.is_repair_simple().then(|| self.copies.simple_since.unwrap_or(now));
         let breaches = Vec::from_iter(self.breaches(self.sound_machines().count()));
-        let mut runs = self.register.record.iter().flat_map(|record| &record.runs);
+        let mut runs = self.register.record.iter().flat_map(|record| record.runs.entries());
         if runs.any(|it| it.outcome == Outcome::Running && !it.is_queued()) {
             self.copies.backlog = self.copies.backlog.max(breaches.len() as u32);
         }
@@ -120,12 +120,13 @@ impl World<'_> {
         let is_simple = |entry| {
             self.manifest_of(entry).is_some_and(|it| is_whole(it, |name| is_held(&name) && !is_rotten(&name)))
         };
-        self.is_settled() && self.register.record.iter().flat_map(|record| &record.runs).all(is_simple)
+        self.is_settled()
+            && self.register.record.iter().flat_map(|record| record.runs.entries()).all(is_simple)
     }
 
     fn manifest_of(&self, entry: &Entry) -> Option<&Manifest> {
         let with_id = |id| self.checker.manifests_of(entry.run()).find(|manifest| manifest.id == id);
-        with_id(entry.settled).or_else(|| with_id(entry.manifest))
+        with_id(entry.saved).or_else(|| with_id(entry.manifest))
     }
 
     /// A machine need not be able to simulate to keep copies, so dying workers are no reason to leave out its zone.
@@ -146,7 +147,7 @@ impl World<'_> {
 
     /// One for each run that has any, if so many machines are enough for its copies.
     fn breaches(&self, machines: usize) -> impl Iterator<Item = String> {
-        let entries = self.register.record.iter().flat_map(|record| &record.runs);
+        let entries = self.register.record.iter().flat_map(|record| record.runs.entries());
         entries
             .filter(move |it| *self.copies_of(it.run()).end() <= machines)
             .filter_map(|it| self.breach_in(it))

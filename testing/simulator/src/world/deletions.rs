@@ -5,13 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewarp_agent::{AgentInput, RunList};
-use tidewarp_checkpoint::{Disk, RunId, Tombstone, Tombstones};
+use tidewarp_checkpoint::{Disk, RunId};
 use tidewarp_coordinator::{Census, Record};
 use tidewarp_messages::{Command, Refusal};
 
 use super::machine::{Machine, MachineId};
 use super::sharing::settings_of;
-use super::stops::SETTLING;
 use super::{RUN, World};
 use crate::Mark;
 
@@ -35,10 +34,6 @@ pub struct Deletions {
 }
 
 impl Deletions {
-    pub fn has_begun(&self) -> bool {
-        self.requests > 0
-    }
-
     pub fn are_pending(&self) -> bool {
         !self.unanswered.is_empty()
     }
@@ -70,12 +65,8 @@ impl World<'_> {
         let run = self.deletions.in_flight.remove(&request).expect("a request is answered once");
         match result {
             Ok(()) => {
-                let is_hidden =
-                    |ended: &Option<Duration>| ended.is_none_or(|then| self.now < then + SETTLING);
-                let has_kept = |machine: &&Machine| {
-                    machine.disk.tombstones().contains(run)
-                        || machine.tombstones_had.get(&run).is_some_and(is_hidden)
-                };
+                let has_kept =
+                    |machine: &&Machine| self.counts_as_shown(machine, run, |it| it.tombstone().is_some());
                 let copies = self.machines.iter().filter(has_kept).count();
                 assert!(
                     copies >= settings_of(&self.plan, run).copies as usize,
@@ -109,23 +100,8 @@ impl World<'_> {
             let is_incomplete =
                 matches!(&record.census, Census::Incomplete { unheard } if !unheard.is_empty());
             let is_known = self.machines.iter().any(|machine| machine.disk.tombstones().contains(run));
-            is_incomplete && record.entry(run).is_none() && !record.deleted.contains_key(&run) && !is_known
+            is_incomplete && record.entry(run).is_none() && !record.runs.is_deleted(run) && !is_known
         })
-    }
-
-    /// A coordinator that has been replaced, or dies next, must not leave a deletion half done that its successor refuses.
-    /// Nor may a task take a tombstone away. `before` are those that the disk had when the task began.
-    pub(super) fn check_tombstones(&mut self, machine: MachineId, before: &Tombstones) {
-        let now = self.machines[machine].disk.tombstones();
-        assert!(before.iter().all(|it| now.contains(it.run)), "m{machine} has dropped a tombstone");
-        for Tombstone { run, .. } in now.iter() {
-            let is_allowed = self.deletions.recorded.contains(&run);
-            assert!(
-                is_allowed,
-                "m{machine} has a tombstone of {run}, though no record has held that deletion"
-            );
-            self.machines[machine].tombstones_had.insert(run, None);
-        }
     }
 
     /// Each acknowledged deletion, with each machine that has its tombstone now.

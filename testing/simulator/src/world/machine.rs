@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_agent::{Agent, AgentInput, BlockingTask};
-use tidewarp_checkpoint::{Address, EpochId, Manifest, PieceStore, RunId};
+use tidewarp_agent::{Agent, AgentInput, BlockingTask, Saved};
+use tidewarp_catalog::Item;
+use tidewarp_checkpoint::{Address, EpochId, Manifest};
 use tidewarp_messages::AgentConfig;
 use tidewarp_messages::timing::MEMBER_SILENCE;
 use tidewarp_model::WorkerId;
@@ -60,8 +61,8 @@ pub struct Machine {
     pub told_saved: Vec<Arc<Manifest>>,
     /// The files that its agents have deleted, each of which was found to have been replaced.
     pub tidied: BTreeSet<String>,
-    /// The tombstones that its disk has had, each with the time when the agent that counted on it ended, if it has.
-    pub tombstones_had: BTreeMap<RunId, Option<Duration>>,
+    /// What its disk has had of the catalog, each item with the time when the agent that counted on it ended, if it has.
+    pub items_had: Vec<(Item, Option<Duration>)>,
     /// Of its latest agent.
     pub incarnation: u64,
     lives: u32,
@@ -116,9 +117,7 @@ impl World<'_> {
             return;
         }
         machine.disk.forget_checks(self.checker.epochs());
-        let read = |disk: &FakeDisk| {
-            PieceStore(disk).remove_leftovers().and_then(|()| PieceStore(disk).summary(&machine.address))
-        };
+        let read = |disk: &FakeDisk| Saved::recover(disk, &machine.address);
         let Ok(contents) = machine.with_its_disk(self.now, read) else {
             // The agent ends, and is started again.
             return self.calendar.add(machine.read_errors.1, Event::Boot(id));
@@ -134,9 +133,12 @@ impl World<'_> {
             machine_timeout: MEMBER_SILENCE,
             cluster: None,
             clock_origin: self.now,
+            is_record_lasting: false,
             is_voter: id < VOTERS && self.plan.cluster.machines > VOTERS,
             memory_bytes: self.plan.cluster.memory_bytes,
             budget_bytes: self.script.agent_budget(),
+            changes_in_record: self.plan.changes_in_record(),
+            keep: None,
         };
         (machine.incarnation, machine.lives) = (config.incarnation, machine.lives + 1);
         if machine.lives > 1 {
@@ -178,7 +180,7 @@ impl World<'_> {
             self.mark_times(Mark::TaskCutShort, (changes > 0).into());
         }
         self.machines[id].disk.expose_losses(self.now);
-        self.machines[id].tombstones_had.values_mut().for_each(|ended| _ = ended.get_or_insert(self.now));
+        self.machines[id].items_had.iter_mut().for_each(|(_, ended)| _ = ended.get_or_insert(self.now));
         if has_power {
             for peer in self.living_agents() {
                 let delay = self.latency(id, peer.machine);

@@ -4,6 +4,7 @@ mod acknowledgements;
 mod agents;
 mod builds;
 mod cancels;
+mod catalogs;
 mod checker;
 mod clients;
 mod copies;

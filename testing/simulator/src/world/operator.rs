@@ -5,9 +5,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewarp_agent::AgentInput;
+use tidewarp_catalog::Stamp;
 use tidewarp_checkpoint::{
-    Address, Cancels, CheckpointId, HistoryId, Lineage, Manifest, Outcome, RunId, Settings, StopReason,
-    manifest_name,
+    Address, HistoryId, Lineage, Manifest, Outcome, RunId, Settings, StopReason, manifest_name,
 };
 use tidewarp_messages::{Command, Refusal};
 
@@ -32,11 +32,13 @@ const OTHER_RUN_REQUEST: u64 = 1 << 63;
 const REUSED_ID_REQUEST: u64 = OTHER_RUN_REQUEST - 1;
 pub const LATE_REQUEST: u64 = DEADLY_REQUEST - 1;
 
+pub const UNDATED: Stamp = Stamp::MAX;
+
 pub struct Operator {
     /// The commands that come before the faults begin. The last submits the run.
     errands: VecDeque<Command>,
-    /// The manifest that confirmed a resumption, if no stop has been decided since.
-    pub resumed_by: Option<CheckpointId>,
+    /// The date of a resumption that was confirmed, if no stop has been decided since.
+    pub resumed_by: Option<Stamp>,
     /// The copies that any of its commands has asked for, and those of the last one if it has been acknowledged.
     copies_given: BTreeSet<u32>,
     copies_confirmed: Option<u32>,
@@ -90,12 +92,11 @@ fn submission(plan: &Plan, run: RunId) -> Command {
 
 /// This and the next are dated when they are first sent.
 pub fn cancellation(run: RunId) -> Command {
-    Command::Cancel { run, reason: CANCELLED.into(), after: Cancels::default().seen_at(Lineage::UNKNOWN, 0) }
+    Command::Cancel { run, reason: CANCELLED.into(), after: UNDATED }
 }
 
 pub fn resumption(run: RunId, settings: Option<Settings>, recompute: bool) -> Command {
-    let after = Cancels::default().seen_at(Lineage::UNKNOWN, 0);
-    Command::Resume { run, settings, recompute, dead: Vec::new(), after }
+    Command::Resume { run, settings, recompute, dead: Vec::new(), after: UNDATED }
 }
 
 impl World<'_> {
@@ -174,7 +175,7 @@ impl World<'_> {
         fewest as usize..=most as usize
     }
 
-    /// Called when a fault has struck. Only the manifests keep a run's settings.
+    /// Called when a fault has struck. The settings of a run that has finished are only in its manifests.
     pub(super) fn note_lost_settings(&mut self) {
         let is_held =
             |it: &Manifest| self.machines.iter().any(|on| on.disk.holds(&manifest_name(RUN, it.id)));
@@ -213,12 +214,12 @@ impl World<'_> {
             let Some(record) = &self.register.record else { return };
             *unasked = Some(*self.operator.first_lineage.get_or_insert(record.lineage()));
         }
-        if let Some(Command::Cancel { run, after, .. } | Command::Resume { run, after, .. }) =
+        if let Some(Command::Cancel { after, .. } | Command::Resume { after, .. }) =
             &mut self.operator.command
-            && after.lineage == Lineage::UNKNOWN
+            && *after == UNDATED
         {
             let Some(record) = &self.register.record else { return };
-            *after = record.cancels_seen(*run);
+            *after = record.clock;
         }
         let Some(command) = self.operator.command.clone().filter(|_| self.now >= self.operator.next_send)
         else {
@@ -274,7 +275,6 @@ impl World<'_> {
                 refusal @ (Refusal::BadInput(_)
                 | Refusal::OtherScenario(_)
                 | Refusal::OtherFormat(_)
-                | Refusal::RecordFull
                 | Refusal::Unfinished(_)
                 | Refusal::Deleted(_)),
             ) => {
@@ -291,9 +291,10 @@ impl World<'_> {
                     let is_of_run =
                         matches!(command, Command::Cancel { run: RUN, .. } | Command::Resume { .. });
                     self.operator.done.extend(is_of_run.then(|| command.clone()));
-                    let is_resumed = matches!(command, Command::Resume { .. }) && self.is_running();
-                    self.operator.resumed_by =
-                        self.checker.saved.as_ref().filter(|_| is_resumed).map(|it| it.id);
+                    self.operator.resumed_by = match command {
+                        Command::Resume { after, .. } if self.is_running() => Some(after),
+                        _ => None,
+                    };
                 } else if matches!(result, Err(Refusal::Overtaken(_))) {
                     self.check_overtaken(&command);
                 } else if self.is_settled() && matches!(command, Command::Resume { .. }) {
@@ -440,19 +441,13 @@ impl World<'_> {
     /// Resumes, then recomputes, and accepts defeat only if there is nothing to recompute from.
     fn resume_by_steps(&mut self) {
         let exists = |name: String| self.machines.iter().any(|machine| machine.disk.holds(&name));
-        // A cancel wins if the record that took the resumption never heard of it, and is lost too.
-        let is_outdone = |id: CheckpointId| {
-            let Some((record, entry)) = self.register.record.as_ref().zip(self.register.entry()) else {
-                return false;
-            };
-            let mut of_that_record =
-                self.checker.manifests_of(RUN).filter(|it| it.id.epoch.lineage == id.epoch.lineage);
-            record.lineage() != id.epoch.lineage
-                && entry.cancels.is_in_force()
-                && of_that_record.all(|it| !it.cancels.includes(&entry.cancels))
+        let is_shown = |after: Stamp| {
+            self.machines
+                .iter()
+                .any(|it| it.disk.catalog().entry(RUN).is_some_and(|entry| entry.decided > after))
         };
-        let is_resumed =
-            self.operator.resumed_by.is_some_and(|id| exists(manifest_name(RUN, id)) && !is_outdone(id));
+        let is_older = |after| self.register.entry().is_none_or(|entry| entry.decided <= after);
+        let is_resumed = self.operator.resumed_by.is_some_and(|after| is_shown(after) && is_older(after));
         assert!(!is_resumed, "a stop from before the last resumption has come back");
         if self.operator.refusals < 2 {
             let Plan { settings, subject, .. } = &self.plan;

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tidewarp_agent::AgentInput;
-use tidewarp_checkpoint::{Lineage, Outcome, RunId, StopReason};
-use tidewarp_coordinator::{Entry, NoAnswer, Record};
+use tidewarp_catalog::Entry;
+use tidewarp_checkpoint::{Outcome, RunId, StopReason};
+use tidewarp_coordinator::NoAnswer;
 use tidewarp_messages::{Command, Refusal};
 
 use super::machine::MachineId;
-use super::operator::{cancellation, resumption};
+use super::operator::{UNDATED, cancellation, resumption};
 use super::{RUN, World};
 use crate::Mark;
 
@@ -71,9 +72,9 @@ impl World<'_> {
         let Some((life, record)) = self.find_coordinator().zip(self.register.record.as_ref()) else { return };
         let user = self.other_users.by_run.get_mut(&run).expect("it has a command");
         if let Command::Cancel { after, .. } | Command::Resume { after, .. } = &mut user.commands[0]
-            && after.lineage == Lineage::UNKNOWN
+            && *after == UNDATED
         {
-            *after = record.cancels_seen(run);
+            *after = record.clock;
         }
         let (request, command) = (OTHER_USERS_REQUEST + self.other_users.requests, user.commands[0].clone());
         self.other_users.requests += 1;
@@ -118,10 +119,9 @@ impl World<'_> {
                 self.mark(if is_cancel { Mark::OtherRunCancelled } else { Mark::OtherRunResumed });
             }
             Err(Refusal::Stopped(reason)) => self.check_reason(coordinator, run, reason),
-            Err(Refusal::Overtaken(_)) => assert!(
-                record.is_none_or(|record| record.lineage() != after.lineage),
-                "the latest command was refused as overtaken"
-            ),
+            Err(Refusal::Overtaken(_)) => {
+                assert!(!self.register.has_dated(*after), "the latest command was refused as overtaken")
+            }
             Err(Refusal::UnknownRun(_)) => {
                 let record = record.filter(|_| !self.deletions.recorded.contains(&run));
                 record.into_iter().for_each(|record| self.check_denial(&NoAnswer::UnknownRun, run, record));
@@ -132,12 +132,12 @@ impl World<'_> {
     }
 
     /// For as long as the record lasts under which it was given.
-    pub(super) fn check_last_command_holds(&self, entry: &Entry, record: &Record) {
+    pub(super) fn check_last_command_holds(&self, entry: &Entry) {
         match self.other_users.by_run.get(&entry.run()).and_then(|user| user.done.as_ref()) {
-            Some(Command::Cancel { after, .. }) if after.lineage == record.lineage() => {
+            Some(Command::Cancel { after, .. }) if self.register.has_dated(*after) => {
                 assert!(entry.outcome != Outcome::Running, "a cancelled run goes again")
             }
-            Some(Command::Resume { after, .. }) if after.lineage == record.lineage() => assert!(
+            Some(Command::Resume { after, .. }) if self.register.has_dated(*after) => assert!(
                 !matches!(entry.outcome, Outcome::Stopped { reason: StopReason::Cancelled(_) }),
                 "a cancel from before the last resumption has come back"
             ),

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::Outcome;
 use tidewarp_coordinator::Record;
 
 use super::World;
@@ -30,7 +29,7 @@ impl World<'_> {
 
     /// A checkpoint counts once, as it is recorded. The members hear of it later than the coordinator, or never.
     pub(super) fn note_checkpoints(&mut self, record: &Record) {
-        for old in self.register.record.iter().flat_map(|old| &old.runs) {
+        for old in self.register.record.iter().flat_map(|old| old.runs.entries()) {
             let Some(new) = record.entry(old.run()).map(|entry| entry.settled) else { continue };
             if old.settled.epoch == new.epoch && new.sequence.checked_sub(old.settled.sequence) == Some(1) {
                 self.checker.logged.clear();
@@ -41,8 +40,8 @@ impl World<'_> {
 
     /// Ends the seed once every other run has ended and every deletion is complete, or first waits for the register to be left alone.
     pub(super) fn end_at_rest(&mut self, ending: Ending) {
-        let mut runs = self.register.record.iter().flat_map(|record| &record.runs);
-        let has_other_runs = runs.any(|entry| entry.outcome == Outcome::Running);
+        let has_other_runs =
+            self.register.record.iter().any(|record| record.runs.unfinished().next().is_some());
         if (has_other_runs && self.plan.awaits_other_runs) || !self.are_deletions_complete() {
             return;
         }

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewarp_agent::AgentInput;
+use tidewarp_catalog::{Catalog, Entry, Stamp};
 use tidewarp_checkpoint::RunId;
-use tidewarp_coordinator::{Entry, Record, Swapped};
+use tidewarp_coordinator::{Record, Swapped};
 
 use super::machine::{Life, MachineId};
 use super::{Event, RUN, World};
@@ -16,7 +17,10 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Register {
+    /// With all the runs that it has ever held, whether or not it still does.
     pub record: Option<Record>,
+    items: Catalog,
+    first_stamp: Stamp,
     bytes: Option<Bytes>,
     pub down_until: Duration,
     pub flaky_until: Duration,
@@ -44,6 +48,11 @@ impl Register {
 
     pub fn entry_of(&self, run: RunId) -> Option<&Entry> {
         self.record.as_ref()?.entry(run)
+    }
+
+    /// Whether a command was dated under the record that it holds now.
+    pub fn has_dated(&self, after: Stamp) -> bool {
+        self.record.is_some() && after >= self.first_stamp
     }
 
     pub fn troubled_until(&self) -> Duration {
@@ -82,6 +91,25 @@ impl World<'_> {
         }
     }
 
+    /// A coordinator may begin a record anew, if no disk in reach has what that has left to the disks.
+    fn complete_record(&mut self, record: &mut Record) {
+        let register = &mut self.register;
+        if let Some(old) = register.record.take_if(|old| old.lineage() != record.lineage()) {
+            assert!(old.floor > 0, "a record that held every run was begun anew");
+            register.has_forgotten = true;
+            self.mark(Mark::CatalogGatheredAnew);
+        }
+        let register = &mut self.register;
+        if register.record.is_none() {
+            (register.items, register.first_stamp) = (Catalog::default(), record.clock);
+        }
+        for (_, item) in &record.recent {
+            register.items.put(item.clone());
+        }
+        record.attach(&register.items);
+        self.mark_times(Mark::RunsLeftToDisks, (record.floor > 0).into());
+    }
+
     pub(super) fn serve(&mut self, Request { asker, operation }: Request) {
         let is_unknown = self.now < self.register.unknown_until;
         let held = if is_unknown { Some(UNKNOWN_RECORD) } else { self.register.bytes.clone() };
@@ -96,7 +124,8 @@ impl World<'_> {
             Operation::Swap { new, .. } => {
                 assert!(!is_unknown, "a record of an unknown version was overwritten");
                 self.mark_times(Mark::SwapLandedLate, asker.is_none().into());
-                let record = Record::decode(&new).expect("a record decodes");
+                let mut record = Record::decode(&new).expect("a record decodes");
+                self.complete_record(&mut record);
                 self.check_record(&record);
                 self.mark_record(&record);
                 self.register.written_at = self.now;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewarp_checkpoint::{Manifest, PieceId, PieceKind, RunId, TOMBSTONES_FILE, manifest_name};
+use tidewarp_checkpoint::{Manifest, PieceId, PieceKind, RunId, manifest_name};
 
 use super::machine::MachineId;
 use super::{RUN, World};
@@ -27,7 +27,7 @@ impl World<'_> {
                         && !lists(new, piece)
                 };
                 // While a run is recomputed, the published checkpoint is further on than the last that was saved.
-                let entries = self.register.record.iter().flat_map(|record| &record.runs);
+                let entries = self.register.record.iter().flat_map(|record| record.runs.entries());
                 let others = entries.filter_map(|entry| checker.other_manifests.get(&entry.manifest));
                 let mut in_use = checker.saved.iter().chain(&checker.published).chain(others);
                 let was_never_listed = !checker.manifests_of(piece.history.run).any(|it| lists(it, piece));
@@ -42,10 +42,11 @@ impl World<'_> {
                 // An agent cannot know what a later record has found on other disks.
                 let record = self.register.record.iter().filter(|it| it.lineage() == old.id.epoch.lineage);
                 let is_in_use = checker.saved.iter().any(|saved| saved.id == old.id)
-                    || record.flat_map(|record| &record.runs).any(|entry| entry.manifest == old.id);
+                    || record.flat_map(|record| record.runs.entries()).any(|entry| entry.manifest == old.id);
                 (complete().any(covers) || told.iter().any(restates)) && !is_in_use
             } else {
-                name != TOMBSTONES_FILE
+                // What goes of the catalog is checked apart.
+                true
             };
             assert!(is_allowed, "m{machine} deleted {name}, which nothing replaces");
         }

@@ -4,8 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tidewarp_catalog::Entry;
 use tidewarp_checkpoint::{EpochId, Lineage, Outcome, RunId, Settings};
-use tidewarp_coordinator::{Entry, Record};
+use tidewarp_coordinator::Record;
 use tidewarp_messages::{Broadcast, Message, Poll, ToAgent, Work};
 
 use super::machine::{Life, MachineId};
@@ -49,7 +50,7 @@ pub fn settings_of(plan: &Plan, run: RunId) -> Settings {
 }
 
 fn started(record: &Record) -> impl Iterator<Item = &Entry> {
-    record.runs.iter().filter(|entry| entry.outcome == Outcome::Running && !entry.is_queued())
+    record.runs.entries().filter(|entry| entry.outcome == Outcome::Running && !entry.is_queued())
 }
 
 impl World<'_> {

@@ -1,7 +1,8 @@
 //! Marks the situations that have led to bugs, so that a kept case can show that it still brings its own about.
 
+use tidewarp_catalog::Entry;
 use tidewarp_checkpoint::{Manifest, Outcome, manifest_name};
-use tidewarp_coordinator::{Census, Entry, Record};
+use tidewarp_coordinator::{Census, Record};
 
 use super::machine::machine_at;
 use super::{RUN, World};
@@ -12,6 +13,7 @@ impl World<'_> {
     pub(super) fn mark_record(&mut self, record: &Record) {
         let (old, new) = (self.register.entry(), record.entry(RUN));
         let is_final = new.is_some_and(|entry| self.checker.manifests[&entry.manifest].is_final());
+        let is_found = new.is_some_and(|entry| entry.manifest.epoch.lineage != record.lineage());
         let has_finished =
             |entry: Option<&_>| matches!(entry, Some(Entry { outcome: Outcome::Finished, .. }));
         let unheard = match &record.census {
@@ -21,9 +23,11 @@ impl World<'_> {
         let mut earlier = self.checker.run_of_epoch.keys().filter(|epoch| epoch.lineage != record.lineage());
         let marks = [
             (Mark::Finish, has_finished(new) && !has_finished(old)),
-            (Mark::FoundFinished, is_final && old.is_none()),
+            (
+                Mark::FoundFinished,
+                is_final && is_found && old.is_none_or(|old| new.is_some_and(|new| new.gvt > old.gvt)),
+            ),
             (Mark::HostUnheard, !unheard.is_empty()),
-            (Mark::GuestUnheard, unheard.iter().any(|it| machine_at(it) >= self.plan.cluster.machines)),
             (Mark::EpochNumberReused, earlier.any(|epoch| epoch.number == record.epoch.number)),
         ];
         marks.into_iter().for_each(|(mark, is_so)| self.mark_times(mark, is_so.into()));

@@ -3,8 +3,9 @@
 use std::iter::repeat;
 use std::time::Duration;
 
+use tidewarp_catalog::{Entry, Standing};
 use tidewarp_checkpoint::{Manifest, Outcome, RunId, StopReason, manifest_name};
-use tidewarp_coordinator::{Entry, Record, Standing};
+use tidewarp_coordinator::Record;
 
 use super::builds::is_usual_to_load;
 use super::checker::is_whole;
@@ -79,7 +80,7 @@ impl World<'_> {
             StopReason::OtherBuild => {
                 (Stop::OtherBuild, self.is_saved_by_other_build(run) || self.needs_other_build(run))
             }
-            StopReason::BadScenario(_) | StopReason::RecomputationDiffers => {
+            StopReason::BadScenario(_) | StopReason::Upgraded | StopReason::RecomputationDiffers => {
                 panic!("the run stopped for no good reason: {reason}")
             }
         };

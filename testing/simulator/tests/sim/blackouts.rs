@@ -89,7 +89,9 @@ fn disks_that_cannot_be_read_after_a_blackout_forget_no_run() {
 fn a_finished_run_is_known_for_finished_on_fewer_machines_than_it_has_copies() {
     let blows = [(Fault::PowerCut, 0, 90_000, 30_000), (Fault::FreshRegister, 1, 0, 100)];
     for seed in 0..4 {
-        assert!(finish_after(seed, 2, &blows, |_| ()).marks.contains_key(&Mark::FinishedOnTooFew));
+        let marks = finish_after(seed, 2, &blows, |_| ()).marks;
+        assert!(marks.contains_key(&Mark::HostUnheard) && marks.contains_key(&Mark::FoundFinished));
+        assert!(!marks.contains_key(&Mark::CatchingUp));
     }
 }
 
@@ -109,10 +111,10 @@ fn guests_take_a_run(seed: u64, trouble: Fault) -> Story {
 }
 
 #[test]
-fn guests_take_a_run_only_once_a_host_will_have_a_new_record_wait_for_them() {
+fn guests_take_a_run_only_if_a_host_notes_it_as_one_with_a_full_disk_does() {
     for seed in 0..8 {
         let marks = guests_take_a_run(seed, Fault::FullDisk).marks;
-        assert!(marks.contains_key(&Mark::HostReferred) && marks.contains_key(&Mark::GuestUnheard));
+        assert!(marks.contains_key(&Mark::OtherRunSaved) && !marks.contains_key(&Mark::NoHostInReach));
         assert!(!guests_take_a_run(seed, Fault::PowerCut).marks.contains_key(&Mark::OtherRunSaved));
     }
 }

@@ -66,6 +66,9 @@ pub struct AgentOptions {
     /// What the agent itself may use, apart from its workers
     #[arg(long, default_value_t = bytesize::ByteSize(USUAL_BUDGET), value_name = "SIZE")]
     pub memory: bytesize::ByteSize,
+    /// Deletes runs that finished longer ago than this, such as 30d. Give every agent the same [default: none is deleted]
+    #[arg(long, value_name = "DURATION", value_parser = age)]
+    pub keep: Option<Duration>,
     #[arg(long, value_enum, default_value_t = LogFormat::Text)]
     pub log_format: LogFormat,
     /// For a cluster within one machine: a locked file in this folder stands in for etcd, and the API is plain HTTP
@@ -132,6 +135,14 @@ impl AgentOptions {
         let cluster = ClusterId::of(&hosts, (!self.etcd.is_empty()).then_some(&self.etcd_name));
         Ok(Identity { address, hosts, cluster, listen: SocketAddr::new(ip, own.port()) })
     }
+}
+
+/// A bare number would be milliseconds, and so delete every run as it finishes.
+fn age(text: &str) -> Result<Duration, &'static str> {
+    let days = || Some(text.strip_suffix('d')?.trim_end().parse::<u32>().ok()? as u64 * 86_400_000);
+    let has_unit = text.ends_with(|it: char| it.is_ascii_alphabetic());
+    let millis = days().or_else(|| tidewarp_model::parse_duration(text)).filter(|&it| it > 0 && has_unit);
+    millis.map(Duration::from_millis).ok_or("expected a duration such as 12h or 30d")
 }
 
 fn find_self(hosts: &[(&Address, SocketAddr)], port: u16) -> anyhow::Result<Address> {

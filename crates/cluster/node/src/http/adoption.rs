@@ -8,9 +8,10 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidewarp_agent::{Agent, AgentInput};
+use tidewarp_agent::{Agent, AgentInput, Saved};
 use tidewarp_api::{Adoption, ForeignRun, UNLABELLED};
-use tidewarp_checkpoint::{Address, HistoryId, PieceStore, RunId};
+use tidewarp_catalog::files::Stored;
+use tidewarp_checkpoint::{Address, HistoryId, RunId};
 use tidewarp_coordinator::NoAnswer;
 
 use super::peers::BufferedRequest;
@@ -19,13 +20,15 @@ use crate::saved::{Home, Owner};
 
 const MOST_ASKED_AT_ONCE: usize = 32;
 /// So many ids fit the body of a request.
-const MOST_RUNS_IN_AN_ORDER: usize = 20_000;
+const MOST_RUNS_IN_AN_ORDER: usize = 10_000;
 
 /// From the coordinator to a machine: see [`Home::adopt`].
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Order {
     from: Owner,
     runs: BTreeSet<RunId>,
+    /// Those that the catalog lacks, and so takes from the other cluster's.
+    new: BTreeSet<RunId>,
     with_manifests: bool,
 }
 
@@ -82,8 +85,14 @@ pub(super) async fn adopt(
     // A run is found by its manifests, so those come only once all its pieces have.
     for with_manifests in [false, true] {
         for some in wanted.chunks(MOST_RUNS_IN_AN_ORDER) {
-            let order =
-                Order { from: some[0].from, runs: some.iter().map(|it| it.run).collect(), with_manifests };
+            let new =
+                some.iter().filter(|it| it.adoption == Ok(Adoption::Waiting)).map(|it| it.run).collect();
+            let order = Order {
+                from: some[0].from,
+                runs: some.iter().map(|it| it.run).collect(),
+                new,
+                with_manifests,
+            };
             let holders = BTreeSet::from_iter(some.iter().flat_map(|it| it.machines.clone()));
             let give = |machine| api.give_order(machine, order.clone());
             stream::iter(holders).map(give).buffer_unordered(MOST_ASKED_AT_ONCE).try_collect::<()>().await?;
@@ -159,11 +168,13 @@ impl Api {
         }
         let adopt = move |home: &Home| {
             home.adopt(order.from, &order.runs, order.with_manifests)?;
-            let mut gained = order.with_manifests.then(|| PieceStore(home).summary(&machine)).transpose()?;
-            gained
-                .iter_mut()
-                .for_each(|it| it.shares.retain(|it| order.runs.contains(&it.manifest.history.run)));
-            Ok(gained)
+            if !order.with_manifests {
+                return Ok(None);
+            }
+            let Saved { mut runs, .. } = Saved::read(home, &machine)?;
+            runs.shares.retain(|it| order.runs.contains(&it.manifest.history.run));
+            let catalog = Stored { catalog: home.entries_of(order.from, &order.new)?, ..Stored::default() };
+            Ok(Some(Saved { runs, catalog }))
         };
         if let Some(gained) = self.at_home(adopt).await.map_err(Failure::unsure)? {
             self.context.agent.tell(AgentInput::Gained(gained.into())).await;

@@ -8,7 +8,8 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tidewarp_api::{AgentStatus, Cancellation, Declaration, Resumption, Submission};
-use tidewarp_checkpoint::{Address, CancelsSeen, HistoryId, RunId};
+use tidewarp_catalog::Stamp;
+use tidewarp_checkpoint::{Address, HistoryId};
 use tidewarp_format::SUBMISSION;
 use tidewarp_messages::{Command, Refusal};
 use tokio::time::{Instant, sleep, timeout};
@@ -74,7 +75,7 @@ pub(super) async fn cancel(
     mut request: BufferedRequest,
 ) -> Result<Response, Failure> {
     let Cancellation { reason } = json(&request.body)?;
-    let after = api.date(run, seen, &mut request).await?;
+    let after = api.date(seen, &mut request).await?;
     // The reason goes into the record, which must stay small.
     let reason = reason.as_deref().unwrap_or("cancelled").chars().take(500).collect();
     api.command(Command::Cancel { run, reason, after }, &request).await
@@ -99,7 +100,7 @@ pub(super) async fn resume(
     if !dead.is_empty() {
         retry_while_unsure(|| api.record()).await?;
     }
-    let after = api.date(run, seen, &mut request).await?;
+    let after = api.date(seen, &mut request).await?;
     api.command(Command::Resume { run, settings, recompute, dead, after }, &request).await
 }
 
@@ -113,8 +114,8 @@ pub(super) async fn declare_dead(
 }
 
 /// What a client quotes with every try of a cancel or a resumption.
-pub(super) async fn cancels(State(api): Shared, Run(run): Run) -> Result<String, Failure> {
-    Ok(retry_while_unsure(|| api.record()).await?.cancels_seen(run).to_string())
+pub(super) async fn cancels(State(api): Shared, _: Run) -> Result<String, Failure> {
+    Ok(retry_while_unsure(|| api.record()).await?.clock.to_string())
 }
 
 /// Tries until the answer is not 503, or the search for a coordinator has lasted too long. An attempt may end it with no answer.
@@ -165,18 +166,15 @@ fn without_long_strings(json: &[u8]) -> Option<Vec<u8>> {
 }
 
 impl Api {
-    /// Gives the cancels that a command follows. If the client names none, they are those that the record shows now, and
-    /// are passed on with the request. There is no second try, since an agent that was cut off would then read too late.
-    async fn date(
-        &self,
-        run: RunId,
-        seen: Seen,
-        request: &mut BufferedRequest,
-    ) -> Result<CancelsSeen, Failure> {
+    /// Gives the time after which a cancel overtakes the command. If the client names none, it is the record's now, and
+    /// is passed on with the request. There is no second try, since an agent that was cut off would then read too late.
+    async fn date(&self, seen: Seen, request: &mut BufferedRequest) -> Result<Stamp, Failure> {
         if let Some(after) = seen.after {
-            return after.parse().map_err(Failure::bad_input);
+            return after
+                .parse()
+                .map_err(|_| Failure::bad_input("`after` must be an answer to GET /runs/RUN/cancels"));
         }
-        let after = self.record().await?.cancels_seen(run);
+        let after = self.record().await?.clock;
         request.uri = format!("{}?after={after}", request.uri.path()).parse().map_err(Failure::bad_input)?;
         Ok(after)
     }
@@ -230,8 +228,7 @@ impl Api {
             | Refusal::Deleted(_)
             | Refusal::OtherScenario(_)
             | Refusal::OtherFormat(_)
-            | Refusal::Overtaken(_)
-            | Refusal::RecordFull => StatusCode::CONFLICT,
+            | Refusal::Overtaken(_) => StatusCode::CONFLICT,
             Refusal::UnknownRun(_) => StatusCode::NOT_FOUND,
             Refusal::BadInput(_) => StatusCode::BAD_REQUEST,
             Refusal::Stopped(_) | Refusal::Unconfirmed(_) => StatusCode::GONE,

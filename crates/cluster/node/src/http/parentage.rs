@@ -8,8 +8,8 @@ use axum::Json;
 use axum::extract::State;
 use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
-use tidewarp_agent::AgentInput;
-use tidewarp_checkpoint::{Address, ClusterId, PieceStore, Tombstone, Tombstones};
+use tidewarp_agent::{AgentInput, Saved};
+use tidewarp_checkpoint::{Address, ClusterId, Tombstone, Tombstones};
 use tidewarp_messages::Provenance;
 use tokio::time::{sleep, timeout};
 
@@ -80,7 +80,7 @@ impl Api {
                 let deleted = self.deleted_by(parent, heard.map(|(host, _)| host.clone()).collect()).await?;
                 let address = self.context.identity.address.clone();
                 let inherit = move |home: &Home| {
-                    home.inherit(parent, &deleted).and_then(|()| PieceStore(home).summary(&address))
+                    home.inherit(parent, &deleted).and_then(|()| Saved::read(home, &address))
                 };
                 self.context.agent.tell(AgentInput::Gained(self.at_home(inherit).await?.into())).await;
             }

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use moka::future::Cache;
 use tidewarp_agent::RunList;
+use tidewarp_catalog::{Entry, Place};
 use tidewarp_checkpoint::{Address, CheckpointId, Manifest, Outcome, PieceStore, RunId};
-use tidewarp_coordinator::{Entry, Holders, NoAnswer, Record, UnusableRecord};
+use tidewarp_coordinator::{Holders, NoAnswer, Record, UnusableRecord};
 use tidewarp_format::MANIFEST;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -96,9 +97,9 @@ impl Api {
         })
     }
 
-    pub(super) async fn entries(&self) -> Result<RunList, Failure> {
+    pub(super) async fn entries(&self, after: Option<Place>, limit: usize) -> Result<RunList, Failure> {
         let record = self.record().await?;
-        let answers = self.context.agent.inspect(move |agent| agent.all_published(&record));
+        let answers = self.context.agent.inspect(move |agent| agent.page_published(&record, after, limit));
         answers.await.map_err(Failure::unsure)
     }
 

@@ -1,5 +1,6 @@
 //! What has been saved: runs, their state, their manifests and their parts.
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use axum::Json;
@@ -8,9 +9,12 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use tidewarp_agent::RunList;
-use tidewarp_api::{INCOMPLETE_HEADER, PartListing, PartLocation, RunDetails, RunStatus, TableStatus};
+use tidewarp_api::{
+    INCOMPLETE_HEADER, NEXT_HEADER, PartListing, PartLocation, RunDetails, RunStatus, TableStatus,
+};
+use tidewarp_catalog::{Entry, Place};
 use tidewarp_checkpoint::{CheckpointId, Manifest, Outcome, positioned};
-use tidewarp_coordinator::{Entry, Holders};
+use tidewarp_coordinator::Holders;
 use tidewarp_format::MANIFEST;
 use tidewarp_messages::Refusal;
 use tokio::time::{Instant, timeout_at};
@@ -31,10 +35,30 @@ fn describe(entry: &Entry) -> RunStatus {
     }
 }
 
-pub(super) async fn list(State(api): Shared) -> Result<Response, Failure> {
-    let RunList { entries, unheard } = retry_while_unsure(|| api.entries()).await?;
+#[derive(Deserialize)]
+pub(super) struct Page {
+    after: Option<String>,
+    limit: Option<NonZeroUsize>,
+}
+
+pub(super) async fn list(State(api): Shared, Query(page): Query<Page>) -> Result<Response, Failure> {
+    let after = page.after.as_deref().map(parse_place).transpose()?;
+    let limit = page.limit.map_or(usize::MAX, NonZeroUsize::get);
+    let RunList { mut entries, unheard } =
+        retry_while_unsure(|| api.entries(after, limit.saturating_add(1))).await?;
+    let has_more = entries.len() > limit;
+    entries.truncate(limit);
+    let next = entries
+        .last()
+        .filter(|_| has_more)
+        .map(|it| [(NEXT_HEADER, format!("{}-{}", it.submitted, it.run()))]);
     let warning = (!unheard.is_empty()).then(|| [(INCOMPLETE_HEADER, list_in_header(&unheard))]);
-    Ok((warning, Json(entries.iter().map(describe).collect::<Vec<_>>())).into_response())
+    Ok((warning, next, Json(entries.iter().map(describe).collect::<Vec<_>>())).into_response())
+}
+
+fn parse_place(text: &str) -> Result<Place, Failure> {
+    let place = text.split_once('-').and_then(|(stamp, run)| Some((stamp.parse().ok()?, run.parse().ok()?)));
+    place.ok_or_else(|| Failure::bad_input("`after` must be the header Tidewarp-Next of an earlier page"))
 }
 
 /// What a client quotes with every try of a submission.

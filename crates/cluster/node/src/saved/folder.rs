@@ -5,7 +5,8 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewarp_checkpoint::{ClusterId, Lineage, PieceStore, TOMBSTONES_FILE, Tombstones, is_stores_name};
+use tidewarp_catalog::files;
+use tidewarp_checkpoint::{ClusterId, Lineage, Tombstones, is_stores_name};
 use tidewarp_legacy::disk::{Translation, translate};
 
 use super::{DataFolder, Volume, half_moved};
@@ -14,7 +15,8 @@ use crate::os::SharedStorage;
 
 pub(super) const LABEL: &str = "cluster-";
 pub(super) const HEIR_OF: &str = "heir-of-";
-/// What a cluster had deleted when the folder stopped being its own.
+/// What a cluster had deleted when the folder stopped being its own. On a full disk, the files of its catalog are
+/// renamed to this, followed by a dot and the old name.
 pub(super) const DELETED_BY: &str = "tombstones-of-";
 
 /// `None` for a folder with no label: a local run's, or one from before folders had any.
@@ -67,23 +69,18 @@ impl SavedFolder {
 
     /// What the folder knows that cluster to have deleted.
     pub fn deleted_by(&self, cluster: Owner) -> io::Result<Tombstones> {
-        let store = PieceStore(&*self.storage);
-        let mut deleted = if cluster == self.owner { store.tombstones()? } else { Tombstones::default() };
-        // A folder loses its label for a moment while its tombstones are set aside.
-        for former in
-            self.marks(DELETED_BY).filter(|&it| cluster == Some(it) || cluster.or(self.owner).is_none())
-        {
-            match store.tombstones_in(&format!("{DELETED_BY}{former}")) {
-                Err(error) if error.leaves_doubt() => return Err(io::Error::other(error)),
-                aside => deleted = deleted.iter().chain(aside.unwrap_or_default().iter()).collect(),
-            }
-        }
-        Ok(deleted)
+        let shows_them = |name: &String| match former_owner(name) {
+            // A folder loses its label for a moment while its tombstones are set aside.
+            Some(former) => cluster == Some(former) || cluster.or(self.owner).is_none(),
+            None => cluster == self.owner && files::is_catalogs(name),
+        };
+        let names = self.storage.list()?.into_iter().filter(shows_them);
+        Ok(files::read_named(&*self.storage, names)?.catalog.tombstones())
     }
 
     /// Its owner, and the clusters whose deletions it has kept.
     pub(super) fn clusters_known(&self) -> impl Iterator<Item = Owner> {
-        self.marks(DELETED_BY).map(Some).chain([self.owner])
+        self.names.iter().filter_map(|name| former_owner(name)).map(Some).chain([self.owner])
     }
 
     pub(super) fn parent(&self) -> Option<ClusterId> {
@@ -92,8 +89,7 @@ impl SavedFolder {
 
     /// Whether its cluster has ever had a run, as far as the folder shows.
     pub(super) fn has_history(&self) -> bool {
-        let shows_a_run =
-            |it: &String| it == TOMBSTONES_FILE || it.ends_with(".manifest") || it.ends_with(".deleted");
+        let shows_a_run = |it: &String| files::is_catalogs(it) || it.ends_with(".manifest");
         self.parent().is_some() || self.names.iter().any(shows_a_run)
     }
 
@@ -104,6 +100,13 @@ impl SavedFolder {
     pub(super) fn marks<'a>(&'a self, kind: &'a str) -> impl Iterator<Item = ClusterId> + 'a {
         self.names.iter().filter_map(move |name| ClusterId::parse(name.strip_prefix(kind)?))
     }
+}
+
+fn former_owner(name: &str) -> Option<ClusterId> {
+    let rest = name.strip_prefix(DELETED_BY)?;
+    ClusterId::parse(
+        rest.split_once('.').filter(|(_, old)| files::is_catalogs(old)).map_or(rest, |(id, _)| id),
+    )
 }
 
 /// The cluster's own folder. If a relabelling was cut short it has two, and the relabelled one has all the files.

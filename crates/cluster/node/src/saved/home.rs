@@ -8,8 +8,10 @@ use std::sync::{RwLock, RwLockReadGuard};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidewarp_catalog::files::{self, Stored};
+use tidewarp_catalog::{Catalog, Item};
 use tidewarp_checkpoint::{
-    ClusterId, Parcel, PieceStore, RunId, Storage, TOMBSTONES_FILE, Tombstones, is_stores_name, manifest_name,
+    ClusterId, Parcel, PieceStore, RunId, Storage, Tombstone, Tombstones, is_stores_name, manifest_name,
 };
 
 use super::folder::{DELETED_BY, HEIR_OF, LABEL, folder_of, suffix_for};
@@ -119,6 +121,16 @@ impl Home {
         Ok(())
     }
 
+    /// What another cluster's catalog says of these runs.
+    pub(crate) fn entries_of(&self, from: Owner, runs: &BTreeSet<RunId>) -> io::Result<Catalog> {
+        let mut entries = Vec::new();
+        for folder in SavedFolder::all_on(&*self.volume)?.into_iter().filter(|folder| folder.owner == from) {
+            let catalog = files::read(&*folder.storage)?.catalog;
+            entries.extend(runs.iter().filter_map(|&run| catalog.entry(run)).cloned().map(Item::from));
+        }
+        Ok(entries.into_iter().collect())
+    }
+
     /// Makes the parent's folder the home, without the runs that the parent had `deleted`. It may be cut short at any
     /// point: until the label is renamed the folder is still the parent's, and from then on it has all the home's files.
     pub(crate) fn inherit(&self, parent: ClusterId, deleted: &Tombstones) -> io::Result<()> {
@@ -144,17 +156,16 @@ impl Home {
         for earlier in folder.marks(HEIR_OF).filter(|&earlier| earlier != parent) {
             self.delete(&format!("{HEIR_OF}{earlier}"))?;
         }
-        let store = PieceStore(self);
-        store.remove_runs(&store.tombstones()?)
+        PieceStore(self).remove_runs(&files::read(self)?.catalog.tombstones())
     }
 
     /// If the folder was once this cluster's, what this cluster had deleted holds again, unless the id has been used since.
     fn recall_deletions(&self, folder: &SavedFolder) -> io::Result<()> {
         let manifests = PieceStore(&*folder.storage).contents()?.manifests;
         let kept = BTreeSet::from_iter(manifests.into_iter().map(|(run, _)| run));
-        let (earlier, own) = (folder.deleted_by(Some(self.cluster))?, PieceStore(self).tombstones()?);
-        let all: Tombstones = earlier.iter().filter(|it| !kept.contains(&it.run)).chain(own.iter()).collect();
-        if all.count() > own.count() { PieceStore(self).keep_tombstones(&all) } else { Ok(()) }
+        let (earlier, own) = (folder.deleted_by(Some(self.cluster))?, files::read(self)?.catalog);
+        let recalled = earlier.iter().filter(|it| !kept.contains(&it.run) && !own.is_deleted(it.run));
+        add_segment(self, recalled.map(Item::Deleted).collect())
     }
 
     fn label(&self) -> String {
@@ -175,19 +186,27 @@ impl Home {
     }
 }
 
-/// Carries out the parent's deletions in its own folder, and keeps them where they cannot spread.
+/// Carries out the parent's deletions in its own folder, and keeps them where they cannot spread. The rest of its
+/// catalog stays, if the disk has room to part the two.
 fn retire_deletions(folder: &SavedFolder, parent: ClusterId, deleted: &Tombstones) -> io::Result<()> {
-    let (store, aside) = (PieceStore(&*folder.storage), format!("{DELETED_BY}{parent}"));
-    store.remove_leftovers()?;
-    store.remove_runs(deleted)?;
-    // After an earlier try that got as far as the mark, the file may be the home's own.
-    let is_filed = folder.names.iter().any(|name| name == TOMBSTONES_FILE)
-        && !folder.marks(HEIR_OF).any(|it| it == parent);
-    if deleted.count() > 0 && store.keep_tombstones_in(&aside, deleted).is_err() && is_filed {
-        // A full disk can still keep those that it had.
-        folder.storage.move_file(TOMBSTONES_FILE, &aside)?;
+    let (disk, aside) = (&*folder.storage, format!("{DELETED_BY}{parent}"));
+    PieceStore(disk).remove_leftovers(deleted)?;
+    let Stored { catalog, mut segments, .. } = files::read(disk)?;
+    let is_aside = deleted.count() == 0 || PieceStore(disk).keep_tombstones_in(&aside, deleted).is_ok();
+    let lives_on = |item: &&Item| !deleted.contains(item.run());
+    segments.retain(|it| it.runs.is_empty() || it.runs.iter().any(|&run| deleted.contains(run)));
+    if !segments.is_empty() {
+        add_segment(disk, catalog.items().filter(lives_on).cloned().collect()).ok();
     }
-    store.remove_tombstones()
+    segments.iter().try_for_each(|it| match is_aside || Tombstone::parse(&it.name).is_some() {
+        true => disk.delete(&it.name),
+        false => disk.move_file(&it.name, &format!("{aside}.{}", it.name)),
+    })
+}
+
+fn add_segment(disk: &dyn Storage, catalog: Catalog) -> io::Result<()> {
+    let runs = catalog.items().map(Item::run).collect();
+    files::write(disk, Stored { catalog, ..Stored::default() }, runs).map(drop)
 }
 
 impl Storage for Home {

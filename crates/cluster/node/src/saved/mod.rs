@@ -14,7 +14,7 @@ mod home;
 mod parent;
 #[cfg(test)]
 mod tests;
-pub(crate) mod unreadable_tombstones;
+pub(crate) mod unreadable_catalog;
 mod volume;
 
 pub use folder::{Owner, SavedFolder};

@@ -6,6 +6,9 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use tidewarp_agent::Saved;
+use tidewarp_catalog::Item;
+use tidewarp_catalog::files::{self, Stored};
 use tidewarp_checkpoint::{
     ClusterId, HistoryId, PieceId, PieceKind, PieceStore, RunId, Storage, Tombstone, Tombstones,
 };
@@ -86,6 +89,16 @@ fn runs_on(disk: &dyn Storage) -> Vec<u64> {
     PieceStore(disk).contents().unwrap().pieces.iter().map(|piece| piece.history.run.0).collect()
 }
 
+fn keep_deletions(disk: &dyn Storage, runs: &[u64]) {
+    let stored =
+        Stored { catalog: tombstones(runs).iter().map(Item::Deleted).collect(), ..Stored::default() };
+    files::write(disk, stored, runs.iter().copied().map(RunId).collect()).unwrap();
+}
+
+fn deleted(disk: &dyn Storage) -> Vec<u64> {
+    files::read(disk).unwrap().catalog.tombstones().iter().map(|it| it.run.0).collect()
+}
+
 fn tombstones(runs: &[u64]) -> Tombstones {
     runs.iter().map(|&run| Tombstone { run: RunId(run), copies: 2 }).collect()
 }
@@ -97,13 +110,13 @@ fn a_folder_that_is_anothers_or_has_no_label_is_left_as_it_was() {
         let first = RealDisk::inside(data.path());
         is_labelled.then(|| home(data.path(), THERE));
         keep_piece(&first, 1);
-        PieceStore(&first).keep_tombstones(&tombstones(&[2])).unwrap();
+        keep_deletions(&first, &[2]);
         let before = BTreeSet::from_iter(first.list().unwrap());
 
         keep_piece(&home(data.path(), HERE), 2);
         let own = home(data.path(), HERE);
-        PieceStore(&own).remove_leftovers().unwrap();
-        assert_eq!((runs_on(&own), PieceStore(&own).tombstones().unwrap().count()), (vec![2], 0));
+        Saved::recover(&own, &"a".into()).unwrap();
+        assert_eq!((runs_on(&own), deleted(&own).len()), (vec![2], 0));
         assert_eq!(BTreeSet::from_iter(first.list().unwrap()), before);
     }
 }
@@ -111,26 +124,27 @@ fn a_folder_that_is_anothers_or_has_no_label_is_left_as_it_was() {
 #[test]
 fn an_inheritance_may_be_cut_short_anywhere_and_brings_no_deletion_even_on_a_full_disk() {
     for (is_full, changes) in
-        [false, true].into_iter().flat_map(|it| (0..16).map(move |changes| (it, changes)))
+        [false, true].into_iter().flat_map(|it| (0..20).map(move |changes| (it, changes)))
     {
         let data = tempfile::tempdir().unwrap();
         let parent = home(data.path(), THERE);
         [1, 2, 5].into_iter().for_each(|run| keep_piece(&parent, run));
-        PieceStore(&parent).keep_tombstones(&tombstones(&[3])).unwrap();
-        PieceStore(&parent).keep_tombstones_as_names(&tombstones(&[4])).unwrap();
+        keep_deletions(&parent, &[3]);
+        PieceStore(&parent).keep_tombstones_in("tombstones", &tombstones(&[6])).unwrap();
+        parent.put("0000000000000004-2.deleted", b"").unwrap();
         let own = home(data.path(), HERE);
         [3, 4].into_iter().for_each(|run| keep_piece(&own, run));
-        PieceStore(&own).keep_tombstones(&tombstones(&[5])).unwrap();
+        keep_deletions(&own, &[5]);
 
         frail_home(data.path(), is_full, changes).inherit(THERE, &tombstones(&[2])).ok();
         let again = frail_home(data.path(), is_full, usize::MAX);
-        PieceStore(&again).remove_leftovers().unwrap();
+        Saved::recover(&again, &"a".into()).unwrap();
         again.inherit(THERE, &tombstones(&[2])).unwrap();
 
         let own = home(data.path(), HERE);
         assert_eq!(runs_on(&own), [1, 3, 4], "{is_full} {changes}");
         assert_eq!(runs_on(&RealDisk::inside(data.path())), [1, 3, 4]);
-        assert_eq!(PieceStore(&own).tombstones().unwrap().digest(), tombstones(&[5]).digest());
+        assert_eq!(deleted(&own), [5]);
         assert_eq!(own.origin().unwrap().parent, Some(THERE));
         assert!(
             own.portions()

@@ -1,13 +1,13 @@
 use Completeness::*;
 use tidewarp_checkpoint::{Part, Tombstone};
-use tidewarp_fixtures::{FINAL, Files, HISTORY, epoch, manifest};
+use tidewarp_fixtures::{FINAL, Files, HISTORY, manifest};
 
 use super::*;
 
 #[test]
 fn tidying_deletes_only_what_the_saved_checkpoint_replaces() {
     let saved = manifest(5, 50);
-    let restated = Manifest { id: manifest(4, 50).id, decided_in: epoch(4), ..saved.clone() };
+    let restated = Manifest { id: manifest(4, 50).id, ..saved.clone() };
     let mut of_another_scenario = manifest(2, 30);
     of_another_scenario.pieces_mut().for_each(|piece| piece.id.history.scenario += 1);
     // Whether the other manifest stays, and whether its pieces do.
@@ -17,12 +17,6 @@ fn tidying_deletes_only_what_the_saved_checkpoint_replaces() {
         ("further, from an older epoch", manifest(2, 70), Complete, (true, true)),
         ("final, from an older epoch", manifest(2, FINAL), Complete, (true, true)),
         ("earlier, from a later epoch", manifest(6, 30), Complete, (true, true)),
-        (
-            "earlier, with a later decision",
-            Manifest { decided_in: epoch(9), ..manifest(2, 30) },
-            Complete,
-            (true, false),
-        ),
         ("of another scenario", of_another_scenario, Complete, (true, true)),
         ("restated", restated.clone(), Complete, (false, true)),
         ("restated", restated, Incomplete, (false, true)),
@@ -77,12 +71,14 @@ fn a_read_that_fails_is_not_taken_for_absence() {
     let (saved, machine) = (manifest(2, 50), "a".into());
     let (files, file) = (disk_with(&[&saved]), FileId::Manifest(HISTORY.run, saved.id));
     let store = PieceStore(&files);
-    store.keep_tombstones(&[Tombstone { run: RunId(1), copies: 2 }].into_iter().collect()).unwrap();
+    store
+        .keep_tombstones_in("tombstones", &[Tombstone { run: RunId(1), copies: 2 }].into_iter().collect())
+        .unwrap();
     files.failing.set(Some("tombstones"));
-    assert!(store.summary(&machine).is_err());
+    assert!(crate::Saved::read(&files, &machine).is_err());
 
     files.failing.set(Some(".manifest"));
-    assert_eq!(store.summary(&machine).unwrap().in_doubt, [file]);
+    assert_eq!(crate::Saved::read(&files, &machine).unwrap().runs.in_doubt, [file]);
     let flaws = store.scrub(&[], &mut vec![file], 1);
     assert_eq!((flaws.bad, flaws.in_doubt), (vec![], vec![file]));
 }
@@ -106,14 +102,6 @@ fn a_refused_submission_is_discarded_only_where_it_has_nothing_but_its_scenario(
         PieceStore(&files).discard(HISTORY).map(|()| PieceStore(&files).piece(saved.scenario.id).is_ok())
     };
     assert_eq!([bare, disk_with(&[&saved])].map(|files| is_left(files).unwrap()), [false, true]);
-}
-
-#[test]
-fn a_copy_of_a_later_manifest_does_not_hide_the_members_that_a_disk_has_worked_with() {
-    let (disk, mut own, copy) = (Files::default(), manifest(2, 30), manifest(3, 50));
-    own.scenario.holders = vec!["a".into(), "guest".into()];
-    [&own, &copy].into_iter().for_each(|it| PieceStore(&disk).keep_manifest(it).unwrap());
-    assert_eq!(PieceStore(&disk).summary(&"a".into()).unwrap().latest, Some(own));
 }
 
 #[test]

@@ -1,40 +1,45 @@
-use tidewarp_checkpoint::{Manifest, Share};
-use tidewarp_fixtures::{FINAL, HISTORY, HOSTS, cancelled, config, epoch, heartbeat, manifest};
-use tidewarp_messages::{AgentHeartbeat, Command, HeldManifest, HoldingsUpdate, Refusal, RunHoldings};
+use tidewarp_catalog::Turn;
+use tidewarp_checkpoint::{HistoryId, Lineage, Manifest, Share, StopReason};
+use tidewarp_fixtures::{FINAL, HISTORY, HOSTS, cancelled, config, entry, epoch, heartbeat, manifest};
+use tidewarp_messages::{AgentHeartbeat, Command, Refusal, RunHoldings};
+use {Outcome::*, Standing::*};
 
 use super::*;
-use crate::fixtures::Recorder;
-use crate::fixtures::entry;
-use crate::{Coordinator, NoAnswer};
+use crate::fixtures::{Recorder, holdings, in_office, record_with};
+use crate::{NoAnswer, Record};
 
 const NEW: Lineage = Lineage(2);
+const LATER: Duration = Duration::from_secs(60);
 
-fn news_of(manifest: &Manifest) -> (AgentHeartbeat, HoldingsUpdate) {
-    let held = HeldManifest { summary: manifest.summary(), copysets: 0, own_copysets: BTreeSet::new() };
-    let runs = vec![(manifest.run(), RunHoldings { manifests: vec![held], ..Default::default() })];
-    (
-        heartbeat(),
-        HoldingsUpdate {
-            since: 0,
-            version: 1,
-            runs,
-            writing: Vec::new(),
-            members: Vec::new(),
-            tombstones: Default::default(),
-        },
-    )
+/// What one host has of a run: its entry, its manifest, or both.
+type Disk = (Option<Entry>, Option<Manifest>);
+
+impl Coordinator {
+    /// Takes the census after the first few hosts have spoken.
+    fn after(mut self, disks: &[Disk]) -> Self {
+        for (host, (entry, manifest)) in HOSTS.into_iter().zip(disks) {
+            self.hear_disk(host, entry.as_slice(), holdings(manifest.as_slice()));
+        }
+        self.take_census(LATER);
+        self
+    }
+
+    fn own(&self) -> &Entry {
+        self.record.entry(HISTORY.run).unwrap()
+    }
 }
 
-/// Takes the census after the first few hosts have each told of one manifest.
-fn census(mut record: Record, disks: &[Manifest]) -> Record {
-    let mut roster = Roster::new(Duration::ZERO, &config(), None);
-    for (host, manifest) in HOSTS.into_iter().zip(disks) {
-        let (heartbeat, holdings) = news_of(manifest);
-        roster.hear(Duration::ZERO, &host.into(), heartbeat, Some(holdings));
-    }
-    let runs = roster.take_changed_runs();
-    take(Duration::from_secs(60), &mut record, &mut roster, runs);
-    record
+fn census(disks: &[Disk]) -> Coordinator {
+    in_office(Record::new(NEW)).after(disks)
+}
+
+fn only(manifest: Manifest) -> Disk {
+    (None, Some(manifest))
+}
+
+/// With the entry that was made as the manifest was saved. Its stamps are the number of the epoch.
+fn both(manifest: Manifest) -> Disk {
+    (Some(entry(&manifest, Current)), Some(manifest))
 }
 
 fn stopped(epoch: u32, gvt: u64) -> Manifest {
@@ -43,98 +48,136 @@ fn stopped(epoch: u32, gvt: u64) -> Manifest {
 
 #[test]
 fn a_new_record_takes_the_furthest_checkpoint_and_the_latest_decision() {
-    use {Outcome::*, Standing::*};
-    let cancelled_finish = Manifest { cancellation: Some("lunch".into()), ..manifest(3, FINAL) };
+    let begun = || both(manifest(2, 0)).0;
     let cases = [
-        (vec![manifest(5, 30), manifest(2, 50)], (50, Running, CatchingUp)),
-        (vec![manifest(2, 50); 3], (50, Running, CatchingUp)),
-        (vec![stopped(3, 30), manifest(2, 50)], (50, cancelled(), CatchingUp)),
-        (vec![stopped(3, 50), manifest(4, 30)], (50, Running, CatchingUp)),
-        (vec![stopped(3, 50), manifest(2, FINAL)], (FINAL, cancelled(), CatchingUp)),
-        (vec![stopped(2, 50), manifest(3, FINAL)], (FINAL, Running, CatchingUp)),
-        (vec![manifest(2, 50), cancelled_finish], (FINAL, cancelled(), CatchingUp)),
-        (vec![manifest(2, FINAL); 2], (FINAL, Finished, Current)),
+        (vec![both(manifest(5, 30)), both(manifest(2, 50))], (50, Running, CatchingUp)),
+        (vec![(begun(), Some(manifest(2, 50))); 3], (50, Running, CatchingUp)),
+        (vec![both(stopped(3, 30)), both(manifest(2, 50))], (30, cancelled(), CatchingUp)),
+        (vec![both(stopped(3, 50)), both(manifest(4, 30))], (50, Running, CatchingUp)),
+        (vec![both(stopped(3, 50)), (begun(), Some(manifest(2, FINAL)))], (50, cancelled(), CatchingUp)),
+        (vec![(begun(), Some(manifest(2, FINAL)))], (FINAL, Running, CatchingUp)),
+        (vec![(begun(), Some(manifest(2, FINAL))); 2], (FINAL, Finished, Current)),
+        (vec![both(stopped(2, 50)), both(manifest(3, FINAL))], (FINAL, Finished, Current)),
     ];
     for (disks, expected) in cases {
-        let [entry] = &census(Record::new(NEW), &disks).runs[..] else { panic!("there is one run") };
-        assert_eq!((entry.gvt, entry.outcome.clone(), entry.standing), expected);
+        for disks in [disks.clone(), disks.into_iter().rev().collect()] {
+            let entry = census(&disks).own().clone();
+            assert_eq!((entry.gvt, entry.outcome, entry.standing), expected);
+        }
+    }
+}
+
+#[test]
+fn a_run_that_only_manifests_tell_of_is_entered_and_waits_if_an_earlier_release_saved_it() {
+    let old = |gvt| only(Manifest { submitted_at: 0, ..manifest(2, gvt) });
+    let upgraded = || Stopped { reason: StopReason::Upgraded };
+    let cases = [
+        (vec![only(manifest(5, 30)), only(manifest(2, 50))], (50, Running, CatchingUp)),
+        (vec![only(stopped(3, 50))], (50, cancelled(), CatchingUp)),
+        (vec![old(50), old(30)], (50, upgraded(), CatchingUp)),
+        (vec![old(FINAL)], (FINAL, upgraded(), CatchingUp)),
+        (vec![old(FINAL); 2], (FINAL, Finished, Current)),
+    ];
+    for (disks, expected) in cases {
+        let entry = census(&disks).own().clone();
+        assert_eq!((entry.gvt, entry.outcome, entry.standing), expected);
     }
 }
 
 #[test]
 fn a_run_from_another_cluster_does_not_take_the_id_of_one_that_was_saved_here() {
-    let (mut own, mut stray) =
-        (manifest(2, FINAL), Manifest { submitted_in: epoch(9), ..manifest(9, FINAL) });
+    let (mut own, mut stray) = (manifest(2, FINAL), Manifest { submitted_at: 9, ..manifest(9, FINAL) });
     stray.pieces_mut().for_each(|piece| piece.id.history.scenario += 1);
     (own.scenario.holders, stray.scenario.holders) = (vec!["a".into()], vec!["elsewhere".into()]);
     let found = [Share::of(&own, &"a".into()).manifest, Share::of(&stray, &"b".into()).manifest];
-    assert_eq!(first_entry(&found.each_ref(), NEW).unwrap().history, HISTORY);
+    assert_eq!(furthest(&found.each_ref()).unwrap().history, HISTORY);
 }
 
 #[test]
-fn a_late_disk_silences_an_entry_and_overrules_only_what_an_earlier_record_decided() {
-    use {Outcome::*, Standing::*};
-    let (found, own) = (epoch(3), EpochId { number: 3, lineage: NEW });
+fn a_late_disk_silences_an_entry_and_overrules_only_an_earlier_decision() {
     let cases = [
-        (own, manifest(2, 30), (Running, Current)),
-        (own, manifest(2, 70), (Running, CatchingUp)),
-        (own, stopped(9, 50), (Running, Current)),
-        (found, stopped(9, 50), (cancelled(), Current)),
-        (found, stopped(2, 50), (Running, Current)),
+        (20, both(manifest(2, 30)), (Running, Current, 50)),
+        (20, both(manifest(2, 70)), (Running, CatchingUp, 50)),
+        (20, both(stopped(9, 50)), (Running, Current, 50)),
+        (3, both(stopped(9, 50)), (cancelled(), Current, 50)),
+        (3, both(stopped(9, 30)), (cancelled(), Current, 50)),
+        (3, both(stopped(2, 50)), (Running, Current, 50)),
     ];
-    for (decided_in, late, expected) in cases {
-        let runs = vec![Entry { decided_in, ..entry(&manifest(3, 50), Current) }];
-        let entry = census(Record { runs, ..Record::new(NEW) }, &[late]).runs.remove(0);
-        assert_eq!((entry.outcome, entry.standing), expected);
+    for (decided, late, expected) in cases {
+        let own = Entry { decided, changed: 20, lineage: NEW, ..entry(&manifest(3, 50), Current) };
+        let record = Record { epoch: Record::new(NEW).epoch, ..record_with(&[own]) };
+        let entry = in_office(record).after(&[late]).own().clone();
+        assert_eq!((entry.outcome, entry.standing, entry.gvt), expected);
     }
 }
 
 #[test]
+fn a_late_decision_takes_back_no_rows_that_a_new_record_has_offered() {
+    let coordinator = census(&[both(stopped(3, 50))]).after(&[both(manifest(9, 30))]);
+    assert_eq!((coordinator.own().gvt, &coordinator.own().outcome), (50, &Running));
+}
+
+#[test]
 fn runs_are_entered_oldest_first_whichever_disk_is_heard_first() {
-    let of_run = |run, (number, submitted_under), saved_under| {
-        let mut manifest = manifest(9, FINAL);
-        manifest.pieces_mut().for_each(|piece| piece.id.history.run = tidewarp_checkpoint::RunId(run));
-        (manifest.submitted_in, manifest.id.epoch.lineage) =
-            (EpochId { number, lineage: submitted_under }, saved_under);
-        manifest
+    let of_run = |run, submitted| {
+        let history = HistoryId { run: RunId(run), ..HISTORY };
+        (Some(Entry { history, submitted, ..entry(&manifest(9, FINAL), Current) }), None)
     };
-    // The second record used lower numbers, and then came upon the first one's runs.
-    let (first, second) = (Lineage(8), Lineage(7));
-    let disks =
-        [of_run(1, (4, first), second), of_run(2, (5, first), second), of_run(3, (1, second), second)];
+    let disks = [of_run(3, 4), of_run(1, 5), of_run(2, 6)];
     for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
         let disks = order.map(|at| disks[at].clone());
         for heard_at_first in 1..=3 {
-            let record = census(census(Record::new(NEW), &disks[..heard_at_first]), &disks);
-            assert_eq!(Vec::from_iter(record.runs.iter().map(|entry| entry.run().0)), [1, 2, 3], "{order:?}");
+            let record = census(&disks[..heard_at_first]).after(&disks).record;
+            assert_eq!(Vec::from_iter(record.runs.entries().map(|it| it.run().0)), [3, 1, 2], "{order:?}");
         }
     }
 }
 
 #[test]
 fn a_run_is_denied_only_once_every_host_has_been_heard() {
-    let absence = |disks: usize| {
-        census(Record::new(NEW), &vec![manifest(2, 50); disks]).explain_absence(tidewarp_checkpoint::RunId(1))
-    };
+    let absence = |disks: usize| census(&vec![both(manifest(2, 50)); disks]).record.explain_absence();
     assert_eq!(absence(2), NoAnswer::HostsUnheard(["c".into()].into_iter().collect()));
     assert_eq!(absence(3), NoAnswer::UnknownRun);
 }
 
 #[test]
+fn a_host_is_unheard_until_its_copy_is_merged_and_it_has_told_all_that_it_can_read() {
+    let spoilers: [fn(&mut Coordinator); 3] = [
+        |it| {
+            let catalog = tidewarp_catalog::Report { digest: 1, ..Default::default() };
+            it.hear_agent(
+                Duration::ZERO,
+                &"c".into(),
+                AgentHeartbeat { catalog, ..heartbeat() },
+                holdings(&[]),
+            )
+        },
+        |it| it.hear_disk("c", &[], tidewarp_messages::HoldingsUpdate { is_partial: true, ..holdings(&[]) }),
+        |it| {
+            let runs = vec![(RunId(1), RunHoldings { is_unreadable: true, ..Default::default() })];
+            it.hear_disk("c", &[], tidewarp_messages::HoldingsUpdate { runs, ..holdings(&[]) })
+        },
+    ];
+    for spoil in spoilers {
+        let mut coordinator = census(&[both(manifest(2, 50)), (None, None)]);
+        spoil(&mut coordinator);
+        let absence = coordinator.after(&[]).record.explain_absence();
+        assert_eq!(absence, NoAnswer::HostsUnheard(["c".into()].into_iter().collect()));
+    }
+}
+
+#[test]
 fn a_run_that_this_record_never_acknowledged_is_not_entered() {
-    assert_eq!(census(Record::new(epoch(2).lineage), &[manifest(2, 0)]).runs, []);
+    assert!(in_office(Record::new(epoch(2).lineage)).after(&[only(manifest(2, 0))]).record.runs.is_empty());
 }
 
 #[test]
 fn what_a_refused_submission_left_can_be_deleted_once_every_host_is_heard() {
     let left = manifest(2, 0);
     let delete = |census, run| {
-        let record = Record { epoch: epoch(2), census, ..Record::default() };
-        let mut coordinator =
-            Coordinator::new(Duration::ZERO, &config(), record, None, &mut Recorder::new("a".into()));
-        let (heartbeat, holdings) = news_of(&left);
-        coordinator.hear_agent(Duration::ZERO, &"b".into(), heartbeat, holdings);
-        coordinator.delete(run).map(|()| coordinator.record.deleted.contains_key(&run))
+        let mut coordinator = in_office(Record { census, ..record_with(&[]) });
+        coordinator.hear_disk("b", &[], holdings(std::slice::from_ref(&left)));
+        coordinator.delete(run).map(|()| coordinator.record.runs.is_deleted(run))
     };
     assert_eq!(delete(Census::Complete, left.run()), Ok(true));
     assert_eq!(delete(Census::Complete, RunId(1)), Err(Refusal::UnknownRun(RunId(1))));
@@ -143,77 +186,34 @@ fn what_a_refused_submission_left_can_be_deleted_once_every_host_is_heard() {
 }
 
 #[test]
-fn a_guest_that_greets_or_that_a_disk_names_is_unheard_until_it_speaks() {
-    let (mut roster, mut record) = (Roster::new(Duration::ZERO, &config(), None), Record::new(NEW));
-    let (heartbeat, holdings) = news_of(&manifest(2, 50));
-    let naming = HoldingsUpdate { members: vec!["a".into(), "named".into()], ..holdings.clone() };
-    roster.mention(&["greeting".into()]);
-    roster.hear(Duration::ZERO, &"a".into(), heartbeat.clone(), Some(naming));
-    let mut check = |roster: &mut Roster, seconds, unheard: &[&str]| {
-        take(Duration::from_secs(seconds), &mut record, roster, BTreeSet::new());
-        assert_eq!(
-            record.census,
-            Census::Incomplete { unheard: unheard.iter().map(|&it| it.into()).collect() }
-        );
-    };
-    check(&mut roster, 60, &["b", "c", "greeting", "named"]);
-    check(&mut roster, 90, &["b", "c", "greeting", "named"]);
-    roster.hear(Duration::from_secs(91), &"named".into(), heartbeat, Some(holdings));
-    check(&mut roster, 91, &["b", "c", "greeting"]);
-}
-
-#[test]
 fn a_record_from_a_backup_is_no_better_than_a_new_one() {
-    let (later, runs) = (manifest(5, 70), vec![entry(&manifest(2, 50), Standing::Current)]);
-    let mut record = Record { epoch: epoch(2), census: Census::Complete, runs, ..Record::default() };
-    assert!(record.has_forgotten(later.id.epoch));
-
-    begin_again(&mut record, NEW);
-    let record = census(record, &[stopped(5, 70)]);
-    assert_eq!((record.runs[0].published_gvt(), &record.runs[0].outcome), (None, &cancelled()));
-    assert!(!record.has_forgotten(later.id.epoch) && matches!(record.census, Census::Incomplete { .. }));
+    let mut coordinator = in_office(record_with(&[entry(&manifest(2, 50), Current)]));
+    let later = AgentHeartbeat { highest_epoch: epoch(5), ..heartbeat() };
+    coordinator.hear_agent(Duration::ZERO, &"b".into(), later, holdings(&[]));
+    let coordinator = coordinator.after(&[both(stopped(5, 70))]);
+    assert_eq!((coordinator.own().published_gvt(), &coordinator.own().outcome), (None, &cancelled()));
+    let record = coordinator.record;
+    assert!(!record.has_forgotten(epoch(5)) && matches!(record.census, Census::Incomplete { .. }));
 }
 
 #[test]
 fn a_cancel_overrules_any_resumption_that_is_not_known_to_follow_it() {
-    let (first, second) = (Lineage(11), Lineage(12));
-    let (mut resumed, mut cancelled_later) = (manifest(9, 50), stopped(3, 50));
-    resumed.cancels.add(first, 5);
-    resumed.cancels.lift(first, first);
-    cancelled_later.cancels.add(second, 2);
-    let outcome = |record, disks: &[Manifest]| census(record, disks).runs.remove(0).outcome;
-    assert_eq!(outcome(Record::new(NEW), &[resumed.clone(), cancelled_later.clone()]), cancelled());
-    let at_work = census(Record::new(NEW), std::slice::from_ref(&resumed));
-    assert_eq!(outcome(at_work, std::slice::from_ref(&cancelled_later)), cancelled());
-
-    let mut lifted = stopped(20, 50);
-    lifted.cancels.add(first, 5);
-    assert_eq!(outcome(Record::new(NEW), &[lifted, resumed]), Outcome::Running);
-}
-
-#[test]
-fn a_run_is_found_though_each_disk_shows_a_cancel_that_another_has_lifted() {
-    let lifting = |(lifted, other): (u32, u32)| {
-        let mut manifest = stopped(lifted, 50);
-        manifest.cancels.add(Lineage(lifted), 5);
-        manifest.cancels.lift(Lineage(lifted), Lineage(lifted));
-        manifest.cancels.add(Lineage(other), 5);
-        manifest
+    let resumed = |seen| {
+        let mut entry = entry(&manifest(9, 50), Current);
+        entry.cancels.lift(seen, false);
+        (Some(entry), Some(manifest(9, 50)))
     };
-    assert_eq!(census(Record::new(NEW), &[(11, 12), (12, 11)].map(lifting)).runs.len(), 1);
-}
-
-#[test]
-fn a_machine_with_a_run_that_it_cannot_read_is_not_heard_out() {
-    let (mut roster, mut record) = (Roster::new(Duration::ZERO, &config(), None), Record::new(NEW));
-    for host in HOSTS {
-        let (heartbeat, mut holdings) = news_of(&manifest(2, 50));
-        let unreadable = (RunId(1), RunHoldings { is_unreadable: true, ..Default::default() });
-        holdings.runs.extend((host == "b").then_some(unreadable));
-        roster.hear(Duration::ZERO, &host.into(), heartbeat, Some(holdings));
+    let mut cancel = both(stopped(3, 50));
+    cancel.0.as_mut().unwrap().cancels.last = (3, "lunch".into());
+    for (seen, expected) in [(2, cancelled()), (3, Running)] {
+        assert_eq!(census(&[resumed(seen), cancel.clone()]).own().outcome, expected);
+        let mut at_work = census(&[resumed(seen)]);
+        at_work.review(LATER);
+        assert!(at_work.own().is_at_work());
+        let mut later = at_work.after(std::slice::from_ref(&cancel));
+        later.review(LATER);
+        assert_eq!((later.jobs.len(), &later.own().outcome), (usize::from(expected == Running), &expected));
     }
-    take(Duration::from_secs(60), &mut record, &mut roster, BTreeSet::new());
-    assert_eq!(record.explain_absence(RunId(1)), NoAnswer::HostsUnheard(["b".into()].into_iter().collect()));
 }
 
 #[test]
@@ -221,46 +221,31 @@ fn machines_that_keep_arriving_put_off_the_census_only_for_a_while() {
     let mut roster = Roster::new(Duration::ZERO, &config(), None);
     let is_ready = |second: u64| {
         let now = Duration::from_secs(second);
-        roster.hear(now, &format!("m{second}").into(), news_of(&manifest(2, 50)).0, None);
+        roster.hear(now, &format!("m{second}").into(), heartbeat(), None);
         roster.is_ready_for_census(now) && roster.is_complete(now, crate::timing::LONG_GRACE)
     };
     assert_eq!([3, 6, 9, 12, 15].map(is_ready), [false, false, false, false, true]);
 }
 
-/// A coordinator that has heard one host of three, which holds these manifests, with a record that has been in use.
-fn in_office(runs: Vec<Entry>, held: &[Manifest]) -> (Coordinator, Recorder) {
-    let (record, mut outbox) = (
-        Record { epoch: epoch(2), census: Census::Complete, runs, ..Record::default() },
-        Recorder::new("a".into()),
-    );
-    let mut coordinator = Coordinator::new(Duration::ZERO, &config(), record, None, &mut outbox);
-    for (heartbeat, holdings) in held.iter().map(news_of) {
-        coordinator.hear_agent(Duration::ZERO, &"a".into(), heartbeat, holdings);
-    }
-    (coordinator, outbox)
-}
-
 #[test]
 fn a_manifest_that_will_never_be_published_does_not_silence_its_agent_while_the_run_waits() {
     let (published, left) =
-        (Entry { turn: Turn::Started, ..entry(&manifest(2, 50), Standing::Current) }, manifest(2, 70));
-    let (summary, (mut coordinator, _)) = (left.summary(), in_office(vec![published], &[left]));
-    assert!(coordinator.record.runs[0].is_behind(&summary));
+        (Entry { turn: Turn::Started, ..entry(&manifest(2, 50), Current) }, manifest(2, 70));
+    let (summary, mut coordinator) = (left.summary(), in_office(record_with(&[published])));
+    coordinator.hear_disk("a", &[], holdings(&[left]));
+    assert!(coordinator.own().is_behind(&summary));
     coordinator.review(Duration::ZERO);
-    assert_eq!((coordinator.record.runs[0].is_behind(&summary), coordinator.record.runs[0].gvt), (false, 50));
+    assert_eq!((coordinator.own().is_behind(&summary), coordinator.own().gvt), (false, 50));
 }
 
 #[test]
 fn a_cancel_calls_off_a_submission_that_has_saved_nothing_and_waits_for_one_that_may_have() {
     let answer = |first_tried_under| {
-        let (mut coordinator, mut outbox) = in_office(Vec::new(), &[]);
+        let (mut coordinator, mut outbox) = (in_office(record_with(&[])), Recorder::new("a".into()));
         let (scenario, settings) = Default::default();
         let submit = Command::Submit { history: HISTORY, scenario, settings, first_tried_under };
-        let cancel = Command::Cancel {
-            run: HISTORY.run,
-            reason: "lunch".into(),
-            after: coordinator.record.cancels_seen(HISTORY.run),
-        };
+        let cancel =
+            Command::Cancel { run: HISTORY.run, reason: "lunch".into(), after: coordinator.record.clock };
         coordinator.command(Duration::ZERO, 1, submit, &mut outbox);
         coordinator.command(Duration::ZERO, 2, cancel, &mut outbox);
         (coordinator.answers.pop().unwrap().2, coordinator.jobs.len())

@@ -1,6 +1,6 @@
 //! Which runs may have workers, and on which machines.
 //!
-//! The queue itself is the record's list of runs. Runs are put in classes by size, and each class is served in order and
+//! The queue itself is the catalog's list of unfinished runs. Runs are put in classes by size, and each class is served in order and
 //! apart from the others. So a small run does not wait for a large one, and no stream of small ones can hold up a large one.
 //!
 //! A run wastes less of a few machines than of many. So runs that set no limit of their own each get an *allotment* of the
@@ -87,7 +87,7 @@ impl Queue {
         if let Some(owed) = self.owed_a_try_alone(record) {
             return (run == owed && self.started.is_empty()).then_some(ALL_MACHINES);
         }
-        let mut queued = record.runs.iter().filter(|entry| {
+        let mut queued = record.unfinished().filter(|entry| {
             entry.is_queued()
                 && size_class(entry.demand) == size_class(demand)
                 && (entry.run() == run || !self.may_be_passed(entry.run()))
@@ -111,7 +111,7 @@ impl Queue {
         let class =
             record.unfinished().find(|entry| entry.run() == run).map(|entry| size_class(entry.demand));
         let do_all_wait = self.started.contains_key(&run) && self.owed_a_try_alone(record).is_some();
-        record.runs.iter().filter(move |it| it.is_queued() && it.run() != run).filter(move |it| {
+        record.unfinished().filter(move |it| it.is_queued() && it.run() != run).filter(move |it| {
             do_all_wait
                 || Some(size_class(it.demand)) == class
                 || self.crowded_out.get(&it.run()).is_some_and(|others| others.contains(&run))

@@ -1,8 +1,7 @@
 use tidewarp_checkpoint::{HistoryId, StatePiece};
-use tidewarp_fixtures::manifest;
+use tidewarp_fixtures::{entry, manifest};
 
 use super::*;
-use crate::fixtures::entry;
 use crate::{Entry, Standing};
 
 const NIGHT: Demand = Demand { lps: 2_000_000, runs_at_once: None, copies: 2 };
@@ -24,15 +23,20 @@ impl Rig {
         let queued = |(run, &demand)| Entry {
             history: HistoryId { run: RunId(run), scenario: 0 },
             demand,
+            submitted: run,
             ..entry(&manifest(1, 0), Standing::Current)
         };
-        let record = Record { runs: (0..).zip(demands).map(queued).collect(), ..Record::default() };
+        let record = Record {
+            runs: (0..).zip(demands).map(|it| queued(it).into()).collect(),
+            epoch: tidewarp_fixtures::epoch(1),
+            ..Record::default()
+        };
         Self { queue: Queue::default(), record, pool: Pool { machines, cores: 2 * machines } }
     }
 
     /// Starts every run that may start, and gives their allotments.
     fn serve(&mut self) -> Vec<u32> {
-        let queued: Vec<_> = self.record.runs.iter().filter(|it| it.is_queued()).cloned().collect();
+        let queued: Vec<_> = self.record.unfinished().filter(|it| it.is_queued()).cloned().collect();
         let start = |entry: Entry| {
             let allotment = self.queue.offer(entry.run(), entry.demand, &self.record, self.pool)?;
             self.queue.start(entry.run(), entry.demand, Some(allotment), Vec::new());
@@ -42,10 +46,16 @@ impl Rig {
         queued.into_iter().filter_map(start).collect()
     }
 
+    fn alter(&mut self, run: u64, change: impl FnOnce(&mut Entry)) {
+        let mut entry = self.record.entry(RunId(run)).unwrap().clone();
+        change(&mut entry);
+        self.record.enter(entry);
+    }
+
     fn crowd_out(&mut self, run: u64, other: u64) {
         self.queue.end(RunId(run));
         self.queue.hold_back(RunId(run), [RunId(other)].into());
-        self.record.runs[run as usize].turn = Turn::Queued;
+        self.alter(run, |it| it.turn = Turn::Queued);
     }
 
     fn kept_waiting_by(&self, run: u64) -> Vec<u64> {
@@ -122,8 +132,8 @@ fn a_run_that_newcomers_keep_crowding_out_gets_a_try_alone() {
     for other in 1..=3 {
         rig.queue.end(large);
         rig.queue.hold_back(large, [RunId(other)].into());
-        rig.record.runs[0].turn = Turn::Queued;
-        rig.record.runs[other as usize].outcome = Outcome::Finished;
+        rig.alter(0, |it| it.turn = Turn::Queued);
+        rig.alter(other, |it| it.outcome = Outcome::Finished);
         rig.queue.release(&rig.record);
         rig.queue.end(RunId(other));
         started.push(rig.serve().len());
@@ -148,7 +158,7 @@ fn every_size_waits_behind_a_try_alone() {
     let mut rig = Rig::new(4, &[NIGHT, TOWN]);
     rig.serve();
     rig.queue.end(RunId(1));
-    rig.record.runs[1].turn = Turn::Queued;
+    rig.alter(1, |it| it.turn = Turn::Queued);
     assert_eq!(rig.kept_waiting_by(0), []);
     (0..MOST_CROWDINGS).for_each(|_| rig.crowd_out(0, 9));
     assert_eq!((rig.serve().len(), rig.kept_waiting_by(0)), (1, vec![1]));

@@ -6,9 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewarp_checkpoint::{
-    Absent, Cancels, Lineage, Manifest, Outcome, PieceId, PieceKind, PieceRef, StopReason,
-};
+use tidewarp_checkpoint::{Absent, Lineage, Manifest, Outcome, PieceId, PieceKind, PieceRef, StopReason};
 use tidewarp_model::Time;
 
 use crate::context::EpochEnd;
@@ -38,11 +36,6 @@ pub struct Base {
     pub ahead: Option<Arc<Manifest>>,
     pub outcome: Outcome,
     pub standing: Standing,
-    /// Whether a client has just asked for the run to go on.
-    pub is_resumed: bool,
-    /// See [`Manifest::cancellation`].
-    pub cancellation: Option<String>,
-    pub cancels: Cancels,
 }
 
 impl Base {
@@ -154,15 +147,7 @@ pub fn choose(
         _ => return Err(choices.shortage()),
     };
     let ahead = choices.furthest.filter(|it| it.gvt > manifest.map_or(it.spec.start, |base| base.gvt));
-    Ok(Base {
-        manifest: manifest.cloned(),
-        ahead: ahead.cloned(),
-        outcome,
-        standing,
-        is_resumed: false,
-        cancellation: None,
-        cancels: Cancels::default(),
-    })
+    Ok(Base { manifest: manifest.cloned(), ahead: ahead.cloned(), outcome, standing })
 }
 
 impl<'a> Choices<'a> {

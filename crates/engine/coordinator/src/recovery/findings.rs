@@ -4,19 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewarp_checkpoint::{
-    Address, CheckpointId, EpochId, HistoryId, Manifest, Outcome, PieceId, Settings, StopReason,
+    Address, CheckpointId, EpochId, HistoryId, Manifest, PieceId, Settings, StopReason,
 };
-use tidewarp_messages::{Inventory, ToAgent, Tree, copysets};
+use tidewarp_messages::{Inventory, Tree, copysets};
 
 use super::base::{self, Base, Goal, Loader};
 use super::enrolment::Needs;
+use crate::Entry;
 use crate::context::{EpochEnd, JobContext};
 use crate::model_info::{HeldScenario, ModelInfo};
 use crate::roster::Roster;
-use crate::{Entry, Standing, Turn, census};
-
-/// Each member that a host is referred to will have the manifest, which names all the others.
-const MOST_REFERRALS: usize = 8;
 
 pub struct Findings {
     pub epoch: EpochId,
@@ -90,30 +87,19 @@ impl Findings {
             .find_map(|machine| roster.failure_of(&machine.address, machine.incarnation, self.epoch))
     }
 
-    /// The manifest that shows what the user asked for last, if any is in reach.
-    pub fn latest(&self) -> Option<&Arc<Manifest>> {
-        self.manifests.iter().max_by_key(|manifest| (manifest.decided_in, manifest.id))
+    /// What was saved under this record counts first, since a disk from before it may show a higher epoch.
+    fn latest(&self) -> Option<&Arc<Manifest>> {
+        self.manifests.iter().max_by_key(|it| (it.id.epoch.lineage == self.epoch.lineage, it.id))
     }
 
-    /// The stop that a cancel which is in force calls for.
-    pub fn cancellation(&self) -> StopReason {
-        census::cancellation(Vec::from_iter(self.manifests.iter().map(|it| it.summary())).iter())
-    }
-
-    /// What was planned under this record counts first, since a disk from before it may show a higher epoch.
     pub fn machines_planned(&self) -> u32 {
-        let own = self.manifests.iter().filter(|it| it.id.epoch.lineage == self.epoch.lineage);
-        own.max_by_key(|it| it.id).or(self.latest()).map_or(0, |it| it.machines_planned)
+        self.latest().map_or(0, |it| it.machines_planned)
     }
 
-    /// If the manifest that this record published last is out of reach, the record still knows how many copies it asked for.
     pub fn settings(&self, entry: Option<&Entry>) -> Option<Settings> {
-        let latest = self.latest()?;
-        let is_later = |id: CheckpointId| id.epoch.lineage == self.epoch.lineage && id > latest.id;
-        // While a run recomputes, its entry goes on offering an earlier manifest.
-        let later = entry.filter(|it| is_later(it.manifest) || is_later(it.settled));
-        let copies = later.map_or(latest.settings.copies, |entry| entry.demand.copies);
-        Some(Settings { copies, ..latest.settings.clone() })
+        let decided = entry.and_then(|it| it.settings.as_ref()?.open());
+        let settings = decided.or_else(|| Some(self.latest()?.settings.clone()))?;
+        Some(Settings { copies: entry.map_or(settings.copies, |it| it.demand.copies), ..settings })
     }
 
     pub fn choose_base(
@@ -132,41 +118,17 @@ impl Findings {
             .map_err(|why| why.ending(roster.absent()))
     }
 
-    /// The entry of a run that was found on the disks, has all the pieces of its last checkpoint in reach, and has too few
-    /// machines for an epoch to say so. Those pieces had all their copies before the manifest was written, but the manifest
-    /// may not have had. So the last GVT is named only if two disks have tidied all others away, which shows it was published.
-    pub fn prove_finish(&self, entry: &Entry, base: &Base) -> Option<Entry> {
-        let last = base.manifest.as_ref().filter(|_| base.outcome == Outcome::Finished)?;
-        let has_tidied = |it: &&Machine| matches!(&it.inventory.manifests[..], [only] if only.id == last.id);
-        let was_published = self.machines.iter().filter(has_tidied).count() >= 2;
-        let standing = if was_published { Standing::Current } else { Standing::CatchingUp };
-        let (outcome, manifest, gvt, turn) = (Outcome::Finished, last.id, last.gvt, Turn::Queued);
-        let proved = Entry { outcome, standing, manifest, gvt, turn, ..entry.clone() };
-        let has_epoch = self.members().count() >= last.settings.copies as usize;
-        (entry.standing == Standing::CatchingUp && !has_epoch && proved != *entry).then_some(proved)
-    }
-
-    /// A new record waits only for the listed hosts, and for those whom they name. So if no host is among the members, the
-    /// hosts are referred to them, and a run that is new must wait until one has been.
-    pub fn refer_hosts(&self, context: &mut JobContext) -> Result<(), EpochEnd> {
-        let hosts = || self.machines.iter().filter(|it| context.roster.hosts().contains(&it.address));
-        let members: Vec<_> = self.members().map(|member| member.address.clone()).collect();
-        let knows = |host: &Machine| {
-            host.role != Role::Lends || host.inventory.referrals.iter().any(|it| members.contains(it))
-        };
-        if hosts().any(knows) {
-            return Ok(());
+    /// A new record waits only for the listed hosts, so a new run is taken only if one of those can note it.
+    pub fn check_for_a_host(&self, context: &JobContext) -> Result<(), EpochEnd> {
+        let roster = context.roster;
+        let mut hosts = roster.hosts().iter().filter_map(|host| roster.heartbeat(host));
+        if roster.needs_a_host
+            && context.record.entry(self.history.run).is_none()
+            && hosts.all(|it| it.catalog.is_failing)
+        {
+            return Err(EpochEnd::Shortage(StopReason::NoHost { absent: roster.absent() }));
         }
-        for host in hosts() {
-            let holders = members.iter().take(MOST_REFERRALS).cloned().collect();
-            context.outbox.tell(&host.address, self.epoch, ToAgent::Refer(holders));
-        }
-        let is_new = context.record.entry(self.history.run).is_none();
-        if is_new {
-            Err(EpochEnd::Shortage(StopReason::NoHost { absent: context.roster.absent() }))
-        } else {
-            Ok(())
-        }
+        Ok(())
     }
 
     pub fn tree(&self, copies: u32, roster: &Roster) -> Tree {
@@ -182,10 +144,10 @@ impl Findings {
 
 #[cfg(test)]
 mod tests {
-    use tidewarp_fixtures::{HISTORY, epoch, manifest};
+    use tidewarp_fixtures::{HISTORY, entry, epoch, manifest};
 
     use super::*;
-    use crate::fixtures::entry;
+    use crate::Standing;
 
     #[test]
     fn a_recomputation_keeps_the_copies_that_it_asked_for() {

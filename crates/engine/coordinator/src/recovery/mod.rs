@@ -12,10 +12,10 @@ mod workers;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-pub use base::{Base, Goal};
+pub use base::Goal;
 use enrolment::Enrolment;
 pub use enrolment::Needs;
-pub use findings::Findings;
+use findings::Findings;
 pub use model::Model;
 #[cfg(test)]
 pub use plan::Start;
@@ -96,7 +96,7 @@ impl Recovery {
         }
     }
 
-    pub fn findings(&self) -> Option<&Findings> {
+    fn findings(&self) -> Option<&Findings> {
         if let Step::Fetching { findings, .. } = &self.step { Some(findings) } else { None }
     }
 

@@ -1,11 +1,10 @@
 //! From what was found to what an epoch starts with: its opening manifest, and its members' work.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewarp_checkpoint::{
-    Address, Cancels, CheckpointId, EpochId, Lineage, Manifest, ManifestSummary, Outcome, Parcel, PieceId,
-    Settings, Statistics, StopReason,
+    Address, CheckpointId, Manifest, Outcome, Parcel, PieceId, Settings, Statistics, StopReason,
 };
 use tidewarp_messages::{DiskFault, Source, Tree, Work};
 use tidewarp_model::{TileGeometry, WorkerId};
@@ -15,7 +14,7 @@ use super::findings::{Findings, Machine};
 use super::workers::{check_fit, workers_per_machine};
 use crate::context::{EpochEnd, JobContext, JobEvent};
 use crate::model_info::{HeldScenario, ModelInfo};
-use crate::{Record, Standing, Turn};
+use crate::{Standing, Turn};
 
 /// A worker's timeout grows to at most this many times the setting.
 const GREATEST_TIMEOUT_FACTOR: u32 = 9;
@@ -23,9 +22,6 @@ const GREATEST_TIMEOUT_FACTOR: u32 = 9;
 const INDEXES_IN_THE_BUDGET: u64 = 8;
 /// Its span as it comes in, and its places in the index while that is sorted.
 const BYTES_FOR_A_BUNDLE: u64 = 256;
-
-/// The first few that took a run are enough to lead to the rest.
-const MOST_RECORDS_NOTED: usize = 16;
 
 /// What it takes to start workers.
 pub struct Launch {
@@ -100,15 +96,12 @@ pub fn plan_epoch(
         (None, None) => unreachable!("only a run that has work begins at its start"),
     };
     manifest.id = CheckpointId { epoch: findings.epoch, sequence: 0 };
-    if manifest.submitted_in == findings.epoch {
-        manifest.submitted_at_ms = (context.roster.clock_origin + context.now).as_millis() as u64;
+    if manifest.submitted_at == 0 {
+        let entry = context.record.entry(manifest.run());
+        manifest.submitted_at = entry.map_or(context.record.next_stamp(), |it| it.submitted.max(1));
     }
-    let known = context.record.runs.iter().flat_map(|entry| context.roster.manifests(entry.run()));
-    manifest.saved_under = records_since_submission(&manifest, &findings.manifests, known);
-    (manifest.outcome, manifest.cancellation, manifest.cancels) =
-        (base.outcome, base.cancellation, base.cancels);
+    manifest.outcome = base.outcome;
     manifest.is_catching_up = base.standing == Standing::CatchingUp && !manifest.is_final();
-    manifest.decided_in = date_of_decision(&manifest, base.is_resumed, findings, context.record);
     if let Some(launch) = &launch {
         let (old, new) = (&manifest.settings, &launch.settings);
         if (old.workers, old.machines) != (new.workers, new.machines) {
@@ -126,8 +119,8 @@ pub fn plan_epoch(
         resumed_with.cloned().or_else(|| findings.settings(context.record.entry(manifest.run())))
     {
         match manifest.outcome {
-            Outcome::Running => manifest.settings = settings,
-            Outcome::Stopped { .. } | Outcome::Finished => manifest.settings.copies = settings.copies,
+            Outcome::Running | Outcome::Stopped { .. } => manifest.settings = settings,
+            Outcome::Finished => manifest.settings.copies = settings.copies,
         }
     }
     let (present, copies) = (members.len() as u32, manifest.settings.copies);
@@ -167,43 +160,6 @@ pub fn plan_epoch(
     })
 }
 
-/// If the run's own record is back, as from a backup, those that it had been saved under meanwhile are no longer later.
-/// Where there are too many, those that took any of the `known` runs are kept first.
-fn records_since_submission<'a>(
-    manifest: &Manifest,
-    found: &[Arc<Manifest>],
-    known: impl Iterator<Item = &'a ManifestSummary>,
-) -> Vec<Lineage> {
-    let mut records = Vec::new();
-    let is_own = manifest.submitted_in.lineage == manifest.id.epoch.lineage;
-    let found = found.iter().filter(|it| !is_own && it.submitted_in == manifest.submitted_in);
-    for record in found.flat_map(|it| Vec::from_iter(it.summary().later_records())) {
-        if !records.contains(&record) {
-            records.push(record);
-        }
-    }
-    if records.len() > MOST_RECORDS_NOTED {
-        let with_runs = BTreeSet::from_iter(known.map(|it| it.submitted_in.lineage));
-        records.sort_by_key(|record| !with_runs.contains(record));
-        records.truncate(MOST_RECORDS_NOTED);
-    }
-    records
-}
-
-/// A decision made under this record is dated afresh, so that it outranks any from before that the machines know of. A
-/// submission that nothing has followed keeps its date, so that any stop outranks it, even under a record with lower numbers.
-fn date_of_decision(manifest: &Manifest, is_resumed: bool, findings: &Findings, record: &Record) -> EpochId {
-    let is_only_submitted = manifest.decision() == Outcome::Running
-        && findings.manifests.iter().all(|other| other.decided_in == manifest.submitted_in);
-    match record.entry(manifest.run()).map(|entry| entry.decided_in) {
-        None if is_only_submitted => manifest.submitted_in,
-        Some(_) if is_resumed => findings.epoch,
-        Some(epoch) if is_only_submitted && epoch == manifest.submitted_in => epoch,
-        Some(epoch) if epoch.lineage != findings.epoch.lineage => epoch,
-        _ => findings.epoch,
-    }
-}
-
 /// The manifest of the model's start, and the scenario's bytes unless they are on the disks already.
 fn first_manifest(
     findings: &Findings,
@@ -216,8 +172,7 @@ fn first_manifest(
     let manifest = Manifest {
         id: CheckpointId::default(),
         submitted_in: earlier.map_or(findings.epoch, |earlier| earlier.submitted_in),
-        submitted_at_ms: earlier.map_or(0, |earlier| earlier.submitted_at_ms),
-        saved_under: Vec::new(),
+        submitted_at: earlier.map_or(0, |earlier| earlier.submitted_at),
         restated_from: None,
         model_version: launch.info.model_version,
         state_version: None,
@@ -227,11 +182,10 @@ fn first_manifest(
         settings: Settings::default(),
         machines_planned: 0,
         outcome: Outcome::Running,
-        decided_in: findings.epoch,
+
         gvt: spec.start,
         is_catching_up: false,
-        cancellation: None,
-        cancels: Cancels::default(),
+
         state: Vec::new(),
         parts: vec![Vec::new(); spec.tables.len()],
         tails: vec![None; spec.tables.len()],
@@ -294,24 +248,4 @@ fn share_out(
         most_bundles,
     };
     Start { work, geometry, follows_failure }
-}
-
-#[cfg(test)]
-mod tests {
-    use tidewarp_fixtures::manifest;
-
-    use super::*;
-
-    #[test]
-    fn the_record_that_took_the_next_run_is_noted_however_many_came_before_and_after() {
-        let epoch = |record| EpochId { number: 1, lineage: Lineage(record) };
-        let next = Manifest { submitted_in: epoch(130), ..manifest(1, 0) }.summary();
-        let mut last = manifest(1, 0);
-        for record in 100..160 {
-            let found = [last.clone().into()];
-            last.id.epoch = epoch(record);
-            last.saved_under = records_since_submission(&last, &found, [&next].into_iter());
-        }
-        assert!(last.saved_under.contains(&Lineage(130)) && last.saved_under.len() == MOST_RECORDS_NOTED);
-    }
 }

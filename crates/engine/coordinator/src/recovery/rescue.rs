@@ -61,7 +61,7 @@ impl Rescue {
 
 /// Gives every member those that the record names. Copies of a last manifest prove a finish, so an unproved one gets none.
 fn copy_manifests(entry: &Entry, findings: &Findings, outbox: &mut Outbox) {
-    let named = findings.manifests.iter().filter(|it| [entry.manifest, entry.settled].contains(&it.id));
+    let named = findings.manifests.iter().filter(|it| [entry.manifest, entry.saved].contains(&it.id));
     for manifest in named.filter(|it| !it.is_final() || entry.published_gvt().is_some()) {
         for member in
             findings.members().filter(|it| it.inventory.manifests.iter().all(|it| it.id != manifest.id))

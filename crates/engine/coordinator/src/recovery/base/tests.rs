@@ -3,7 +3,7 @@ use Standing::*;
 use tidewarp_fixtures::{BUILD, FINAL, cancelled, manifest};
 
 use super::*;
-use crate::fixtures::entry;
+use tidewarp_fixtures::entry;
 
 const SAME: Loader = Loader { build: BUILD, model: None };
 const OTHER: Loader = Loader { build: BUILD + 1, model: None };

@@ -1,5 +1,5 @@
-//! An agent that cannot read its tombstones must not start, since it might be the last to have them. While the cluster is
-//! at work without it, it is not, and can do as if they were damaged: the other disks fill the file anew.
+//! An agent that cannot read its copy of the catalog must not start, since it might be the last to have a deletion. While the cluster is
+//! at work without it, it is not, and can do as if the files were damaged: the other disks fill them anew.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -7,7 +7,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tidewarp_checkpoint::{Storage, TOMBSTONES_FILE};
+use tidewarp_catalog::files::is_catalogs;
+use tidewarp_checkpoint::Storage;
 use tidewarp_credentials::Credentials;
 
 use crate::agent::Identity;
@@ -19,10 +20,13 @@ pub(crate) fn set_aside_if_others_serve(
     identity: &Identity,
     credentials: &Credentials,
 ) -> anyhow::Result<()> {
-    let Some(error) = disk.get(TOMBSTONES_FILE).err().filter(|error| error.kind() != ErrorKind::NotFound)
-    else {
+    let names = disk.list()?.into_iter().filter(|name| is_catalogs(name));
+    let failure =
+        |name: String| Some((disk.get(&name).err().filter(|it| it.kind() != ErrorKind::NotFound)?, name));
+    let unreadable = Vec::from_iter(names.filter_map(failure));
+    if unreadable.is_empty() {
         return Ok(());
-    };
+    }
     let http = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
     let http = &http.use_preconfigured_tls(Arc::unwrap_or_clone(credentials.node_client())).build()?;
     let others = identity.hosts.iter().filter(|&host| *host != identity.address);
@@ -38,10 +42,11 @@ pub(crate) fn set_aside_if_others_serve(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     if let Ok(Some(())) = runtime.block_on(async move { tokio::time::timeout(PATIENCE, lists.next()).await })
     {
-        let aside =
-            format!("{TOMBSTONES_FILE}-unreadable-{}", UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
-        disk.move_file(TOMBSTONES_FILE, &aside)?;
-        tracing::warn!(%error, "`{TOMBSTONES_FILE}` cannot be read; it is now `{aside}`, and the other disks fill it anew");
+        for (error, name) in unreadable {
+            let aside = format!("{name}-unreadable-{}", UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
+            disk.move_file(&name, &aside)?;
+            tracing::warn!(%error, "`{name}` cannot be read; it is now `{aside}`, and the other disks fill it anew");
+        }
     }
     Ok(())
 }

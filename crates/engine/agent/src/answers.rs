@@ -1,0 +1,73 @@
+//! What a client may be told of the runs. The record must come from a read that began after the client asked.
+
+use tidewarp_catalog::{Entry, Item, Place};
+use tidewarp_checkpoint::{Address, RunId};
+use tidewarp_coordinator::{Census, NoAnswer, Record};
+
+use crate::Agent;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct RunList {
+    /// Oldest first.
+    pub entries: Vec<Entry>,
+    /// Hosts that may hold other runs.
+    pub unheard: Vec<Address>,
+}
+
+impl Agent {
+    pub fn published(&self, record: &Record, run: RunId) -> Result<Entry, NoAnswer> {
+        let (held, own) = (record.held(run), self.catalog.replica.catalog.get(run));
+        match held.as_ref().or(own) {
+            _ if self.catalog.is_deleted(run) => Err(NoAnswer::Deleted),
+            Some(Item::Deleted(_)) => Err(NoAnswer::Deleted),
+            _ if record.census == Census::NotTaken => Err(NoAnswer::CensusUnderWay),
+            _ if held.is_none() && !self.has_the_rest(record, own.is_some()) => Err(NoAnswer::CopyBehind),
+            Some(Item::Run(entry)) => self.vouch_for(record, entry),
+            None if self.holdings.is_unentered(record, run) => Err(NoAnswer::CensusUnderWay),
+            None => Err(record.explain_absence()),
+        }
+    }
+
+    pub fn all_published(&self, record: &Record) -> Result<RunList, NoAnswer> {
+        self.page_published(record, None, usize::MAX)
+    }
+
+    /// A new record may lack some runs, and a list without them would take back what was said before. So there is no
+    /// list until the machines that are up have been heard, and then it names those that are not.
+    pub fn page_published(
+        &self,
+        record: &Record,
+        after: Option<Place>,
+        limit: usize,
+    ) -> Result<RunList, NoAnswer> {
+        let unheard = match &record.census {
+            Census::Complete => Vec::new(),
+            Census::Incomplete { unheard } if !unheard.is_empty() => unheard.clone(),
+            _ => return Err(NoAnswer::CensusUnderWay),
+        };
+        let own = &self.catalog.replica.catalog;
+        if !self.has_the_rest(record, !own.is_empty()) {
+            return Err(NoAnswer::CopyBehind);
+        }
+        let all = record.laid_over(own);
+        let is_unentered = |run| all.get(run).is_none() && self.holdings.is_unentered(record, run);
+        if self.holdings.lately_changed().any(is_unentered) {
+            return Err(NoAnswer::CensusUnderWay);
+        }
+        let kept = all.entries_after(after).filter(|entry| !own.is_deleted(entry.run())).take(limit);
+        Ok(RunList {
+            entries: kept.map(|entry| self.vouch_for(record, entry)).collect::<Result<_, _>>()?,
+            unheard,
+        })
+    }
+
+    /// Whether its copy shows what the record leaves out, and nothing that the record is yet to hear of.
+    fn has_the_rest(&self, record: &Record, shows_something: bool) -> bool {
+        record.is_completed_by(self.catalog.replica.position) || (record.floor == 0 && !shows_something)
+    }
+
+    fn vouch_for(&self, record: &Record, entry: &Entry) -> Result<Entry, NoAnswer> {
+        let entry = entry.clone().under(record.lineage());
+        if self.holdings.is_ahead_of(&entry) { Err(NoAnswer::DiskAhead) } else { Ok(entry) }
+    }
+}

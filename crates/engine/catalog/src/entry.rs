@@ -1,0 +1,232 @@
+//! What the catalog says of a run that exists.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewarp_checkpoint::{
+    CheckpointId, Completeness, Demand, HistoryId, Lineage, Manifest, ManifestSummary, Outcome, RunId,
+    Settings, StopReason,
+};
+use tidewarp_format::tolerant;
+use tidewarp_model::Time;
+
+/// A reading of a hybrid logical clock: the Unix time in milliseconds, or more if a later stamp is known already.
+pub type Stamp = u64;
+
+/// It is packed without the names of its fields, so any change to them needs new versions of the catalog and the record.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub history: HistoryId,
+    pub submitted: Stamp,
+    /// When the run was last started or stopped.
+    pub decided: Stamp,
+    /// This and `decided` are 0 in an entry that was made from manifests, which so loses to any other.
+    pub changed: Stamp,
+    /// Of the record that made the change. No other can vouch for the run's progress.
+    pub lineage: Lineage,
+    pub outcome: Outcome,
+    pub cancels: Cancels,
+    /// `None` leaves them to the run's manifests.
+    pub settings: Option<SavedSettings>,
+    pub demand: Demand,
+    /// It matters only while the outcome is [`Outcome::Running`].
+    pub turn: Turn,
+    pub standing: Standing,
+    /// The checkpoint whose rows clients are given.
+    pub manifest: CheckpointId,
+    /// That checkpoint's time. Clients are told [`Entry::published_gvt`].
+    pub gvt: Time,
+    /// The last manifest that was saved. It is another while the run is computed again.
+    pub saved: CheckpointId,
+    /// Manifests up to this one are accounted for. A stop raises it without writing one.
+    pub settled: CheckpointId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Turn {
+    Queued,
+    Started,
+}
+
+/// How a run's checkpoints stand to what its clients have been told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// No client has been told of a later GVT than the entry's, and the run goes on only from there.
+    Current,
+    /// Pieces were lost, and the user has let the run go further back. The entry keeps its checkpoint until the run has
+    /// passed it.
+    Recomputing,
+    /// A record that is gone may have published more than any disk in reach shows. So no GVT is named until the run
+    /// reaches its end, which none can exceed.
+    CatchingUp,
+}
+
+/// A resumption lifts only the cancels that its client had seen. Any other holds, whichever disk shows it and however late.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cancels {
+    /// The last, with the user's words.
+    pub last: (Stamp, String),
+    lifted: Stamp,
+}
+
+impl Cancels {
+    pub fn is_in_force(&self) -> bool {
+        self.last.0 > self.lifted
+    }
+
+    /// Whether a command has been overtaken, if its client had read the clock at `seen`.
+    pub fn are_newer_than(&self, seen: Stamp) -> bool {
+        self.last.0 > seen
+    }
+
+    /// New settings count as a cancel that is lifted at once, so that a late copy of an earlier command cannot undo them.
+    pub fn lift(&mut self, seen: Stamp, has_settings: bool) {
+        let last = (if has_settings { seen } else { 0 }, String::new());
+        self.merge(&Self { last, lifted: seen });
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.last = (&self.last).max(&other.last).clone();
+        self.lifted = self.lifted.max(other.lifted);
+    }
+}
+
+/// Kept as bytes, so that an entry stays the same whichever settings a build has.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedSettings(Arc<[u8]>);
+
+#[derive(Serialize, Deserialize)]
+struct Tolerant(#[serde(with = "tolerant")] Settings);
+
+impl SavedSettings {
+    pub fn of(settings: &Settings) -> Self {
+        Self(postcard::to_stdvec(&Tolerant(settings.clone())).expect("plain data always encodes").into())
+    }
+
+    pub fn open(&self) -> Option<Settings> {
+        postcard::from_bytes(&self.0).ok().map(|Tolerant(settings)| settings)
+    }
+}
+
+impl Entry {
+    /// For a run that only its manifests tell of, at this checkpoint.
+    pub fn found(manifest: &ManifestSummary) -> Self {
+        Self {
+            history: manifest.history,
+            submitted: manifest.submitted,
+            decided: 0,
+            changed: 0,
+            lineage: Lineage::UNKNOWN,
+            outcome: manifest.decision.clone(),
+            cancels: Cancels::default(),
+            settings: None,
+            demand: manifest.demand,
+            turn: Turn::Queued,
+            standing: Standing::CatchingUp,
+            manifest: manifest.id,
+            gvt: manifest.gvt,
+            saved: manifest.id,
+            settled: manifest.id,
+        }
+    }
+
+    pub fn run(&self) -> RunId {
+        self.history.run
+    }
+
+    pub fn latest_stamp(&self) -> Stamp {
+        self.submitted.max(self.decided).max(self.changed).max(self.cancels.last.0)
+    }
+
+    pub fn is_queued(&self) -> bool {
+        self.outcome == Outcome::Running && self.turn == Turn::Queued
+    }
+
+    pub fn is_at_work(&self) -> bool {
+        self.outcome == Outcome::Running && self.turn == Turn::Started
+    }
+
+    /// `None` while the run catches up.
+    pub fn published_gvt(&self) -> Option<Time> {
+        (self.standing != Standing::CatchingUp).then_some(self.gvt)
+    }
+
+    /// What it means under the `present` record. Another record may have taken an unfinished run further since it made
+    /// the entry, and the entry may have been merged with a later cancel.
+    #[must_use]
+    pub fn under(mut self, present: Lineage) -> Self {
+        if self.lineage != present && self.outcome != Outcome::Finished {
+            (self.standing, self.turn) = (Standing::CatchingUp, Turn::Queued);
+        }
+        if self.outcome == Outcome::Running && self.cancels.is_in_force() {
+            self = self.after_stopping(StopReason::Cancelled(self.cancels.last.1.clone()));
+        }
+        self
+    }
+
+    /// Whether a manifest is news to it. Then either that is about to be published, or etcd has lost writes.
+    pub fn is_behind(&self, manifest: &ManifestSummary) -> bool {
+        let is_accounted_for =
+            manifest.id.epoch.lineage == self.settled.epoch.lineage && manifest.id <= self.settled;
+        let is_further = manifest.history == self.history && manifest.gvt > self.gvt;
+        self.standing != Standing::CatchingUp && is_further && !is_accounted_for
+    }
+
+    /// Whether its checkpoint is the run's last, and no epoch has yet looked for all the pieces.
+    pub fn awaits_proof_of(&self, manifest: &Manifest) -> bool {
+        match self.outcome {
+            // They have been looked for, and some are being made again.
+            _ if self.standing == Standing::Recomputing => false,
+            Outcome::Running => manifest.is_final(),
+            Outcome::Stopped { reason: StopReason::Cancelled(_) } => manifest.outcome == Outcome::Finished,
+            _ => false,
+        }
+    }
+
+    /// The entry once a manifest has been saved by an epoch that began with this standing, and has yet to pass `ahead`.
+    pub fn after_saving(
+        old: Option<&Self>,
+        standing: Standing,
+        manifest: &Manifest,
+        completeness: Completeness,
+        ahead: Option<&Manifest>,
+    ) -> Self {
+        let is_complete = completeness == Completeness::Complete;
+        // A GVT that is named never falls, and rises only to a checkpoint that has all its copies.
+        let stands = |old: &&Self| old.gvt > manifest.gvt || (old.gvt < manifest.gvt && !is_complete);
+        // A run that catches up takes back no rows that this record has saved, even while their manifest is out of reach, nor
+        // any that it will pass again. Those of an unproved end were never offered.
+        let stays = |old: &&Self| {
+            let is_own = old.manifest.epoch.lineage == manifest.id.epoch.lineage;
+            let will_pass = manifest.outcome == Outcome::Running && ahead.is_some_and(|it| old.gvt <= it.gvt);
+            old.gvt <= manifest.spec.end && (is_own || will_pass)
+        };
+        let kept = old.filter(|old| standing != Standing::CatchingUp || stays(old)).filter(stands);
+        let has_caught_up = match standing {
+            Standing::CatchingUp => manifest.is_final(),
+            Standing::Current | Standing::Recomputing => kept.is_none(),
+        };
+        let (id, gvt) = kept.map_or((manifest.id, manifest.gvt), |old| (old.manifest, old.gvt));
+        let summary = manifest.summary();
+        Self {
+            outcome: manifest.outcome.clone(),
+            settings: (manifest.outcome != Outcome::Finished).then(|| SavedSettings::of(&manifest.settings)),
+            demand: summary.demand,
+            standing: if has_caught_up && is_complete { Standing::Current } else { standing },
+            manifest: id,
+            gvt,
+            saved: manifest.id,
+            settled: manifest.id,
+            ..old.map_or_else(|| Self::found(&summary), Self::clone)
+        }
+    }
+
+    /// The entry once the run has been given up. A finished run stays so, unless some of its results are lost.
+    #[must_use]
+    pub fn after_stopping(&self, reason: StopReason) -> Self {
+        if self.outcome == Outcome::Finished && !reason.is_loss() {
+            return self.clone();
+        }
+        Self { outcome: Outcome::Stopped { reason }, turn: Turn::Queued, ..self.clone() }
+    }
+}

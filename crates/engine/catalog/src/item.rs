@@ -1,0 +1,68 @@
+//! A run's entry or its deletion, and how two accounts of one run become one.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewarp_checkpoint::{Outcome, RunId, Tombstone};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Cancels, Entry};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Item {
+    Run(Arc<Entry>),
+    Deleted(Tombstone),
+}
+
+impl From<Entry> for Item {
+    fn from(entry: Entry) -> Self {
+        Self::Run(Arc::new(entry))
+    }
+}
+
+impl Item {
+    pub fn run(&self) -> RunId {
+        match self {
+            Self::Run(entry) => entry.run(),
+            Self::Deleted(tombstone) => tombstone.run,
+        }
+    }
+
+    pub fn entry(&self) -> Option<&Entry> {
+        if let Self::Run(entry) = self { Some(entry) } else { None }
+    }
+
+    pub fn tombstone(&self) -> Option<Tombstone> {
+        if let &Self::Deleted(tombstone) = self { Some(tombstone) } else { None }
+    }
+
+    /// A deletion wins. Otherwise the later decision does, and then the later change, with the cancels of both.
+    #[must_use]
+    pub fn merge(&self, other: &Self) -> Self {
+        match (self, other) {
+            _ if self == other => self.clone(),
+            (Self::Deleted(one), Self::Deleted(other)) => Self::Deleted(*one.max(other)),
+            (deleted @ Self::Deleted(_), _) | (_, deleted @ Self::Deleted(_)) => deleted.clone(),
+            (Self::Run(one), Self::Run(other)) => {
+                let (winner, loser) = if rank(one) >= rank(other) { (one, other) } else { (other, one) };
+                let mut merged = Entry::clone(winner);
+                merged.cancels.merge(&loser.cancels);
+                merged.into()
+            }
+        }
+    }
+
+    pub(crate) fn fingerprint(&self) -> u64 {
+        xxh3_64(&pack(self))
+    }
+}
+
+/// Entries that were made from manifests have no stamps, and the furthest wins. The bytes make the order total.
+fn rank(entry: &Entry) -> impl Ord {
+    let bytes = pack(&Entry { cancels: Cancels::default(), ..entry.clone() });
+    (entry.decided, entry.changed, entry.outcome == Outcome::Finished, entry.gvt, entry.manifest, bytes)
+}
+
+fn pack(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data always encodes")
+}

@@ -1,0 +1,110 @@
+use std::collections::BTreeSet;
+
+use proptest::prelude::*;
+use tidewarp_catalog::files::{self, Stored};
+use tidewarp_catalog::{Catalog, Comparison, Entry, Item, News, Position, Replica, Standing};
+use tidewarp_checkpoint::{HistoryId, Lineage, Outcome, RunId, Storage, Tombstone};
+use tidewarp_fixtures::{FINAL, Files, cancelled, entry, manifest};
+
+const POSITION: Position = Position { lineage: Lineage(1), revision: 5, term: 1 };
+
+fn finished(run: u64) -> Entry {
+    Entry {
+        history: HistoryId { run: RunId(run), scenario: 1 },
+        ..entry(&manifest(1, FINAL), Standing::Current)
+    }
+}
+
+/// Of one run, from so few values that they often tie.
+fn item() -> impl Strategy<Value = Item> {
+    let outcome = prop_oneof![Just(Outcome::Running), Just(Outcome::Finished), Just(cancelled())];
+    let run = ([0..3u64, 0..3, 0..3, 0..3, 0..3, 0..2], outcome).prop_map(|(numbers, outcome)| {
+        let [decided, changed, gvt, cancel, lifted, scenario] = numbers;
+        let history = HistoryId { run: RunId(1), scenario };
+        let mut entry = Entry { history, decided, changed, gvt, outcome, ..finished(1) };
+        entry.cancels.last = (cancel, gvt.to_string());
+        entry.cancels.lift(lifted, false);
+        entry.into()
+    });
+    prop_oneof![9 => run, 1 => (1..3u32).prop_map(|copies| Item::Deleted(Tombstone { run: RunId(1), copies }))]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(5000))]
+
+    #[test]
+    fn the_order_of_merging_makes_no_difference(a in item(), b in item(), c in item()) {
+        prop_assert_eq!(a.merge(&b), b.merge(&a));
+        prop_assert_eq!(a.merge(&b).merge(&c), a.merge(&b.merge(&c)));
+        prop_assert_eq!(a.merge(&b).merge(&b), a.merge(&b));
+        prop_assert_eq!(a.merge(&b).tombstone().is_some(), a.tombstone().or(b.tombstone()).is_some());
+    }
+}
+
+#[test]
+fn a_later_resumption_loses_to_a_cancel_that_its_client_had_not_seen() {
+    let outcome = |seen| {
+        let mut stopped = Entry { decided: 10, outcome: cancelled(), ..finished(1) };
+        stopped.cancels.last = (10, "lunch".into());
+        let mut resumed = Entry { decided: 20, outcome: Outcome::Running, ..finished(1) };
+        resumed.cancels.lift(seen, false);
+        Item::from(stopped).merge(&resumed.into()).entry().unwrap().clone().under(Lineage(2)).outcome
+    };
+    assert_eq!([9, 10].map(outcome), [cancelled(), Outcome::Running]);
+}
+
+#[test]
+fn two_large_copies_come_level_in_small_messages_and_only_then_earn_a_position() {
+    let runs = |range: std::ops::Range<u64>| Catalog::from_iter(range.map(|run| finished(run).into()));
+    let (mut coordinator, mut replica) = (runs(0..20_000), Replica::new(runs(15_000..40_000), None));
+    for round in 0.. {
+        let report = replica.report(None, false);
+        report.offer.iter().for_each(|item| _ = coordinator.merge(item));
+        let comparison = Comparison::of(&coordinator, &report.buckets);
+        assert!(report.offer.len().max(comparison.items.len()) < 1300 && round < 100);
+        replica.take(&News {
+            digest: coordinator.digest(),
+            position: Some(POSITION),
+            comparison,
+            ..News::default()
+        });
+        if replica.position.is_some() {
+            break;
+        }
+    }
+    assert_eq!([&coordinator, &replica.catalog].map(|it| it.entries().count()), [40_000; 2]);
+}
+
+fn disk_with(runs: u64) -> (Files, Stored) {
+    let (disk, mut stored) = (Files::default(), Stored::default());
+    for run in 0..runs {
+        stored.catalog.merge(&finished(run).into());
+        stored.position = Some(Position { revision: run + 1, ..POSITION });
+        stored.segments = files::write(&disk, stored.clone(), BTreeSet::from([RunId(run)])).unwrap();
+    }
+    (disk, stored)
+}
+
+#[test]
+fn thousands_of_writes_leave_a_few_files() {
+    let (disk, stored) = disk_with(5000);
+    let read = files::read(&disk).unwrap();
+    assert!(read.catalog == stored.catalog && read.position == stored.position);
+    assert!(disk.list().unwrap().len() <= 8);
+}
+
+#[test]
+fn a_copy_that_has_lost_any_file_claims_no_more_than_it_has_and_one_that_cannot_be_read_is_no_copy() {
+    let names = disk_with(300).0.list().unwrap();
+    assert!(names.len() > 1);
+    for name in &names {
+        let (disk, _) = disk_with(300);
+        disk.put(name, b"damaged").unwrap();
+        let Stored { catalog, position, .. } = files::read(&disk).unwrap();
+        assert!(catalog.entries().count() < 300);
+        assert!((0..position.map_or(0, |it| it.revision)).all(|run| catalog.get(RunId(run)).is_some()));
+        assert_eq!(files::find_bad(&disk, names.clone(), false), std::slice::from_ref(name));
+        disk.failing.set(Some(""));
+        assert!(files::read(&disk).is_err());
+    }
+}

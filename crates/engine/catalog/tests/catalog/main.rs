@@ -1,0 +1,4 @@
+//! The catalog, with no coordinator or agent.
+
+mod copies;
+mod entries;
