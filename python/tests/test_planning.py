@@ -21,3 +21,14 @@ def test_informed_drivers_divert_on_a_day_with_road_works(study):
     assert len(none.frame("diversions")) == 0
     assert set(some.frame("diversions").trip) < set(some.frame("trips").trip)
     assert some.summary["model"]["travel_ms"] < none.summary["model"]["travel_ms"]
+
+
+def test_a_calibrated_demand_can_be_studied(town, study):
+    fitted = tidewarp.calibrate(study, town.counts, out="fitted", max_change=0.2, sequential=True)
+    errors = fitted.fit().rms_geh
+    assert errors["fitted", "after"] < errors["fitted", "before"]
+    assert 0 < fitted.validation().held_out.mean() < 0.25
+    assert fitted.demand().factor.between(0.8, 1.2).all()
+    assert isinstance(tidewarp.open("fitted"), tidewarp.Calibration)
+    again = tidewarp.assign(fitted.scenario, out="again", sequential=True)
+    assert again.summary["trips"] == pytest.approx(fitted.demand().volume.sum(), abs=10)

@@ -10,13 +10,14 @@ Each function runs the `tidewarp` program that is installed with this package, a
 from importlib.metadata import version
 
 from .clusters import adopt, delete, runs, salvage
-from .commands import assign, cancel, compare, example, import_network, report, resume, run, status, verify
+from .commands import assign, calibrate, cancel, compare, example, import_network, report, resume, run, status, verify
 from .errors import BadInput, Different, Interrupted, ResultWarning, Stopped, TidewarpError
-from .folders import Comparison, Example, Network, Run, Study, open
+from .folders import Calibration, Comparison, Example, Network, Run, Study, open
 
 __version__ = version("tidewarp")
 __all__ = [
     "BadInput",
+    "Calibration",
     "Comparison",
     "Different",
     "Example",
@@ -29,6 +30,7 @@ __all__ = [
     "TidewarpError",
     "adopt",
     "assign",
+    "calibrate",
     "cancel",
     "compare",
     "delete",

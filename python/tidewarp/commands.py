@@ -8,8 +8,17 @@ from typing import Any, Literal, TypeVar, Unpack
 
 from . import program
 from .errors import ResultWarning
-from .folders import Comparison, Example, Network, Results, Run, Study, open
-from .options import AccessOptions, AssignOptions, CompareOptions, ImportOptions, ResumeOptions, RunOptions, StrPath
+from .folders import Calibration, Comparison, Example, Network, Results, Run, Study, open
+from .options import (
+    AccessOptions,
+    AssignOptions,
+    CalibrateOptions,
+    CompareOptions,
+    ImportOptions,
+    ResumeOptions,
+    RunOptions,
+    StrPath,
+)
 from .progress import Progress
 
 Kind = TypeVar("Kind", bound=Results)
@@ -64,6 +73,19 @@ def assign(
     return with_warnings(Study(out))
 
 
+def calibrate(
+    study: StrPath,
+    counts: StrPath,
+    out: StrPath,
+    *,
+    progress: Progress = True,
+    **options: Unpack[CalibrateOptions],
+) -> Calibration:
+    """Adjusts a finished study's demand to a file of counts."""
+    program.call("calibrate", [study], {"counts": counts, "out": out, **options}, progress)
+    return with_warnings(Calibration(out))
+
+
 def compare(
     study: StrPath,
     project: StrPath,
@@ -79,7 +101,7 @@ def compare(
 
 def resume(
     folder: StrPath, *, progress: Progress = True, **options: Unpack[ResumeOptions]
-) -> Run | Study | Comparison:
+) -> Run | Study | Comparison | Calibration:
     """Finishes a run, study or comparison that was stopped or killed."""
     program.call("resume", [folder], options, progress)
     results = open(folder)

@@ -406,13 +406,46 @@ class Comparison(Chain):
         return f"has no clear effect, between a cost of {abs(low):,.0f} and a saving of {high:,.0f} vehicle-hours"
 
 
-def open(folder: StrPath) -> Run | Study | Comparison:
+class Calibration(Chain):
+    """A demand adjusted to counts. Pass its `scenario` to `assign`."""
+
+    RECORD = "calibration.json"
+
+    @property
+    def scenario(self) -> Path:
+        return self.path / "scenario.toml"
+
+    def fit(self) -> pd.DataFrame:
+        """A row for the counts that were fitted and one for those held out, each before and after."""
+        summary = self.summary
+        fits = {(counts, when): summary[when][counts] for counts in ("fitted", "held_out") for when in ("before", "after")}
+        return pd.DataFrame.from_dict({key: fit for key, fit in fits.items() if fit}, orient="index")
+
+    def validation(self) -> pd.DataFrame:
+        """A row for each count, with the model's vehicles before and after."""
+        return pd.DataFrame(self.summary["counts"])
+
+    def demand(self) -> pd.DataFrame:
+        """A row for each pair of zones and class, with its new `volume` and the `factor` that gave it."""
+        file = self.path / "demand.csv"
+        if parts.first_changed(self.path, [file]):
+            raise TidewarpError(f"{file} is not as it was written; tidewarp.resume({str(self.path)!r}) mends it")
+        return pd.read_csv(file, dtype=dict.fromkeys(["o_zone_id", "d_zone_id", "class"], str), keep_default_na=False)
+
+    def _outcome(self) -> str:
+        before, after = (self.summary[when]["fitted"]["share_of_good_geh"] for when in ("before", "after"))
+        return f"{after:.0%} of the fitted counts have a GEH under 5, against {before:.0%} before"
+
+
+def open(folder: StrPath) -> Run | Study | Comparison | Calibration:
     """Opens the folder that a command filled, here or on the command line, whether or not it finished."""
     path = Path(folder)
     if (path / "run.json").exists() or (path / Run.RECORD).exists():
         return Run(path)
     if (path / "chain-record.json").exists():
         purpose = json.loads((path / "chain-record.json").read_bytes())["purpose"]
+        if "calibration" in purpose:
+            return Calibration(path)
         return Study(path) if "study" in purpose else Comparison(path)
     raise BadInput(f"{path} holds no run, study or comparison")
 

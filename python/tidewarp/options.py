@@ -44,6 +44,12 @@ class AssignOptions(EngineOptions, total=False):
     keep_iterations: bool
 
 
+class CalibrateOptions(EngineOptions, total=False):
+    max_change: float | str
+    holdout: float | str
+    rounds: int
+
+
 class CompareOptions(EngineOptions, total=False):
     seeds: int
     sample_only: bool

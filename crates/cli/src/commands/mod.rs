@@ -1,6 +1,7 @@
 //! The subcommands that only road traffic has. Each has a file of its own.
 
 mod assign;
+mod calibrate;
 mod compare;
 mod day;
 mod example;
@@ -19,6 +20,8 @@ pub enum TrafficCommand {
     Import(Box<import::Options>),
     /// Lets drivers choose their routes, until hardly any could arrive sooner by another
     Assign(Box<assign::Options>),
+    /// Adjusts a study's demand to traffic counts, and reports the fit before and after
+    Calibrate(Box<calibrate::Options>),
     /// Shows what a road project changes, against a study that `assign` made
     Compare(Box<compare::Options>),
 }
@@ -29,6 +32,7 @@ impl Commands for TrafficCommand {
             Self::Example(options) => example::example(&options),
             Self::Import(options) => import::import(&options),
             Self::Assign(options) => assign::assign(&options, models),
+            Self::Calibrate(options) => calibrate::calibrate(&options, models),
             Self::Compare(options) => compare::compare(&options, models),
         }
     }

@@ -1,6 +1,7 @@
 //! The built program, with real processes and sockets, as a user would run it.
 
 mod bad_input;
+mod calibrating;
 mod closures;
 mod cluster;
 mod comparing;

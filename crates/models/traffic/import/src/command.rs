@@ -26,8 +26,8 @@ use crate::rules;
 use crate::trial::Trial;
 use crate::units::{HOUR, LATEST};
 
-const SCENARIO_FILE: &str = "scenario.toml";
-const COMPILED_FILE: &str = "network.bin";
+pub(crate) const SCENARIO_FILE: &str = "scenario.toml";
+pub(crate) const COMPILED_FILE: &str = "network.bin";
 const SKIPPED_FILE: &str = "skipped_trips.csv";
 
 /// What an import made, and what it had to assume or leave out.

@@ -32,7 +32,7 @@ use tidewarp_traffic::Link;
 use tidewarp_web::report::{ModelReport, Options, Run, Section, replace};
 
 pub const LAYER: &str = "links.fgb";
-const SCRIPTS: [&str; 4] = [
+pub const SCRIPTS: [&str; 4] = [
     include_str!("../assets/marks.js"),
     include_str!("../assets/map.js"),
     include_str!("../assets/classes.js"),

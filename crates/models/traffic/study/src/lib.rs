@@ -4,6 +4,7 @@
 //! its start, and the chain answers at once for the runs that have finished.
 
 mod appraisal;
+mod calibration;
 mod changed_links;
 mod changed_rules;
 mod comparison;
@@ -27,6 +28,7 @@ mod time_left;
 mod verdict_words;
 
 use anyhow::Result;
+pub use calibration::Calibration;
 pub use comparison::Comparison;
 use comparison::{BASE, ComparisonRecord, PROJECT};
 pub use counts::Counts;
@@ -47,6 +49,7 @@ const LOADINGS: [&str; 3] = [study::FINAL, BASE, PROJECT];
 pub enum Purpose {
     Study(Study),
     Comparison(Box<Comparison>),
+    Calibration(Box<Calibration>),
 }
 
 impl Purpose {
@@ -60,6 +63,7 @@ impl Purpose {
             Self::Comparison(_) => {
                 [&[ComparisonRecord::NAME, BASE, PROJECT], &outputs::OF_A_COMPARISON[..]].concat()
             }
+            Self::Calibration(_) => calibration::OUTPUTS.into(),
         };
         names.into_iter().map(String::from).collect()
     }
@@ -72,6 +76,7 @@ impl Purpose {
                 &["seed", "project"]
             }
             Self::Comparison(_) => &["project"],
+            Self::Calibration(_) => return Ok(()),
         };
         LOADINGS.iter().try_for_each(|name| Chain::check_scenario_of(folder, name, keys))
     }
@@ -84,12 +89,14 @@ impl Purpose {
             let study = match self {
                 Self::Study(_) => &StudyRecord::history_in(&chain),
                 Self::Comparison(comparison) => &comparison.study.history,
+                Self::Calibration(calibration) => &calibration.study.history,
             };
             own_scenario::check_against_runs(&mut chain, study)?;
         }
         let outcome = match self {
             Self::Study(study) => study.carry_out(chain),
             Self::Comparison(comparison) => comparison.carry_out(chain),
+            Self::Calibration(calibration) => calibration.carry_out(chain),
         };
         outcome.map_err(Exit::stop_if_full)
     }
@@ -100,6 +107,7 @@ impl Purpose {
         match self {
             Self::Study(_) => page::write_study(folder, models),
             Self::Comparison(_) => page::write_comparison(folder, models),
+            Self::Calibration(_) => calibration::write_page(folder),
         }
     }
 }

@@ -5,6 +5,7 @@ use serde_json::{Map, Value};
 use tidewarp::{ChainStatus, Folder};
 
 use crate::Purpose;
+use crate::calibration::CalibrationRecord;
 use crate::comparison::ComparisonRecord;
 use crate::study::{StudyRecord, percent};
 
@@ -14,10 +15,11 @@ impl Purpose {
         let (noun, name) = match self {
             Self::Study(_) => ("study", StudyRecord::NAME),
             Self::Comparison(_) => ("comparison", ComparisonRecord::NAME),
+            Self::Calibration(_) => ("calibration", CalibrationRecord::NAME),
         };
         folder.read(name)?.map(|bytes| folder.check_as_written(name.as_ref(), &bytes)).transpose()?;
         let mut fields: Map<String, Value> = folder.read_json(name)?.unwrap_or_default();
-        fields.remove("history");
+        fields.retain(|name, _| name != "history" && name != "counts");
         let record = Value::Object(fields.clone());
         let number = |pointer| record.pointer(pointer)?.as_f64();
         let gap = || {

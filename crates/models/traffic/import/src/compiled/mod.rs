@@ -8,6 +8,7 @@
 
 mod partition;
 mod read;
+mod rewrite;
 mod tiles;
 mod write;
 
@@ -15,6 +16,7 @@ use bytemuck::{Pod, Zeroable};
 use tidewarp_traffic::{Link, Signal};
 
 pub use read::Compiled;
+pub use rewrite::TripCopy;
 pub use write::compile;
 
 /// A bit's position in the routes, and the destination.

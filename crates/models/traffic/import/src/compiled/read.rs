@@ -153,18 +153,18 @@ impl Compiled {
     /// its own equal slice of its batch's period, and changes neither its number nor its route.
     pub fn departures(&self, origin: LpId, seed: u64) -> Vec<Departure<Route>> {
         let mut departures = Vec::new();
-        self.decode_departures(origin, seed, &mut departures);
+        self.each_departure(origin, seed, |_, departure| departures.push(departure));
         departures.sort_unstable_by_key(|departure| (departure.time, departure.trip));
         departures.shrink_to_fit();
         departures
     }
 
-    /// Stops at the first number that makes no sense.
-    fn decode_departures(
+    /// In the order of their numbers. It stops at the first number that makes no sense.
+    pub fn each_departure(
         &self,
         origin: LpId,
         seed: u64,
-        departures: &mut Vec<Departure<Route>>,
+        mut visit: impl FnMut(Period, Departure<Route>),
     ) -> Option<()> {
         let (own, next) = (self.intersection(origin), self.intersection(origin + 1));
         let stream = &self.section(Section::Departures)[..next.departures as usize];
@@ -178,7 +178,7 @@ impl Compiled {
                 let destination = take_varint(self.section(Section::Routes), &mut route)?;
                 let route = [route.checked_mul(8)?, destination.min(self.intersections() - 1)];
                 let time = period.moment(slice, slices, mix(mix(seed) ^ u64::from(trip)));
-                departures.push(Departure { time, trip, route });
+                visit(period, Departure { time, trip, route });
             }
         }
     }

@@ -1,6 +1,7 @@
 //! Writing the compiled form.
 
 use std::collections::HashMap;
+use std::hash::Hash;
 
 use bytemuck::{bytes_of, cast_slice};
 use rayon::prelude::*;
@@ -24,7 +25,17 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
     let encode = |node: &usize| {
         let before = |lp| trips.partition_point(|trip| graph.lps[trip.journey.origin] < lp);
         let own = &trips[before(graph.lps[*node])..before(graph.lps[*node] + 1)];
-        (own.len() as u32, Streams::of_origin(own, demand, &graph))
+        let route =
+            |trip: &&Trip| &demand.routes[trip.route.expect("trips without a route were skipped")][..];
+        let batches = own.chunk_by(|a, b| (a.period, a.journey) == (b.period, b.journey));
+        let put = |bytes: &mut Vec<u8>, links: &[usize]| {
+            let exits_at = |at: u32| graph.leaving[graph.layout.order[at as usize]].into();
+            put_route(bytes, graph.lps[*node], links.iter().map(|&link| graph.records[link]), exits_at);
+        };
+        (
+            own.len() as u32,
+            Streams::of_origin(batches.map(|batch| (batch[0].period, batch.iter().map(route))), put),
+        )
     };
     let origins: Vec<(u32, Streams)> = graph.layout.order.par_iter().map(encode).collect();
 
@@ -46,16 +57,11 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
             tile: tiles[graph.lps[node] as usize],
             ..next
         });
-        streams.departures.extend(own.departures);
-        streams.routes.extend(own.routes);
+        streams.append(own)?;
         next.first_link += u32::from(graph.entering[node]);
         next.first_exit += u32::from(graph.leaving[node]);
         next.first_trip += own_trips;
-        // A vehicle counts its way through the routes in bits, and has 32 to count with.
-        if streams.routes.len() > u32::MAX as usize / 8 || streams.departures.len() > u32::MAX as usize {
-            return Err("the routes pass 512 MiB".into());
-        }
-        (next.departures, next.routes) = (streams.departures.len() as u32, streams.routes.len() as u32);
+        [next.departures, next.routes] = streams.ends();
     }
     intersections.push(next);
 
@@ -151,43 +157,61 @@ impl Graph {
 }
 
 #[derive(Default)]
-struct Streams {
-    departures: Vec<u8>,
-    routes: Vec<u8>,
+pub(super) struct Streams {
+    pub departures: Vec<u8>,
+    pub routes: Vec<u8>,
 }
 
 impl Streams {
-    fn of_origin(trips: &[&Trip], demand: &Demand, graph: &Graph) -> Self {
+    /// Each batch has its period and its trips' routes, and `put` writes one of those.
+    pub fn of_origin<Route: Copy + Hash + Eq>(
+        batches: impl Iterator<Item = (Period, impl ExactSizeIterator<Item = Route>)>,
+        put: impl Fn(&mut Vec<u8>, Route),
+    ) -> Self {
         let (mut streams, mut previous) = (Self::default(), 0);
         let mut written = HashMap::new();
-        for batch in trips.chunk_by(|a, b| (a.period, a.journey) == (b.period, b.journey)) {
-            let Period { start, length } = batch[0].period;
-            for value in [start - previous, length, batch.len() as u32] {
+        for (Period { start, length }, routes) in batches {
+            for value in [start - previous, length, routes.len() as u32] {
                 put_varint(&mut streams.departures, value);
             }
             previous = start;
-            for trip in batch {
-                let links = &demand.routes[trip.route.expect("trips without a route were skipped")];
-                let route = *written.entry(links).or_insert_with(|| {
-                    let route = streams.routes.len();
-                    put_route(&mut streams.routes, graph.lps[trip.journey.origin], links, graph);
-                    route
+            for route in routes {
+                let position = *written.entry(route).or_insert_with(|| {
+                    let position = streams.routes.len();
+                    put(&mut streams.routes, route);
+                    position
                 });
-                put_varint(&mut streams.departures, route as u32);
+                put_varint(&mut streams.departures, position as u32);
             }
         }
         streams
     }
+
+    pub fn append(&mut self, other: Self) -> Result<(), String> {
+        self.departures.extend(other.departures);
+        self.routes.extend(other.routes);
+        // A vehicle counts its way through the routes in bits, and has 32 to count with.
+        let fits = self.routes.len() <= u32::MAX as usize / 8 && self.departures.len() <= u32::MAX as usize;
+        fits.then_some(()).ok_or_else(|| "the routes pass 512 MiB".into())
+    }
+
+    pub fn ends(&self) -> [u32; 2] {
+        [self.departures.len() as u32, self.routes.len() as u32]
+    }
 }
 
-fn put_route(bytes: &mut Vec<u8>, origin: u32, links: &[usize], graph: &Graph) {
-    let links = links.iter().map(|&link| graph.records[link]);
-    let destination = links.clone().next_back().map_or(origin, |last| last.to);
+pub(super) fn put_route(
+    bytes: &mut Vec<u8>,
+    origin: u32,
+    links: impl Iterator<Item = LinkRecord> + Clone,
+    exits_at: impl Fn(u32) -> u32,
+) {
+    let destination = links.clone().last().map_or(origin, |last| last.to);
     put_varint(bytes, destination);
     let (mut pending, mut bits) = (0_u32, 0);
     for (at, step) in links.map(|link| (link.from, link.exit + 1)).chain([(destination, 0)]) {
         pending |= u32::from(step) << bits;
-        bits += step_bits(graph.leaving[graph.layout.order[at as usize]].into());
+        bits += step_bits(exits_at(at));
         while bits >= 8 {
             bytes.push(pending as u8);
             (pending, bits) = (pending >> 8, bits - 8);
@@ -196,11 +220,11 @@ fn put_route(bytes: &mut Vec<u8>, origin: u32, links: &[usize], graph: &Graph) {
     bytes.extend((bits > 0).then_some(pending as u8));
 }
 
-fn compress(value: &impl Serialize) -> Vec<u8> {
+pub(super) fn compress(value: &impl Serialize) -> Vec<u8> {
     lz4_flex::compress_prepend_size(&postcard::to_stdvec(value).expect("writing to memory cannot fail"))
 }
 
-fn seal(sections: [&[u8]; SECTIONS], later: [&[u8]; 3]) -> Vec<u8> {
+pub(super) fn seal(sections: [&[u8]; SECTIONS], later: [&[u8]; 3]) -> Vec<u8> {
     let mut body = sections.concat();
     for section in later {
         body.extend((section.len() as u64).to_le_bytes());

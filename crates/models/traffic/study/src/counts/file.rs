@@ -32,6 +32,7 @@ const ENDINGS: [&str; 3] = ["to", "end", "until"];
 const PLACES: [&str; 9] = ["node", "id", "name", "street", "road", "x", "y", "lon", "lat"];
 const DAY: Time = 86_400_000;
 
+#[derive(Clone)]
 pub struct Row {
     pub place: Place,
     pub link_id: Option<String>,
@@ -40,13 +41,31 @@ pub struct Row {
     pub direction: Option<String>,
     lane: Option<String>,
     pub period: Option<Range<Time>>,
-    pub vehicles: f64,
+    /// Only a link of a screenline may have none.
+    pub vehicles: Option<f64>,
+    /// `None` for all vehicles.
+    pub class: Option<String>,
+    pub screenline: Option<String>,
+    pub weight: f64,
+    pub is_held_out: Option<bool>,
     /// What the columns hold that were not read.
     others: Vec<String>,
 }
 
+impl Row {
+    /// Otherwise it is for a whole screenline.
+    pub fn has_site(&self) -> bool {
+        self.screenline.is_none() || self.link_id.is_some() || self.ends != [None, None]
+    }
+}
+
 /// The rows that can be read. The others add to `errors`, and one whose count is missing is passed over.
-pub fn read(file: &Path, text: &[u8], errors: &mut Errors) -> Result<Vec<Row>, InputError> {
+pub fn read(
+    file: &Path,
+    text: &[u8],
+    has_classes: bool,
+    errors: &mut Errors,
+) -> Result<Vec<Row>, InputError> {
     let mut table = Table::of_bytes(file, text, &COUNTS)?;
     let ends = ENDS.map(|names| table.column(names));
     let [link, count] = match ends {
@@ -60,16 +79,23 @@ pub fn read(file: &Path, text: &[u8], errors: &mut Errors) -> Result<Vec<Row>, I
     });
     let span = table.column(&["time_period", "period", "interval", "time"]).filter(|_| from.is_none());
     let lane = table.column(&["lane", "lane_id", "lane_num", "lane_number"]);
-    let known = [lane, link, count, ends[0], ends[1], direction, class, to, span];
+    let [screenline, weight] = ["screenline", "weight"].map(|name| table.column(&[name]));
+    let held_out = table.column(&["held_out", "holdout"]);
+    let known =
+        [screenline, weight, held_out, lane, link, count, ends[0], ends[1], direction, class, to, span];
     let others = Vec::from_iter((0..table.headings().count()).filter(|&at| !known.contains(&Some(at))));
 
     let mut rows = Vec::new();
     errors.keep(table.each_row(|row| {
         let is_missing = |text: &str| ["-", "n/a", "nan"].contains(&text.to_lowercase().as_str());
         let count = count.filter(|_| !row.text(count).is_some_and(is_missing));
-        let Some(vehicles) = row.amount_in(count)? else { return Ok(()) };
-        if row.text(class).is_some_and(|class| !EVERY_CLASS.contains(&class.to_lowercase().as_str())) {
-            let fix = "a count is set against all vehicles, so add up the classes, and leave this column out";
+        let vehicles = row.amount_in(count)?;
+        if vehicles.is_none() && row.id(screenline).is_none() {
+            return Ok(());
+        }
+        let own_class = row.text(class).filter(|class| !EVERY_CLASS.contains(&class.to_lowercase().as_str()));
+        if own_class.is_some() && !has_classes {
+            let fix = "here a count is set against all vehicles, so add up the classes; `calibrate` takes them singly";
             return Err(row.wrong(class, fix));
         }
         let id = |column| row.id(column).map(String::from);
@@ -88,7 +114,11 @@ pub fn read(file: &Path, text: &[u8], errors: &mut Errors) -> Result<Vec<Row>, I
             direction: id(direction.or(others.iter().copied().find(is_bound))),
             lane: id(lane),
             period,
-            vehicles: vehicles * hours.unwrap_or(1.0),
+            vehicles: vehicles.map(|vehicles| vehicles * hours.unwrap_or(1.0)),
+            class: own_class.map(String::from),
+            screenline: id(screenline),
+            weight: row.amount_in(weight)?.unwrap_or(1.0),
+            is_held_out: row.flag_in(held_out)?,
             others: others.iter().map(|&at| id(Some(at)).unwrap_or_default()).collect(),
         });
         Ok(())
@@ -116,13 +146,19 @@ fn with_lanes_added(rows: Vec<Row>) -> Vec<Row> {
         if let Some(lane) =
             row.lane.clone().filter(|lane| !EVERY_CLASS.contains(&lane.to_lowercase().as_str()))
         {
-            let site = (row.link_id.clone(), row.ends.clone(), row.direction.clone(), row.period.clone());
+            let site = (
+                row.link_id.clone(),
+                row.ends.clone(),
+                row.direction.clone(),
+                row.period.clone(),
+                row.class.clone(),
+            );
             let sums = sums.entry(site).or_default();
             // A lane that comes again was counted on another day.
             if let Some(at) =
                 sums.iter_mut().find_map(|(at, lanes)| lanes.insert(lane.clone()).then_some(*at))
             {
-                counts[at].vehicles += row.vehicles;
+                counts[at].vehicles = counts[at].vehicles.zip(row.vehicles).map(|(sum, more)| sum + more);
                 continue;
             }
             sums.push((counts.len(), HashSet::from([lane])));

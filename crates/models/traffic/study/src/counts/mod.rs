@@ -1,115 +1,226 @@
 //! Traffic counts, and how well a loading matches them.
 
 mod file;
+mod fit;
 mod sites;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-use serde::Serialize;
+use file::Row;
+pub use fit::{Fit, Volumes};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use sites::Sites;
+use tidewarp::hash::mix;
 use tidewarp::{Folder, Scenario, Time};
 use tidewarp_import::{Errors, InputError};
 use tidewarp_model::format_clock;
 use tidewarp_report::Roads;
 use tidewarp_traffic::link_stats_table;
+use tidewarp_traffic::rules::{Class, Classes, VehicleKind};
 
 use crate::names::roads_of;
-use file::Row;
-use sites::Sites;
 
 const HOUR_MS: f64 = 3_600_000.0;
-/// The usual standard is that 85% of counts have a GEH under this.
-const GOOD_GEH: f64 = 5.0;
 
+#[derive(Serialize, Deserialize)]
 pub struct Counts {
-    counts: Vec<Count>,
+    pub(crate) all: Vec<Count>,
     /// The real vehicles that each simulated one stands for.
     expansion: f64,
 }
 
-struct Count {
-    link_id: String,
-    links: Vec<u32>,
-    /// `None` for the whole run.
-    period: Option<Range<Time>>,
-    vehicles: f64,
-}
-
-#[derive(Serialize)]
-pub struct Fit {
-    pub share_of_good_geh: f64,
-    /// The root of the mean squared error, over the mean count. `None` if every count is zero.
-    pub rmse: Option<f64>,
-    pub expansion: f64,
-    pub counts: Vec<Compared>,
-}
-
-#[derive(Serialize)]
-pub struct Compared {
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Count {
+    /// Empty for a whole screenline.
     pub link_id: String,
+    pub screenline: Option<String>,
+    pub links: Vec<u32>,
+    /// `None` for the whole run.
     pub period: Option<Range<Time>>,
-    pub counted: f64,
-    pub modelled: f64,
-    pub geh: f64,
+    /// The user's name for them, unless they are all.
+    pub class: Option<String>,
+    pub classes: Classes,
+    pub vehicles: f64,
+    pub weight: f64,
+    pub is_held_out: bool,
+    /// Whether it only adds up others.
+    is_a_sum: bool,
+}
+
+impl Count {
+    pub fn is_fitted(&self) -> bool {
+        !self.is_a_sum && !self.is_held_out
+    }
+
+    pub fn is_a_test(&self) -> bool {
+        !self.is_a_sum && self.is_held_out
+    }
+
+    /// It is taken on vehicles an hour.
+    pub fn geh(&self, modelled: f64) -> f64 {
+        let hours = self.period.as_ref().map_or(1.0, |period| (period.end - period.start) as f64 / HOUR_MS);
+        geh(modelled / hours, self.vehicles / hours)
+    }
 }
 
 impl Counts {
     /// A study's report uses the file of this name in its folder.
     pub const NAME: &str = "counts.csv";
 
+    /// For a study's report.
     pub fn read(file: &str, text: &[u8], scenario: &Scenario) -> Result<Self> {
         let tables = scenario.root()?.get("output").get("tables").or("[link_stats]").list()?;
         ensure!(
             tables.iter().any(|table| table.text().is_ok_and(|name| name == "link_stats")),
             "{file}: counts need `link_stats` among output.tables"
         );
-        let roads = roads_of(scenario)?;
-        let mut errors = Errors::default();
-        let rows = file::read(file.as_ref(), text, &mut errors)?;
-        let sites = Sites::of(&rows, &roads);
-        let count = |row: Row| {
-            let (link_id, links) = sites.find(&row)?;
-            check_period(&row, &roads)?;
-            Ok(Count { link_id, links, period: row.period, vehicles: row.vehicles })
-        };
-        let counts = Vec::from_iter(rows.into_iter().filter_map(|row| errors.keep(count(row))));
-        errors.finish()?;
-        ensure!(!counts.is_empty(), "{file}: there are no counts in it");
-        Ok(Self { counts, expansion: roads.expansion() })
+        Self::of(file, text, &roads_of(scenario)?, false).map(|(counts, _)| counts)
     }
 
-    /// Against the `link_stats` of a results folder.
-    pub(crate) fn fit(self, loading: &Folder) -> Result<Fit> {
-        let links = self.counts.iter().flat_map(|count| &count.links);
-        let mut bins: HashMap<u32, Vec<(Time, u64)>> = links.map(|&link| (link, Vec::new())).collect();
-        let table = link_stats_table();
-        for part in loading.file_names(&table.name)? {
-            for row in tidewarp_rows::read_words(&table, std::fs::read(loading.place(part))?.into())?
-                .chunks(table.width())
-            {
-                let &[end, _, link, volume, ..] = row else { unreachable!() };
-                bins.entry(link as u32).and_modify(|bins| bins.push((end, volume)));
-            }
-        }
-        let compare = |Count { link_id, links, period, vehicles: counted }| {
-            let is_counted = |end: Time| period.as_ref().is_none_or(|period| period.contains(&(end - 1)));
-            let volumes = links.iter().flat_map(|link| &bins[link]).filter(|(end, _)| is_counted(*end));
-            let modelled = self.expansion * volumes.map(|(_, volume)| volume).sum::<u64>() as f64;
-            let hours = period.as_ref().map_or(1.0, |period| (period.end - period.start) as f64 / HOUR_MS);
-            Compared { link_id, period, counted, modelled, geh: geh(modelled / hours, counted / hours) }
+    /// These may be of single classes. Unless the file says which are held out, this share of the roads is.
+    pub fn for_calibration(
+        file: &str,
+        text: &[u8],
+        scenario: &Scenario,
+        holdout: f64,
+    ) -> Result<Self> {
+        let roads = roads_of(scenario)?;
+        ensure!(roads.is_imported(), "only the study of an imported network can be calibrated");
+        let (mut counts, says_which) = Self::of(file, text, &roads, true)?;
+        // The other direction, or another hour, would give a road's count away.
+        let ends = BTreeMap::from_iter(
+            roads.links().map(|link| (link.id, [link.from.min(link.to), link.from.max(link.to)])),
+        );
+        let draw = |count: &Count| {
+            let [one, other] = ends[&count.links[0]].map(|end| roads.intersection_name(end));
+            [one, other]
+                .map(|id| id.bytes().fold(0, |hash, byte| mix(hash ^ u64::from(byte))))
+                .into_iter()
+                .fold(0, u64::wrapping_add)
         };
-        let counts: Vec<Compared> = self.counts.into_iter().map(compare).collect();
-        let mean = |figure: fn(&Compared) -> f64| crate::interval::mean(counts.iter().map(figure));
-        let rmse =
-            mean(|count| (count.modelled - count.counted).powi(2)).sqrt() / mean(|count| count.counted);
-        Ok(Fit {
-            share_of_good_geh: mean(|count| f64::from(count.geh < GOOD_GEH)),
-            rmse: Some(rmse).filter(|rmse| rmse.is_finite()),
-            expansion: self.expansion,
-            counts,
-        })
+        let of_roads = |count: &&mut Count| !says_which && !count.link_id.is_empty();
+        let draws = BTreeSet::from_iter(counts.all.iter_mut().filter(of_roads).map(|count| draw(count)));
+        let first_fitted = draws.iter().nth((holdout * draws.len() as f64) as usize);
+        for count in counts.all.iter_mut().filter(of_roads) {
+            count.is_held_out = first_fitted.is_none_or(|&first| draw(count) < first);
+        }
+        ensure!(counts.all.iter().any(Count::is_fitted), "{file}: every count is held out");
+        counts.add_sums();
+        Ok(counts)
     }
+
+    /// Says too whether any row says if it is held out.
+    fn of(file: &str, text: &[u8], roads: &Roads, has_classes: bool) -> Result<(Self, bool)> {
+        let mut errors = Errors::default();
+        let rows = file::read(file.as_ref(), text, has_classes, &mut errors)?;
+        let sites = Sites::of(&rows, roads);
+        let found = Vec::from_iter(
+            rows.iter().map(|row| row.has_site().then(|| errors.keep(sites.find(row))).flatten()),
+        );
+        let count = |row: &Row, site: &Option<(String, Vec<u32>)>, vehicles| {
+            let members = rows.iter().zip(&found).filter(|(other, _)| other.screenline == row.screenline);
+            let of_screenline = || {
+                BTreeSet::from_iter(members.flat_map(|(_, site)| site).flat_map(|(_, links)| links.clone()))
+            };
+            let (link_id, links) =
+                site.clone().unwrap_or_else(|| (String::new(), of_screenline().into_iter().collect()));
+            if links.is_empty() {
+                let fix = "give each of its links a row with the same screenline, which needs no count";
+                return Err(row.place.clone().error("no row says which links this screenline crosses", fix));
+            }
+            check_period(row, roads)?;
+            let Row { screenline, period, class, weight, is_held_out, .. } = row.clone();
+            let (classes, is_held_out) =
+                (classes_of(row, roads)?, is_held_out == Some(true) || weight == 0.0);
+            Ok(Count {
+                link_id,
+                screenline,
+                links,
+                period,
+                class,
+                classes,
+                vehicles,
+                weight,
+                is_held_out,
+                is_a_sum: false,
+            })
+        };
+        let placed = rows.iter().zip(&found).filter(|(row, site)| site.is_some() || !row.has_site());
+        let all =
+            Vec::from_iter(placed.filter_map(|(row, site)| errors.keep(count(row, site, row.vehicles?))));
+        errors.finish()?;
+        ensure!(!all.is_empty(), "{file}: there are no counts in it");
+        Ok((Self { all, expansion: roads.expansion() }, rows.iter().any(|row| row.is_held_out.is_some())))
+    }
+
+    /// One for each screenline, period and class that links of it were counted in.
+    fn add_sums(&mut self) {
+        let mut sums = BTreeMap::<_, Count>::new();
+        for count in self.all.iter().filter(|count| count.screenline.is_some() && !count.link_id.is_empty()) {
+            let key = (
+                count.screenline.clone(),
+                count.period.clone().map(|it| [it.start, it.end]),
+                count.class.clone(),
+            );
+            let none = || Count {
+                link_id: String::new(),
+                links: Vec::new(),
+                vehicles: 0.0,
+                is_a_sum: true,
+                ..count.clone()
+            };
+            let sum = sums.entry(key).or_insert_with(none);
+            sum.links.extend(&count.links);
+            (sum.vehicles, sum.is_held_out) =
+                (sum.vehicles + count.vehicles, sum.is_held_out && count.is_held_out);
+        }
+        self.all.extend(sums.into_values());
+    }
+
+    /// Against the `link_stats` of a results folder, for its page.
+    pub(crate) fn fit(self, loading: &Folder) -> Result<Value> {
+        let (table, mut volumes) = (link_stats_table(), Volumes::new(&self));
+        for part in loading.file_names(&table.name)? {
+            let words = tidewarp_rows::read_words(&table, std::fs::read(loading.place(part))?.into())?;
+            words.chunks(table.width()).for_each(|row| volumes.add(row));
+        }
+        let modelled = volumes.by_count();
+        let compare = |(count, &modelled): (&Count, &f64)| {
+            let name =
+                count.screenline.as_ref().filter(|_| count.link_id.is_empty()).unwrap_or(&count.link_id);
+            json!({ "link_id": name, "period": count.period, "counted": count.vehicles, "modelled": modelled, "geh": count.geh(modelled) })
+        };
+        let Fit { share_of_good_geh, rmse, .. } = Fit::of(&self, &modelled, |_| true);
+        let counts = Vec::from_iter(self.all.iter().zip(&modelled).map(compare));
+        Ok(
+            json!({ "share_of_good_geh": share_of_good_geh, "rmse": rmse, "expansion": self.expansion, "counts": counts }),
+        )
+    }
+}
+
+/// The class of that name, or else all of its kind.
+fn classes_of(row: &Row, roads: &Roads) -> Result<Classes, InputError> {
+    let Some(name) = &row.class else { return Ok(Classes::ALL) };
+    let kind = match name.to_lowercase().as_str() {
+        "car" | "cars" | "auto" | "autos" => Some(VehicleKind::Car),
+        "truck" | "trucks" | "hgv" => Some(VehicleKind::Truck),
+        "bus" | "buses" => Some(VehicleKind::Bus),
+        _ => None,
+    };
+    let tests: [&dyn Fn(&Class) -> bool; 2] =
+        [&|class| class.name.eq_ignore_ascii_case(name), &|class| Some(class.kind) == kind];
+    tests.into_iter().map(|test| roads.rules.classes_where(test)).find(|&it| it != Classes::NONE).ok_or_else(
+        || {
+            let names = Vec::from_iter(roads.rules.classes.iter().map(|class| class.name.as_str()));
+            row.place.clone().error(
+                format!("no trips are of the class `{name}`"),
+                format!("give one of {}, or all", names.join(", ")),
+            )
+        },
+    )
 }
 
 /// It must be made of whole bins.

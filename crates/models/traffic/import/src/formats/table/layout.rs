@@ -151,11 +151,12 @@ impl Rows {
         self.reader.get_ref().get_ref().1
     }
 
-    /// Such a row has no numbers, and nothing for the column that names the rows.
+    /// Such a row has no numbers, and nothing for the first column or that which names the rows.
     fn gives_units(&self) -> bool {
-        let key = self.field(self.key);
+        let is_no_name = |text: &str| plain_unit(text).is_none() || text.starts_with(['(', '[']);
         self.has_key
-            && (plain_unit(key).is_none() || key.starts_with(['(', '[']))
+            && is_no_name(self.field(self.key))
+            && (is_no_name(self.field(0)) || self.field(0).to_lowercase().contains("unit"))
             && !self.row.as_slice().contains(|c: char| c.is_ascii_digit())
     }
 

@@ -1,0 +1,73 @@
+//! A compiled file with other trips on the same roads.
+
+use bytemuck::cast_slice;
+use rayon::prelude::*;
+use tidewarp_model::LpId;
+
+use super::write::{Streams, compress, put_route, seal};
+use super::{Compiled, IntersectionRecord, Section};
+use crate::demand::Period;
+
+/// A trip with the origin, class and person of one that the file has.
+pub struct TripCopy<'a> {
+    pub of: u32,
+    pub origin: LpId,
+    pub destination: LpId,
+    pub period: Period,
+    pub exits: &'a [u16],
+}
+
+impl Compiled {
+    /// The trips are left in the order of their new numbers. Those that are alike keep theirs, which is that of leaving.
+    pub fn with_trips(&self, trips: &mut [TripCopy]) -> Result<Vec<u8>, String> {
+        let batch = |trip: &TripCopy| (trip.origin, trip.period, self.class_of(trip.of), trip.destination);
+        trips.par_sort_by_key(batch);
+        let of_origin = |origin: LpId| {
+            let before = |lp| trips.partition_point(|trip| trip.origin < lp);
+            let own = &trips[before(origin)..before(origin + 1)];
+            let batches = own.chunk_by(|one, next| batch(one) == batch(next));
+            let batches = batches.map(|alike| (alike[0].period, alike.iter().map(|trip| trip.exits)));
+            let put = |bytes: &mut Vec<u8>, exits: &[u16]| {
+                let links = self.follow(origin, exits).map(|link| self.link(link));
+                put_route(bytes, origin, links, |at| self.leaving(at..at + 1).len() as u32);
+            };
+            (own.len() as u32, Streams::of_origin(batches, put))
+        };
+        let origins: Vec<_> = (0..self.intersections()).into_par_iter().map(of_origin).collect();
+        let (mut streams, mut records, mut first_trip) = (Streams::default(), Vec::new(), 0);
+        for (lp, (own_trips, own)) in (0..).zip(origins.into_iter().chain([Default::default()])) {
+            let [departures, routes] = streams.ends();
+            records.push(IntersectionRecord { first_trip, departures, routes, ..self.intersection(lp) });
+            streams.append(own)?;
+            first_trip += own_trips;
+        }
+
+        let (mut labels, zoning) = self.labels()?;
+        labels.legs = trips.iter().filter_map(|trip| labels.legs.get(trip.of as usize).cloned()).collect();
+        let copied = |section, bytes: usize| {
+            let own = |trip: &TripCopy| self.section(section).get(trip.of as usize * bytes..)?.get(..bytes);
+            Vec::from_iter(trips.iter().filter_map(own).flatten().copied())
+        };
+        let sections = [
+            cast_slice(&records),
+            self.section(Section::Links),
+            self.section(Section::Exits),
+            self.section(Section::TileMembers),
+            &streams.departures,
+            &streams.routes,
+            self.section(Section::LinkIds),
+            &compress(&(labels, zoning)),
+        ];
+        let [classes, departure_links] = [copied(Section::Classes, 1), copied(Section::DepartureLinks, 4)];
+        Ok(seal(sections, [self.section(Section::Rules), &classes, &departure_links]))
+    }
+
+    /// The numbers of the links that these exits lead along.
+    pub fn follow(&self, mut at: LpId, exits: &[u16]) -> impl Iterator<Item = u32> + Clone {
+        exits.iter().map(move |&exit| {
+            let link = self.record(Section::Exits, self.intersection(at).first_exit + u32::from(exit));
+            at = self.link(link).to;
+            link
+        })
+    }
+}

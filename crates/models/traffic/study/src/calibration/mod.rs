@@ -1,0 +1,147 @@
+//! `tidewarp calibrate`: adjusts a study's demand to counts. `journal/calibration.md` has the reasons.
+//!
+//! A round finds the factors that would fit best if everyone kept their routes, and then lets the new trips find their
+//! equilibrium. The round that fits best is kept. Counts that are held out have no say in either.
+
+mod cells;
+mod outputs;
+mod passes;
+mod solver;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use cells::Cells;
+pub use outputs::{CalibrationRecord, OUTPUTS, write_page};
+use serde::{Deserialize, Serialize};
+use tidewarp::{Chain, Folder, Scenario, note};
+use tidewarp_assign::{Equilibrium, FinishedRun, Iteration, Runner, judged_loading};
+use tidewarp_import::ImportedTrips;
+
+use crate::counts::{Count, Counts, Fit};
+use crate::names::roads_of;
+use crate::runner::ChainRunner;
+use crate::study::{Study, StudyRecord, describe, percent};
+
+/// If a larger share of the trips changes, they start from the import's routes. Detours round queues that have gone cost
+/// too little to be given up, and would be mistaken for too much demand.
+const MOST_FOR_OLD_ROUTES: f64 = 0.03;
+/// Rounds end once two in a row leave this share of the error.
+const LEFT_BY_GOOD_ROUNDS: f64 = 0.93;
+
+/// What the user asked for, and what the study had come to.
+#[derive(Serialize, Deserialize)]
+pub struct Calibration {
+    pub counts: Counts,
+    /// As a fraction.
+    pub most_change: f64,
+    pub most_rounds: u32,
+    /// How each round's equilibrium is found.
+    pub asked: Study,
+    pub study_folder: PathBuf,
+    pub study: StudyRecord,
+}
+
+/// A demand in its equilibrium.
+struct Round {
+    scenario: Scenario,
+    /// By cell.
+    factors: Vec<f64>,
+    last: Iteration,
+    /// By count.
+    modelled: Vec<f64>,
+    /// The root mean square GEH of the counts that are fitted.
+    error: f64,
+}
+
+/// Gives a round's runs names of their own.
+struct InRound<'a, 'b>(&'a mut ChainRunner<'b>, usize);
+
+impl Runner for InRound<'_, '_> {
+    fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&FinishedRun]) -> Result<FinishedRun> {
+        self.0.run(&format!("round-{}-{name}", self.1), scenario, inputs)
+    }
+
+    fn has_finished(&self, name: &str) -> bool {
+        self.0.has_finished(&format!("round-{}-{name}", self.1))
+    }
+}
+
+impl Calibration {
+    pub(crate) fn carry_out(&self, chain: Chain) -> Result<()> {
+        let (mut runner, study) = (ChainRunner::new(chain, false), self.study.history.last());
+        let (scenario, last) =
+            (runner.chain.scenario().clone(), study.context("the study has no iteration")?);
+        for run in [&last.plans, &last.loading] {
+            runner.chain.adopt(&Folder::at(&self.study_folder), &run.id)?;
+        }
+        let counts = &self.counts;
+        let mut trips = ImportedTrips::of(&scenario)?;
+        let mut passes = vec![Box::default(); trips.all.len()];
+        let judged = |number: usize, scenario, factors, last, modelled: Vec<f64>| {
+            let fit = Fit::of(counts, &modelled, Count::is_fitted);
+            note(format_args!("round {number}  {}", fit.in_words()));
+            Round { scenario, factors, last, modelled, error: fit.rms_geh }
+        };
+
+        let demand = (scenario, Vec::from_iter(0..trips.all.len() as u32));
+        let modelled =
+            passes::read(&mut InRound(&mut runner, 0), &demand, last, counts, &mut trips, &mut passes)?;
+        let (cells, mut guess) = (Cells::new(&trips, &roads_of(&demand.0)?, counts), Vec::new());
+        let mut rounds = vec![judged(0, demand.0, vec![1.0; cells.all.len()], last.clone(), modelled)];
+        for number in 1..=self.most_rounds as usize {
+            let (latest, runner) = (&rounds[number - 1], &mut InRound(&mut runner, number));
+            let problem =
+                cells.problem(counts, &passes, &latest.modelled, &latest.factors, self.most_change);
+            let factors = problem.solve(&mut guess);
+            let changes = Vec::from_iter(factors.iter().zip(&latest.factors).map(|(new, old)| (new - old).abs()));
+            if cells.totals(&changes)[0] > MOST_FOR_OLD_ROUTES * cells.totals(&factors)[0] {
+                trips = ImportedTrips::of(&rounds[0].scenario)?;
+            }
+            let demand = trips.reweighted(&cells.by_trip(&factors)).map_err(anyhow::Error::msg)?;
+            let last = self.equilibrium(runner, &demand.0)?;
+            let modelled = passes::read(runner, &demand, &last, counts, &mut trips, &mut passes)?;
+            rounds.push(judged(number, demand.0, factors, last, modelled));
+            let (earlier, last_two) = rounds.split_at(number.max(2) - 1);
+            let least = |rounds: &[Round]| rounds.iter().map(|round| round.error).fold(f64::MAX, f64::min);
+            if number > 1 && least(last_two) >= LEFT_BY_GOOD_ROUNDS * least(earlier) {
+                break;
+            }
+        }
+        outputs::finish(self, runner, counts, &cells, &rounds)
+    }
+
+    /// As `assign` finds it.
+    fn equilibrium(&self, runner: &mut InRound, scenario: &Scenario) -> Result<Iteration> {
+        let mut equilibrium = Equilibrium::start(runner, scenario, self.asked.rule)?;
+        for left in (0..self.asked.most_iterations).rev() {
+            let iteration = equilibrium.iterate(runner, equilibrium.damping(left))?.clone();
+            let number = equilibrium.iterations.len();
+            note(format_args!("  iteration {number:3}  {}", describe(&iteration, self.study.expansion)));
+            if let [.., previous, _] = &equilibrium.iterations[..] {
+                runner.0.discard_iteration(previous, &iteration)?;
+            }
+            if iteration.has_converged(self.asked.goal) {
+                break;
+            }
+        }
+        equilibrium.iterations.pop().context("a study needs one iteration at least")
+    }
+
+    fn unsettled_warning(&self, round: &Round) -> Option<String> {
+        let doubt = format!(
+            "The routes of the adjusted demand did not converge: the gap is {}. So the fit may change as they settle.",
+            percent(round.last.gap)
+        );
+        (!round.last.has_converged(self.asked.goal)).then_some(doubt)
+    }
+}
+
+/// The scenario that drives an iteration's routes again, and counts vehicles in the scenario's own bins.
+fn counted_loading(scenario: &Scenario, last: &Iteration, bin_ms: u64) -> Scenario {
+    let mut loading = judged_loading(scenario, &last.plans, last.storage_percent);
+    let keys =
+        ["output.tables=[link_stats]".into(), "output.delays=false".into(), format!("output.bin={bin_ms}ms")];
+    loading.overrides.extend(keys);
+    loading
+}
