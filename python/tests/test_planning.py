@@ -1,7 +1,6 @@
 from pathlib import Path
 
 import pytest
-
 import tidewarp
 
 pytestmark = pytest.mark.filterwarnings("ignore::tidewarp.ResultWarning")
@@ -32,3 +31,14 @@ def test_a_calibrated_demand_can_be_studied(town, study):
     assert isinstance(tidewarp.open("fitted"), tidewarp.Calibration)
     again = tidewarp.assign(fitted.scenario, out="again", sequential=True)
     assert again.summary["trips"] == pytest.approx(fitted.demand().volume.sum(), abs=10)
+
+
+def test_a_study_is_measured_by_zone_and_district(study):
+    Path("zones.csv").write_text("zone_id,district,jobs\n1,01,500\n2,01,100\n3,NA,50\n")
+    measures = tidewarp.measure(study, out="measures", zone_data="zones.csv", units="us")
+    assert measures.totals["vehicle_hours"] == pytest.approx(study.summary["vehicle_hours"])
+    assert measures.frame("zones").vehicle_miles.sum() == pytest.approx(measures.totals["vehicle_miles"])
+    assert set(measures.frame("zones").jobs_within_30) == {650}
+    assert "01" in set(measures.frame("districts").district)
+    links = measures.frame("links")
+    assert links.delay_hours_caused.sum() == pytest.approx(links.delay_hours.sum(), abs=0.1)

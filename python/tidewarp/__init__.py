@@ -13,6 +13,7 @@ from .clusters import adopt, delete, runs, salvage
 from .commands import assign, calibrate, cancel, compare, example, import_network, report, resume, run, status, verify
 from .errors import BadInput, Different, Interrupted, ResultWarning, Stopped, TidewarpError
 from .folders import Calibration, Comparison, Example, Network, Run, Study, open
+from .measures import Measures, measure
 
 __version__ = version("tidewarp")
 __all__ = [
@@ -22,6 +23,7 @@ __all__ = [
     "Different",
     "Example",
     "Interrupted",
+    "Measures",
     "Network",
     "ResultWarning",
     "Run",
@@ -36,6 +38,7 @@ __all__ = [
     "delete",
     "example",
     "import_network",
+    "measure",
     "open",
     "report",
     "resume",

@@ -6,6 +6,7 @@ mod compare;
 mod day;
 mod example;
 mod import;
+mod measure;
 
 use std::path::PathBuf;
 
@@ -24,6 +25,8 @@ pub enum TrafficCommand {
     Calibrate(Box<calibrate::Options>),
     /// Shows what a road project changes, against a study that `assign` made
     Compare(Box<compare::Options>),
+    /// Sums distance, hours, emissions and access by class, zone and district, and finds the links that cause queues
+    Measure(measure::Options),
 }
 
 impl Commands for TrafficCommand {
@@ -33,6 +36,7 @@ impl Commands for TrafficCommand {
             Self::Import(options) => import::import(&options),
             Self::Assign(options) => assign::assign(&options, models),
             Self::Calibrate(options) => calibrate::calibrate(&options, models),
+            Self::Measure(options) => measure::measure(&options, models),
             Self::Compare(options) => compare::compare(&options, models),
         }
     }

@@ -20,6 +20,7 @@ mod formats;
 mod hosting;
 mod importing;
 mod late_options;
+mod measuring;
 mod origin_waits;
 mod pacing;
 mod parts;

@@ -5,8 +5,10 @@ use std::io::Write;
 use anyhow::Result;
 use flatgeobuf::geozero::{ColumnValue, FeatureProcessor, GeomProcessor, PropertyProcessor};
 use flatgeobuf::{ColumnType, FgbCrs, FgbWriter, FgbWriterOptions, GeometryType};
+use serde_json::Value;
+use tidewarp_traffic::Link;
 
-use crate::roads::LinkName;
+use crate::roads::{LinkName, Point, Roads};
 use crate::tallies::Morning;
 
 const COLUMNS: [(&str, ColumnType); 12] = [
@@ -25,21 +27,8 @@ const COLUMNS: [(&str, ColumnType); 12] = [
 ];
 
 pub fn write(Morning { roads, links, .. }: &Morning, out: &mut dyn Write) -> Result<()> {
-    let options = FgbWriterOptions {
-        crs: crs(roads.coordinate_system()),
-        promote_to_multi: false,
-        ..Default::default()
-    };
-    let mut layer = FgbWriter::create_with_options("links", GeometryType::LineString, options)?;
-    COLUMNS.into_iter().for_each(|(name, kind)| layer.add_column(name, kind, |_, _| {}));
+    let mut layer = layer(roads, COLUMNS)?;
     for link in roads.links() {
-        let shape = roads.shape(&link);
-        if shape.is_empty() {
-            continue;
-        }
-        layer.linestring_begin(true, shape.len(), 0)?;
-        shape.into_iter().enumerate().try_for_each(|(index, [x, y])| layer.xy(x, y, index))?;
-        layer.linestring_end(true, 0)?;
         let (LinkName { id, from, to }, totals) = (roads.link_name(&link), links.totals(link.id));
         let values: [_; COLUMNS.len()] = [
             ColumnValue::Long(link.id.into()),
@@ -55,12 +44,66 @@ pub fn write(Morning { roads, links, .. }: &Morning, out: &mut dyn Write) -> Res
             ColumnValue::Long(totals.longest_queue.into()),
             ColumnValue::Double(roads.expansion()),
         ];
-        for (index, value) in values.iter().enumerate() {
-            layer.property(index, COLUMNS[index].0, value)?;
-        }
-        layer.feature_end(0)?;
+        add(&mut layer, roads.shape(&link), COLUMNS.iter().map(|column| column.0).zip(values.map(Some)))?;
     }
     Ok(layer.write(out)?)
+}
+
+/// The same for any table of links. Its first row shows what kind each column is.
+pub fn write_sheet(
+    roads: &Roads,
+    headings: &[String],
+    links: &[Link],
+    rows: &[Vec<Value>],
+    out: &mut dyn Write,
+) -> Result<()> {
+    let kind = |value: &Value| match value {
+        Value::String(_) => ColumnType::String,
+        _ if value.is_i64() => ColumnType::Long,
+        _ => ColumnType::Double,
+    };
+    let headings = || headings.iter().map(String::as_str);
+    let mut layer = layer(roads, headings().zip(rows.first().into_iter().flatten().map(kind)))?;
+    for (link, row) in links.iter().zip(rows) {
+        let values = row.iter().map(|value| {
+            let number = value.as_i64().map(ColumnValue::Long).or(value.as_f64().map(ColumnValue::Double));
+            number.or(value.as_str().map(ColumnValue::String))
+        });
+        add(&mut layer, roads.shape(link), headings().zip(values))?;
+    }
+    Ok(layer.write(out)?)
+}
+
+fn layer<'a>(
+    roads: &Roads,
+    columns: impl IntoIterator<Item = (&'a str, ColumnType)>,
+) -> Result<FgbWriter<'static>> {
+    let options = FgbWriterOptions {
+        crs: crs(roads.coordinate_system()),
+        promote_to_multi: false,
+        ..Default::default()
+    };
+    let mut layer = FgbWriter::create_with_options("links", GeometryType::LineString, options)?;
+    columns.into_iter().for_each(|(name, kind)| layer.add_column(name, kind, |_, _| {}));
+    Ok(layer)
+}
+
+/// A link with no shape is left out.
+fn add<'a>(
+    layer: &mut FgbWriter,
+    shape: Vec<Point>,
+    values: impl Iterator<Item = (&'a str, Option<ColumnValue<'a>>)>,
+) -> Result<()> {
+    if shape.is_empty() {
+        return Ok(());
+    }
+    layer.linestring_begin(true, shape.len(), 0)?;
+    shape.into_iter().enumerate().try_for_each(|(index, [x, y])| layer.xy(x, y, index))?;
+    layer.linestring_end(true, 0)?;
+    for (index, (name, value)) in values.enumerate() {
+        value.map(|value| layer.property(index, name, &value)).transpose()?;
+    }
+    Ok(layer.feature_end(0)?)
 }
 
 /// A system without an EPSG code is left unknown, for the user to choose in the GIS.

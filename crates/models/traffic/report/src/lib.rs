@@ -9,6 +9,7 @@ mod geometry;
 mod label_files;
 mod link_tally;
 mod map;
+pub mod measures;
 mod origin_waits;
 mod parts;
 mod periods;

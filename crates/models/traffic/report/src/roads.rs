@@ -1,6 +1,6 @@
 //! A run's road network, generated or imported, under the names that its user knows.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::ops::Range;
 
 use anyhow::Result;
@@ -9,7 +9,7 @@ use tidewarp_assign::{AddedNode, BaseNetwork, Changes, DayLoading, Loading};
 use tidewarp_import::{Imported, Labels};
 use tidewarp_model::{LpId, Model, Scenario, Time};
 use tidewarp_traffic::rules::Rules;
-use tidewarp_traffic::{City, Link, Network, Traffic};
+use tidewarp_traffic::{City, Incident, Link, Network, Traffic, capacity_at};
 use tidewarp_web::report::Incomparable;
 
 pub type Point = [f64; 2];
@@ -107,6 +107,20 @@ impl Roads {
     /// The link with this number, which ends at `to`.
     pub fn link(&self, id: u32, to: LpId) -> Option<Link> {
         self.network.links_at(to).into_iter().find(|link| link.id == id)
+    }
+
+    pub fn incidents(&self, link: &Link) -> Vec<Incident> {
+        self.network.incidents_on(link)
+    }
+
+    /// The simulated cars that a link could let out in a period, with its lights and incidents.
+    pub fn capacity_in(&self, link: &Link, Range { start, end }: Range<Time>) -> f64 {
+        let (incidents, mut open_ms, mut time) = (self.incidents(link), 0.0, start);
+        while time < end {
+            let (factor, until) = capacity_at(&incidents, time);
+            (open_ms, time) = (open_ms + factor * (until.min(end) - time) as f64, until);
+        }
+        open_ms * self.network.green_share(link, start.midpoint(end)) / f64::from(link.mean_headway_ms())
     }
 
     /// On a flat map, in units that are equal on both axes.
@@ -208,8 +222,12 @@ impl Roads {
     /// since adding one road can renumber them all.
     pub fn numbers_in(&self, other: &Self) -> impl Fn(u32) -> Option<u32> + use<> {
         let matched = self.is_imported().then(|| {
-            let theirs: HashMap<_, _> = other.links().map(|link| (other.link_name(&link), link.id)).collect();
-            let pair = |link: Link| Some((link.id, *theirs.get(&self.link_name(&link))?));
+            // A link's reserved lanes have its name, and follow it.
+            let mut theirs = HashMap::<_, VecDeque<_>>::new();
+            other
+                .links()
+                .for_each(|link| theirs.entry(other.link_name(&link)).or_default().push_back(link.id));
+            let pair = |link: Link| Some((link.id, theirs.get_mut(&self.link_name(&link))?.pop_front()?));
             self.links().filter_map(pair).collect::<HashMap<_, _>>()
         });
         move |id| matched.as_ref().map_or(Some(id), |matched| matched.get(&id).copied())
@@ -220,6 +238,8 @@ impl Roads {
 trait AnyNetwork: Send + Sync {
     fn every_link(&self) -> Box<dyn Iterator<Item = Link> + '_>;
     fn links_at(&self, intersection: LpId) -> Vec<Link>;
+    fn incidents_on(&self, link: &Link) -> Vec<Incident>;
+    fn green_share(&self, link: &Link, time: Time) -> f64;
     fn place(&self, intersection: LpId) -> Point;
     fn has_centroid_at(&self, intersection: LpId) -> bool;
     fn tile_position_of(&self, intersection: LpId) -> Option<[f32; 2]>;
@@ -232,6 +252,14 @@ impl<N: Network> AnyNetwork for N {
 
     fn links_at(&self, intersection: LpId) -> Vec<Link> {
         self.links(&(intersection..intersection + 1).into())
+    }
+
+    fn incidents_on(&self, link: &Link) -> Vec<Incident> {
+        self.incidents(link)
+    }
+
+    fn green_share(&self, link: &Link, time: Time) -> f64 {
+        self.rulebook().map_or(1.0, |rulebook| rulebook.green_share(link.id, link.lanes.into(), time))
     }
 
     fn place(&self, intersection: LpId) -> Point {

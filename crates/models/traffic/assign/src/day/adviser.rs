@@ -22,8 +22,10 @@ pub struct Adviser {
     /// The project's roads, with the times of a usual day.
     router: Router,
     landmarks: Landmarks,
-    /// By arc: those that the project changes or that one of its bans runs through, and those that it may have made better.
+    /// By arc: those that the project changes or that one of its bans runs through; and those that it may have made dearer
+    /// or better for a driver who is alone.
     changed: FixedBitSet,
+    dearer: FixedBitSet,
     bettered: FixedBitSet,
     has_bettered: bool,
     /// The intersections that those leave.
@@ -36,7 +38,8 @@ pub struct Adviser {
 impl Adviser {
     pub fn new<N: BaseNetwork>(roads: &Roads<N>, usual: &EarlierRun) -> Self {
         let graph = Graph::new(roads);
-        let [mut changed, mut bettered] = [(); 2].map(|()| FixedBitSet::with_capacity(graph.arcs()));
+        let [mut changed, mut dearer, mut bettered] =
+            [(); 3].map(|()| FixedBitSet::with_capacity(graph.arcs()));
         let (mut near_changes, mut closures) =
             (FixedBitSet::with_capacity(graph.intersections() as usize), HashMap::new());
         let (base_rules, mut in_bans) = (roads.base.rules(), Vec::new());
@@ -44,7 +47,9 @@ impl Adviser {
             let arc = graph.arc_id(change.from, change.exit);
             let before = roads.in_base(&(change.to..change.to + 1).into()).map(|lps| roads.base.links(&lps));
             let before = before.into_iter().flatten().find(|link| link.id == id);
-            bettered.set(arc as usize, may_be_better(change, before, &base_rules.of_link(id)));
+            let old = base_rules.of_link(id);
+            dearer.set(arc as usize, may_be_dearer(change, before, &old));
+            bettered.set(arc as usize, may_be_better(change, before, &old));
             changed.insert(arc as usize);
             near_changes.insert(change.from as usize);
             let rules = change.rules.as_deref();
@@ -81,6 +86,7 @@ impl Adviser {
             router,
             landmarks,
             changed,
+            dearer,
             bettered,
             has_bettered,
             near_changes,
@@ -110,13 +116,26 @@ impl Adviser {
         Start { came_by, ..Start::new(at, class, time) }
     }
 
-    /// A closure is unknown until it begins. From then on drivers are told how long it lasts.
-    fn clock(&self, start: Start, news: Option<Bulletins>) -> impl Fn(ArcId, u32) -> u32 + Copy {
+    fn clock<'a>(
+        &'a self,
+        start: Start,
+        news: Option<Bulletins<'a>>,
+    ) -> impl Fn(ArcId, u32) -> u32 + Copy + 'a {
+        self.clock_as_of(Some(start.depart), start, news)
+    }
+
+    /// A closure is unknown until it begins. From then on drivers are told how long it lasts. With no time, none is known.
+    fn clock_as_of<'a>(
+        &'a self,
+        now: Option<Time>,
+        start: Start,
+        news: Option<Bulletins<'a>>,
+    ) -> impl Fn(ArcId, u32) -> u32 + Copy + 'a {
         let Router { graph, times } = &self.router;
         move |arc, elapsed_ms| {
             let entered = start.depart + Time::from(elapsed_ms);
             let is_unforeseen = self.changed.contains(arc as usize)
-                && self.closures.get(&arc).is_some_and(|&[known, _]| start.depart < known);
+                && self.closures.get(&arc).is_some_and(|&[known, _]| now < Some(known));
             let usual_ms = if is_unforeseen {
                 times.delayed_while_open_ms(arc, entered)
             } else {
@@ -158,14 +177,16 @@ impl Adviser {
             return None;
         }
         let own = Vec::from_iter(steps());
-        let cost_ms = |news| graph.cost_of(start, own.iter().map(|step| step.0), self.clock(start, news));
+        let arcs = || own.iter().map(|step| step.0);
         let [least, most] = SAVINGS_MS;
         let saving_ms = least + ((u64::from(most - least) * u64::from(draw)) >> u16::BITS) as u32;
-        let own_ms = cost_ms(news).map(|reach| reach.cost_ms);
-        let is_worse = own.iter().any(|&(arc, _)| self.changed.contains(arc as usize))
+        let [own_ms, usual_ms] =
+            [self.clock_as_of(Some(start.depart), start, news), self.clock_as_of(None, start, None)]
+                .map(|clock| graph.cost_of(start, arcs(), clock).map(|reach| reach.cost_ms));
+        let is_worse = arcs().any(|arc| self.dearer.contains(arc as usize))
             || own_ms
-                .zip(cost_ms(None))
-                .is_some_and(|(own_ms, usual)| own_ms >= usual.cost_ms.saturating_add(saving_ms));
+                .zip(usual_ms)
+                .is_none_or(|(own_ms, usual_ms)| own_ms >= usual_ms.saturating_add(saving_ms));
         if !is_worse && !self.has_bettered {
             return None;
         }
@@ -229,4 +250,13 @@ fn may_be_better(change: &LinkChange, before: Option<Link>, old: &Rules) -> bool
             || old.variations.iter().any(|it| !new.variations.contains(it))
     });
     !change.closed && (lifts_a_rule || before.is_none_or(|before| change.free_flow_ms < before.free_flow_ms))
+}
+
+/// Closures and bans show in a route's cost, and a narrowing in the news.
+fn may_be_dearer(change: &LinkChange, before: Option<Link>, old: &Rules) -> bool {
+    let adds_a_rule = change.rules.as_deref().is_some_and(|new| {
+        (&new.tolls, &new.penalties) != (&old.tolls, &old.penalties)
+            || new.variations.iter().any(|it| it.speed < 1.0 && !old.variations.contains(it))
+    });
+    adds_a_rule || before.is_some_and(|before| change.free_flow_ms > before.free_flow_ms)
 }

@@ -137,7 +137,8 @@ impl Cells {
         let fitted = Vec::from_iter(
             counts.all.iter().zip(modelled.iter().copied()).filter(|(count, _)| count.is_fitted()),
         );
-        let variance = |count: &Count| 10.0 + self.expansion * count.vehicles + (COUNT_DOUBT * count.vehicles).powi(2);
+        let variance =
+            |count: &Count| 10.0 + self.expansion * count.vehicles + (COUNT_DOUBT * count.vehicles).powi(2);
         let scatter = scatter(&fitted, variance);
         let target = |(count, modelled): (&Count, &f64)| {
             let weight = if count.is_fitted() { count.weight } else { 0.0 };

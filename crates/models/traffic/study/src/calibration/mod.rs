@@ -91,10 +91,10 @@ impl Calibration {
         let mut rounds = vec![judged(0, demand.0, vec![1.0; cells.all.len()], last.clone(), modelled)];
         for number in 1..=self.most_rounds as usize {
             let (latest, runner) = (&rounds[number - 1], &mut InRound(&mut runner, number));
-            let problem =
-                cells.problem(counts, &passes, &latest.modelled, &latest.factors, self.most_change);
+            let problem = cells.problem(counts, &passes, &latest.modelled, &latest.factors, self.most_change);
             let factors = problem.solve(&mut guess);
-            let changes = Vec::from_iter(factors.iter().zip(&latest.factors).map(|(new, old)| (new - old).abs()));
+            let changes =
+                Vec::from_iter(factors.iter().zip(&latest.factors).map(|(new, old)| (new - old).abs()));
             if cells.totals(&changes)[0] > MOST_FOR_OLD_ROUTES * cells.totals(&factors)[0] {
                 trips = ImportedTrips::of(&rounds[0].scenario)?;
             }

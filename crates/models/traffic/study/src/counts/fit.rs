@@ -15,6 +15,7 @@ const GOOD_GEH: f64 = 5.0;
 pub struct Fit {
     pub counts: usize,
     pub share_of_good_geh: f64,
+    /// With the weights of those that are fitted.
     pub rms_geh: f64,
     /// The root of the mean squared error, over the mean count. `None` if every count is zero.
     pub rmse: Option<f64>,
@@ -35,10 +36,13 @@ impl Fit {
         let together = mean(&|count, own| (count.vehicles - counted) * (own - modelled));
         let apart =
             mean(&|count, _| (count.vehicles - counted).powi(2)) * mean(&|_, own| (own - modelled).powi(2));
+        let weight = |count: &Count| if count.is_held_out { 1.0 } else { count.weight };
         Self {
             counts: pairs.len(),
             share_of_good_geh: mean(&|count, own| f64::from(count.geh(own) < GOOD_GEH)),
-            rms_geh: mean(&|count, own| count.geh(own).powi(2)).sqrt(),
+            rms_geh: (mean(&|count, own| weight(count) * count.geh(own).powi(2))
+                / mean(&|count, _| weight(count)))
+            .sqrt(),
             rmse: Some(mean(&|count, own| (own - count.vehicles).powi(2)).sqrt() / counted)
                 .filter(|it| it.is_finite()),
             r2: Some(together * together / apart).filter(|it| it.is_finite()),

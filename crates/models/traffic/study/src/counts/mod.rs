@@ -81,12 +81,7 @@ impl Counts {
     }
 
     /// These may be of single classes. Unless the file says which are held out, this share of the roads is.
-    pub fn for_calibration(
-        file: &str,
-        text: &[u8],
-        scenario: &Scenario,
-        holdout: f64,
-    ) -> Result<Self> {
+    pub fn for_calibration(file: &str, text: &[u8], scenario: &Scenario, holdout: f64) -> Result<Self> {
         let roads = roads_of(scenario)?;
         ensure!(roads.is_imported(), "only the study of an imported network can be calibrated");
         let (mut counts, says_which) = Self::of(file, text, &roads, true)?;

@@ -1,6 +1,7 @@
 //! `[[toll]]`, `[[restrict]]` and `[[ban]]`. Each replaces what held before for its links, classes and hours.
 
 use tidewarp::{LpId, ScenarioError, Setting};
+use tidewarp_import::Outline;
 use tidewarp_traffic::Link;
 use tidewarp_traffic::rules::{Ban, Classes, Penalty, Toll, lift};
 
@@ -124,8 +125,9 @@ fn links_into(editor: &Editor, cordon: &Setting) -> Result<Vec<Link>, ScenarioEr
             Err(_) => nodes.push(editor.node(&item)?),
         }
     }
+    let outline = Outline::new(vec![corners]);
     let is_inside =
-        |lp| nodes.contains(&lp) || editor.position(lp).is_some_and(|point| encloses(&corners, point));
+        |lp| nodes.contains(&lp) || editor.position(lp).is_some_and(|point| outline.encloses(point));
     let links = Vec::from_iter(
         editor.links.iter().copied().filter(|link| is_inside(link.to) && !is_inside(link.from)),
     );
@@ -135,12 +137,4 @@ fn links_into(editor: &Editor, cordon: &Setting) -> Result<Vec<Link>, ScenarioEr
         );
     }
     Ok(links)
-}
-
-/// A ray from a point inside crosses an odd number of sides.
-fn encloses(corners: &[[f64; 2]], [x, y]: [f64; 2]) -> bool {
-    let crosses = |(one, next): &(&[f64; 2], &[f64; 2])| {
-        (one[1] > y) != (next[1] > y) && x < one[0] + (y - one[1]) / (next[1] - one[1]) * (next[0] - one[0])
-    };
-    corners.iter().zip(corners.iter().cycle().skip(1)).filter(crosses).count() % 2 == 1
 }

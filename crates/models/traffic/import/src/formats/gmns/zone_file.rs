@@ -6,6 +6,7 @@ use super::geometry::line_string;
 use crate::formats::table::{Table, plain_id};
 use crate::notes::{Kind, Notes};
 use crate::od_table::Zone;
+use crate::outline::Outline;
 use crate::problem::{Located, Result};
 use crate::roads::{Point, Roads, bounds, distance_along};
 
@@ -104,18 +105,9 @@ struct Map {
 impl Map {
     /// The nodes within an outline, or else the nearest. A place that is far off the map is in another system.
     fn nodes_at(&self, centre: Option<Point>, rings: &[Vec<Point>]) -> Vec<usize> {
-        let [low, high] = bounds(rings.iter().flatten().copied());
-        let is_within = |[x, y]: Point| {
-            let crosses = |edge: &&[Point]| {
-                let ([ax, ay], [bx, by]) = (edge[0], edge[1]);
-                (ay > y) != (by > y) && x < ax + (y - ay) * (bx - ax) / (by - ay)
-            };
-            (low[0]..=high[0]).contains(&x)
-                && (low[1]..=high[1]).contains(&y)
-                && rings.iter().flat_map(|ring| ring.windows(2)).filter(crosses).count() % 2 == 1
-        };
+        let outline @ Outline { bounds: [low, high], .. } = &Outline::new(rings.into());
         let within =
-            Vec::from_iter(self.nodes.iter().filter(|(_, at)| is_within(*at)).map(|&(node, _)| node));
+            Vec::from_iter(self.nodes.iter().filter(|(_, at)| outline.encloses(*at)).map(|&(node, _)| node));
         let middle = (low[0] <= high[0]).then(|| [0, 1].map(|axis| low[axis].midpoint(high[axis])));
         let Some(centre) = centre.or(middle).filter(|_| within.is_empty()) else { return within };
         let distance = |at: Point| distance_along(&[at, centre], self.in_degrees);

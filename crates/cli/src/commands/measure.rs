@@ -1,0 +1,86 @@
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use tidewarp::{Chain, Exit, Folder, Models, note, say};
+use tidewarp_report::measures::{Case, Wishes};
+use tidewarp_study::{Purpose, StudyRecord};
+
+const ONE_DRAW: &str = "These are the last loadings under the comparison's first seed, so a small change may be chance. \
+                        The comparison's own report has the verdict, with its interval.";
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Options {
+    /// The folder of a finished run, study or comparison
+    dir: PathBuf,
+    /// A folder that is new or empty, for the tables, the map layer and the page
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Gives the changes from this other run or study. A comparison is set against its own base
+    #[arg(long, value_name = "DIR")]
+    against: Option<PathBuf>,
+    #[command(flatten)]
+    wishes: Wishes,
+}
+
+pub fn measure(Options { dir, out, against, wishes }: &Options, models: &Models) -> Result<()> {
+    let find = || {
+        ensure!(Folder::at(out).list("")?.is_empty(), "{} is not empty; give another --out", out.display());
+        let mut warnings = Vec::new();
+        let mut cases = cases_in(dir, models, &mut warnings)?;
+        cases.extend(
+            against
+                .as_deref()
+                .map(|dir| cases_in(dir, models, &mut warnings))
+                .transpose()?
+                .into_iter()
+                .flatten(),
+        );
+        ensure!(
+            cases.len() <= 2,
+            "a comparison has two cases; name its `project` or `base` folder, or leave --against out"
+        );
+        let name = dir.canonicalize()?.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        tidewarp_report::measures::measure(&name, &cases[0], cases.get(1), wishes, warnings)
+    };
+    let measures = find().map_err(Exit::BadInput.mark())?;
+    let write = |(name, bytes): &(&str, Vec<u8>)| {
+        std::io::Write::write_all(&mut fs::File::create_new(out.join(name))?, bytes)
+    };
+    let written = fs::create_dir_all(out).and_then(|()| measures.files.iter().try_for_each(write));
+    written.with_context(|| format!("{}: cannot write the measures", out.display()))?;
+    say(format_args!("{}\n  report   {}", measures.closing_report, out.join(Folder::REPORT).display()))?;
+    measures.warnings.iter().for_each(|warning| note(format_args!("warning: {warning}")));
+    Ok(())
+}
+
+/// A comparison's project, and then its base; or else the one that the folder has.
+fn cases_in(dir: &Path, models: &Models, warnings: &mut Vec<String>) -> Result<Vec<Case>> {
+    let (folder, mut said) = (Folder::at(dir), Vec::new());
+    let loadings =
+        match folder.place(Folder::CHAIN).exists().then(|| Chain::purpose_in(&folder)).transpose()? {
+            None => vec![(folder.clone(), folder)],
+            Some(Purpose::Study(_)) => {
+                said = StudyRecord::of_finished(&folder)?.warnings;
+                vec![(folder.within("final"), folder)]
+            }
+            Some(Purpose::Comparison(_)) => {
+                said.push(ONE_DRAW.into());
+                ["project", "base"].map(|case| (folder.within(case), folder.within(case))).into()
+            }
+            Some(_) => bail!("{} holds no run, study or comparison", dir.display()),
+        };
+    let case = |(results, skims_in): (Folder, Folder)| {
+        let (run, path) = (models.open_run(&results)?, results.path().display());
+        let summary = results.summary()?.filter(|summary| summary.is_complete(&run.spec));
+        said.extend(summary.with_context(|| format!("the run in {path} has not finished"))?.warnings);
+        results.check_digest(&run.spec)?;
+        Ok(Case { run, skims_in })
+    };
+    let cases = loadings.into_iter().map(case).collect();
+    for warning in said {
+        warnings.extend((!warnings.contains(&warning)).then_some(warning));
+    }
+    cases
+}

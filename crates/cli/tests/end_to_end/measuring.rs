@@ -1,0 +1,159 @@
+//! Measures, against calculations by hand.
+
+use std::collections::HashMap;
+use std::fs;
+
+use crate::rig::Rig;
+
+/// In an hour, 1,200 cars drive from zone 1 by `in`, `middle` and `neck` to zone 4, and 100 trucks from zone 5 by `side` to
+/// zone 4. The neck passes 600 an hour. All drive at 60 km/h.
+fn studied() -> Rig {
+    let rig = Rig::new();
+    fs::create_dir(rig.path("files")).unwrap();
+    rig.write("files/config.csv", "long_length,speed\nmeter,kph\n");
+    rig.write(
+        "files/node.csv",
+        "node_id,x_coord,y_coord\n1,0,0\n2,1000,0\n3,1500,0\n4,2000,0\n5,2000,6000\n",
+    );
+    let links = "in,1,2,1000,1800\nmiddle,2,3,500,1800\nneck,3,4,500,600\nside,5,4,6000,1800\n"
+        .replace('\n', ",60,1\n");
+    rig.write(
+        "files/link.csv",
+        &format!("link_id,from_node_id,to_node_id,length,capacity,free_speed,lanes\n{links}"),
+    );
+    rig.write("files/demand.csv", "origin,destination,trips,class\n1,4,1200,car\n5,4,100,truck\n");
+    rig.import("");
+    rig.assign("", "study");
+    rig
+}
+
+impl Rig {
+    /// The figures of the row that begins thus.
+    fn measured(&self, file: &str, keys: &str) -> HashMap<String, f64> {
+        let text = fs::read_to_string(self.path(file)).unwrap();
+        let row =
+            text.lines().find(|row| row.contains(keys)).unwrap_or_else(|| panic!("no {keys} in {text}"));
+        let cells = text.lines().next().unwrap().split(',').zip(row.split(','));
+        cells.filter_map(|(heading, cell)| Some((heading.into(), cell.parse().ok()?))).collect()
+    }
+
+    #[track_caller]
+    fn has_figures(&self, file: &str, keys: &str, expected: &[(&str, f64)]) {
+        let row = self.measured(file, keys);
+        for &(heading, figure) in expected {
+            let is_near =
+                row.get(heading).is_some_and(|own| (own - figure).abs() <= 0.02 * figure.abs() + 0.01);
+            assert!(is_near, "{heading} should be {figure} in {keys}: {row:?}");
+        }
+    }
+}
+
+#[test]
+fn trips_are_summed_by_class_zone_and_district() {
+    let rig = studied();
+    rig.write("zones.csv", "TAZ;District;Jobs\n1;West;10\n4;East;1000\n5;East;0\n");
+    rig.write("rates.csv", "class,speed_kph,CO2 (g/km),nox_g_per_mile\nall,40,100,0\ntruck,40,1000,1.609344\ntruck,80,600,1.609344\n");
+    rig.ok("measure study --zone-data zones.csv --rates rates.csv --within 10 --out metric");
+    let trucks = [
+        ("trips", 100.0),
+        ("vehicle_km", 600.0),
+        ("vehicle_hours", 10.0),
+        ("speed_kph", 60.0),
+        ("co2_kg", 480.0),
+        ("nox_kg", 0.6),
+    ];
+    rig.has_figures("metric/classes.csv", "truck,", &trucks);
+    rig.has_figures("metric/zones.csv", "5,all,", &trucks);
+    rig.has_figures("metric/districts.csv", "East,all,", &trucks);
+    // The queue grows for an hour to 600 cars, and takes another to clear.
+    rig.has_figures(
+        "metric/districts.csv",
+        "West,car,",
+        &[("vehicle_km", 2400.0), ("delay_hours", 600.0), ("co2_kg", 240.0)],
+    );
+    rig.has_figures("metric/classes.csv", "all,", &[("trips", 1300.0), ("vehicle_hours", 650.0)]);
+    for (zone, jobs) in [("1,all,", 10.0), ("4,all,", 1000.0), ("5,all,", 1000.0)] {
+        rig.has_figures("metric/zones.csv", zone, &[("jobs_within_10", jobs)]);
+    }
+
+    let square = "[[[1200,-9],[2200,-9],[2200,9],[1200,9],[1200,-9]]]";
+    rig.write("districts.geojson", &format!(r#"{{"features":[{{"properties":{{"NAME":"Centre"}},"geometry":{{"type":"Polygon","coordinates":{square}}}}}]}}"#));
+    rig.ok("measure study/final --districts districts.geojson --units us --out us");
+    rig.has_figures("us/classes.csv", "truck,", &[("vehicle_miles", 372.8), ("speed_mph", 37.3)]);
+    rig.has_figures(
+        "us/districts.csv",
+        "Centre,all,",
+        &[("trips", 0.0), ("vehicle_miles_on_its_roads", 1800.0 / 1.609344)],
+    );
+    rig.has_figures("us/districts.csv", "(elsewhere),all,", &[("trips", 1300.0)]);
+}
+
+#[test]
+fn a_queue_is_charged_to_the_link_that_causes_it() {
+    let rig = studied();
+    rig.ok("measure study --out measures");
+    rig.has_figures(
+        "measures/links.csv",
+        ",neck,",
+        &[("volume", 1200.0), ("volume_over_capacity", 1.0), ("delay_hours_caused", 600.0)],
+    );
+    rig.has_figures(
+        "measures/links.csv",
+        ",side,",
+        &[("volume_over_capacity", 100.0 / 1800.0), ("delay_hours_caused", 0.0)],
+    );
+    assert!(rig.measured("measures/links.csv", ",neck,")["delay_hours"] < 120.0);
+    assert_eq!(rig.page("measures")["delay_hours"][0]["link_id"], "in");
+
+    // With a wide neck, all the delay is that of a closure.
+    rig.write("works.toml", "[[change]]\nlinks = ['neck']\ncapacity_factor = 3\n[[close]]\nlinks = ['neck']\nfrom = '07:15'\nto = '07:30'\n");
+    rig.ok("run study --project works.toml --sequential --out day");
+    rig.ok("measure day --out closed");
+    let [all, neck] = [("classes", "all,", "delay_hours"), ("links", ",neck,", "delay_hours_caused")]
+        .map(|(file, keys, heading)| rig.measured(&format!("closed/{file}.csv"), keys)[heading]);
+    assert!(neck > 0.95 * all, "{neck} of {all}");
+}
+
+#[test]
+fn a_comparison_shows_who_wins() {
+    let rig = studied();
+    rig.saving("[[change]]\nlinks = ['neck']\ncapacity_factor = 3\n[[change]]\nlinks = ['side']\nspeed_factor = 0.5\n", 2);
+    rig.write("zones.csv", "zone_id,jobs\n4,1000\n");
+    rig.start("measure project --zone-data zones.csv --within 10 --out measures")
+        .exits_with(0)
+        .says("may be chance");
+    rig.has_figures(
+        "measures/zones.csv",
+        "1,all,",
+        &[("minutes_a_trip_change", -30.0), ("jobs_within_10_change", 1000.0)],
+    );
+    rig.has_figures(
+        "measures/zones.csv",
+        "5,truck,",
+        &[("vehicle_hours_change", 10.0), ("jobs_within_10_change", -1000.0)],
+    );
+    rig.has_figures(
+        "measures/links.csv",
+        ",neck,",
+        &[("peak_hour_volume_change", 560.0), ("volume_change", 0.0)],
+    );
+    assert!(fs::read(rig.path("measures/links.fgb")).unwrap().windows(13).any(|it| it == b"volume_change"));
+}
+
+#[test]
+fn files_that_leave_a_doubt_are_refused() {
+    let rig = studied();
+    let far = r#"{"features":[{"properties":{"name":"A"},"geometry":{"type":"Polygon","coordinates":[[[8,50],[9,50],[9,51]]]}}]}"#;
+    for (option, text, says) in [
+        ("zone-data", "zone_id,jobs\n9,1\n", "file:2: the network has no zone `9`"),
+        ("zone-data", "zone_id,jobs\n1,1\n1,2\n", "file:3: zone `1` has another row"),
+        ("rates", "speed,co2_g_per_km\n10,1\n", "`speed` has no known unit"),
+        ("rates", "speed_mph,co2\n10,1\n", "`co2` has no known unit"),
+        ("rates", "class,speed_mph,co2_g_per_km\ncar,10,1\n", "no row is for the class `truck`"),
+        ("districts", far, "no node is in any district"),
+    ] {
+        rig.write("file", text);
+        rig.refuses(&format!("measure study --{option} file --out measures"), says);
+    }
+    rig.refuses("measure study --out files", "files is not empty");
+}

@@ -1,0 +1,177 @@
+//! The zones and the user's districts that intersections are in, and the zones' jobs.
+
+use std::collections::{BTreeSet, HashMap};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use rayon::prelude::*;
+use serde_json::Value;
+use tidewarp_import::{Errors, Located, Outline, Place, Table};
+
+use crate::roads::{Point, Roads};
+
+const ZONE_IDS: [&str; 3] = ["zone_id", "zone", "taz"];
+const NAMES: [&str; 4] = ["district", "district_id", "name", "id"];
+/// The district of whatever is in none of the user's.
+const ELSEWHERE: &str = "(elsewhere)";
+
+pub struct ZoneData(Vec<ZoneRow>, [bool; 2]);
+
+struct ZoneRow {
+    place: Place,
+    id: String,
+    district: Option<String>,
+    jobs: f64,
+}
+
+pub struct Districts(PathBuf, Vec<(String, Outline)>);
+
+pub struct Areas {
+    /// Their ids, and the middles of their nodes on the flat map.
+    pub zones: Vec<(String, Option<Point>)>,
+    pub districts: Vec<String>,
+    /// By intersection. They are empty if there are no zones, or no districts.
+    pub zone_at: Vec<Option<u32>>,
+    pub district_at: Vec<u32>,
+    /// Whether the districts cover the map, so that links are in them too.
+    pub are_outlined: bool,
+    /// By zone.
+    pub jobs: Option<Vec<f64>>,
+}
+
+impl ZoneData {
+    pub fn read(file: &Path) -> Result<Self> {
+        let (mut table, mut rows) = (Table::open(file, &ZONE_IDS, None)?, Vec::new());
+        let [id] = table.required_columns([&ZONE_IDS])?;
+        let (district, jobs) =
+            (table.column(&NAMES[..2]), table.column(&["jobs", "employment", "emp", "totemp"]));
+        if district.or(jobs).is_none() {
+            bail!(
+                table
+                    .heading_place()
+                    .error("it has neither districts nor jobs", "head a column district, or jobs")
+            );
+        }
+        table.each_row(|row| {
+            let (id, district) = (row.required_id(id)?.into(), row.id(district).map(String::from));
+            rows.push(ZoneRow {
+                place: row.place(),
+                id,
+                district,
+                jobs: row.amount_in(jobs)?.unwrap_or(0.0),
+            });
+            Ok(())
+        })?;
+        Ok(Self(rows, [district, jobs].map(|column| column.is_some())))
+    }
+}
+
+impl Districts {
+    pub fn read(file: &Path) -> Result<Self> {
+        let district = |(feature, number): (&Value, usize)| {
+            let mut properties = feature["properties"].as_object().into_iter().flatten();
+            let name = NAMES
+                .iter()
+                .find_map(|name| properties.clone().find(|(key, _)| key.eq_ignore_ascii_case(name)));
+            let (_, name) =
+                name.or(properties.next()).with_context(|| format!("feature {number} has no `name`"))?;
+            let coordinates = feature["geometry"]["coordinates"].clone();
+            let polygons: Vec<Vec<Vec<Vec<f64>>>> = match feature["geometry"]["type"].as_str() {
+                Some("Polygon") => vec![serde_json::from_value(coordinates)?],
+                Some("MultiPolygon") => serde_json::from_value(coordinates)?,
+                _ => bail!("feature {number} is no polygon"),
+            };
+            let rings = polygons
+                .iter()
+                .flatten()
+                .map(|ring| ring.iter().filter_map(|at| at.first_chunk().copied()).collect());
+            Ok((name.as_str().map_or_else(|| name.to_string(), String::from), Outline::new(rings.collect())))
+        };
+        let read = || {
+            let json: Value =
+                serde_json::from_str(std::fs::read_to_string(file)?.trim_start_matches('\u{feff}'))?;
+            json["features"]
+                .as_array()
+                .context("it has no features")?
+                .iter()
+                .zip(1..)
+                .map(district)
+                .collect::<Result<_>>()
+        };
+        Ok(Self(
+            file.into(),
+            read().with_context(|| format!("{}: cannot read the districts as GeoJSON", file.display()))?,
+        ))
+    }
+}
+
+impl Areas {
+    pub fn new(roads: &Roads, data: Option<&ZoneData>, outlines: Option<&Districts>) -> Result<Self> {
+        let zones = roads.labels().map_or(&[][..], |labels| &labels.zoning.zones);
+        let mut zone_at = vec![None; if zones.is_empty() { 0 } else { roads.intersections as usize }];
+        for (number, zone) in zones.iter().enumerate().rev() {
+            zone.intersections.iter().for_each(|&lp| zone_at[lp as usize] = Some(number as u32));
+        }
+        let numbers = HashMap::<_, _>::from_iter(
+            zones.iter().zip(0_usize..).map(|(zone, number)| (zone.id.as_str(), number)),
+        );
+        let (mut rows, mut errors) = (vec![None; zones.len()], Errors::default());
+        for row in data.iter().flat_map(|data| &data.0) {
+            let problem = match numbers.get(row.id.as_str()) {
+                Some(&number) if rows[number].replace(row).is_none() => continue,
+                Some(_) => format!("zone `{}` has another row", row.id),
+                None => format!("the network has no zone `{}`", row.id),
+            };
+            errors
+                .keep::<()>(Err(row.place.clone().error(problem, "correct the zone_id, or delete the row")));
+        }
+        errors.finish()?;
+
+        let [has_districts, has_jobs] = data.map_or([false; 2], |data| data.1);
+        let names: Vec<Option<&str>> = match outlines {
+            Some(_) if has_districts => {
+                bail!("both --districts and --zone-data give districts; give them once")
+            }
+            Some(Districts(file, outlines)) => {
+                let name = |lp| {
+                    let at = if roads.is_imported() { roads.position(lp)? } else { roads.location(lp) };
+                    outlines.iter().find(|(_, outline)| outline.encloses(at)).map(|(name, _)| name.as_str())
+                };
+                let names: Vec<_> = (0..roads.intersections).into_par_iter().map(name).collect();
+                let (file, system) =
+                    (file.display(), roads.coordinate_system().unwrap_or("those of its nodes"));
+                ensure!(
+                    names.iter().any(Option::is_some),
+                    "{file}: no node is in any district; save it in the network's coordinates, {system}"
+                );
+                names
+            }
+            None if has_districts => {
+                zone_at.iter().map(|&zone| rows[zone? as usize]?.district.as_deref()).collect()
+            }
+            None => Vec::new(),
+        };
+        let districts = Vec::from_iter(BTreeSet::from_iter(names.iter().flatten().copied()));
+        let number = |name: &Option<&str>| {
+            name.map_or(districts.len(), |name| districts.partition_point(|&other| other < name)) as u32
+        };
+        let middle = |nodes: &[u32]| {
+            let mean = |axis: usize| {
+                nodes.iter().map(|&lp| roads.location(lp)[axis]).sum::<f64>() / nodes.len() as f64
+            };
+            (!nodes.is_empty()).then(|| [mean(0), mean(1)])
+        };
+        Ok(Self {
+            zones: zones.iter().map(|zone| (zone.id.clone(), middle(&zone.intersections))).collect(),
+            district_at: names.iter().map(number).collect(),
+            districts: districts
+                .iter()
+                .chain((!names.is_empty()).then_some(&ELSEWHERE))
+                .map(|&name| name.into())
+                .collect(),
+            zone_at,
+            are_outlined: outlines.is_some(),
+            jobs: has_jobs.then(|| rows.iter().map(|row| row.map_or(0.0, |row| row.jobs)).collect()),
+        })
+    }
+}

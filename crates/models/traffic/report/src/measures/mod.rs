@@ -1,0 +1,151 @@
+//! `tidewarp measure`: distance, hours, emissions and access, by class, zone, district and link. `docs/guide/measures.md` has the definitions.
+
+mod access;
+mod areas;
+mod causes;
+mod link_sums;
+mod page;
+mod rates;
+mod sheet;
+mod travel;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use areas::{Areas, Districts, ZoneData};
+use link_sums::LinkSums;
+use rates::Rates;
+use serde_json::json;
+use tidewarp_results::Folder;
+use tidewarp_web::report::Run;
+use travel::Travel;
+
+use crate::geometry::write_sheet;
+use crate::roads::Roads;
+
+/// What the user asked for.
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Wishes {
+    /// A CSV file with zone_id, and a district or jobs for each
+    #[arg(long, value_name = "FILE")]
+    pub zone_data: Option<PathBuf>,
+    /// A GeoJSON file of named polygons, in the network's coordinates
+    #[arg(long, value_name = "FILE")]
+    pub districts: Option<PathBuf>,
+    /// A CSV file of emissions by speed and class, with headings such as speed_mph and co2_g_per_mile
+    #[arg(long, value_name = "FILE")]
+    pub rates: Option<PathBuf>,
+    /// Jobs are within reach if the drive takes no more minutes than this
+    #[arg(long, value_name = "MINUTES", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
+    pub within: u32,
+    /// Kilometres, or miles
+    #[arg(long, value_enum, default_value = "metric")]
+    pub units: Units,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Units {
+    Metric,
+    Us,
+}
+
+impl Units {
+    const MILE_M: f64 = 1609.344;
+
+    /// The names of a distance and of a speed.
+    fn names(self) -> [&'static str; 2] {
+        match self {
+            Self::Metric => ["km", "kph"],
+            Self::Us => ["miles", "mph"],
+        }
+    }
+
+    fn distance(self, metres: f64) -> f64 {
+        match self {
+            Self::Metric => metres / 1000.0,
+            Self::Us => metres / Self::MILE_M,
+        }
+    }
+}
+
+/// A finished run, and the folder that has its skims, if any does.
+pub struct Case {
+    pub run: Run,
+    pub skims_in: Folder,
+}
+
+/// All that is summed from a case.
+struct Measured {
+    roads: Roads,
+    areas: Areas,
+    travel: Travel,
+    links: LinkSums,
+    /// By zone and class.
+    jobs_in_reach: Option<Vec<Vec<f64>>>,
+}
+
+pub struct Measures {
+    /// Their names and contents.
+    pub files: Vec<(&'static str, Vec<u8>)>,
+    pub closing_report: String,
+    pub warnings: Vec<String>,
+}
+
+impl Case {
+    /// Visits a table's rows in order.
+    fn read(&self, name: &str, mut visit: impl FnMut(&[u64])) -> Result<()> {
+        let Run { folder, spec, .. } = &self.run;
+        let table = spec.tables.iter().find(|table| table.name == name);
+        let table = table
+            .with_context(|| format!("{} was run without the table `{name}`", folder.path().display()))?;
+        for part in folder.file_names(name)? {
+            let words = tidewarp_rows::read_words(table, folder.read(&part)?.unwrap_or_default().into())?;
+            words.chunks(table.width()).for_each(&mut visit);
+        }
+        Ok(())
+    }
+}
+
+/// `warnings` are those of the cases, and `name` heads the page.
+pub fn measure(
+    name: &str,
+    case: &Case,
+    base: Option<&Case>,
+    wishes: &Wishes,
+    mut warnings: Vec<String>,
+) -> Result<Measures> {
+    let zone_data = wishes.zone_data.as_deref().map(ZoneData::read).transpose()?;
+    let districts = wishes.districts.as_deref().map(Districts::read).transpose()?;
+    let rates = wishes.rates.as_deref().map(Rates::read).transpose()?.unwrap_or_default();
+    let measured = |case: &Case| {
+        let roads = Roads::of(&case.run.scenario)?.context("it is not a run of road traffic")?;
+        let areas = Areas::new(&roads, zone_data.as_ref(), districts.as_ref())?;
+        let (travel, links) =
+            rayon::join(|| Travel::read(case, &roads, &areas, &rates), || LinkSums::read(case, &roads));
+        let (travel, links) = (travel?, links?);
+        let jobs_in_reach = access::jobs_in_reach(case, &roads, &areas, &travel, wishes.within)?;
+        anyhow::Ok(Measured { roads, areas, travel, links, jobs_in_reach })
+    };
+    let (own, base) = rayon::join(|| measured(case), || base.map(measured).transpose());
+    let (own, base) = (own?, base?);
+    if own.areas.jobs.is_some() && own.jobs_in_reach.is_none() {
+        warnings.push("Jobs within reach are left out, since only a study or a comparison has the skims that they need.".into());
+    }
+    let [classes, zones, districts] = travel::sheets(&own, base.as_ref(), &rates, wishes);
+    let links = link_sums::sheet(&own, base.as_ref(), wishes.units);
+    let record = json!({ "name": name, "units": wishes.units.names(), "totals": classes.record(0), "warnings": warnings });
+    let mut layer = Vec::new();
+    write_sheet(&own.roads, links.sheet.headings(), &links.links, links.sheet.rows(), &mut layer)?;
+    let page = page::html(record.clone(), &own, [&classes, &zones, &districts], &links);
+    let files = vec![
+        ("classes.csv", classes.csv()),
+        ("zones.csv", zones.csv()),
+        ("districts.csv", districts.csv()),
+        ("links.csv", links.sheet.csv()),
+        (crate::LAYER, layer),
+        (Folder::REPORT, page.into()),
+        ("measures.json", format!("{record:#}\n").into()),
+    ];
+    Ok(Measures { files, closing_report: classes.listing(0), warnings })
+}

@@ -1,0 +1,100 @@
+//! The user's table of what vehicles emit at each speed.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use tidewarp_import::{Located, Table};
+use tidewarp_traffic::rules::{Class, VehicleKind};
+
+use super::Units;
+
+const SPEEDS: [&str; 5] = ["speed_kph", "speed_kmh", "speed_km_h", "speed_mph", "speed"];
+const UNITS_FIX: &str =
+    "put the units in the headings, as in speed_kph, speed_mph, co2_g_per_km and nox_g_per_mile";
+
+#[derive(Default)]
+pub struct Rates {
+    file: PathBuf,
+    pub pollutants: Vec<String>,
+    /// By the name of a class, in lower case, which is empty for all others.
+    curves: BTreeMap<String, Curve>,
+}
+
+/// Metres a second, rising, each with the grams of every pollutant for a metre.
+#[derive(Default)]
+pub struct Curve(Vec<(f64, Vec<f64>)>);
+
+/// What comes before a heading's unit, and that unit's size.
+fn split(table: &Table, column: usize, units: &[(&str, f64)]) -> Option<(String, f64)> {
+    let unit = table.unit(Some(column)).map(|unit| format!("_{}", unit.replace(['/', ' '], "_")));
+    let whole = format!("{}{}", table.heading(Some(column)), unit.unwrap_or_default()).replace("_per_", "_");
+    units.iter().find_map(|&(ending, size)| Some((whole.strip_suffix(ending)?.to_owned(), size)))
+}
+
+impl Rates {
+    pub fn read(file: &Path) -> Result<Self> {
+        let mut table = Table::open(file, &SPEEDS, None)?;
+        let ([speed], class) =
+            (table.required_columns([&SPEEDS])?, table.column(&["class", "vehicle_class", "mode"]));
+        let unclear = |at: usize| {
+            table.heading_place().error(format!("`{}` has no known unit", table.label(at)), UNITS_FIX)
+        };
+        let (kph, mph, mile) = (1.0 / 3.6, Units::MILE_M / 3600.0, 1.0 / Units::MILE_M);
+        let at = speed.context("it has no speeds")?;
+        let speeds = [("_kph", kph), ("_kmh", kph), ("_km_h", kph), ("_mph", mph)];
+        let (_, metres_a_second) = split(&table, at, &speeds).ok_or_else(|| unclear(at))?;
+        let rates = [("_g_km", 1e-3), ("_g_mile", mile), ("_g_mi", mile), ("_mg_km", 1e-6), ("_kg_km", 1.0)];
+        let others = (0..table.headings().count())
+            .filter(|&at| ![speed, class].contains(&Some(at)) && !table.label(at).is_empty());
+        let pollutant =
+            |at| split(&table, at, &rates).map(|(name, size)| (name, (at, size))).ok_or_else(|| unclear(at));
+        let (pollutants, columns): (Vec<_>, Vec<_>) = others.map(pollutant).collect::<Result<_, _>>()?;
+        let mut curves = BTreeMap::<_, Curve>::new();
+        table.each_row(|row| {
+            let amount = |column| row.amount_in(column)?.ok_or_else(|| row.empty(column));
+            let name = row.text(class).unwrap_or_default().to_lowercase();
+            let Curve(curve) = curves.entry(if name == "all" { String::new() } else { name }).or_default();
+            let speed = amount(speed)? * metres_a_second;
+            let place = curve.partition_point(|point| point.0 < speed);
+            if curve.get(place).is_some_and(|point| point.0 == speed) {
+                return Err(row.error("another row has this class and speed", "keep one of them"));
+            }
+            let grams = columns.iter().map(|&(at, size)| Ok(amount(Some(at))? * size));
+            curve.insert(place, (speed, grams.collect::<Result<_, _>>()?));
+            Ok(())
+        })?;
+        anyhow::ensure!(!pollutants.is_empty(), "{}: there are no rates in it; {UNITS_FIX}", file.display());
+        Ok(Self { file: file.into(), pollutants, curves })
+    }
+
+    /// That under its own name, or its kind's, or that for all. `None` if no rates were given.
+    pub fn of(&self, class: &Class) -> Result<Option<&Curve>> {
+        let kind = match class.kind {
+            VehicleKind::Car => "car",
+            VehicleKind::Truck => "truck",
+            VehicleKind::Bus => "bus",
+        };
+        let curve = [&class.name.to_lowercase(), kind, ""].into_iter().find_map(|name| self.curves.get(name));
+        let (file, name) = (self.file.display(), &class.name);
+        anyhow::ensure!(
+            curve.is_some() || self.pollutants.is_empty(),
+            "{file}: no row is for the class `{name}`, or for `{kind}` or `all`"
+        );
+        Ok(curve)
+    }
+}
+
+impl Curve {
+    /// Adds a trip's grams. The rate runs straight between two speeds, and level beyond the first and the last.
+    pub fn add(&self, metres: f64, seconds: f64, sums: &mut [f64]) {
+        let speed = metres / seconds.max(1e-3);
+        let next = self.0.partition_point(|point| point.0 < speed);
+        let ((low, slow), (high, fast)) =
+            (&self.0[next.saturating_sub(1)], &self.0[next.min(self.0.len() - 1)]);
+        let along = if high > low { (speed - low) / (high - low) } else { 0.0 };
+        for (sum, (slow, fast)) in sums.iter_mut().zip(slow.iter().zip(fast)) {
+            *sum += metres * (slow + along * (fast - slow));
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! Sums `trips` by class, and by the zone and the district that they start in.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::Result;
+use serde_json::Value;
+use tidewarp_model::Time;
+
+use super::areas::Areas;
+use super::rates::Rates;
+use super::sheet::{Figures, Sheet};
+use super::{Case, Measured, Wishes};
+use crate::roads::Roads;
+
+const HOUR_MS: f64 = 3_600_000.0;
+const ALL: &str = "all";
+
+/// Of simulated vehicles.
+#[derive(Clone, Default)]
+struct Sums {
+    trips: f64,
+    unfinished: f64,
+    metres: f64,
+    travel_ms: f64,
+    delay_ms: f64,
+    grams: Vec<f64>,
+    /// The sum over the trips of the jobs within their reach.
+    jobs: f64,
+}
+
+pub struct Travel {
+    /// By zone, district and class.
+    sums: BTreeMap<(Option<u32>, Option<u32>, usize), Sums>,
+    /// By minute.
+    pub departures: Vec<u64>,
+}
+
+impl Sums {
+    fn add(&mut self, other: &Self, jobs_in_reach: f64) {
+        self.trips += other.trips;
+        self.unfinished += other.unfinished;
+        self.metres += other.metres;
+        self.travel_ms += other.travel_ms;
+        self.delay_ms += other.delay_ms;
+        self.jobs += other.trips * jobs_in_reach;
+        self.grams.resize(other.grams.len(), 0.0);
+        self.grams.iter_mut().zip(&other.grams).for_each(|(sum, more)| *sum += more);
+    }
+}
+
+impl Travel {
+    pub fn read(case: &Case, roads: &Roads, areas: &Areas, rates: &Rates) -> Result<Self> {
+        let curves = roads.rules.classes.iter().map(|class| rates.of(class)).collect::<Result<Vec<_>>>()?;
+        let none = Sums { grams: vec![0.0; rates.pollutants.len()], ..Sums::default() };
+        let (mut sums, mut departures) = (BTreeMap::new(), Vec::new());
+        case.read("trips", |row| {
+            let &[time, _, _, origin, _, depart, _, metres, delay_ms, finished, ref class @ ..] = row else {
+                unreachable!()
+            };
+            let (origin, class) = (origin as usize, class.first().map_or(0, |&class| class as usize));
+            let key =
+                (areas.zone_at.get(origin).copied().flatten(), areas.district_at.get(origin).copied(), class);
+            let (own, travel_ms) = (sums.entry(key).or_insert_with(|| none.clone()), (time - depart) as f64);
+            own.trips += 1.0;
+            own.unfinished += f64::from(finished == 0);
+            own.metres += metres as f64;
+            own.travel_ms += travel_ms;
+            own.delay_ms += delay_ms as f64;
+            curves[class].inspect(|curve| curve.add(metres as f64, travel_ms / 1000.0, &mut own.grams));
+            let minute = (depart / 60_000) as usize;
+            departures.resize(departures.len().max(minute + 1), 0);
+            departures[minute] += 1;
+        })?;
+        Ok(Self { sums, departures })
+    }
+
+    pub fn departures_in(&self, [from, to]: [Time; 2]) -> u64 {
+        self.departures.iter().take((to / 60_000) as usize).skip((from / 60_000) as usize).sum()
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Level {
+    Region,
+    Zone,
+    District,
+}
+
+impl Measured {
+    /// By the names of an area and of a class.
+    fn sums_by(&self, level: Level) -> HashMap<(&str, &str), Sums> {
+        let mut all = HashMap::<_, Sums>::new();
+        for (&(zone, district, class), sums) in &self.travel.sums {
+            let area = match level {
+                Level::Region => Some(""),
+                Level::Zone => zone.map(|zone| self.areas.zones[zone as usize].0.as_str()),
+                Level::District => district.map(|district| self.areas.districts[district as usize].as_str()),
+            };
+            let jobs =
+                self.jobs_in_reach.as_ref().zip(zone).map_or(0.0, |(jobs, zone)| jobs[zone as usize][class]);
+            for (area, class) in
+                area.into_iter().flat_map(|area| [(area, ALL), (area, &self.roads.rules.classes[class].name)])
+            {
+                all.entry((area, class)).or_default().add(sums, jobs);
+            }
+        }
+        all
+    }
+
+    fn figures(
+        &self,
+        sums: Option<&Sums>,
+        jobs_of_zone: Option<f64>,
+        rates: &Rates,
+        wishes: &Wishes,
+    ) -> Figures {
+        let (sums, expansion, [length, speed]) =
+            (sums.cloned().unwrap_or_default(), self.roads.expansion(), wishes.units.names());
+        let (distance, hours) = (wishes.units.distance(sums.metres), sums.travel_ms / HOUR_MS);
+        let mut figures = vec![
+            ("trips".into(), expansion * sums.trips),
+            ("unfinished".into(), expansion * sums.unfinished),
+            (format!("vehicle_{length}"), expansion * distance),
+            ("vehicle_hours".into(), expansion * hours),
+            ("delay_hours".into(), expansion * sums.delay_ms / HOUR_MS),
+            (format!("speed_{speed}"), distance / hours),
+            ("minutes_a_trip".into(), 60.0 * hours / sums.trips),
+        ];
+        let kilograms = |place: usize| expansion * sums.grams.get(place).unwrap_or(&0.0) / 1000.0;
+        figures.extend(
+            rates.pollutants.iter().zip(0..).map(|(name, place)| (format!("{name}_kg"), kilograms(place))),
+        );
+        let jobs = jobs_of_zone.filter(|_| sums.trips == 0.0).unwrap_or(sums.jobs / sums.trips);
+        figures.extend(self.jobs_in_reach.as_ref().map(|_| (format!("jobs_within_{}", wishes.within), jobs)));
+        figures
+    }
+
+    /// For a zone that has no trips to weigh its classes by.
+    fn jobs_of(&self, zone: &str, class: &str) -> Option<f64> {
+        let (jobs, classes) = (self.jobs_in_reach.as_ref()?, &self.roads.rules.classes);
+        let class = classes.iter().position(|it| it.name == class).unwrap_or(0);
+        Some(jobs[self.areas.zones.iter().position(|(id, _)| id == zone)?][class])
+    }
+}
+
+/// Those of the classes, the zones and the districts. An area's row for all classes comes first.
+pub fn sheets(own: &Measured, base: Option<&Measured>, rates: &Rates, wishes: &Wishes) -> [Sheet; 3] {
+    let sheet = |level: Level, keys: &[&str], areas: Vec<&str>| {
+        let (mut sheet, classes) = (Sheet::new(keys), &own.roads.rules.classes);
+        let [own_sums, base_sums] =
+            [Some(own), base].map(|case| case.map(|case| case.sums_by(level)).unwrap_or_default());
+        let singly = classes.iter().filter(|_| classes.len() > 1).map(|class| class.name.as_str());
+        for (area, class) in areas
+            .iter()
+            .flat_map(|&area| [ALL].into_iter().chain(singly.clone()).map(move |class| (area, class)))
+        {
+            let figures = |case: &Measured, sums: &HashMap<_, Sums>| {
+                let jobs = matches!(level, Level::Zone).then(|| case.jobs_of(area, class)).flatten();
+                let mut figures = case.figures(sums.get(&(area, class)), jobs, rates, wishes);
+                if matches!(level, Level::District) && case.areas.are_outlined && own.areas.are_outlined {
+                    let on_roads = case.links.within(&case.areas, area, case.roads.expansion(), wishes.units);
+                    figures.extend(
+                        on_roads
+                            .into_iter()
+                            .map(|(name, figure)| (name, if class == ALL { figure } else { f64::NAN })),
+                    );
+                }
+                figures
+            };
+            let row = [area, class][2 - keys.len()..].iter().map(|&key| Value::from(key)).collect();
+            sheet.push(row, figures(own, &own_sums), base.map(|base| figures(base, &base_sums)));
+        }
+        sheet
+    };
+    [
+        sheet(Level::Region, &["class"], vec![""]),
+        sheet(
+            Level::Zone,
+            &["zone_id", "class"],
+            own.areas.zones.iter().map(|(id, _)| id.as_str()).collect(),
+        ),
+        sheet(
+            Level::District,
+            &["district", "class"],
+            own.areas.districts.iter().map(String::as_str).collect(),
+        ),
+    ]
+}

@@ -1,0 +1,41 @@
+# Calibrating a demand to counts
+
+## The problem
+
+Counts could be checked, and nothing could be done about them. There are far fewer counts than pairs of zones, so fitting them is easy. The aim is a demand that also
+fits counts that were not used: with a known demand spoiled by 30%, their error should halve, and 85% of counts should have a GEH under 5.
+
+## The method
+
+A cell's change is the sum of nine causes, each with a prior: the whole demand, its class, its period, two districts, their pair, two zones and their pair. A count then moves the causes that
+many cells share, and so corrects roads that have no count. The sum is squashed to stay within the bound. Trip lengths are further targets. The cost is minimised by
+L-BFGS, which is written here in forty lines because it must give the same bits on every machine, for `verify`.
+
+Routes give only the slope. Each round's own loading gives the level, so errors in which trip passes which count do not accumulate.
+
+## Trials
+
+Each cell is the %RMSE of the held-out counts, before and after. The demand is spoiled as a whole, up or down, or by +30% or -30% for each origin, destination or pair.
+The town has true counts on every link, of which 30 are held out, and its bridges jam. Anaheim has 0.8 times its demand and 300 counts, 62 held out.
+
+| The town | up | down | origins | destinations |
+|---|---|---|---|---|
+| Each round starts from the last one's routes | 57 to 30.5 | 40 to 4.2 | 28 to 24.9 | 43 to 37.1 |
+| **From the import's routes, if over 3% of the trips change** | 57 to 2.5 | 40 to 4.2 | 28 to 1.7 | 43 to 1.9 |
+| The same, always | 57 to 3.4 | 40 to 4.3 | 28 to 2.3 | 43 to 1.6 |
+| As chosen, with small counts trusted no more than the mean one | 57 to 1.2 | 40 to 4.4 | 28 to 2.1 | 43 to 1.9 |
+
+**The wrong guess was that a warm start is harmless.** Too much demand sends drivers down side streets to jump the queue for a bridge. Once the queue is gone those routes cost a few
+seconds, so the gap is under 1% and nobody gives them up. Their counts of zero then pull the demand down further: one trial ended at 3,711 trips for a true 4,466. We first blamed the
+weight of small counts. Changing that helped here and hurt with departures spread evenly (7.3 to 11.8 for origins), so it was left.
+
+| As chosen | up | down | origins | destinations | pairs |
+|---|---|---|---|---|---|
+| Anaheim | 38 to 6.2 | 40 to 2.7 | 30 to 5.5 | 31 to 5.1 | 12 to 8.5 |
+| Its held-out counts with a GEH under 5 | 89% | 97% | 90% | 92% | 84% |
+| Anaheim with old routes, four rounds and looser lengths | 38 to 6.7 | 40 to 4.4 | 30 to 5.3 | 31 to 7.1 | 12 to 9.2 |
+
+The priors were set on the town and Anaheim. The mean length moved by under 1.5% in all trials. Errors of single pairs cannot be found from 240 counts, so that column does not halve.
+There is also a floor: Anaheim's true demand, taken to a gap of 0.2% in place of 1%, misses its own counts by 3.8%.
+
+Holding each tenth of the trips by length to 0.2% of all trips was too tight: on two roads of equal length it forbade moving trucks against cars. It is now 2%, and the mean length 0.7%.
