@@ -42,9 +42,7 @@ def comparison(one_bridge, tmp_path_factory):
     folder = tmp_path_factory.mktemp("comparison")
     (folder / "bridge.toml").write_text(SECOND_BRIDGE)
     scenario = one_bridge.parent / "town/scenario.toml"
-    # The queues for the only bridge stand for minutes. Forcing them on would count as gridlock, which gets no verdict.
-    patient = ["--set", "queues.stuck=1h"]
-    tidewarp("assign", scenario, *patient, "--set", "end=12:00", "--iterations", "10", "--sequential", "--out", folder / "study")
+    tidewarp("assign", scenario, "--set", "end=12:00", "--iterations", "10", "--sequential", "--out", folder / "study")
     tidewarp("compare", folder / "study", "--project", folder / "bridge.toml", "--iterations", "20", "--sequential", "--out", folder / "out")
     return folder / "out"
 

@@ -56,6 +56,18 @@ fn the_plans_that_a_worker_reads_keep_it_to_its_budget() {
     assert!((1..=60 << 20).contains(&peak), "a worker had {peak} bytes of its own");
 }
 
+/// It has three desks, which share the links between their parts of the map.
+#[test]
+fn a_study_with_several_desks_is_the_same_while_tiles_move() {
+    let rig = Rig::new();
+    let study = "assign small.toml --set city.intersections=10000 --set demand.trips=310000 --set demand.mean_links=6 \
+                 --iterations 1 --no-report --skim-minutes 0";
+    rig.ok(&format!("{study} --sequential --out sequential"));
+    rig.ok(&format!("{study} --workers 3 --churn 0.2 --out workers"));
+    assert_eq!(digest(&rig, "workers"), digest(&rig, "sequential"));
+    assert!(rig.json("workers/study.json")["history"][0]["switched"].as_u64() > Some(10_000));
+}
+
 #[test]
 fn a_study_is_the_same_on_any_number_of_workers() {
     for scenario in [TOWN, "town/scenario.toml"] {

@@ -167,6 +167,32 @@ fn there_is_none_in_gridlock() {
     verdict.assert_withheld("locked_up", Some("base"));
 }
 
+/// Six queues merge into the one road, so the furthest stands for minutes. That road is never idle, whoever is forced on.
+#[test]
+fn there_is_one_if_vehicles_are_forced_on_without_changing_the_hours() {
+    let rig = Rig::new();
+    let rows = |row: fn(u32) -> String| String::from_iter((1..=6).map(row));
+    fs::create_dir(rig.path("files")).unwrap();
+    rig.write("files/node.csv", &format!("node_id\n0\nfar\n{}", rows(|at| format!("{at}\n1{at}\n"))));
+    let links =
+        rows(|at| format!("on{at},{at},{},100,60,1800,1\nside{at},1{at},{at},100,60,1800,1\n", at - 1));
+    let heading = "link_id,from_node_id,to_node_id,length,free_speed,capacity,lanes";
+    rig.write("files/link.csv", &format!("{heading}\nbridge,0,far,300,60,300,1\n{links}"));
+    rig.write(
+        "files/demand.csv",
+        &format!("o_node_id,d_node_id,volume\n{}", rows(|at| format!("1{at},far,150\n"))),
+    );
+    rig.import("--length-unit m --speed-unit kph --accept demand");
+    let study = rig.assign("--set end=18:00", "study");
+    assert!(
+        study["history"][0]["forced_releases"].as_u64() > Some(45) && study["converged"] == true,
+        "{study}"
+    );
+    let verdict = Verdict::of(&rig, "[[change]]\nlinks = ['bridge']\ncapacity = 450", "");
+    verdict.assert_near(900.0 * (3.0 - 2.0) / 2.0, 0.02);
+    assert_eq!(verdict.0["effect"], "saves");
+}
+
 /// It has too few places to give any back.
 #[test]
 fn so_it_does_behind_a_short_bottleneck() {

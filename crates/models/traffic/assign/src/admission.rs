@@ -1,20 +1,23 @@
 //! Admission: a run that hears a replanning's proposals one after another, and writes the plans for the next loading.
 //!
 //! Each driver proposes as if nobody else switched. Here a switch stands only if it still pays by a [`Forecast`] of the
-//! switches before it, which is what lets the step be large. A large study has several desks. Each hears a random share of the
-//! proposals, and takes the others to decide as it does.
+//! switches before it, which is what lets the step be large. A large study has several desks. Each hears the trips from
+//! a range of origins, and [allows for the others](crate::claims).
 
 use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::OnceLock;
 
 use bytemuck::{Pod, Zeroable};
+use tidewarp_model::ColumnKind::U32;
 use tidewarp_model::hash::mix;
 use tidewarp_model::{
-    Context, EarlierRun, LpId, LpSet, Model, ModelSpec, Scenario, ScenarioError, Time, Total, TotalFormat,
+    Array, Context, EarlierRun, LpId, LpSet, Model, ModelSpec, Scenario, ScenarioError, Table, Time, Total,
+    TotalFormat,
 };
 use tidewarp_traffic::Settings;
 
+use crate::claims::witnessed;
 use crate::desk::{Brief, Desk};
 use crate::loaded::Loaded;
 use crate::loading::is_study_run;
@@ -27,12 +30,18 @@ use crate::switching::Switching;
 
 /// The forecast is brought up to date after each round. With only 8, a study can need twice the iterations.
 const ROUNDS: usize = 64;
-/// A round is an event, and a worker can attend to its agent only between events.
-const LONGEST_ROUND: usize = 8192;
+/// A round has one sitting or more. Each is an event, and a worker can attend to its agent only between events.
+const LONGEST_SITTING: usize = 8192;
+const REFUSED: usize = 2;
 /// What one more vehicle adds to the queue of a very small sample: its own headway, and the half that it makes the link repay.
 const OWN_HEADWAYS: f64 = 1.5;
 /// A larger sample allows for less, or the savings that it then forgoes would keep its gap up.
 const LEAST_OWN_HEADWAYS: f64 = 0.75;
+
+/// The trips whose proposals were refused, and that should therefore search again.
+pub fn refused_table() -> Table {
+    Table::new("refused", &[("trip", U32)])
+}
 
 /// The model for a traffic scenario that has `admission`. Dockets sit at tick 0, and origins write their plans at tick 1.
 pub struct Admission<N> {
@@ -41,7 +50,7 @@ pub struct Admission<N> {
     loading: EarlierRun,
     switching: Switching,
     /// Only a worker with a desk needs them.
-    loaded: OnceLock<(Loaded, Landmarks)>,
+    loaded: OnceLock<(Loaded, Landmarks, Array<u32>)>,
 }
 
 /// At one time and place, the words of each new route come in order, and [`Notice::WRITE`] comes last.
@@ -49,8 +58,9 @@ pub struct Admission<N> {
 #[repr(C)]
 pub struct Notice {
     trip: u32,
-    /// Of the word; or at a desk, of the round.
+    /// Of the word; or at a desk, of the sitting.
     index: u32,
+    /// 0 for a refusal.
     word: u64,
 }
 
@@ -69,13 +79,17 @@ struct Docket {
     at: LpId,
     /// In the order in which they are heard.
     proposals: Proposals,
-    /// The desk after so many rounds. It follows from the inputs alone, so it is no state: it only saves working it out again.
+    /// The desk after so many sittings. It follows from the inputs alone, so it is no state: it only saves working it out again.
     memo: RefCell<Option<(usize, Desk)>>,
 }
 
 impl Docket {
-    fn rounds(&self) -> std::slice::Chunks<'_, Proposal> {
-        self.proposals.list.chunks(self.proposals.list.len().div_ceil(ROUNDS).clamp(1, LONGEST_ROUND))
+    /// Each with whether it begins a round.
+    fn sittings(&self) -> impl Iterator<Item = (&[Proposal], bool)> {
+        let rounds = self.proposals.list.chunks(self.proposals.list.len().div_ceil(ROUNDS).max(1));
+        rounds.flat_map(|round| {
+            round.chunks(LONGEST_SITTING).zip(0..).map(|(sitting, place)| (sitting, place == 0))
+        })
     }
 }
 
@@ -112,23 +126,27 @@ impl<N: BaseNetwork> Model for Admission<N> {
 
     fn spec(&self) -> ModelSpec {
         let totals = ["switched", "at_stake_ms"].map(|name| Total::new(name, TotalFormat::Count)).into();
-        ModelSpec { totals, ..planning_spec(self.roads.intersections(), 2) }
+        let mut spec = ModelSpec { totals, ..planning_spec(self.roads.intersections(), 2) };
+        spec.tables.push(refused_table());
+        spec
     }
 
     fn constants(&self, lps: &LpSet) -> Tile {
         let (desks, intersections) = (self.switching.desks, self.roads.intersections());
-        let seats = (0..desks)
-            .map(|desk| (desk, (u64::from(desk) * u64::from(intersections) / u64::from(desks)) as LpId));
-        let open = |(desk, at)| {
+        let first = |desk| (u64::from(desk) * u64::from(intersections) / u64::from(desks)) as LpId;
+        let ranges =
+            (0..desks).map(|desk| first(desk)..first(desk + 1)).filter(|origins| !origins.is_empty());
+        let open = |origins: Range<LpId>| {
+            let at = origins.start;
             self.loaded();
-            let mut proposals = Proposals::read(&self.replanning, desk);
+            let mut proposals = Proposals::read(&self.replanning, &origins.into());
             // Within a round they stay in the order of their origins, which keeps to the cache.
             proposals
                 .list
                 .sort_by_cached_key(|it| (mix(self.switching.roll(it.trip).into()) % ROUNDS as u64) as u8);
             Docket { at, proposals, memo: RefCell::default() }
         };
-        let dockets = seats.filter(|&(_, at)| lps.contains(at)).map(open).collect();
+        let dockets = ranges.filter(|origins| lps.contains(origins.start)).map(open).collect();
         Tile { plans: Plans::read(&self.replanning, lps.span()), dockets }
     }
 
@@ -143,7 +161,7 @@ impl<N: BaseNetwork> Model for Admission<N> {
     fn start(&self, lp: &mut Context<Self>) {
         let (tile, here) = (lp.constants, lp.id());
         for (desk, trip) in tile.dockets.iter().zip(0..).filter(|(desk, _)| desk.at == here) {
-            (0..desk.rounds().len() as u32)
+            (0..desk.sittings().count() as u32)
                 .for_each(|index| lp.send(here, 0, Notice { trip, index, word: 0 }));
         }
         if !tile.plans.from(here).is_empty() {
@@ -167,20 +185,22 @@ impl<N: BaseNetwork> Model for Admission<N> {
 }
 
 impl<N: BaseNetwork> Admission<N> {
-    fn loaded(&self) -> &(Loaded, Landmarks) {
+    fn loaded(&self) -> &(Loaded, Landmarks, Array<u32>) {
         self.loaded.get_or_init(|| {
             let loaded = Loaded::read(&self.roads, &self.loading);
             let landmarks =
                 if self.switching.hears_all { loaded.router.graph.landmarks() } else { Landmarks::none() };
-            (loaded, landmarks)
+            let witnessed = witnessed(&loaded.router.graph, &self.replanning);
+            (loaded, landmarks, witnessed)
         })
     }
 
-    fn sit(&self, lp: &mut Context<Self>, docket: &Docket, round: usize) {
-        let ((loaded, landmarks), network) = (self.loaded(), &self.roads.base);
+    fn sit(&self, lp: &mut Context<Self>, docket: &Docket, sitting: usize) {
+        let ((loaded, landmarks, witnessed), network) = (self.loaded(), &self.roads.base);
         let brief = Brief {
             loaded,
             landmarks,
+            witnessed,
             switching: &self.switching,
             proposals: &docket.proposals,
             start_of: &|it| self.roads.start(&loaded.router.graph, it.origin, it.trip, it.depart),
@@ -189,18 +209,21 @@ impl<N: BaseNetwork> Admission<N> {
                 .filter(|_| self.switching.settles)
                 .map_or(0.0, |sample| (OWN_HEADWAYS * (1.0 - sample.share())).max(LEAST_OWN_HEADWAYS)),
         };
-        let memo = docket.memo.take().filter(|&(heard, _)| heard <= round);
-        let ((heard, mut desk), mut admitted) = (memo.unwrap_or_else(|| (0, Desk::new(&brief))), Vec::new());
-        for proposals in docket.rounds().take(round + 1).skip(heard) {
-            admitted = desk.hear(&brief, proposals);
+        let memo = docket.memo.take().filter(|&(heard, _)| heard <= sitting);
+        let ((heard, mut desk), mut rulings) = (memo.unwrap_or_else(|| (0, Desk::new(&brief))), Vec::new());
+        for (proposals, begins_round) in docket.sittings().take(sitting + 1).skip(heard) {
+            if begins_round {
+                desk.end_round(&brief);
+            }
+            rulings = desk.hear(&brief, proposals);
         }
-        for (proposal, code) in admitted {
-            for (&word, index) in code.words().iter().zip(0..) {
+        for (proposal, code) in rulings {
+            for (&word, index) in code.as_ref().map_or(&[0][..], Encoded::words).iter().zip(0..) {
                 lp.send(proposal.origin, 1, Notice { trip: proposal.trip, index, word });
             }
         }
-        if round + 1 < docket.rounds().len() {
-            docket.memo.replace(Some((round + 1, desk)));
+        if docket.sittings().nth(sitting + 1).is_some() {
+            docket.memo.replace(Some((sitting + 1, desk)));
         } else {
             lp.state[1] += desk.at_stake_ms;
         }
@@ -214,6 +237,9 @@ fn write_plans<N: BaseNetwork>(lp: &mut Context<Admission<N>>) {
         let words = Vec::from_iter(own.take_while(|it| it.trip == plan.trip).map(|it| it.word));
         if words.is_empty() {
             plans.emit(lp, plan);
+        } else if words[0] == 0 {
+            plans.emit(lp, plan);
+            lp.emit(REFUSED, &[plan.trip.into()]);
         } else {
             lp.state[0] += 1;
             emit_route(lp, plan.trip, plan.time, plan.route.destination, &Encoded::of_words(words));

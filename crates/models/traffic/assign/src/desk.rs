@@ -2,8 +2,9 @@
 
 use std::cell::{Cell, RefCell};
 
-use tidewarp_model::Time;
+use tidewarp_model::{Array, Time};
 
+use crate::claims::Claims;
 use crate::forecast::{Forecast, Move};
 use crate::hidden_queues::Course;
 use crate::loaded::Loaded;
@@ -19,6 +20,7 @@ const LOOKS_FOR_A_LINK: i64 = 8;
 pub struct Brief<'a> {
     pub loaded: &'a Loaded,
     pub landmarks: &'a Landmarks,
+    pub witnessed: &'a Array<u32>,
     pub switching: &'a Switching,
     pub proposals: &'a Proposals,
     pub start_of: &'a dyn Fn(&Proposal) -> Start,
@@ -60,7 +62,7 @@ impl Drive {
     }
 
     /// Its entries of links that the other does not have in the same place.
-    fn moves(&self, other: &Self, trips: i32) -> impl Iterator<Item = Move> {
+    fn moves(&self, other: &Self, trips: i16) -> impl Iterator<Item = Move> {
         let entry = |drive: &Self, place: usize| Some((*drive.arcs.get(place)?, (*drive.bins.get(place)?)?));
         let differing = (0..self.bins.len())
             .filter_map(move |place| entry(self, place).filter(|&it| Some(it) != entry(other, place)));
@@ -71,25 +73,38 @@ impl Drive {
 impl Desk {
     pub fn new(brief: &Brief) -> Self {
         Self {
-            forecast: Forecast::new(brief.loaded, brief.switching.desks),
+            forecast: Forecast::new(
+                brief.loaded,
+                Claims::new(
+                    &brief.loaded.router.graph,
+                    brief.switching,
+                    brief.proposals,
+                    brief.witnessed.clone(),
+                ),
+            ),
             search: Search::default(),
             looks: 0,
             at_stake_ms: 0,
         }
     }
 
-    /// Gives the new routes of those who switch. The forecast takes them in only at the end of the round.
-    pub fn hear(&mut self, brief: &Brief, round: &[Proposal]) -> Vec<(Proposal, Encoded)> {
+    /// Lets the forecast show the switches so far.
+    pub fn end_round(&mut self, brief: &Brief) {
+        self.forecast.update(brief.loaded);
+    }
+
+    /// Gives the new routes of those who switch, and `None` for those whose proposals are refused.
+    pub fn hear(&mut self, brief: &Brief, round: &[Proposal]) -> Vec<(Proposal, Option<Encoded>)> {
         let (loaded, graph) = (brief.loaded, &brief.loaded.router.graph);
-        let (mut admitted, mut moves, [mut driven, mut own, mut other]) =
-            (Vec::new(), Vec::new(), <[Drive; 3]>::default());
+        let (mut rulings, [mut driven, mut own, mut other]) = (Vec::new(), <[Drive; 3]>::default());
         for proposal in round {
             let (start, [own_arcs, other_arcs]) =
                 ((brief.start_of)(proposal), brief.proposals.routes(graph, proposal));
             own.set(own_arcs);
             other.set(other_arcs);
+            let has_proposed = !other.arcs.is_empty();
             let switches = match brief.switching.rule {
-                Rule::Msa => !other.arcs.is_empty(),
+                Rule::Msa => has_proposed,
                 Rule::Saving => self.decide(brief, proposal.trip, start, &mut own, &mut other),
             };
             if switches {
@@ -104,13 +119,14 @@ impl Desk {
             let chosen = if switches { &other } else { &own };
             driven.set(own.arcs.iter().copied());
             driven.by(loaded, start, |arc, elapsed_ms| loaded.router.after(arc, start.depart, elapsed_ms));
-            moves.extend(driven.moves(chosen, -1).chain(chosen.moves(&driven, 1)));
-            admitted.extend(
-                switches.then(|| (*proposal, graph.encode(start.origin, other.arcs.iter().copied()))),
-            );
+            driven
+                .moves(chosen, -1)
+                .chain(chosen.moves(&driven, 1))
+                .for_each(|it| self.forecast.add(loaded, it));
+            let code = switches.then(|| graph.encode(start.origin, other.arcs.iter().copied()));
+            rulings.extend((switches || has_proposed).then_some((*proposal, code)));
         }
-        self.forecast.take_in(loaded, moves);
-        admitted
+        rulings
     }
 
     /// Whether a trip switches to `other`, which a search may have replaced.
@@ -173,7 +189,8 @@ impl Desk {
         let change_ms =
             |(arc, entered)| i64::from(self.forecast.change_ms(loaded, arc, entered).unwrap_or(0));
         let (mut saved_ms, mut hidden_ms) = (i64::from(own_ms) - i64::from(other_ms), 0);
-        for queue in staying.queues_beside(other) {
+        // Where the way round has a standing queue, that sets the hours, and the usual rule does.
+        for queue in staying.queues_beside(other).filter(|_| switching.chance_delays_ms(own).is_some()) {
             let drained_ms = || {
                 staying
                     .links_awaited(&queue, other)
@@ -187,7 +204,6 @@ impl Desk {
             let queued_ms: i64 =
                 switching.links_awaited(&queue, own).map(|link| change_ms(link).max(0)).sum();
             saved_ms -= i64::from(queue.turn_ms[1]);
-            // Where the own way has a standing queue, that sets the hours, and the usual rule does.
             if staying.chance_delays_ms(other).is_some_and(|ms| saved_ms + queued_ms > ms.into()) {
                 (saved_ms, hidden_ms) = (saved_ms + queued_ms, hidden_ms.max(queue.lasts_ms as u32));
             }

@@ -3,25 +3,32 @@
 use anyhow::{Context, Result};
 use tidewarp_import::Provenance;
 use tidewarp_model::{Scenario, Time, format_clock};
+use tidewarp_traffic::{Settings, shows_gridlock};
 
 use crate::changes::Changes;
 use crate::iteration::{FinishedRun, Iteration};
 use crate::roads::seed_draws_only_departures;
 use crate::router::BIN_MS;
-use crate::schedule::{self, Damping, TRUE_STORAGE};
-use crate::switching::Rule;
+use crate::schedule::{self, Damping, GREATEST_STEP, TRUE_STORAGE};
+use crate::switching::{Rule, WHOLE_STEP};
 
 /// The gap is measured on between this many trips and twice as many, or on all if there are fewer.
 const SAMPLED_TRIPS: u64 = 20_000;
-/// An admission has a desk for so many trips. With more than the most, one switch would stand for a street's worth.
-const TRIPS_AT_A_DESK: u64 = 500_000;
-const MOST_DESKS: u64 = 8;
-/// With more trips than this, so few desks have time only for those who propose to switch.
-const MOST_HEARD: u64 = 8_000_000;
+/// An admission has a desk for so many trips, which it hears in a few seconds. A recovery starts them all again.
+const TRIPS_AT_A_DESK: u64 = 150_000;
+const MOST_DESKS: u64 = 1024;
+/// Desks learn of each other from about so many trips.
+const WITNESSES: u64 = 1_000_000;
+/// With more trips than this, searches are most of a study's cost. Desks then make none, and a trip searches only if it has reason to.
+const LARGE: u64 = 2_000_000;
 /// A queue of a minute is then misjudged by less than a vehicle's headway.
 const TIP_PERCENT: u32 = 1;
 /// A sample that has not converged in so many iterations is kept from it by its vehicles' own size.
 const SETTLING_AFTER: usize = 10;
+/// Forced releases do no harm if the hours change by no more than this share when vehicles wait so many times as long for them.
+const HARMLESS_SHARE: f64 = 0.005;
+const PATIENCE: Time = 4;
+const MOST_PATIENCE_MS: Time = 24 * 3_600_000;
 
 /// Carries out the runs of a study.
 pub trait Runner {
@@ -164,7 +171,9 @@ impl Equilibrium {
     pub fn damping(&self, left: usize) -> Damping {
         let storage_percent =
             if left == 0 { TRUE_STORAGE } else { schedule::storage_percent(self.own_iterations()) };
-        let step = schedule::step(self.rule, self.own_iterations());
+        // Every trip searches in the first iteration, and what it then passes up it would have to search for again.
+        let is_thorough = self.is_large() && self.iterations.is_empty() && self.rule == Rule::Saving;
+        let step = if is_thorough { GREATEST_STEP } else { schedule::step(self.rule, self.own_iterations()) };
         Damping { step, storage_percent }
     }
 
@@ -185,11 +194,13 @@ impl Equilibrium {
     pub fn iterate(&mut self, runner: &mut dyn Runner, damping: Damping) -> Result<&Iteration> {
         let Damping { step, storage_percent } = damping;
         let [loading, mut replanning, admission] = self.next_names();
-        let loading = self.load(runner, &loading, storage_percent)?;
+        let loading = self.load(runner, &loading, storage_percent, None)?;
         if !loading.had_choice() && !runner.has_finished(&replanning) {
             // The build that ran the loading may have begun a replanning of its own kind.
             replanning += "-anew";
         }
+        let (patient, is_forced_harmlessly) =
+            self.try_patience(runner, &loading, storage_percent, &replanning)?;
         let replanning = self.replan(runner, &replanning, &loading, step)?;
         let admit = |_| {
             let scenario = self.switching("admission", &replanning, &loading, step);
@@ -223,6 +234,8 @@ impl Equilibrium {
             loading,
             replanning,
             admission,
+            patient,
+            is_forced_harmlessly,
         });
         let iteration = &self.iterations[self.iterations.len() - 1];
         self.plans = iteration.next_plans().clone();
@@ -239,11 +252,50 @@ impl Equilibrium {
         self.in_overtime(judged_loading(&self.scenario, plans, storage_percent))
     }
 
-    fn load(&self, runner: &mut dyn Runner, name: &str, storage_percent: u32) -> Result<FinishedRun> {
+    /// Vehicles are also forced on where many queues merge for one bottleneck, which is no gridlock: it lets as many through
+    /// either way. So a loading that looks locked up, but whose hours are steady, is driven again with more patience.
+    /// Gives that run, if it took one, and whether the forcing did no harm.
+    fn try_patience(
+        &self,
+        runner: &mut dyn Runner,
+        loading: &FinishedRun,
+        storage_percent: u32,
+        replanning: &str,
+    ) -> Result<(Option<FinishedRun>, bool)> {
+        let (travel_ms, finished) = (loading.total("travel_ms")?, loading.total("trips_finished")?);
+        let is_near =
+            |other_ms: u64| other_ms.abs_diff(travel_ms) as f64 <= HARMLESS_SHARE * travel_ms as f64;
+        let is_suspect =
+            finished == self.trips && shows_gridlock(loading.total("forced_releases")?, finished);
+        let Some(last) = self.iterations.last().filter(|last| is_suspect && is_near(last.travel_ms)) else {
+            return Ok((None, false));
+        };
+        let name = format!("{}{:03}-patient", self.prefix, self.iterations.len() + 1);
+        // An earlier build went on without it.
+        let is_past =
+            !loading.had_choice() || (runner.has_finished(replanning) && !runner.has_finished(&name));
+        if is_past || (last.is_forced_harmlessly && !self.own_iterations().is_empty()) {
+            return Ok((None, last.is_forced_harmlessly));
+        }
+        let stuck_ms = PATIENCE * Time::from(Settings::read(&self.scenario.root()?)?.stuck_ms);
+        let patient = self.load(runner, &name, storage_percent, Some(stuck_ms.min(MOST_PATIENCE_MS)))?;
+        let is_harmless = is_near(patient.total("travel_ms")?);
+        Ok((Some(patient), is_harmless))
+    }
+
+    fn load(
+        &self,
+        runner: &mut dyn Runner,
+        name: &str,
+        storage_percent: u32,
+        stuck_ms: Option<Time>,
+    ) -> Result<FinishedRun> {
         let yesterday = self.iterations.last().map(|last| &last.loading).filter(|run| run.had_choice());
         let keys = yesterday.map(|run| format!("yesterday='{}'", run.id)).unwrap_or_default();
-        let scenario =
-            with(&self.judged_loading(&self.plans, storage_percent), [format!("choice={{{keys}}}")]);
+        let overrides = [format!("choice={{{keys}}}")]
+            .into_iter()
+            .chain(stuck_ms.map(|ms| format!("queues.stuck={ms}ms")));
+        let scenario = with(&self.judged_loading(&self.plans, storage_percent), overrides);
         runner.run(name, scenario, &Vec::from_iter(yesterday.into_iter().chain([&self.plans])))
     }
 
@@ -259,6 +311,10 @@ impl Equilibrium {
         runner.run(name, scenario, &[&self.plans, loading])
     }
 
+    fn is_large(&self) -> bool {
+        self.trips > LARGE
+    }
+
     /// The scenario with a table of the keys that a replanning and an admission share.
     fn switching(&self, table: &str, plans: &FinishedRun, loading: &FinishedRun, step: u32) -> Scenario {
         let keys = [
@@ -267,7 +323,12 @@ impl Equilibrium {
             format!("rule='{}'", self.rule.name()),
             format!("step={step}"),
             format!("settles={}", self.own_iterations().len() >= SETTLING_AFTER),
-            format!("hears_all={}", self.trips <= MOST_HEARD && !is_sample(&self.scenario)),
+            format!("hears_all={}", !self.is_large() && !is_sample(&self.scenario)),
+            format!(
+                "exploring={}",
+                if self.is_large() { schedule::exploring(self.own_iterations()) } else { WHOLE_STEP }
+            ),
+            format!("witness_one_in={}", self.trips.div_ceil(WITNESSES).max(1)),
             format!("draw={}", u64::from(self.seed) << 32 | self.iterations.len() as u64),
             format!("desks={}", self.trips.div_ceil(TRIPS_AT_A_DESK).clamp(1, MOST_DESKS)),
         ];

@@ -5,14 +5,15 @@
 
 use tidewarp_model::Time;
 
+use crate::claims::Claims;
 use crate::loaded::Loaded;
 use crate::router::{ArcId, BIN_MS, Router};
 
 const BIN: f32 = BIN_MS as f32;
 /// What a link with no row of volume is taken to use of its capacity.
 const QUIET_LOAD: f32 = 0.1;
-/// Such a link is taken to stay as it was until the trips added to a bin need this share of it.
-const NOTICED_LOAD: f32 = 0.2;
+/// A link with no delays is taken to stay so until its busiest bin and the trips added to any would use this share of it.
+const NOTICED_LOAD: f32 = 0.6;
 /// A link is taken to respond so many times as much as a point queue would, and this much to trips that it has room for.
 const GAIN: f32 = 1.5;
 const CHANCE_GAIN: f32 = 0.8;
@@ -26,18 +27,22 @@ const MOST_HEADWAYS: f32 = 8.0;
 pub struct Move {
     pub arc: ArcId,
     pub bin: u32,
-    pub trips: i32,
+    pub trips: i16,
 }
 
 pub struct Forecast {
-    /// The trips that each switch stands for.
-    weight: f32,
+    claims: Claims,
     /// By bin, and then by arc: the switches that joined it, less those that left.
     added: Vec<i16>,
     /// By arc: one more than the number of its row of `changes`, or 0 if it is as it was.
     rows: Vec<u32>,
     /// For each mark between bins, the first and the last included.
     changes: Vec<Change>,
+    /// By arc: one more than [`Self::unnoticed`], or 0 until that is needed.
+    room: Vec<u8>,
+    /// The arcs whose inflow has changed since the last update; and by row, the first and the last bin in which it has.
+    stale: Vec<ArcId>,
+    stale_bins: Vec<Option<[u32; 2]>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -48,13 +53,16 @@ struct Change {
 }
 
 impl Forecast {
-    pub fn new(loaded: &Loaded, weight: u32) -> Self {
+    pub fn new(loaded: &Loaded, claims: Claims) -> Self {
         let arcs = loaded.router.graph.arcs();
         Self {
-            weight: weight as f32,
+            claims,
             added: vec![0; arcs * loaded.bins],
             rows: vec![0; arcs],
             changes: Vec::new(),
+            room: vec![0; arcs],
+            stale: Vec::new(),
+            stale_bins: Vec::new(),
         }
     }
 
@@ -77,23 +85,46 @@ impl Forecast {
         Some((before + (after - before) * (entered % BIN_MS) as f32 / BIN) as i32)
     }
 
-    pub fn take_in(&mut self, loaded: &Loaded, mut moves: Vec<Move>) {
-        moves.sort_unstable_by_key(|it| u64::from(it.arc) << 32 | u64::from(it.bin));
-        for of_arc in moves.chunk_by(|one, other| one.arc == other.arc) {
-            let (arc, mut changed, mut most) = (of_arc[0].arc, None::<[usize; 2]>, 0);
-            for of_bin in of_arc.chunk_by(|one, other| one.bin == other.bin) {
-                let (bin, trips) = (of_bin[0].bin as usize, of_bin.iter().map(|it| it.trips).sum::<i32>());
-                if trips != 0 {
-                    let added = &mut self.added[bin * self.rows.len() + arc as usize];
-                    *added = added.saturating_add(trips as i16);
-                    (changed, most) =
-                        (Some([changed.map_or(bin, |[first, _]| first), bin]), most.max(*added));
-                }
+    /// It shows in the times only after the next [`Self::update`].
+    #[inline]
+    pub fn add(&mut self, loaded: &Loaded, Move { arc, bin, trips }: Move) {
+        let added = &mut self.added[bin as usize * self.rows.len() + arc as usize];
+        *added = added.saturating_add(trips);
+        let added = *added;
+        if self.rows[arc as usize] == 0 {
+            if self.room[arc as usize] == 0 {
+                self.room[arc as usize] = 1 + self.unnoticed(loaded, arc);
             }
-            let Some(bins) = changed else { continue };
-            let load = self.weight * f32::from(most) * loaded.router.graph.headway_ms(arc) as f32 / BIN;
-            if self.row(loaded, arc).is_some() || load >= NOTICED_LOAD || loaded.volumes.of(arc).is_busy() {
-                self.queue_anew(loaded, arc, bins);
+            // One that has no room also notices those who leave.
+            if added.max(1) < self.room[arc as usize].into() {
+                return;
+            }
+            self.changes.resize(self.changes.len() + loaded.bins + 1, Change::default());
+            self.stale_bins.push(None);
+            self.rows[arc as usize] = self.stale_bins.len() as u32;
+        }
+        let stale = &mut self.stale_bins[self.rows[arc as usize] as usize - 1];
+        self.stale.extend(stale.is_none().then_some(arc));
+        *stale = Some(stale.map_or([bin, bin], |[first, last]| [first.min(bin), last.max(bin)]));
+    }
+
+    /// How many switches can join a link in a bin before it is forecast at all.
+    fn unnoticed(&self, loaded: &Loaded, arc: ArcId) -> u8 {
+        if loaded.router.times.marks(arc).next().is_some() {
+            return 0;
+        }
+        let capacity = BIN / loaded.router.graph.headway_ms(arc) as f32;
+        let room = NOTICED_LOAD * capacity - loaded.volumes.of(arc).most().unwrap_or(QUIET_LOAD * capacity);
+        ((room / self.claims.weight(arc)) as u8).min(u8::MAX - 1)
+    }
+
+    pub fn update(&mut self, loaded: &Loaded) {
+        let mut stale = std::mem::take(&mut self.stale);
+        stale.sort_unstable();
+        for arc in stale {
+            let row = self.rows[arc as usize] as usize - 1;
+            if let Some(bins) = self.stale_bins[row].take() {
+                self.queue_anew(loaded, arc, row * (loaded.bins + 1), bins.map(|bin| bin as usize));
             }
         }
     }
@@ -103,14 +134,10 @@ impl Forecast {
     }
 
     /// Works out a link's changes again, after those of its inflow in and between these two bins.
-    fn queue_anew(&mut self, loaded: &Loaded, arc: ArcId, [first, last]: [usize; 2]) {
-        let row = self.row(loaded, arc).unwrap_or_else(|| {
-            self.changes.resize(self.changes.len() + loaded.bins + 1, Change::default());
-            self.rows[arc as usize] = (self.changes.len() / (loaded.bins + 1)) as u32;
-            self.changes.len() - loaded.bins - 1
-        });
+    fn queue_anew(&mut self, loaded: &Loaded, arc: ArcId, row: usize, [first, last]: [usize; 2]) {
         let (Router { graph, times }, volumes) = (&loaded.router, loaded.volumes.of(arc));
         let (empty_ms, mut opening_ms) = (graph.arc(arc).empty_ms, loaded.travel_ms(arc, loaded.mark(first)));
+        let weight = self.claims.weight(arc);
         for bin in first..loaded.bins {
             let (start, end) = (loaded.mark(bin), loaded.mark(bin + 1));
             let closing_ms = loaded.travel_ms(arc, end);
@@ -127,7 +154,7 @@ impl Forecast {
                 headway_ms,
                 volume: if volume > 0.0 { volume } else { QUIET_LOAD * BIN / headway_ms },
             };
-            let added = self.weight * f32::from(self.added[bin * self.rows.len() + arc as usize]);
+            let added = weight * f32::from(self.added[bin * self.rows.len() + arc as usize]);
             let change = driven.change(self.changes[row + bin], added);
             let old = std::mem::replace(&mut self.changes[row + bin + 1], change);
             if bin >= last && old.queue_ms == change.queue_ms {

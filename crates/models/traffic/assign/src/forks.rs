@@ -185,6 +185,9 @@ impl Forks {
             let alone_ms = graph.alone_ms(arc, entered);
             let least_ms = elapsed_ms.saturating_add(alone_ms);
             let delay_ms = || times.delayed_ms(arc, entered).map_or(0, |ms| ms.saturating_sub(alone_ms));
+            let is_in_the_jam = |arc| {
+                own.iter().take_while(|&&it| it != arc).all(|&it| times.delayed_ms(it, ready).is_some())
+            };
             match in_sight.iter().zip(leaves).find(|(link, _)| link.arc == arc) {
                 Some((link, left)) => {
                     let delay_ms = (left - ready).saturating_sub(link.empty_ms)
@@ -192,7 +195,10 @@ impl Forks {
                         / 100;
                     least_ms.max((link.empty_ms + delay_ms).min(NEVER.into()) as u32)
                 }
-                None if own.contains(&arc) => least_ms.saturating_add(if is_full { delay_ms() } else { 0 }),
+                None if own.contains(&arc) && is_full && is_in_the_jam(arc) => {
+                    least_ms.saturating_add(delay_ms())
+                }
+                None if own.contains(&arc) => least_ms,
                 None => {
                     let doubt_ms = ((doubt * u64::from(alone_ms)) >> u32::BITS) as u32;
                     least_ms.saturating_add(delay_ms().saturating_mul(WARINESS)).saturating_add(doubt_ms)

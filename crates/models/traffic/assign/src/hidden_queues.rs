@@ -4,12 +4,11 @@
 //! slight saving goes on paying until that queue is gone, and decides far more hours than the gap shows.
 //! `journal/hidden-queues.md` has the trials.
 
-use std::collections::HashMap;
-
-use tidewarp_model::{EarlierRun, LpId, Time};
+use bytemuck::{Pod, Zeroable};
+use tidewarp_model::{Array, EarlierRun, LpId, Time};
 use tidewarp_traffic::choice_tables;
 
-use crate::loaded::Loaded;
+use crate::loaded::{Loaded, grouped};
 use crate::router::{ArcId, BIN_MS, Graph, NEVER, Start};
 
 /// A link has room to spare if its vehicles use less than this share of its capacity.
@@ -18,16 +17,20 @@ const SATURATED: f64 = 0.95;
 const BRIEF_HOLD_MS: u32 = 30_000;
 
 /// When a loading's exits held up their forks. It is by fork, and then in order of time.
-#[derive(Default)]
-pub struct FullExits(HashMap<LpId, Vec<FullBin>>);
+pub struct FullExits {
+    starts: Array<u32>,
+    bins: Array<FullBin>,
+}
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
 struct FullBin {
     end: Time,
     arc: ArcId,
     /// The time that the fork lost to the exit in this bin, and in this run of bins so far.
     held_ms: u32,
     run_held_ms: u32,
+    unused: u32,
     /// When the run ends.
     clears: Time,
 }
@@ -61,36 +64,38 @@ pub struct HiddenQueue {
 
 impl FullExits {
     pub fn read(loading: &EarlierRun, graph: &Graph) -> Self {
-        let ([.., table], Self(mut forks)) = (choice_tables(), Self::default());
-        if loading.has(&table) {
-            loading.read(&table, EarlierRun::ALL_ROWS, |row| {
-                let &[end, fork, exit, held_ms] = row else { unreachable!() };
-                let (arc, held_ms) = (graph.arc_id(fork as LpId, exit as u16), held_ms as u32);
-                forks.entry(fork as LpId).or_default().push(FullBin {
-                    end,
-                    arc,
-                    held_ms,
-                    run_held_ms: 0,
-                    clears: end,
+        let (starts, bins) = graph.shelf.get("full exits", &[loading], || {
+            let ([.., table], mut rows) = (choice_tables(), Vec::new());
+            if loading.has(&table) {
+                loading.read(&table, EarlierRun::ALL_ROWS, |row| {
+                    let &[end, fork, exit, held_ms] = row else { unreachable!() };
+                    let (arc, held_ms) = (graph.arc_id(fork as LpId, exit as u16), held_ms as u32);
+                    rows.push((fork as LpId, FullBin { end, arc, held_ms, ..FullBin::zeroed() }));
                 });
-            });
-        }
-        for bins in forks.values_mut() {
-            bins.sort_by_key(|bin| bin.arc);
-            for run in bins.chunk_by_mut(|one, next| one.arc == next.arc && next.end <= one.end + BIN_MS) {
-                let (mut run_held_ms, clears) = (0_u32, run[run.len() - 1].end);
-                for bin in run {
+            }
+            rows.sort_by_key(|(_, bin)| bin.arc);
+            for run in
+                rows.chunk_by_mut(|(_, one), (_, next)| one.arc == next.arc && next.end <= one.end + BIN_MS)
+            {
+                let (mut run_held_ms, clears) = (0_u32, run[run.len() - 1].1.end);
+                for (_, bin) in run {
                     run_held_ms = run_held_ms.saturating_add(bin.held_ms);
                     *bin = FullBin { run_held_ms, clears, ..*bin };
                 }
             }
-            bins.sort_by_key(|bin| bin.end);
-        }
-        Self(forks)
+            rows.sort_by_key(|(_, bin)| bin.end);
+            let (starts, bins) = grouped(graph.intersections() as usize, &rows);
+            (starts.into(), bins.into())
+        });
+        Self { starts, bins }
+    }
+
+    fn of(&self, fork: LpId) -> &[FullBin] {
+        &self.bins[self.starts[fork as usize] as usize..self.starts[fork as usize + 1] as usize]
     }
 
     fn at(&self, fork: LpId, time: Time) -> impl Iterator<Item = &FullBin> {
-        let bins = self.0.get(&fork).map_or(&[][..], Vec::as_slice);
+        let bins = self.of(fork);
         bins[bins.partition_point(|bin| bin.end <= time)..]
             .iter()
             .take_while(move |bin| bin.end <= time + BIN_MS)
@@ -111,7 +116,7 @@ impl<'a> Course<'a> {
         };
         let may_wait = |arc: &ArcId| {
             router.times.marks(*arc).next().is_some()
-                && loaded.full_exits.0.contains_key(&router.graph.arc(*arc).to)
+                && !loaded.full_exits.of(router.graph.arc(*arc).to).is_empty()
         };
         Self {
             loaded,

@@ -53,6 +53,12 @@ pub struct Iteration {
     /// Before there was choice at forks, the replanning made the next plans itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub admission: Option<FinishedRun>,
+    /// The loading again with vehicles that wait longer before they are forced on, if that was needed to tell the next.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub patient: Option<FinishedRun>,
+    /// Whether it had as many forced releases as gridlock does, but its hours do not depend on them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_forced_harmlessly: bool,
     pub trips: u64,
     pub unfinished: u64,
     pub traversals: u64,
@@ -163,7 +169,7 @@ impl Iteration {
 
     /// With a late enough end, forced releases let every trip finish even in gridlock.
     pub fn is_locked_up(&self) -> bool {
-        shows_gridlock(self.forced_releases, self.trips - self.unfinished)
+        (shows_gridlock(self.forced_releases, self.trips - self.unfinished) && !self.is_forced_harmlessly)
             || (self.is_cut_short() && self.forced_releases as f64 > MOST_FORCED * self.traversals as f64)
     }
 

@@ -1,8 +1,7 @@
 //! What route choice knows of a loading.
 
-use std::collections::HashMap;
-
-use tidewarp_model::{EarlierRun, LpId, Time};
+use bytemuck::{Pod, Zeroable};
+use tidewarp_model::{Array, EarlierRun, LpId, Time};
 use tidewarp_traffic::choice_tables;
 
 use crate::hidden_queues::FullExits;
@@ -18,36 +17,60 @@ pub struct Loaded {
     pub bins: usize,
 }
 
-/// For each busy link, the ends of its bins and the vehicles that left it in each, in order.
-pub struct Volumes(HashMap<ArcId, Vec<(Time, f32)>>);
+/// The vehicles that left each busy link in each bin.
+pub struct Volumes {
+    /// By arc, where its bins begin, and then where the last one's end.
+    starts: Array<u32>,
+    bins: Array<Volume>,
+}
 
-/// Those of one link.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Volume {
+    end_s: u32,
+    vehicles: f32,
+}
+
+/// Those of one link, in order.
 #[derive(Clone, Copy)]
-pub struct LinkVolumes<'a>(&'a [(Time, f32)]);
+pub struct LinkVolumes<'a>(&'a [Volume]);
+
+/// Sorts items by a key under `keys`, and keeps their order otherwise. Also gives where each key's begin, and where the last one's end.
+pub fn grouped<T: Pod>(keys: usize, items: &[(u32, T)]) -> (Vec<u32>, Vec<T>) {
+    let (mut starts, mut sorted) = (vec![0_u32; keys + 1], vec![T::zeroed(); items.len()]);
+    items.iter().for_each(|&(key, _)| starts[key as usize] += 1);
+    (1..=keys).for_each(|key| starts[key] += starts[key - 1]);
+    for &(key, item) in items.iter().rev() {
+        starts[key as usize] -= 1;
+        sorted[starts[key as usize] as usize] = item;
+    }
+    (starts, sorted)
+}
 
 impl Loaded {
     pub fn read<N: BaseNetwork>(roads: &Roads<N>, loading: &EarlierRun) -> Self {
-        let (graph, [busy_links, ..], mut volumes) =
-            (Graph::new(roads), choice_tables(), HashMap::<_, Vec<_>>::new());
-        let mut last = roads.span.start;
-        // A loading from before choice at forks has none.
-        if loading.has(&busy_links) {
-            loading.read(&busy_links, EarlierRun::ALL_ROWS, |row| {
-                let &[end, _, from, exit, volume] = row else { unreachable!() };
-                volumes
-                    .entry(graph.arc_id(from as LpId, exit as u16))
-                    .or_default()
-                    .push((end, volume as f32));
-                last = end;
-            });
-        }
+        let graph = Graph::new(roads);
+        let ((starts, bins), last): (_, Array<Time>) = graph.shelf.get("volumes", &[loading], || {
+            let ([busy_links, ..], mut volumes, mut last) = (choice_tables(), Vec::new(), roads.span.start);
+            // A loading from before choice at forks has none.
+            if loading.has(&busy_links) {
+                loading.read(&busy_links, EarlierRun::ALL_ROWS, |row| {
+                    let &[end, _, from, exit, vehicles] = row else { unreachable!() };
+                    let volume = Volume { end_s: (end / 1000) as u32, vehicles: vehicles as f32 };
+                    volumes.push((graph.arc_id(from as LpId, exit as u16), volume));
+                    last = end;
+                });
+            }
+            let (starts, bins) = grouped(graph.arcs(), &volumes);
+            ((starts.into(), bins.into()), vec![last].into())
+        });
         let (first_bin, times) = (roads.span.start / BIN_MS, TravelTimes::read(loading, &graph));
         Self {
             full_exits: FullExits::read(loading, &graph),
             router: Router { graph, times },
             first_bin,
-            bins: (last / BIN_MS - first_bin) as usize + 2,
-            volumes: Volumes(volumes),
+            bins: (last[0] / BIN_MS - first_bin) as usize + 2,
+            volumes: Volumes { starts, bins },
         }
     }
 
@@ -73,21 +96,28 @@ impl Loaded {
 
 impl Volumes {
     pub fn of(&self, arc: ArcId) -> LinkVolumes<'_> {
-        LinkVolumes(self.0.get(&arc).map_or(&[], Vec::as_slice))
+        LinkVolumes(&self.bins[self.starts[arc as usize] as usize..self.starts[arc as usize + 1] as usize])
+    }
+}
+
+impl Volume {
+    fn end(&self) -> Time {
+        1000 * Time::from(self.end_s)
     }
 }
 
 impl LinkVolumes<'_> {
-    pub fn is_busy(self) -> bool {
-        !self.0.is_empty()
+    /// In any bin. `None` if it was never busy.
+    pub fn most(self) -> Option<f32> {
+        self.0.iter().map(|bin| bin.vehicles).reduce(f32::max)
     }
 
     /// The vehicles that left the link between two moments, as far as its rows tell.
     pub fn between(self, [from, to]: [Time; 2]) -> f32 {
-        let later = self.0[self.0.partition_point(|&(end, _)| end <= from)..].iter();
+        let later = self.0[self.0.partition_point(|bin| bin.end() <= from)..].iter();
         let overlap = |end: Time| {
             end.min(to).saturating_sub(end.saturating_sub(BIN_MS).max(from)) as f32 / BIN_MS as f32
         };
-        later.take_while(|&&(end, _)| end < to + BIN_MS).map(|&(end, volume)| volume * overlap(end)).sum()
+        later.take_while(|bin| bin.end() < to + BIN_MS).map(|bin| bin.vehicles * overlap(bin.end())).sum()
     }
 }

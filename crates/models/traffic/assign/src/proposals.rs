@@ -1,16 +1,16 @@
 //! The table of the switches that a replanning proposes, for an admission to accept or refuse.
-//!
-//! A row's `time` is the number of the desk that will hear it, from 1. So a desk's proposals are one block of the table.
 
 use tidewarp_model::ColumnKind::{U32, U64};
-use tidewarp_model::{Context, EarlierRun, LpId, Model, Table, Time};
+use tidewarp_model::{Context, EarlierRun, LpId, LpSet, Model, Table, Time};
 
 use crate::route::{Code, Encoded, Route};
 use crate::router::{ArcId, Graph};
 
 /// A proposal has a row for each word of the longer of its two routes' codes. `other` is all zeros for a trip that found none.
-pub fn proposals_table() -> Table {
-    Table::new("proposals", &[("trip", U32), ("depart", U64), ("own", U64), ("other", U64)])
+/// `witnesses` repeats a sample of them, for all desks to read.
+pub fn proposal_tables() -> [Table; 2] {
+    ["proposals", "witnesses"]
+        .map(|name| Table::new(name, &[("trip", U32), ("depart", U64), ("own", U64), ("other", U64)]))
 }
 
 pub fn emit_proposal<M: Model>(
@@ -18,7 +18,7 @@ pub fn emit_proposal<M: Model>(
     table: usize,
     trip: u32,
     depart: Time,
-    routes: [Encoded; 2],
+    routes: &[Encoded; 2],
 ) {
     for index in 0..routes[0].words().len().max(routes[1].words().len()) {
         let [own, other] = routes.each_ref().map(|code| code.words().get(index).copied().unwrap_or(0));
@@ -44,9 +44,22 @@ pub struct Proposals {
 }
 
 impl Proposals {
-    pub fn read(replanning: &EarlierRun, desk: u32) -> Self {
-        let (Self { mut list, mut codes }, time) = (Self::default(), Time::from(desk) + 1);
-        replanning.read(&proposals_table(), (time, 0)..(time + 1, 0), |row| {
+    pub fn read(replanning: &EarlierRun, origins: &LpSet) -> Self {
+        Self::of(|visit| replanning.read_of(&proposal_tables()[0], origins, visit))
+    }
+
+    /// An earlier build wrote none.
+    pub fn read_witnesses(replanning: &EarlierRun) -> Self {
+        let [_, table] = proposal_tables();
+        match replanning.has(&table) {
+            true => Self::of(|visit| replanning.read(&table, EarlierRun::ALL_ROWS, visit)),
+            false => Self::default(),
+        }
+    }
+
+    fn of(read: impl FnOnce(&mut dyn FnMut(&[u64]))) -> Self {
+        let Self { mut list, mut codes } = Self::default();
+        read(&mut |row| {
             let &[_, origin, trip, depart, own, other] = row else { unreachable!() };
             let (trip, origin, first_word) = (trip as u32, origin as LpId, codes.len() as u32);
             let mut proposal = list.pop_if(|last| last.trip == trip).unwrap_or(Proposal {

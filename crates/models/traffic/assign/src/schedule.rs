@@ -6,9 +6,11 @@ use crate::switching::{Rule, WHOLE_STEP};
 
 /// Steps so large lock a network up, unless a forecast refuses the switches that no longer pay.
 const FIRST_STEP: u32 = 5 * WHOLE_STEP;
-const GREATEST_STEP: u32 = 20 * WHOLE_STEP;
+pub const GREATEST_STEP: u32 = 20 * WHOLE_STEP;
 /// Noise in the gap cuts the step, and with a smaller one a study would seem to settle only because it had all but stopped.
 const LEAST_STEP: u32 = WHOLE_STEP;
+/// So that a way which has become free is found in the end.
+const LEAST_EXPLORING: u64 = WHOLE_STEP as u64 / 32;
 /// A gap that grows by more than this factor shows an overshoot, and not just noise.
 const OVERSHOOT: f64 = 1.02;
 
@@ -38,6 +40,15 @@ pub fn step(rule: Rule, earlier: &[Iteration]) -> u32 {
         (Rule::Saving, []) => FIRST_STEP,
     };
     step.clamp(LEAST_STEP, GREATEST_STEP)
+}
+
+/// The share of the trips that search with no delay to avoid. It is the larger, the more of the gap lay beyond the delays.
+pub fn exploring(earlier: &[Iteration]) -> u32 {
+    let Some(last) = earlier.last() else { return WHOLE_STEP };
+    let [unforeseen_ms, own_ms, best_ms] =
+        ["unforeseen_ms", "own_ms", "best_ms"].map(|name| last.replanning.total(name).unwrap_or(0));
+    let by_gap = unforeseen_ms * u64::from(WHOLE_STEP) / (own_ms - best_ms).max(1);
+    by_gap.clamp(LEAST_EXPLORING, WHOLE_STEP.into()) as u32
 }
 
 /// A step that suits both of two searches that are to move alike. One in which nobody switches holds no other back.

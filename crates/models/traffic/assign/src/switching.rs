@@ -32,10 +32,14 @@ pub struct Switching {
     draw: u64,
     /// How many the admission has.
     pub desks: u32,
+    /// They learn of each other from one trip in this many.
+    pub witness_one_in: u32,
     /// Whether they also hear the trips that meet a queue but propose nothing, and search for routes themselves.
     pub hears_all: bool,
     /// Whether a vehicle of a sample allows for what it would itself add to a queue.
     pub settles: bool,
+    /// The share of the trips, in the parts of a step, that search without a reason to expect a faster route.
+    exploring: u32,
 }
 
 impl Switching {
@@ -45,13 +49,19 @@ impl Switching {
             step: keys.get("step").integer(0..=u32::MAX)?,
             draw: mix(mix(seed) ^ keys.get("draw").integer(0..=u64::MAX)?),
             desks: keys.get("desks").integer(1..=1024)?,
+            witness_one_in: keys.get("witness_one_in").or(1).integer(1..=u32::MAX)?,
             settles: keys.get("settles").flag()?,
+            exploring: keys.get("exploring").or(WHOLE_STEP).integer(0..=WHOLE_STEP)?,
             hears_all: keys.get("hears_all").flag()?,
         })
     }
 
     pub fn roll(&self, trip: u32) -> u32 {
         mix(self.draw ^ u64::from(trip)) as u32
+    }
+
+    pub fn explores(&self, trip: u32) -> bool {
+        (mix(self.draw ^ u64::from(trip)) >> u32::BITS) as u32 % WHOLE_STEP < self.exploring
     }
 
     /// A trip switches to a route that takes less than this. Knowing it before the search is what ends many searches early.

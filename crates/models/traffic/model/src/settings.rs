@@ -24,7 +24,7 @@ pub struct Settings {
     /// Where the waits at origins go: the second of those two, or else the [`crate::aside_waits_table`], which is last.
     pub(crate) origin_waits_table: Option<usize>,
     /// How long a full link may hold up a vehicle before that is forced into it.
-    pub(crate) stuck_ms: u32,
+    pub stuck_ms: u32,
     /// Whether a link that is less than half full returns its places several at a time.
     pub(crate) batch_credits: bool,
     pub edition: Edition,

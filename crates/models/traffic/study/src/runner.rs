@@ -104,9 +104,9 @@ impl SideRunner<'_, '_, '_, '_> {
     }
 }
 
-fn spent<'i>(iteration: &'i Iteration, next: &Iteration) -> impl Iterator<Item = &'i FinishedRun> {
+fn spent<'i>(iteration: &'i Iteration, next: &'i Iteration) -> impl Iterator<Item = &'i FinishedRun> {
     let runs = [iteration.first_plans(), &iteration.plans, &iteration.loading, iteration.next_plans()];
-    runs.into_iter().filter(|&run| *run != next.plans)
+    runs.into_iter().chain(&next.patient).filter(|&run| *run != next.plans)
 }
 
 /// What a plain loading of an iteration's routes must give. Its rows are others if the iteration's own had choice.

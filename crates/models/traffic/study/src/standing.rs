@@ -91,6 +91,8 @@ mod tests {
             replanning: run(),
             planned: None,
             admission: None,
+            patient: None,
+            is_forced_harmlessly: false,
             trips: 1000,
             unfinished: 0,
             traversals: 5000,
