@@ -3,6 +3,7 @@
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use tidewarp_model::Scenario;
+use tidewarp_results::Writer;
 
 use super::running::Next;
 use super::{Chain, ChainedRun};
@@ -84,6 +85,20 @@ impl Chain<'_> {
         error
             .into_inner()
             .map_or_else(|| Ok(done.into_iter().filter_map(|(.., answer)| answer).collect()), Err)
+    }
+
+    /// For the command's own work on the folder, which is done once the function that this gives has returned. With a cluster
+    /// the command's cores are idle, so it begins now. Otherwise it waits for that call.
+    pub fn meanwhile(
+        &self,
+        work: impl FnOnce(&Writer) -> anyhow::Result<()> + Send + 'static,
+    ) -> Box<dyn FnOnce() -> anyhow::Result<()>> {
+        let folder = self.folder.clone();
+        if !matches!(self.request.engine, Engine::Cluster { .. }) {
+            return Box::new(move || work(&folder));
+        }
+        let thread = std::thread::spawn(move || work(&folder));
+        Box::new(|| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
     }
 
     fn most_at_once(&self) -> anyhow::Result<usize> {

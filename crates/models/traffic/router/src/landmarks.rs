@@ -1,9 +1,6 @@
 //! Lower bounds on the time between two intersections, by the triangle inequality on empty roads
 //! (Goldberg and Harrelson, 2005). Traffic and rules only add to a cost, so they hold for every class at every hour.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use tidewarp_model::{Array, Arrays, LpId};
@@ -14,6 +11,8 @@ use crate::roadmap::{NEVER, Roadmap};
 const LANDMARKS: usize = 8;
 /// Longer times are cut to this, which keeps the bounds true and their differences within 32 bits.
 const UNREACHED: i32 = i32::MAX;
+/// Times within so much of each other are taken in any order, and corrected if need be. That spares a heap.
+const BUCKET_MS: i32 = 4096;
 
 pub struct Landmarks(Array<Distances>);
 
@@ -104,16 +103,22 @@ impl Adjacency {
     fn times_from(&self, source: LpId) -> Vec<i32> {
         let mut times = vec![UNREACHED; self.starts.len() - 1];
         times[source as usize] = 0;
-        let mut open = BinaryHeap::from([Reverse((0_i32, source as usize))]);
-        while let Some(Reverse((time, at))) = open.pop() {
-            if time > times[at] {
-                continue;
-            }
-            for &(next, empty_ms) in &self.links[self.starts[at] as usize..self.starts[at + 1] as usize] {
-                let arrival = time.saturating_add_unsigned(empty_ms);
-                if arrival < times[next as usize] {
-                    times[next as usize] = arrival;
-                    open.push(Reverse((arrival, next as usize)));
+        let (mut buckets, mut bucket) = (vec![vec![(0, source)]], 0);
+        while bucket < buckets.len() {
+            let open = std::mem::take(&mut buckets[bucket]);
+            bucket += usize::from(open.is_empty());
+            for (time, at) in open.into_iter().map(|(time, at)| (time, at as usize)) {
+                if time > times[at] {
+                    continue;
+                }
+                for &(next, empty_ms) in &self.links[self.starts[at] as usize..self.starts[at + 1] as usize] {
+                    let arrival = i32::saturating_add_unsigned(time, empty_ms);
+                    if arrival < times[next as usize] {
+                        times[next as usize] = arrival;
+                        let later = (arrival / BUCKET_MS) as usize;
+                        buckets.resize_with(buckets.len().max(later + 1), Vec::new);
+                        buckets[later].push((arrival, next));
+                    }
                 }
             }
         }

@@ -162,11 +162,14 @@ impl Study {
         }
         let last = history.last().context("a study needs one iteration at least")?;
         let loading = runner.as_driven(&equilibrium, last, FINAL)?;
-        let travel_ms = runner.run_into(FINAL, loading.clone(), &last.plans)?;
+        let outputs =
+            outputs::prepare_last_iteration(&mut runner.chain, loading.clone(), last, self.skim_period_ms)?;
+        let finish_outputs = runner.chain.meanwhile(outputs);
+        let travel_ms = runner.run_into(FINAL, loading, &last.plans)?;
         if travel_ms.is_some_and(|travel_ms| travel_ms != last.travel_ms) {
             return Err(Exit::Stopped.because(OTHER_TRAFFIC));
         }
-        outputs::write_last_iteration(&mut runner.chain, &loading, last, self.skim_period_ms)
+        finish_outputs()
     }
 
     fn outlook(&self, history: &[Iteration], has_ended: bool, pace: &Pace) -> Outlook {

@@ -26,19 +26,23 @@ pub struct LastLoading {
     positions: Vec<u32>,
 }
 
-pub fn write_last_iteration(
+/// Fetches what it takes, and gives the work of writing them.
+pub fn prepare_last_iteration(
     chain: &mut Chain,
-    loading: &Scenario,
+    loading: Scenario,
     last: &Iteration,
     skim_period_ms: Option<Time>,
-) -> Result<()> {
+) -> Result<impl FnOnce(&Writer) -> Result<()> + Send + use<>> {
     let (plans, replanning) = (chain.fetch(&last.plans.id)?, chain.fetch(&last.replanning.id)?);
-    let last_loading = LastLoading::read(loading, &chain.fetch(&last.loading.id)?)?;
-    write_gap_sample(chain.folder(), &replanning)?;
-    last_loading.write(chain.folder(), &plans, skim_period_ms)
+    let delays = chain.fetch(&last.loading.id)?;
+    Ok(move |folder: &Writer| {
+        let last_loading = LastLoading::read(&loading, &delays)?;
+        write_gap_sample(folder, &replanning)?;
+        last_loading.write(folder, &plans, skim_period_ms)
+    })
 }
 
-/// The same for a comparison's base or project, into the results folder of that name.
+/// Writes them for a comparison's base or project, into the results folder of that name.
 pub fn write_case(
     chain: &mut Chain,
     name: &str,

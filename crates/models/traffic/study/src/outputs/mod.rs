@@ -10,7 +10,7 @@ mod skims;
 mod zones;
 
 pub use iterations::write_iterations;
-pub use last_loading::{GAP_SAMPLE, write_case, write_last_iteration};
+pub use last_loading::{GAP_SAMPLE, prepare_last_iteration, write_case};
 pub use link_volumes::{LINK_VOLUMES, link_confidence, write_link_volumes};
 
 pub const ORIGIN_WAITS: &str = "origin_waits.parquet";

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::fs::File;
 
 use anyhow::Result;
+use rayon::prelude::*;
 use tidewarp::{Folder, LpId, Time};
 use tidewarp_assign::{Reach, Search, Start};
 use tidewarp_results::Writer;
@@ -129,18 +130,7 @@ fn skim(
         };
         sums.into_iter().map(mean).collect::<Vec<_>>()
     };
-    let rows = |origins: &[Zone]| {
-        let mut search = Search::default();
-        Vec::from_iter(origins.iter().map(|origin| row(&mut search, origin)))
-    };
-    let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    std::thread::scope(|scope| {
-        let shares: Vec<_> = origins
-            .chunks(origins.len().div_ceil(threads))
-            .map(|share| scope.spawn(|| rows(share)))
-            .collect();
-        shares.into_iter().flat_map(|share| share.join().expect("a search panicked")).collect()
-    })
+    origins.par_iter().map_init(Search::default, row).collect()
 }
 
 /// The way that a search found to an intersection.
