@@ -35,5 +35,6 @@ On the workers an iteration's loading took 2.7 s, its replanning 0.8 and its adm
 ## Tests that were replaced
 
 - `so_does_one_that_was_killed_between_the_halves_of_an_iteration` stopped a comparison until its record showed a half-done iteration, which a record written every five seconds seldom does.
-  It now cuts a whole comparison's record back to that place.
+  It now has two workers, with which the record is still written after each run. Cutting a finished record back was tried first, and a second reader found that it asks less, since no input is ever discarded.
+  That stays beside it, for runs without workers.
 - `every_name_that_a_command_writes_is_refused_if_it_is_taken` asks for two workers, so that its study still needs the agents' folders.

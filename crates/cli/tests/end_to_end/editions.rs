@@ -2,7 +2,9 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
+use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 use tidewarp_results::part_name;
 
 use crate::fork::fork;
@@ -304,6 +306,48 @@ fn a_comparison_that_an_earlier_build_left_treats_both_cases_alike() {
 /// The same after a real kill, with no options, in one of the last iterations, which alone count towards the effect.
 #[test]
 fn so_does_one_that_was_killed_between_the_halves_of_an_iteration() {
+    let rig = first_edition_with_a_spare_link();
+    let command = rig.start(
+        "compare study --project widen.toml --sample-only --seeds 3 --workers 2 --no-report --out effect",
+    );
+    let process = command.process();
+    loop {
+        assert!(process.is_alive(), "no late iteration was seen half done");
+        std::thread::sleep(Duration::from_millis(1));
+        process.signal(Signal::STOP);
+        waitpid(Pid::from_raw(process.0 as i32), WaitOptions::UNTRACED).unwrap();
+        let record = rig.json("effect/chain-record.json");
+        let last = record["runs"].as_array().and_then(|runs| runs.last()?["name"].as_str()).unwrap_or("");
+        if (8..=10).any(|iteration| last.contains(&format!("-project-{iteration:03}"))) {
+            break;
+        }
+        process.signal(Signal::CONT);
+    }
+    drop(command);
+    forget_edition(&rig, "effect/chain.json");
+    rig.ok("resume effect");
+    assert_eq!(rig.json("effect/comparison.json")["vehicle_hours_saved"]["mean"], 0.0);
+}
+
+/// Without workers, the record is written only every few seconds, and so seldom shows that.
+#[test]
+fn and_one_whose_record_ends_there() {
+    let rig = first_edition_with_a_spare_link();
+    rig.ok("compare study --project widen.toml --sample-only --seeds 3 --keep-iterations --no-report --out effect");
+    rig.edit("effect/chain-record.json", |record| {
+        let runs = record["runs"].as_array_mut().unwrap();
+        runs.truncate(runs.iter().position(|run| run["name"] == "seed-1-base-008-loading").unwrap());
+        assert!(runs.last().unwrap()["name"].as_str().unwrap().starts_with("seed-1-project-008"));
+        record["has_finished"] = false.into();
+    });
+    fs::remove_file(rig.path("effect/comparison.json")).unwrap();
+    ["base", "project"].iter().for_each(|case| fs::remove_dir_all(rig.path("effect").join(case)).unwrap());
+    forget_edition(&rig, "effect/chain.json");
+    rig.ok("resume effect");
+    assert_eq!(rig.json("effect/comparison.json")["vehicle_hours_saved"]["mean"], 0.0);
+}
+
+fn first_edition_with_a_spare_link() -> Rig {
     let rig = Rig::new();
     fs::create_dir(rig.path("files")).unwrap();
     rig.write("files/config.csv", "long_length,speed\nmeter,kph\n");
@@ -317,18 +361,7 @@ fn so_does_one_that_was_killed_between_the_halves_of_an_iteration() {
     rig.import("--sample 0.1 --accept demand");
     rig.assign("--set queues.edition=1 --no-report", "study");
     rig.write("widen.toml", "[[widen]]\nlinks = ['spare']\n");
-    rig.ok("compare study --project widen.toml --sample-only --seeds 3 --keep-iterations --no-report --out effect");
-    rig.edit("effect/chain-record.json", |record| {
-        let runs = record["runs"].as_array_mut().unwrap();
-        runs.truncate(runs.iter().position(|run| run["name"] == "seed-1-base-008-loading").unwrap());
-        assert!(runs.last().unwrap()["name"].as_str().unwrap().starts_with("seed-1-project-008"));
-        record["has_finished"] = false.into();
-    });
-    fs::remove_file(rig.path("effect/comparison.json")).unwrap();
-    ["base", "project"].iter().for_each(|case| fs::remove_dir_all(rig.path("effect").join(case)).unwrap());
-    forget_edition(&rig, "effect/chain.json");
-    rig.ok("resume effect");
-    assert_eq!(rig.json("effect/comparison.json")["vehicle_hours_saved"]["mean"], 0.0);
+    rig
 }
 
 /// The folder is finished, but its agents are back where the earlier build left them, and have lost that state.
