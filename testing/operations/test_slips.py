@@ -1,13 +1,16 @@
 """Slips that could lose results or leak them: folders that are not whole, shared disks, and a store that fails."""
 
 import json
+import random
 import shutil
 import signal
 import socket
 import threading
+import time
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import pyarrow.parquet as pq
 import pytest
 from conftest import PROJECT, until
 
@@ -16,6 +19,12 @@ TOWN = [PROJECT / "testing/blackbox/town.toml", "--set", "city.intersections=250
 
 def remove(path):
     shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
+def outputs(folder):
+    """Its tables, but for those that say how the work went."""
+    paths = {path.relative_to(folder): path for path in folder.rglob("*.parquet") if path.name != "timeline.parquet"}
+    return {name: pq.read_table(path) for name, path in paths.items() if not {"runs", "machines"} & set(name.parts)}
 
 
 def interrupted(site, cluster):
@@ -149,3 +158,29 @@ def test_salvage_gives_the_whole_run_or_names_the_stores_error(site, status):
             assert json.loads((site.folder / f"out-{number}/summary.json").read_text())["state"] == "finished"
             site.run("verify", f"out-{number}")
     proxy.shutdown()
+
+
+@pytest.mark.parametrize("where", [["--sequential"], ["--workers", 2]], ids=["sequential", "workers"])
+@pytest.mark.parametrize("verb", ["run", "assign", "compare"])
+def test_a_command_that_is_killed_again_and_again_leaves_the_right_folder(site, verb, where):
+    site.run("example", "town")
+    site.run("assign", "town/scenario.toml", "--sequential", "--no-report", "--out", "study")
+    words = {
+        "run": ["run", site.scenario(1, 15_000)],
+        "assign": ["assign", *TOWN, "--gap", 0, "--iterations", 4],
+        "compare": ["compare", "study", "--project", "town/project.toml", "--seeds", 2, "--iterations", 3],
+    }[verb]
+    site.run(*words, "--sequential", "--out", "right")
+    out, seconds = site.folder / "out", 0.02
+    while True:
+        has_begun = (out / "run.json").exists() or (out / "chain.json").exists()
+        command = site.spawn("command", *(["resume", out] if has_begun else [*words, *where, "--out", out]))
+        time.sleep(random.uniform(0.5, 1) * (seconds := seconds * 1.2))
+        command.kill()
+        if command.wait() == 0:
+            break
+        assert command.returncode == -signal.SIGKILL, (site.folder / "command.log").read_text()[-500:]
+        # A local run's agents end soon after their command.
+        time.sleep(0.3)
+    assert outputs(out) == outputs(site.folder / "right")
+    assert (out / "report.html").exists() and not list(out.rglob("set-aside"))
