@@ -19,9 +19,14 @@ PROJECT = Path(__file__).resolve().parents[2]
 ETCD = os.environ.get("TIDEWARP_ETCD", str(PROJECT / ".tools/etcd"))
 
 
-def scenario(seed, work_ns=0):
-    keys = f"lps = 256, start_events = 2, end = 200_000_000, work_ns = {work_ns}"
+def scenario(seed, work_ns=0, end=200_000_000):
+    keys = f"lps = 256, start_events = 2, end = {end}, work_ns = {work_ns}"
     return f'model = "phold"\nseed = {seed}\nphold = {{ {keys} }}\noutput.tables = ["events"]\n'
+
+
+def submission(seed, work_ns=0, end=200_000_000, **settings):
+    files = {"model": "phold", "file": "s.toml", "text": scenario(seed, work_ns, end), "overrides": [], "files": {}}
+    return {"scenario": files, "settings": settings | {"checkpoint_interval": {"secs": 0, "nanos": 200_000_000}}}
 
 
 def until(what, look, seconds=120):
@@ -121,7 +126,7 @@ class Cluster:
             with closing(http.client.HTTPSConnection(address, timeout=30, context=self.site.tls)) as link:
                 link.request(method, path, None if body is None else json.dumps(body), headers)
                 answer = link.getresponse()
-                status, text = answer.status, answer.read()
+                status, text, self.headers = answer.status, answer.read(), answer.headers
         except (OSError, http.client.HTTPException) as error:
             status, text = None, repr(error)
         self.site.note(f"{method} {address}{path} gave {status}: {text[:300]}")
@@ -141,11 +146,9 @@ class Cluster:
     def url(self):
         return f"https://{self.site.address(min(self.agents))}"
 
-    def submit(self, seed, work_ns=0, run=None, **settings):
+    def submit(self, seed, run=None, **options):
         run = run or f"{random.getrandbits(64):016x}"
-        files = {"model": "phold", "file": "s.toml", "text": scenario(seed, work_ns), "overrides": [], "files": {}}
-        settings["checkpoint_interval"] = {"secs": 0, "nanos": 200_000_000}
-        assert self.order(f"/runs/{run}", "PUT", {"scenario": files, "settings": settings}) == 204
+        assert self.order(f"/runs/{run}", "PUT", submission(seed, **options)) == 204
         return run
 
     def status(self, run):
@@ -195,3 +198,8 @@ def site(tmp_path):
 @pytest.fixture
 def earlier():
     return os.environ.get("TIDEWARP_EARLIER") or pytest.skip("TIDEWARP_EARLIER names no build of the last release")
+
+
+@pytest.fixture(params=["own etcd", "operator's etcd"])
+def etcd(request, site):
+    return [] if request.param == "own etcd" else site.etcd()

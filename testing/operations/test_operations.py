@@ -43,11 +43,6 @@ def before(request):
     return PROGRAM if request.param == "this build" else request.getfixturevalue("earlier")
 
 
-@pytest.fixture(params=["own etcd", "operator's etcd"])
-def etcd(request, site):
-    return [] if request.param == "own etcd" else site.etcd()
-
-
 def test_an_upgrade_keeps_every_kind_of_run(site, earlier, etcd):
     runs = with_every_kind_of_run(site.cluster([0, 1, 2], *etcd, program=earlier))
     check_every_kind_of_run(site.cluster([0, 1, 2], *etcd).start(), runs)
@@ -66,10 +61,10 @@ def test_so_does_one_that_is_made_a_machine_at_a_time(site, earlier, etcd):
     check_every_kind_of_run(cluster, runs)
 
 
-def test_so_does_a_damaged_list_of_deletions(site, etcd):
+def test_so_does_a_damaged_catalog(site, etcd):
     cluster = site.cluster([0, 1, 2], *etcd)
     runs = with_every_kind_of_run(cluster)
-    (site.folder / "d0/saved/tombstones").write_text("not what it was")
+    assert [path.write_text("not what it was") for path in site.folder.glob("d0/saved/catalog-*")]
     check_every_kind_of_run(cluster.start(), runs)
 
 
