@@ -29,6 +29,7 @@ mod salvaging;
 #[path = "../samples/mod.rs"]
 mod samples;
 mod scenarios;
+mod speeds;
 mod studies;
 mod two_clusters;
 mod upgrades;

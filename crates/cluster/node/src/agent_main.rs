@@ -29,7 +29,7 @@ use crate::http::{Context, Server, provenance};
 use crate::listener;
 use crate::os::bucket::Bucket;
 use crate::os::spool::RealSpool;
-use crate::os::{SharedStorage, build, data_folder, room};
+use crate::os::{SharedStorage, build, data_folder, room, speed};
 use crate::saved::{AgentInBucket, DataFolder, Home, Volume, unreadable_catalog};
 use crate::transport::doors::Doors;
 use crate::transport::net;
@@ -174,6 +174,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     })?;
     if home.is_some() {
         transfer.spawn(server.clone().look_for_parent());
+        transfer.spawn(speed::remember(handle.clone(), options.data.clone(), config.cores));
     }
     transfer.spawn(server.clone().look_for_leftovers());
     let mut agent = Agent::new(config, saved, Duration::ZERO);

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewarp_messages::{Ailment, Debt, timing};
+use tidewarp_messages::{Ailment, Debt, Rating, Speed, timing};
 
 use crate::AgentOutput;
 use crate::outbox::Outbox;
@@ -16,6 +16,11 @@ const MOST_STRIKES: u32 = 2;
 const LEAST_SHARE: f32 = 0.1;
 /// It takes more to be let back in, so that a machine on the border does not come and go.
 const SHARE_TO_RETURN: f32 = 0.2;
+/// To leave a run costs it an epoch, so a machine that drags waits this long for it to end.
+const LONGEST_DRAG: Duration = Duration::from_secs(30);
+/// Only another run can show whether it still drags. It sits out for this long, and then for twice as long, and so on.
+const FIRST_TERM: Duration = Duration::from_secs(120);
+const MOST_DOUBLINGS: u32 = 5;
 
 #[derive(Default)]
 pub struct Health {
@@ -26,6 +31,10 @@ pub struct Health {
     trial: Option<f32>,
     next_examination: Duration,
     own_pauses: Debt,
+    pub speed: Speed,
+    /// Since when runs have found that it holds them back, and how often it has sat out for that.
+    drags_since: Option<Duration>,
+    terms: u32,
 }
 
 struct Sickness {
@@ -36,6 +45,21 @@ struct Sickness {
 impl Health {
     pub fn ailment(&self) -> Option<Ailment> {
         self.sickness.as_ref().map(|sickness| sickness.ailment)
+    }
+
+    pub fn take_rating(&mut self, now: Duration, Rating { speed, drags }: Rating) {
+        self.speed = if speed.is_known() { speed } else { self.speed };
+        self.drags_since = drags.then(|| self.drags_since.unwrap_or(now));
+    }
+
+    pub fn sit_out_if_due(&mut self, now: Duration, is_at_work: bool) {
+        let is_due = |since: &mut Duration| !is_at_work || now >= *since + LONGEST_DRAG;
+        if self.sickness.is_none() && self.drags_since.take_if(is_due).is_some() {
+            let term = FIRST_TERM * (1 << self.terms.min(MOST_DOUBLINGS));
+            tracing::warn!(?term, "this machine sits out: {}", Ailment::Drags);
+            self.sickness = Some(Sickness { ailment: Ailment::Drags, test_at: now + term });
+            self.terms += 1;
+        }
     }
 
     /// If the trial passes, the death is held against the machine only in that worker's own run, and by the coordinator.
@@ -83,6 +107,7 @@ impl Health {
         sickness.test_at = now + self.relapses.count(sickness.ailment, now);
         match sickness.ailment {
             Ailment::DiskHangs => return true,
+            Ailment::Drags => self.recover_from(|_| true),
             Ailment::Starved => self.start_trial(SHARE_TO_RETURN, outbox),
             Ailment::WorkersDie | Ailment::Suspect | Ailment::Restarts => self.start_trial(0.0, outbox),
         }
@@ -163,6 +188,22 @@ mod tests {
             health.take_trial(Duration::ZERO, Ok(0.9));
         }
         assert_eq!(health.ailment(), None);
+    }
+
+    #[test]
+    fn a_machine_that_drags_sits_out_after_its_run_and_for_longer_each_time() {
+        let (mut health, mut outbox) = (Health::default(), Outbox::new("a".into()));
+        let mut now = Duration::ZERO;
+        for term in [FIRST_TERM, 2 * FIRST_TERM] {
+            health.take_rating(now, Rating { speed: Speed::default(), drags: true });
+            health.sit_out_if_due(now + LONGEST_DRAG / 2, true);
+            assert_eq!(health.ailment(), None);
+            health.sit_out_if_due(now, false);
+            health.test_if_due(now + term - timing::TICK, &mut outbox);
+            assert_eq!(health.ailment(), Some(Ailment::Drags));
+            now += term;
+            health.test_if_due(now, &mut outbox);
+        }
     }
 
     #[test]

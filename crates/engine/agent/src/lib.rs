@@ -47,7 +47,7 @@ use tidewarp_checkpoint::{Address, EpochId, FileId, HistoryId, PieceId, PieceKin
 use tidewarp_coordinator::{Election, Holders, NoAnswer, Record, Swapped, UnusableRecord};
 use tidewarp_messages::{
     AgentConfig, AgentHeartbeat, Ailment, Broadcast, Command, DiskFault, LeaderHeartbeat, Message, Post,
-    Provenance, Refusal, ToAgent, ToCoordinator, timing, validation,
+    Provenance, Refusal, Speed, ToAgent, ToCoordinator, timing, validation,
 };
 use tidewarp_model::WorkerId;
 use tidewarp_telemetry::{Overview, TileMap, TimelineRow, Trace};
@@ -62,6 +62,8 @@ use crate::task::{Task, TaskOutput};
 pub enum AgentInput {
     /// It replaces what was said before, and must come before the first tick.
     Provenance(Provenance),
+    /// From an earlier life, or from timing the machine.
+    Speed(Speed),
     /// What the disk has gained, from its cluster's parent or by adoption.
     Gained(Box<Saved>),
     /// Scenarios that the disk had without a manifest, and the record as it was read since.
@@ -274,6 +276,7 @@ impl Agent {
                 (self.election.parent, self.provenance) = (provenance.parent, provenance);
                 self.heartbeat.bring_forward(now);
             }
+            AgentInput::Speed(speed) => self.health.speed = speed,
             AgentInput::Gained(gained) => self.take_in(now, *gained),
             AgentInput::Leftovers { scenarios, record } => self.discard_leftovers(&scenarios, &record),
             AgentInput::DamageFound { piece } => {
@@ -398,7 +401,7 @@ impl Agent {
             epochs: self.members.values_mut().filter_map(Member::report).collect(),
             disk_fault: self.disk.fault(),
             ailment: self.ailment_told,
-
+            fitness: self.fitness(),
             has_foreign_runs: self.provenance.has_foreign_runs,
             catalog: self.catalog.report(),
         };
@@ -472,6 +475,8 @@ impl Agent {
     fn pass_to_member(&mut self, now: Duration, from: &Address, epoch: EpochId, body: ToAgent) {
         if matches!(body, ToAgent::Examine) {
             self.health.examine(now, self.crowding(), &mut self.outbox);
+        } else if let ToAgent::Rated(rating) = body {
+            return self.health.take_rating(now, rating);
         }
         let Some(member) = member_in(&mut self.members, epoch) else { return };
         let (run, outbox) = (member.history.run, &mut self.outbox);

@@ -163,6 +163,7 @@ impl Member {
                 self.tally.as_mut()?.add(report);
                 self.pass_up(outbox);
             }
+            ToAgent::Rated(_) => {}
             ToAgent::Examine => self.local_workers.as_mut()?.note_lagging(),
             ToAgent::Tiles(tiles) => {
                 if let Err(rule) = self.local_workers.as_mut()?.take_tiles(now, tiles, outbox) {

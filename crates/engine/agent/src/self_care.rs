@@ -4,13 +4,22 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewarp_checkpoint::EpochId;
-use tidewarp_messages::{Ailment, DiskFault, ToCoordinator, TroubleSource, timing};
+use tidewarp_messages::{Ailment, DiskFault, Fitness, Speed, ToCoordinator, TroubleSource, timing};
 use tidewarp_model::WorkerId;
 
 use super::{Agent, Usage, member_in};
 use crate::task::Task;
 
 impl Agent {
+    /// For its next life.
+    pub fn speed(&self) -> Speed {
+        self.health.speed
+    }
+
+    pub(super) fn fitness(&self) -> Fitness {
+        Fitness { speed: self.speed(), write_time: self.outbox.writes.usual_time }
+    }
+
     /// For a tick that has come this late.
     pub(super) fn look_after_itself(&mut self, now: Duration, late_by: Duration) {
         // A pause may have begun at any time since the last tick.
@@ -24,10 +33,13 @@ impl Agent {
             workers.keep_vigil(now, pause > timing::WORKER_SILENCE, &mut self.outbox);
         }
         self.look_after_disk(now, late_by);
+        self.health.sit_out_if_due(now, self.members.values().any(|member| member.has_workers()));
 
         let ailment = self.health.ailment();
-        self.election
-            .set_feeble(matches!(ailment, Some(Ailment::Starved | Ailment::DiskHangs)), &mut self.outbox);
+        self.election.set_feeble(
+            matches!(ailment, Some(Ailment::Drags | Ailment::Starved | Ailment::DiskHangs)),
+            &mut self.outbox,
+        );
     }
 
     fn look_after_disk(&mut self, now: Duration, late_by: Duration) {

@@ -7,6 +7,7 @@ use tidewarp_messages::timing::{DISK_HANG, LONGEST_SLOW_WRITE};
 
 /// A disk is allowed the time that its unfinished writes would take at this rate.
 const LEAST_BYTES_PER_SECOND: f64 = 10e6;
+const LEAST_RISE: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub struct Writes {
@@ -18,6 +19,8 @@ pub struct Writes {
     moved_at: Duration,
     /// The longest that the disk has stood still and then gone on by itself.
     slowest: Duration,
+    /// How long a write has lately taken, with its wait behind others.
+    pub usual_time: Duration,
 }
 
 impl Writes {
@@ -32,6 +35,9 @@ impl Writes {
         }
         (self.unfinished, self.bytes) = (self.unfinished.saturating_sub(1), self.bytes.saturating_sub(bytes));
         let stood = now.saturating_sub(std::mem::replace(&mut self.moved_at, now));
+        // Each write that was waiting has waited so long. One stall must not pass for a slow disk.
+        let waited = stood.saturating_mul(self.unfinished + 1).min(self.usual_time * 3 + LEAST_RISE);
+        self.usual_time = (self.usual_time * 7 + waited) / 8;
         if stood < LONGEST_SLOW_WRITE {
             self.slowest = self.slowest.max(stood);
         }

@@ -1,6 +1,6 @@
 //! Every placement and the balancer under the cost model: `cargo run --release -p tidewarp-balance --example cost_model`.
 //!
-//! A cell gives the run's seconds, then the tiles moved and a machine's neighbours.
+//! A cell gives the run's seconds, then the tiles moved and a machine's neighbours. The last column is the default's second run.
 
 #[path = "../tests/policy/cost_model/mod.rs"]
 mod cost_model;
@@ -22,8 +22,12 @@ fn policies() -> Vec<(&'static str, Settings)> {
 
 fn main() {
     let names: Vec<_> = policies().iter().map(|policy| policy.0).collect();
-    println!("| case | {} |\n|---|{}", names.join(" | "), "---|".repeat(names.len()));
-    for (place, base) in [("cluster", CostModel::cluster()), ("one host", CostModel::one_host())] {
+    println!("| case | {} | again |\n|---|---|{}", names.join(" | "), "---|".repeat(names.len()));
+    for (place, base) in [
+        ("cluster", CostModel::cluster()),
+        ("large tiles", CostModel { side: 89, ..CostModel::cluster() }),
+        ("one host", CostModel::one_host()),
+    ] {
         let (even, unequal) =
             (CostModel { load_pattern: LoadPattern::Even, ..base }, CostModel { least_speed: 0.43, ..base });
         let cases = [
@@ -37,7 +41,11 @@ fn main() {
         ];
         for (name, case) in cases {
             let cell = |(_, settings): &(_, Settings)| case.run(settings).summary();
-            println!("| {place}: {name} | {} |", policies().iter().map(cell).collect::<Vec<_>>().join(" | "));
+            let again = case.run_on(case.run(&Settings::default()).hosts, &Settings::default()).summary();
+            println!(
+                "| {place}: {name} | {} | {again} |",
+                policies().iter().map(cell).collect::<Vec<_>>().join(" | ")
+            );
         }
     }
 

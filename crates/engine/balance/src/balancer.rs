@@ -8,13 +8,14 @@ use tidewarp_settings::Settings;
 use crate::measure::capacity::{Capacity, CapacityMeter, SpeedTest};
 use crate::measure::demand::DemandMeter;
 use crate::measure::noise::Noise;
+use crate::measure::speeds::Speeds;
 use crate::placement::graph::TileGraph;
 use crate::placement::topology::Topology;
 use crate::planner::draft::{Draft, Limits};
-use crate::planner::grid::{GridPlanner, Outlook};
+use crate::planner::grid::{GridPlanner, Outlook, bearing};
 use crate::planner::links::Links;
 use crate::planner::{diffusion, memory, workers};
-use crate::{Metric, Move, NoRoom, WorkerLoad};
+use crate::{Host, Metric, Move, NoRoom, Speed, WorkerLoad};
 
 /// A period lasts until some worker has done this much work that counts, or less if workers share cores. While
 /// GVT creeps, single reports hold a few bursts and nothing else, and moves would only slow it further.
@@ -28,6 +29,8 @@ const GREATEST_TOLERANCE: f64 = 0.25;
 const MOVING_SHARE: f64 = 0.3;
 /// A smoothed estimate is out by about this many times its usual change in a period.
 const ERROR_FOR_NOISE: f64 = 2.0;
+/// Speeds can be learnt from machines that are this much idler than those which a plan could help.
+const IDLENESS_BORNE: f64 = 0.2;
 
 /// Turns load reports into moves. Make a new one whenever the workers change.
 #[derive(Clone)]
@@ -37,6 +40,7 @@ pub struct Balancer {
     topology: Topology,
     demand: DemandMeter,
     capacity: CapacityMeter,
+    speeds: Speeds,
     bytes: Vec<u64>,
     period: Period,
     last_estimates: Option<Arc<Estimates>>,
@@ -72,25 +76,22 @@ impl Period {
 }
 
 impl Balancer {
-    pub fn new(
-        map: &TileGeometry,
-        workers_per_machine: &[u32],
-        owners: &[WorkerId],
-        settings: &Settings,
-    ) -> Self {
-        let (graph, topology) = (TileGraph::new(map), Topology::new(workers_per_machine));
+    pub fn new(map: &TileGeometry, hosts: &[Host], owners: &[WorkerId], settings: &Settings) -> Self {
+        let (graph, topology) = (TileGraph::new(map), Topology::of(hosts));
         let speed_test = if graph.has_map() { SpeedTest::Events } else { SpeedTest::TimedLoop };
         let diffusion = || Planner::Diffusion(Links::allowed(&graph, &topology, owners));
         Self {
             settings: settings.clone(),
             demand: DemandMeter::new(graph.tiles(), settings.balancer),
             capacity: CapacityMeter::new(&topology, speed_test),
+            speeds: Speeds::new(hosts),
             bytes: vec![0; graph.tiles()],
             period: Period::new(&topology),
             last_estimates: None,
             machine_noise: Noise::default(),
             worker_noise: Noise::default(),
-            planner: GridPlanner::new(&graph, &topology, settings.cell).map_or_else(diffusion, Planner::Grid),
+            planner: GridPlanner::new(&graph, &topology, settings.cell)
+                .map_or_else(diffusion, |it| Planner::Grid(it.starting_from(&graph, &topology, owners))),
             graph: Arc::new(graph),
             topology,
         }
@@ -119,6 +120,11 @@ impl Balancer {
         Ok(changes.map(|(tile, (_, &to))| Move { tile: tile as TileId, to }).collect())
     }
 
+    /// Of the machines that have workers, to be remembered.
+    pub fn speeds(&self) -> impl Iterator<Item = Speed> {
+        self.speeds.speeds()
+    }
+
     /// Says whether the period is over.
     fn measure(&mut self, loads: &[WorkerLoad]) -> bool {
         let speeds = self.capacity.absorb(&self.topology, loads);
@@ -135,10 +141,18 @@ impl Balancer {
     fn end_period(&mut self, owners: Vec<WorkerId>, left: Time) -> Vec<WorkerId> {
         let (graph, topology) = (&*self.graph, &self.topology);
         let period = std::mem::replace(&mut self.period, Period::new(topology));
-        let estimates = Arc::new(Estimates {
-            demand: self.demand.end_period(period.virtual_span),
-            capacity: self.capacity.end_period(topology),
-        });
+        let (demand, mut capacity) =
+            (self.demand.end_period(period.virtual_span), self.capacity.end_period(topology));
+        let recent = capacity.machines.clone();
+        // Machines that are mostly idle show little but how long they take to wake.
+        let busy = (1.0 + capacity.fixed_cost) * demand.iter().sum::<f64>()
+            / recent.iter().sum::<f64>()
+            / period.wall_ns;
+        self.speeds.learn(&recent, bearing(busy + IDLENESS_BORNE) * period.wall_ns / 1e9);
+        if matches!(self.planner, Planner::Grid(_)) {
+            capacity.rescale(topology, self.speeds.steady(&recent));
+        }
+        let estimates = Arc::new(Estimates { demand, capacity });
         let Some(last) = self.last_estimates.replace(estimates.clone()) else { return owners };
         let [before, mut draft] = [&last, &estimates].map(|estimates| {
             let most_bytes = memory::comfortable(self.settings.memory);
@@ -150,8 +164,14 @@ impl Balancer {
         match &mut self.planner {
             Planner::Grid(planner) => {
                 let left_ns = period_ns * left as f64 / period.virtual_span;
-                let outlook = Outlook { period_ns, left_ns, error: ERROR_FOR_NOISE * machine_noise };
-                planner.plan(&before, &draft, outlook).unwrap_or(owners)
+                let outlook = Outlook {
+                    period_ns,
+                    ticks: period.virtual_span,
+                    left_ns,
+                    error: ERROR_FOR_NOISE * machine_noise,
+                };
+                let plan = planner.plan(&before, &draft, outlook);
+                plan.inspect(|_| self.speeds.accept_changes(&recent)).unwrap_or(owners)
             }
             Planner::Diffusion(links) => {
                 let worker_noise = self.worker_noise.observe(&before.worker_times(), &draft.worker_times());

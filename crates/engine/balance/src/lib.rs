@@ -1,7 +1,7 @@
 //! Where tiles start, and which to move. This is policy alone: no I/O, no clock, and the same answer
 //! to the same reports.
 //!
-//! [`place`] deals the tiles out, and [`inherit`] mends the result when workers come or go. During a run
+//! [`deal`] shares the tiles out for an epoch, by the speeds that the machines remember. During a run
 //! a [`Balancer`] estimates each tile's *demand* and each machine's *capacity* apart from each other, and
 //! a planner lowers the largest demand / capacity. `docs/reference/balancing.md` gives the reasons.
 
@@ -12,7 +12,8 @@ mod planner;
 
 pub use balancer::Balancer;
 pub use measure::load::{HostSample, WorkerLoad};
-pub use placement::{inherit, place};
+pub use measure::speeds::{Host, Speed};
+pub use placement::{deal, inherit, place};
 use serde::{Deserialize, Serialize};
 use tidewarp_model::{TileId, WorkerId};
 pub use tidewarp_settings::{Metric, Placement};

@@ -16,6 +16,8 @@ pub struct Statistics {
     pub checkpoints: u64,
     pub recoveries: u64,
     pub gvt_rounds: u64,
+    /// The pace's latest step, with which the next epoch begins.
+    pub step: Time,
     /// Spent between a poll and its last report, over all rounds.
     pub gvt_round_ns: u64,
     /// The processor time of the coordinator's own thread, and the messages that it took, while the run was going. Runs

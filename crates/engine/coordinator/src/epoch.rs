@@ -94,7 +94,8 @@ impl Epoch {
                 &start.geometry,
                 follows_failure,
             );
-            let rounds = Rounds::new(now, &manifest.spec, &start.work, start.geometry, working);
+            let rounds = Rounds::new(now, &manifest.spec, &start.work, start.geometry, working)
+                .knowing(start.ratings, &manifest.statistics);
             (phase, worker_timeout) =
                 (Phase::Loading { ready: BTreeSet::new(), rounds }, start.work.settings.worker_timeout);
             members.audience = Audience::new(&tree, &start.work.workers_per_machine);
@@ -346,7 +347,7 @@ mod tests {
             least_members: 1,
             holders: BTreeMap::new(),
             scenario_piece: None,
-            start: Some(Start { work, geometry, follows_failure: false }),
+            start: Some(Start { work, geometry, ratings: Default::default(), follows_failure: false }),
         };
         let context = &mut JobContext {
             now: Duration::ZERO,

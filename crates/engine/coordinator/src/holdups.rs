@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use tidewarp_checkpoint::{Address, ByCause, Holdups, MachineHoldup};
+use tidewarp_checkpoint::{Address, ByCause, Cause, Holdups, MachineHoldup};
 use tidewarp_messages::Measurement;
 use tidewarp_model::WorkerId;
 use tidewarp_telemetry::{Holder, Span, Trace, critical_path};
@@ -12,6 +12,10 @@ use tidewarp_telemetry::{Holder, Span, Trace, critical_path};
 const MOST_MACHINES_NAMED: usize = 12;
 /// However large the budget is.
 const MOST_SPANS_TRACED: usize = 8_000_000;
+/// A shorter wait for a frame is usual, and shows only that the path runs through its sender.
+const LONG_DELAY_US: u64 = 10_000;
+/// One stall must not be most of what is known.
+const LEAST_PATH_US: u64 = 4_000_000;
 
 #[derive(Default)]
 pub struct HoldupMeter {
@@ -19,6 +23,9 @@ pub struct HoldupMeter {
     machines: BTreeMap<Address, ByCause>,
     /// Where the last path ended, unless the workers have been started since.
     followed_until_us: Option<u64>,
+    /// In this epoch: the path's length, and its long delays by sender.
+    path_us: u64,
+    delays_us: BTreeMap<Address, u64>,
     pub trace: Trace,
     spans_traced: usize,
 }
@@ -36,7 +43,11 @@ impl HoldupMeter {
     }
 
     pub fn begin_epoch(&mut self) {
-        self.followed_until_us = None;
+        (self.followed_until_us, self.path_us, self.delays_us) = Default::default();
+    }
+
+    pub fn share_of_delays(&self, machine: &Address) -> f64 {
+        self.delays_us.get(machine).map_or(0.0, |&us| us as f64 / self.path_us.max(LEAST_PATH_US) as f64)
     }
 
     /// Takes a measurement from every worker, in order, and gives the machine that held the run longest since the last.
@@ -60,6 +71,11 @@ impl HoldupMeter {
         for leg in &legs {
             let time_us = ((leg.end_us - leg.start_us) as f64 * scale) as u64;
             latest.entry(machine_of(leg.worker)).or_default().add(leg.cause, time_us);
+            self.path_us = self.path_us.saturating_add(leg.end_us - leg.start_us);
+            if leg.cause == Cause::Network && leg.end_us - leg.start_us >= LONG_DELAY_US {
+                let delays_us = self.delays_us.entry(machine_of(leg.worker).clone()).or_default();
+                *delays_us = delays_us.saturating_add(leg.end_us - leg.start_us);
+            }
         }
         for (&machine, causes) in &latest {
             for (&cause, &time_us) in &causes.0 {

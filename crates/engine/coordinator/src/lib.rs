@@ -37,6 +37,7 @@ mod planning;
 mod probation;
 mod publication;
 mod queue;
+mod ratings;
 mod reach;
 mod record;
 mod recovery;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Counters, Pacing, Settings};
+use tidewarp_checkpoint::{Counters, Pacing, Settings, Statistics};
 use tidewarp_messages::Pace;
 use tidewarp_model::{ModelSpec, Time};
 
@@ -34,8 +34,11 @@ const WASTE_THAT_STOPS_WIDENING: f64 = 0.12;
 const WIDEST_WINDOW: f64 = 128.0;
 /// Past this, wrong work may be breeding faster than it is cancelled, and the window is cut to the lead.
 const RUNAWAY_WASTE: f64 = 0.6;
+/// GVT moves by whole steps, and so does what a run can save. If it keeps failing, a worker's step takes at most this long.
+const LONGEST_STEP_AMID_FAILURES: Duration = Duration::from_millis(200);
 
 pub struct PaceController {
+    is_failing: bool,
     step: f64,
     is_fixed: bool,
     throttle: Throttle,
@@ -56,6 +59,7 @@ impl PaceController {
         Self {
             step: fixed.unwrap_or(spec.typical_delay / FIRST_STEPS_IN_A_DELAY).max(1) as f64,
             is_fixed: fixed.is_some(),
+            is_failing: false,
             throttle: Throttle::new(settings, spec),
             typical_delay: spec.typical_delay.max(1) as f64,
             workers: workers_per_machine.iter().sum::<u32>().into(),
@@ -67,6 +71,14 @@ impl PaceController {
             trial_span: 0.0,
             trial_began: now,
         }
+    }
+
+    /// Begins with the step that the run had at its checkpoint. One that was fixed then may be of any length.
+    pub fn carry_on(&mut self, statistics: &Statistics) {
+        if !self.is_fixed && statistics.step > 0 {
+            self.step = (statistics.step.min(Time::MAX >> 16) as f64).min(LONGEST_STEP * self.typical_delay);
+        }
+        self.is_failing = statistics.recoveries > 0;
     }
 
     pub fn pace(&self) -> Pace {
@@ -97,7 +109,7 @@ impl PaceController {
         let sparseness = SPARSE_EVENTS * self.workers * steps / executed;
         let frame_share = self.trial.frames as f64 * FRAME_COST / executed;
         let allowed = (LEAST_WASTE + frame_share / 2.0).min(GREATEST_WASTE * sparseness.clamp(1.0, 8.0));
-        self.step *= match waste / allowed {
+        let factor: f64 = match waste / allowed {
             excess if excess > 8.0 => 0.5,
             excess if excess > 3.0 => 0.7,
             excess if excess > 1.4 => 0.85,
@@ -107,6 +119,9 @@ impl PaceController {
             excess if excess < 0.8 && self.step * 1.15 <= LONGEST_STEP * self.typical_delay => 1.15,
             _ => 1.0,
         };
+        let step_ns = self.trial.executing_ns as f64 / self.workers / steps;
+        let most = LONGEST_STEP_AMID_FAILURES.as_nanos() as f64 / step_ns;
+        self.step *= if self.is_failing { factor.min(most.max(0.25)) } else { factor };
         self.step = self.step.min((Time::MAX >> 16) as f64).max(SHORTEST_STEP * self.typical_delay).max(1.0);
         (self.trial, self.trial_span, self.trial_began) = (Counters::default(), 0.0, now);
     }

@@ -1,6 +1,6 @@
 //! The balancer, which is lent to a blocking task for each plan, so that the coordinator never waits for it.
 
-use tidewarp_balance::{Balancer, Move, NoRoom, WorkerLoad};
+use tidewarp_balance::{Balancer, Host, Move, NoRoom, WorkerLoad};
 use tidewarp_checkpoint::Settings;
 use tidewarp_model::{TileGeometry, Time, WorkerId};
 
@@ -16,7 +16,7 @@ pub enum Planner {
     /// Building a balancer takes as long as a plan does, so the first task does it.
     Unbuilt {
         map: TileGeometry,
-        workers_per_machine: Vec<u32>,
+        hosts: Vec<Host>,
         settings: Box<Settings>,
     },
     Built(Box<Balancer>),
@@ -39,8 +39,8 @@ pub struct Plan {
 impl PlanRequest {
     pub fn perform(self) -> Plan {
         let mut balancer = match self.planner {
-            Planner::Unbuilt { map, workers_per_machine, settings } => {
-                Box::new(Balancer::new(&map, &workers_per_machine, &self.owners, &settings))
+            Planner::Unbuilt { map, hosts, settings } => {
+                Box::new(Balancer::new(&map, &hosts, &self.owners, &settings))
             }
             Planner::Built(balancer) => balancer,
         };

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidewarp_balance::Move;
-use tidewarp_checkpoint::{EpochId, Pacing, Settings};
+use tidewarp_balance::{Host, Move};
+use tidewarp_checkpoint::{EpochId, Pacing, Settings, Statistics};
 use tidewarp_messages::validation::{Verdict, require};
 use tidewarp_messages::{Measurement, Poll, Report, Tally, Work};
 use tidewarp_model::hash::mix;
@@ -14,6 +14,7 @@ use super::gvt::Gvt;
 use super::moving::Moving;
 use super::pace::PaceController;
 use super::planning::{Plan, PlanRequest, Planner, Planning};
+use super::ratings::Ratings;
 use crate::Effect;
 
 /// A round wakes every worker and costs every machine some packets, so the more there are, the less often it comes.
@@ -50,6 +51,7 @@ pub struct Rounds {
     workers: u32,
     owners: Vec<WorkerId>,
     planning: Planning,
+    ratings: Ratings,
     moving: Moving,
     /// The greatest horizon of any worker, as of the last round.
     furthest: Time,
@@ -79,14 +81,24 @@ impl Rounds {
             owners: work.owners.clone(),
             planning: Planning::Idle(Planner::Unbuilt {
                 map,
-                workers_per_machine: work.workers_per_machine.clone(),
+                hosts: work.workers_per_machine.iter().copied().map(Host::with).collect(),
                 settings: Box::new(settings.clone()),
             }),
+            ratings: Ratings::default(),
             moving: Moving::Idle,
             furthest: work.gvt,
             measured_at: now,
             churned_at: now,
         }
+    }
+
+    /// Carries on with what earlier epochs and runs have learnt.
+    pub fn knowing(mut self, ratings: Ratings, statistics: &Statistics) -> Self {
+        if let Planning::Idle(Planner::Unbuilt { hosts, .. }) = &mut self.planning {
+            hosts.iter_mut().zip(&ratings.hosts).for_each(|(host, known)| *host = *known);
+        }
+        self.pace.carry_on(statistics);
+        Self { ratings, ..self }
     }
 
     /// Once nothing is left before the end, this is `end + 1`, the time of the closing cut.
@@ -186,6 +198,7 @@ impl Rounds {
         if !report.measurements.is_empty() {
             context.telemetry.note_measurements(context.now, &report.measurements, &self.owners);
             self.ask_for_plan(report.measurements, epoch, context);
+            self.ratings.tell_if_due(epoch, self.is_closed, context);
         }
         if self.settings.churn > 0.0 && context.now >= self.churned_at + self.settings.churn_interval {
             self.churned_at = context.now;
@@ -223,6 +236,9 @@ impl Rounds {
             Planning::Done(Plan { planner, moves }) => (Planning::Idle(planner), Some(moves)),
             planning => (planning, None),
         };
+        if let (Some(_), Planning::Idle(Planner::Built(balancer))) = (&moves, &self.planning) {
+            self.ratings.note(balancer.speeds());
+        }
         match moves.filter(|_| !self.is_closed) {
             None => {}
             // Moves that are waiting now are churn, which takes the place of a rebalance.

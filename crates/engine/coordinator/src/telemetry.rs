@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewarp_checkpoint::{CheckpointId, Counters, EpochId, Manifest, RunId, SaveTimes};
+use tidewarp_checkpoint::{Address, CheckpointId, Counters, EpochId, Manifest, RunId, SaveTimes};
 use tidewarp_messages::{Measurement, Tree, Work, nanoseconds};
 use tidewarp_model::{TileGeometry, Time, WorkerId};
 use tidewarp_telemetry::{Incident, MachineOverview, Overview, TileMap, TimelineRow, Trace};
@@ -105,6 +105,11 @@ impl Telemetry {
 
     pub fn elapsed_us(&self, now: Duration) -> u64 {
         self.notes.as_ref().map_or(0, |notes| notes.elapsed(now).as_micros() as u64)
+    }
+
+    /// The share of this epoch's critical path that waited long for what a machine had sent.
+    pub fn share_of_delays(&self, machine: &Address) -> f64 {
+        self.notes.as_ref().map_or(0.0, |notes| notes.holdups.share_of_delays(machine))
     }
 
     /// When the run was taken up, if it has had workers since.
@@ -269,7 +274,7 @@ impl Telemetry {
 
     pub fn note_round(&mut self, took: Duration, gvt: Time, step: Time, counters: Counters) {
         let Some(Notes { overview, .. }) = &mut self.notes else { return };
-        (overview.gvt, overview.step) = (gvt, step);
+        (overview.gvt, overview.step, overview.statistics.step) = (gvt, step, step);
         overview.statistics.counters += counters;
         overview.statistics.gvt_rounds += 1;
         overview.statistics.gvt_round_ns += nanoseconds(took);

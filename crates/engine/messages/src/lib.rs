@@ -15,6 +15,7 @@ mod message;
 mod neighbours;
 mod post;
 mod provenance;
+mod rating;
 mod round;
 pub mod timing;
 mod tree;
@@ -34,6 +35,7 @@ pub use message::{
 pub use neighbours::neighbours;
 pub use post::Post;
 pub use provenance::Provenance;
+pub use rating::{Fitness, Rating, Speed};
 pub use round::{Measurement, Pace, Poll, Report, Tally};
 pub use tree::Tree;
 

@@ -87,6 +87,7 @@ pub struct AgentHeartbeat {
     /// Why its disk takes no writes.
     pub disk_fault: Option<DiskFault>,
     pub ailment: Option<Ailment>,
+    pub fitness: crate::Fitness,
     /// See [`crate::Provenance`].
     pub has_foreign_runs: bool,
     pub catalog: catalog::Report,
@@ -117,6 +118,8 @@ pub enum TroubleSource {
 /// Why a machine that is alive would be a drag on a run, from the mildest to the worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
 pub enum Ailment {
+    #[error("its disk or its link has held a run back")]
+    Drags,
     /// Its trials pass, so the fault may be the model's.
     #[error("its workers keep failing")]
     Suspect,
@@ -198,6 +201,7 @@ pub enum ToAgent {
     Report(Report),
     /// The receiver has been holding up the rounds, and is to find out whether that is its own fault.
     Examine,
+    Rated(crate::Rating),
     /// The submission was refused before any manifest was sent, so its scenario can go.
     Discard,
     SendManifest(CheckpointId),

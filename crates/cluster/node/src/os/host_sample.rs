@@ -90,7 +90,7 @@ fn ticks(stat: &str, cores: &CpuSet, columns: &[usize]) -> u64 {
 }
 
 /// Steps a nanosecond of a loop that, like a handler, mixes arithmetic, loads and branches.
-fn speed() -> f32 {
+pub(super) fn speed() -> f32 {
     const STEPS: u64 = 4096;
     let mut table = [0; 512];
     let mut trials = [0, 1, 2].map(|trial| {

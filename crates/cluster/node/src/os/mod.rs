@@ -8,6 +8,7 @@ pub(crate) mod data_folder;
 pub(crate) mod disk;
 pub(crate) mod host_sample;
 pub(crate) mod room;
+pub(crate) mod speed;
 pub(crate) mod spool;
 mod trust;
 

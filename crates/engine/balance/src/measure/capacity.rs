@@ -21,7 +21,7 @@ const BORROWING: f64 = 3.0;
 const SATURATION: f64 = 0.85;
 
 /// What a machine spends on frames, packets and polls whatever it holds, over the mean machine's demand.
-const FIXED_COST: f64 = 0.4;
+pub const FIXED_COST: f64 = 0.4;
 
 /// Capacities, in cores of the usual speed.
 pub struct Capacity {
@@ -41,6 +41,14 @@ impl Capacity {
             fixed_cost: 0.0,
             is_saturated: vec![true; topology.machines.len()],
         }
+    }
+
+    /// Gives the machines other capacities, and their workers the same parts of those.
+    pub fn rescale(&mut self, topology: &Topology, machines: Vec<f64>) {
+        for (capacity, &machine) in self.workers.iter_mut().zip(&topology.machine_of) {
+            *capacity *= machines[machine] / self.machines[machine];
+        }
+        self.machines = machines;
     }
 }
 

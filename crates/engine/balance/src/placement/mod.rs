@@ -1,11 +1,13 @@
 //! Who owns each tile before anything has been measured.
 
 mod bisection;
+mod dealing;
 pub mod graph;
 mod inheritance;
 pub mod topology;
 pub mod torus;
 
+pub use dealing::deal;
 use graph::TileGraph;
 pub use inheritance::inherit;
 use tidewarp_model::{TileGeometry, WorkerId};

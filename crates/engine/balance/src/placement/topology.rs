@@ -4,6 +4,8 @@ use std::ops::{AddAssign, Range};
 
 use tidewarp_model::WorkerId;
 
+use crate::Host;
+
 /// With fewer, leaving one worker of a machine without tiles could waste much of the machine.
 const FEWEST_WORKERS_TO_SPARE_ONE: usize = 4;
 const FEWEST_MACHINES_TO_SPARE_ONE: usize = 9;
@@ -13,15 +15,22 @@ const FEWEST_MACHINES_TO_SPARE_ONE: usize = 9;
 pub struct Topology {
     pub machines: Vec<Range<usize>>,
     pub machine_of: Vec<usize>,
+    /// By machine.
+    pub zones: Vec<usize>,
 }
 
 impl Topology {
     pub fn new(workers_per_machine: &[u32]) -> Self {
-        let mut topology = Self { machines: Vec::new(), machine_of: Vec::new() };
-        for &count in workers_per_machine.iter().filter(|&&count| count > 0) {
-            let workers = topology.workers()..topology.workers() + count as usize;
+        Self::of(&Vec::from_iter(workers_per_machine.iter().copied().map(Host::with)))
+    }
+
+    pub fn of(hosts: &[Host]) -> Self {
+        let mut topology = Self { machines: Vec::new(), machine_of: Vec::new(), zones: Vec::new() };
+        for host in hosts.iter().filter(|host| host.workers > 0) {
+            let workers = topology.workers()..topology.workers() + host.workers as usize;
             topology.machine_of.resize(workers.end, topology.machines.len());
             topology.machines.push(workers);
+            topology.zones.push(host.zone);
         }
         assert!(topology.workers() > 0, "tiles need at least one worker");
         topology

@@ -10,7 +10,7 @@ use super::graph::{TileGraph, along_curve};
 use super::topology::Topology;
 
 /// Multiples of this are spread as evenly round a circle as any can be.
-const GOLDEN_FRACTION: f64 = 0.618_033_988_749_895;
+pub const GOLDEN_FRACTION: f64 = 0.618_033_988_749_895;
 
 /// How many times the torus repeats across the map, if the tiles are small enough.
 const REPEATS: f64 = 10.0;

@@ -4,6 +4,7 @@ mod balancing;
 mod cost_model;
 mod memory;
 mod placement;
+mod remembering;
 
 use tidewarp_model::TileGeometry;
 use tidewarp_settings::{Metric, Placement, Settings};

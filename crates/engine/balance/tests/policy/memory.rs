@@ -1,6 +1,6 @@
 //! Moves that keep workers within their budgets.
 
-use tidewarp_balance::{Balancer, WorkerLoad, place};
+use tidewarp_balance::{Balancer, Host, WorkerLoad, place};
 use tidewarp_model::{TileLoad, WorkerId};
 use tidewarp_settings::{Metric, Placement, Settings};
 
@@ -20,7 +20,7 @@ fn plan_for_memory(metric: Metric, first: u64, others: u64) -> Result<[u64; 4], 
         });
         WorkerLoad { worker, tiles: tiles.collect(), ..WorkerLoad::default() }
     };
-    let mut balancer = Balancer::new(&map, &[2, 2], &owners, &settings);
+    let mut balancer = Balancer::new(&map, &[Host::with(2); 2], &owners, &settings);
     for order in balancer.plan(&owners, &[0, 1, 2, 3].map(report), 0)? {
         owners[order.tile as usize] = order.to;
     }

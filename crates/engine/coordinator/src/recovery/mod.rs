@@ -2,6 +2,7 @@
 
 mod base;
 mod cuts;
+mod dealing;
 mod enrolment;
 mod findings;
 mod model;

@@ -4,16 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewarp_checkpoint::{
-    Address, CheckpointId, Manifest, Outcome, Parcel, PieceId, Settings, Statistics, StopReason,
+    Address, CheckpointId, Manifest, Outcome, Parcel, PieceId, Settings, StatePiece, Statistics, StopReason,
 };
 use tidewarp_messages::{DiskFault, Source, Tree, Work};
-use tidewarp_model::{TileGeometry, WorkerId};
+use tidewarp_model::TileGeometry;
 
 use super::base::Base;
+use super::dealing;
 use super::findings::{Findings, Machine};
 use super::workers::{check_fit, workers_per_machine};
 use crate::context::{EpochEnd, JobContext, JobEvent};
 use crate::model_info::{HeldScenario, ModelInfo};
+use crate::ratings::Ratings;
 use crate::{Standing, Turn};
 
 /// A worker's timeout grows to at most this many times the setting.
@@ -68,6 +70,7 @@ impl EpochPlan {
 pub struct Start {
     pub work: Work,
     pub geometry: TileGeometry,
+    pub ratings: Ratings,
     pub follows_failure: bool,
 }
 
@@ -146,7 +149,7 @@ pub fn plan_epoch(
     let start = start.filter(|(launch, _)| launch.turn == Turn::Started);
     Ok(EpochPlan {
         start: start.map(|(launch, workers)| {
-            share_out(launch, &manifest, &members, workers, &findings.holders, context.budget_bytes)
+            share_out(launch, &manifest, &members, workers, &findings.holders, context)
         }),
         manifest,
         standing: base.standing,
@@ -203,38 +206,22 @@ fn share_out(
     members: &[&Machine],
     workers_per_machine: Vec<u32>,
     holders: &BTreeMap<PieceId, Vec<Address>>,
-    budget_bytes: u64,
+    context: &JobContext,
 ) -> Start {
     let Launch {
         info: ModelInfo { map: geometry, .. }, mut settings, follows_failure, slow_failures, ..
     } = launch;
-    let mut previous: Vec<Option<WorkerId>> = vec![None; geometry.tiles()];
-    let mut sources = Vec::new();
-    for state in &manifest.state {
-        let rank = members.iter().position(|member| member.address == state.machine);
-        if let Some(rank) =
-            rank.filter(|&rank| workers_per_machine[rank] as usize == state.tiles_by_worker.len())
-        {
-            let first: WorkerId = workers_per_machine[..rank].iter().sum();
-            for (worker, tiles) in (first..).zip(&state.tiles_by_worker) {
-                tiles.iter().for_each(|&tile| previous[tile as usize] = Some(worker));
-            }
-        }
+    let source = |state: &StatePiece| {
         let piece = state.piece.id;
-        sources.push(Source {
-            piece,
-            holders: holders[&piece].clone(),
-            tiles: state.tiles_by_worker.concat(),
-        });
-    }
-    let owners = if previous.iter().any(Option::is_some) {
-        tidewarp_balance::inherit(&geometry, &workers_per_machine, &settings, &previous)
-    } else {
-        tidewarp_balance::place(&geometry, &workers_per_machine, &settings)
+        Source { piece, holders: holders[&piece].clone(), tiles: state.tiles_by_worker.concat() }
     };
+    let sources = manifest.state.iter().map(source).collect();
+    let machines = members.iter().map(|member| member.address.clone()).collect();
+    let ratings = Ratings::new(context.now, machines, &workers_per_machine, context.roster);
+    let owners = dealing::owners(&geometry, manifest, members, &ratings.hosts, &settings);
     let workers = workers_per_machine.iter().sum::<u32>().max(1);
     let most_bundles =
-        (budget_bytes / INDEXES_IN_THE_BUDGET / BYTES_FOR_A_BUNDLE / u64::from(workers)) as usize;
+        (context.budget_bytes / INDEXES_IN_THE_BUDGET / BYTES_FOR_A_BUNDLE / u64::from(workers)) as usize;
     settings.worker_timeout *= (1 + slow_failures).min(GREATEST_TIMEOUT_FACTOR);
     let work = Work {
         scenario: manifest.scenario.id,
@@ -247,5 +234,5 @@ fn share_out(
         is_wary: slow_failures > 1,
         most_bundles,
     };
-    Start { work, geometry, follows_failure }
+    Start { work, geometry, ratings, follows_failure }
 }

@@ -3,10 +3,13 @@
 //! Walls run the whole length of the map and divide it into strips, which go to the grid's columns and rows in turn. However
 //! the walls stand, a machine has four neighbours. So has a worker, since a cell's worker follows from its lap.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use tidewarp_model::WorkerId;
 
 use crate::placement::graph::TileGraph;
 use crate::placement::topology::Topology;
+use crate::placement::torus::GOLDEN_FRACTION;
 
 /// Each pair is for columns and then for rows.
 #[derive(Clone)]
@@ -19,20 +22,41 @@ pub struct Grid {
 }
 
 impl Grid {
-    /// With strips in proportion to the `widths` of their columns and rows.
-    pub fn new(machines: Vec<usize>, widths: &[Vec<f64>; 2], size: [u32; 2], laps: [usize; 2]) -> Self {
+    /// Shares out the tiles across each column and row among its laps, of which each gets at least one.
+    pub fn new(machines: Vec<usize>, lengths: &[Vec<usize>; 2], laps: [usize; 2]) -> Self {
         let walls = [0, 1].map(|axis| {
-            let (strips, length) = (laps[axis] * widths[axis].len(), size[axis]);
-            let scale = f64::from(length) / widths[axis].iter().sum::<f64>() / laps[axis] as f64;
-            let (mut walls, mut exact) = (vec![0], 0.0);
-            for (strip, width) in widths[axis].iter().cycle().take(strips).enumerate() {
-                exact += width * scale;
-                let room_for_the_rest = length - (strips - 1 - strip) as u32;
-                walls.push((exact.round() as u32).clamp(walls[strip] + 1, room_for_the_rest));
+            // Each line has its wider strips in other laps, so that the laps are about equally long.
+            let before = |lap: usize, line: usize| {
+                let phase = ((line as f64 * GOLDEN_FRACTION).fract() * laps[axis] as f64) as usize;
+                ((lap * lengths[axis][line] + phase) / laps[axis]) as u32
+            };
+            let mut walls = vec![0];
+            for (lap, line) in
+                (0..laps[axis]).flat_map(|lap| (0..lengths[axis].len()).map(move |line| (lap, line)))
+            {
+                walls.push(walls[walls.len() - 1] + before(lap + 1, line) - before(lap, line));
             }
             walls
         });
-        Self { shape: widths.each_ref().map(Vec::len), machines, walls }
+        Self { shape: lengths.each_ref().map(Vec::len), machines, walls }
+    }
+
+    /// The grid that the first row and column of tiles suggest. The rest may not agree.
+    pub fn suggested_by(graph: &TileGraph, machine_of: impl Fn(usize) -> usize) -> Option<Self> {
+        let tiles: BTreeMap<[u32; 2], usize> = graph.points.iter().copied().zip(0..).collect();
+        let at = |point: [u32; 2]| tiles.get(&point).map(|&tile| machine_of(tile));
+        let edge = |axis: usize, along: u32| at(if axis == 0 { [along, 0] } else { [0, along] });
+        let walls = [0, 1].map(|axis| {
+            let is_wall = |&along: &u32| along == 0 || edge(axis, along) != edge(axis, along - 1);
+            Vec::from_iter((0..graph.size[axis]).filter(is_wall).chain([graph.size[axis]]))
+        });
+        let shape = [0, 1].map(|axis| {
+            let starts = &walls[axis][1..walls[axis].len() - 1];
+            1 + starts.iter().take_while(|&&start| edge(axis, start) != edge(axis, 0)).count()
+        });
+        let place = |place: usize| at([walls[0][place % shape[0]], walls[1][place / shape[0]]]);
+        let machines: Vec<usize> = (0..shape[0] * shape[1]).map(place).collect::<Option<_>>()?;
+        (BTreeSet::from_iter(&machines).len() == machines.len()).then_some(Self { shape, machines, walls })
     }
 
     /// The machine in a line of one axis and a line of the other.

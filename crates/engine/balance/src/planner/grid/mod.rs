@@ -1,7 +1,7 @@
 //! Sharing load between many machines on a lattice, without giving any a new neighbour.
 //!
-//! A plan either moves the walls of the present grid, which is cheap, or sorts the machines into a new one, which moves
-//! nearly every tile. It is made only if it repays its moves.
+//! An epoch starts with a grid that suits the speeds which the machines remember. A plan then moves its walls, which is
+//! cheap. Sorting the machines into a new grid moves nearly every tile, and is for when some have changed for good.
 
 mod layout;
 mod sorting;
@@ -12,8 +12,9 @@ use std::ops::Range;
 use layout::Grid;
 use tidewarp_model::WorkerId;
 
-use super::draft::{Draft, moving_ns};
+use super::draft::{Draft, Limits, moving_ns};
 use super::links::Links;
+use crate::measure::capacity::{Capacity, FIXED_COST};
 use crate::placement::graph::{Knowledge, TileGraph};
 use crate::placement::topology::Topology;
 use crate::placement::torus::Torus;
@@ -32,6 +33,13 @@ const BUSY_SHARES: [f64; 2] = [0.4, 0.8];
 const PLAN_NS: f64 = 100e6;
 /// What moving every tile costs besides its bytes: new links, fresh pages, and a run that must regain its pace.
 const SETTLING_NS: f64 = 300e6;
+/// Whatever calls for a plan may pass. So what the want of it has cost, and will in this much more time, must repay it.
+const NEAR_FUTURE_NS: f64 = 1.2e9;
+/// The part of the tiles that walls may pass in one plan.
+const MOST_MOVED_BY_WALLS: f64 = 0.06;
+const MOST_LAPS_TRIED: usize = 5;
+/// A run starts with a grid only if that should save this part of its time. The torus shares hot spots out better.
+const LEAST_GAIN_OF_A_DEAL: f64 = 0.03;
 /// The part of a machine's fixed demand that is for each of its four links.
 const FIXED_FOR_A_LINK: f64 = 0.125;
 /// The part of the time that each wall must save, for a grid of one column.
@@ -42,10 +50,25 @@ pub struct GridPlanner {
     workers_each: usize,
     /// The side of a cell, in tiles, where machines are equal.
     cell: f64,
-    /// `None` until the first plan.
+    zones: Vec<usize>,
+    /// `None` while the tiles lie otherwise.
     grid: Option<Grid>,
     /// Since the last plan.
     age_ns: f64,
+    /// What a new grid would lately have saved, and what moving walls would.
+    forgone_ns: [f64; 2],
+    /// Until the next period: the last plan's expected stall, and the run's wall time for each tick before it.
+    pending: Option<(f64, f64)>,
+    /// How many times as long as was expected the last new grid stalled the run, as it does if tiles must fetch their inputs.
+    surprise: f64,
+}
+
+struct Candidate {
+    grid: Grid,
+    owners: Vec<WorkerId>,
+    /// The part of the time that it would save.
+    gain: f64,
+    stall_ns: f64,
 }
 
 /// What a plan is fitted to.
@@ -65,6 +88,7 @@ struct Situation<'a> {
 #[derive(Clone, Copy)]
 pub struct Outlook {
     pub period_ns: f64,
+    pub ticks: f64,
     pub left_ns: f64,
     /// How far an estimate of a machine's capacity is likely to be out, as a part of it.
     pub error: f64,
@@ -74,75 +98,137 @@ impl GridPlanner {
     /// `None` if the map or the machines make no grid.
     pub fn new(graph: &TileGraph, topology: &Topology, cell: Option<u32>) -> Option<Self> {
         let workers_each = topology.workers_each().filter(|_| graph.knowledge == Knowledge::Lattice)?;
-        let cell = f64::from(Torus::cell_side(graph, topology, cell).max(2));
-        let planner = Self { workers_each, cell, grid: None, age_ns: f64::INFINITY };
+        let (cell, zones) = (Torus::cell_side(graph, topology, cell).into(), topology.zones.clone());
+        let planner = Self {
+            workers_each,
+            cell,
+            zones,
+            grid: None,
+            age_ns: f64::INFINITY,
+            forgone_ns: [0.0; 2],
+            pending: None,
+            surprise: 1.0,
+        };
         let has_room =
-            sorting::shapes(topology.machines.len()).any(|shape| planner.laps(graph, shape).is_some());
+            sorting::shapes(topology.machines.len()).any(|it| planner.laps(graph, it).next().is_some());
         has_room.then_some(planner)
+    }
+
+    /// `None` if these capacities are so alike that equal shares would do as well.
+    pub fn deal(&self, graph: &TileGraph, topology: &Topology, capacities: &[f64]) -> Option<Vec<WorkerId>> {
+        let share = 1.0 / capacities.len() as f64;
+        let (grid, time) = sorting::best(self, graph, capacities, FIXED_COST * share)?;
+        let weights = capacities.iter().map(|capacity| weight_of((1.0 + FIXED_COST) * share / capacity));
+        let gain = 1.0 - time / step_time(weights.sum(), capacities.len());
+        (gain > LEAST_GAIN_OF_A_DEAL).then(|| grid.owners(graph, topology, self.workers_each))
+    }
+
+    /// The grid in which these owners lie, if they do.
+    pub fn recognise(&self, graph: &TileGraph, topology: &Topology, owners: &[WorkerId]) -> Option<Grid> {
+        let grid = Grid::suggested_by(graph, |tile| topology.machine_of[owners[tile] as usize])?;
+        (grid.owners(graph, topology, self.workers_each) == owners).then_some(grid)
+    }
+
+    pub fn starting_from(self, graph: &TileGraph, topology: &Topology, owners: &[WorkerId]) -> Self {
+        Self { grid: self.recognise(graph, topology, owners), ..self }
+    }
+
+    /// How long these owners would take, in any unit, if all LPs were equally busy.
+    pub fn time_for_lps(
+        graph: &TileGraph,
+        topology: &Topology,
+        capacities: &[f64],
+        owners: &[WorkerId],
+    ) -> f64 {
+        let workers = topology.machine_of.iter().map(|&machine| capacities[machine]).collect();
+        let capacity = Capacity {
+            workers,
+            machines: capacities.into(),
+            fixed_cost: FIXED_COST,
+            is_saturated: Vec::new(),
+        };
+        let draft =
+            Draft::new(graph, topology, owners.into(), &graph.sizes, &capacity, Limits::none(topology));
+        Situation::of(&draft).time_ns(topology, owners)
     }
 
     /// Takes the present owners under the last period's estimates and under this one's. Gives new owners if some would
     /// pay under both, since a plan that was fitted to noise gains nothing under other noise.
     pub fn plan(&mut self, earlier: &Draft, draft: &Draft, outlook: Outlook) -> Option<Vec<WorkerId>> {
-        let situations = [earlier, draft].map(|draft| Situation::of(draft, outlook.error));
+        let situations = [earlier, draft].map(Situation::of);
         let times_ns =
             |owners: &[WorkerId]| situations.each_ref().map(|it| it.time_ns(draft.topology, owners));
         let ([_, situation], before_ns) = (&situations, times_ns(&draft.owners));
         self.age_ns += outlook.period_ns;
+        if let Some((stall_ns, tick_ns)) = self.pending.take() {
+            self.surprise =
+                ((outlook.period_ns - tick_ns * outlook.ticks) * self.surprise / stall_ns).max(1.0);
+        }
         let lasts_ns = outlook.left_ns.min(LIFE_FOR_AGE * self.age_ns);
-        let [least, most] = BUSY_SHARES;
-        let bearing = ((before_ns[1] / outlook.period_ns - least) / (most - least)).clamp(0.0, 1.0);
+        let bearing = bearing(before_ns[1] / outlook.period_ns);
         if bearing == 0.0 {
             return None;
         }
-        let candidates = [self.grid.clone(), self.new_grid(situation)];
-        let judge = |mut grid: Grid| {
+        let judge = |mut grid: Grid, most_moved: f64| {
             let least_gain = f64::from(POWER) * LEAST_SAVING_OF_A_WALL / grid.shape[0] as f64;
-            walls::fit(&mut grid, situation, least_gain);
+            walls::fit(&mut grid, situation, least_gain, most_moved);
             let owners = grid.owners(draft.graph, draft.topology, self.workers_each);
             let after_ns = times_ns(&owners);
             let gain = 1.0 - (after_ns[0] / before_ns[0]).max(after_ns[1] / before_ns[1]);
-            let profit =
-                (gain - PASSING_GAIN.min(outlook.error)) * bearing * lasts_ns - stall_ns(draft, &owners);
-            let pays = profit > 0.0 && draft.has_memory_for(&owners);
-            pays.then_some((profit, grid, owners))
+            let gain = (gain - PASSING_GAIN.min(outlook.error)) * bearing;
+            Candidate { grid, gain, stall_ns: self.surprise * stall_ns(draft, &owners), owners }
         };
-        let best =
-            candidates.into_iter().flatten().filter_map(judge).max_by(|one, other| one.0.total_cmp(&other.0));
-        let (_, grid, owners) = best?;
+        let fixed = situation.fixed / situation.demand.iter().sum::<f64>();
+        let sorted = sorting::best(self, draft.graph, &situation.capacities, fixed);
+        let sorted = sorted.map(|(grid, _)| judge(grid, f64::INFINITY));
+        let walled = self.grid.clone().map(|grid| judge(grid, MOST_MOVED_BY_WALLS));
+        let [of_sorting, of_walls] = [&sorted, &walled].map(|it| it.as_ref().map_or(0.0, |it| it.gain));
+        for (forgone_ns, gain) in self.forgone_ns.iter_mut().zip([of_sorting - of_walls.max(0.0), of_walls]) {
+            *forgone_ns = (*forgone_ns + gain * outlook.period_ns).max(0.0);
+        }
+        let is_due = |it: &Candidate, forgone_ns: f64| forgone_ns + it.gain * NEAR_FUTURE_NS >= it.stall_ns;
+        let due = [sorted, walled].into_iter().zip(self.forgone_ns);
+        let due = due.filter_map(|(plan, forgone_ns)| plan.filter(|it| is_due(it, forgone_ns)));
+        let profit = |it: &Candidate| it.gain * lasts_ns - it.stall_ns;
+        let paying = due.filter(|it| profit(it) > 0.0 && draft.has_memory_for(&it.owners));
+        let Candidate { grid, owners, stall_ns, .. } =
+            paying.max_by(|one, other| profit(one).total_cmp(&profit(other)))?;
+        self.forgone_ns[1] = 0.0;
+        if self.grid.as_ref().is_none_or(|old| old.machines != grid.machines) {
+            (self.forgone_ns[0], self.pending) = (0.0, Some((stall_ns, outlook.period_ns / outlook.ticks)));
+        }
         (self.grid, self.age_ns) = (Some(grid), 0.0);
         Some(owners)
     }
 
-    fn new_grid(&self, situation: &Situation) -> Option<Grid> {
-        let size = situation.graph.size;
-        let narrowest = |shape| {
-            self.laps(situation.graph, shape)
-                .map(|laps| [0, 1].map(|axis| laps[axis] as f64 / f64::from(size[axis])))
-        };
-        let sorting::Sorting { machines, widths, .. } = sorting::best(
-            &situation.capacities,
-            situation.fixed / situation.demand.iter().sum::<f64>(),
-            narrowest,
-        )?;
-        let laps = self.laps(situation.graph, widths.each_ref().map(Vec::len))?;
-        Some(Grid::new(machines, &widths, size, laps))
-    }
-
-    /// How often a grid repeats each way. `None` if its workers would not each have a cell, or its walls no room to move.
-    fn laps(&self, graph: &TileGraph, shape: [usize; 2]) -> Option<[usize; 2]> {
-        let most = [0, 1].map(|axis| f64::from(graph.size[axis]) / shape[axis] as f64);
-        let laps = most.map(|most| (most / self.cell).round().max(1.0) as usize);
+    /// How often a grid might repeat each way, so that its workers each have a cell. Fewer laps give its rows room to differ.
+    fn laps(&self, graph: &TileGraph, shape: [usize; 2]) -> impl Iterator<Item = [usize; 2]> {
+        let [across, down] = [0, 1].map(|axis| {
+            let most = graph.size[axis] as usize / shape[axis];
+            ((f64::from(graph.size[axis]) / shape[axis] as f64 / self.cell).round() as usize).max(1).min(most)
+        });
         let twist = self.workers_each.isqrt();
-        let has_cells = laps[0] + twist * (laps[1] - 1) >= self.workers_each && laps[0] >= twist;
-        (has_cells && (0..2).all(|axis| most[axis] >= 1.5 * laps[axis] as f64)).then_some(laps)
+        let has_cells = move |&[across, down]: &[usize; 2]| {
+            across >= twist && across + twist * (down - 1) >= self.workers_each
+        };
+        (down.div_ceil(2).max(1)..=down)
+            .rev()
+            .take(MOST_LAPS_TRIED)
+            .map(move |down| [across, down])
+            .filter(has_cells)
     }
 }
 
+/// How far the run waits for its machines' work, if they are busy for this share of the time.
+pub fn bearing(busy: f64) -> f64 {
+    let [least, most] = BUSY_SHARES;
+    ((busy - least) / (most - least)).clamp(0.0, 1.0)
+}
+
 impl<'a> Situation<'a> {
-    fn of(draft: &Draft<'a>, error: f64) -> Self {
+    fn of(draft: &Draft<'a>) -> Self {
         let usual_ns = draft.ideal_time();
-        let capacities = believable(&draft.capacity.machines, error).map(|it| it * usual_ns).collect();
+        let capacities = draft.capacity.machines.iter().map(|it| it * usual_ns).collect();
         let workers = draft.capacity.workers.iter().zip(&draft.topology.machine_of);
         let reaches =
             workers.map(|(capacity, &machine)| capacity / draft.capacity.machines[machine]).collect();
@@ -169,17 +255,6 @@ fn weight_of(time: f64) -> f64 {
 
 fn step_time(weight: f64, machines: usize) -> f64 {
     (weight / machines as f64).powf(1.0 / f64::from(POWER))
-}
-
-/// Draws the capacities towards their mean, by the part of their spread that errors would explain. So equal machines are
-/// found equal, however noisy their reports.
-fn believable(capacities: &[f64], error: f64) -> impl Iterator<Item = f64> {
-    let mean_of = |amount: &dyn Fn(f64) -> f64| {
-        capacities.iter().map(|it| amount(it.ln())).sum::<f64>() / capacities.len() as f64
-    };
-    let mean = mean_of(&|log| log);
-    let trust = (1.0 - error.powi(2) / mean_of(&|log| (log - mean).powi(2))).max(0.0);
-    capacities.iter().map(move |capacity| (mean + trust * (capacity.ln() - mean)).exp())
 }
 
 /// All machines move tiles at once, so the run waits for the one that takes longest.

@@ -1,36 +1,18 @@
-//! Chooses a grid's shape, and each machine's place in it.
+//! Chooses a grid's shape, each machine's place in it, and how often it repeats.
 //!
 //! A row has one height, so machines of like capacity share a row. Those that do not fill one, and any that would cost more
-//! than they bring, are left over as spares.
+//! than they bring, are left over as spares. Each zone has rows of its own, so that most neighbours share a zone.
 
-use super::{step_time, weight_of};
+use super::layout::Grid;
+use super::{GridPlanner, step_time, weight_of};
+use crate::placement::graph::TileGraph;
 
 /// A longer grid repeats so seldom in one direction that few machines would share a hot spot.
 const GREATEST_ASPECT: usize = 3;
 const FEWEST_LINES: usize = 3;
-const FITTING_ROUNDS: usize = 8;
-
-pub struct Sorting {
-    /// Row by row.
-    pub machines: Vec<usize>,
-    /// Of columns and of rows. Each list adds up to 1.
-    pub widths: [Vec<f64>; 2],
-    /// For a whole demand of 1, spread evenly.
-    time: f64,
-}
-
-/// `fixed` is each machine's own demand, over that of all the tiles. `narrowest` gives the least width of a line, for a shape that the map has room for.
-pub fn best(
-    capacities: &[f64],
-    fixed: f64,
-    narrowest: impl Fn([usize; 2]) -> Option<[f64; 2]>,
-) -> Option<Sorting> {
-    let mut fastest_first: Vec<usize> = (0..capacities.len()).collect();
-    fastest_first.sort_by(|&one, &other| capacities[other].total_cmp(&capacities[one]));
-    let shapes = shapes(capacities.len()).filter_map(|shape| Some((shape, narrowest(shape)?)));
-    let sortings = shapes.map(|(shape, narrowest)| sort(capacities, fixed, &fastest_first, shape, narrowest));
-    sortings.min_by(|one, other| one.time.total_cmp(&other.time))
-}
+const FITTING_ROUNDS: usize = 4;
+/// What hot spots are expected to add to the time, for each doubling of the square of the distance between a machine's cells.
+const COARSENESS: f64 = 0.05;
 
 /// Those that leave at most a quarter of the machines over.
 pub fn shapes(machines: usize) -> impl Iterator<Item = [usize; 2]> {
@@ -41,39 +23,115 @@ pub fn shapes(machines: usize) -> impl Iterator<Item = [usize; 2]> {
     })
 }
 
-fn sort(
-    capacities: &[f64],
-    fixed: f64,
-    fastest_first: &[usize],
-    shape: [usize; 2],
-    narrowest: [f64; 2],
-) -> Sorting {
-    let [columns, rows] = shape;
-    // Wide and narrow lines alternate, so that every stretch of the map has about as many.
-    let rank =
-        |line: usize, lines: usize| if line.is_multiple_of(2) { line / 2 } else { lines - 1 - line / 2 };
-    let place =
-        |place: usize| fastest_first[rank(place / columns, rows) * columns + rank(place % columns, columns)];
-    let machines: Vec<usize> = (0..columns * rows).map(place).collect();
-    let time_at = |widths: &[Vec<f64>; 2], [column, row]: [usize; 2]| {
-        (fixed + widths[0][column] * widths[1][row]) / capacities[machines[row * columns + column]]
-    };
-    let mut widths = shape.map(|lines| vec![1.0 / lines as f64; lines]);
-    for axis in [1, 0].repeat(FITTING_ROUNDS) {
-        let time_of = |line: usize| {
-            let place = |crossing| if axis == 0 { [line, crossing] } else { [crossing, line] };
-            step_time(
-                (0..shape[1 - axis]).map(|crossing| weight_of(time_at(&widths, place(crossing)))).sum(),
-                1,
-            )
-        };
-        let wanted: Vec<f64> = (0..shape[axis]).map(|line| widths[axis][line] / time_of(line)).collect();
-        let least = narrowest[axis] * wanted.iter().sum::<f64>();
-        let total: f64 = wanted.iter().map(|width| width.max(least)).sum();
-        widths[axis] = wanted.iter().map(|width| width.max(least) / total).collect();
+/// Gives the grid, and its time for a demand of 1 that is spread evenly. `fixed` is each machine's own demand.
+pub fn best(planner: &GridPlanner, graph: &TileGraph, capacities: &[f64], fixed: f64) -> Option<(Grid, f64)> {
+    let mut fastest_first: Vec<usize> = (0..capacities.len()).collect();
+    fastest_first.sort_by(|&one, &other| capacities[other].total_cmp(&capacities[one]));
+    let axes = [0, 1].map(|axis| Axis::of(graph, axis));
+    let usual_period = planner.cell * (capacities.len() as f64).sqrt();
+    let mut best: Option<(Grid, f64)> = None;
+    for shape in shapes(capacities.len()) {
+        let machines = arrange(&fastest_first[..shape[0] * shape[1]], shape, &planner.zones);
+        let capacities = Vec::from_iter(machines.iter().map(|&machine| capacities[machine]));
+        let fit = Fit { shape, capacities, fixed, axes: &axes };
+        for laps in planner.laps(graph, shape) {
+            let (lengths, time) = fit.lengths(laps);
+            let excess = |axis: usize| (axes[axis].whole() / laps[axis] as f64 / usual_period).powi(2) - 1.0;
+            let time = time * (1.0 + COARSENESS * (excess(0).max(0.0) + excess(1).max(0.0)));
+            if best.as_ref().is_none_or(|&(_, least)| time < least) {
+                best = Some((Grid::new(machines.clone(), &lengths, laps), time));
+            }
+        }
     }
-    let weight = (0..machines.len())
-        .map(|place| weight_of(time_at(&widths, [place % columns, place / columns])))
-        .sum();
-    Sorting { time: step_time(weight, machines.len()), machines, widths }
+    best
+}
+
+/// Row by row. The slowest lines come first and last, where the map's edges leave them the least.
+fn arrange(fastest_first: &[usize], [columns, _]: [usize; 2], zones: &[usize]) -> Vec<usize> {
+    let mut machines = fastest_first.to_vec();
+    machines.sort_by_key(|&machine| zones[machine]);
+    machines.rotate_right(columns);
+    machines.chunks_mut(columns).for_each(|row| row.rotate_right(1));
+    machines
+}
+
+struct Axis {
+    tiles: usize,
+    /// The part of a tile by which the first and the last fall short.
+    ends: [f64; 2],
+}
+
+impl Axis {
+    fn of(graph: &TileGraph, axis: usize) -> Self {
+        let mut lps = vec![0.0; graph.size[axis] as usize];
+        graph.points.iter().zip(&graph.sizes).for_each(|(point, size)| lps[point[axis] as usize] += size);
+        let most = lps.iter().copied().fold(1.0, f64::max);
+        Self { tiles: lps.len(), ends: [lps[0], lps[lps.len() - 1]].map(|lps| 1.0 - lps / most) }
+    }
+
+    fn whole(&self) -> f64 {
+        self.tiles as f64 - self.ends[0] - self.ends[1]
+    }
+
+    fn shortfall(&self, line: usize, lines: usize) -> f64 {
+        self.ends[0] * f64::from(line == 0) + self.ends[1] * f64::from(line == lines - 1)
+    }
+
+    /// The tiles across each line, over all its laps, that come nearest to these shares.
+    fn apportion(&self, shares: &[f64], laps: usize) -> Vec<usize> {
+        let (mut lengths, lines) = (vec![laps; shares.len()], shares.len());
+        for _ in laps * lines..self.tiles {
+            let load =
+                |line: usize| (lengths[line] as f64 + 0.8 - self.shortfall(line, lines)) / shares[line];
+            let lightest = (0..lines).min_by(|&one, &other| load(one).total_cmp(&load(other)));
+            lengths[lightest.expect("a grid has lines")] += 1;
+        }
+        lengths
+    }
+
+    fn shares(&self, lengths: &[usize]) -> Vec<f64> {
+        let share = |(line, &length)| (length as f64 - self.shortfall(line, lengths.len())) / self.whole();
+        lengths.iter().enumerate().map(share).collect()
+    }
+}
+
+struct Fit<'a> {
+    shape: [usize; 2],
+    /// By place.
+    capacities: Vec<f64>,
+    fixed: f64,
+    axes: &'a [Axis; 2],
+}
+
+impl Fit<'_> {
+    /// Rows are fitted last, since they have more room.
+    fn lengths(&self, laps: [usize; 2]) -> ([Vec<usize>; 2], f64) {
+        let mut shares = self.shape.map(|lines| vec![1.0 / lines as f64; lines]);
+        self.refit(&mut shares, 1);
+        let lengths = [0, 1].map(|axis| {
+            self.refit(&mut shares, axis);
+            let lengths = self.axes[axis].apportion(&shares[axis], laps[axis]);
+            shares[axis] = self.axes[axis].shares(&lengths);
+            lengths
+        });
+        let weight = (0..self.shape[1]).map(|row| self.weight(&shares, 1, row)).sum();
+        (lengths, step_time(weight, self.capacities.len()))
+    }
+
+    fn refit(&self, shares: &mut [Vec<f64>; 2], axis: usize) {
+        for _ in 0..FITTING_ROUNDS {
+            let wanted = |line: usize| shares[axis][line] / step_time(self.weight(shares, axis, line), 1);
+            let wanted = Vec::from_iter((0..self.shape[axis]).map(wanted));
+            let total: f64 = wanted.iter().sum();
+            shares[axis] = wanted.iter().map(|share| share / total).collect();
+        }
+    }
+
+    fn weight(&self, shares: &[Vec<f64>; 2], axis: usize, line: usize) -> f64 {
+        let time = |crossing| {
+            let [column, row] = if axis == 0 { [line, crossing] } else { [crossing, line] };
+            (self.fixed + shares[0][column] * shares[1][row]) / self.capacities[row * self.shape[0] + column]
+        };
+        (0..self.shape[1 - axis]).map(time).map(weight_of).sum()
+    }
 }

@@ -8,15 +8,23 @@ use super::{Situation, weight_of};
 const MOST_PASSES: usize = 4;
 const MOST_STEPS_IN_A_PASS: usize = 60;
 
-/// Each wall that moves must lower the sum of the machines' weights by `least_gain` of it.
-pub fn fit(grid: &mut Grid, situation: &Situation, least_gain: f64) {
-    for _ in 0..MOST_PASSES {
-        let steps = [0, 1].map(|axis| {
+/// Each wall that moves must lower the sum of the machines' weights by `least_gain` of it. In all they pass about
+/// `most_moved` of the tiles at most.
+pub fn fit(grid: &mut Grid, situation: &Situation, least_gain: f64, most_moved: f64) {
+    let mut moved = 0.0;
+    for pass in 1..=MOST_PASSES {
+        let before = moved;
+        for axis in [0, 1] {
             let mut fitting = Fitting::new(grid, situation, axis);
-            let step = |_: &usize| fitting.take_best_step(&mut grid.walls[axis], least_gain).is_some();
-            (0..MOST_STEPS_IN_A_PASS).take_while(step).count()
-        });
-        if steps == [0, 0] {
+            // The first axis must leave some to the second.
+            let limit = if pass == 1 && axis == 0 { most_moved / 2.0 } else { most_moved };
+            for _ in 0..MOST_STEPS_IN_A_PASS {
+                let step = (moved < limit).then(|| fitting.take_best_step(&mut grid.walls[axis], least_gain));
+                let Some(Step { first, last, .. }) = step.flatten() else { break };
+                moved += (last + 1 - first) as f64 / f64::from(situation.graph.size[axis]);
+            }
+        }
+        if moved == before {
             return;
         }
     }
@@ -59,7 +67,7 @@ impl Fitting {
         Self { lines, demand, loads, capacities }
     }
 
-    fn take_best_step(&mut self, walls: &mut [u32], least_gain: f64) -> Option<()> {
+    fn take_best_step(&mut self, walls: &mut [u32], least_gain: f64) -> Option<Step> {
         let weights: Vec<f64> = (0..self.lines).map(|line| self.weight(line, None, None)).collect();
         let price = least_gain * weights.iter().sum::<f64>();
         let mut best: Option<(f64, Step)> = None;
@@ -81,7 +89,7 @@ impl Fitting {
                 gain += gain_of(last, passed(last), passed(last + 1).filter(|_| last + 2 < walls.len()));
             }
         }
-        best.map(|(_, step)| self.take(step, walls))
+        best.map(|(_, step)| step).inspect(|&step| self.take(step, walls))
     }
 
     fn take(&mut self, Step { first, last, is_forwards }: Step, walls: &mut [u32]) {

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 pub use load_pattern::LoadPattern;
-use tidewarp_balance::{Balancer, HostSample, WorkerLoad, place};
+use tidewarp_balance::{Balancer, Host, HostSample, WorkerLoad, deal};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{TileGeometry, TileLoad, WorkerId};
 use tidewarp_settings::Settings;
@@ -64,6 +64,7 @@ pub struct Outcome {
     /// At the end.
     #[allow(dead_code, reason = "the example shares this file, and has no use for them")]
     pub owners: Vec<WorkerId>,
+    pub hosts: Vec<Host>,
 }
 
 impl Outcome {
@@ -123,13 +124,25 @@ impl CostModel {
     }
 
     pub fn run(&self, settings: &Settings) -> Outcome {
-        let topology = vec![self.workers_each as u32; self.machines];
-        self.run_from(place(&square_map(self.side), &topology, settings), settings)
+        self.run_on(self.new_hosts(), settings)
     }
 
-    pub fn run_from(&self, mut owners: Vec<WorkerId>, settings: &Settings) -> Outcome {
-        let (map, topology) = (square_map(self.side), vec![self.workers_each as u32; self.machines]);
-        let mut balancer = Balancer::new(&map, &topology, &owners, settings);
+    pub fn new_hosts(&self) -> Vec<Host> {
+        vec![Host { cores: self.cores_each as u32, ..Host::with(self.workers_each as u32) }; self.machines]
+    }
+
+    pub fn run_on(&self, hosts: Vec<Host>, settings: &Settings) -> Outcome {
+        let none = vec![None; self.side * self.side];
+        self.go(deal(&square_map(self.side), &hosts, settings, &none, Duration::ZERO), hosts, settings)
+    }
+
+    #[allow(dead_code, reason = "the example shares this file, and has no use for it")]
+    pub fn run_from(&self, owners: Vec<WorkerId>, settings: &Settings) -> Outcome {
+        self.go(owners, self.new_hosts(), settings)
+    }
+
+    fn go(&self, mut owners: Vec<WorkerId>, mut hosts: Vec<Host>, settings: &Settings) -> Outcome {
+        let mut balancer = Balancer::new(&square_map(self.side), &hosts, &owners, settings);
         let mut moved = vec![0.0; self.workers()];
         let (mut outcome, mut now) = (Outcome::default(), 0.0);
 
@@ -157,7 +170,8 @@ impl CostModel {
             outcome.rounds += 1;
             outcome.neighbours += span * rates.links as f64 / self.machines as f64;
         }
-        Outcome { owners, ..outcome }
+        hosts.iter_mut().zip(balancer.speeds()).for_each(|(host, speed)| host.speed = speed);
+        Outcome { owners, hosts, ..outcome }
     }
 
     fn workers(&self) -> usize {

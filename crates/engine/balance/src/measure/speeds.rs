@@ -1,0 +1,140 @@
+//! Each machine's capacity in the long run, which outlasts an epoch and a run.
+//!
+//! Much of what sets machines apart at any moment comes and goes, and a plan that is fitted to that gains nothing.
+
+use serde::{Deserialize, Serialize};
+
+use crate::measure::median::median;
+
+/// A speed that was measured for this long is half believed.
+const DOUBT_SECONDS: f64 = 0.5;
+/// What is older than about this fades.
+const MOST_SECONDS: f64 = 12.0;
+/// The past of a machine that has changed soon counts for no more than this.
+const SECONDS_OF_A_CHANGE: f64 = 2.0;
+/// As a factor, either way, of the usual speed.
+const GREATEST_DIFFERENCE: f64 = 4.0;
+/// A machine has changed if it is this far from its usual capacity, in logarithms, and this many times as far as most are.
+const LEAST_CHANGE: f64 = 0.25;
+const CHANGE_FOR_NOISE: f64 = 4.0;
+
+/// What is remembered of a machine. It is only ever a hint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Speed {
+    /// The work that one of its cores commits, in a unit that a cluster's machines share.
+    pub of_a_core: f32,
+    /// For how long it has been measured.
+    pub seconds: f32,
+}
+
+impl Speed {
+    pub fn is_known(self) -> bool {
+        [self.of_a_core, self.seconds].iter().all(|it| it.is_normal() && *it > 0.0)
+    }
+}
+
+/// A machine of a run.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Host {
+    pub workers: u32,
+    pub cores: u32,
+    pub speed: Speed,
+    pub zone: usize,
+}
+
+impl Host {
+    /// One of which nothing more is known.
+    pub fn with(workers: u32) -> Self {
+        Self { workers, cores: workers, ..Self::default() }
+    }
+}
+
+/// For the machines that have workers.
+#[derive(Clone)]
+pub struct Speeds(Vec<Known>);
+
+#[derive(Clone, Copy)]
+struct Known {
+    /// Those that its workers can use.
+    cores: f64,
+    log: f64,
+    seconds: f64,
+}
+
+impl Speeds {
+    pub fn new(hosts: &[Host]) -> Self {
+        let hosts = hosts.iter().filter(|host| host.workers > 0);
+        let log = |host: &Host| host.speed.is_known().then(|| f64::from(host.speed.of_a_core).ln());
+        let usual = median(hosts.clone().filter_map(log).collect()).unwrap_or(0.0);
+        let known = |host: &Host| Known {
+            cores: host.cores.clamp(1, host.workers).into(),
+            log: log(host).map_or(usual, |log| near(usual, log)),
+            seconds: log(host).map_or(0.0, |_| MOST_SECONDS.min(host.speed.seconds.into())),
+        };
+        Self(hosts.map(known).collect())
+    }
+
+    pub fn speeds(&self) -> impl Iterator<Item = Speed> {
+        self.0.iter().map(|it| Speed { of_a_core: it.log.exp() as f32, seconds: it.seconds as f32 })
+    }
+
+    /// Each is drawn towards the usual speed, as far as it is in doubt.
+    pub fn capacities(&self) -> Vec<f64> {
+        let usual = self.usual();
+        let believed = |it: &Known| (it.log - usual) * it.seconds / (it.seconds + DOUBT_SECONDS);
+        self.0.iter().map(|it| it.cores * believed(it).exp()).collect()
+    }
+
+    /// Takes the capacities that were measured over so many seconds, in any unit.
+    pub fn learn(&mut self, capacities: &[f64], seconds: f64) {
+        let (usual, (surprises, least_change)) = (self.usual(), self.surprises(capacities));
+        for (it, surprise) in self.0.iter_mut().zip(surprises).filter(|_| seconds > 0.0) {
+            if surprise.abs() > least_change {
+                it.seconds = it.seconds.min(SECONDS_OF_A_CHANGE.max(it.seconds * (-seconds).exp()));
+            }
+            it.log += (near(usual, it.log + surprise) - it.log) * seconds / (it.seconds + seconds);
+            it.seconds = (it.seconds + seconds).min(MOST_SECONDS);
+        }
+    }
+
+    /// The capacities to plan by, in the unit of the recent ones. A recent one counts only if its machine has changed.
+    pub fn steady(&self, recent: &[f64]) -> Vec<f64> {
+        let lasting = self.capacities();
+        let unit = median(recent.iter().zip(&lasting).map(|(a, b)| a / b).collect()).unwrap_or(1.0);
+        let choices = recent.iter().zip(lasting).zip(self.changes(recent));
+        choices.map(|((&recent, lasting), change)| change.map_or(lasting * unit, |_| recent)).collect()
+    }
+
+    /// Forgets the past of the machines that have changed, once that has lasted long enough to act on.
+    pub fn accept_changes(&mut self, recent: &[f64]) {
+        let (usual, changes) = (self.usual(), self.changes(recent));
+        for (it, change) in self.0.iter_mut().zip(changes) {
+            if let Some(change) = change {
+                (it.log, it.seconds) = (near(usual, it.log + change), SECONDS_OF_A_CHANGE);
+            }
+        }
+    }
+
+    fn changes(&self, recent: &[f64]) -> Vec<Option<f64>> {
+        let (surprises, least) = self.surprises(recent);
+        surprises.into_iter().map(|it| (it.abs() > least).then_some(it)).collect()
+    }
+
+    /// How far each capacity is from what was known, in logarithms, and how far is a change.
+    fn surprises(&self, capacities: &[f64]) -> (Vec<f64>, f64) {
+        let gap = |(it, capacity): (&Known, &f64)| (capacity / it.cores).max(f64::MIN_POSITIVE).ln() - it.log;
+        let mut gaps: Vec<f64> = self.0.iter().zip(capacities).map(gap).collect();
+        let unit = median(gaps.clone()).unwrap_or(0.0);
+        gaps.iter_mut().for_each(|gap| *gap -= unit);
+        let noise = median(gaps.iter().map(|gap| gap.abs()).collect()).unwrap_or(0.0);
+        (gaps, LEAST_CHANGE.max(CHANGE_FOR_NOISE * noise))
+    }
+
+    fn usual(&self) -> f64 {
+        median(self.0.iter().map(|it| it.log).collect()).unwrap_or(0.0)
+    }
+}
+
+fn near(usual: f64, log: f64) -> f64 {
+    log.max(usual - GREATEST_DIFFERENCE.ln()).min(usual + GREATEST_DIFFERENCE.ln())
+}

@@ -1,0 +1,74 @@
+//! Who owns each tile when an epoch begins, given what is remembered of the machines.
+
+use std::time::Duration;
+
+use tidewarp_model::{TileGeometry, WorkerId};
+use tidewarp_settings::{Metric, Placement, Settings};
+
+use super::graph::TileGraph;
+use super::topology::Topology;
+use super::{TOLERANCE, even_out, inherit, place};
+use crate::Host;
+use crate::measure::speeds::Speeds;
+use crate::planner::grid::GridPlanner;
+
+/// What a recovery takes longer if every machine must fetch tiles from every other.
+const FETCHING: Duration = Duration::from_millis(400);
+
+/// `previous` has each tile's worker in the last epoch, if that is still there, and `left` is how long this one may last.
+pub fn deal(
+    map: &TileGeometry,
+    hosts: &[Host],
+    settings: &Settings,
+    previous: &[Option<WorkerId>],
+    left: Duration,
+) -> Vec<WorkerId> {
+    let (graph, topology) = (TileGraph::new(map), Topology::of(hosts));
+    let (counts, is_first) = (workers_of(hosts), previous.iter().all(Option::is_none));
+    if settings.balancer == Metric::None || settings.placement == Placement::Compact {
+        return inherit(map, &counts, settings, previous);
+    }
+    let capacities = Speeds::new(hosts).capacities();
+    let Some(planner) = GridPlanner::new(&graph, &topology, settings.cell) else {
+        let owners = inherit(map, &counts, settings, previous);
+        let is_informed = is_first && hosts.iter().any(|host| host.speed.is_known());
+        return if is_informed { weigh(&graph, &topology, owners, &capacities) } else { owners };
+    };
+    let fresh =
+        || planner.deal(&graph, &topology, &capacities).unwrap_or_else(|| by_zone(map, hosts, settings));
+    if is_first {
+        return fresh();
+    }
+    // A grid that is whole stays as it is, and its spares stay empty.
+    let whole = Option::<Vec<_>>::from_iter(previous.iter().copied());
+    let kept = whole.filter(|owners| planner.recognise(&graph, &topology, owners).is_some());
+    let (kept, fresh) = (kept.unwrap_or_else(|| inherit(map, &counts, settings, previous)), fresh());
+    let time = |owners| GridPlanner::time_for_lps(&graph, &topology, &capacities, owners);
+    if (time(&kept) / time(&fresh) - 1.0) * left.as_secs_f64() > FETCHING.as_secs_f64() {
+        fresh
+    } else {
+        kept
+    }
+}
+
+fn workers_of(hosts: &[Host]) -> Vec<u32> {
+    hosts.iter().map(|host| host.workers).collect()
+}
+
+/// The torus, with each zone's machines side by side in its ring.
+fn by_zone(map: &TileGeometry, hosts: &[Host], settings: &Settings) -> Vec<WorkerId> {
+    let mut next = 0..;
+    let mut line = Vec::from_iter(
+        hosts.iter().map(|&host| (host, Vec::from_iter(next.by_ref().take(host.workers as usize)))),
+    );
+    line.sort_by_key(|(host, _)| host.zone);
+    let (hosts, numbers): (Vec<Host>, Vec<Vec<WorkerId>>) = line.into_iter().unzip();
+    let numbers = numbers.concat();
+    place(map, &workers_of(&hosts), settings).into_iter().map(|owner| numbers[owner as usize]).collect()
+}
+
+/// Brings each machine's number of LPs near to its share of the capacity.
+fn weigh(graph: &TileGraph, topology: &Topology, owners: Vec<WorkerId>, capacities: &[f64]) -> Vec<WorkerId> {
+    let share = |&machine: &usize| capacities[machine] / topology.machines[machine].len() as f64;
+    even_out(graph, topology, owners, &Vec::from_iter(topology.machine_of.iter().map(share)), 2.0 * TOLERANCE)
+}

@@ -1,0 +1,111 @@
+//! What an epoch is told of its machines, and what it tells them in turn. Each agent keeps its own rating and reports it,
+//! so the cluster remembers them whichever agent coordinates. None of it can change a result.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewarp_balance::{Host, Speed};
+use tidewarp_checkpoint::{Address, EpochId};
+use tidewarp_messages::{Ailment, Rating, ToAgent};
+
+use super::context::JobContext;
+use super::roster::Roster;
+
+const INTERVAL: Duration = Duration::from_secs(2);
+/// A shorter epoch shows nothing of its machines.
+const LEAST_EPOCH: Duration = Duration::from_secs(1);
+/// At most one machine in this many sits out, so that a mistake costs little.
+const MACHINES_FOR_A_DRAG: usize = 20;
+/// A disk drags if a write takes this long, and this many times as long as on the median machine.
+const SLOW_WRITE: Duration = Duration::from_millis(250);
+const WRITE_FOR_USUAL: u32 = 5;
+/// A link drags if its long delays hold this share of the critical path, besides this many times its machine's own share.
+const DELAY_SHARE: f64 = 0.1;
+const DELAY_FOR_SHARE: f64 = 3.0;
+
+#[derive(Default)]
+pub struct Ratings {
+    /// Both are by rank.
+    machines: Vec<Address>,
+    pub hosts: Vec<Host>,
+    began: Duration,
+    told_at: Duration,
+}
+
+impl Ratings {
+    pub fn new(now: Duration, machines: Vec<Address>, workers: &[u32], roster: &Roster) -> Self {
+        let zones = BTreeSet::from_iter(machines.iter().map(|it| roster.zone_of(it)));
+        let host = |(machine, &workers): (&Address, &u32)| {
+            let (cores, speed) =
+                roster.heartbeat(machine).map_or((0, Speed::default()), |it| (it.cores, it.fitness.speed));
+            Host { workers, cores, speed, zone: zones.range(..roster.zone_of(machine)).count() }
+        };
+        let hosts = machines.iter().zip(workers).map(host).collect();
+        Self { machines, hosts, began: now, told_at: now }
+    }
+
+    /// Takes those of the machines that have workers.
+    pub fn note(&mut self, speeds: impl Iterator<Item = Speed>) {
+        let working = self.hosts.iter_mut().filter(|host| host.workers > 0);
+        working.zip(speeds).for_each(|(host, speed)| host.speed = speed);
+    }
+
+    pub fn tell_if_due(&mut self, epoch: EpochId, is_last: bool, context: &mut JobContext) {
+        let due = if is_last { self.began + LEAST_EPOCH } else { self.told_at + INTERVAL };
+        if context.now < due {
+            return;
+        }
+        self.told_at = context.now;
+        let drags = drags(&self.machines, context.roster, |it| context.telemetry.share_of_delays(it));
+        for (machine, host) in self.machines.iter().zip(&self.hosts) {
+            let rating = Rating { speed: host.speed, drags: drags.contains(&machine) };
+            if rating.drags || host.workers > 0 && host.speed.is_known() {
+                context.outbox.tell(machine, epoch, ToAgent::Rated(rating));
+            }
+        }
+    }
+}
+
+/// The machines that hold the run back by their disks or their links, which fewer tiles would not mend.
+fn drags<'a>(machines: &'a [Address], roster: &Roster, delays: impl Fn(&Address) -> f64) -> Vec<&'a Address> {
+    let write_time = |machine| roster.heartbeat(machine).map_or(Duration::ZERO, |it| it.fitness.write_time);
+    let mut times = Vec::from_iter(machines.iter().map(write_time));
+    times.sort_unstable();
+    let slow_write = SLOW_WRITE
+        .max(times.get(times.len() / 2).map_or(SLOW_WRITE, |&it| it.saturating_mul(WRITE_FOR_USUAL)));
+    let slow_link = DELAY_SHARE + DELAY_FOR_SHARE / machines.len() as f64;
+    let out = roster.alive().iter().filter(|(_, it)| it.ailment == Some(Ailment::Drags)).count();
+    let drags =
+        Vec::from_iter(machines.iter().filter(|it| write_time(it) > slow_write || delays(it) > slow_link));
+    if (out + drags.len()) * MACHINES_FOR_A_DRAG <= out + machines.len() { drags } else { Vec::new() }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_fixtures::{config, heartbeat};
+
+    use super::*;
+
+    /// The first machine's link holds this share of the path.
+    fn found(write_ms: &[u64], delays: f64) -> Vec<String> {
+        let machines = Vec::from_iter((0..write_ms.len()).map(|it| Address::from(it.to_string())));
+        let mut roster = Roster::new(Duration::ZERO, &config(), None);
+        for (machine, &ms) in machines.iter().zip(write_ms) {
+            let mut heartbeat = heartbeat();
+            heartbeat.fitness.write_time = Duration::from_millis(ms);
+            roster.hear(Duration::ZERO, machine, heartbeat, None);
+        }
+        let drags = drags(&machines, &roster, |it| if *it == machines[0] { delays } else { 0.0 });
+        drags.iter().map(ToString::to_string).collect()
+    }
+
+    #[test]
+    fn only_a_few_machines_that_are_far_worse_than_the_rest_drag() {
+        let disks = |usual: usize, ms, slow| [vec![ms; usual], vec![400; slow]].concat();
+        assert_eq!(found(&disks(39, 20, 1), 0.4), ["0", "39"]);
+        assert_eq!(found(&disks(39, 20, 1), 0.1), ["39"]);
+        for write_ms in [disks(39, 100, 1), disks(30, 20, 10), disks(5, 20, 1)] {
+            assert!(found(&write_ms, 0.0).is_empty());
+        }
+    }
+}

@@ -1,0 +1,6 @@
+# Remembered speeds
+
+## The questions for a cluster
+
+One machine cannot show how unequal a hundred are, nor for how long. So, on 100 machines: does a grid that is dealt by the last nights' speeds beat the torus?
+Does a new machine's timing of itself foretell them? How long do passing slowdowns last? And is a slow disk or link found?
