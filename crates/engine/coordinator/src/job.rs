@@ -233,6 +233,7 @@ impl Job {
     }
 
     pub fn advance(&mut self, context: &mut JobContext) {
+        self.suspects.note_health(context.roster);
         let result = self.step(context);
         self.may_be_saved |= matches!(&self.stage, Stage::Active(epoch) if epoch.has_sent_a_manifest());
         self.last_epoch = self.stage.epoch().or(self.last_epoch);
