@@ -14,7 +14,7 @@ use crate::router::{ArcId, Journey, Landmarks, NEVER, Search, Start};
 use crate::switching::{Rule, Switching};
 
 /// Its searches may look at so many links for each that its trips drive. That keeps a desk about as dear as a loading of them.
-const LOOKS_FOR_A_LINK: i64 = 8;
+const LOOKS_FOR_A_LINK: i64 = 4;
 
 /// What a desk is given.
 pub struct Brief<'a> {

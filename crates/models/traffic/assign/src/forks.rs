@@ -4,6 +4,7 @@
 //! depends on the order in which they take its ways. Only a choice on the spot finds that order. `journal/choice-at-forks.md`
 //! has the trials.
 
+use std::cell::Cell;
 use std::sync::{Mutex, OnceLock, PoisonError};
 
 use tidewarp_model::hash::mix;
@@ -19,6 +20,8 @@ use crate::ways::{Step, Ways};
 /// A driver looks for a way back to the route before it has passed so many merges, or so many links.
 const MERGES_IN_REACH: usize = 6;
 const LINKS_IN_REACH: usize = 64;
+/// In gridlock half the map can seem faster than the route, so a search gives up after so many links.
+const MOST_LOOKS: u32 = 150;
 /// Two forks that each see only their own queue would otherwise send a driver round and round.
 const MOST_TURNS_IN_A_ROW: u8 = 2;
 /// Yesterday's delays on links out of sight count so many times, since whoever is sent there adds to them.
@@ -158,7 +161,11 @@ impl Forks {
         let venture_ms = if is_filling { NEVER } else { CALM_VENTURE_MS };
         let is_venture = |arc: &ArcId| !own.contains(arc) && in_sight.iter().all(|link| link.arc != *arc);
         let clock = self.clock(sight, in_sight, own);
+        let looks = Cell::new(0);
         let elsewhere = |arc, elapsed_ms| {
+            if looks.replace(looks.get() + 1) >= MOST_LOOKS {
+                return NEVER;
+            }
             let turns_back = graph.leaving(fork).contains(&arc) && graph.arc(arc).to == came_by.0;
             let is_barred =
                 arc == own[0] || turns_back || (graph.arc(arc).empty_ms > venture_ms && is_venture(&arc));
@@ -180,14 +187,17 @@ impl Forks {
     fn clock(&self, sight: &Sight, in_sight: &[InSight], own: &[ArcId]) -> impl Fn(ArcId, u32) -> u32 + Copy {
         let (Router { graph, times }, &Sight { ready, leaves, trip, is_full, .. }) = (&self.router, sight);
         let doubt = if is_full { 0 } else { (mix(mix(ready) ^ u64::from(trip)) >> u32::BITS) / DOUBTED_PART };
+        let jammed = if is_full {
+            1 + own.iter().take_while(|&&arc| times.delayed_ms(arc, ready).is_some()).count()
+        } else {
+            0
+        };
+        let (jam, beyond) = own.split_at(jammed.min(own.len()));
         move |arc, elapsed_ms| {
             let entered = ready + Time::from(elapsed_ms);
             let alone_ms = graph.alone_ms(arc, entered);
             let least_ms = elapsed_ms.saturating_add(alone_ms);
             let delay_ms = || times.delayed_ms(arc, entered).map_or(0, |ms| ms.saturating_sub(alone_ms));
-            let is_in_the_jam = |arc| {
-                own.iter().take_while(|&&it| it != arc).all(|&it| times.delayed_ms(it, ready).is_some())
-            };
             match in_sight.iter().zip(leaves).find(|(link, _)| link.arc == arc) {
                 Some((link, left)) => {
                     let delay_ms = (left - ready).saturating_sub(link.empty_ms)
@@ -195,10 +205,8 @@ impl Forks {
                         / 100;
                     least_ms.max((link.empty_ms + delay_ms).min(NEVER.into()) as u32)
                 }
-                None if own.contains(&arc) && is_full && is_in_the_jam(arc) => {
-                    least_ms.saturating_add(delay_ms())
-                }
-                None if own.contains(&arc) => least_ms,
+                None if jam.contains(&arc) => least_ms.saturating_add(delay_ms()),
+                None if beyond.contains(&arc) => least_ms,
                 None => {
                     let doubt_ms = ((doubt * u64::from(alone_ms)) >> u32::BITS) as u32;
                     least_ms.saturating_add(delay_ms().saturating_mul(WARINESS)).saturating_add(doubt_ms)

@@ -84,7 +84,7 @@ impl Router {
     }
 
     /// [`Self::after`], with that risk.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn warily_after(&self, arc: ArcId, depart: Time, elapsed_ms: u32) -> u32 {
         self.after(arc, depart, elapsed_ms).saturating_add(self.risk_ms(arc, depart + Time::from(elapsed_ms)))
     }

@@ -169,6 +169,7 @@ impl Roadmap {
     }
 
     /// What a journey's cheapest route costs, if that is under the limit. A low limit ends most searches at once.
+    /// The clock must give no link less than its time when empty.
     #[inline]
     pub fn cheapest(
         &self,
@@ -223,6 +224,12 @@ impl Roadmap {
             let here = (from, search.reach_of(from, has_rules));
             for id in self.leaving(ruled.map_or(from, |ruled| ruled.histories.intersection(from))) {
                 let arc = self.arc(id);
+                // Most links lead to somewhere that is known sooner, which shows without asking the clock.
+                let least_ms = here.1.cost_ms.saturating_add(arc.empty_ms);
+                if !has_rules && goal != Goal::Everywhere && least_ms > search.labels[arc.to as usize].cost_ms
+                {
+                    continue;
+                }
                 let Some((to, reach)) = start.step(ruled, here, (id, arc.to), clock) else { continue };
                 let is_last = has_rules && goal == Goal::Arc(id);
                 let to = if is_last { search.end() } else { to };
