@@ -164,6 +164,9 @@ impl Members {
         let is_in_need =
             self.least > self.tree.copies() || working.iter().any(|it| context.ailment_of(it).is_some());
         let choice = probation::choose(&able, if is_in_need { usize::MAX } else { self.least }, context);
+        if choice.is_crew_clear {
+            context.outlook.forget_failures(context.now);
+        }
         if !is_in_need && !context.outlook.repays_change(context.now, choice.gain) {
             return BTreeSet::new();
         }

@@ -60,6 +60,11 @@ impl Outlook {
         if std::mem::take(&mut self.has_advanced) { self.cut_interval(now) } else { SHORTEST_CUT_INTERVAL }
     }
 
+    /// For a run that has left behind the kind of machine that caused them. If its own failures go on, it learns them again.
+    pub fn forget_failures(&mut self, now: Duration) {
+        self.milestones = [now].into();
+    }
+
     pub fn note_ready(&mut self, now: Duration) {
         self.restart = self.restarting_since.take().map_or(self.restart, |since| now - since);
     }
@@ -141,6 +146,16 @@ mod tests {
         assert_eq!(interval_at(100, &[20, 40, 60, 80, 100]), 9);
         assert_eq!(interval_at(1000, &[20, 40, 60, 80, 100]), 29);
         assert_eq!(interval_at(36_060, &[36_000, 36_020, 36_040, 36_060]), 9);
+    }
+
+    #[test]
+    fn failures_that_are_forgotten_shorten_no_interval() {
+        let mut outlook = Outlook::default();
+        outlook.note_cut_cost(seconds(1));
+        (0..5).for_each(|turn| _ = outlook.note_epoch(seconds(2 * turn), true, &[]));
+        assert_eq!(outlook.cut_interval(seconds(10)), SHORTEST_CUT_INTERVAL);
+        outlook.forget_failures(seconds(10));
+        assert_eq!(outlook.cut_interval(seconds(10)), seconds(30));
     }
 
     #[test]

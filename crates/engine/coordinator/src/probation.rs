@@ -18,6 +18,8 @@ pub struct Choice {
     pub on_probation: BTreeSet<Address>,
     /// The share of the time that the others would save, against the run's present crew.
     pub gain: f64,
+    /// Whether all the risk that there is lies with machines that the crew is without.
+    pub is_crew_clear: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -67,5 +69,6 @@ pub fn choose(machines: &[&Address], least: usize, context: &JobContext) -> Choi
             on_probation.insert(machine.clone());
         }
     }
-    Choice { on_probation, gain: 1.0 - crew.goodput() / chosen.goodput() }
+    let is_crew_clear = crew.risk == 0.0 && !on_probation.is_empty();
+    Choice { on_probation, is_crew_clear, gain: 1.0 - crew.goodput() / chosen.goodput() }
 }
