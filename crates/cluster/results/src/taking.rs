@@ -171,6 +171,7 @@ impl Writer {
     fn settle_in(&mut self, tables: &[Table], needs: &Needs) -> Result<(), Error> {
         self.table_names = tables.iter().map(|table| table.name.clone()).collect();
         self.derived.clone_from(&needs.derived);
+        self.is_reserved = true;
         let is_draft = |name: &&Path| name.to_string_lossy().starts_with(Folder::DRAFT_PREFIX);
         self.list("")?.iter().map(Path::new).filter(is_draft).try_for_each(|draft| self.unlink(draft))?;
         for (name, contents) in &needs.files {

@@ -29,12 +29,15 @@ pub struct Writer {
     pub(crate) table_names: Vec<String>,
     pub(crate) derived: Vec<String>,
     pub(crate) tables: Mutex<Tables>,
+    /// Until then the command may yet be refused, and must have changed nothing.
+    pub(crate) is_reserved: bool,
     _lock: File,
 }
 
 impl Writer {
     pub(crate) fn new(folder: Folder, lock: File) -> Self {
-        Self { folder, table_names: Vec::new(), derived: Vec::new(), tables: Mutex::default(), _lock: lock }
+        let (table_names, derived, tables) = Default::default();
+        Self { folder, table_names, derived, tables, is_reserved: false, _lock: lock }
     }
 
     pub fn write(&self, name: impl AsRef<Path>, bytes: &[u8]) -> Result<(), Error> {
@@ -274,7 +277,9 @@ impl Folder {
 impl Drop for Writer {
     fn drop(&mut self) {
         // None of them is needed for a right answer.
-        self.amend_now().ok();
+        if self.is_reserved {
+            self.amend_now().ok();
+        }
     }
 }
 

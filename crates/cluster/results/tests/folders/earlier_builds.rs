@@ -2,9 +2,9 @@
 
 use std::fs;
 
-use tidewarp_results::Folder;
+use tidewarp_results::{Folder, Writer};
 
-use crate::rig::{MINE, Rig, TAIL, append, assert_says, part, rows, summary};
+use crate::rig::{MINE, Rig, TAIL, append, assert_says, part, rows, summary, tables};
 
 /// Two parts and a tail, as the last release left them when it was killed.
 fn with_hidden_files() -> Rig {
@@ -70,5 +70,14 @@ fn a_report_takes_no_hidden_file_from_under_an_earlier_build() {
     let rig = with_hidden_files();
     let (_its_command, before) = (rig.resume().unwrap(), rig.names());
     assert_says(rig.report("page"), "in use");
+    assert_eq!(rig.names(), before);
+}
+
+#[test]
+fn a_command_that_checks_the_parts_and_is_then_refused_leaves_no_index() {
+    let rig = with_hidden_files();
+    let (before, writer) = (rig.names(), Writer::reopen(&rig.path("")).unwrap());
+    assert!(writer.append_finished_parts(&tables(), &summary(2)).unwrap());
+    drop(writer);
     assert_eq!(rig.names(), before);
 }
