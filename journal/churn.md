@@ -46,3 +46,24 @@ the next failure, is more. A recovery takes in any that are worth their risk, bu
 
 Only failures that no machine's loss explains lengthen the timeouts. The last failure never counts, since a link often breaks before its
 machine is missed. A false alarm of under 1.5 s lengthens everyone's timeout, so three machines that pause in turn cost one alarm and not three.
+
+## What it gained
+
+Six agents of one worker each, in network namespaces on six cores of an idle 32-core machine, ran a PHOLD of 4M LPs that takes 20 s when calm.
+Three were never harmed. Goodput is the events saved in 40 s or by the run's end, as a share of the calm runs' mean. Builds took turns, three times each, and all
+runs had the sequential digests. Calm runs saved 768 to 863 thousand events a second before, and 812 to 842 after.
+
+| fault | before | the policies (`8f7fcd58`) | with one policy off, one run |
+|---|---|---|---|
+| A loss and a join every 10 s | 0.66, 0.70, 0.66 | 0.61, 0.70, 0.51 | |
+| Every 5 s | 0.33, 0.24, 0.06 | 0.39, 0.39, 0.31 | 0.06 with the old interval |
+| Every 2 s | 0.00, 0.00, 0.00 | 0.27, 0.28, 0.21 | 0.00 with no probation |
+| Every second | 0.06, 0.06, 0.06 | 0.28, 0.27, 0.27 | 0.22 with the old timeouts |
+| A pause of 0.6 s every 3 s | 0.62, 0.70, 0.73 | 0.75, 0.81, 0.78 | |
+| Of 1 s | 0.61, 0.63, 0.51 | 0.74, 0.76, 0.62 | |
+| Of 2 s | 0.56, 0.52, 0.52 | 0.39, 0.42, 0.46 | 0.55 with no probation |
+
+The last row got **worse**. This model's steps took over a second, so the others worked on through much of a pause, and it cost less than its length.
+And the three steady machines reached 0.28 and not 0.5, for two reasons. GVT moved by whole steps, so half of the cuts saved nothing; the pace now keeps steps
+short after a failure. And the run went on cutting every 2 s, which took a fifth of its time, for failures that it could no longer meet. It now forgets
+them once all the risk lies with machines that it has left out.
