@@ -34,8 +34,14 @@ weight of small counts. Changing that helped here and hurt with departures sprea
 | Anaheim | 38 to 6.2 | 40 to 2.7 | 30 to 5.5 | 31 to 5.1 | 12 to 8.5 |
 | Its held-out counts with a GEH under 5 | 89% | 97% | 90% | 92% | 84% |
 | Anaheim with old routes, four rounds and looser lengths | 38 to 6.7 | 40 to 4.4 | 30 to 5.3 | 31 to 7.1 | 12 to 9.2 |
+| **Chicago Sketch,** in two hours, with 600 counts | 42 to 19.8 | 40 to 7.0 | 21 to 13.2 | 24 to 22.0 | 6 to 12.5 |
+| Its held-out counts with a GEH under 5 | 80% | 95% | 80% | 70% | 78% |
 
-The priors were set on the town and Anaheim. The mean length moved by under 1.5% in all trials. Errors of single pairs cannot be found from 240 counts, so that column does not halve.
+**Chicago Sketch misses the aim, and its last column gets worse.** It was tried only after the method was fixed. Its true demand, taken to a gap of 0.15%, misses its own counts by 4.1%,
+so some of what is fitted is the routes' noise. Allowing a count 10% of doubt in place of 3% gives 19.8, 12.1, 22.3 and 10.0 for up, origins, destinations and pairs, and was not kept, since that is
+tuning on the test. For up and destinations even the fitted counts stay 14% out. An untested guess is that the import's routes, which were found for too much demand, survive a gap of 1%.
+
+The priors were set on the town and Anaheim. The mean length moved by under 1.5% in their trials. Errors of single pairs cannot be found from 240 counts, so that column does not halve.
 There is also a floor: Anaheim's true demand, taken to a gap of 0.2% in place of 1%, misses its own counts by 3.8%.
 
 Holding each tenth of the trips by length to 0.2% of all trips was too tight: on two roads of equal length it forbade moving trucks against cars. It is now 2%, and the mean length 0.7%.

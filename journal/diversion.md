@@ -31,3 +31,12 @@ project changes. Otherwise informed drivers would gain the study's own gap, and 
 
 On a fork whose main way keeps 450 an hour for 900 trips, the narrowing costs 450 vehicle-hours with nobody informed and 30 with everyone. 450 trips have to go round, and 522 do,
 because the news lags.
+
+## Cost
+
+A fortieth of the city has 1M trips. These are core-seconds of a sequential day, from one run each of the tests' build on a busy machine. The aim was twice the plain day.
+
+| | Nobody informed | Half informed |
+|---|---|---|
+| No project | 30 | 43, 1.5x |
+| The 20 busiest links shut | 33 to 38 | 120, **3.2x to 3.7x**, with 59,514 diversions |

@@ -54,8 +54,8 @@ def write_xml(path, root, elements):
     return path
 
 
-def write_network(results, folder):
-    """SUMO's network, and a file that gives each edge the capacity of its link."""
+def write_network(results, folder, turns):
+    """SUMO's network with these turns alone, and a file that gives each edge the capacity of its link."""
     nodes = duckdb.sql(f"select lp from '{results}/intersections.csv'").fetchall()
     links = duckdb.sql(
         f"""select link, tail.lp, head.lp, greatest(length_m, 0.1), greatest(free_flow_ms, {LEAST_MS}),
@@ -75,14 +75,15 @@ def write_network(results, folder):
         gap = max(3600 * lanes / capacity - CAR_M / speed, 0.001)
         taus = f'tauff="{gap:.3f}" taufj="{gap:.3f}" taujf="{gap:.3f}" taujj="{CAR_M / WAVE_M_S}"'
         capacities.append(f'<type id="t{link}"><meso {taus}/></type>')
-    # Every turn that a route takes is open to every lane, as in Tidewarp.
+    # Every turn is open to every lane, as in Tidewarp.
     lanes_of = {link[0]: link[-1] for link in links}
-    turns = duckdb.sql("select distinct unnest(list_zip(route[:-2], route[2:])) from routes").fetchall()
     connections = [
         f'<connection from="{a}" to="{b}" fromLane="{lane}" toLane="{min(lane, lanes_of[b] - 1)}"/>'
-        for (a, b), in turns
+        for a, b in turns
         for lane in range(lanes_of[a])
     ]
+    # Left to itself, netconvert would make up turns for a link that has none.
+    connections += [f'<connection from="{link}"/>' for link in lanes_of.keys() - {a for a, _ in turns}]
     run(
         SUMO_BIN / "netconvert", "--no-internal-links", "--no-warnings", "--precision", 4,
         "--node-files", write_xml(folder / "nodes.xml", "nodes", node_lines),
@@ -138,7 +139,8 @@ def compare(arguments, scale, folder):
     simulate = [tidewarp, "run", scenario, "--sequential", "--no-report", "--set", "end=48:00"]
     run(*simulate, "--set", "output.tables=[trips,events]", "--out", traced)
     load_routes(traced)
-    write_network(traced, folder)
+    turns = duckdb.sql("select distinct unnest(list_zip(route[:-2], route[2:])) from routes").fetchall()
+    write_network(traced, folder, [turn for turn, in turns])
     write_routes(folder)
     ours = dict(duckdb.sql("select trip, seconds from routes").fetchall())
     begin, delay = duckdb.sql("select min(depart) // 1000, avg(delay_ms) / 1000 from routes").fetchall()[0]

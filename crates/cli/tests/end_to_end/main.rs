@@ -28,6 +28,7 @@ mod ports;
 mod processes;
 mod releases;
 mod reporting;
+mod reserved_lanes;
 mod resuming;
 mod rig;
 mod road_rules;

@@ -31,8 +31,9 @@ function showMap(title, note, [ramp, low, high], draw) {
   ramp.showLegend(legend, low, high);
   Object.assign(legend.style, { display: "flex", gap: "8px", alignItems: "center" });
   Object.assign(legend.children[1].style, { width: "140px", height: "8px" });
+  const points = [...lines.flatMap((line) => [line.slice(0, 2), line.slice(2, 4)]), ...measures.zones.map(([at]) => at).filter(Boolean)];
   const [[west, east], [south, north]] = [0, 1].map((axis) =>
-    lines.reduce(([least, most], line) => [Math.min(least, line[axis], line[axis + 2]), Math.max(most, line[axis], line[axis + 2])], [Infinity, -Infinity]),
+    points.reduce(([least, most], point) => [Math.min(least, point[axis]), Math.max(most, point[axis])], [Infinity, -Infinity]),
   );
   new ResizeObserver(() => {
     const { clientWidth: width, clientHeight: height } = canvas;
