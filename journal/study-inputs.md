@@ -26,7 +26,8 @@ restart was for a worker that "does not answer, and is hardly running". One mach
 - The same memory is a **shelf** for arrays. The first worker to ask for one makes it, and its siblings sleep meanwhile. If it dies, the next takes its place. A label is a hash of the scenario, less the
   overrides that the model says do not matter, so a forgotten key can only cost a miss.
 - `Array` has one line of `unsafe`. The safe way checks the alignment and divides the length at every read of a search. Its cost was not measured.
-- A worker whose input is being fetched, or that is making an array, counts as making headway. One whose core the host has withheld for half of a vigil is left to the worker timeout.
+- A worker whose input is being fetched, or that is making an array, counts as making headway. One whose core the host has withheld for half of a vigil is let off four times in a row, which takes about as long as a recovery.
+  At first it was left to the worker timeout, but then a host that let it answer just in time could have held a run back for good.
   The counter of stolen time would not show that, since it moves only when the core comes back. So the test is that the core's other counters stood still.
 
 With 1/40 of the city, two iterations and a tenth of the tiles moving at each rebalance, the study has the digest that it had before.

@@ -13,7 +13,7 @@ use tidewarp_model::{LpId, Scenario, TileId, WorkerId};
 use tidewarp_telemetry::share_within_cores;
 use tidewarp_worker::{Assignment, WorkerCut};
 
-use super::vigil::{Concern, Usage, Vigil};
+use super::vigil::{Concern, Excuses, Usage, Vigil};
 use crate::AgentOutput;
 use crate::outbox::Outbox;
 use crate::task::Task;
@@ -36,6 +36,7 @@ pub struct LocalWorkers {
     asked_at: Duration,
     deadline: Duration,
     vigil: Option<Vigil>,
+    excuses: Excuses,
     /// Whose handler each silent worker was last seen in.
     handlers: BTreeMap<WorkerId, LpId>,
     pub has_lost_one: bool,
@@ -87,6 +88,7 @@ impl LocalWorkers {
             asked_at: now,
             deadline: now,
             vigil: None,
+            excuses: Excuses::default(),
             handlers: BTreeMap::new(),
             has_lost_one: false,
             has_stuck_one: false,
@@ -212,7 +214,7 @@ impl LocalWorkers {
     ) -> Option<WorkerId> {
         let vigil = self.vigil.as_mut()?;
         self.silent.iter().for_each(|&worker| vigil.note_wait(worker, self.asked_at, now));
-        let verdict = vigil.look(now, usages, crowding)?;
+        let verdict = vigil.look(now, usages, crowding, &mut self.excuses)?;
         self.vigil = None;
         verdict
     }

@@ -81,11 +81,11 @@ fn a_worker_is_waited_for_while_it_prepares_its_input() {
 }
 
 #[test]
-fn a_worker_whose_core_the_host_withholds_has_until_the_timeout() {
+fn a_worker_whose_core_the_host_withholds_has_a_few_seconds() {
     let on_a_core = |had: fn(Duration) -> Duration| {
-        complaint_of(Duration::from_secs(5), |now| Usage { core: Some((1, had(now))), ..Usage::default() }).1
+        complaint_of(Duration::from_secs(60), |now| Usage { core: Some((1, had(now))), ..Usage::default() }).1
     };
-    assert_eq!([on_a_core(|now| now / 10), on_a_core(|now| now)].map(|time| time.as_secs()), [5, 0]);
+    assert_eq!([on_a_core(|now| now / 10), on_a_core(|now| now)].map(|time| time.as_secs()), [3, 0]);
 }
 
 #[test]

@@ -31,6 +31,21 @@ pub enum Concern {
     Lagging,
 }
 
+/// How often a worker has lately been let off because the host withheld its core, and when that last was.
+#[derive(Default)]
+pub struct Excuses(u32, Duration);
+
+impl Excuses {
+    /// So many vigils take about as long as a recovery would.
+    const MOST_IN_A_ROW: u32 = 4;
+    const MEMORY: Duration = Duration::from_secs(10);
+
+    fn allow_one(&mut self, now: Duration) -> bool {
+        *self = Self(if now < self.1 + Self::MEMORY { self.0 + 1 } else { 1 }, now);
+        self.0 <= Self::MOST_IN_A_ROW
+    }
+}
+
 /// Two looks at the workers, a while apart.
 pub struct Vigil {
     pub concern: Concern,
@@ -60,6 +75,7 @@ impl Vigil {
         now: Duration,
         usages: BTreeMap<WorkerId, Usage>,
         crowding: f32,
+        excuses: &mut Excuses,
     ) -> Option<Option<WorkerId>> {
         let Some((then, before)) = &self.first_look else {
             self.first_look = Some((now, usages));
@@ -69,18 +85,19 @@ impl Vigil {
             Concern::Silence => Duration::ZERO,
             Concern::Lagging => (now - *then).mul_f32(LEAST_SHARE / crowding.max(1.0)),
         };
-        // That passes sooner than a recovery would. If it does not, the worker timeout ends it.
         let was_withheld = |before: &Usage, after: &Usage| {
             let cores = before.core.zip(after.core);
             cores.is_some_and(|(first, last)| first.0 == last.0 && last.1 < first.1 + (now - *then) / 2)
         };
         let is_idle = |worker: &WorkerId| {
             before.get(worker).zip(usages.get(worker)).is_some_and(|(before, after)| {
-                let is_excused = before.is_asleep || after.is_asleep || was_withheld(before, after);
-                !is_excused && after.cpu <= before.cpu + least_cpu
+                !before.is_asleep && !after.is_asleep && after.cpu <= before.cpu + least_cpu
             })
         };
         let mut awaited = self.awaited.iter().filter(|&(_, &time)| time > (now - *then) / 2);
-        Some(awaited.find(|(worker, _)| is_idle(worker)).map(|(&worker, _)| worker))
+        let idle = awaited.find(|(worker, _)| is_idle(worker)).map(|(&worker, _)| worker);
+        Some(
+            idle.filter(|worker| !(was_withheld(&before[worker], &usages[worker]) && excuses.allow_one(now))),
+        )
     }
 }
