@@ -39,6 +39,7 @@ class RunOptions(EngineOptions, total=False):
 class AssignOptions(EngineOptions, total=False):
     gap: float | str
     iterations: int
+    from_: StrPath
     counts: StrPath
     skim_minutes: int
     keep_iterations: bool

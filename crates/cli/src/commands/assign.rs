@@ -5,7 +5,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tidewarp::{Exit, Models, Needs, RunOptions, Time};
 use tidewarp_assign::Rule;
 use tidewarp_import::AllTrips;
-use tidewarp_study::{Counts, Purpose, Study, roads_of};
+use tidewarp_study::{Counts, Lender, Purpose, Study, roads_of};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -16,6 +16,9 @@ pub struct Options {
     /// Stops after this many iterations in any case
     #[arg(long, value_name = "N", default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..=999))]
     iterations: u32,
+    /// Starts from the routes of a finished study of the same roads, to go on from it or to try other demand
+    #[arg(long, value_name = "STUDY")]
+    from: Option<PathBuf>,
     /// Which trips switch routes: those that would save most, or an equal share of all
     #[arg(long, default_value = "saving", value_parser = rule())]
     rule: Rule,
@@ -47,6 +50,7 @@ pub fn assign(options: &Options, models: &Models) -> anyhow::Result<()> {
         rule: options.rule,
         keeps_iterations: options.keep_iterations,
         skim_period_ms: Some(Time::from(options.skim_minutes) * 60_000).filter(|&ms| ms > 0),
+        from: options.from.as_ref().map(|path| Lender::open(path, &scenario)).transpose()?,
     });
     let all_trips = AllTrips::load(&scenario).map_err(Exit::BadInput.mark())?;
     let files = [(Counts::NAME, counts), (AllTrips::FILE, all_trips)];

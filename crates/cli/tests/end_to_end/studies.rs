@@ -56,6 +56,31 @@ fn the_plans_that_a_worker_reads_keep_it_to_its_budget() {
     assert!((1..=60 << 20).contains(&peak), "a worker had {peak} bytes of its own");
 }
 
+#[test]
+fn a_study_starts_from_the_routes_of_another() {
+    let rig = crate::fork::fork(3000, 1700);
+    rig.import("--rounds 1");
+    let slow = "--set incident=[{links=['main'],from='06:00',to='12:00',capacity=0.5}]";
+    let (first, first_hours) = (rig.assign(slow, "first"), |study: &serde_json::Value| {
+        study["history"][0]["travel_ms"].as_f64().unwrap() / 3.6e6
+    });
+    let next = rig.assign(&format!("{slow} --from first"), "next");
+    assert!(
+        first_hours(&first) > 2.0 * first_hours(&next)
+            && first["history"].as_array().unwrap().last().unwrap()["travel_ms"]
+                == next["history"][0]["travel_ms"]
+    );
+    rig.ok(&format!("assign roads/scenario.toml {slow} --from first --workers 2 --out workers"));
+    assert_eq!(digest(&rig, "workers"), digest(&rig, "next"));
+
+    let other_trips = rig.assign(&format!("{slow} --set seed=9 --from first"), "other");
+    assert!(first_hours(&other_trips) < 1.2 * first_hours(&next));
+    rig.refuses(&format!("assign {TOWN} --from first --sequential --out town"), "other roads");
+    assert!(!rig.path("town").exists());
+    fs::remove_dir_all(rig.path("first")).unwrap();
+    ["verify next", "resume next"].iter().for_each(|command| drop(rig.ok(command)));
+}
+
 /// It has three desks, which share the links between their parts of the map.
 #[test]
 fn a_study_with_several_desks_is_the_same_while_tiles_move() {

@@ -193,6 +193,40 @@ fn there_is_one_if_vehicles_are_forced_on_without_changing_the_hours() {
     assert_eq!(verdict.0["effect"], "saves");
 }
 
+/// From 0 to 40, with a turn at every node. That is more than a vehicle can carry.
+fn winding_road(trips: u32) -> Rig {
+    let rig = Rig::new();
+    let rows = |row: fn(u32) -> String| String::from_iter((0..=40).map(row));
+    fs::create_dir(rig.path("files")).unwrap();
+    rig.write(
+        "files/node.csv",
+        &format!(
+            "node_id,x_coord,y_coord\n41,4100,100\n{}",
+            rows(|at| {
+                let (x, y) = (100 * at, 100 * (at % 2));
+                format!("{at},{x},{y}\nend{at},{},{}\n", x + 50, 2 * y as i32 - 50)
+            })
+        ),
+    );
+    let links =
+        rows(|at| format!("stub{at},{at},end{at},70,60,1800,1\non{at},{at},{},140,60,900,1\n", at + 1));
+    rig.write(
+        "files/link.csv",
+        &format!("link_id,from_node_id,to_node_id,length,free_speed,capacity,lanes\n{links}"),
+    );
+    rig.write("files/demand.csv", &format!("o_node_id,d_node_id,volume\n0,40,{trips}\n"));
+    rig
+}
+
+#[test]
+fn all_the_trips_can_borrow_the_long_routes_of_a_sample() {
+    let rig = winding_road(600);
+    rig.import("--length-unit m --speed-unit kph --sample 0.1");
+    rig.assign("", "study");
+    let verdict = Verdict::of(&rig, "[[change]]\nlinks = ['on7']\nspeed_factor = 0.5", "--iterations 2");
+    verdict.assert_near(-600.0 * 8.4 / 3600.0, 0.02);
+}
+
 /// It has too few places to give any back.
 #[test]
 fn so_it_does_behind_a_short_bottleneck() {

@@ -60,6 +60,8 @@ pub struct Equilibrium {
     /// What the next loading will drive.
     plans: FinishedRun,
     trips: u64,
+    /// Whether it began with routes that no study had chosen.
+    is_cold: bool,
     /// When iterations end, if that is after the scenario does. No trip departs in between.
     later_end: Option<Time>,
 }
@@ -68,6 +70,23 @@ impl Equilibrium {
     /// Starts from the routes that the scenario's network gives.
     pub fn start(runner: &mut dyn Runner, scenario: &Scenario, rule: Rule) -> Result<Self> {
         let plans = runner.run("first-plans", first_plans(scenario), &[])?;
+        Ok(Self { is_cold: true, ..Self::of_plans(scenario, rule, plans)? })
+    }
+
+    /// Starts from the routes of another study of the same roads. If its trips are others, each borrows the route of one like it.
+    pub fn start_from(
+        runner: &mut dyn Runner,
+        scenario: &Scenario,
+        rule: Rule,
+        routes: &FinishedRun,
+        has_other_trips: bool,
+    ) -> Result<Self> {
+        let borrowing =
+            with(scenario, [format!("first_plans={{routes='{}',of_a_sample={has_other_trips}}}", routes.id)]);
+        Self::of_plans(scenario, rule, runner.run("first-plans", borrowing, &[routes])?)
+    }
+
+    fn of_plans(scenario: &Scenario, rule: Rule, plans: FinishedRun) -> Result<Self> {
         let (scenario, trips) = (scenario.clone(), plans.total("trips")?);
         Ok(Self {
             scenario,
@@ -79,6 +98,7 @@ impl Equilibrium {
             plans,
             trips,
             later_end: None,
+            is_cold: false,
         })
     }
 
@@ -112,6 +132,7 @@ impl Equilibrium {
             trips: plans.total("trips")?,
             plans,
             later_end: None,
+            is_cold: false,
         })
     }
 
@@ -172,7 +193,8 @@ impl Equilibrium {
         let storage_percent =
             if left == 0 { TRUE_STORAGE } else { schedule::storage_percent(self.own_iterations()) };
         // Every trip searches in the first iteration, and what it then passes up it would have to search for again.
-        let is_thorough = self.is_large() && self.iterations.is_empty() && self.rule == Rule::Saving;
+        let is_thorough =
+            self.is_large() && self.is_cold && self.iterations.is_empty() && self.rule == Rule::Saving;
         let step = if is_thorough { GREATEST_STEP } else { schedule::step(self.rule, self.own_iterations()) };
         Damping { step, storage_percent }
     }

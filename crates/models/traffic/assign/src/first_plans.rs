@@ -112,8 +112,15 @@ impl<N: BaseNetwork> Model for FirstPlans<N> {
                 let before = alike.partition_point(|plan| plan.time < time).saturating_sub(1);
                 alike[before..].iter().take(2).min_by_key(|plan| plan.time.abs_diff(time))
             });
-            if let Some((plans, &&Plan { route, .. })) = earlier.as_ref().zip(nearest) {
-                plans.emit(lp, &Plan { time, trip, route });
+            // Another trip's route may be banned to this one, or have been closed since.
+            let is_open = |(plans, lender): &(&Plans, &&Plan)| {
+                let clock = |arc, elapsed_ms: u32| elapsed_ms.saturating_add(graph.arc(arc).empty_ms);
+                let start = self.roads.start(graph, origin, trip, time);
+                !self.of_a_sample
+                    || graph.cost_of(start, graph.follow(origin, lender, plans), clock).is_some()
+            };
+            if let Some((plans, lender)) = earlier.as_ref().zip(nearest).filter(is_open) {
+                plans.emit_borrowed(lp, lender, trip, time);
             } else {
                 let arcs = graph.walk(origin, |at, _| network.next_exit(guide, at, None, &mut route));
                 emit_route(lp, trip, time, destination, &graph.encode(origin, arcs));

@@ -154,9 +154,23 @@ impl Plans {
 
     /// Writes a plan whose route is one of these.
     pub(crate) fn emit<M: Model>(&self, origin: &mut Context<M>, plan: &Plan) {
+        self.emit_borrowed(origin, plan, plan.trip, plan.time);
+    }
+
+    /// Writes a plan for any trip, with the route of one of these.
+    pub(crate) fn emit_borrowed<M: Model>(
+        &self,
+        origin: &mut Context<M>,
+        lender: &Plan,
+        trip: u32,
+        time: Time,
+    ) {
+        let plan = &Plan { time, trip, route: lender.route };
         match plan.route.code() {
             Code::Carried(_) => emit(origin, plan, &[]),
-            Code::Stored(_) => emit(origin, plan, &self.long_routes.words[self.long_routes.span(plan.trip)]),
+            Code::Stored(_) => {
+                emit(origin, plan, &self.long_routes.words[self.long_routes.span(lender.trip)])
+            }
         }
     }
 }

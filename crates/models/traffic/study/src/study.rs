@@ -6,6 +6,7 @@ use tidewarp::{Chain, Exit, Folder, Outlook, Scenario, Time, note};
 use tidewarp_assign::{Equilibrium, Iteration, Rule};
 use tidewarp_import::{Provenance, TripCounts};
 
+use crate::lender::Lender;
 use crate::runner::{ChainRunner, check_own};
 use crate::time_left::{ENDING, Pace, iterations_left};
 use crate::{outputs, page};
@@ -26,6 +27,8 @@ pub struct Study {
     pub keeps_iterations: bool,
     /// The length of the skims' periods, unless none are wanted.
     pub skim_period_ms: Option<Time>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from: Option<Lender>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -135,7 +138,11 @@ impl Study {
         };
         save(runner, history)?;
         Outlook { stage: "iteration 1".into(), ..Outlook::default() }.show();
-        let (mut equilibrium, mut pace) = (Equilibrium::start(runner, &scenario, self.rule)?, Pace::start());
+        let mut equilibrium = match &self.from {
+            Some(lender) => lender.start(runner, &scenario, self.rule)?,
+            None => Equilibrium::start(runner, &scenario, self.rule)?,
+        };
+        let mut pace = Pace::start();
         for left in (0..self.most_iterations).rev() {
             let mut damping = equilibrium.damping(left);
             damping.step = steps_taken.get(history.len()).copied().unwrap_or(damping.step);
@@ -232,7 +239,7 @@ impl Study {
 
     fn warnings(&self, last: &Iteration, history: &[Iteration], expansion: f64) -> Vec<String> {
         let advice = match history.iter().filter(|iteration| iteration.is_locked_up()).count() {
-            0 => "More --iterations may reach it.".into(),
+            0 => "More --iterations may reach it; `assign --from` goes on from its routes.".into(),
             locked => format!("The network locked up in {locked} of them, so it is close to gridlock."),
         };
         let iterations = history.len();
