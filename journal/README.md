@@ -104,6 +104,8 @@ The open ones are listed under the [known issues](../docs/known-issues.md). [lea
 | [comparing-projects](comparing-projects.md) | How is a project's effect told from the noise? |
 | [choice-at-forks](choice-at-forks.md) | How can a study find the right hours behind a fork that a full link blocks? |
 | [forecast](forecast.md) | How can many drivers switch at once without overshooting? |
+| [hidden-queues](hidden-queues.md) | How does a study find a queue that hangs on a saving of seconds, or know that it has not? |
+| [desks](desks.md) | How are the switches of forty million trips found and admitted? |
 | [verdicts](verdicts.md) | When may a comparison give a verdict, and on which trips? |
 | [drift](drift.md) | How does an interval allow for routes that have not settled? |
 | [samples](samples.md) | How is a tenth of the trips made to behave like all of them? |

@@ -10,7 +10,8 @@ Each of those warnings is now a doubt, which first makes the comparison iterate 
 mean that it is not. Refusing a study that has not converged was considered. But a comparison iterates its base anyway, and what counts is where that ends.
 
 The gap alone is too strict. In a town with one bridge, drivers jump each other's queues for ever: the gap stayed near 6%, and the hours at 1,329 in all 80 iterations. So steady hours count as settled.
-That town still gets no verdict by default, since its queues stand long enough to force up to a tenth of its vehicles on, which counts as gridlock. With more storage nobody is forced and the hours are the same, so that rule is too careful here.
+Its queues stand long enough to force up to a tenth of its vehicles on, which counted as gridlock. Steady hours alone do not clear it, since a gridlock that only forcing keeps moving can be steady too.
+But the hours of that depend on how soon vehicles are forced, and a bridge's do not. So such a loading is driven again with four times the patience.
 
 ## A knife's edge
 

@@ -18,7 +18,7 @@ const SAMPLED_TRIPS: u64 = 20_000;
 const TRIPS_AT_A_DESK: u64 = 150_000;
 const MOST_DESKS: u64 = 1024;
 /// Desks learn of each other from about so many trips.
-const WITNESSES: u64 = 1_000_000;
+const WITNESSES: u64 = 500_000;
 /// With more trips than this, searches are most of a study's cost. Desks then make none, and a trip searches only if it has reason to.
 const LARGE: u64 = 2_000_000;
 /// A queue of a minute is then misjudged by less than a vehicle's headway.

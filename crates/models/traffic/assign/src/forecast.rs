@@ -32,7 +32,9 @@ pub struct Move {
 
 pub struct Forecast {
     claims: Claims,
-    /// By bin, and then by arc: the switches that joined it, less those that left.
+    /// By arc: one more than its place among those that any switch has touched, or 0.
+    places: Vec<u32>,
+    /// By that place, and then by bin: the switches that joined it, less those that left.
     added: Vec<i16>,
     /// By arc: one more than the number of its row of `changes`, or 0 if it is as it was.
     rows: Vec<u32>,
@@ -57,7 +59,8 @@ impl Forecast {
         let arcs = loaded.router.graph.arcs();
         Self {
             claims,
-            added: vec![0; arcs * loaded.bins],
+            places: vec![0; arcs],
+            added: Vec::new(),
             rows: vec![0; arcs],
             changes: Vec::new(),
             room: vec![0; arcs],
@@ -88,7 +91,11 @@ impl Forecast {
     /// It shows in the times only after the next [`Self::update`].
     #[inline]
     pub fn add(&mut self, loaded: &Loaded, Move { arc, bin, trips }: Move) {
-        let added = &mut self.added[bin as usize * self.rows.len() + arc as usize];
+        if self.places[arc as usize] == 0 {
+            self.added.resize(self.added.len() + loaded.bins, 0);
+            self.places[arc as usize] = (self.added.len() / loaded.bins) as u32;
+        }
+        let added = &mut self.added[(self.places[arc as usize] as usize - 1) * loaded.bins + bin as usize];
         *added = added.saturating_add(trips);
         let added = *added;
         if self.rows[arc as usize] == 0 {
@@ -137,7 +144,8 @@ impl Forecast {
     fn queue_anew(&mut self, loaded: &Loaded, arc: ArcId, row: usize, [first, last]: [usize; 2]) {
         let (Router { graph, times }, volumes) = (&loaded.router, loaded.volumes.of(arc));
         let (empty_ms, mut opening_ms) = (graph.arc(arc).empty_ms, loaded.travel_ms(arc, loaded.mark(first)));
-        let weight = self.claims.weight(arc);
+        let (weight, first_added) =
+            (self.claims.weight(arc), (self.places[arc as usize] as usize - 1) * loaded.bins);
         for bin in first..loaded.bins {
             let (start, end) = (loaded.mark(bin), loaded.mark(bin + 1));
             let closing_ms = loaded.travel_ms(arc, end);
@@ -154,7 +162,7 @@ impl Forecast {
                 headway_ms,
                 volume: if volume > 0.0 { volume } else { QUIET_LOAD * BIN / headway_ms },
             };
-            let added = weight * f32::from(self.added[bin * self.rows.len() + arc as usize]);
+            let added = weight * f32::from(self.added[first_added + bin]);
             let change = driven.change(self.changes[row + bin], added);
             let old = std::mem::replace(&mut self.changes[row + bin + 1], change);
             if bin >= last && old.queue_ms == change.queue_ms {
