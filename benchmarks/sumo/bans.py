@@ -12,6 +12,7 @@ import statistics
 import sys
 import tempfile
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 
 import duckdb
@@ -19,16 +20,20 @@ from compare import STUCK_S, SUMO_BIN, load_routes, run, sumo_seconds, write_net
 
 FREE_FLOW, CONGESTED = 0.5, 2
 
+Rows = list[dict[str, str]]
+Turns = list[tuple[str, str]]
+Seconds = dict[int, float]
 
-def read_rows(path):
+
+def read_rows(path: Path) -> Rows:
     with open(path, newline="") as file:
         return list(csv.DictReader(file))
 
 
-def cases(network, movements):
+def cases(network: Path, movements: Rows) -> Iterator[tuple[str, Turns, Turns]]:
     """Each case's name, the turns that its table lists, and the others that it allows, by the ids of their links."""
     links = read_rows(network / "link.csv")
-    leaving = {}
+    leaving: dict[str, list[str]] = {}
     for link in links:
         leaving.setdefault(link["from_node_id"], []).append(link["link_id"])
     every = [(link["link_id"], onward) for link in links for onward in leaving.get(link["to_node_id"], [])]
@@ -43,7 +48,7 @@ def cases(network, movements):
     yield "and no left at crossroads", [(row["ib_link_id"], row["ob_link_id"]) for row in kept], unlisted
 
 
-def drive_tidewarp(tidewarp, network, turns, scale, folder):
+def drive_tidewarp(tidewarp: str, network: Path, turns: Turns, scale: float, folder: Path) -> Seconds:
     shutil.copytree(network, folder / "gmns", copy_function=shutil.copyfile)
     (folder / "gmns").chmod(0o755)
     heads = {link["link_id"]: link["to_node_id"] for link in read_rows(network / "link.csv")}
@@ -57,21 +62,21 @@ def drive_tidewarp(tidewarp, network, turns, scale, folder):
         "--set", "output.tables=[trips,events]", "--out", folder / "traced",
     )  # fmt: skip
     load_routes(folder / "traced")
-    return dict(duckdb.sql("select trip, seconds from routes").fetchall())
+    return dict(duckdb.execute("select trip, seconds from routes").fetchall())
 
 
-def drive_sumo(folder, routes):
+def drive_sumo(folder: Path, routes: Path) -> Seconds:
     run(
         SUMO_BIN / "sumo", "--mesosim", "--no-step-log", "--no-warnings", "--xml-validation", "never",
         "--time-to-teleport", STUCK_S, "--net-file", folder / "net.xml", "--additional-files", folder / "capacities.xml",
         "--route-files", routes, "--tripinfo-output", folder / "trips.xml",
     )  # fmt: skip
-    return sumo_seconds(folder / "trips.xml")
+    return dict(sumo_seconds(folder / "trips.xml"))
 
 
-def route_by_sumo(folder):
+def route_by_sumo(folder: Path) -> Path:
     """A file of the fastest routes that SUMO finds between the same nodes."""
-    trips = duckdb.sql(
+    trips = duckdb.execute(
         f"""with links as (select link, tail.lp as tail, head.lp as head from '{folder}/traced/links.csv'
                            join '{folder}/traced/intersections.csv' tail on tail.node_id = from_node_id
                            join '{folder}/traced/intersections.csv' head on head.node_id = to_node_id)
@@ -91,7 +96,7 @@ def route_by_sumo(folder):
     return folder / "found.xml"
 
 
-def cell(ours, theirs):
+def cell(ours: Seconds, theirs: Seconds) -> str:
     if theirs.keys() != ours.keys():
         raise SystemExit(f"SUMO finished {len(theirs)} of {len(ours)} trips")
     mean = statistics.fmean(theirs.values())
@@ -99,8 +104,8 @@ def cell(ours, theirs):
     return f"{mean:.1f}, {statistics.fmean(ours.values()) / mean - 1:+.1%}, r = {correlation:.3f}"
 
 
-def main():
-    tidewarp, network, movements = sys.argv[1], Path(sys.argv[2]), read_rows(sys.argv[3])
+def main() -> None:
+    tidewarp, network, movements = sys.argv[1], Path(sys.argv[2]), read_rows(Path(sys.argv[3]))
     print("| Bans | Turns | Demand | Trips | Tidewarp | SUMO, same routes | SUMO, its own routes |\n|---|---|---|---|---|---|---|")
     for scale in FREE_FLOW, CONGESTED:
         for name, listed, unlisted in cases(network, movements):
