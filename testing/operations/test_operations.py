@@ -87,7 +87,9 @@ def test_traffic_that_the_last_release_left_unfinished_is_resumed(site, earlier,
     if not where:
         site.cluster([0, 1, 2]).start()
     site.run("resume", "out")
-    site.run("verify", "out")
+    site.run("verify", "out/final" if verb == "assign" else "out")
+    if verb == "assign":
+        assert "another build made them" in site.run("verify", "out", code=1).stderr
 
 
 @pytest.mark.parametrize("hosts", [[2, 1, 0], [0, 2, 3], [0, 1, 2, 3, 4]], ids=str)
