@@ -153,7 +153,8 @@ mod tests {
         let mut outlook = Outlook::default();
         outlook.note_cut_cost(seconds(1));
         (0..5).for_each(|turn| _ = outlook.note_epoch(seconds(2 * turn), true, &[]));
-        assert_eq!(outlook.cut_interval(seconds(10)), SHORTEST_CUT_INTERVAL);
+        // Half of the time between four and a half failures in ten seconds.
+        assert_eq!(outlook.cut_interval(seconds(10)).as_millis(), 1111);
         outlook.forget_failures(seconds(10));
         assert_eq!(outlook.cut_interval(seconds(10)), seconds(30));
     }
