@@ -18,3 +18,6 @@ and keeps the next ones. Its rows and its changes count only the first time. To 
 **Tried against it,** by a second reader, who found that [large LPs were copied too freely](large-calls-copy-a-large-lp.md). 182 drawn runs on real workers before that was mended, and 351 after, had calls that sent,
 emitted, changed cells and queues, and failed, with moves, kills, pauses and resumptions. All had the sequential results but one, which stopped for lack of room, as it also does at times without this fix.
 87 of them were run without the fix too, and took as long in all. 2,000 more seeds kept the promises.
+
+**Later,** two whole copies of the LP gave way to a copy of its queues and of the pages of cells that the call writes, which are put back before each further run. An LP of 4 MiB in a worker of 16 then keeps to the budget.
+One whole copy was tried first, and did not fit either. A call that rewrites such an LP still holds all its messages, and that is [open](../../docs/known-issues.md).

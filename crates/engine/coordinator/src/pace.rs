@@ -19,6 +19,9 @@ const LEAST_WASTE: f64 = 0.02;
 const GREATEST_WASTE: f64 = 0.05;
 /// With fewer events than this for each worker, a step costs more in waiting than in work, and the cap gives way.
 const SPARSE_EVENTS: f64 = 200.0;
+/// An undone event costs several that commit, so a step that has many may waste no more than a longer one would save: those
+/// events for each worker, and this many for each tile.
+const WASTE_FOR_A_TILE: f64 = 0.7;
 /// The first step is short, since one that is too long takes far longer to find out than one that is too short.
 const FIRST_STEPS_IN_A_DELAY: Time = 8;
 /// In typical delays. The upper bound keeps quiet hours from inflating the step just before a rush.
@@ -44,6 +47,7 @@ pub struct PaceController {
     throttle: Throttle,
     typical_delay: f64,
     workers: f64,
+    tiles: f64,
     lead: f64,
     steps_per_round: f64,
     recent_waste: f64,
@@ -63,6 +67,7 @@ impl PaceController {
             throttle: Throttle::new(settings, spec),
             typical_delay: spec.typical_delay.max(1) as f64,
             workers: workers_per_machine.iter().sum::<u32>().into(),
+            tiles: spec.tiles().into(),
             lead: settings.lead_on(workers_per_machine.len()).into(),
             steps_per_round: 0.0,
             recent_waste: 0.0,
@@ -109,6 +114,7 @@ impl PaceController {
         let sparseness = SPARSE_EVENTS * self.workers * steps / executed;
         let frame_share = self.trial.frames as f64 * FRAME_COST / executed;
         let allowed = (LEAST_WASTE + frame_share / 2.0).min(GREATEST_WASTE * sparseness.clamp(1.0, 8.0));
+        let allowed = allowed.min(sparseness + WASTE_FOR_A_TILE * self.tiles * steps / executed);
         let factor: f64 = match waste / allowed {
             excess if excess > 8.0 => 0.5,
             excess if excess > 3.0 => 0.7,

@@ -48,7 +48,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut last_cut = vec![Vec::new(); spec.tiles() as usize];
     let mut costs = [(0, Duration::ZERO); WAYS.len()];
     for horizon in (spec.start + STEP..spec.end).step_by(STEP as usize) {
-        kernel.sweep(Sweep { horizon, step: STEP }, Allowance::UNLIMITED, &mut || Duration::ZERO);
+        kernel.sweep(Sweep::up_to(horizon, STEP), Allowance::UNLIMITED, &mut || Duration::ZERO);
         if (horizon - spec.start).is_multiple_of(interval) {
             for (tile, bytes) in kernel.cut(horizon, &mut Duration::default).tiles {
                 let state = decompress(&bytes)?;

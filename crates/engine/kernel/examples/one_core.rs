@@ -30,9 +30,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     (0..spec.tiles()).for_each(|tile| kernel.create(tile, &mut Duration::default));
     let (built, mut cutting) = (began.elapsed(), Duration::ZERO);
     for (steps, from) in (1..).zip((spec.start..spec.end).step_by(step as usize)) {
-        kernel.sweep(Sweep { horizon: (from + step).min(spec.end), step }, Allowance::UNLIMITED, &mut || {
-            began.elapsed()
-        });
+        kernel.sweep(
+            Sweep { horizon: (from + step).min(spec.end), step, limit: spec.end },
+            Allowance::UNLIMITED,
+            &mut || began.elapsed(),
+        );
         let gvt = from.saturating_sub(LAG_STEPS * step);
         if steps % CUT_STEPS == 0 {
             let before = Instant::now();

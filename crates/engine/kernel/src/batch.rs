@@ -3,11 +3,10 @@
 //! An event's times and LP are much like those of the one before it, so only the bits that differ are kept, and compression
 //! then drops the zeros.
 
-use tidewarp_model::{Time, WorkerId};
+use tidewarp_model::{Envelope, Time, WorkerId};
 
 use crate::Garbled;
 use crate::compression::{Compressor, decompress};
-use crate::envelope::Envelope;
 
 /// All but the payload.
 type Header = [u8; size_of::<Envelope<()>>()];

@@ -4,14 +4,14 @@
 //! A *sweep* visits each tile in turn and runs it up to a horizon. An event that arrives behind its LP
 //! is a *straggler*: that LP alone is rolled back, and anti-messages chase what it had sent.
 
+mod agenda;
 pub mod batch;
 mod codec;
 pub mod compression;
 mod cut;
-mod due_events;
-mod envelope;
 mod history;
 mod lps;
+mod next_times;
 mod outboxes;
 mod outstanding;
 mod pending;
@@ -30,7 +30,7 @@ use tidewarp_model::{LpId, Model, ModelSpec, Scenario, ScenarioError, TileId, Ti
 use tidewarp_model::{TileGeometry, TileLoad, WorkerId};
 
 /// Raise it whenever a saved tile is encoded otherwise.
-const STATE_VERSION: u64 = 1;
+const STATE_VERSION: u64 = 2;
 
 /// Finds the model for a scenario, among those built into the program.
 pub type Catalog = Arc<dyn Fn(&Scenario) -> Result<Arc<dyn Simulation>, ScenarioError> + Send + Sync>;
@@ -162,9 +162,16 @@ pub struct Sweep {
     pub horizon: Time,
     /// How far apart horizons usually are, which decides how pending events are filed.
     pub step: Time,
+    /// Tiles that have colours run two steps at a time, one colour in each sweep. So they pass the horizon, but never this.
+    pub limit: Time,
 }
 
 impl Sweep {
+    /// One that no tile runs past.
+    pub fn up_to(horizon: Time, step: Time) -> Self {
+        Self { horizon, step, limit: horizon }
+    }
+
     pub fn steps_back(self, steps: Time) -> Time {
         self.horizon.saturating_sub(steps.saturating_mul(self.step))
     }

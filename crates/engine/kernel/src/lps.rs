@@ -4,49 +4,51 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytemuck::Zeroable;
-use tidewarp_model::{Changes, LpId, LpSet, Memory, Model, Prefetcher, aligned_vec};
+use tidewarp_model::{Changes, LpId, LpSet, Memory, Model, Prefetcher, aligned_vec, prefetch};
 
 use crate::codec::{Garbled, Reader, Writer};
 use crate::history::Chain;
 
+const CACHE_LINE: usize = 64;
+
 pub struct Lps<M: Model> {
     records: Vec<Record<M::State>>,
+    /// Where each LP's cells lie. It is empty if there are none.
+    spans: Vec<Range<u32>>,
     cells: Vec<M::Cell>,
     queues: Vec<Vec<VecDeque<M::Item>>>,
     pub ids: LpSet,
 }
 
-/// What every event reads of its LP.
+/// What every event reads of its LP. A small one lies within a cache line.
 #[derive(Clone, Copy)]
+#[repr(align(32))]
 struct Record<State> {
     state: State,
     chain: Chain,
-    first_cell: u32,
-    cells: u32,
 }
 
-impl<State> Record<State> {
-    #[inline(always)]
-    fn cells(&self) -> Range<usize> {
-        self.first_cell as usize..self.first_cell as usize + self.cells as usize
-    }
+#[inline(always)]
+fn cells_of(spans: &[Range<u32>], index: usize) -> Range<usize> {
+    spans.get(index).map_or(0..0, |span| span.start as usize..span.end as usize)
 }
 
 impl<M: Model> Lps<M> {
     pub fn zeroed(model: &M, constants: &M::TileConstants, ids: LpSet) -> Self {
-        let counts = || ids.iter().map(|lp| model.cells(constants, lp));
-        let cells = aligned_vec(M::Cell::zeroed(), counts().sum());
-        let mut end = (cells.len() - counts().sum::<usize>()) as u32;
-        let record = |cells: usize| {
-            end += cells as u32;
-            Record {
-                state: M::State::zeroed(),
-                chain: Chain::default(),
-                first_cell: end - cells as u32,
-                cells: cells as u32,
-            }
-        };
-        Self { records: counts().map(record).collect(), cells, queues: vec![Vec::new(); ids.len()], ids }
+        // An LP's cells begin a cache line, unless that would waste much.
+        let line = CACHE_LINE.checked_div(size_of::<M::Cell>()).unwrap_or(0).max(1);
+        let room = |count: usize| if count > line { count.next_multiple_of(line) } else { count };
+        let counts = Vec::from_iter(ids.iter().map(|lp| model.cells(constants, lp)));
+        let total: usize = counts.iter().map(|&count| room(count)).sum();
+        let cells = aligned_vec(M::Cell::zeroed(), total);
+        let spans = counts.iter().filter(|_| total > 0).scan(cells.len() - total, |next, &count| {
+            let first = std::mem::replace(next, *next + room(count));
+            Some(first as u32..(first + count) as u32)
+        });
+        let mut spans = Vec::from_iter(spans);
+        spans.shrink_to_fit();
+        let records = vec![Record { state: M::State::zeroed(), chain: Chain::default() }; ids.len()];
+        Self { records, spans, cells, queues: vec![Vec::new(); ids.len()], ids }
     }
 
     #[inline(always)]
@@ -75,52 +77,47 @@ impl<M: Model> Lps<M> {
         id: LpId,
         constants: &'a M::TileConstants,
     ) -> (&'a mut Chain, Memory<'a, M>) {
-        let record = &mut self.records[index];
-        let (cells, queues) = (&mut self.cells[record.cells()], &mut self.queues[index]);
-        (&mut record.chain, Memory { id, index, constants, state: &mut record.state, cells, queues })
+        let Record { state, chain } = &mut self.records[index];
+        let (cells, queues) = (&mut self.cells[cells_of(&self.spans, index)], &mut self.queues[index]);
+        (chain, Memory { id, index, constants, state, cells, queues })
     }
 
-    pub fn prefetch_records(&self, lines: &mut Prefetcher) {
-        lines.add_all(&self.records);
-        self.ids.prefetch(lines);
+    /// Asks for what it takes to find any LP.
+    pub fn prefetch_tables(&self) {
+        self.ids.prefetch(&mut Prefetcher);
+        Prefetcher.add_all(&self.spans);
     }
 
     /// Starts loading what an event will read.
     #[inline(always)]
-    pub fn prefetch(
-        &self,
-        model: &M,
-        constants: &M::TileConstants,
-        lp: LpId,
-        event: &M::Event,
-        lines: &mut Prefetcher,
-    ) {
-        let index = self.index(lp);
-        if size_of::<M::Cell>() == 0 {
-            lines.add(self.records.as_ptr().wrapping_add(index));
-            model.prefetch(constants, index, self.cells.as_ptr(), event, lines);
-        } else {
-            let cells = self.cells.as_ptr().wrapping_add(self.records[index].first_cell as usize);
-            model.prefetch(constants, index, cells, event, lines);
-        }
+    pub fn prefetch(&self, model: &M, constants: &M::TileConstants, index: usize, event: &M::Event) {
+        prefetch(self.records.as_ptr().wrapping_add(index));
+        let cells = self.cells.as_ptr().wrapping_add(cells_of(&self.spans, index).start);
+        model.prefetch(constants, index, cells, event, &mut Prefetcher);
     }
 
     /// Takes an LP back to where it was before its newest event.
     pub fn restore(&mut self, lp: LpId, state: M::State, changes: Changes<M>) {
         let index = self.index(lp);
         self.records[index].state = state;
-        changes.undo(&mut self.cells[self.records[index].cells()], &mut self.queues[index]);
+        changes.undo(&mut self.cells[cells_of(&self.spans, index)], &mut self.queues[index]);
     }
 
     /// Returns the memory of queues that have drained, and gives the bytes still in use.
     pub fn shrink(&mut self) -> usize {
         let cells = self.cells.capacity() * size_of::<M::Cell>();
-        let mut bytes = size_of_val(&*self.records) + cells + size_of_val(&*self.queues);
-        for queue in self.queues.iter_mut().flatten() {
-            if queue.capacity() > 4 * queue.len() + 4 {
-                queue.shrink_to(2 * queue.len());
+        let mut bytes =
+            size_of_val(&*self.records) + size_of_val(&*self.spans) + cells + size_of_val(&*self.queues);
+        for queues in self.queues.iter_mut().filter(|queues| !queues.is_empty()) {
+            if queues.iter().all(VecDeque::is_empty) {
+                *queues = Vec::new();
             }
-            bytes += size_of_val(queue) + queue.capacity() * size_of::<M::Item>();
+            for queue in queues {
+                if queue.capacity() > 4 * queue.len() + 4 {
+                    queue.shrink_to(2 * queue.len());
+                }
+                bytes += size_of_val(queue) + queue.capacity() * size_of::<M::Item>();
+            }
         }
         bytes
     }
@@ -154,7 +151,7 @@ impl<M: Model> Lps<M> {
     }
 
     fn first_cell(&self) -> usize {
-        self.records.first().map_or(self.cells.len(), |record| record.first_cell as usize)
+        self.spans.first().map_or(self.cells.len(), |span| span.start as usize)
     }
 }
 
@@ -163,6 +160,7 @@ impl<M: Model> Clone for Lps<M> {
         Self {
             ids: self.ids.clone(),
             records: self.records.clone(),
+            spans: self.spans.clone(),
             cells: self.cells.clone(),
             queues: self.queues.clone(),
         }

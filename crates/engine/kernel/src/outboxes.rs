@@ -2,12 +2,12 @@
 
 use bytemuck::Pod;
 use tidewarp_model::WorkerId;
-use tidewarp_model::{TileId, Time};
+use tidewarp_model::{Envelope, TileId, Time};
 
 use crate::batch::{Batch, pack};
 use crate::compression::Compressor;
-use crate::envelope::{Envelope, annihilate};
 use crate::outstanding::Outstanding;
+use crate::pending::annihilate;
 
 /// A fuller outbox makes several batches, so that the receiver's buffer stays small.
 const BATCH_BYTES: usize = 1 << 20;

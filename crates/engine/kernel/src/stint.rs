@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewarp_model::LpId;
 
 /// A clock costs about as much to read as a light event does to run.
-const EVENTS_BETWEEN_GLANCES: u32 = 32;
+const EVENTS_BETWEEN_GLANCES: usize = 64;
 
 pub trait Clock {
     fn now(&mut self) -> Duration;
@@ -63,8 +63,8 @@ pub struct Stint<'a> {
     pub is_for_good: bool,
     is_wary: bool,
     deadline: Duration,
-    stride: u32,
-    until_glance: u32,
+    stride: usize,
+    until_glance: usize,
 }
 
 impl<'a> Stint<'a> {
@@ -97,12 +97,17 @@ impl<'a> Stint<'a> {
         }
     }
 
-    /// Counts an event that was run or undone, and says whether it is time to ask [`Stint::is_over`].
+    /// How many events may be run before it is time to ask [`Stint::is_over`], if each takes up to so many bytes.
     #[inline(always)]
-    pub fn count_event(&mut self, bytes: usize) -> bool {
+    pub fn events_allowed(&self, most_bytes: usize) -> usize {
+        if self.stride == 1 { 1 } else { self.bytes_left / most_bytes + 1 }
+    }
+
+    /// Counts events that were run or undone.
+    #[inline(always)]
+    pub fn count_events(&mut self, events: usize, bytes: usize) {
         self.spend(bytes);
-        self.until_glance = self.until_glance.saturating_sub(1);
-        self.bytes_left == 0 || self.until_glance == 0
+        self.until_glance = self.until_glance.saturating_sub(events);
     }
 
     #[inline(always)]

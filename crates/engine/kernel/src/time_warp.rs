@@ -3,17 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_model::{Model, Sent, StateLimits, TileId, Time};
+use tidewarp_model::{Envelope, Model, Prefetcher, StateLimits, TileId, Time};
 use tidewarp_model::{TileLoad, WorkerId};
 
 use crate::batch::unpack;
-use crate::envelope::Envelope;
+use crate::next_times::NextTimes;
 use crate::outboxes::Outboxes;
 use crate::pending::Pending;
 use crate::stint::Stint;
 use crate::tile::{KEPT_BYTES, Scratch, Tile, Turns, offer_rows};
 use crate::{Activity, Allowance, Batch, Clock, Cut, CutSums, Footprint, Garbled, Kernel, Released, Sweep};
 
+const FORESEEN_TILES: usize = 8;
 const ABSENT: u32 = u32::MAX;
 /// How many times what it needs the history may keep allocated: in the ordinary way, and when short.
 const EASY_SLACK: usize = 8;
@@ -22,7 +23,7 @@ const TIGHT_SLACK: usize = 1;
 pub struct TimeWarp<M: Model> {
     tiles: Vec<Tile<M>>,
     /// Beside `tiles`: the time of each one's next event, and its size when last measured.
-    next_times: Vec<Time>,
+    next_times: NextTimes,
     footprints: Vec<Footprint>,
     footprint: Footprint,
     /// For every tile of the model, its position in `tiles`.
@@ -40,7 +41,7 @@ impl<M: Model> TimeWarp<M> {
     pub fn new(model: Arc<M>, worker: WorkerId, owners: Vec<WorkerId>) -> Self {
         Self {
             tiles: Vec::new(),
-            next_times: Vec::new(),
+            next_times: NextTimes::default(),
             footprints: Vec::new(),
             footprint: Footprint::default(),
             slots: vec![ABSENT; owners.len()],
@@ -52,7 +53,7 @@ impl<M: Model> TimeWarp<M> {
     }
 
     fn insert(&mut self, mut tile: Tile<M>) {
-        tile.shrink();
+        tile.shrink(true);
         let slot = self.tiles.len();
         self.slots[tile.id as usize] = slot as u32;
         self.next_times.push(tile.pending.earliest());
@@ -81,7 +82,7 @@ impl<M: Model> TimeWarp<M> {
         let slot = self.slots[tile as usize] as usize;
         let Some(here) = self.tiles.get_mut(slot) else { return self.outboxes.put(tile, *event) };
         self.next_times[slot] = self.next_times[slot].min(event.time);
-        if here.pending.receive(event) {
+        if here.pending.push(event) {
             self.measure(slot);
         }
         false
@@ -93,26 +94,13 @@ impl<M: Model> TimeWarp<M> {
         }
     }
 
-    /// Asks for what a visit still lacks at once, and lists what the next three will need, to be fetched during it.
-    fn prefetch(&mut self, slot: usize, sweep: Sweep) {
-        let Self { tiles, next_times, scratch, .. } = self;
-        tiles[slot].pending.make_due(sweep);
-        tiles[slot].prefetch_lps(scratch);
-        scratch.lines.finish();
-        let is_due = |ahead: usize| next_times.get(slot + ahead).is_some_and(|&time| time < sweep.horizon);
-        if is_due(1) {
-            tiles[slot + 1].prefetch_lps(scratch);
-        }
-        if is_due(2) {
-            tiles[slot + 2].prefetch_events(sweep, scratch);
-        }
-        if is_due(3) {
-            tiles[slot + 3].prefetch_keys(scratch);
-        }
-        if is_due(4) {
-            scratch.lines.add_all(&tiles[slot + 4..=slot + 4]);
-        }
-        scratch.lines.spread_over(tiles[slot].pending.due().len());
+    /// Asks for what the visit after this one reads first, and for the head of the tile after that.
+    fn prefetch(&self, slot: usize, sweep: Sweep) {
+        let mut coming = (slot + 1..self.tiles.len())
+            .take(FORESEEN_TILES)
+            .filter(|&slot| self.next_times[slot] < sweep.horizon);
+        coming.next().inspect(|&slot| self.tiles[slot].prefetch(sweep, &self.scratch.model));
+        coming.next().inspect(|&slot| Prefetcher.add_all(&self.tiles[slot..=slot]));
     }
 
     /// Runs one tile, and says when that ended.
@@ -221,6 +209,13 @@ impl<M: Model> TimeWarp<M> {
         self.measure(slot);
     }
 
+    fn shrink_tiles(&mut self, is_exact: bool) {
+        for slot in 0..self.tiles.len() {
+            self.tiles[slot].shrink(is_exact);
+            self.measure(slot);
+        }
+    }
+
     fn measure(&mut self, slot: usize) {
         self.account(slot, self.tiles[slot].footprint());
     }
@@ -257,7 +252,7 @@ impl<M: Model> TimeWarp<M> {
 impl<M: Model> Kernel for TimeWarp<M> {
     fn limit_state(&mut self, peak_bytes: usize, all_bytes: usize) {
         // A message is copied on its way.
-        let on_its_way = size_of::<Sent<M::Event>>() + size_of::<Envelope<M::Event>>();
+        let on_its_way = 2 * size_of::<Envelope<M::Event>>();
         let messages = (peak_bytes / on_its_way).max(all_bytes / Self::EVENT_BYTES);
         self.scratch.limit_state(StateLimits { messages, item_bytes: peak_bytes });
     }
@@ -360,7 +355,7 @@ impl<M: Model> Kernel for TimeWarp<M> {
     }
 
     fn next_time(&self) -> Time {
-        self.next_times.iter().copied().min().unwrap_or(Time::MAX)
+        self.next_times.earliest()
     }
 
     fn earliest_unsent(&self) -> Time {
@@ -400,7 +395,7 @@ impl<M: Model> Kernel for TimeWarp<M> {
     fn run_for_good(&mut self, step: Time, allowance: Allowance, clock: &mut dyn Clock) -> bool {
         let mut stint = Stint::new(allowance, Self::EVENT_BYTES, clock);
         stint.is_for_good = true;
-        let sweep = Sweep { horizon: self.gvt + 1, step };
+        let sweep = Sweep::up_to(self.gvt + 1, step);
         let has_finished = self.visit_all(sweep, allowance.deadline, stint, |kernel| {
             let slot = kernel.current_slot().or_else(|| kernel.next_for_good());
             kernel.cursor = slot.unwrap_or(0);
@@ -477,11 +472,11 @@ impl<M: Model> Kernel for TimeWarp<M> {
     fn take_loads(&mut self, doubtful_bytes: usize) -> Vec<TileLoad> {
         self.scratch.history.shrink(EASY_SLACK);
         self.footprint.crowd = 0;
-        for slot in 0..self.tiles.len() {
-            self.tiles[slot].shrink();
-            self.measure(slot);
-        }
+        self.shrink_tiles(false);
         let is_doubtful = self.tiles.iter().map(Tile::state_bytes).sum::<usize>() > doubtful_bytes;
+        if is_doubtful {
+            self.shrink_tiles(true);
+        }
         let load = |tile: &mut Tile<M>| {
             let bytes = if is_doubtful {
                 tile.state_bytes_at(self.gvt, &self.scratch.history)

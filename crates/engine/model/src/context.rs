@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use crate::hash::event_fingerprint;
 use crate::large_call::{LargeCall, STRETCH_BYTES, StateLimits, make_room};
-use crate::{ChangedCells, Journal, LpId, Model, ModelSpec, QueueChange, Time};
+use crate::{ChangedCells, Envelope, Journal, LpId, Model, ModelSpec, QueueChange, Time};
 
 /// One LP at one moment: all that a handler may read or change.
 pub struct Context<'a, M: Model> {
@@ -56,7 +56,7 @@ impl<M: Model> Context<'_, M> {
         let is_usual = self.phase == Phase::Event && delay > 0 && to < self.effects.lps;
         if is_usual || self.may_send(to, delay) {
             self.effects.send(self.now, self.now.saturating_add(delay), to, event);
-            self.count(size_of::<Sent<M::Event>>());
+            self.count(size_of::<Envelope<M::Event>>());
         }
     }
 
@@ -101,6 +101,7 @@ impl<M: Model> Context<'_, M> {
     #[cold]
     pub fn fail(&mut self, reason: &str) {
         self.effects.fault.get_or_insert_with(|| reason.into());
+        self.effects.clear_until = 0;
     }
 
     /// The LP's array, whose length [`Model::cells`] gives.
@@ -165,7 +166,7 @@ impl<M: Model> Context<'_, M> {
         let Self { cells, queues, journal, effects, .. } = self;
         let earlier = effects.large_call.take().filter(|_| self.is_large);
         let mut call = earlier.unwrap_or_else(|| LargeCall::new(journal, effects));
-        (self.stretch, self.is_large) = (STRETCH_BYTES, true);
+        (self.stretch, self.is_large, effects.clear_until) = (STRETCH_BYTES, true, 0);
         let excess = if let Some(take) = &mut self.take {
             effects.note_changes(journal, cells);
             call.hand_over(journal, effects, take);
@@ -279,9 +280,11 @@ impl<'a, M: Model> Memory<'a, M> {
 
 /// For engines: what calls into the model did outside their LPs. The engine takes it away.
 pub struct Effects<M: Model> {
-    pub sent: Vec<Sent<M::Event>>,
-    /// The earliest time among events sent, and the wrapping sum of their fingerprints, since the engine reset them.
-    pub earliest_sent: Time,
+    pub sent: Vec<Envelope<M::Event>>,
+    /// The engine must look at the effects before it runs an event at this time or later. That is the earliest that has
+    /// been sent since it reset this, or 0 after a fault or a large call.
+    pub clear_until: Time,
+    /// The wrapping sum of the fingerprints of the events sent since the engine reset it.
     pub sent_sum: u64,
     /// For each table, whole rows one after another.
     pub rows: Vec<Vec<u64>>,
@@ -308,7 +311,7 @@ impl<M: Model> Effects<M> {
             |table: &crate::Table| table.columns.iter().map(|column| column.kind.largest()).collect();
         Self {
             sent: Vec::new(),
-            earliest_sent: Time::MAX,
+            clear_until: Time::MAX,
             sent_sum: 0,
             rows: vec![Vec::new(); spec.tables.len()],
             row_bytes: 0,
@@ -331,20 +334,10 @@ impl<M: Model> Effects<M> {
     #[inline(always)]
     fn send(&mut self, now: Time, time: Time, to: LpId, event: M::Event) {
         let fingerprint = event_fingerprint(time, now, to, &event);
-        self.earliest_sent = self.earliest_sent.min(time);
+        self.clear_until = self.clear_until.min(time);
         self.sent_sum = self.sent_sum.wrapping_add(fingerprint);
-        self.sent.push(Sent { time, sent: now, to, event, fingerprint });
+        push_with(&mut self.sent, || Envelope::new(time, now, to, event));
     }
-}
-
-#[derive(Clone, Copy)]
-#[repr(C)]
-pub struct Sent<Event> {
-    pub time: Time,
-    pub sent: Time,
-    pub fingerprint: u64,
-    pub event: Event,
-    pub to: LpId,
 }
 
 /// Makes room before it makes the value, which then goes straight into place and not by way of the stack.

@@ -36,14 +36,18 @@ pub struct Changes<'a, M: Model> {
 impl<M: Model> Changes<'_, M> {
     /// Takes them back from the LP that made them.
     #[inline]
-    pub fn undo(self, cells: &mut [M::Cell], queues: &mut [VecDeque<M::Item>]) {
+    pub fn undo(self, cells: &mut [M::Cell], queues: &mut Vec<VecDeque<M::Item>>) {
         for &(cell, before) in self.cells.iter().rev() {
             cells[cell as usize] = before;
         }
         for &change in self.queues.iter().rev() {
             match change {
                 QueueChange::Pushed(queue) => _ = queues[queue as usize].pop_back(),
-                QueueChange::Popped(queue, item) => queues[queue as usize].push_front(item),
+                QueueChange::Popped(queue, item) => {
+                    // Empty queues may have been dropped.
+                    queues.resize_with(queues.len().max(queue as usize + 1), VecDeque::new);
+                    queues[queue as usize].push_front(item);
+                }
             }
         }
     }

@@ -6,10 +6,10 @@
 
 use std::collections::VecDeque;
 
-use crate::{Effects, Journal, JournalMark, Model, QueueChange, Sent};
+use crate::{Effects, Envelope, Journal, JournalMark, Model, QueueChange};
 
-/// A call is weighed each time that it has made this much.
-pub(crate) const STRETCH_BYTES: isize = 16 << 10;
+/// For engines: a call is weighed each time that it has made this much.
+pub const STRETCH_BYTES: isize = 16 << 10;
 const LONG_LIST_STRETCHES: usize = 64;
 /// Thinning the saved cells takes a bit for each of the LP's cells, so it waits until there is a save for every word of those.
 const CELLS_FOR_A_SAVE: usize = 64;
@@ -79,7 +79,7 @@ impl LargeCall {
     /// What it takes to be able to undo it.
     pub fn bytes<M: Model>(&self, journal: &Journal<M>, effects: &Effects<M>) -> usize {
         let changes = journal.since(self.changes);
-        let sent = (effects.sent.len() - self.sent) * size_of::<Sent<M::Event>>();
+        let sent = (effects.sent.len() - self.sent) * size_of::<Envelope<M::Event>>();
         COPIES
             * (sent
                 + (effects.row_bytes - self.row_bytes)
@@ -104,7 +104,7 @@ impl LargeCall {
     pub fn take_back<M: Model>(
         &self,
         cells: &mut [M::Cell],
-        queues: &mut [VecDeque<M::Item>],
+        queues: &mut Vec<VecDeque<M::Item>>,
         journal: &mut Journal<M>,
         effects: &mut Effects<M>,
     ) {

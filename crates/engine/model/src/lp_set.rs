@@ -6,6 +6,9 @@ use std::sync::Arc;
 use crate::{LpId, Prefetcher};
 
 const VACANT: u32 = u32::MAX;
+const PAGE_LPS: usize = 64;
+/// Pages are used unless they would take more than a hash table may.
+const MOST_BYTES_FOR_AN_LP: usize = 32;
 
 /// Some LPs. Clones share their memory, so a tile's constants can keep one to look up their own arrays.
 #[derive(Clone)]
@@ -16,9 +19,10 @@ pub struct LpSet {
 
 #[derive(Clone)]
 enum Lookup {
-    /// The index is `(lp - first) & mask`, and finding it reads no memory. That suits a range, and `2^n` LPs
-    /// that differ in their lowest `n` bits.
-    Arithmetic { first: LpId, mask: u32 },
+    /// The LPs follow each other.
+    Range { first: LpId },
+    /// They lie in a few runs. Each page of numbers from `first` on has a list of indices, and the empty ones share one.
+    Paged { first: LpId, pages: Arc<[u16]>, indices: Arc<[[u16; PAGE_LPS]]> },
     /// An open hash table of indices, at most a quarter full.
     Hashed(Arc<[u32]>),
 }
@@ -31,13 +35,8 @@ impl LpSet {
         if lps.last().is_none_or(|&last| last - first == count - 1) {
             return (first..first + count).into();
         }
-        if count.is_power_of_two() {
-            let mut by_index = vec![VACANT; lps.len()];
-            lps.iter().for_each(|&lp| by_index[(lp & (count - 1)) as usize] = lp);
-            if !by_index.contains(&VACANT) {
-                let lookup = Lookup::Arithmetic { first: 0, mask: count - 1 };
-                return Self { by_index: by_index.into(), lookup };
-            }
+        if let Some(lookup) = paged(&lps) {
+            return Self { by_index: lps.into(), lookup };
         }
         let mut table = vec![VACANT; (4 * lps.len()).next_power_of_two()];
         for (&lp, index) in lps.iter().zip(0..) {
@@ -55,7 +54,7 @@ impl LpSet {
         self.by_index.is_empty()
     }
 
-    /// In the order of their indices, which need not be that of their numbers.
+    /// In the order of their indices, which is that of their numbers.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = LpId> + use<> {
         let lps = self.by_index.clone();
         (0..lps.len()).map(move |index| lps[index])
@@ -69,21 +68,35 @@ impl LpSet {
     /// The index of an LP that is known to be in the set. For any other the answer means nothing.
     #[inline(always)]
     pub fn index(&self, lp: LpId) -> usize {
-        match &self.lookup {
-            Lookup::Arithmetic { first, mask } => (lp.wrapping_sub(*first) & mask) as usize,
-            Lookup::Hashed(table) => search(table, &self.by_index, lp),
-        }
+        self.find(lp).unwrap_or(usize::MAX)
     }
 
     /// Asks for what [`LpSet::find`] reads.
     pub fn prefetch(&self, lines: &mut Prefetcher) {
-        lines.add_all(&self.by_index);
+        match &self.lookup {
+            Lookup::Range { .. } => {}
+            Lookup::Paged { pages, indices, .. } => {
+                lines.add_all(pages);
+                lines.add_all(indices);
+            }
+            Lookup::Hashed(table) => [table, &self.by_index].into_iter().for_each(|list| lines.add_all(list)),
+        }
     }
 
     /// The index of an LP, if it is in the set.
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, lp: LpId) -> Option<usize> {
-        Some(self.index(lp)).filter(|&index| self.by_index.get(index) == Some(&lp))
+        match &self.lookup {
+            Lookup::Range { first } => {
+                Some(lp.wrapping_sub(*first) as usize).filter(|&index| index < self.len())
+            }
+            Lookup::Paged { first, pages, indices } => {
+                let offset = lp.wrapping_sub(*first) as usize;
+                let index = indices.get(usize::from(*pages.get(offset / PAGE_LPS)?))?[offset % PAGE_LPS];
+                (index != u16::MAX).then_some(index.into())
+            }
+            Lookup::Hashed(table) => search(table, &self.by_index, lp),
+        }
     }
 
     #[inline]
@@ -92,10 +105,31 @@ impl LpSet {
     }
 }
 
-#[inline(never)]
-fn search(table: &[u32], by_index: &[LpId], lp: LpId) -> usize {
+/// The LPs are sorted, and there is one at least.
+fn paged(lps: &[LpId]) -> Option<Lookup> {
+    let (first, page_of) = (lps[0], |lp: &LpId| (lp - lps[0]) as usize / PAGE_LPS);
+    let (runs, page_count) =
+        (|| lps.chunk_by(|one, other| page_of(one) == page_of(other)), page_of(lps.last()?) + 1);
+    let bytes = (page_count + runs().count() * PAGE_LPS) * size_of::<u16>();
+    if lps.len() >= u16::MAX.into() || bytes > (MOST_BYTES_FOR_AN_LP * lps.len()).max(1024) {
+        return None;
+    }
+    let (mut pages, mut indices, mut next) = (vec![0; page_count], vec![[u16::MAX; PAGE_LPS]], 0..);
+    for run in runs() {
+        let mut page = [u16::MAX; PAGE_LPS];
+        run.iter().zip(&mut next).for_each(|(lp, index)| page[(lp - first) as usize % PAGE_LPS] = index);
+        pages[page_of(&run[0])] = indices.len() as u16;
+        indices.push(page);
+    }
+    Some(Lookup::Paged { first, pages: pages.into(), indices: indices.into() })
+}
+
+#[inline]
+fn search(table: &[u32], by_index: &[LpId], lp: LpId) -> Option<usize> {
     let mut indices = probes(lp, table.len()).map(|slot| table[slot] as usize);
-    indices.find(|&index| by_index.get(index).is_none_or(|&there| there == lp)).unwrap_or(usize::MAX)
+    indices
+        .find(|&index| by_index.get(index).is_none_or(|&there| there == lp))
+        .filter(|&index| index < by_index.len())
 }
 
 #[inline]
@@ -106,7 +140,7 @@ fn probes(lp: LpId, slots: usize) -> impl Iterator<Item = usize> {
 
 impl From<Range<LpId>> for LpSet {
     fn from(range: Range<LpId>) -> Self {
-        Self { lookup: Lookup::Arithmetic { first: range.start, mask: u32::MAX }, by_index: range.collect() }
+        Self { lookup: Lookup::Range { first: range.start }, by_index: range.collect() }
     }
 }
 
@@ -125,7 +159,8 @@ mod tests {
     fn every_kind_of_set_finds_its_own_and_no_others() {
         let square = (0..64).map(|at| 9 + at % 8 + 40 * (at / 8)).collect();
         let scattered = (0..1000).filter(|&lp| mix(lp.into()).is_multiple_of(7)).collect();
-        for lps in [vec![], vec![5], (37..101).collect(), square, vec![0, 8, 16, 24], scattered] {
+        let far_apart = (0..100).map(|at| at * 500).collect();
+        for lps in [vec![], vec![5], (37..101).collect(), square, vec![0, 8, 16, 24], scattered, far_apart] {
             let set = LpSet::new(lps.clone());
             assert_eq!(set.len(), lps.len());
             assert!(set.iter().enumerate().all(|(index, lp)| set.index(lp) == index));

@@ -16,67 +16,23 @@ pub fn prefetch<T>(address: *const T) {
     let _ = address;
 }
 
-/// Addresses to be prefetched a few at a time, between events. The processor can wait for only some sixteen lines at
-/// once, so asking for hundreds together holds it up.
-pub struct Prefetcher {
-    /// A ring. If it overflows, some lines are not fetched.
-    addresses: [usize; Self::CAPACITY],
-    added: usize,
-    fetched: usize,
-    /// How many lines each call of `advance` fetches.
-    rate: usize,
-}
+/// Asks for cache lines that will soon be read.
+#[derive(Default)]
+pub struct Prefetcher;
 
 impl Prefetcher {
-    const CAPACITY: usize = 2048;
-    const STRIDE: usize = 4;
-
     /// The address need not hold anything.
     #[inline(always)]
     pub fn add<T>(&mut self, address: *const T) {
-        self.addresses[self.added % Self::CAPACITY] = address.addr();
-        self.added += 1;
+        prefetch(address);
     }
 
-    /// For engines: adds the lines of some values, or of the first of them if they are many. The processor follows a long
-    /// run by itself.
+    /// Adds the lines of some values, or of the first of them if they are many. The processor follows a long run by itself.
     #[inline(always)]
     pub fn add_all<T>(&mut self, values: &[T]) {
-        for offset in (0..size_of_val(values).min(64 * CACHE_LINE)).step_by(CACHE_LINE) {
-            self.add(values.as_ptr().wrapping_byte_add(offset));
+        for offset in (0..size_of_val(values).min(128 * CACHE_LINE)).step_by(CACHE_LINE) {
+            prefetch(values.as_ptr().wrapping_byte_add(offset));
         }
-    }
-
-    /// For engines: starts loading the next few lines.
-    #[inline(always)]
-    pub fn advance(&mut self) {
-        let until = self.added.min(self.fetched + self.rate);
-        while self.fetched < until {
-            let first = self.fetched / Self::STRIDE % (Self::CAPACITY / Self::STRIDE) * Self::STRIDE;
-            for &address in &self.addresses[first..first + Self::STRIDE] {
-                prefetch(std::ptr::without_provenance::<u8>(address));
-            }
-            self.fetched += Self::STRIDE;
-        }
-    }
-
-    /// For engines: spreads what is listed over so many calls of [`Prefetcher::advance`], if they can take it.
-    pub fn spread_over(&mut self, calls: usize) {
-        self.rate = self.added.div_ceil(calls.max(1)).clamp(Self::STRIDE, 4 * Self::STRIDE);
-    }
-
-    /// For engines: starts loading all that is left.
-    pub fn finish(&mut self) {
-        while self.fetched < self.added {
-            self.advance();
-        }
-        (self.added, self.fetched) = (0, 0);
-    }
-}
-
-impl Default for Prefetcher {
-    fn default() -> Self {
-        Self { addresses: [0; Self::CAPACITY], added: 0, fetched: 0, rate: Self::STRIDE }
     }
 }
 

@@ -13,6 +13,12 @@ pub trait Tiling {
     /// The LPs for which [`Tiling::tile_of`] gives this tile, in any order. There is one at least.
     fn lps_of(&self, tile: TileId) -> Vec<LpId>;
 
+    /// If tiles that touch can be given opposite colours, as on a chessboard, the two colours take turns to run ahead. Far
+    /// fewer events then arrive late.
+    fn is_black(&self, _tile: TileId) -> Option<bool> {
+        None
+    }
+
     /// Only the coordinator asks for this.
     fn geometry(&self) -> TileGeometry;
 }

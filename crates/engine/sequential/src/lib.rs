@@ -65,7 +65,6 @@ pub struct Oracle<'a, M: Model> {
     calendar: Calendar<M::Event>,
     journal: Journal<M>,
     effects: Effects<M>,
-    lines: Prefetcher,
     now: Time,
     outcome: Outcome,
 }
@@ -103,7 +102,6 @@ impl<'a, M: Model> Oracle<'a, M> {
             calendar: Calendar::new(spec.typical_delay),
             journal: Journal::default(),
             effects: Effects::new(&spec),
-            lines: Prefetcher::default(),
             now: spec.start,
             outcome: Outcome { gvt: spec.start, ..Outcome::default() },
             spec,
@@ -115,14 +113,13 @@ impl<'a, M: Model> Oracle<'a, M> {
     }
 
     /// Lets the processor wait for the memory of several events at once. It has no effect on the results.
-    fn prefetch(&mut self) {
+    fn prefetch(&self) {
         for event in self.calendar.upcoming().take(FORESEEN_EVENTS as usize) {
             let constants = &self.terrains[self.spec.tile_of(self.model, event.lp) as usize];
             let lp = &self.lps[event.lp as usize];
             let cells = &self.cells[lp.cells.clone()];
-            self.model.prefetch(constants, lp.index, cells.as_ptr(), &event.content, &mut self.lines);
+            self.model.prefetch(constants, lp.index, cells.as_ptr(), &event.content, &mut Prefetcher);
         }
-        self.lines.finish();
     }
 
     fn close(&mut self) -> Result<(), Fault> {
@@ -149,7 +146,7 @@ impl<'a, M: Model> Oracle<'a, M> {
         memory.run(phase, self.now, &mut self.journal, &mut self.effects, method);
         self.journal.clear();
         for sent in self.effects.sent.drain(..) {
-            self.calendar.push(Event { time: sent.time, lp: sent.to, content: sent.event, sent: self.now });
+            self.calendar.push(Event { time: sent.time, lp: sent.lp, content: sent.payload, sent: self.now });
         }
         self.effects.fault.take().map_or(Ok(()), |reason| Err(Fault { time: self.now, lp: id, reason }))
     }

@@ -154,7 +154,7 @@ impl Worker {
         let memory_limit = self.budget.enforce(&mut *self.kernel, buffered, self.pacer.gvt);
         self.budget.trim(self.kernel.footprint(), 0, began, host);
         let is_new = self.sweep.is_none();
-        let may_go_on = |sweep: &Sweep| sweep.horizon <= memory_limit && !self.pacer.has_outrun(*sweep);
+        let may_go_on = |sweep: &Sweep| sweep.limit <= memory_limit && !self.pacer.has_outrun(*sweep);
         let sweep = match self.sweep.take().filter(may_go_on) {
             Some(sweep) => sweep,
             None => match self.pacer.decide(&*self.kernel, &self.ledger, memory_limit, began) {

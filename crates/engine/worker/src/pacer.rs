@@ -93,7 +93,7 @@ impl Pacer {
             self.frontier = self.steps_after(from, 1).min(limit);
             self.furthest = self.furthest.max(self.frontier);
             self.held_since = None;
-            return Decision::Run(Sweep { horizon: self.frontier, step });
+            return Decision::Run(self.sweep(memory_limit));
         }
         let unsent = kernel.earliest_unsent();
         if next >= self.frontier && unsent == Time::MAX && !ledger.owes_clock(next, step) {
@@ -107,7 +107,14 @@ impl Pacer {
             return Decision::Wait { hold, until: Some(until) };
         }
         self.held_since = None;
-        Decision::Run(Sweep { horizon: self.frontier, step })
+        Decision::Run(self.sweep(memory_limit))
+    }
+
+    /// Only memory and the end keep a tile from taking its turn a step past the frontier.
+    fn sweep(&self, memory_limit: Time) -> Sweep {
+        let beyond = if self.pacing == Pacing::LockStep { 0 } else { self.steps_after(self.frontier, 1) };
+        let limit = beyond.min(self.end).min(memory_limit).max(self.frontier);
+        Sweep { horizon: self.frontier, step: self.pace.step, limit }
     }
 
     /// Whether the pace has since been cut so sharply that a sweep under way should be given up.

@@ -41,7 +41,7 @@ pub fn run(input: &[u8]) -> bool {
     let mut kernel = simulation.kernel(0, (0..spec.tiles()).map(|tile| tile.min(1)).collect());
     kernel.create(0, &mut Duration::default);
     let horizon = kernel.next_time().saturating_add(spec.typical_delay).min(spec.end);
-    kernel.sweep(Sweep { horizon, step: spec.typical_delay }, Allowance::UNLIMITED, &mut Duration::default);
+    kernel.sweep(Sweep::up_to(horizon, spec.typical_delay), Allowance::UNLIMITED, &mut Duration::default);
     assert_eq!(kernel.cut(horizon, &mut Duration::default).sums.fault, None);
     true
 }

@@ -40,7 +40,7 @@ fn samples() -> Samples {
     let (mut kernel, spec) = (empty_kernel(), MODEL.spec());
     let own = || (0..spec.tiles()).step_by(2).take(3);
     own().for_each(|tile| kernel.create(tile, &mut Duration::default));
-    let sweep = Sweep { horizon: spec.start + 120_000, step: spec.typical_delay };
+    let sweep = Sweep::up_to(spec.start + 120_000, spec.typical_delay);
     kernel.sweep(sweep, Allowance::UNLIMITED, &mut Duration::default);
     let events = kernel.take_batches().remove(0).events;
     let saved = kernel.cut(spec.start + 60_000, &mut Duration::default).tiles;

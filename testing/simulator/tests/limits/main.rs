@@ -346,16 +346,11 @@ fn tiles_from_many_workers_leave_their_committed_rows_behind() {
     assert!(findings.counters.lps_migrated > 0, "{findings:?}");
 }
 
-/// This bug is open, and is among the known issues.
 #[test]
-#[should_panic(expected = "the bursts leave no room")]
 fn bursts_of_messages_keep_a_very_small_worker_to_its_budget() {
     let model = Heavy { holders: 1, messages: 50_000, dealt_tiles: 2, ..tokens(16, 8 * DELAY) };
     keeps_to_its_budget(trial(model.clone(), &[8]));
     let settings = Settings { memory: BUDGET / 2, ..Settings::default() };
-    let findings = finishes(&Trial { settings, ..trial(model, &[8]) });
-    assert!(
-        PROGRAM_BYTES + findings.peak_bytes <= BUDGET / 2 * 5 / 4,
-        "the bursts leave no room: {findings:?}"
-    );
+    keeps_to_its_budget(Trial { settings: settings.clone(), ..trial(model.clone(), &[8]) });
+    keeps_to_its_budget(Trial { settings, has_moves: true, ..trial(model, &[1, 1]) });
 }

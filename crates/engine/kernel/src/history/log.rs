@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use bytemuck::{Pod, Zeroable};
-use tidewarp_model::{Changes, Journal, JournalMark, Model, prefetch};
+use tidewarp_model::{Changes, Envelope, Journal, JournalMark, Model, prefetch};
 
-use crate::envelope::Envelope;
+use super::Chain;
 
 const MOST_CHUNK_ENTRIES: usize = 256;
 /// The open chunk counts as history even when it is empty, so it must be small beside the least room in any budget.
@@ -13,7 +13,7 @@ const MOST_CHUNK_BYTES: usize = 128 << 10;
 /// A chunk whose journal has outgrown this is closed early, and is not used again.
 const MOST_JOURNAL_BYTES: usize = 256 << 10;
 /// How far ahead of the writes the log is brought into the cache.
-const LOOK_AHEAD_BYTES: usize = 512;
+const LOOK_AHEAD_BYTES: usize = 1024;
 
 /// An executed event, with all that it takes to undo it. Once undone, the event is marked as an anti-message.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -27,6 +27,27 @@ pub struct Done<E, S> {
     pub previous: Position,
     /// Where its changes begin in its chunk's journal.
     pub changes_from: JournalMark,
+}
+
+impl<E: Pod, S> Done<E, S> {
+    /// Records an event that is about to run, as the entry at a position. The state and the sum are left to the caller.
+    #[inline(always)]
+    pub fn begin<M: Model>(
+        &mut self,
+        event: Envelope<E>,
+        chain: &mut Chain,
+        position: Position,
+        journal: &Journal<M>,
+    ) {
+        // A store that misses the cache holds up the loads behind it, so the next lines are sent for early.
+        for line in 0..size_of::<Self>().div_ceil(64).min(4) {
+            prefetch(std::ptr::from_ref(self).wrapping_byte_add(LOOK_AHEAD_BYTES + 64 * line));
+        }
+        prefetch(journal.cells.as_ptr_range().end.wrapping_byte_add(LOOK_AHEAD_BYTES / 2));
+        let head = Chain { newest: position, safe_from: event.time + 1 };
+        (self.event, self.previous, self.changes_from) =
+            (event, std::mem::replace(chain, head).newest, journal.mark());
+    }
 }
 
 pub type Entry<M> = Done<<M as Model>::Event, <M as Model>::State>;
@@ -68,25 +89,17 @@ impl<M: Model> Log<M> {
         self.end
     }
 
-    /// The next entry, to be filled in where it lies, and the journal for its changes. [`Log::advance`] must follow.
+    /// The next entries, of which there is one at least, to be filled in where they lie, and the journal for their changes.
+    /// [`Log::advance`] must follow.
     #[inline(always)]
-    pub fn next_entry(&mut self) -> (&mut Entry<M>, &mut Journal<M>) {
-        let Chunk { entries, journal } = &mut self.open;
-        let entry = &mut entries[Self::offset(self.end)];
-        entry.changes_from = journal.mark();
-        // A store that misses the cache holds up the loads behind it, so the next lines are sent for early.
-        for line in 0..size_of::<Entry<M>>().div_ceil(64).min(4) {
-            prefetch(std::ptr::from_ref(entry).wrapping_byte_add(LOOK_AHEAD_BYTES + 64 * line));
-        }
-        prefetch(journal.cells.as_ptr_range().end.wrapping_byte_add(LOOK_AHEAD_BYTES / 2));
-        (entry, journal)
+    pub fn room(&mut self) -> (&mut [Entry<M>], &mut Journal<M>) {
+        (&mut self.open.entries[Self::offset(self.end)..], &mut self.open.journal)
     }
 
     #[inline(always)]
-    pub fn advance(&mut self, sent_sum: u64) {
-        self.open.entries[Self::offset(self.end)].sent_sum = sent_sum;
-        self.end += 1;
-        if Self::offset(self.end) == 0 {
+    pub fn advance(&mut self, entries: usize) {
+        self.end += entries as Position;
+        if entries > 0 && Self::offset(self.end) == 0 {
             self.open_chunk();
         }
     }
@@ -95,8 +108,9 @@ impl<M: Model> Log<M> {
     #[inline]
     pub fn close_if_swollen(&mut self) {
         while self.open.is_swollen() {
-            self.next_entry().0.event = Envelope::zeroed().anti();
-            self.advance(0);
+            let (entries, journal) = self.room();
+            entries[0].begin(Envelope::zeroed().anti(), &mut Chain::default(), 0, journal);
+            self.advance(1);
         }
     }
 

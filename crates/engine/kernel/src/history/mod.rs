@@ -11,9 +11,7 @@ use std::ops::Range;
 
 use log::Log;
 pub use log::{Entry, Position};
-use tidewarp_model::{Changes, Journal, Model, TileId, Time, prefetch};
-
-use crate::envelope::Envelope;
+use tidewarp_model::{Changes, Envelope, Journal, Model, TileId, Time, prefetch};
 
 /// The head of an LP's chain.
 #[derive(Clone, Copy, Default)]
@@ -27,6 +25,11 @@ impl Chain {
     #[inline(always)]
     pub fn may_be_straggler(&self, time: Time) -> bool {
         time < self.safe_from
+    }
+
+    /// For an event that is to run next, and has been found to come after the LP's newest.
+    pub fn admit(&mut self, time: Time) {
+        self.safe_from = time;
     }
 }
 
@@ -68,30 +71,16 @@ impl<M: Model> History<M> {
         Self { first: log.end(), log, visits: VecDeque::new(), undone: 0, new_growth: 0, growth: 0 }
     }
 
-    /// It goes up by one for each event recorded.
+    /// The position of the next entry, and what [`Log::room`] gives. [`History::advance`] must follow.
     #[inline(always)]
-    pub fn position(&self) -> u64 {
-        self.log.end()
-    }
-
-    /// Records an event that is about to run. The caller fills in the state before it, and then calls
-    /// [`History::end`].
-    #[inline(always)]
-    pub fn begin(
-        &mut self,
-        chain: &mut Chain,
-        event: Envelope<M::Event>,
-    ) -> (&mut Entry<M>, &mut Journal<M>) {
-        let head = Chain { newest: self.log.end(), safe_from: event.time + 1 };
-        let (entry, journal) = self.log.next_entry();
-        entry.event = event;
-        entry.previous = std::mem::replace(chain, head).newest;
-        (entry, journal)
+    pub fn room(&mut self) -> (Position, &mut [Entry<M>], &mut Journal<M>) {
+        let (position, (entries, journal)) = (self.log.end(), self.log.room());
+        (position, entries, journal)
     }
 
     #[inline(always)]
-    pub fn end(&mut self, sent_sum: u64) {
-        self.log.advance(sent_sum);
+    pub fn advance(&mut self, entries: usize) {
+        self.log.advance(entries);
     }
 
     /// Adds to the growth of the visit that has this position.

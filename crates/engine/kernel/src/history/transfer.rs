@@ -71,10 +71,11 @@ impl<M: Model> History<M> {
     }
 
     fn append(&mut self, chain: &mut Chain, done: &Entry<M>, changes: Changes<M>) {
-        let (entry, journal) = self.begin(chain, done.event);
-        entry.state_before = done.state_before;
+        let (position, entries, journal) = self.room();
+        entries[0] = *done;
+        entries[0].begin(done.event, chain, position, journal);
         journal.extend(changes);
-        self.end(done.sent_sum);
+        self.advance(1);
     }
 }
 

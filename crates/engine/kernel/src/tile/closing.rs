@@ -4,23 +4,22 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
-use tidewarp_model::{Effects, LpId, Model, Phase};
+use tidewarp_model::{Effects, Envelope, LpId, Model, Phase};
 
 use super::for_good::offer_rows;
 use super::{Scratch, Tile};
 use crate::Clock;
 use crate::cut::{Cut, CutSums, Fault};
-use crate::envelope::{Envelope, annihilate};
-use crate::pending::Pending;
+use crate::pending::annihilate;
 
 impl<M: Model> Tile<M> {
     /// Takes the LPs in order, whatever their tiles, so that their rows come sorted and can leave as they come.
     pub fn close_all(tiles: &mut [Self], scratch: &mut Scratch<M>, cut: &mut Cut, clock: &mut dyn Clock) {
         let mut unhandled: Vec<_> = tiles.iter_mut().map(|tile| tile.end(scratch, cut)).collect();
-        let mut lps: Vec<_> = tiles.iter().map(Self::lps_in_order).collect();
+        let mut lps: Vec<_> = tiles.iter().map(|tile| tile.lps.ids.iter()).collect();
         let firsts = lps.iter_mut().enumerate().filter_map(|(slot, lps)| Some(Reverse((lps.next()?, slot))));
         let mut turns: BinaryHeap<_> = firsts.collect();
-        std::mem::swap(&mut cut.rows, &mut scratch.effects.rows);
+        std::mem::swap(&mut cut.rows, &mut scratch.final_effects.rows);
         while let Some(mut turn) = turns.peek_mut() {
             let Reverse((lp, slot)) = *turn;
             let fault = tiles[slot].close(lp, &mut unhandled[slot], scratch, clock);
@@ -30,22 +29,15 @@ impl<M: Model> Tile<M> {
                 None => _ = PeekMut::pop(turn),
             }
         }
-        std::mem::swap(&mut cut.rows, &mut scratch.effects.rows);
-        cut.sums += CutSums { totals: scratch.effects.totals.clone(), ..CutSums::default() };
-    }
-
-    fn lps_in_order(&self) -> std::vec::IntoIter<LpId> {
-        let mut lps = Vec::from_iter(self.lps.ids.iter());
-        lps.sort_unstable();
-        lps.into_iter()
+        std::mem::swap(&mut cut.rows, &mut scratch.final_effects.rows);
+        cut.sums += CutSums { totals: scratch.final_effects.totals.clone(), ..CutSums::default() };
     }
 
     /// Adds the tile's sums and rows to the cut, and gives up its events, the last LP's first.
     fn end(&mut self, scratch: &mut Scratch<M>, cut: &mut Cut) -> Vec<Envelope<M::Event>> {
-        let mut events = Vec::with_capacity(self.pending.count());
-        events.extend(
-            std::mem::replace(&mut self.pending, Pending::new()).iter().chain(self.orphans.drain(..)),
-        );
+        let mut events = self.pending.take_all();
+        events.reserve_exact(self.orphans.len());
+        events.append(&mut self.orphans);
         annihilate(&mut events);
         events.sort_unstable_by_key(|&event| Reverse((event.lp, event)));
         self.hand_over(scratch.spec.end + 1, self.sums, &events, &scratch.spec, cut);
@@ -61,7 +53,7 @@ impl<M: Model> Tile<M> {
         scratch: &mut Scratch<M>,
         clock: &mut dyn Clock,
     ) -> Option<Fault> {
-        let Scratch { model, spec, effects, spare_journal, .. } = scratch;
+        let Scratch { model, spec, final_effects: effects, spare_journal, .. } = scratch;
         clock.note_lp(lp);
         let own = std::iter::from_fn(|| events.pop_if(|event| { event.lp } == lp));
         let unhandled: Vec<_> = own.map(|event| (event.time, event.payload)).collect();

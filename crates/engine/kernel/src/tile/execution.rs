@@ -2,20 +2,20 @@
 
 use std::time::Duration;
 
-use tidewarp_model::{LpId, Model, Phase, Time};
+use tidewarp_model::{Envelope, Model, Phase, Prefetcher, STRETCH_BYTES, Time};
 
-use super::{Scratch, Tile};
+use super::{Scratch, Sums, Tile};
 use crate::Sweep;
+use crate::agenda::Place;
 use crate::cut::Fault;
-use crate::envelope::Envelope;
 use crate::history::{Entry, History};
-use crate::pending::{Key, Pending, Slot, Stored};
+use crate::pending::Pending;
 use crate::stint::Stint;
 
-/// A visit ends after this many events beyond those that were due, since its history can only be dropped whole.
-const MOST_EXTRA_EVENTS: usize = 4096;
-/// Events that have been sent are passed on, and counted, once there are this many.
-const MOST_SENT_IN_A_RUN: usize = 256;
+/// With more LPs than this for each due event, too little of the tile's tables is read for all to be worth loading.
+const LPS_FOR_EACH_EVENT: usize = 8;
+/// A visit that has only caught up says little of the density of events, unless it had this many.
+const TELLING_EVENTS: u64 = 256;
 /// A visit ends after this long, so that the worker can answer its polls.
 const LONGEST_VISIT: Duration = Duration::from_millis(2);
 /// The next visit must put the due events in order again. So if they are many, a visit may do more, and take longer for each.
@@ -38,6 +38,19 @@ pub struct Visited {
 }
 
 impl<M: Model> Tile<M> {
+    const MOST_DUE: usize = Pending::<M::Event>::MOST_DUE;
+
+    /// Asks for what the next visit reads first.
+    pub fn prefetch(&self, sweep: Sweep, model: &M) {
+        self.pending.prefetch(sweep.horizon);
+        if self.pending.horizon() < sweep.horizon
+            && self.density * sweep.step as f64 * LPS_FOR_EACH_EVENT as f64 >= self.lps.ids.len() as f64
+        {
+            self.lps.prefetch_tables();
+            model.prefetch_tile(&self.constants, &mut Prefetcher);
+        }
+    }
+
     /// Runs the events before the horizon, or as many as the stint allows.
     pub fn visit(
         &mut self,
@@ -46,16 +59,18 @@ impl<M: Model> Tile<M> {
         scratch: &mut Scratch<M>,
         stint: &mut Stint,
     ) -> Visited {
-        let before = scratch.activity;
-        self.pending.make_due(sweep);
-        self.pending.empty_inbox();
-        let horizon = self.pending.limit_due(sweep);
-        scratch.due_events.start(self.pending.earliest(), horizon);
-        self.prefetched = 0;
-        let due = self.pending.due().len();
-        let (enough, most_sent) =
-            (before.executed + (due + MOST_EXTRA_EVENTS) as u64, stint.most_sent.max(due / 8));
-        self.admit_due(scratch);
+        let (before, earliest, last_horizon) =
+            (scratch.activity, self.pending.earliest(), self.pending.horizon());
+        let (horizon, stride) = self.reach(sweep, earliest);
+        let events = &mut scratch.effects.sent;
+        let horizon = self.pending.take_due(horizon, stride, events);
+        // Its history can only be dropped whole, and its events stay in the list until it ends.
+        let (due, expected) = (events.len(), (self.density * (horizon - earliest) as f64) as usize);
+        let most_new = Self::MOST_DUE.max(due / 8);
+        let (most_events, most_sent) = (due + most_new, stint.most_sent.max(due / 8));
+        events.reserve_exact(if due > Self::MOST_DUE { most_new + Self::MOST_DUE / 2 } else { 0 });
+        let expected = if last_horizon < horizon { expected.clamp(due, most_events) } else { 2 * due };
+        scratch.agenda.start(earliest..horizon, expected, self.lps.ids.len());
         let deadline = match due {
             ..MANY_EVENTS => began + LONGEST_VISIT,
             _ => {
@@ -64,113 +79,128 @@ impl<M: Model> Tile<M> {
             }
         };
         stint.watch(deadline, self.slow_visits > 0);
-        let mut latest = 0;
         if stint.is_for_good {
-            scratch.turns.resume(self.id, &mut scratch.final_rows);
+            scratch.turns.resume(self.id, &mut scratch.final_effects.rows);
         }
         std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
-        while let Some(slot) = scratch.due_events.pop() {
-            if stint.is_for_good {
-                self.take_for_good(slot, scratch, stint);
-            } else if self.is_plain(slot) || self.handle_straggler(slot, scratch, stint) {
-                latest = latest.max(self.run_from(slot, scratch, stint));
-                self.dispatch_sent(scratch);
-                if scratch.effects.is_broken_off {
-                    self.put_off(scratch, stint);
-                }
-            }
-            if stint.is_over() || scratch.activity.executed >= enough || scratch.outgoing.len() > most_sent {
-                let pending = &mut self.pending;
-                scratch.due_events.drain(|slot| pending.file(Key { time: pending.get(slot).time, slot }));
+        let (mut latest, mut reached, mut has_begun) = (0, horizon, false);
+        while let Some(place) = self.next_place(scratch) {
+            let is_full = scratch.effects.sent.len() > most_events || scratch.outgoing.len() > most_sent;
+            if std::mem::replace(&mut has_begun, true) && (is_full || stint.is_over()) {
+                reached = scratch.effects.sent[place.position as usize].time + 1;
                 break;
             }
-            self.admit_due(scratch);
+            if stint.is_for_good {
+                self.take_for_good(place, scratch, stint);
+            } else if self.is_plain(place, scratch) || self.handle_straggler(place, scratch, stint) {
+                latest = latest.max(self.run_batch(place, scratch, stint));
+            }
         }
         std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
+        scratch.agenda.finish(|position| _ = self.pending.push(&scratch.effects.sent[position]));
+        scratch.effects.sent.clear();
         if stint.is_for_good && self.pending.earliest() >= sweep.horizon {
-            stint.clock.take_rows(&mut scratch.final_rows);
+            stint.clock.take_rows(&mut scratch.final_effects.rows);
         }
         let (executed, undone) =
             (scratch.activity.executed - before.executed, scratch.activity.undone - before.undone);
+        if last_horizon < reached || executed >= TELLING_EVENTS {
+            self.density = executed as f64
+                / (reached - if last_horizon < reached { last_horizon } else { earliest }) as f64;
+        }
         Visited { latest, executed, undone, is_for_good: stint.is_for_good }
     }
 
+    /// The tile's own horizon, and how far past it the next is likely to be. A crowded tile takes shorter strides.
+    fn reach(&self, Sweep { horizon, step, limit }: Sweep, earliest: Time) -> (Time, Time) {
+        let (horizon, stride) =
+            self.is_black.filter(|_| limit > horizon).map_or((horizon, step), |is_black| {
+                let steps = horizon.div_ceil(step);
+                (((steps + (steps + Time::from(is_black)) % 2) * step).min(limit), 2 * step)
+            });
+        let longest = ((Self::MOST_DUE as f64 / self.density) as Time).max(2);
+        if horizon - earliest > longest {
+            (earliest + longest / 2, stride.min(longest / 2))
+        } else {
+            (horizon, stride)
+        }
+    }
+
+    /// Files what has been sent, and finds the next event.
+    #[inline(always)]
+    fn next_place(&self, scratch: &mut Scratch<M>) -> Option<Place> {
+        let Scratch { model, agenda, effects, outgoing, .. } = scratch;
+        agenda.file(&effects.sent, &self.lps.ids, outgoing);
+        agenda.advance(&effects.sent, |places| self.foresee(model, places, &effects.sent))
+    }
+
     #[inline(never)]
-    fn admit_due(&mut self, scratch: &mut Scratch<M>) {
-        self.pending.due().iter().for_each(|&key| scratch.due_events.push(key, &self.pending));
-        self.pending.clear_due();
+    fn foresee(&self, model: &M, places: &[Place], events: &[Envelope<M::Event>]) {
+        for &Place { position, index } in places {
+            self.lps.prefetch(model, &self.constants, index as usize, &{ events[position as usize].payload });
+        }
     }
 
     #[inline(always)]
-    fn is_plain(&mut self, slot: Slot) -> bool {
-        let event = self.pending.get(slot);
-        let chain = self.lps.chain(self.lps.index(event.lp));
-        self.orphans.is_empty() && !event.envelope().is_anti() && !chain.may_be_straggler(event.time)
+    fn is_plain(&mut self, place: Place, scratch: &Scratch<M>) -> bool {
+        let event = &scratch.effects.sent[place.position as usize];
+        self.orphans.is_empty()
+            && !event.is_anti()
+            && !self.lps.chain(place.index as usize).may_be_straggler(event.time)
     }
 
-    /// Executes an event and the plain ones after it, and gives the time of the last. What they send is left in the
-    /// effects, so that the next event need not wait for it, and the run ends when one of those might be next.
+    /// Executes the batch's next event and the plain ones after it, and gives the time of the last. What they send is not
+    /// filed meanwhile, so the run ends when one of those might be next.
     #[inline(never)]
-    fn run_from(&mut self, mut slot: Slot, scratch: &mut Scratch<M>, stint: &mut Stint) -> Time {
-        let Scratch { model, history, effects, due_events, lines, .. } = scratch;
-        let (model, first) = (&**model, history.position());
-        // The next event may be one that a rollback has made due, or the one that an orphan is waiting for.
-        let is_alone = !self.pending.due().is_empty() || !self.orphans.is_empty();
-        effects.earliest_sent = if is_alone { 0 } else { Time::MAX };
-        effects.most_bytes = stint.call_bytes;
-        let mut event = self.pending.get(slot);
-        let mut index = self.lps.index(event.lp);
-        let latest = loop {
-            lines.advance();
-            stint.begin_event(event.lp);
-            let time = event.time;
-            self.sums.event_fingerprints = self.sums.event_fingerprints.wrapping_add(event.fingerprint);
-            let (chain, memory) = self.lps.open(index, event.lp, &self.constants);
-            let (entry, journal) = history.begin(chain, event.envelope());
-            entry.state_before = *memory.state;
-            let journal_bytes = journal.used_bytes();
-            memory.run(Phase::Event, time, journal, effects, |context| model.handle(context, &event.payload));
-            let history_bytes = size_of::<Entry<M>>() + journal.used_bytes() - journal_bytes;
-            history.end(std::mem::take(&mut effects.sent_sum));
-            if effects.fault.is_some() {
-                self.faults.extend(effects.fault.take().map(|reason| Fault { time, lp: event.lp, reason }));
-                stint.spend(if effects.is_broken_off { usize::MAX } else { 0 });
-            }
-            self.pending.vacate(slot);
-
-            let bytes = history_bytes + std::mem::take(&mut effects.row_bytes);
-            if stint.count_event(bytes) || effects.sent.len() >= MOST_SENT_IN_A_RUN {
-                break time;
-            }
-            let Some(next) = due_events.pop() else { break time };
-            (slot, event) = (next, self.pending.get(next));
-            index = self.lps.index(event.lp);
-            if event.time >= effects.earliest_sent
-                || event.envelope().is_anti()
-                || self.lps.chain(index).may_be_straggler(event.time)
-            {
-                due_events.push(Key { time: event.time, slot }, &self.pending);
-                break time;
-            }
+    fn run_batch(&mut self, first: Place, scratch: &mut Scratch<M>, stint: &mut Stint) -> Time {
+        let Scratch { model, history, effects, agenda, .. } = scratch;
+        let (position, entries, journal) = history.room();
+        // An orphan may be waiting for the next event.
+        let most = if self.orphans.is_empty() {
+            stint.events_allowed(size_of::<Entry<M>>() + STRETCH_BYTES as usize)
+        } else {
+            1
         };
-        let executed = history.position() - first;
-        history.count_growth(first, effects.sent.len() as i64 - executed as i64);
-        stint.spend(effects.sent.len() * Pending::<M::Event>::EVENT_BYTES);
-        self.sums.events += executed;
-        scratch.activity.executed += executed;
-        latest
-    }
-
-    #[inline(never)]
-    pub(super) fn dispatch_sent(&mut self, scratch: &mut Scratch<M>) {
-        let mut sum = self.sums.sent_fingerprints;
-        for sent in &scratch.effects.sent {
-            sum = sum.wrapping_add(sent.fingerprint);
-            let stored = || Stored::new(Envelope::new(sent), sent.fingerprint);
-            self.dispatch(sent.to, stored, &mut scratch.outgoing);
+        let places = &agenda.batch[agenda.batch.len().saturating_sub(most)..];
+        let (listed, journal_bytes, queue_changes) =
+            (effects.sent.len(), journal.used_bytes(), journal.queues.len());
+        let Envelope { time, lp, .. } = effects.sent[first.position as usize];
+        stint.begin_event(lp);
+        self.lps.chain(first.index as usize).admit(time);
+        (effects.clear_until, effects.most_bytes) = (Time::MAX, stint.call_bytes);
+        let (model, mut executed, mut sums) = (&**model, 0, self.sums);
+        for (place, entry) in places.iter().rev().zip(&mut *entries) {
+            let event = effects.sent[place.position as usize];
+            let (chain, memory) = self.lps.open(place.index as usize, event.lp, &self.constants);
+            if event.time >= effects.clear_until || chain.may_be_straggler(event.time) || event.is_anti() {
+                break;
+            }
+            entry.begin(event, chain, position + executed as u64, journal);
+            entry.state_before = *memory.state;
+            sums.event_fingerprints = sums.event_fingerprints.wrapping_add(event.fingerprint());
+            let payload = event.payload;
+            memory.run(Phase::Event, event.time, journal, effects, |context| model.handle(context, &payload));
+            entry.sent_sum = std::mem::take(&mut effects.sent_sum);
+            sums.sent_fingerprints = sums.sent_fingerprints.wrapping_add(entry.sent_sum);
+            executed += 1;
         }
-        self.sums.sent_fingerprints = sum;
-        scratch.effects.sent.clear();
+        let (Envelope { time, lp, .. }, sent) = (entries[executed - 1].event, effects.sent.len() - listed);
+        let history_bytes = executed * size_of::<Entry<M>>() + journal.used_bytes() - journal_bytes;
+        stint.count_events(
+            executed,
+            history_bytes + std::mem::take(&mut effects.row_bytes) + sent * Pending::<M::Event>::EVENT_BYTES,
+        );
+        self.queue_changes += journal.queues.len() - queue_changes;
+        history.advance(executed);
+        history.count_growth(position, sent as i64 - executed as i64);
+        agenda.batch.truncate(agenda.batch.len() - executed);
+        self.sums = Sums { events: sums.events + executed as u64, ..sums };
+        scratch.activity.executed += executed as u64;
+        self.faults.extend(effects.fault.take().map(|reason| Fault { time, lp, reason }));
+        if effects.is_broken_off {
+            self.put_off(scratch, stint);
+        }
+        time
     }
 
     /// Ends a visit. Its cost is shared among its events, and becomes demand only as they commit.
@@ -195,20 +225,5 @@ impl<M: Model> Tile<M> {
             meter.committed_events += visited.executed;
         }
         history.end_visit(self.id, visited.latest, (ns / handled) as f32);
-    }
-
-    /// `make` is called once there is a place for the event, so that it is written straight there.
-    #[inline(always)]
-    pub(super) fn dispatch(
-        &mut self,
-        to: LpId,
-        make: impl FnOnce() -> Stored<M::Event>,
-        outgoing: &mut Vec<Envelope<M::Event>>,
-    ) {
-        if self.lps.ids.contains(to) {
-            self.pending.push_with(make)
-        } else {
-            outgoing.extend(std::iter::once_with(|| make().envelope()))
-        }
     }
 }

@@ -4,15 +4,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidewarp_model::{ChangedCells, Effects, LpId, Memory, Model, Phase, Table, TileId};
+use tidewarp_model::{ChangedCells, Effects, Envelope, LpId, Memory, Model, Phase, Table, TileId};
 
 use super::{KEPT_BYTES, Scratch, Tile};
 use crate::Clock;
+use crate::agenda::Place;
 use crate::batch::{pack, unpack};
 use crate::compression::Compressor;
 use crate::cut::Fault;
-use crate::envelope::Envelope;
-use crate::pending::{Key, Pending, Slot, Stored};
+use crate::pending::Pending;
 use crate::stint::Stint;
 
 const PORTION_BYTES: usize = 1 << 20;
@@ -122,9 +122,8 @@ impl<M: Model> Backlog<M> {
             return;
         }
         if self.made == self.kept && self.room > 0 {
-            let mut events: Vec<_> = effects.sent.iter().map(Envelope::new).collect();
             let packed = pack(
-                bytemuck::cast_slice_mut(&mut events),
+                bytemuck::cast_slice_mut(&mut effects.sent),
                 size_of::<Envelope<M::Event>>(),
                 &mut self.compressor,
             );
@@ -159,54 +158,50 @@ impl<M: Model> Backlog<M> {
 impl<M: Model> Tile<M> {
     /// An event stays pending until its backlog has gone. So it holds GVT, and is the next to be taken.
     #[cold]
-    pub(super) fn take_for_good(&mut self, slot: Slot, scratch: &mut Scratch<M>, stint: &mut Stint) {
-        let (event, undone_before) = (self.pending.get(slot).envelope(), scratch.activity.undone);
-        let key = Key { time: event.time, slot };
+    pub(super) fn take_for_good(&mut self, place: Place, scratch: &mut Scratch<M>, stint: &mut Stint) {
+        let (event, undone_before) = (scratch.effects.sent[place.position as usize], scratch.activity.undone);
         if let Some(portion) = scratch.backlog.portions.pop_front() {
-            self.dispatch_packed(&portion, scratch, stint);
+            let bytes = unpack(&portion, size_of::<Envelope<M::Event>>()).expect("it was packed here");
+            self.send_for_good(bytemuck::cast_slice(&bytes), &mut scratch.outgoing, stint);
         } else if !scratch.backlog.is_empty() {
-            self.refill_backlog(slot, scratch, stint);
+            self.refill_backlog(event, scratch, stint);
         } else {
             // An LP's rows of one tick must all leave in the same way, so it begins the tick again.
             self.roll_back(event.lp, |done| done.time >= event.time, scratch, stint);
-            if scratch.activity.undone > undone_before {
-                return self.pending.file(key);
-            }
-            if !self.handle_straggler(slot, scratch, stint) {
+            if scratch.activity.undone > undone_before
+                || !self.handle_straggler(place, scratch, stint)
+                || !self.run_for_good(event, scratch, stint)
+            {
                 return;
             }
-            if !self.run_for_good(slot, scratch, stint) {
-                return self.pending.file(key);
-            }
-            self.dispatch_sent(scratch);
         }
         if scratch.backlog.is_empty() {
             scratch.backlog.clear();
-            self.pending.vacate(slot)
-        } else {
-            self.pending.file(key)
+            scratch.agenda.batch.pop();
         }
     }
 
     /// Says whether the event has run. If not, the tile has given way to the others.
-    fn run_for_good(&mut self, slot: Slot, scratch: &mut Scratch<M>, stint: &mut Stint) -> bool {
-        let &Stored { time, lp, fingerprint, .. } = self.pending.get(slot);
+    fn run_for_good(
+        &mut self,
+        event: Envelope<M::Event>,
+        scratch: &mut Scratch<M>,
+        stint: &mut Stint,
+    ) -> bool {
+        let Envelope { time, lp, .. } = event;
         stint.clock.note_lp(lp);
-        std::mem::swap(&mut scratch.final_rows, &mut scratch.effects.rows);
-        let is_large = !self.run_if_small(slot, KEPT_BYTES, scratch);
-        let gives_way =
-            is_large && scratch.turns.give_way(self.id, lp, &mut scratch.effects.rows, &scratch.spec.tables);
-        if is_large && !gives_way {
-            self.run_large(slot, scratch, stint);
+        if !self.run_if_small(event, KEPT_BYTES, scratch) {
+            let rows = &mut scratch.final_effects.rows;
+            if scratch.turns.give_way(self.id, lp, rows, &scratch.spec.tables) {
+                stint.clock.take_rows(rows);
+                stint.spend(usize::MAX);
+                return false;
+            }
+            self.run_large(event, scratch, stint);
+            scratch.turns.last_sent = Some(lp);
         }
-        let Scratch { effects, final_rows, backlog, turns, activity, .. } = scratch;
-        std::mem::swap(final_rows, &mut effects.rows);
-        if gives_way {
-            stint.clock.take_rows(final_rows);
-            stint.spend(usize::MAX);
-            return false;
-        }
-        if offer_rows(final_rows, stint.clock) || is_large {
+        let Scratch { final_effects: effects, backlog, turns, activity, outgoing, .. } = scratch;
+        if offer_rows(&mut effects.rows, stint.clock) {
             turns.last_sent = Some(lp);
         }
         (effects.sent_sum, effects.row_bytes) = (0, 0);
@@ -215,22 +210,30 @@ impl<M: Model> Tile<M> {
             backlog.clear();
             self.faults.push(Fault { time, lp, reason });
         }
-        self.sums.event_fingerprints = self.sums.event_fingerprints.wrapping_add(fingerprint);
+        self.sums.event_fingerprints = self.sums.event_fingerprints.wrapping_add(event.fingerprint());
         self.sums.events += 1;
+        self.queue_changes += self.lps.ids.len() + 1;
         activity.executed += 1;
-        stint.count_event(effects.sent.len() * Pending::<M::Event>::EVENT_BYTES);
+        self.send_for_good(&effects.sent, outgoing, stint);
+        effects.sent.clear();
         true
     }
 
     /// Only a call that proves to be large is worth a copy of its LP. It leaves no trace here.
-    fn run_if_small(&mut self, slot: Slot, most_bytes: usize, scratch: &mut Scratch<M>) -> bool {
-        let Scratch { model, effects, spare_journal: journal, .. } = scratch;
-        let (event, row_words) = (self.pending.get(slot), Vec::from_iter(effects.rows.iter().map(Vec::len)));
+    fn run_if_small(
+        &mut self,
+        event: Envelope<M::Event>,
+        most_bytes: usize,
+        scratch: &mut Scratch<M>,
+    ) -> bool {
+        let Scratch { model, final_effects: effects, spare_journal: journal, .. } = scratch;
+        let row_words = Vec::from_iter(effects.rows.iter().map(Vec::len));
         let memory = self.lps.memory(event.lp, &self.constants);
         let state_before = *memory.state;
         effects.most_bytes = most_bytes;
-        memory
-            .run(Phase::Event, event.time, journal, effects, |context| model.handle(context, &event.payload));
+        memory.run(Phase::Event, event.time, journal, effects, |context| {
+            model.handle(context, &{ event.payload })
+        });
         let is_large = std::mem::take(&mut effects.is_broken_off);
         if is_large {
             self.lps.restore(event.lp, state_before, journal.all());
@@ -242,15 +245,14 @@ impl<M: Model> Tile<M> {
         !is_large
     }
 
-    fn run_large(&mut self, slot: Slot, scratch: &mut Scratch<M>, stint: &mut Stint) {
-        let lp_bytes = queue_bytes(&self.lps.memory(self.pending.get(slot).lp, &self.constants));
+    fn run_large(&mut self, event: Envelope<M::Event>, scratch: &mut Scratch<M>, stint: &mut Stint) {
+        let lp_bytes = queue_bytes(&self.lps.memory(event.lp, &self.constants));
         let room = (stint.call_bytes - stint.call_bytes / BACKLOGS_IN_AN_ALLOWANCE).checked_sub(lp_bytes);
         // The copy would take longer than a call that makes less.
-        if room.is_some() && lp_bytes > KEPT_BYTES && self.run_if_small(slot, lp_bytes, scratch) {
+        if room.is_some() && lp_bytes > KEPT_BYTES && self.run_if_small(event, lp_bytes, scratch) {
             return;
         }
-        let Scratch { model, effects, spare_journal, backlog, .. } = scratch;
-        let event = self.pending.get(slot);
+        let Scratch { model, final_effects: effects, spare_journal, backlog, .. } = scratch;
         let memory = self.lps.memory(event.lp, &self.constants);
         let copy = |_| LpCopy {
             state: *memory.state,
@@ -265,14 +267,14 @@ impl<M: Model> Tile<M> {
             backlog.offer_messages(effects);
         };
         memory.run_for_good(Phase::Event, event.time, spare_journal, effects, take, |context| {
-            model.handle(context, &event.payload)
+            model.handle(context, &{ event.payload })
         });
         backlog.lp.iter_mut().zip(effects.changed_cells.take()).for_each(|(lp, cells)| lp.cells = cells);
     }
 
-    fn refill_backlog(&mut self, slot: Slot, scratch: &mut Scratch<M>, stint: &mut Stint) {
-        let Scratch { model, spec, effects, spare_journal, backlog, .. } = scratch;
-        let (event, lp) = (self.pending.get(slot), backlog.lp.as_ref().expect("the call was large"));
+    fn refill_backlog(&mut self, event: Envelope<M::Event>, scratch: &mut Scratch<M>, stint: &mut Stint) {
+        let Scratch { model, spec, final_effects: effects, spare_journal, backlog, .. } = scratch;
+        let lp = backlog.lp.as_ref().expect("the call was large");
         let memory = self.lps.memory(event.lp, &self.constants);
         *memory.state = lp.state;
         lp.cells.put_back(memory.cells);
@@ -285,7 +287,7 @@ impl<M: Model> Tile<M> {
             backlog.offer_messages(effects);
         };
         memory.run_for_good(Phase::Event, event.time, spare_journal, effects, take, |context| {
-            model.handle(context, &event.payload)
+            model.handle(context, &{ event.payload })
         });
         effects.sent.clear();
         (effects.rows, effects.sent_sum, effects.row_bytes, effects.fault) = (rows, 0, 0, None);
@@ -293,13 +295,15 @@ impl<M: Model> Tile<M> {
         stint.spend(usize::MAX);
     }
 
-    fn dispatch_packed(&mut self, portion: &[u8], scratch: &mut Scratch<M>, stint: &mut Stint) {
-        let bytes = unpack(portion, size_of::<Envelope<M::Event>>()).expect("it was packed here");
-        let events: &[Envelope<M::Event>] = bytemuck::cast_slice(&bytes);
-        for stored in events.iter().map(|&event| Stored::from(event)) {
-            self.sums.sent_fingerprints = self.sums.sent_fingerprints.wrapping_add(stored.fingerprint);
-            self.dispatch(stored.lp, || stored, &mut scratch.outgoing);
-        }
-        stint.count_event(events.len() * Pending::<M::Event>::EVENT_BYTES);
+    fn send_for_good(
+        &mut self,
+        events: &[Envelope<M::Event>],
+        outgoing: &mut Vec<Envelope<M::Event>>,
+        stint: &mut Stint,
+    ) {
+        let fingerprints = events.iter().map(Envelope::fingerprint);
+        self.sums.sent_fingerprints = fingerprints.fold(self.sums.sent_fingerprints, u64::wrapping_add);
+        self.dispatch(events, outgoing);
+        stint.count_events(1, events.len() * Pending::<M::Event>::EVENT_BYTES);
     }
 }

@@ -3,7 +3,6 @@
 mod closing;
 mod execution;
 mod for_good;
-mod prefetch;
 mod revoked_rows;
 mod rollback;
 mod size;
@@ -13,15 +12,16 @@ use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use tidewarp_model::TileLoad;
-use tidewarp_model::{Effects, Journal, Model, ModelSpec, Phase, Prefetcher, StateLimits, TileId, Time};
+use tidewarp_model::{
+    Effects, Envelope, Journal, Model, ModelSpec, Phase, StateLimits, TileId, Tiling, Time,
+};
 
 use self::for_good::Backlog;
 pub use self::for_good::{Turns, offer_rows};
 use self::revoked_rows::RevokedRows;
+use crate::agenda::Agenda;
 use crate::codec::Writer;
 use crate::cut::Fault;
-use crate::due_events::DueEvents;
-use crate::envelope::Envelope;
 use crate::history::{History, Visit};
 use crate::lps::Lps;
 use crate::pending::Pending;
@@ -30,7 +30,7 @@ use crate::{Activity, Clock};
 /// What each list that the tiles share may keep between visits. No footprint counts them.
 pub const KEPT_BYTES: usize = 256 << 10;
 
-/// Its fields are in the order given, so that a delivery touches only the first cache line.
+/// Its fields are in the order given, so that a delivery touches few cache lines.
 #[repr(C, align(64))]
 pub struct Tile<M: Model> {
     pub pending: Pending<M::Event>,
@@ -46,8 +46,12 @@ pub struct Tile<M: Model> {
     meter: Meter,
     /// The bytes of the LPs and the constants, as of the last collection.
     settled_bytes: usize,
-    /// How many of the due events have had their lines asked for.
-    prefetched: usize,
+    /// How often its queues have changed since then.
+    queue_changes: usize,
+    /// See [`Tiling::is_black`].
+    is_black: Option<bool>,
+    /// Events in a tick, of late.
+    density: f64,
     /// For this many more visits its events are taken to be slow, since some have been, or none has yet run.
     slow_visits: u8,
 }
@@ -90,17 +94,17 @@ pub struct Scratch<M: Model> {
     pub activity: Activity,
     pub writer: Writer,
     pub history: History<M>,
-    pub lines: Prefetcher,
     /// See [`crate::Kernel::take_put_off`].
     pub put_off: Option<Time>,
     pub turns: Turns,
-    due_events: DueEvents<M::Event>,
+    agenda: Agenda,
+    /// In a visit, its list of what has been sent is also the agenda's, and begins with the events that were due.
     effects: Effects<M>,
+    /// Of the calls that are run for good. Their rows stay there until they are sent.
+    final_effects: Effects<M>,
     /// For calls into the model that the history has no part in.
     spare_journal: Journal<M>,
     revoked_rows: RevokedRows,
-    /// Of the events that the current tile has run for good, until they are sent.
-    final_rows: Vec<Vec<u64>>,
     backlog: Backlog<M>,
 }
 
@@ -110,7 +114,7 @@ impl<M: Model> Scratch<M> {
         Self {
             effects: Effects::new(&spec),
             revoked_rows: RevokedRows::new(spec.tables.len()),
-            final_rows: vec![Vec::new(); spec.tables.len()],
+            final_effects: Effects::new(&spec),
             backlog: Backlog::new(),
             put_off: None,
             turns: Turns::default(),
@@ -120,20 +124,20 @@ impl<M: Model> Scratch<M> {
             activity: Activity::default(),
             writer: Writer::default(),
             history: History::new(),
-            lines: Prefetcher::default(),
-            due_events: DueEvents::new(),
+            agenda: Agenda::new(),
             spare_journal: Journal::default(),
         }
     }
 
     pub fn limit_state(&mut self, limits: StateLimits) {
-        self.effects.state_limits = limits;
+        self.final_effects.state_limits = limits;
     }
 
     /// Returns the memory that a burst of events has left.
     pub fn shrink(&mut self) {
-        self.effects.sent.shrink_to(KEPT_BYTES / size_of::<Envelope<M::Event>>());
-        self.due_events.shrink(KEPT_BYTES);
+        self.effects.sent.shrink_to(3 * Pending::<M::Event>::MOST_DUE);
+        self.final_effects.sent.shrink_to(Pending::<M::Event>::MOST_DUE);
+        self.agenda.shrink(KEPT_BYTES);
         if self.spare_journal.bytes() > KEPT_BYTES {
             self.spare_journal = Journal::default();
         }
@@ -144,7 +148,7 @@ impl<M: Model> Tile<M> {
     /// The tile at the start of the run.
     pub fn create(id: TileId, scratch: &mut Scratch<M>, clock: &mut dyn Clock) -> Self {
         let mut tile = Self::blank(id, scratch);
-        let Scratch { model, spec, effects, spare_journal, .. } = scratch;
+        let Scratch { model, spec, final_effects: effects, spare_journal, .. } = scratch;
         for lp in tile.lps.ids.iter() {
             clock.note_lp(lp);
             let memory = tile.lps.memory(lp, &tile.constants);
@@ -156,9 +160,9 @@ impl<M: Model> Tile<M> {
                 |_| {},
                 |context| model.start(context),
             );
-            for event in effects.sent.drain(..).map(|sent| Envelope::new(&sent)) {
+            for event in effects.sent.drain(..) {
                 tile.sums.sent_fingerprints = tile.sums.sent_fingerprints.wrapping_add(event.fingerprint());
-                tile.pending.push(event.into());
+                tile.pending.push(&event);
             }
             tile.faults.extend(effects.fault.take().map(|reason| Fault { time: spec.start, lp, reason }));
         }
@@ -180,8 +184,17 @@ impl<M: Model> Tile<M> {
             sums: Sums::zeroed(),
             meter: Meter::zeroed(),
             settled_bytes: 0,
-            prefetched: 0,
+            queue_changes: 1,
+            is_black: scratch.model.tiling().and_then(|tiling| tiling.is_black(id)),
+            density: 0.0,
             slow_visits: 1,
+        }
+    }
+
+    /// Takes in events that it has sent outside the agenda.
+    fn dispatch(&mut self, events: &[Envelope<M::Event>], outgoing: &mut Vec<Envelope<M::Event>>) {
+        for event in events {
+            if self.lps.ids.contains(event.lp) { _ = self.pending.push(event) } else { outgoing.push(*event) }
         }
     }
 

@@ -5,13 +5,13 @@
 
 use std::ops::Range;
 
-use tidewarp_model::{LpId, Model, Phase, Time};
+use tidewarp_model::{Envelope, LpId, Model, Phase, Time};
 
 use super::{Scratch, Tile};
+use crate::agenda::Place;
 use crate::cut::Fault;
-use crate::envelope::Envelope;
 use crate::history::{Entry, Position};
-use crate::pending::{Key, Pending, Slot, Stored};
+use crate::pending::Pending;
 use crate::stint::Stint;
 
 impl<M: Model> Tile<M> {
@@ -27,6 +27,8 @@ impl<M: Model> Tile<M> {
         for position in visit.rev() {
             if let Some(event) = scratch.history.survivor(position).filter(|event| event.time >= time) {
                 self.undo_newest(event.lp, scratch, stint);
+                self.dispatch(&scratch.effects.sent, &mut scratch.outgoing);
+                scratch.effects.sent.clear();
                 if stint.is_over() {
                     break;
                 }
@@ -36,45 +38,41 @@ impl<M: Model> Tile<M> {
         std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
     }
 
-    /// Deals with anti-messages and stragglers, and says whether the event is to be executed now.
+    /// Deals with the batch's next event if it is an anti-message or a straggler, and says whether it is to be executed now.
     #[cold]
     pub(super) fn handle_straggler(
         &mut self,
-        slot: Slot,
+        place: Place,
         scratch: &mut Scratch<M>,
         stint: &mut Stint,
     ) -> bool {
-        let event = self.pending.get(slot).envelope();
-        if !self.cancel(event, scratch) {
-            // An anti-message sorts before its event, so that comes back to the due events too, and finds the orphan.
-            if !self.roll_back(event.lp, |done| done > event, scratch, stint) {
-                self.pending.file(Key { time: event.time, slot });
-                return false;
-            }
-            if !event.is_anti() {
-                return true;
-            }
-            self.orphans.push(event);
+        let (event, listed) = (scratch.effects.sent[place.position as usize], scratch.effects.sent.len());
+        if self.cancel(event, scratch) {
+            return false;
         }
-        self.pending.vacate(slot);
-        false
+        self.roll_back(event.lp, |done| done > event, scratch, stint);
+        // What was undone is filed first. An anti-message sorts before its event, and so finds that next.
+        if scratch.effects.sent.len() > listed {
+            return false;
+        }
+        if event.is_anti() {
+            self.orphans.push(event);
+            scratch.agenda.batch.pop();
+        }
+        !event.is_anti()
     }
 
-    /// Drops the event's opposite, if that is at hand.
+    /// Drops the batch's next event and its opposite, if that is at hand.
     fn cancel(&mut self, event: Envelope<M::Event>, scratch: &mut Scratch<M>) -> bool {
+        let batch = &mut scratch.agenda.batch;
         if let Some(orphan) = self.orphans.iter().rposition(|orphan| orphan.cancels(&event)) {
             self.orphans.swap_remove(orphan);
-            return true;
+            return batch.pop().is_some();
         }
         // If the event was never executed, or has been sent again unchanged, then nothing needs undoing.
-        if let Some(slot) = scratch.due_events.peek()
-            && event.cancels(&self.pending.get(slot).envelope())
-        {
-            scratch.due_events.pop();
-            self.pending.vacate(slot);
-            return true;
-        }
-        false
+        let is_pair = matches!(batch[..], [.., next, _] if event.cancels(&scratch.effects.sent[next.position as usize]));
+        batch.truncate(batch.len() - 2 * usize::from(is_pair));
+        is_pair
     }
 
     /// Undoes the call that has just been broken off.
@@ -84,16 +82,17 @@ impl<M: Model> Tile<M> {
         self.undo_newest(lp, scratch, stint);
         scratch.revoked_rows.remove(&mut scratch.effects.rows, &scratch.spec.tables, &self.lps.ids);
         (scratch.effects.is_broken_off, scratch.put_off) = (false, Some(time));
+        stint.spend(usize::MAX);
     }
 
-    /// Undoes an LP's events for as long as they are too late, and says whether it has time left.
+    /// Undoes an LP's events for as long as they are too late, and there is time.
     pub(super) fn roll_back(
         &mut self,
         lp: LpId,
         is_too_late: impl Fn(Envelope<M::Event>) -> bool,
         scratch: &mut Scratch<M>,
         stint: &mut Stint,
-    ) -> bool {
+    ) {
         let (index, undone_before) = (self.lps.index(lp), scratch.activity.undone);
         let mut has_time = true;
         while has_time && scratch.history.newest(self.lps.chain(index)).is_some_and(&is_too_late) {
@@ -102,20 +101,21 @@ impl<M: Model> Tile<M> {
         }
         scratch.revoked_rows.remove(&mut scratch.effects.rows, &scratch.spec.tables, &self.lps.ids);
         scratch.activity.rollbacks += u64::from(scratch.activity.undone > undone_before);
-        has_time
     }
 
+    /// The event and its anti-messages are left among the effects, as if they had been sent.
     fn undo_newest(&mut self, lp: LpId, scratch: &mut Scratch<M>, stint: &mut Stint) {
         let chain = self.lps.chain(self.lps.index(lp));
         let Some((position, done, changes)) = scratch.history.pop_newest(chain) else { return };
+        self.queue_changes += changes.queues.len();
         self.lps.restore(lp, done.state_before, changes);
         stint.begin_event(lp);
         let sent = self.revoke_effects(&done, scratch);
         scratch.history.count_growth(position, 1 - sent as i64);
         self.sums.take_back({ done.event }.fingerprint(), done.sent_sum);
-        self.pending.push(done.event.into());
+        scratch.effects.sent.push(done.event);
         scratch.activity.undone += 1;
-        stint.count_event((1 + sent) * Pending::<M::Event>::EVENT_BYTES);
+        stint.count_events(1, (1 + sent) * Pending::<M::Event>::EVENT_BYTES);
     }
 
     /// Cancels an undone event's messages, rows and fault, and gives the number of messages. They are found by running
@@ -128,7 +128,7 @@ impl<M: Model> Tile<M> {
             effects.most_bytes = usize::MAX;
         }
         revoked_rows.note_lengths(&effects.rows);
-        let memory = self.lps.memory(lp, &self.constants);
+        let (memory, listed) = (self.lps.memory(lp, &self.constants), effects.sent.len());
         memory.run(Phase::Event, time, journal, effects, |context| model.handle(context, &payload));
         self.lps.restore(lp, done.state_before, journal.all());
         journal.clear();
@@ -139,12 +139,8 @@ impl<M: Model> Tile<M> {
         if effects.fault.take().is_some() {
             self.faults.iter().rposition(|fault| fault.lp == lp).map(|fault| self.faults.remove(fault));
         }
-        let messages = effects.sent.len();
-        while let Some(sent) = scratch.effects.sent.pop() {
-            let anti = Stored::new(Envelope::new(&sent).anti(), sent.fingerprint);
-            self.dispatch(sent.to, || anti, &mut scratch.outgoing);
-        }
-        self.pending.expect_antis(messages);
+        effects.sent[listed..].iter_mut().for_each(|sent| *sent = sent.anti());
+        let messages = effects.sent.len() - listed;
         scratch.activity.anti_messages += messages as u64;
         scratch.effects.sent_sum = 0;
         messages

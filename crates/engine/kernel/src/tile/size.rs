@@ -1,26 +1,29 @@
 //! How much memory a tile takes, and how much of that is its state.
 
-use tidewarp_model::{Model, QueueChange, Table, Time};
+use tidewarp_model::{Envelope, Model, QueueChange, Table, Time};
 
 use super::Tile;
 use crate::Footprint;
 use crate::cut::Fault;
-use crate::envelope::Envelope;
 use crate::history::History;
 use crate::pending::Pending;
 
 impl<M: Model> Tile<M> {
-    /// Returns spare memory, if there is much.
-    pub fn shrink(&mut self) {
+    /// Returns spare memory, if there is much. Measuring the queues takes a pass over the LPs, so unless it must be exact, it
+    /// waits until they have changed enough to repay that.
+    pub fn shrink(&mut self, is_exact: bool) {
         self.pending.shrink();
-        self.settled_bytes = size_of::<Self>() + self.lps.shrink() + M::constants_bytes(&self.constants);
+        if self.queue_changes > if is_exact { 0 } else { self.lps.ids.len() } {
+            self.settled_bytes = size_of::<Self>() + self.lps.shrink() + M::constants_bytes(&self.constants);
+            self.queue_changes = 0;
+        }
     }
 
     /// The same, when memory is short. A tick that is half run for good must be ended by a visit, which sends its last rows.
     pub fn squeeze(&mut self, is_half_run: bool) {
         self.pending.squeeze(!is_half_run);
         self.rows.iter_mut().for_each(|rows| rows.shrink_to(2 * rows.len()));
-        self.shrink();
+        self.shrink(true);
     }
 
     /// Its `events` are all the pending ones.
@@ -44,11 +47,11 @@ impl<M: Model> Tile<M> {
         self.settled_bytes + self.pending.count() * Pending::<M::Event>::EVENT_BYTES
     }
 
-    /// As a cut at this time would have it. The tile must just have been shrunk.
+    /// As a cut at this time would have it. The tile must just have been shrunk exactly.
     pub fn state_bytes_at(&self, time: Time, history: &History<M>) -> usize {
         let count =
             |event: Envelope<M::Event>| isize::from(event.sent < time) * if event.is_anti() { -1 } else { 1 };
-        let mut events: isize = self.pending.iter().chain(self.orphans.iter().copied()).map(count).sum();
+        let mut events: isize = self.pending.lists().flatten().chain(&self.orphans).copied().map(count).sum();
         let ((items, room_for_items), mut pushed) = (self.lps.items(), 0);
         history.walk_back(self.lps.chains(), time, |done, changes| {
             events += count(done.event);

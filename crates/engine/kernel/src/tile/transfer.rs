@@ -1,14 +1,14 @@
 //! How a tile leaves a worker: as it was at a cut, or whole, to run on elsewhere.
 
 use tidewarp_model::hash::mix;
-use tidewarp_model::{Model, ModelSpec, TileId, Time};
+use tidewarp_model::{Envelope, Model, ModelSpec, TileId, Time};
 
 use super::{Scratch, Sums, Tile};
 use crate::codec::{Garbled, Reader, Writer};
 use crate::cut::{Cut, CutSums, Fault};
-use crate::envelope::{Envelope, annihilate};
 use crate::history::History;
 use crate::lps::Lps;
+use crate::pending::annihilate;
 
 const SAVED: u8 = 0;
 const LIVE: u8 = 1;
@@ -76,9 +76,10 @@ impl<M: Model> Tile<M> {
     }
 
     fn look_back(&self, time: Time, history: &History<M>) -> Past<M> {
-        let waiting = self.pending.iter().chain(self.orphans.iter().copied());
         let mut events = Vec::with_capacity(self.pending.count());
-        events.extend(waiting.filter(|event| event.sent < time));
+        for list in self.pending.lists().chain([&self.orphans[..]]) {
+            events.extend(list.iter().copied().filter(|event| event.sent < time));
+        }
         let mut past = Past { lps: self.lps.clone(), events, sums: self.sums };
         history.walk_back(self.lps.chains(), time, |done, changes| {
             past.lps.restore(done.event.lp, done.state_before, changes);
@@ -93,7 +94,7 @@ impl<M: Model> Tile<M> {
 
     /// Everything but the constants, which the new owner builds for itself.
     pub fn encode(mut self, Scratch { writer, history, .. }: &mut Scratch<M>) -> Vec<u8> {
-        encode_core(self.id, &self.sums, &self.lps, &self.pending.iter().collect::<Vec<_>>(), writer);
+        encode_core(self.id, &self.sums, &self.lps, &self.pending.take_all(), writer);
         writer.value(&LIVE);
         writer.list(&self.orphans);
         writer.value(&self.meter);
@@ -121,7 +122,7 @@ impl<M: Model> Tile<M> {
             if !tile.lps.ids.contains(event.lp) {
                 return Err(Garbled);
             }
-            tile.pending.push(event.into());
+            tile.pending.push(&event);
         }
         if reader.value::<u8>()? == LIVE {
             tile.orphans = reader.list()?;

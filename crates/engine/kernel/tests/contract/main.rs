@@ -71,11 +71,12 @@ impl Rig {
         };
         match self.draw(100) {
             0..30 => {
-                let (kernel, sweep) = (&mut self.kernels[worker], Sweep { horizon: ahead, step });
+                let limit = self.spec.end.min(ahead + self.draw(2 * step as usize) as Time);
+                let (kernel, sweep) = (&mut self.kernels[worker], Sweep { horizon: ahead, step, limit });
                 let before = kernel.latest();
                 let has_finished = kernel.sweep(sweep, allowance, &mut Duration::default);
                 assert!(!has_finished || kernel.next_time() >= ahead, "the sweep left work behind");
-                assert!(kernel.latest() <= before.max(ahead), "the sweep ran too far");
+                assert!(kernel.latest() <= before.max(limit), "the sweep ran too far");
             }
             30..45 => self.batches.extend(self.kernels[worker].take_batches()),
             45..85 if !self.batches.is_empty() => {
@@ -205,7 +206,7 @@ fn every_committed_event_is_metered_once() {
     let end = rig.spec.end;
     while rig.gvt() < end {
         for worker in 0..rig.kernels.len() {
-            let sweep = Sweep { horizon: end.min(rig.gvt() + 300), step: 100 };
+            let sweep = Sweep::up_to(end.min(rig.gvt() + 300), 100);
             rig.kernels[worker].sweep(sweep, Allowance::UNLIMITED, &mut Duration::default);
             for batch in rig.kernels[worker].take_batches() {
                 rig.kernels[batch.to as usize].receive(&batch.events).unwrap();

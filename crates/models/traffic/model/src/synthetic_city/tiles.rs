@@ -4,10 +4,14 @@
 
 use std::ops::Range;
 
-use tidewarp_model::{Border, LpId, ModelSpec, TileGeometry, TileId, Tiling};
+use tidewarp_model::{Border, LpId, TileGeometry, TileId, Tiling};
 
 use super::lattice::{Lattice, Point};
 use super::streets::least_delay_between_quads_ms;
+
+/// Tiles of 16 by 16 blocks are nearly as fast as any, and still leave a hundred machines enough to share out.
+const MOST_TILE_BITS: u32 = 8;
+const FEWEST_TILES: u32 = 256;
 
 pub struct CityTiles {
     lattice: Lattice,
@@ -19,7 +23,7 @@ pub struct CityTiles {
 
 impl CityTiles {
     pub fn new(lattice: Lattice) -> Self {
-        let bits = ModelSpec::usual_tile_bits(lattice.count).max(2);
+        let bits = (lattice.count / FEWEST_TILES).max(4).ilog2().min(MOST_TILE_BITS);
         let mut tiles = Self { lattice, side_bits: [bits.div_ceil(2), bits / 2], row_starts: vec![0] };
         // With any point, the lattice holds all those to its south and west.
         let exists = |tiles: &Self, at| lattice.contains(tiles.extent(at).map(|blocks| blocks.start));
@@ -85,6 +89,10 @@ impl Tiling for CityTiles {
 
     fn lps_of(&self, tile: TileId) -> Vec<LpId> {
         self.points(self.extent(self.place(tile))).map(|point| self.lattice.number(point)).collect()
+    }
+
+    fn is_black(&self, tile: TileId) -> Option<bool> {
+        Some(self.place(tile).into_iter().sum::<u32>() % 2 == 1)
     }
 
     /// Positions are in blocks, without the jitter of the streets, so that tiles line up in rows and columns.

@@ -28,7 +28,7 @@ fn doubled_and_lost_events_cause_neither_a_fault_nor_an_endless_loop() {
         for sent in effects.sent.drain(..) {
             sends += 1;
             let copies = [0, 2].get(mix(sends) as usize % 200).copied().unwrap_or(1);
-            pending.extend(std::iter::repeat_n(Reverse((sent.time, sent.to, Some(sent.event))), copies));
+            pending.extend(std::iter::repeat_n(Reverse((sent.time, sent.lp, Some(sent.payload))), copies));
         }
     }
     assert!(sends > 200_000);

@@ -11,7 +11,7 @@ mod wave;
 use std::ops::Range;
 
 use tidewarp_model::hash::mix;
-use tidewarp_model::{LpId, LpSet, ScenarioError, Setting, Time};
+use tidewarp_model::{LpId, LpSet, Prefetcher, ScenarioError, Setting, Time};
 
 use super::lattice::{Lattice, Point, on_both_axes};
 use super::{KeyedRng, fraction};
@@ -252,6 +252,16 @@ impl Timetable {
         }
         starts.windows(2).for_each(|run| keys[run[0] as usize..run[1] as usize].sort_unstable());
         Self { lps: lps.clone(), starts, trips: keys.iter().map(|&key| key as u32).collect() }
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, which: Option<(usize, u32)>, lines: &mut Prefetcher) {
+        match which {
+            Some((place, index)) => {
+                lines.add(self.trips.as_ptr().wrapping_add(self.starts[place] as usize + index as usize))
+            }
+            None => lines.add_all(&self.starts),
+        }
     }
 
     pub fn trip(&self, origin: LpId, index: u32) -> Option<u32> {

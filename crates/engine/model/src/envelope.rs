@@ -1,10 +1,11 @@
-//! An event with its address, as it waits, travels and is remembered.
+//! For engines: an event with its address, as it waits, travels and is remembered.
 
 use std::cmp::Ordering;
 
 use bytemuck::{Pod, Zeroable};
-use tidewarp_model::hash::event_fingerprint;
-use tidewarp_model::{LpId, Sent, Time};
+
+use crate::hash::event_fingerprint;
+use crate::{LpId, Time};
 
 const ANTI: u32 = 0;
 const POSITIVE: u32 = 1;
@@ -23,8 +24,8 @@ pub struct Envelope<E> {
 
 impl<E: Pod + Ord> Envelope<E> {
     #[inline(always)]
-    pub fn new(&Sent { time, sent, to, event, .. }: &Sent<E>) -> Self {
-        Self { time, sent, lp: to, sign: POSITIVE, payload: event }
+    pub fn new(time: Time, sent: Time, lp: LpId, payload: E) -> Self {
+        Self { time, sent, lp, sign: POSITIVE, payload }
     }
 
     #[inline]
@@ -73,21 +74,3 @@ impl<E: Pod + Ord> PartialEq for Envelope<E> {
 }
 
 impl<E: Pod + Ord> Eq for Envelope<E> {}
-
-/// Drops every pair of event and anti-message. What is left is in no particular order.
-pub fn annihilate<E: Pod + Ord>(events: &mut Vec<Envelope<E>>) {
-    if !events.iter().any(Envelope::is_anti) {
-        return;
-    }
-    events.sort_unstable();
-    let mut kept = 0;
-    for index in 0..events.len() {
-        if kept > 0 && events[kept - 1].cancels(&events[index]) {
-            kept -= 1;
-        } else {
-            events[kept] = events[index];
-            kept += 1;
-        }
-    }
-    events.truncate(kept);
-}

@@ -1,0 +1,285 @@
+//! The order of one visit's events. All tiles share one agenda, so it stays in the processor's cache.
+//!
+//! The events lie in one list, in the order in which they came or were sent, and never move. The visit's span of time is
+//! cut into windows of a few dozen events, and each window is sorted into a *batch* when its turn comes.
+
+use std::hint::select_unpredictable;
+use std::ops::Range;
+
+use bytemuck::{Pod, Zeroable};
+use tidewarp_model::{Envelope, LpSet, Time};
+
+const EVENTS_IN_A_WINDOW: usize = 22;
+const WINDOW_ROOM: usize = 48;
+const MOST_WINDOWS: usize = 255;
+/// A batch is broken off by a message that lands inside it, so a small visit has more windows than it needs.
+const SMALL_VISITS_WINDOWS: usize = 8;
+/// Events at or past the horizon are written to this window and not counted, which saves a branch that is a coin toss.
+const NO_WINDOW: usize = 0;
+const KEY_BITS: u32 = i32::BITS - 1;
+
+/// An event's position in the list, and its LP's index in the tile.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct Place {
+    pub position: u32,
+    pub index: u32,
+}
+
+#[derive(Clone, Copy, Zeroable)]
+#[repr(C, align(64))]
+struct Window {
+    keys: [i32; WINDOW_ROOM],
+    places: [Place; WINDOW_ROOM],
+}
+
+/// Makes a key of as many of the highest bits of an event's time and LP as fit. A lower key comes first.
+#[derive(Clone, Copy, Default)]
+struct Scale {
+    earliest: Time,
+    span: Time,
+    dropped_time_bits: u32,
+    index_bits: u32,
+    dropped_index_bits: u32,
+    /// Windows for each key, times `2^32`.
+    density: u64,
+}
+
+pub struct Agenda {
+    scale: Scale,
+    windows: Vec<Window>,
+    counts: [u8; MOST_WINDOWS + 1],
+    /// What has no room in each window.
+    spills: Vec<Vec<Place>>,
+    /// The window of the batch, the last that has been foreseen, and the last of all.
+    open: usize,
+    foreseen: usize,
+    last: usize,
+    /// The next event is last.
+    pub batch: Vec<Place>,
+    /// The positions of the tile's events that are not due. The rest of the list means nothing.
+    later: Vec<u32>,
+    later_count: usize,
+    /// The events before this position have been filed.
+    filed: usize,
+}
+
+impl Agenda {
+    pub fn new() -> Self {
+        let (scale, windows, spills, batch, later) = Default::default();
+        let counts = [0; MOST_WINDOWS + 1];
+        Self {
+            scale,
+            windows,
+            counts,
+            spills,
+            open: 0,
+            foreseen: 0,
+            last: 0,
+            batch,
+            later,
+            later_count: 0,
+            filed: 0,
+        }
+    }
+
+    /// Begins a visit that is likely to have this many events.
+    pub fn start(&mut self, times: Range<Time>, events: usize, lps: usize) {
+        let bits = |count: u64| u64::BITS - (count - 1).leading_zeros();
+        let (span, lp_bits) = (times.end - times.start, bits(lps as u64));
+        let dropped_time_bits = bits(span).saturating_sub(KEY_BITS);
+        let index_bits = lp_bits.min(KEY_BITS.saturating_sub(bits(span)));
+        let keys = (((span - 1) >> dropped_time_bits) + 1) << index_bits;
+        let windows = (events / EVENTS_IN_A_WINDOW).max((events / 8).min(SMALL_VISITS_WINDOWS));
+        self.last = windows.clamp(1, MOST_WINDOWS);
+        self.scale = Scale {
+            earliest: times.start,
+            span,
+            dropped_time_bits,
+            index_bits,
+            dropped_index_bits: lp_bits - index_bits,
+            density: ((self.last as u64) << 32) / keys,
+        };
+        if self.windows.len() <= self.last {
+            self.windows.resize(self.last + 1, Window::zeroed());
+            self.spills.resize(self.last + 1, Vec::new());
+        }
+        (self.open, self.foreseen) = (NO_WINDOW, NO_WINDOW);
+    }
+
+    /// Takes in what has been added to the list. Events for other tiles are copied out.
+    #[inline(never)]
+    pub fn file<E: Pod>(&mut self, events: &[Envelope<E>], lps: &LpSet, outgoing: &mut Vec<Envelope<E>>) {
+        let (scale, new) = (self.scale, &events[self.filed..]);
+        if self.later.len() < self.later_count + new.len() {
+            self.later.resize(self.later_count + new.len(), 0);
+        }
+        let (windows, later, mut later_count) =
+            (&mut self.windows[..], &mut self.later[..], self.later_count);
+        for (event, position) in new.iter().zip(self.filed as u32..) {
+            let Some(index) = lps.find(event.lp) else {
+                outgoing.push(*event);
+                continue;
+            };
+            let offset = event.time - scale.earliest;
+            let key = offset >> scale.dropped_time_bits << scale.index_bits
+                | index as u64 >> scale.dropped_index_bits;
+            let is_due = offset < scale.span;
+            let window = ((key.wrapping_mul(scale.density) >> 32) as u8).wrapping_add(1);
+            let window = usize::from(select_unpredictable(is_due, window, NO_WINDOW as u8));
+            let (count, place) = (usize::from(self.counts[window]), Place { position, index: index as u32 });
+            if count >= WINDOW_ROOM {
+                std::hint::cold_path();
+                self.spills[window].push(place);
+                continue;
+            }
+            let Window { keys, places } = &mut windows[window];
+            (keys[count], places[count], later[later_count]) = (key as i32, place, position);
+            self.counts[window] = count as u8 + u8::from(is_due);
+            later_count += usize::from(!is_due);
+        }
+        (self.filed, self.later_count) = (events.len(), later_count);
+    }
+
+    /// Sees that the batch ends with the next event that has been filed, and gives that. `foresee` is shown the events a
+    /// window ahead.
+    #[inline(always)]
+    pub fn advance<E: Pod + Ord>(
+        &mut self,
+        events: &[Envelope<E>],
+        mut foresee: impl FnMut(&[Place]),
+    ) -> Option<Place> {
+        if self.batch.is_empty() && self.counts[self.open] == 0 {
+            self.open = (self.open + 1..=self.last).find(|&window| self.counts[window] > 0)?;
+            while self.foreseen < self.last && (self.foreseen <= self.open || self.counts[self.foreseen] == 0)
+            {
+                self.foreseen += 1;
+                foresee(&self.windows[self.foreseen].places[..self.counts[self.foreseen].into()]);
+            }
+        }
+        if self.counts[self.open] > 0 {
+            self.sort(events);
+        }
+        self.batch.last().copied()
+    }
+
+    /// Ends a visit, and gives the positions of the tile's events that have not been taken.
+    pub fn finish(&mut self, mut take: impl FnMut(usize)) {
+        self.later[..self.later_count].iter().for_each(|&position| take(position as usize));
+        for window in self.open..=self.last {
+            let count = std::mem::take(&mut self.counts[window]).into();
+            self.windows[window].places[..count].iter().for_each(|place| take(place.position as usize));
+            if count == WINDOW_ROOM {
+                std::mem::take(&mut self.spills[window])
+                    .iter()
+                    .for_each(|place| take(place.position as usize));
+            }
+        }
+        self.batch.drain(..).for_each(|place| take(place.position as usize));
+        (self.filed, self.later_count) = (0, 0);
+    }
+
+    /// Returns the memory of a flood, between visits.
+    pub fn shrink(&mut self, kept_bytes: usize) {
+        self.batch.shrink_to(kept_bytes / size_of::<Place>());
+        if size_of_val(&*self.later) > kept_bytes {
+            self.later = Vec::new();
+        }
+    }
+
+    /// Empties the open window into the batch.
+    #[inline(never)]
+    fn sort<E: Pod + Ord>(&mut self, events: &[Envelope<E>]) {
+        let (window, batch) = (&self.windows[self.open], &mut self.batch);
+        let places = &window.places[..std::mem::take(&mut self.counts[self.open]).into()];
+        let event = |place: &Place| &events[place.position as usize];
+        match places.len() {
+            WINDOW_ROOM => {
+                batch.extend(places);
+                batch.extend(std::mem::take(&mut self.spills[self.open]));
+                batch.sort_unstable_by(|one, other| event(other).cmp(event(one)));
+            }
+            _ if !batch.is_empty() => {
+                for place in places {
+                    batch.insert(batch.partition_point(|other| event(other) > event(place)), *place);
+                }
+            }
+            ..=16 => place_by_rank::<16, E>(window, places.len(), events, batch),
+            17..=32 => place_by_rank::<32, E>(window, places.len(), events, batch),
+            _ => place_by_rank::<WINDOW_ROOM, E>(window, places.len(), events, batch),
+        }
+    }
+}
+
+/// An event's place is the number of greater keys. Counting them takes no branch, and the compiler does several at once.
+#[inline(always)]
+fn place_by_rank<const LANES: usize, E: Pod + Ord>(
+    Window { keys, places }: &Window,
+    count: usize,
+    events: &[Envelope<E>],
+    batch: &mut Vec<Place>,
+) {
+    let ranks = count_greater::<LANES>(keys, count);
+    let (event, mut taken) = (|place: Place| &events[place.position as usize], 0_u64);
+    batch.extend_from_slice(&places[..count]);
+    for (rank, &place) in ranks.iter().map(|&rank| rank as usize).zip(&places[..count]) {
+        let mut at = rank;
+        if taken >> rank & 1 == 1 {
+            std::hint::cold_path();
+            at += (taken >> rank).trailing_ones() as usize;
+            taken |= 1 << at;
+            while at > rank && event(batch[at - 1]) < event(place) {
+                (batch[at], at) = (batch[at - 1], at - 1);
+            }
+        }
+        taken |= 1 << rank;
+        batch[at] = place;
+    }
+}
+
+#[inline(never)]
+fn count_greater<const LANES: usize>(keys: &[i32; WINDOW_ROOM], count: usize) -> [u32; LANES] {
+    let mut ranks = [0; LANES];
+    for other in &keys[..count] {
+        // Hiding it keeps the compiler from vectorising the outer loop.
+        let other = *std::hint::black_box(other);
+        ranks.iter_mut().zip(keys).for_each(|(rank, &key)| *rank += u32::from(other > key));
+    }
+    ranks
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cmp::Reverse;
+    use std::collections::BinaryHeap;
+
+    use tidewarp_model::hash::mix;
+
+    use super::*;
+
+    #[test]
+    fn sparse_and_massed_events_come_out_in_order() {
+        let (mut agenda, lps) = (Agenda::new(), LpSet::from(0..7));
+        for (count, delay) in [(10_000, 50), (50, 1 << 40), (3000, 100_000), (200, 3), (500, 1 << 27)] {
+            let after = |now: Time, draw: u64| {
+                Envelope::new(now + 1 + mix(draw) % delay, now, draw as u32 % 7, draw % 3)
+            };
+            let (mut events, mut draws) = (Vec::from_iter((0..count).map(|draw| after(0, draw))), 0..);
+            let mut expected = BinaryHeap::from_iter(events.iter().copied().map(Reverse));
+            agenda.start(0..2 * delay, 2 * events.len(), lps.len());
+            agenda.file(&events, &lps, &mut Vec::new());
+            while let Some(place) = agenda.advance(&events, |_| {}) {
+                let Reverse(event) = expected.pop().unwrap();
+                assert!(events[place.position as usize] == event && place.index == { event.lp });
+                agenda.batch.pop();
+                events.push(after(event.time, draws.next().unwrap()));
+                expected.push(Reverse(events[events.len() - 1]));
+                agenda.file(&events, &lps, &mut Vec::new());
+            }
+            let mut left = Vec::new();
+            agenda.finish(|position| left.push(Reverse(events[position])));
+            left.sort_unstable();
+            assert!(left == expected.into_sorted_vec() && left.iter().all(|it| it.0.time >= 2 * delay));
+        }
+    }
+}
