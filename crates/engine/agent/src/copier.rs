@@ -37,13 +37,19 @@ impl Copier {
         (self.reads, self.bytes) = (self.reads.saturating_sub(1), self.bytes + bytes);
     }
 
-    pub fn next(&mut self, now: Duration, is_beside_another_run: bool) -> Option<Task> {
+    pub fn has_orders(&self) -> bool {
+        !self.orders.is_empty()
+    }
+
+    /// The machine's limits are shared among all that are `copying` there.
+    pub fn next(&mut self, now: Duration, is_beside_another_run: bool, copying: usize) -> Option<Task> {
         let rate = if is_beside_another_run { BYTES_PER_SECOND_BESIDE_ANOTHER_RUN } else { BYTES_PER_SECOND };
-        let cost = Duration::from_secs_f64(std::mem::take(&mut self.bytes) as f64 / rate);
+        let cost =
+            Duration::from_secs_f64(std::mem::take(&mut self.bytes) as f64 * copying.max(1) as f64 / rate);
         self.free_at = self.free_at.max(now.saturating_sub(TICK)) + cost;
         self.unsent.retain(|(piece, _)| piece.strong_count() > 0);
         let unsent_bytes: usize = self.unsent.iter().map(|(_, bytes)| bytes).sum();
-        if now < self.free_at || self.reads == MOST_READS || unsent_bytes > MOST_UNSENT_BYTES {
+        if now < self.free_at || self.reads == MOST_READS || unsent_bytes * copying > MOST_UNSENT_BYTES {
             return None;
         }
         let (piece, to) = self.orders.pop_front()?;
@@ -62,10 +68,10 @@ mod tests {
     fn nothing_more_is_read_while_much_has_yet_to_be_sent() {
         let (mut copier, mut piece) = (Copier::default(), Parcel::from(vec![0; MOST_UNSENT_BYTES + 1]));
         (0..2).for_each(|_| copier.order(manifest(1, 0).scenario.id, "b".into()));
-        assert!(copier.next(Duration::ZERO, false).is_some());
+        assert!(copier.next(Duration::ZERO, false, 1).is_some());
         copier.note_read(&mut piece);
-        assert!((1..9).all(|second| copier.next(Duration::from_secs(second), false).is_none()));
+        assert!((1..9).all(|second| copier.next(Duration::from_secs(second), false, 1).is_none()));
         drop(piece);
-        assert!(copier.next(Duration::from_secs(9), false).is_some());
+        assert!(copier.next(Duration::from_secs(9), false, 1).is_some());
     }
 }

@@ -1,6 +1,8 @@
 //! What an agent's disk should hold, what of that is missing or damaged, and how much the coordinator has been told.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tidewarp_catalog::Entry;
 use tidewarp_checkpoint::{
@@ -36,6 +38,8 @@ struct Run {
     /// Those that ever were. A read that keeps failing is logged once, however often the file is written anew.
     doubted: BTreeSet<FileId>,
     is_unreadable: bool,
+    /// Kept until the run changes, since every scrub asks for it.
+    expected: OnceCell<Arc<[FileId]>>,
     changed_at: u64,
 }
 
@@ -168,10 +172,12 @@ impl Holdings {
         }
     }
 
-    /// All that should be on the disk, but for what is already known not to be.
-    pub fn expected_files(&self) -> Vec<FileId> {
-        let of_run = |run: &Run| BTreeSet::from_iter(run.files().filter(|file| !run.bad.contains(file)));
-        self.runs.values().flat_map(of_run).collect()
+    /// For each run, all that should be on the disk, but for what is already known not to be.
+    pub fn expected_files(&self) -> Vec<Arc<[FileId]>> {
+        let of_run = |run: &Run| {
+            BTreeSet::from_iter(run.files().filter(|file| !run.bad.contains(file))).into_iter().collect()
+        };
+        self.runs.values().map(|run| run.expected.get_or_init(|| of_run(run)).clone()).collect()
     }
 
     pub fn files_in_doubt(&self) -> impl Iterator<Item = FileId> {
@@ -262,6 +268,7 @@ impl Holdings {
         self.version += 1;
         self.changes.insert(self.version, run);
         let run = self.runs.entry(run).or_default();
+        run.expected.take();
         self.changes.remove(&std::mem::replace(&mut run.changed_at, self.version));
         run
     }

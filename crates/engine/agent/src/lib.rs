@@ -121,8 +121,6 @@ pub struct CopyStatus {
     pub scrub_age: Duration,
     pub scrub_pass_age: Duration,
     pub bad_files: usize,
-    /// Only the coordinator knows.
-    pub runs_in_breach: Option<usize>,
 }
 
 pub struct Agent {
@@ -353,12 +351,21 @@ impl Agent {
         self.ailment_told
     }
 
+    /// See [`tidewarp_coordinator::Coordinator::runs_in_breach`].
+    pub fn runs_in_breach(&self, asked: Duration) -> Option<(usize, bool)> {
+        Some(self.election.coordinator()?.runs_in_breach(asked))
+    }
+
+    /// No earlier than the time on its clock.
+    pub fn time(&self) -> Duration {
+        self.next_tick
+    }
+
     pub fn copy_status(&self) -> CopyStatus {
         CopyStatus {
             scrub_age: self.next_tick.saturating_sub(self.scrubber.scrubbed_at),
             scrub_pass_age: self.next_tick.saturating_sub(self.scrubber.read_at),
             bad_files: self.holdings.bad_files(),
-            runs_in_breach: self.election.coordinator().map(|coordinator| coordinator.runs_in_breach()),
         }
     }
 
@@ -375,7 +382,8 @@ impl Agent {
             self.receive(now, &address, message);
         }
         let has_workers = self.members.values().any(Member::has_workers);
-        self.members.values_mut().for_each(|member| member.copy(now, has_workers, &mut self.outbox));
+        let copying = self.members.values().filter(|member| member.copier.has_orders()).count();
+        self.members.values_mut().for_each(|member| member.copy(now, has_workers, copying, &mut self.outbox));
     }
 
     /// A new coordinator, or new trouble, brings the heartbeat forward.

@@ -34,7 +34,8 @@ pub struct Member {
     pub local_workers: Option<LocalWorkers>,
     tally: Option<Tally>,
     arrivals: Arrivals,
-    copier: Copier,
+    pub copier: Copier,
+
     /// The checkpoint being made.
     parts: Option<Parts>,
     manifest: Option<Arc<Manifest>>,
@@ -121,9 +122,9 @@ impl Member {
         }
     }
 
-    pub fn copy(&mut self, now: Duration, machine_has_workers: bool, outbox: &mut Outbox) {
+    pub fn copy(&mut self, now: Duration, machine_has_workers: bool, copying: usize, outbox: &mut Outbox) {
         let is_beside_another_run = machine_has_workers && !self.has_workers();
-        while let Some(task) = self.copier.next(now, is_beside_another_run) {
+        while let Some(task) = self.copier.next(now, is_beside_another_run, copying) {
             outbox.push(task.for_epoch(self.epoch));
         }
     }

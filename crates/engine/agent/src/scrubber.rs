@@ -49,8 +49,9 @@ impl Scrubber {
         let is_due =
             self.pass_began.is_none_or(|then| now >= then + SCRUB_PASS) || in_doubt < self.manifests_missed;
         if unread.is_empty() && is_due {
-            (self.pass_began, self.manifests_missed, unread) = (Some(now), in_doubt, files.clone());
-            unread.rotate_left(incarnation as usize % files.len().max(1));
+            (self.pass_began, self.manifests_missed, unread) = (Some(now), in_doubt, files.concat());
+            let first = incarnation as usize % unread.len().max(1);
+            unread.rotate_left(first);
         }
         Some(Task::Scrub {
             files,

@@ -37,7 +37,7 @@ pub(crate) enum Task {
     KeepEpoch,
     /// See [`PieceStore::scrub`].
     Scrub {
-        files: Vec<FileId>,
+        files: Vec<Arc<[FileId]>>,
         unread: Vec<FileId>,
         bytes: usize,
         /// Files to try again.
@@ -303,14 +303,17 @@ fn written(result: io::Result<()>, bytes: usize, success: TaskOutput) -> TaskOut
 
 fn scrub(
     store: PieceStore,
-    files: &[FileId],
+    files: &[Arc<[FileId]>],
     mut unread: Vec<FileId>,
     bytes: usize,
     in_doubt: Vec<FileId>,
     (segments, is_thorough): (Vec<String>, bool),
 ) -> TaskOutput {
-    let (mut flaws, mut pieces, mut manifests) =
-        (store.scrub(files, &mut unread, bytes), Vec::new(), Vec::new());
+    let (mut flaws, mut pieces, mut manifests) = (
+        store.scrub(files.iter().flat_map(|it| it.iter().copied()), &mut unread, bytes),
+        Vec::new(),
+        Vec::new(),
+    );
     for file in in_doubt {
         match file {
             FileId::Piece(piece) => pieces.extend(flaws.sift(file, store.vouch_for(piece)).and(Some(piece))),

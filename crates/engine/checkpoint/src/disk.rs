@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::{Buf, Bytes};
 
-use crate::Parcel;
+use crate::{Parcel, RunId};
 
 /// A flat folder of files.
 pub trait Disk {
@@ -28,6 +28,10 @@ pub trait Disk {
     }
     fn remove(&self, name: &str) -> io::Result<()>;
     fn list(&self) -> io::Result<Vec<String>>;
+    /// See [`crate::Storage::list_of`].
+    fn list_of(&self, _runs: &[Option<RunId>]) -> io::Result<Vec<String>> {
+        self.list()
+    }
     /// See [`crate::Storage::note_check`].
     fn note_check(&self, _name: &str, _is_intact: bool) {}
     fn last_check(&self, _name: &str) -> Option<bool> {

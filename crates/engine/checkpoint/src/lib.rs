@@ -28,7 +28,7 @@ pub use statistics::{Counters, SaveTimes, Statistics};
 pub use storage::Storage;
 pub use store::{
     CATALOGS_ROOM, Completeness, Contents, DiskSummary, Flaws, PieceStore, StoreError, TOMBSTONES_FILE,
-    has_checksum, is_segment_name, is_stores_name, manifest_name, segment_name, with_checksum,
+    has_checksum, is_segment_name, is_stores_name, manifest_name, run_of, segment_name, with_checksum,
 };
 pub use tidewarp_settings::{Pacing, Settings};
 pub use tombstone::{Tombstone, Tombstones};

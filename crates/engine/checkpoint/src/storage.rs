@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 
-use crate::{Disk, PORTION_BYTES, Parcel};
+use crate::{Disk, PORTION_BYTES, Parcel, RunId};
 
 /// Ends the name of a file that is half written, or only a trial.
 pub(crate) const DRAFT: &str = ".draft";
@@ -21,6 +21,11 @@ pub trait Storage {
     /// At least this much of a file's beginning, if it has so much.
     fn get_start(&self, name: &str, bytes: usize) -> io::Result<Bytes>;
     fn list(&self) -> io::Result<Vec<String>>;
+    /// At least the files of these runs, where `None` stands for those of no run. If there are very many files, it may
+    /// miss one that somebody else has put there since the last full listing.
+    fn list_of(&self, _runs: &[Option<RunId>]) -> io::Result<Vec<String>> {
+        self.list()
+    }
     fn delete(&self, name: &str) -> io::Result<()>;
 
     /// [`Storage::put`], without having all of it in memory.
@@ -87,6 +92,10 @@ impl<D: Disk> Storage for D {
 
     fn list(&self) -> io::Result<Vec<String>> {
         Disk::list(self)
+    }
+
+    fn list_of(&self, runs: &[Option<RunId>]) -> io::Result<Vec<String>> {
+        Disk::list_of(self, runs)
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {

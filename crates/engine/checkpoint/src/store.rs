@@ -100,7 +100,9 @@ impl PieceStore<'_> {
 
     /// It looks into no other run's manifests, of which there may be thousands.
     pub fn contents_of(self, run: RunId) -> io::Result<Contents> {
-        Ok(self.contents_among(self.0.list()?.into_iter().filter(|name| run_of(name) == Some(run)).collect()))
+        Ok(self.contents_among(
+            self.0.list_of(&[Some(run)])?.into_iter().filter(|name| run_of(name) == Some(run)).collect(),
+        ))
     }
 
     fn contents_among(self, mut names: Vec<String>) -> Contents {
@@ -133,7 +135,9 @@ impl PieceStore<'_> {
     pub fn keep_epoch(self, epoch: EpochId) -> io::Result<()> {
         self.0.put(&epoch_name(epoch), &[])?;
         // The older ones do no harm, and the inventory that follows will tell if the disk cannot be listed.
-        self.remove_where(|name| epoch_of(name).is_some_and(|other| other < epoch)).or(Ok(()))
+        let is_older = |name: &&String| epoch_of(name).is_some_and(|other| other < epoch);
+        self.0.list_of(&[None]).iter().flatten().filter(is_older).for_each(|name| _ = self.0.delete(name));
+        Ok(())
     }
 
     pub fn keep_piece(self, id: PieceId, bytes: &[u8]) -> io::Result<()> {
@@ -188,7 +192,12 @@ impl PieceStore<'_> {
 
     /// Of `files` it reads only those that are not listed or have been written to. It takes about so many bytes of
     /// `unread`, and reads all that the storage does not vouch for.
-    pub fn scrub(self, files: &[FileId], unread: &mut Vec<FileId>, mut bytes: usize) -> Flaws {
+    pub fn scrub(
+        self,
+        files: impl Iterator<Item = FileId>,
+        unread: &mut Vec<FileId>,
+        mut bytes: usize,
+    ) -> Flaws {
         let mut flaws = Flaws::default();
         // If the listing fails, each file is read.
         let listed = BTreeSet::from_iter(self.0.list().unwrap_or_default());
@@ -201,7 +210,7 @@ impl PieceStore<'_> {
             bytes = bytes.saturating_sub(size.max(LEAST_READ));
         }
         let is_suspect = |name: String| !listed.contains(&name) || self.0.last_check(&name) == Some(false);
-        for &file in files.iter().filter(|file| is_suspect(file.to_string())) {
+        for file in files.filter(|file| is_suspect(file.to_string())) {
             flaws.sift(file, self.verify(file));
         }
         flaws
@@ -302,7 +311,7 @@ impl PieceStore<'_> {
     pub fn remove_runs(self, tombstones: &Tombstones) -> io::Result<()> {
         // A draft belongs to a write that is under way, whose failure would be taken for the disk's.
         let is_spared = |name: &str| name.ends_with(DRAFT) || Tombstone::parse(name).is_some();
-        let mut names = self.0.list()?;
+        let mut names = self.0.list_of(&Vec::from_iter(tombstones.iter().map(|it| Some(it.run))))?;
         names.retain(|name| run_of(name).is_some_and(|run| tombstones.contains(run)) && !is_spared(name));
         let unreadable = self.contents_among(names.clone()).unreadable;
         names.retain(|name| run_of(name).is_some_and(|run| !unreadable.contains_key(&run)));
@@ -419,7 +428,7 @@ pub fn has_checksum(bytes: &[u8]) -> bool {
 }
 
 /// In every version, the name of a run's file begins with the run's id.
-fn run_of(name: &str) -> Option<RunId> {
+pub fn run_of(name: &str) -> Option<RunId> {
     name.get(..16)?.parse().ok()
 }
 

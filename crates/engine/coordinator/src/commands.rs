@@ -79,7 +79,7 @@ impl Coordinator {
     }
 
     fn is_unreadable(&self, run: RunId) -> bool {
-        self.roster.holdings(run).any(|(_, held)| held.is_some_and(|it| it.is_unreadable))
+        self.roster.holdings(run).any(|(.., held)| held.is_some_and(|it| it.is_unreadable))
     }
 
     fn declare_dead(&mut self, dead: &[Address]) {

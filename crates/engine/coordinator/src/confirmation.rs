@@ -92,7 +92,7 @@ impl Coordinator {
     fn check_disks(&self, &Confirmation { run, kind, revision, .. }: &Confirmation) -> Result<(), Refusal> {
         let (lineage, copies) = (self.record.lineage(), self.copies_of(run));
         let has_written = |it: &AgentHeartbeat| it.catalog.has_written(run, lineage, revision);
-        let mut disks = self.roster.holdings(run).filter(|(it, _)| has_written(it)).count();
+        let mut disks = self.roster.holdings(run).filter(|(_, it, _)| has_written(it)).count();
         // The scenario cannot be computed again, and goes wherever a manifest does.
         if matches!(kind, Kind::Submission | Kind::Resumption) {
             let entry = self.known(run)?;
@@ -100,8 +100,10 @@ impl Coordinator {
                 |held: &RunHoldings| held.manifests.iter().any(|it| it.summary.history == entry.history);
             let is_fresh =
                 |it: &AgentHeartbeat| it.catalog.position.is_some_and(|it| it.has_reached(lineage, revision));
-            let holders =
-                self.roster.holdings(run).filter(|(it, held)| is_fresh(it) && held.is_some_and(has_manifest));
+            let holders = self
+                .roster
+                .holdings(run)
+                .filter(|(_, it, held)| is_fresh(it) && held.is_some_and(has_manifest));
             disks = disks.min(holders.count());
             if let Outcome::Stopped { reason } = &entry.outcome
                 && disks < copies

@@ -36,6 +36,8 @@ pub struct JobContext<'a> {
     pub telemetry: &'a mut Telemetry,
     pub outbox: &'a mut Outbox,
     pub shunned: Shunned,
+    /// See [`super::job::Job::invited`].
+    pub invited: Option<BTreeSet<Address>>,
     /// The job's own, lent for this call.
     pub outlook: Outlook,
     /// Whether a run that may have ended earlier coordinators has lately been taken up, so that another such should wait.

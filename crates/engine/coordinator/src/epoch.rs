@@ -364,6 +364,7 @@ mod tests {
             shunned: BTreeMap::new(),
             outlook: Default::default(),
             is_suspects_turn: false,
+            invited: None,
             events: Vec::new(),
         };
         let mut epoch = Epoch::begin(plan, context);

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewarp_catalog::Stamp;
-use tidewarp_checkpoint::{CheckpointId, Demand, EpochId, HistoryId, Outcome, RunId, Settings, StopReason};
+use tidewarp_checkpoint::{
+    Address, CheckpointId, Demand, EpochId, HistoryId, Outcome, RunId, Settings, StopReason,
+};
 use tidewarp_messages::{Ailment, Refusal, TroubleSource, timing};
 use tidewarp_model::Scenario;
 
@@ -50,6 +52,8 @@ pub enum Intent {
     Repair {
         /// Since when earlier tries have found pieces missing.
         lost_since: Option<Duration>,
+        /// `None` is every machine.
+        invited: Option<BTreeSet<Address>>,
     },
 }
 
@@ -178,6 +182,16 @@ impl Job {
         matches!(self.intent, Intent::Repair { .. })
     }
 
+    /// The machines that are asked into its epoch, unless all are.
+    pub fn invited(&self) -> Option<&BTreeSet<Address>> {
+        if let Intent::Repair { invited, .. } = &self.intent { invited.as_ref() } else { None }
+    }
+
+    /// Whether a failure has left the run's pieces to an epoch that has yet to restore their copies.
+    pub fn is_recovering(&self) -> bool {
+        self.intent == Intent::Continue && !matches!(&self.stage, Stage::Active(epoch) if epoch.has_opened())
+    }
+
     /// Says whether it is already doing what is asked. A resumption then lifts what either client had seen.
     pub fn takes_on(&mut self, intent: &Intent) -> bool {
         match (&mut self.intent, intent) {
@@ -238,7 +252,7 @@ impl Job {
         self.may_be_saved |= matches!(&self.stage, Stage::Active(epoch) if epoch.has_sent_a_manifest());
         self.last_epoch = self.stage.epoch().or(self.last_epoch);
         let Err(end) = result else { return };
-        if let Intent::Repair { lost_since } = self.intent {
+        if let Intent::Repair { lost_since, .. } = self.intent {
             return self.fail_to_repair(end, lost_since, context);
         }
         context.telemetry.note_ending(context.now, self.run(), self.stage.epoch(), end.to_string());

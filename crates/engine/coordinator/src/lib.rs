@@ -9,6 +9,7 @@
 //! Jobs only read the record and the roster. They report what they decide as `JobEvent`s, which are applied here.
 
 mod attempts;
+mod breach;
 mod census;
 mod checkpoint;
 mod commands;
@@ -52,7 +53,7 @@ mod telemetry;
 mod throttle;
 mod triage;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use confirmation::Confirmation;
@@ -81,6 +82,8 @@ use crate::outbox::Outbox;
 
 /// The timelines of this many runs are kept after their end, for their clients to fetch.
 const ENDED_RUNS_NOTED: usize = 8;
+/// The same for their overviews.
+const ENDED_RUNS_KNOWN: usize = 128;
 
 pub struct Coordinator {
     /// What it wants the register to hold.
@@ -89,6 +92,8 @@ pub struct Coordinator {
     roster: Roster,
     queue: Queue,
     telemetry: BTreeMap<RunId, Telemetry>,
+    /// Those of its runs whose jobs have ended, in that order.
+    ended: VecDeque<RunId>,
     /// Why the last few submissions were given up, so that one which is repeated does not report the same faults again.
     refused: Vec<(RunId, BTreeSet<String>)>,
     jobs: BTreeMap<RunId, Job>,
@@ -146,6 +151,7 @@ impl Coordinator {
             roster,
             queue: Queue::default(),
             telemetry: BTreeMap::new(),
+            ended: VecDeque::new(),
             refused: Vec::new(),
             jobs: BTreeMap::new(),
             abandoned: Vec::new(),
@@ -193,8 +199,16 @@ impl Coordinator {
         self.telemetry.values().filter_map(Telemetry::overview).collect()
     }
 
-    pub fn runs_in_breach(&self) -> usize {
-        self.repairs.runs_in_breach()
+    /// The runs that may be short of copies, if every machine that has been silent since `asked` is lost. It also says
+    /// whether there is such a machine.
+    pub fn runs_in_breach(&self, asked: Duration) -> (usize, bool) {
+        let in_doubt = self.roster.runs_of_the_silent(asked);
+        let is_settled = self.record.census != Census::NotTaken
+            && self.replication.is_whole
+            && self.roster.has_settled(asked);
+        let known = self.repairs.runs_in_breach(&self.roster)
+            + self.jobs.values().filter(|job| job.is_recovering()).count();
+        (known.max(in_doubt).max((!is_settled && !self.replication.copy.is_empty()).into()), in_doubt > 0)
     }
 
     pub fn next_poll(&self) -> Option<Duration> {
@@ -307,6 +321,7 @@ impl Coordinator {
             self.review(now);
         }
         self.face_challenge(now, recorded, has_had_turn);
+        self.start_repairs(now);
         // Only one can claim an epoch at a time, and that must be the one that has waited longest.
         let mut turns = Vec::from_iter(self.jobs.iter().map(|(&run, job)| (job.stage.due_since(), run)));
         turns.sort_unstable();
@@ -383,10 +398,13 @@ impl Coordinator {
         self.serve_queue(now);
         let between_epochs = self.jobs.iter().filter(|(_, job)| job.stage.members().is_none());
         Vec::from_iter(between_epochs.map(|(&run, _)| run)).into_iter().for_each(|run| self.settle(run));
-        if !self.jobs.values().any(Job::is_repair) {
-            let repair =
-                self.repairs.next(now, &self.record, &self.roster, |run| self.jobs.contains_key(&run));
-            self.jobs.extend(repair.map(|job| (job.run(), job)));
+        self.repairs.look(now, &self.record, &self.roster, |run| self.jobs.contains_key(&run));
+        self.start_repairs(now);
+    }
+
+    fn start_repairs(&mut self, now: Duration) {
+        while let Some(job) = self.repairs.next(now, &self.record, &self.roster, &self.jobs) {
+            self.jobs.insert(job.run(), job);
         }
     }
 
@@ -447,6 +465,13 @@ impl Coordinator {
             noted.sort_by_key(|telemetry| telemetry.noted_since());
             noted.into_iter().rev().skip(ENDED_RUNS_NOTED - 1).for_each(Telemetry::drop_notes);
         }
+        if job.is_some() && self.telemetry.contains_key(&run) && !self.ended.contains(&run) {
+            self.ended.push_back(run);
+            let forgotten = self.ended.drain(..self.ended.len().saturating_sub(ENDED_RUNS_KNOWN));
+            forgotten
+                .filter(|run| !self.jobs.contains_key(run))
+                .for_each(|run| _ = self.telemetry.remove(&run));
+        }
         job
     }
 
@@ -484,6 +509,7 @@ impl Coordinator {
             outbox,
             shunned: job.shunned(now, roster),
             outlook: std::mem::take(&mut job.outlook),
+            invited: job.invited().cloned(),
             is_suspects_turn: now < self.suspects_turn_ends,
             events: Vec::new(),
         };

@@ -2,16 +2,17 @@
 //!
 //! It works only from what the machines now say that they hold. So a new coordinator, or a machine that keeps coming
 //! and going, sets nothing back. A repair is an epoch with no workers, whose opening manifest names the new holders.
-//! It also completes a submission that was left half saved.
+//! Only the few machines that it concerns take part, unless that has failed, so several go on at once and only the
+//! agents' limit on bytes paces them. It also completes a submission that was left half saved.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewarp_checkpoint::{ManifestSummary, Outcome, RunId};
-use tidewarp_messages::HeldManifest;
-use tidewarp_messages::copysets::Rule;
+use tidewarp_catalog::Place;
+use tidewarp_checkpoint::RunId;
 use tidewarp_messages::timing::{REPAIR_GAP, REST_WHILE_SHORT};
 
+use super::breach::{Breach, Facts};
 use super::context::EpochEnd;
 use super::job::{Intent, Job};
 use super::roster::Roster;
@@ -20,6 +21,9 @@ use crate::{Entry, Record};
 
 /// A repair that keeps failing waits at most this many times as long as after its first failure.
 const GREATEST_BACKOFF: u32 = 30;
+const MOST_AT_ONCE: usize = 8;
+/// A sweep holds up the coordinator for no longer than it takes to look at a run on a machine this many times.
+const LOOKS_IN_A_STEP: usize = 10_000;
 
 #[derive(Default)]
 pub struct Repairs {
@@ -29,6 +33,12 @@ pub struct Repairs {
     changed: BTreeSet<RunId>,
     next_look: Duration,
     changes_seen: u64,
+    /// After a change among the machines it looks at every run. This is the last so far, while that lasts.
+    sweep: Option<Option<Place>>,
+    sweeps_again: bool,
+    next_wide: Duration,
+    /// What was due at the last look, with the most urgent last.
+    due: Vec<RunId>,
 }
 
 #[derive(Default)]
@@ -39,82 +49,127 @@ struct Case {
     /// The facts at the last try. While they stand, another is made only if that one met with bad luck.
     tried_with: Option<Facts>,
     is_worth_retrying: bool,
+    /// As of the last look.
+    priority: (bool, usize),
     /// Since when tries have found pieces missing.
     lost_since: Option<Duration>,
 }
 
-struct Breach {
-    /// Whether the rule itself holds, and there is only a checkpoint to look into.
-    is_slight: bool,
-    /// Of the piece that has the fewest.
-    copies: usize,
-    facts: Facts,
-}
-
-/// Unless one of these changes, a repair can do no more than the last one did.
-#[derive(Clone, Copy, PartialEq)]
-struct Facts {
-    changes_of_machines: u64,
-    files_lost: u64,
-    is_stopped: bool,
+impl Case {
+    fn is_due(&self, now: Duration) -> bool {
+        match self.tried_with {
+            None => now >= self.rests_until,
+            Some(_) => {
+                self.is_worth_retrying
+                    && now >= self.rests_until + REST_WHILE_SHORT * (self.tries.min(GREATEST_BACKOFF) - 1)
+            }
+        }
+    }
 }
 
 impl Repairs {
-    pub fn runs_in_breach(&self) -> usize {
-        self.cases.len()
+    /// At least as many as there are, or at least one.
+    pub fn runs_in_breach(&self, roster: &Roster) -> usize {
+        let is_unsure =
+            self.sweep.is_some() || self.changes_seen != roster.changes || !self.changed.is_empty();
+        self.cases.len().max(is_unsure.into())
     }
 
-    /// Fewest copies first, but a run that has been tried goes behind those that have not.
+    /// Takes a step in finding the runs that break the rule.
+    pub fn look(&mut self, now: Duration, record: &Record, roster: &Roster, has_job: impl Fn(RunId) -> bool) {
+        if std::mem::replace(&mut self.changes_seen, roster.changes) != roster.changes {
+            // One that is under way goes on, or a machine that keeps coming and going would starve the later runs.
+            self.sweeps_again = self.sweep.is_some();
+            self.sweep.get_or_insert(None);
+        }
+        let step = LOOKS_IN_A_STEP / roster.known().count().max(1) + 1;
+        let mut runs = Vec::from_iter(std::iter::from_fn(|| self.changed.pop_first()).take(step));
+        if let Some(after) = self.sweep.take() {
+            let places = Vec::from_iter(
+                record.runs.entries_after(after).take(step).map(|it| (it.submitted, it.run())),
+            );
+            self.sweep = if places.len() == step {
+                Some(places.last().copied())
+            } else {
+                std::mem::take(&mut self.sweeps_again).then_some(None)
+            };
+            runs.extend(places.into_iter().map(|(_, run)| run));
+        }
+        let is_due = now >= self.next_look;
+        runs.extend(attempts::unconfirmed(record).into_iter().filter(|_| is_due));
+        for run in runs.into_iter().filter(|&run| !has_job(run)) {
+            self.look_at(now, run, record, roster);
+        }
+        if is_due || (self.due.is_empty() && self.cases.len() < step) {
+            self.next_look = if is_due { now + REPAIR_GAP } else { self.next_look };
+            let mut due = Vec::from_iter(self.cases.iter().filter(|(_, case)| case.is_due(now)));
+            // Fewest copies first, but a run that has been tried goes behind those that have not.
+            due.sort_by_key(|(_, case)| std::cmp::Reverse((case.priority.0, case.tries, case.priority.1)));
+            self.due = due.into_iter().map(|(&run, _)| run).collect();
+        }
+    }
+
+    fn look_at(
+        &mut self,
+        now: Duration,
+        run: RunId,
+        record: &Record,
+        roster: &Roster,
+    ) -> Option<(Entry, Breach)> {
+        let unconfirmed =
+            || attempts::unconfirmed(record).contains(&run).then(|| census::unsaved_entry(run, roster))?;
+        let found = record
+            .entry(run)
+            .cloned()
+            .or_else(unconfirmed)
+            .and_then(|entry| Some((Breach::find(&entry, roster)?, entry)));
+        let Some((breach, entry)) = found else {
+            self.cases.remove(&run);
+            return None;
+        };
+        let case =
+            self.cases.entry(run).or_insert(Case { rests_until: now + REST_WHILE_SHORT, ..Case::default() });
+        case.tried_with.take_if(|facts| *facts != breach.facts);
+        case.priority = (breach.is_slight, breach.copies);
+        Some((entry, breach))
+    }
+
     pub fn next(
         &mut self,
         now: Duration,
         record: &Record,
         roster: &Roster,
-        has_job: impl Fn(RunId) -> bool,
+        jobs: &BTreeMap<RunId, Job>,
     ) -> Option<Job> {
-        if now < self.next_look {
-            return None;
-        }
-        self.next_look = now + REPAIR_GAP;
-        if std::mem::replace(&mut self.changes_seen, roster.changes) != roster.changes {
-            self.changed.extend(record.runs.entries().map(Entry::run));
-        }
-        let (mut old, mut due) = (std::mem::take(&mut self.cases), Vec::new());
-        let unconfirmed = attempts::unconfirmed(record).into_iter();
-        let unconfirmed: Vec<_> = unconfirmed.filter_map(|run| census::unsaved_entry(run, roster)).collect();
-        let mut runs = std::mem::take(&mut self.changed);
-        runs.extend(old.keys());
-        for entry in runs
-            .iter()
-            .filter_map(|&run| record.entry(run))
-            .chain(&unconfirmed)
-            .filter(|entry| !has_job(entry.run()))
-        {
-            let Some(Breach { is_slight, copies, facts }) = find_breach(entry, roster) else {
+        let repairs = || jobs.values().filter(|job| job.is_repair());
+        // One that takes an epoch on every machine must not trouble a run at work too often.
+        let may_be_wide = repairs().all(|job| job.invited().is_some())
+            && (now >= self.next_wide || record.at_work().next().is_none());
+        while repairs().count() < MOST_AT_ONCE {
+            let run = self.due.pop()?;
+            let found = (!jobs.contains_key(&run)).then(|| self.look_at(now, run, record, roster)).flatten();
+            let Some(((entry, breach), case)) =
+                found.zip(self.cases.get_mut(&run).filter(|case| case.is_due(now)))
+            else {
                 continue;
             };
-            let new = Case { rests_until: now + REST_WHILE_SHORT, ..Case::default() };
-            let case = old.remove(&entry.run()).unwrap_or(new);
-            let is_unchanged = case.tried_with == Some(facts);
-            let backoff = if is_unchanged { case.tries.min(GREATEST_BACKOFF) - 1 } else { 0 };
-            if !is_unchanged || case.is_worth_retrying {
-                let is_rested = now >= case.rests_until + REST_WHILE_SHORT * backoff;
-                due.extend(is_rested.then_some((
-                    (is_slight, case.tries, copies, entry.submitted),
-                    entry,
-                    facts,
-                )));
+            let invited = breach.repairers(&entry, roster).filter(|_| case.tries == 0);
+            if invited.is_none() {
+                if !may_be_wide {
+                    self.due.push(run);
+                    return None;
+                }
+                self.next_wide = now + REPAIR_GAP;
             }
-            self.cases.insert(entry.run(), case);
+            (case.tries, case.tried_with, case.is_worth_retrying) =
+                (case.tries + 1, Some(breach.facts), invited.is_some());
+            return Some(Job::new(
+                now,
+                entry.history,
+                Intent::Repair { lost_since: case.lost_since, invited },
+            ));
         }
-        let (_, entry, facts) = due.into_iter().min_by_key(|&(priority, ..)| priority)?;
-        // A repair takes an epoch on every machine, which a run at work must not suffer too often.
-        if record.unfinished().all(Entry::is_queued) {
-            self.next_look = now;
-        }
-        let case = self.cases.entry(entry.run()).or_default();
-        (case.tries, case.tried_with, case.is_worth_retrying) = (case.tries + 1, Some(facts), false);
-        Some(Job::new(now, entry.history, Intent::Repair { lost_since: case.lost_since }))
+        None
     }
 
     pub fn note_change(&mut self, run: RunId) {
@@ -139,32 +194,4 @@ impl Repairs {
     pub fn forget(&mut self, run: RunId) {
         self.cases.remove(&run);
     }
-}
-
-/// Besides the rule, some disk may show a checkpoint that the run should take up, or an end that is yet to be proved.
-fn find_breach(entry: &Entry, roster: &Roster) -> Option<Breach> {
-    let is_whole = |it: &&HeldManifest| it.summary.id == entry.saved && !it.own_copysets.is_empty();
-
-    let is_news = |it: &ManifestSummary| {
-        let is_further = it.gvt > entry.gvt && it.id.epoch.lineage != entry.saved.epoch.lineage;
-        it.history == entry.history && (it.outcome == Outcome::Finished || is_further)
-    };
-    let is_saved = entry.outcome == Outcome::Finished || !roster.manifests(entry.run()).any(is_news);
-    let is_stopped = matches!(entry.outcome, Outcome::Stopped { .. });
-    let mut facts = Facts { changes_of_machines: roster.changes, files_lost: 0, is_stopped };
-    let (mut zones, mut usable, mut copysets) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), 1);
-    for (heartbeat, holdings) in roster.holdings(entry.run()) {
-        let (held, zone) =
-            (holdings.and_then(|it| it.manifests.iter().find(is_whole)), heartbeat.zone.as_deref());
-        held.iter()
-            .flat_map(|held| &held.own_copysets)
-            .for_each(|it| zones.entry(it).or_default().push(zone));
-        usable.extend(heartbeat.can_keep_copies().then_some(zone));
-        copysets = held.map_or(copysets, |held| held.copysets);
-        facts.files_lost += holdings.map_or(0, |holdings| holdings.losses.into());
-    }
-    let rule = Rule::new(entry.demand.copies as usize, usable);
-    let fewest = zones.values().map(Vec::len).min().filter(|_| zones.len() == copysets);
-    let is_slight = fewest.is_some() && zones.values().all(|zones| rule.is_met_by(zones));
-    (!is_slight || !is_saved).then_some(Breach { is_slight, copies: fewest.unwrap_or(0), facts })
 }

@@ -441,9 +441,18 @@ impl Roster {
     }
 
     /// Each machine that is alive, with what it holds of a run.
-    pub fn holdings(&self, run: RunId) -> impl Iterator<Item = (&AgentHeartbeat, Option<&RunHoldings>)> {
-        let alive = self.machines.values().filter(|machine| machine.is_alive);
-        alive.map(move |machine| (&machine.heartbeat, machine.holdings.get(&run)))
+    pub fn holdings(
+        &self,
+        run: RunId,
+    ) -> impl Iterator<Item = (&Address, &AgentHeartbeat, Option<&RunHoldings>)> {
+        let alive = self.machines.iter().filter(|(_, machine)| machine.is_alive);
+        alive.map(move |(address, machine)| (address, &machine.heartbeat, machine.holdings.get(&run)))
+    }
+
+    /// The most that any machine holds which counts as alive, but has given no sign of that since then.
+    pub fn runs_of_the_silent(&self, since: Duration) -> usize {
+        let silent = self.machines.values().filter(|it| it.is_alive && it.heard_at < since);
+        silent.map(|it| it.holdings.len()).max().unwrap_or(0)
     }
 
     /// For a run that has been deleted.

@@ -28,8 +28,6 @@ pub struct Copies {
     next_look: Duration,
     /// Since when nothing has stood in the way of a repair.
     simple_since: Option<Duration>,
-    /// The most runs that have since been seen to await repair while another was at work. They get it at one a second.
-    backlog: u32,
     /// Whether any fault has done more than kill workers.
     has_lost_more_than_workers: bool,
     /// Those that have struck, but for other people's runs.
@@ -48,8 +46,9 @@ impl Copies {
     fn deadline(&self, further_patience: Duration) -> Duration {
         let simple_since =
             if self.faults == [Fault::VanishedFiles] { Some(Duration::ZERO) } else { self.simple_since };
-        let longest = LONGEST_SIMPLE_BREACH + Duration::from_secs(self.backlog.saturating_sub(1).into());
-        let soon = simple_since.map_or(Duration::MAX, |then| then.max(self.owed_from) + longest);
+
+        let soon =
+            simple_since.map_or(Duration::MAX, |then| then.max(self.owed_from) + LONGEST_SIMPLE_BREACH);
         soon.min(self.owed_from + LONGEST_BREACH + further_patience)
     }
 }
@@ -102,13 +101,10 @@ impl World<'_> {
         let now = self.now;
         self.copies.simple_since = self.is_repair_simple().then(|| self.copies.simple_since.unwrap_or(now));
         let breaches = Vec::from_iter(self.breaches(self.sound_machines().count()));
-        let mut runs = self.register.record.iter().flat_map(|record| record.runs.entries());
-        if runs.any(|it| it.outcome == Outcome::Running && !it.is_queued()) {
-            self.copies.backlog = self.copies.backlog.max(breaches.len() as u32);
-        }
+
         match breaches.first() {
             Some(breach) => assert!(self.now < self.copies.deadline(self.further_patience()), "{breach}"),
-            None => (self.copies.owed_from, self.copies.backlog) = (self.copies.owed_from.max(self.now), 0),
+            None => self.copies.owed_from = self.copies.owed_from.max(self.now),
         }
     }
 

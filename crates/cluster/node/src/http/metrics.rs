@@ -10,6 +10,9 @@ use tidewarp_agent::{Agent, CopyStatus};
 use tidewarp_telemetry::Overview;
 
 use super::{Failure, Shared};
+use crate::agent::Handle;
+use tidewarp_messages::timing::{HEARTBEAT, TICK};
+use tokio::time::{Instant, sleep};
 
 pub(super) async fn scrape(State(api): Shared) -> Result<impl IntoResponse, Failure> {
     let (agent, mut registry) = (&api.context.agent, Registry::with_prefix("tidewarp"));
@@ -47,6 +50,9 @@ pub(super) async fn scrape(State(api): Shared) -> Result<impl IntoResponse, Fail
         agent.traffic.links_broken.clone(),
     );
 
+    if let Some(runs) = count_runs_to_repair(agent).await {
+        gauge(&mut registry, "runs_to_repair", "Runs that may be short of copies or zones", runs as u64);
+    }
     let mut copies = agent.inspect(Agent::copy_status).await;
     copies.scrub_pass_age = copies.scrub_pass_age.max(api.context.disk.longest_vouched());
     describe_copies(&mut registry, copies);
@@ -74,14 +80,23 @@ pub(super) async fn scrape(State(api): Shared) -> Result<impl IntoResponse, Fail
 }
 
 fn describe_copies(registry: &mut Registry, status: CopyStatus) {
-    let CopyStatus { scrub_age, scrub_pass_age, bad_files, runs_in_breach } = status;
+    let CopyStatus { scrub_age, scrub_pass_age, bad_files } = status;
     let help = "For how long a file here may have been gone or overwritten unseen";
     gauge(registry, "scrub_age_seconds", help, scrub_age.as_secs());
     let help = "For how long a file here may have been decayed unseen";
     gauge(registry, "scrub_pass_age_seconds", help, scrub_pass_age.as_secs());
     gauge(registry, "bad_files", "Files that should be here, and are missing or damaged", bad_files as u64);
-    if let Some(runs) = runs_in_breach {
-        gauge(registry, "runs_to_repair", "Saved runs that are short of copies or zones", runs as u64);
+}
+
+/// Only the coordinator knows. It waits to hear from every machine, so that one which has just gone does not pass for a holder.
+async fn count_runs_to_repair(agent: &Handle) -> Option<usize> {
+    let (asked, deadline) = (agent.inspect(Agent::time).await, Instant::now() + 2 * HEARTBEAT);
+    loop {
+        let (runs, is_in_doubt) = agent.inspect(move |agent| agent.runs_in_breach(asked)).await?;
+        if !is_in_doubt || Instant::now() >= deadline {
+            return Some(runs);
+        }
+        sleep(TICK / 2).await;
     }
 }
 

@@ -409,7 +409,7 @@ mod tests {
             begin_answer(stream, "200 OK", body.len());
             stream.get_mut().write_all(body.as_bytes()).unwrap();
         });
-        let pass = || PieceStore(&bucket).scrub(&[piece()], &mut vec![piece()], 1).bad;
+        let pass = || PieceStore(&bucket).scrub([piece()].into_iter(), &mut vec![piece()], 1).bad;
         assert_eq!([pass(), pass(), pass()].concat(), []);
         assert_eq!(DOWNLOADS.load(SeqCst), 1);
 

@@ -1,6 +1,6 @@
 //! The folder in which an agent keeps its checkpoints.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Read, Write};
 use std::os::unix::fs::MetadataExt;
@@ -8,10 +8,13 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{Disk, Parcel};
+use tidewarp_checkpoint::{Disk, Parcel, RunId, run_of};
 
 /// Shorter writes are gathered.
 const SHORT_WRITE_BYTES: usize = 64 << 10;
+
+/// Up to this many files, a full listing costs less than a sync.
+const FEW_FILES: usize = 1000;
 
 /// A file's inode and length, and the times of its last modification and change. Any write changes it.
 type Stamp = (u64, u64, [i64; 4]);
@@ -22,11 +25,15 @@ struct Seen {
     is_intact: Option<bool>,
 }
 
+type Index = BTreeSet<(Option<RunId>, String)>;
+
 /// A folder on this machine.
 #[derive(Clone)]
 pub struct RealDisk {
     folder: PathBuf,
     seen: Arc<Mutex<HashMap<String, Seen>>>,
+    /// Every file that it has listed or made, and has not removed.
+    by_run: Arc<Mutex<Index>>,
 }
 
 impl RealDisk {
@@ -38,7 +45,7 @@ impl RealDisk {
     }
 
     pub(crate) fn at(folder: PathBuf) -> Self {
-        Self { folder, seen: Arc::default() }
+        Self { folder, seen: Arc::default(), by_run: Arc::default() }
     }
 
     /// Takes in those of the files that it lacks. They are copied only where the file system has no hard links.
@@ -70,6 +77,15 @@ impl RealDisk {
         Some((file.ino(), file.len(), [file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec()]))
     }
 
+    fn by_run(&self) -> MutexGuard<'_, Index> {
+        self.by_run.lock().expect("nothing panics while holding the lock")
+    }
+
+    fn forget(&self, name: &str) {
+        self.seen().remove(name);
+        self.by_run().remove(&(run_of(name), name.into()));
+    }
+
     fn seen(&self) -> MutexGuard<'_, HashMap<String, Seen>> {
         self.seen.lock().expect("nothing panics while holding the lock")
     }
@@ -93,7 +109,8 @@ impl Disk for RealDisk {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.folder.join(from), self.folder.join(to))?;
-        self.seen().remove(from);
+        self.forget(from);
+        self.by_run().insert((run_of(to), to.into()));
         File::open(&self.folder)?.sync_all()
     }
 
@@ -112,13 +129,16 @@ impl Disk for RealDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.seen().remove(name);
+        self.forget(name);
         fs::remove_file(self.folder.join(name))
     }
 
     fn note_check(&self, name: &str, is_intact: bool) {
         match self.stamp(name) {
-            Some(stamp) => self.seen().insert(name.into(), Seen { stamp, is_intact: Some(is_intact) }),
+            Some(stamp) => {
+                self.by_run().insert((run_of(name), name.into()));
+                self.seen().insert(name.into(), Seen { stamp, is_intact: Some(is_intact) })
+            }
             // Anyone may ask for a file that does not exist, and must not be able to fill the memory.
             None => self.seen().remove(name),
         };
@@ -127,6 +147,20 @@ impl Disk for RealDisk {
     fn last_check(&self, name: &str) -> Option<bool> {
         let (stamp, is_intact) = self.seen().get(name).map(|seen| (seen.stamp, seen.is_intact))?;
         if Some(stamp) == self.stamp(name) { is_intact } else { Some(false) }
+    }
+
+    fn list_of(&self, runs: &[Option<RunId>]) -> io::Result<Vec<String>> {
+        let index = self.by_run();
+        if index.len() <= FEW_FILES {
+            drop(index);
+            return self.list();
+        }
+        let files_of =
+            |&run: &Option<RunId>| index.range((run, String::new())..).take_while(move |it| it.0 == run);
+        let mut names = Vec::from_iter(runs.iter().flat_map(files_of).map(|(_, name)| name.clone()));
+        drop(index);
+        names.retain(|name| !matches!(self.folder.join(name).try_exists(), Ok(false)));
+        Ok(names)
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -139,6 +173,7 @@ impl Disk for RealDisk {
         for name in names.iter().filter(|&name| !self.seen().contains_key(name)) {
             if let Some(stamp) = self.stamp(name) {
                 self.seen().entry(name.clone()).or_insert(Seen { stamp, is_intact: None });
+                self.by_run().insert((run_of(name), name.clone()));
             }
         }
         Ok(names)
@@ -165,6 +200,20 @@ mod tests {
             spoil(&disk);
             assert_eq!(disk.last_check("a"), Some(false));
         }
+    }
+
+    #[test]
+    fn one_runs_files_are_found_among_many_without_listing_the_rest() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, name) = (RealDisk::inside(folder.path()), |run, file| format!("{}-{file}", RunId(run)));
+        (0..2 * FEW_FILES as u64).for_each(|run| disk.write(&name(run, "listed"), b"").unwrap());
+        disk.list().unwrap();
+        for file in ["made", "removed", "vanished"] {
+            tidewarp_checkpoint::Storage::put(&disk, &name(7, file), b"").unwrap();
+        }
+        disk.remove(&name(7, "removed")).unwrap();
+        fs::remove_file(disk.folder.join(name(7, "vanished"))).unwrap();
+        assert_eq!(disk.list_of(&[Some(RunId(7))]).unwrap(), [name(7, "listed"), name(7, "made")]);
     }
 
     #[test]

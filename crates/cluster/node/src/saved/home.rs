@@ -252,6 +252,13 @@ impl Storage for Home {
         Ok(names)
     }
 
+    fn list_of(&self, runs: &[Option<RunId>]) -> io::Result<Vec<String>> {
+        if runs.contains(&None) && self.get_start(&self.label(), 1).is_err() {
+            return self.list();
+        }
+        self.place().storage.list_of(runs)
+    }
+
     fn note_check(&self, name: &str, is_intact: bool) {
         self.place().storage.note_check(name, is_intact)
     }

@@ -79,7 +79,7 @@ fn a_read_that_fails_is_not_taken_for_absence() {
 
     files.failing.set(Some(".manifest"));
     assert_eq!(crate::Saved::read(&files, &machine).unwrap().runs.in_doubt, [file]);
-    let flaws = store.scrub(&[], &mut vec![file], 1);
+    let flaws = store.scrub([].into_iter(), &mut vec![file], 1);
     assert_eq!((flaws.bad, flaws.in_doubt), (vec![], vec![file]));
 }
 

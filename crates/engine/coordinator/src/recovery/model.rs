@@ -166,6 +166,7 @@ mod tests {
             shunned: BTreeMap::new(),
             outlook: Default::default(),
             is_suspects_turn: false,
+            invited: None,
             events: Vec::new(),
         };
         let piece = manifest(1, 0).scenario.id;
