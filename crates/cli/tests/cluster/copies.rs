@@ -106,7 +106,7 @@ fn a_part_or_a_whole_folder_that_vanishes_under_a_living_agent_is_copied_again()
     });
 }
 
-/// A run that is at work all the while lets only one saved run be repaired in each second.
+/// Another run is at work all the while.
 #[test]
 fn an_agent_that_keeps_restarting_does_not_hold_up_repair() {
     let mut cluster = Cluster::with_operators_etcd(3);
@@ -131,4 +131,38 @@ fn an_agent_that_keeps_restarting_does_not_hold_up_repair() {
         }
         jobs.iter().all(|job| has_two_copies_apart(&cluster, &job.manifest(&cluster))).then_some(())
     });
+}
+
+fn is_all_repaired(cluster: &Cluster) -> bool {
+    let metrics = cluster.api.get(cluster.coordinator(), "/metrics").unwrap_or_default();
+    String::from_utf8(metrics).unwrap().contains("\ntidewarp_runs_to_repair 0\n")
+}
+
+#[test]
+fn a_join_starts_no_work_and_a_loss_is_mended_by_a_few_machines_before_the_metric_says_so() {
+    let mut cluster = Cluster::only_operators_etcd(8).booted();
+    let mut job =
+        Job::submit(&cluster, &["phold.end=1_000_000"], &Settings { machines: Some(1), ..settings() });
+    job.finish(&cluster);
+    let settle =
+        |cluster: &Cluster| eventually("no run to repair", || is_all_repaired(cluster).then_some(()));
+    let epochs = |cluster: &Cluster| {
+        let epoch = |machine| PieceStore(&RealDisk::inside(cluster.data(machine))).contents().unwrap().epoch;
+        Vec::from_iter((0..8).map(epoch))
+    };
+    settle(&cluster);
+    let (manifest, before) = (job.manifest(&cluster), epochs(&cluster));
+    cluster.boot(8);
+    cluster.wait_until_healthy(8);
+    std::thread::sleep(Duration::from_secs(3));
+    settle(&cluster);
+    assert_eq!((job.manifest(&cluster), epochs(&cluster)), (manifest.clone(), before.clone()));
+
+    let coordinator = cluster.coordinator();
+    let victim = holders(&cluster, &manifest.parts[0][0].piece).into_iter().find(|&it| it != coordinator);
+    cluster.kill(victim.unwrap());
+    settle(&cluster);
+    assert!(has_two_copies_apart(&cluster, &job.manifest(&cluster)));
+    let troubled = epochs(&cluster).into_iter().zip(before).filter(|(now, before)| now != before).count();
+    assert!(troubled <= 4, "{troubled} machines took part");
 }

@@ -87,7 +87,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         cores: options.cores.unwrap_or(cores as u32),
         zone: options.zone.as_deref().map(Into::into),
         machine_timeout: options.machine_timeout(),
-        is_record_lasting: !options.etcd.is_empty(),
+
         is_voter: coordination.is_one_of_few_voters,
         memory_bytes: Some(tidewarp_process::machine_bytes()).filter(|&bytes| bytes > 0).unwrap_or(u64::MAX),
         budget_bytes: options.memory.as_u64(),

@@ -122,7 +122,7 @@ impl Coordinator {
             matches!(kind, Kind::Submission | Kind::Deletion) || hosts().any(AgentHeartbeat::can_keep_copies);
         let lack = if disks < copies {
             format!("on only {disks} of {copies} disks")
-        } else if needs_a_host && self.roster.needs_a_host && !hosts().any(has_written) {
+        } else if needs_a_host && !hosts().any(has_written) {
             "on no listed host's disk".into()
         } else {
             return Ok(());

@@ -49,6 +49,8 @@ struct Case {
     /// The facts at the last try. While they stand, another is made only if that one met with bad luck.
     tried_with: Option<Facts>,
     is_worth_retrying: bool,
+    /// Whether the last try was among a few machines, and did not succeed.
+    needs_all: bool,
     /// As of the last look.
     priority: (bool, usize),
     /// Since when tries have found pieces missing.
@@ -153,7 +155,9 @@ impl Repairs {
             else {
                 continue;
             };
-            let invited = breach.repairers(&entry, roster).filter(|_| case.tries == 0);
+            let invited =
+                breach.repairers(&entry, roster).filter(|_| case.tried_with.is_none() && !case.needs_all);
+
             if invited.is_none() {
                 if !may_be_wide {
                     self.due.push(run);
@@ -161,6 +165,7 @@ impl Repairs {
                 }
                 self.next_wide = now + REPAIR_GAP;
             }
+            case.needs_all = invited.is_some();
             (case.tries, case.tried_with, case.is_worth_retrying) =
                 (case.tries + 1, Some(breach.facts), invited.is_some());
             return Some(Job::new(
@@ -184,6 +189,7 @@ impl Repairs {
     pub fn note_end(&mut self, now: Duration, run: RunId, failure: Option<&EpochEnd>) {
         let Some(case) = self.cases.get_mut(&run) else { return };
         case.rests_until = now + REST_WHILE_SHORT;
+        case.needs_all &= failure.is_some();
         let is_loss = matches!(failure, Some(EpochEnd::Shortage(reason)) if reason.is_loss());
         case.lost_since = failure.and(case.lost_since.or(is_loss.then_some(now)));
         // After any other shortage only a change among the machines can help.

@@ -15,8 +15,7 @@ use crate::{Entry, Record};
 
 pub struct Roster {
     pub build: u64,
-    /// See [`AgentConfig::is_record_lasting`].
-    pub needs_a_host: bool,
+
     /// See [`AgentConfig::clock_origin`].
     pub clock_origin: Duration,
     hosts: Vec<Address>,
@@ -94,7 +93,7 @@ impl Roster {
     pub fn new(now: Duration, config: &AgentConfig, predecessor: Option<Address>) -> Self {
         Self {
             build: config.build,
-            needs_a_host: !config.is_record_lasting,
+
             clock_origin: config.clock_origin,
             hosts: config.hosts.clone(),
             guests: BTreeSet::new(),

@@ -25,8 +25,7 @@ pub struct AgentConfig {
     pub machine_timeout: Duration,
     /// Whether it runs a member of etcd. If it also coordinated, losing it could take two elections, one after the other.
     pub is_voter: bool,
-    /// Whether the record outlives the agents, as the operator's etcd does. No listed host need then have a command.
-    pub is_record_lasting: bool,
+
     /// All that the machine has for the agent and its workers.
     pub memory_bytes: u64,
     /// What the agent itself may use.

@@ -133,7 +133,7 @@ impl World<'_> {
             machine_timeout: MEMBER_SILENCE,
             cluster: None,
             clock_origin: self.now,
-            is_record_lasting: false,
+
             is_voter: id < VOTERS && self.plan.cluster.machines > VOTERS,
             memory_bytes: self.plan.cluster.memory_bytes,
             budget_bytes: self.script.agent_budget(),

@@ -122,10 +122,7 @@ impl Findings {
     pub fn check_for_a_host(&self, context: &JobContext) -> Result<(), EpochEnd> {
         let roster = context.roster;
         let mut hosts = roster.hosts().iter().filter_map(|host| roster.heartbeat(host));
-        if roster.needs_a_host
-            && context.record.entry(self.history.run).is_none()
-            && hosts.all(|it| it.catalog.is_failing)
-        {
+        if context.record.entry(self.history.run).is_none() && hosts.all(|it| it.catalog.is_failing) {
             return Err(EpochEnd::Shortage(StopReason::NoHost { absent: roster.absent() }));
         }
         Ok(())
