@@ -15,14 +15,14 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
+SCENARIO = """model = "phold"
+seed = 1
+phold = { lps = 4, start_events = 1, remote_ppm = 0, lookahead = 10, mean_delay = 20, end = 100 }"""
 TINY = {
-    "scenario": {
-        "model": "phold",
-        "seed": 1,
-        "phold": {"lps": 4, "start_events": 1, "remote_ppm": 0, "lookahead": 10, "mean_delay": 20, "end": 100},
-    },
+    "scenario": {"model": "phold", "file": "tiny.toml", "text": SCENARIO, "overrides": [], "files": {}},
     "settings": {"machines": 1, "workers": 1, "runs_at_once": 4},
 }
 SAMPLES = 50
@@ -94,7 +94,7 @@ def milliseconds(action: Callable[[], object]) -> float:
 def time_commands(client: Client, first: int) -> str:
     times = []
     for run in range(first, first + SAMPLES):
-        submit = milliseconds(lambda run=run: client.submit(run))  # type: ignore[misc]
+        submit = milliseconds(partial(client.submit, run))
         client.finish(run)
         status = milliseconds(lambda: client.ask("GET", f"/runs/{first // 2:016x}"))
         times.append((submit, status, milliseconds(lambda: client.ask("GET", "/runs?limit=50"))))

@@ -12,7 +12,7 @@ pub fn finished(cluster: &Cluster, overrides: &[&str]) -> String {
     job.finish(cluster).run().to_string()
 }
 
-/// Waits until a new record has saved every run again, and the manifests of earlier ones are gone.
+/// Waits until a new record lists the runs.
 pub fn after_a_power_cut(mut cluster: Cluster) -> Cluster {
     cluster.kill_together(0..3);
     let cluster = cluster.booted();

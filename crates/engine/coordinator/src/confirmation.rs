@@ -65,7 +65,8 @@ impl Coordinator {
     }
 
     pub(super) fn answer_confirmations(&mut self, now: Duration) {
-        for confirmation in std::mem::take(&mut self.confirmations) {
+        let is_due = |it: &mut Confirmation| it.revision <= self.replication.recorded || now >= it.deadline;
+        for confirmation in Vec::from_iter(self.confirmations.extract_if(.., is_due)) {
             let Confirmation { request, run, kind, deadline, .. } = confirmation;
             let result = match self.check_disks(&confirmation) {
                 _ if kind != Kind::Deletion && self.record.runs.is_deleted(run) => Err(Refusal::Deleted(run)),
