@@ -50,5 +50,14 @@ The simulator passed 2,994 of its first 3,000 seeds. Half of its seeds now keep 
 ## What it replaced
 
 The vector clock, the order of records, referrals, the gossip of tombstones, the repair epoch for a cancel, and the two rules for a run that is found finished on
-too few machines. One promise is narrower for that. If the power fails in the few milliseconds between a finish and its first disk, and fewer machines than copies come back,
-the run shows as stopped, with all its rows, until one more does.
+too few machines. One line does for those: a finish counts if every disk in reach shows it. Without that, a power cut just after a finish left the run unreadable until
+all its machines were back. The test of that passed by luck, and a reproducer found it.
+
+A command needs a listed host's disk even with an operator's etcd. For half an hour it did not, and a run that two unlisted machines had taken was denied once etcd was wiped.
+
+
+## Repair stayed an epoch
+
+The plan was a loop of copies against a table of copysets, with no epoch and no manifest. But a manifest names its holders, so that readers, `salvage` and the scrubber need nothing
+else. A table would be a second truth, to be kept through every loss of the record. What made repair slow was that each took every machine, so only one could go at a time.
+A repair now invites only the holders and a few more, and eight go at once. One that fails, or has to look for a lost piece, still asks everybody.

@@ -146,23 +146,23 @@ fn a_join_starts_no_work_and_a_loss_is_mended_by_a_few_machines_before_the_metri
     job.finish(&cluster);
     let settle =
         |cluster: &Cluster| eventually("no run to repair", || is_all_repaired(cluster).then_some(()));
-    let epochs = |cluster: &Cluster| {
-        let epoch = |machine| PieceStore(&RealDisk::inside(cluster.data(machine))).contents().unwrap().epoch;
-        Vec::from_iter((0..8).map(epoch))
+    let saved = |cluster: &Cluster| {
+        let on = |machine| PieceStore(&RealDisk::inside(cluster.data(machine))).contents().unwrap().manifests;
+        Vec::from_iter((0..8).map(on))
     };
     settle(&cluster);
-    let (manifest, before) = (job.manifest(&cluster), epochs(&cluster));
+    let (manifest, before) = (job.manifest(&cluster), saved(&cluster));
     cluster.boot(8);
     cluster.wait_until_healthy(8);
     std::thread::sleep(Duration::from_secs(3));
     settle(&cluster);
-    assert_eq!((job.manifest(&cluster), epochs(&cluster)), (manifest.clone(), before.clone()));
+    assert_eq!((job.manifest(&cluster), saved(&cluster)), (manifest.clone(), before.clone()));
 
     let coordinator = cluster.coordinator();
     let victim = holders(&cluster, &manifest.parts[0][0].piece).into_iter().find(|&it| it != coordinator);
     cluster.kill(victim.unwrap());
     settle(&cluster);
     assert!(has_two_copies_apart(&cluster, &job.manifest(&cluster)));
-    let troubled = epochs(&cluster).into_iter().zip(before).filter(|(now, before)| now != before).count();
+    let troubled = saved(&cluster).into_iter().zip(before).filter(|(now, before)| now != before).count();
     assert!(troubled <= 4, "{troubled} machines took part");
 }

@@ -247,7 +247,8 @@ fn a_run_that_stops_while_old_disks_catch_up_with_its_folder_counts_the_folders_
 #[test]
 fn a_run_that_only_unlisted_machines_hold_is_read_through_every_host() {
     let mut cluster = Cluster::with_operators_etcd(3);
-    let (coordinator, no_room) = (cluster.coordinator(), Rlimit { current: Some(0), maximum: Some(0) });
+    // As on a full disk, which keeps room only for the catalog.
+    let (coordinator, no_room) = (cluster.coordinator(), Rlimit { current: Some(4000), maximum: Some(4000) });
     for host in 0..3 {
         prlimit(Some(cluster.agent_pid(host)), Resource::Fsize, no_room).unwrap();
     }
@@ -256,7 +257,7 @@ fn a_run_that_only_unlisted_machines_hold_is_read_through_every_host() {
         cluster.boot(guest);
         cluster.wait_until_healthy(guest);
     }
-    let mut job = Job::submit(&cluster, &[], &settings());
+    let mut job = Job::submit(&cluster, &[&format!("seed=1{}", " ".repeat(5000))], &settings());
     let manifest = job.finish(&cluster);
     assert!(manifest.scenario.holders.iter().all(|holder| cluster.api.machine_at(holder) >= 3));
 
@@ -282,6 +283,10 @@ fn a_finished_run_is_read_after_a_power_cut_from_fewer_machines_than_it_has_copi
     let before = job.finish(&cluster);
     (0..3).for_each(|machine| cluster.signal_machine(machine, Signal::KILL));
     (0..3).for_each(|machine| cluster.kill(machine));
+    // The power may fail before any catalog has the finish.
+    let is_catalog = |file: &PathBuf| file.file_name().unwrap().to_string_lossy().starts_with("catalog-");
+    let files = (0..3).flat_map(|machine| saved_files(&cluster.data(machine)));
+    files.filter(is_catalog).for_each(|file| fs::remove_file(file).unwrap());
     (0..2).for_each(|machine| cluster.boot(machine));
     let after = job.wait_for_end(&cluster);
     assert_eq!((after.published_gvt(), after.outcome), (Some(before.gvt), Outcome::Finished));

@@ -28,7 +28,7 @@ fn every_version_is_salvaged_verified_and_reported() {
 fn a_later_manifest_is_refused_by_name_but_a_flipped_version_is_damage() {
     let rig = Rig::new();
     copy_as_format_77(&rig.path("later"));
-    copy(&sample(1).join("data"), &rig.path("data"));
+    copy(&sample(MANIFEST.version).join("data"), &rig.path("data"));
     for disks in ["later", "data later"] {
         let refusal = rig.start(&format!("salvage {disks} --out out")).exits_with(2);
         refusal.says(".manifest is format 77, and this build reads up to ");

@@ -37,7 +37,10 @@ impl Coordinator {
             it.id.epoch.lineage != present && entry.is_none_or(|entry| entry.history == it.history)
         };
         let found = Vec::from_iter(self.roster.manifests(run).filter(is_wanted));
-        let Some(furthest) = furthest(&found).filter(|_| !self.record.runs.is_deleted(run)) else { return };
+        let Some(furthest) = furthest(&found, &self.roster).filter(|_| !self.record.runs.is_deleted(run))
+        else {
+            return;
+        };
         let revised = match entry.filter(|entry| entry.changed > 0) {
             // An earlier release saved it, or every copy of the catalog in reach has lost it.
             None => return self.take_found(&furthest.into()),
@@ -64,19 +67,21 @@ impl Coordinator {
 
 /// The entry that an unconfirmed submission would have, if some disk has it. Only a repair may put it in the catalog.
 pub fn unsaved_entry(run: RunId, roster: &Roster) -> Option<Entry> {
-    let entry = furthest(&Vec::from_iter(roster.manifests(run)))?;
+    let entry = furthest(&Vec::from_iter(roster.manifests(run)), roster)?;
     Some(Entry { saved: CheckpointId::default(), ..entry })
 }
 
 /// What the manifests alone make of a run. There is one for each disk that has it.
-fn furthest(found: &[&ManifestSummary]) -> Option<Entry> {
+fn furthest(found: &[&ManifestSummary], roster: &Roster) -> Option<Entry> {
     // Two scenarios under one id come from another cluster's disk, or from a client that used the id again while this run was
     // out of reach.
     let history = found.iter().max_by_key(|found| (!found.has_moved, found.submitted))?.history;
     let furthest = found.iter().filter(|it| it.history == history).max_by_key(|it| (it.gvt, it.id))?;
     let (entry, copies) = (Entry::found(furthest), found.iter().filter(|it| it.id == furthest.id).count());
     // The power may have failed as a finish was being written. An epoch will finish the run, if it finds every piece.
-    let is_finished = furthest.outcome == Outcome::Finished && copies >= furthest.demand.copies as usize;
+    // But too few machines can hold no epoch, and the pieces had all their copies before the manifest had any.
+    let enough = roster.alive().len().min(furthest.demand.copies as usize);
+    let is_finished = furthest.outcome == Outcome::Finished && copies >= enough;
     Some(if is_finished {
         Entry { outcome: Outcome::Finished, standing: Standing::Current, ..entry }
     } else {
