@@ -37,7 +37,8 @@ impl Coordinator {
             it.id.epoch.lineage != present && entry.is_none_or(|entry| entry.history == it.history)
         };
         let found = Vec::from_iter(self.roster.manifests(run).filter(is_wanted));
-        let Some(furthest) = furthest(&found, &self.roster).filter(|_| !self.record.runs.is_deleted(run))
+        let Some(furthest) =
+            furthest(&found, self.roster.alive().len()).filter(|_| !self.record.runs.is_deleted(run))
         else {
             return;
         };
@@ -48,7 +49,8 @@ impl Coordinator {
             Some(old)
                 if old.lineage != present
                     && old.outcome == Outcome::Running
-                    && furthest.manifest != old.manifest =>
+                    && furthest.manifest != old.manifest
+                    && furthest.gvt >= old.gvt =>
             {
                 let Entry { outcome, standing, manifest, gvt, saved, settled, .. } = furthest;
                 let outcome = if outcome == Outcome::Finished { outcome } else { Outcome::Running };
@@ -67,12 +69,12 @@ impl Coordinator {
 
 /// The entry that an unconfirmed submission would have, if some disk has it. Only a repair may put it in the catalog.
 pub fn unsaved_entry(run: RunId, roster: &Roster) -> Option<Entry> {
-    let entry = furthest(&Vec::from_iter(roster.manifests(run)), roster)?;
+    let entry = furthest(&Vec::from_iter(roster.manifests(run)), roster.alive().len())?;
     Some(Entry { saved: CheckpointId::default(), ..entry })
 }
 
-/// What the manifests alone make of a run. There is one for each disk that has it.
-fn furthest(found: &[&ManifestSummary], roster: &Roster) -> Option<Entry> {
+/// What the manifests alone make of a run. There is one for each of the `disks` in reach that has it.
+fn furthest(found: &[&ManifestSummary], disks: usize) -> Option<Entry> {
     // Two scenarios under one id come from another cluster's disk, or from a client that used the id again while this run was
     // out of reach.
     let history = found.iter().max_by_key(|found| (!found.has_moved, found.submitted))?.history;
@@ -80,7 +82,7 @@ fn furthest(found: &[&ManifestSummary], roster: &Roster) -> Option<Entry> {
     let (entry, copies) = (Entry::found(furthest), found.iter().filter(|it| it.id == furthest.id).count());
     // The power may have failed as a finish was being written. An epoch will finish the run, if it finds every piece.
     // But too few machines can hold no epoch, and the pieces had all their copies before the manifest had any.
-    let enough = roster.alive().len().min(furthest.demand.copies as usize);
+    let enough = disks.max(2).min(furthest.demand.copies as usize);
     let is_finished = furthest.outcome == Outcome::Finished && copies >= enough;
     Some(if is_finished {
         Entry { outcome: Outcome::Finished, standing: Standing::Current, ..entry }

@@ -119,7 +119,13 @@ impl Coordinator {
             return Err(Refusal::Overtaken(run));
         }
         if !self.jobs.get(&run).is_some_and(|job| job.has_done(&intent)) {
-            return self.start(now, entry.history, intent);
+            let accepted = self.start(now, entry.history, intent)?;
+            // The job that takes it on may have entered an earlier resumption already, and will enter no other.
+            if !matches!(entry.outcome, Outcome::Stopped { .. }) && entry.lineage == self.record.lineage() {
+                entry.cancels.lift(after, false);
+                self.record.decide(entry);
+            }
+            return Ok(accepted);
         }
         // A disk that is yet to be heard may show a cancel or a stop.
         entry.cancels.lift(after, intent.settings().is_some());

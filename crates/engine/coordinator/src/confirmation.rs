@@ -65,7 +65,10 @@ impl Coordinator {
     }
 
     pub(super) fn answer_confirmations(&mut self, now: Duration) {
-        let is_due = |it: &mut Confirmation| it.revision <= self.replication.recorded || now >= it.deadline;
+        // Deletions can come by the thousand.
+        let is_due = |it: &mut Confirmation| {
+            it.kind != Kind::Deletion || it.revision <= self.replication.recorded || now >= it.deadline
+        };
         for confirmation in Vec::from_iter(self.confirmations.extract_if(.., is_due)) {
             let Confirmation { request, run, kind, deadline, .. } = confirmation;
             let result = match self.check_disks(&confirmation) {

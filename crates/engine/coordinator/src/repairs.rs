@@ -22,6 +22,8 @@ use crate::{Entry, Record};
 /// A repair that keeps failing waits at most this many times as long as after its first failure.
 const GREATEST_BACKOFF: u32 = 30;
 const MOST_AT_ONCE: usize = 8;
+/// Each repair writes to the register, which others need too.
+const MOST_IN_A_LOOK: usize = 128;
 /// A sweep holds up the coordinator for no longer than it takes to look at a run on a machine this many times.
 const LOOKS_IN_A_STEP: usize = 10_000;
 
@@ -107,7 +109,7 @@ impl Repairs {
             let mut due = Vec::from_iter(self.cases.iter().filter(|(_, case)| case.is_due(now)));
             // Fewest copies first, but a run that has been tried goes behind those that have not.
             due.sort_by_key(|(_, case)| std::cmp::Reverse((case.priority.0, case.tries, case.priority.1)));
-            self.due = due.into_iter().map(|(&run, _)| run).collect();
+            self.due = due.drain(due.len().saturating_sub(MOST_IN_A_LOOK)..).map(|(&run, _)| run).collect();
         }
     }
 
