@@ -20,7 +20,8 @@ from pathlib import Path
 
 SCENARIO = """model = "phold"
 seed = 1
-phold = { lps = 4, start_events = 1, remote_ppm = 0, lookahead = 10, mean_delay = 20, end = 100 }"""
+phold = { lps = 4, start_events = 1, remote_ppm = 0, lookahead = 10, mean_delay = 20, end = 100 }
+output.tables = ["events"]"""
 TINY = {
     "scenario": {"model": "phold", "file": "tiny.toml", "text": SCENARIO, "overrides": [], "files": {}},
     "settings": {"machines": 1, "workers": 1, "runs_at_once": 4},
@@ -98,7 +99,9 @@ def time_commands(client: Client, first: int) -> str:
         client.finish(run)
         status = milliseconds(lambda: client.ask("GET", f"/runs/{first // 2:016x}"))
         times.append((submit, status, milliseconds(lambda: client.ask("GET", "/runs?limit=50"))))
-    return "submit {:.1f} ms, status {:.2f} ms, page {:.2f} ms".format(*map(statistics.median, zip(*times, strict=True)))
+    return "submit {:.1f} ms, status {:.2f} ms, page {:.2f} ms".format(
+        *map(statistics.median, zip(*times, strict=True))
+    )
 
 
 def main() -> None:
