@@ -143,7 +143,10 @@ impl Balancer {
         let period = std::mem::replace(&mut self.period, Period::new(topology));
         let (demand, mut capacity) =
             (self.demand.end_period(period.virtual_span), self.capacity.end_period(topology));
-        let recent = capacity.machines.clone();
+        let mut recent = capacity.machines.clone();
+        let mut has_tiles = vec![false; recent.len()];
+        owners.iter().for_each(|&owner| has_tiles[topology.machine_of[owner as usize]] = true);
+        self.speeds.temper(&mut recent, &has_tiles);
         // Machines that are mostly idle show little but how long they take to wake.
         let busy = (1.0 + capacity.fixed_cost) * demand.iter().sum::<f64>()
             / recent.iter().sum::<f64>()

@@ -132,3 +132,33 @@ impl PaceController {
         (self.trial, self.trial_span, self.trial_began) = (Counters::default(), 0.0, now);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first step and the last, if no work is undone and a tick takes a worker 0.1 ms.
+    fn steps(statistics: Statistics) -> [Time; 2] {
+        let spec = ModelSpec { typical_delay: 8000, ..ModelSpec::new(1, 0..1 << 40, 1) };
+        let (mut now, mut controller) =
+            (Duration::ZERO, PaceController::new(Duration::ZERO, &spec, &Settings::default(), &[1]));
+        controller.carry_on(&statistics);
+        let first = controller.pace().step;
+        for _ in 0..200 {
+            let step = controller.pace().step;
+            now += Duration::from_micros(100 * step);
+            let counters =
+                Counters { events_executed: 100 * step, executing_ns: 100_000 * step, ..Counters::default() };
+            controller.observe(now, counters, step, step);
+        }
+        [first, controller.pace().step]
+    }
+
+    #[test]
+    fn an_epoch_begins_with_the_last_step_which_is_kept_short_once_the_run_has_failed() {
+        let [first, last] = steps(Statistics::default());
+        assert!(first == 1000 && last > 50_000, "{first} {last}");
+        let [first, last] = steps(Statistics { step: 30_000, recoveries: 1, ..Statistics::default() });
+        assert!(first == 30_000 && (1900..=2001).contains(&last), "{first} {last}");
+    }
+}

@@ -13,10 +13,14 @@ const MOST_SECONDS: f64 = 12.0;
 /// The past of a machine that has changed soon counts for no more than this.
 const SECONDS_OF_A_CHANGE: f64 = 2.0;
 /// As a factor, either way, of the usual speed.
-const GREATEST_DIFFERENCE: f64 = 4.0;
+const GREATEST_DIFFERENCE: f64 = 8.0;
 /// A machine has changed if it is this far from its usual capacity, in logarithms, and this many times as far as most are.
 const LEAST_CHANGE: f64 = 0.25;
 const CHANGE_FOR_NOISE: f64 = 4.0;
+/// In logarithms too.
+const HOPE_FOR_A_SPARE: f64 = 0.04;
+/// A spare falls below this part of the usual speed when other programs leave it no idle time.
+const CROWDED_OUT: f64 = 0.2;
 
 /// What is remembered of a machine. It is only ever a hint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -59,6 +63,8 @@ struct Known {
     cores: f64,
     log: f64,
     seconds: f64,
+    /// Whether its capacity in this epoch shows what it could do.
+    is_telling: bool,
 }
 
 impl Speeds {
@@ -67,6 +73,7 @@ impl Speeds {
         let log = |host: &Host| host.speed.is_known().then(|| f64::from(host.speed.of_a_core).ln());
         let usual = median(hosts.clone().filter_map(log).collect()).unwrap_or(0.0);
         let known = |host: &Host| Known {
+            is_telling: false,
             cores: host.cores.clamp(1, host.workers).into(),
             log: log(host).map_or(usual, |log| near(usual, log)),
             seconds: log(host).map_or(0.0, |_| MOST_SECONDS.min(host.speed.seconds.into())),
@@ -83,6 +90,18 @@ impl Speeds {
         let usual = self.usual();
         let believed = |it: &Known| (it.log - usual) * it.seconds / (it.seconds + DOUBT_SECONDS);
         self.0.iter().map(|it| it.cores * believed(it).exp()).collect()
+    }
+
+    /// A machine that has had no tiles shows only whether other programs take its cores, and not whether it is still slow.
+    /// So unless it was they that slowed it, it is only thought a little faster all the time, until it is tried again.
+    pub fn temper(&mut self, capacities: &mut [f64], has_tiles: &[bool]) {
+        let (usual, (surprises, _)) = (self.usual(), self.surprises(capacities));
+        for (machine, it) in self.0.iter_mut().enumerate() {
+            it.is_telling |= has_tiles[machine] || it.log < usual + CROWDED_OUT.ln();
+            if !it.is_telling {
+                capacities[machine] *= (HOPE_FOR_A_SPARE - surprises[machine]).min(0.0).exp();
+            }
+        }
     }
 
     /// Takes the capacities that were measured over so many seconds, in any unit.

@@ -39,6 +39,30 @@ fn a_second_run_is_dealt_rightly_and_moves_little() {
     }
 }
 
+/// A spare does no work by which to show that it is still slow.
+#[test]
+fn slow_spares_are_not_taken_back_for_being_idle() {
+    let model = CostModel { least_speed: 0.15, work_s: 1000.0, ..unequal_cluster(89) };
+    let mut hosts = model.run(&Settings::default()).hosts;
+    for _ in 0..3 {
+        let outcome = model.run_on(hosts, &Settings::default());
+        assert!(outcome.most_moves < 89 * 89 / 10, "{}", outcome.summary());
+        hosts = outcome.hosts;
+    }
+}
+
+#[test]
+fn spares_that_other_programs_had_slowed_are_taken_back() {
+    let calm = CostModel { side: 89, work_s: 1000.0, ..CostModel::cluster() };
+    let mut hosts = calm.new_hosts();
+    for slowed in [true, true, false, false] {
+        hosts = CostModel { slowed, ..calm }.run_on(hosts, &Settings::default()).hosts;
+        let spares = tiles_of_machines(&first_deal(89, &hosts, &Settings::default()), 100);
+        assert!(!slowed || spares[3] == 0, "{spares:?}");
+    }
+    assert!(tiles_of_machines(&first_deal(89, &hosts, &Settings::default()), 100)[3] > 60);
+}
+
 #[test]
 fn wrong_speeds_are_unlearnt() {
     let model = CostModel::cluster();

@@ -42,3 +42,34 @@ fn likely_length(Manifest { spec, gvt, statistics, .. }: &Manifest) -> Duration 
     let share = left.min(1.0 / statistics.recoveries as f64);
     Duration::from_nanos((statistics.elapsed_ns as f64 * share) as u64)
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_checkpoint::StatePiece;
+    use tidewarp_fixtures::manifest;
+
+    use super::super::findings::Role;
+    use super::*;
+
+    #[test]
+    fn a_machine_with_no_tiles_takes_all_of_a_lost_ones_place() {
+        let mut saved = manifest(1, 10);
+        let state = |(machine, first): (&str, u32)| StatePiece {
+            machine: machine.into(),
+            tiles_by_worker: vec![(first..first + 10).collect()],
+            ..saved.state[0].clone()
+        };
+        saved.state = [("a", 0), ("lost", 10), ("c", 20)].map(state).into();
+        let members = ["a", "c", "spare"].map(|address| Machine {
+            address: address.into(),
+            incarnation: 1,
+            cores: 1,
+            memory_bytes: 0,
+            inventory: Default::default(),
+            role: Role::Works,
+        });
+        let map = TileGeometry { sizes: vec![1; 30], positions: None, borders: Vec::new() };
+        let owners = owners(&map, &saved, &members.each_ref(), &[Host::with(1); 3], &saved.settings);
+        assert_eq!(owners, [[0; 10], [2; 10], [1; 10]].concat());
+    }
+}
