@@ -67,3 +67,6 @@ about as many as a longer one would save. Steps with few, as on a large cluster,
 
 Under the old rule on 32 cores, the profile had 27% in the batch's loop with the handler, 9% in filing, 4% in prefetching, 3% in sorting, 7% in `malloc` and `memmove`, and about 10% in undoing and looking back for cuts.
 The prototype's other gains were not built: a fixed stride for cells and roads (0.93), and cuts that use their buffers again (0.6 core-seconds each, against about 3). Rows, agents and frames are as they were.
+
+Dense PHOLD gains nothing from the kernel alone at a step of a tenth of its mean delay: 106 and 122 ns against 111 and 122 in `one_core`, where the prototype took 58 against 106. Spreading and carrying events
+take 30% of its profile, since each is moved down the ladder several times. That is the case for the ring. Its whole runs gain by the shorter step. Sparse PHOLD takes 140 and 152 ns against 175 and 192.
