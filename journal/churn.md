@@ -67,3 +67,7 @@ The last row got **worse**. This model's steps took over a second, so the others
 And the three steady machines reached 0.28 and not 0.5, for two reasons. GVT moved by whole steps, so half of the cuts saved nothing; the pace now keeps steps
 short after a failure. And the run went on cutting every 2 s, which took a fifth of its time, for failures that it could no longer meet. It now forgets
 them once all the risk lies with machines that it has left out.
+
+Those two changes have not been timed with real processes. In the simulator (`cargo test -p tidewarp-simulator --test sim churn -- --nocapture`), with both, a loss every
+5 s went from 1.20 times what the steady machines take alone to 0.87, one every 2 s from 1.32 to 1.18, and pauses of 2 s from 1.25 to 1.17.
+Nor has the case of 16M LPs been timed again: nothing was saved in it before or after, most likely because its workers were given only the default memory.
