@@ -37,7 +37,7 @@ impl<'a> Monitor<'a> {
     async fn keep_showing(&mut self, is_brief: bool) -> Infallible {
         let mut progress =
             if is_brief { Progress::brief } else { Progress::new }(&self.watch.manifest().spec);
-        let mut shown = Vec::new();
+        let (mut shown, mut hides_start) = (Vec::new(), is_brief);
         if self.run.status().await.is_ok_and(|status| status.state == "queued") {
             note(format_args!("The run is queued behind others, and is safe on the cluster's disks."));
         }
@@ -46,12 +46,14 @@ impl<'a> Monitor<'a> {
                 for incident in overview
                     .incidents
                     .iter()
-                    .skip(is_brief.into())
+                    .skip(hides_start.into())
                     .filter(|&incident| !shown.contains(incident))
                 {
                     note(format_args!("at {:.1} s: {}", incident.wall_ms as f64 / 1e3, incident.text));
                 }
                 progress.show(Sample::of(&overview));
+                // A new coordinator's first incident is no start, but the loss of the old one.
+                hides_start &= overview.incidents.is_empty();
                 shown = overview.incidents;
             }
             self.extend_timeline().await;
