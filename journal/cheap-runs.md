@@ -22,13 +22,8 @@ and a run that is made again gives the same one.
 
 ## What was measured
 
-Release builds on four cores of a quiet machine, three runs each. The gains of the first three changes were not measured apart.
-
-| seconds | |
-|---|---|
-| The town's comparison, with no option | 2.2, 2.5, 2.5 |
-| Three iterations of Chicago Sketch, `--sequential` | 42.1, 44.3, 43.7 |
-| The same on 4 workers | 19.5, 18.8, 18.3 |
+[performance.md](../docs/evidence/performance.md#small-studies) has the figures: the town takes under 3 s, and Chicago Sketch is 2.3 times as fast on four workers as on none.
+The gains of the first three changes were not measured apart.
 
 On the workers an iteration's loading took 2.7 s, its replanning 0.8 and its admission 1.7, which has three desks for the four cores. The first plans, which do hardly anything, ended 0.4 s after the command began.
 

@@ -57,3 +57,13 @@ On machines of two cores with six workers each, and no recovery in either:
 | 100 machines, the whole city | 8.4 | 73 | 76 | stopped |
 
 A machine had fetched 17 MB by the end of the whole city's first loading, moves included. That loading waited for GVT for 55 s of its 73, with its machines nine tenths idle. Its tiles were ranges of LPs.
+
+## What is left
+
+- **A run's start is serial on each machine.** By `perf` on one, the first replanning's spent 9 s on the links' times, on one core, and then 6 s on the landmarks. It then waited 9 s for slower machines. The landmarks
+  now take buckets in place of a heap, and in a release build that start is 14 s. Siblings could make different arrays at once, and a machine that comes back could fetch them from a peer.
+- **A move costs more than in a plain run,** since the tile's plans must follow. With a balancer that moved 43 million LPs, one loading took 91 s, and with none 38. It now moves 2 to 5 million.
+- **Shared memory has small pages,** where a worker's heap has huge ones. What that costs a search was not measured. `MADV_COLLAPSE` would show it.
+- **An admission has no checkpoint inside it,** so a recovery starts its desks again. With 8 desks it took 193 s, and could never have ended with a loss every minute.
+
+The three tests of a cluster in `cli/tests/cluster/studies.rs` were each seen to fail: with holders that send whole parts, with a new shelf for each epoch, and with a `cancel` that asks no cluster.
