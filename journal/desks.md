@@ -29,3 +29,17 @@ A refused proposal is remembered, since that trip's route is still poor. A share
 | Skipping the clock for a link that leads somewhere known sooner | Kept. It changes no route, and was not timed alone |
 | A tree for three bins, where a zone has few trips in each | Kept, and not timed alone |
 | No limit on a search at a fork | In Chicago Regional's gridlock, choice took two thirds of a loading. It now gives up after 150 links |
+
+## At full size
+
+One run of `assign scenarios/tidewater.toml --workers 32` on 32 cores, which was stopped after 870 s and 23,700 core-seconds. Nobody has yet seen it reach 1%.
+
+| iteration | ends after | gap | vehicle-hours | switches | unfinished |
+|---|---|---|---|---|---|
+| 1 | 324 s | 22.5% | 8,398,559 | 21.7M | 33,494 |
+| 2 | 484 s | 11.0% | 7,526,401 | 3.1M | 275,533 |
+| 3 | 627 s | 9.0% | 7,375,204 | 1.9M | 234,328 |
+| 4 | 764 s | 3.5% | 7,049,567 | 1.5M | 45,070 |
+
+A later iteration takes about 55 s to load, 70 s to replan and 15 s to admit. The first replanning took 220 s. The step stayed at 20, and the rules for searching missed a quarter of a percent of the hours.
+A first step of 5 with eight desks gave 10.7% in the second iteration, so the larger one gained nothing there. Forks that were newly blocked lost 1.1M crossings in the fourth, and a study needs under 0.4M to converge.

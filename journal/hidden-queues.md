@@ -36,11 +36,12 @@ Each row adds to the one before, on cases 1 to 100. "Wrong" is over 2% off.
 
 ## What is left
 
-On 100 fresh cases, 77 converged, and three of those were 2% to 3% off. 21 were wrong in all. In most of those the way round has a bottleneck beyond the crossing, and is
+On 100 fresh cases, 77 converged, and three of those were 2% to 3% off. 21 were wrong in all. On another 100, two converged 15% and 25% too low, within two seconds of a tie. In most of the rest the way round has a bottleneck beyond the crossing, and is
 nearly full. Only drivers who saw that queue could come in an order that keeps both ways busy; by means over five minutes the equilibrium has up to 2.6 times the hours.
 Sight through junctions would cure it, at the cost of news from every link near a blocked fork. Until then such a study says that it has not converged.
 
 It has a price. Of 60 fresh tangles, 39 converge where 50 did, although 49 have a gap under 1%, and their hours are 1.6% lower. We did not measure their true gaps.
-Eastern Massachusetts takes 7 iterations for 5, and Sioux Falls at half its demand 16 for 11. Chicago Sketch took from 19 to over 30 in ten variants of the rule, against 20.
+Eastern Massachusetts takes 7 iterations for 5. Chicago Sketch took from 19 to over 30 in the variants of the rule, against 20, and now takes 27.
+Sioux Falls at half its demand converged at anything from 41,000 to 45,200 hours in those variants, so a gap of 1% does not pin its hours.
 
 On real networks the avoidable queues end at under 0.1% of the hours, against the limit of 0.5%.

@@ -300,6 +300,16 @@ fn a_study_that_cannot_find_the_hours_does_not_converge() {
     assert!(says_so || (hours(&study) / 144.0 - 1.0).abs() < 0.02, "{}", hours(&study));
 }
 
+/// This bug is open, and is among the known issues. `main` takes 464.5 s with the wait for a place, and the way round 466 s.
+#[test]
+#[should_panic(expected = "the hours are off")]
+fn nor_does_one_within_two_seconds_of_a_tie() {
+    let round = ["r1,2,5,3883,1800", "r2,5,3,3883,1800", "x,7,5,500,1800", "y,5,8,500,1800"];
+    let study = fork_with(&[&["main,2,3,1536,954"], &round[..]].concat(), [1729, 0]).assign("", "study");
+    let is_right = (hours(&study) / 832.0 - 1.0).abs() < 0.05;
+    assert!(is_right || study["converged"] == false, "the hours are off: {}", hours(&study));
+}
+
 /// They would wait on `gate` for a place on `neck`. The bound is what the trips take if all go round.
 #[test]
 fn nobody_is_caught_on_a_link_that_shuts_while_its_queue_stands() {
