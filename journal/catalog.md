@@ -50,7 +50,7 @@ The simulator passed 2,994 of its first 3,000 seeds. Half of its seeds now keep 
 ## What it replaced
 
 The vector clock, the order of records, referrals, the gossip of tombstones, the repair epoch for a cancel, and the two rules for a run that is found finished on
-too few machines. One line does for those: a finish counts if every disk in reach shows it. Without that, a power cut just after a finish left the run unreadable until
+too few machines. A finish now counts if every disk in reach shows it, and at least two do. Its GVT is named only if two have tidied the other manifests away, as before; 1 seed in 15,000 refuted doing without that. Without that, a power cut just after a finish left the run unreadable until
 all its machines were back. The test of that passed by luck, and a reproducer found it.
 
 A command needs a listed host's disk even with an operator's etcd. For half an hour it did not, and a run that two unlisted machines had taken was denied once etcd was wiped.

@@ -35,7 +35,10 @@ impl Breach {
             let is_further = it.gvt > entry.gvt && it.id.epoch.lineage != entry.saved.epoch.lineage;
             it.history == entry.history && (it.outcome == Outcome::Finished || is_further)
         };
-        let has_news = entry.outcome != Outcome::Finished && roster.manifests(entry.run()).any(is_news);
+        let has_news = match entry.outcome {
+            Outcome::Finished => entry.published_gvt().is_none(),
+            _ => roster.manifests(entry.run()).any(is_news),
+        };
         let is_stopped = matches!(entry.outcome, Outcome::Stopped { .. });
         let mut facts = Facts { changes_of_machines: roster.changes, files_lost: 0, is_stopped };
         let (mut holders, mut usable, mut copysets) = (BTreeMap::<CopysetId, Vec<_>>::new(), Vec::new(), 1);

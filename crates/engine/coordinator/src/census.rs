@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tidewarp_catalog::{Entry, Standing};
 use tidewarp_checkpoint::{CheckpointId, ManifestSummary, Outcome, RunId};
+use tidewarp_messages::RunHoldings;
 
 use super::Coordinator;
 use super::roster::Roster;
@@ -38,7 +39,7 @@ impl Coordinator {
         };
         let found = Vec::from_iter(self.roster.manifests(run).filter(is_wanted));
         let Some(furthest) =
-            furthest(&found, self.roster.alive().len()).filter(|_| !self.record.runs.is_deleted(run))
+            furthest(&found, Reach::of(&self.roster, run)).filter(|_| !self.record.runs.is_deleted(run))
         else {
             return;
         };
@@ -69,12 +70,27 @@ impl Coordinator {
 
 /// The entry that an unconfirmed submission would have, if some disk has it. Only a repair may put it in the catalog.
 pub fn unsaved_entry(run: RunId, roster: &Roster) -> Option<Entry> {
-    let entry = furthest(&Vec::from_iter(roster.manifests(run)), roster.alive().len())?;
+    let entry = furthest(&Vec::from_iter(roster.manifests(run)), Reach::of(roster, run))?;
     Some(Entry { saved: CheckpointId::default(), ..entry })
 }
 
-/// What the manifests alone make of a run. There is one for each of the `disks` in reach that has it.
-fn furthest(found: &[&ManifestSummary], disks: usize) -> Option<Entry> {
+#[derive(Clone, Copy, Default)]
+struct Reach {
+    disks: usize,
+    /// Those that have a run's final manifest, and have tidied its others away. They do so once that is published.
+    tidied: usize,
+}
+
+impl Reach {
+    fn of(roster: &Roster, run: RunId) -> Self {
+        let is_tidied = |held: &&RunHoldings| matches!(&held.manifests[..], [only] if only.summary.outcome == Outcome::Finished);
+        let tidied = roster.holdings(run).filter_map(|(.., held)| held).filter(is_tidied).count();
+        Self { disks: roster.alive().len(), tidied }
+    }
+}
+
+/// What the manifests alone make of a run. There is one for each disk that has it.
+fn furthest(found: &[&ManifestSummary], reach: Reach) -> Option<Entry> {
     // Two scenarios under one id come from another cluster's disk, or from a client that used the id again while this run was
     // out of reach.
     let history = found.iter().max_by_key(|found| (!found.has_moved, found.submitted))?.history;
@@ -82,13 +98,12 @@ fn furthest(found: &[&ManifestSummary], disks: usize) -> Option<Entry> {
     let (entry, copies) = (Entry::found(furthest), found.iter().filter(|it| it.id == furthest.id).count());
     // The power may have failed as a finish was being written. An epoch will finish the run, if it finds every piece.
     // But too few machines can hold no epoch, and the pieces had all their copies before the manifest had any.
-    let enough = disks.max(2).min(furthest.demand.copies as usize);
+    let wanted = furthest.demand.copies as usize;
+    let enough = reach.disks.max(2).min(wanted);
     let is_finished = furthest.outcome == Outcome::Finished && copies >= enough;
-    Some(if is_finished {
-        Entry { outcome: Outcome::Finished, standing: Standing::Current, ..entry }
-    } else {
-        entry
-    })
+    let standing =
+        if copies >= wanted || reach.tidied >= 2 { Standing::Current } else { Standing::CatchingUp };
+    Some(if is_finished { Entry { outcome: Outcome::Finished, standing, ..entry } } else { entry })
 }
 
 #[cfg(test)]

@@ -119,7 +119,12 @@ impl Coordinator {
             return Err(Refusal::Overtaken(run));
         }
         if !self.jobs.get(&run).is_some_and(|job| job.has_done(&intent)) {
+            let is_new_here = entry.is_at_work() && self.jobs.get(&run).is_none_or(Job::is_repair);
             let accepted = self.start(now, entry.history, intent)?;
+            if is_new_here {
+                // Its job would keep a new coordinator's queue from learning that the run has started.
+                self.queue.start(run, entry.demand, None, Vec::new());
+            }
             // The job that takes it on may have entered an earlier resumption already, and will enter no other.
             if !matches!(entry.outcome, Outcome::Stopped { .. }) && entry.lineage == self.record.lineage() {
                 entry.cancels.lift(after, false);

@@ -175,10 +175,7 @@ impl World<'_> {
         // Nothing is offered before the census.
         let has_offered = self.register.record.as_ref().is_some_and(|it| it.census != Census::NotTaken);
         old.iter().filter(|_| has_offered).for_each(|old| self.check_rows_stay(old, entry));
-        assert!(
-            entry.outcome != Outcome::Finished || entry.published_gvt().is_some(),
-            "a finished run names no GVT"
-        );
+        self.check_nameless_finish(old.as_ref(), entry, &manifest);
         if entry.outcome == Outcome::Finished {
             self.story.finished_at.get_or_insert(self.now);
         }
@@ -196,6 +193,23 @@ impl World<'_> {
             self.check_saved(entry, saved);
         }
         self.checker.published = Some(manifest);
+    }
+
+    /// Only a record that has found the finish on too few machines may name no GVT for it.
+    fn check_nameless_finish(&mut self, old: Option<&Entry>, new: &Entry, last: &Manifest) {
+        let is_nameless =
+            |entry: &Entry| entry.outcome == Outcome::Finished && entry.published_gvt().is_none();
+        if is_nameless(new) && !old.is_some_and(is_nameless) {
+            assert!(old.and_then(Entry::published_gvt).is_none(), "a finished run has lost its GVT");
+            assert!(self.register.has_forgotten && new.demand.copies > 2, "a finished run names no GVT");
+            let was_held = |name: String| {
+                self.machines.iter().any(|it| it.disk.holds(&name) || it.disk.has_lost(&name, 0))
+            };
+            assert!(
+                last.pieces().all(|it| was_held(it.id.to_string())),
+                "a run was called finished with a piece missing"
+            );
+        }
     }
 
     fn check_queue(&mut self, record: &Record) {

@@ -90,7 +90,7 @@ fn a_run_from_another_cluster_does_not_take_the_id_of_one_that_was_saved_here() 
     stray.pieces_mut().for_each(|piece| piece.id.history.scenario += 1);
     (own.scenario.holders, stray.scenario.holders) = (vec!["a".into()], vec!["elsewhere".into()]);
     let found = [Share::of(&own, &"a".into()).manifest, Share::of(&stray, &"b".into()).manifest];
-    assert_eq!(furthest(&found.each_ref(), 2).unwrap().history, HISTORY);
+    assert_eq!(furthest(&found.each_ref(), Reach::default()).unwrap().history, HISTORY);
 }
 
 #[test]
