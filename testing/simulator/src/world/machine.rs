@@ -145,6 +145,8 @@ impl World<'_> {
             machine.disturbed_until = machine.disturbed_until.max(self.now);
         }
         machine.told_saved.clear();
+        // It counts on what it reads now, as on what it writes later.
+        machine.items_had.extend(machine.disk.catalog().items().map(|item| (item.clone(), None)));
         self.checker.logged.retain(|&(of, _)| of != id);
         let life = Life { machine: id, build, number: machine.lives };
         machine.agent = Some(AgentProcess {

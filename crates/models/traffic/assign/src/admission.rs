@@ -96,7 +96,7 @@ impl Docket {
 impl<N: BaseNetwork> Model for Admission<N> {
     const NAME: &'static str = "traffic";
 
-    /// The trips from here that switch, and [`Desk::at_stake_ms`].
+    /// The trips from here that switch, and `Desk::at_stake_ms`.
     type State = [u64; 2];
     type Event = Notice;
     type Cell = ();

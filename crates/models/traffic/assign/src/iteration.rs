@@ -71,7 +71,7 @@ pub struct Iteration {
     /// The time in hidden queues that the switches after the iteration before were to end or cause.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub at_stake_before_ms: Option<u64>,
-    /// Whether that had [avoidable queues](Self::has_avoidable_queues). One loading can miss them by luck.
+    /// Whether that had avoidable queues. One loading can miss them by luck.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub follows_avoidable_queues: bool,
     /// The time that the router takes them to have taken.
