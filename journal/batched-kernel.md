@@ -62,6 +62,7 @@ The controller allowed 5% of events to be undone whenever frames were many, whic
 
 Lowering only the least waste, from 2% to 0.5%, was the wrong guess: those "old rule" runs had it, and the term for frames outweighed it. A step with many events may now waste only
 about as many as a longer one would save. Steps with few, as on a large cluster, keep the old rule.
+The main job then undid 0.8%, and took [0.72 of the time](../docs/evidence/performance.md#one-machine) of `ca1633c`.
 
 ## What is left
 
