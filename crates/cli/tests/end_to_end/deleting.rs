@@ -94,16 +94,25 @@ fn tombstones_that_cannot_be_read_are_filled_anew_but_only_while_others_have_the
     let mut machines = Machines::start(&rig);
     rig.ok(&format!("run {PHOLD} --workers 2 --copies 3 {} --out out", machines.through(0)));
     rig.ok("delete out");
-    let file = rig.path(&machines.hosts[2]).join("saved/tombstones");
-    let (tombstones, line) =
-        (fs::read(&file).unwrap(), crate::hosting::agent_line(&machines.hosts, 2, &machines.hosts[2]));
-    let spoil = || fs::remove_file(&file).and_then(|()| fs::create_dir(&file)).unwrap();
+    let saved = rig.path(&machines.hosts[2]).join("saved");
+    let line = crate::hosting::agent_line(&machines.hosts, 2, &machines.hosts[2]);
+    let segments = || {
+        let names = fs::read_dir(&saved).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+        Vec::from_iter(names.filter(|it| tidewarp_checkpoint::is_segment_name(it)).map(|it| saved.join(it)))
+    };
+    let spoil = || {
+        segments().iter().for_each(|file| fs::remove_file(file).and_then(|()| fs::create_dir(file)).unwrap());
+    };
+    let deletions = || {
+        let stored = tidewarp_catalog::files::read(&tidewarp_node::RealDisk::inside(saved.parent().unwrap()));
+        Some(stored.ok()?.catalog.tombstones().iter().count()).filter(|&count| count > 0)
+    };
     machines.agents.truncate(2);
     spoil();
-    rig.start(&line).wait_until("they are back", || fs::read(&file).ok().filter(|now| *now == tombstones));
+    assert_eq!((deletions(), rig.start(&line).wait_until("they are back", deletions)), (None, 1));
 
     drop(machines);
     spoil();
-    rig.start(&line).exits_with(1).says("cannot read the file `tombstones`");
-    assert!(file.is_dir());
+    rig.start(&line).exits_with(1).says("cannot read the file `catalog-");
+    assert!(segments().iter().all(|file| file.is_dir()));
 }

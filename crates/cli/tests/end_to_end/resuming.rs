@@ -167,6 +167,11 @@ fn with_every_disk_lost_the_run_stops_and_does_not_start_afresh() {
     fs::remove_dir_all(rig.path("out/machines")).unwrap();
     rig.start("resume out").exits_with(3);
     fs::remove_dir_all(rig.path("out/local")).unwrap();
+    // The record has given the new disks its entry for the run.
+    rig.start("resume out").exits_with(3).says("no copy is left");
+    for name in ["out/machines", "out/local"] {
+        fs::remove_dir_all(rig.path(name)).unwrap();
+    }
     rig.start("resume out").exits_with(3).says("every checkpoint is lost");
     assert_eq!(rig.summary("out").state, State::Stopped);
 }

@@ -5,7 +5,7 @@ use tidewarp_format::{MANIFEST, RECORD, tolerant};
 fn an_unknown_version_is_refused_by_name() {
     let refusal = |bytes: &[u8]| MANIFEST.decode::<u8>(bytes).unwrap_err().named("X").to_string();
     assert_eq!(MANIFEST.decode(b"tidewarp manifest 1\n\x05"), Ok(5));
-    assert_eq!(refusal(b"tidewarp manifest 7\n\x05"), "manifest X is format 7, and this build reads up to 1");
+    assert_eq!(refusal(b"tidewarp manifest 7\n\x05"), "manifest X is format 7, and this build reads up to 2");
     assert_eq!(refusal(b"\x05"), "manifest X is format 0, and this build needs at least 1");
     assert!(MANIFEST.decode::<u8>(&RECORD.encode(&5)).is_err());
 }

@@ -201,7 +201,13 @@ impl World<'_> {
             |entry: &Entry| entry.outcome == Outcome::Finished && entry.published_gvt().is_none();
         if is_nameless(new) && !old.is_some_and(is_nameless) {
             assert!(old.and_then(Entry::published_gvt).is_none(), "a finished run has lost its GVT");
-            assert!(self.register.has_forgotten && new.demand.copies > 2, "a finished run names no GVT");
+            let name = manifest_name(RUN, last.id);
+            let holders = self.sound_machines().filter(|machine| machine.disk.holds(&name)).count();
+            let is_cut_off = !self.is_calm() || self.now < self.injector.calm_at + super::stops::SETTLING;
+            assert!(
+                self.register.has_forgotten && (holders < 2 || is_cut_off),
+                "a finished run names no GVT"
+            );
             let was_held = |name: String| {
                 self.machines.iter().any(|it| it.disk.holds(&name) || it.disk.has_lost(&name, 0))
             };
