@@ -55,9 +55,28 @@ all its machines were back. The test of that passed by luck, and a reproducer fo
 
 A command needs a listed host's disk even with an operator's etcd. For half an hour it did not, and a run that two unlisted machines had taken was denied once etcd was wiped.
 
-
 ## Repair stayed an epoch
 
 The plan was a loop of copies against a table of copysets, with no epoch and no manifest. But a manifest names its holders, so that readers, `salvage` and the scrubber need nothing
 else. A table would be a second truth, to be kept through every loss of the record. What made repair slow was that each took every machine, so only one could go at a time.
 A repair now invites only the holders and a few more, and eight go at once. One that fails, or has to look for a lost piece, still asks everybody.
+
+A run's parts are spread over every group of its epoch, so on a small cluster its holders are all the machines. There the gain is only that repairs overlap.
+
+## Measured
+
+`benchmarks/cluster/many_runs.py`, once, with five agents on loopback, data in memory, the dev build and a busy machine. Times are medians of 50.
+
+| runs kept | submit | status | a page of 50 |
+|---|---|---|---|
+| 100 | 35.6 ms | 3.2 ms | 3.1 ms |
+| 10,000 | 43.2 ms | 2.9 ms | 3.5 ms |
+
+With one agent killed, 9,831 runs were repaired in 75 s. 100,000 runs have not been timed.
+
+## Left
+
+- 4 of 30,000 fresh seeds failed on the first version. Three were the product's faults, of two kinds, and each kind is a kept case. In the fourth the checker did not allow for a catalog that vanishes under a new agent.
+  Only 5,000 seeds have run since.
+- The planted bug `forget-a-cancel-at-the-finish` fails a seed, but as a cluster that never rests. No check names the lost cancel.
+- `a_slow_run_is_not_stopped_beside_one_that_ends_coordinators` failed once while the catalog was being written, and the cause was not found.
