@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidewarp_catalog::{Entry, Standing};
 use tidewarp_checkpoint::{CheckpointId, ManifestSummary, Outcome, RunId};
-use tidewarp_messages::RunHoldings;
+use tidewarp_messages::{HeldManifest, RunHoldings};
 
 use super::Coordinator;
 use super::roster::Roster;
@@ -20,7 +20,7 @@ impl Coordinator {
             self.hold_against_manifests(run);
         }
         let awaited = match &self.record.census {
-            Census::NotTaken => self.roster.hosts(),
+            Census::NotTaken => &self.roster.hosts().iter().chain(&self.record.guests).cloned().collect(),
             Census::Incomplete { unheard } => unheard,
             Census::Complete => return,
         };
@@ -76,6 +76,7 @@ pub fn unsaved_entry(run: RunId, roster: &Roster) -> Option<Entry> {
 
 #[derive(Clone, Copy, Default)]
 struct Reach {
+    /// How many can show a finish. A lone disk can only if it has every piece.
     disks: usize,
     /// Those that have a run's final manifest, and have tidied its others away. They do so once that is published.
     tidied: usize,
@@ -85,7 +86,11 @@ impl Reach {
     fn of(roster: &Roster, run: RunId) -> Self {
         let is_tidied = |held: &&RunHoldings| matches!(&held.manifests[..], [only] if only.summary.outcome == Outcome::Finished);
         let tidied = roster.holdings(run).filter_map(|(.., held)| held).filter(is_tidied).count();
-        Self { disks: roster.alive().len(), tidied }
+        let is_whole_finish = |it: &HeldManifest| {
+            it.summary.outcome == Outcome::Finished && it.own_copysets.len() == it.copysets.max(1)
+        };
+        let mut held = roster.holdings(run).filter_map(|(.., held)| held).flat_map(|it| &it.manifests);
+        Self { disks: roster.alive().len().max(if held.any(is_whole_finish) { 1 } else { 2 }), tidied }
     }
 }
 
@@ -99,7 +104,7 @@ fn furthest(found: &[&ManifestSummary], reach: Reach) -> Option<Entry> {
     // The power may have failed as a finish was being written. An epoch will finish the run, if it finds every piece.
     // But too few machines can hold no epoch, and the pieces had all their copies before the manifest had any.
     let wanted = furthest.demand.copies as usize;
-    let enough = reach.disks.max(2).min(wanted);
+    let enough = reach.disks.min(wanted);
     let is_finished = furthest.outcome == Outcome::Finished && copies >= enough;
     let standing =
         if copies >= wanted || reach.tidied >= 2 { Standing::Current } else { Standing::CatchingUp };

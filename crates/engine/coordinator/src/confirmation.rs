@@ -14,6 +14,7 @@ use crate::outbox::Outbox;
 
 /// So many machines beyond the copies are told of a change at once. The rest learn of it with their next heartbeats.
 const SPARE_RECEIPTS: usize = 3;
+const MOST_VOTERS: usize = 5;
 
 pub struct Confirmation {
     pub request: u64,
@@ -122,12 +123,15 @@ impl Coordinator {
         };
         // A new record may hear only the hosts. But while those are away, the others carry on with the runs that they have.
         let hosts = || self.roster.hosts().iter().filter_map(|host| self.roster.heartbeat(host));
-        let needs_a_host =
-            matches!(kind, Kind::Submission | Kind::Deletion) || hosts().any(AgentHeartbeat::can_keep_copies);
+        let able = hosts().filter(|it| it.can_keep_copies() && !it.catalog.is_failing).count();
+        let most_voters = self.roster.hosts().len().min(MOST_VOTERS).div_ceil(2);
+        let wanted = able.min(most_voters).max(matches!(kind, Kind::Submission | Kind::Deletion).into());
         let lack = if disks < copies {
             format!("on only {disks} of {copies} disks")
-        } else if needs_a_host && !hosts().any(has_written) {
+        } else if !hosts().any(has_written) && wanted > 0 {
             "on no listed host's disk".into()
+        } else if hosts().filter(|it| has_written(it)).count() < wanted {
+            "on too few listed hosts' disks".into()
         } else {
             return Ok(());
         };

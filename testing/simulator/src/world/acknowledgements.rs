@@ -53,12 +53,15 @@ impl World<'_> {
         };
         assert!(copies >= wanted, "a command was confirmed, but is on {copies} disks");
         // A new record may hear nobody but the listed hosts.
-        let mut hosts = self.machines[..self.plan.cluster.machines].iter();
-        let needs_a_host =
-            matches!(command, Command::Submit { .. }) || hosts.clone().any(|it| self.is_sound(it));
+        let hosts = &self.machines[..self.plan.cluster.machines];
+        let sound = hosts.iter().filter(|it| self.is_sound(it) && !self.was_lately_sick(it)).count();
+        let least = usize::from(
+            matches!(command, Command::Submit { .. }) || hosts.iter().any(|it| self.is_sound(it)),
+        );
+        let shown = hosts.iter().filter(|it| self.counts_as_shown(it, run, shows)).count();
         assert!(
-            !needs_a_host || hosts.any(|it| self.counts_as_shown(it, run, shows)),
-            "a command was confirmed that no listed host knows of"
+            shown >= sound.min(hosts.len().min(5).div_ceil(2)).max(least),
+            "a command was confirmed that only {shown} listed hosts know of"
         );
         if let Command::Cancel { after, .. } = *command {
             self.note_acknowledged_cancel(run, after);

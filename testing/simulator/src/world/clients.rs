@@ -90,8 +90,11 @@ impl World<'_> {
             }
             Ok(entry) => {
                 let told = entry.published_gvt();
+                // The checker has judged whether the record may name none.
+                let is_nameless =
+                    record.entry(RUN).is_some_and(|it| it.published_gvt().is_none() && *it == entry);
                 assert!(
-                    told.is_some() || entry.outcome != tidewarp_checkpoint::Outcome::Finished,
+                    told.is_some() || entry.outcome != tidewarp_checkpoint::Outcome::Finished || is_nameless,
                     "a finished run names no GVT"
                 );
                 assert!(

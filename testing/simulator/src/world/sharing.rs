@@ -9,7 +9,7 @@ use tidewarp_checkpoint::{EpochId, Lineage, Outcome, RunId, Settings};
 use tidewarp_coordinator::Record;
 use tidewarp_messages::{Broadcast, Message, Poll, ToAgent, Work};
 
-use super::machine::{Life, MachineId};
+use super::machine::{Life, Machine, MachineId, machine_at};
 use super::stops::SETTLING;
 use super::{RUN, World};
 use crate::{Fault, Mark, Plan};
@@ -98,9 +98,12 @@ impl World<'_> {
     }
 
     fn is_fit(&self, machine: MachineId) -> bool {
-        let is_well =
-            self.checker.allotments.sick_at.get(&machine).is_none_or(|&then| self.now >= then + SETTLING);
-        is_well && self.is_sound(&self.machines[machine])
+        !self.was_lately_sick(&self.machines[machine]) && self.is_sound(&self.machines[machine])
+    }
+
+    pub(super) fn was_lately_sick(&self, machine: &Machine) -> bool {
+        let sick_at = self.checker.allotments.sick_at.get(&machine_at(&machine.address));
+        sick_at.is_some_and(|&then| self.now < then + SETTLING)
     }
 
     /// A broadcast is first seen as the coordinator sends it.

@@ -141,6 +141,27 @@ fn a_run_is_denied_only_once_every_host_has_been_heard() {
 }
 
 #[test]
+fn a_record_that_begins_again_waits_for_the_guests_that_it_knew() {
+    let record = Record { guests: ["guest".into()].into(), ..Record::new(NEW) };
+    let coordinator = in_office(record).after(&vec![both(manifest(2, 50)); 3]);
+    let unheard = NoAnswer::HostsUnheard(["guest".into()].into_iter().collect());
+    assert_eq!(coordinator.record.explain_absence(), unheard);
+}
+
+#[test]
+fn a_lone_machine_that_has_every_piece_of_a_finish_shows_it() {
+    let (mut last, machine) = (manifest(2, FINAL), HOSTS[0].into());
+    last.pieces_mut().for_each(|piece| piece.holders = HOSTS[..2].iter().map(|&it| it.into()).collect());
+    let (Share { own_copysets, copysets, .. }, mut held) = (Share::of(&last, &machine), holdings(&[last]));
+    let told = &mut held.runs[0].1.manifests[0];
+    (told.own_copysets, told.copysets) = (own_copysets, copysets);
+    let mut coordinator = in_office(Record::new(NEW));
+    coordinator.hear_disk(&machine, both(manifest(2, 0)).0.as_slice(), held);
+    let entry = coordinator.after(&[]).own().clone();
+    assert_eq!((entry.outcome, entry.standing), (Finished, CatchingUp));
+}
+
+#[test]
 fn a_host_is_unheard_until_its_copy_is_merged_and_it_has_told_all_that_it_can_read() {
     let spoilers: [fn(&mut Coordinator); 3] = [
         |it| {
