@@ -89,7 +89,7 @@ def test_traffic_that_the_last_release_left_unfinished_is_resumed(site, earlier,
     site.run("resume", "out")
     site.run("verify", "out/final" if verb == "assign" else "out")
     if verb == "assign":
-        assert "another build made them" in site.run("verify", "out", code=1).stderr
+        assert "runs have the digests and totals of sequential runs" in site.run("verify", "out").stdout
 
 
 @pytest.mark.parametrize("hosts", [[2, 1, 0], [0, 2, 3], [0, 1, 2, 3, 4]], ids=str)

@@ -131,7 +131,7 @@ fn finished_ones_keep_their_figures(release: &str) {
                 .map(|key| rig.json(&format!("{out}/{out}.json")).pointer(key).cloned().unwrap())
         };
         let before = figures();
-        for command in ["report", "resume", "report"] {
+        for command in ["verify", "report", "resume", "report", "verify"] {
             rig.ok(&format!("{command} {out}"));
             assert_eq!(figures(), before, "{command} {out}");
         }
@@ -150,17 +150,28 @@ fn unfinished_ones_are_carried_on(release: &str) {
             Vec::from_iter(record["runs"].as_array().unwrap().iter().map(|run| run["id"].clone()))
         };
         let done = ids();
+        assert!(rig.ok(&format!("verify {out}")).contains("taken as given"));
         rig.start(&format!("resume {out}")).exits_with(0).says("by the present method");
         assert!(ids().starts_with(&done[..5]), "{out} began again");
         assert!((hours(out) / hours("study") - 1.0).abs() < 0.1, "{} against {}", hours(out), hours("study"));
-        rig.ok(&format!("verify {out}/final"));
+        assert!(rig.ok(&format!("verify {out}")).contains("runs have the digests"));
+        let record = format!("{out}/chain-record.json");
+        let runs = rig.json(&record)["runs"].as_array().unwrap().clone();
+        let first_own = runs.iter().position(|run| run["method"] != 0).unwrap();
+        rig.edit(&record, |it| it["runs"][first_own]["digest"] = "0123456789abcdef".into());
+        rig.start(&format!("verify {out}")).exits_with(4).says(runs[first_own]["name"].as_str().unwrap());
+        let given = runs[..first_own].iter().rfind(|run| run["place"].is_object()).unwrap();
+        let copy = format!("runs/{}", given["name"].as_str().unwrap());
+        fs::remove_dir_all(rig.path(out).join(&copy)).unwrap();
+        rig.start(&format!("verify {out}")).exits_with(4).says(&copy);
     }
     for out in ["comparison-stopped", "comparison-killed"] {
+        rig.ok(&format!("verify {out}"));
         rig.ok(&format!("resume {out}"));
         assert!(
             rig.json(&format!("{out}/comparison.json"))["vehicle_hours_saved"]["mean"].as_f64() > Some(0.0)
         );
-        ["base", "project"].iter().for_each(|run| drop(rig.ok(&format!("verify {out}/{run}"))));
+        assert!(rig.ok(&format!("verify {out}")).contains("runs have the digests"));
     }
 }
 

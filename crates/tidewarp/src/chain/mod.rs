@@ -323,9 +323,14 @@ impl<'a> Chain<'a> {
         self.enter(entry)
     }
 
-    /// Frees a run's tables, both in the folder and on the agents. No later run may read it.
+    /// Frees a run's tables, both in the folder and on the agents. No later run may read it. The folder's copy of an earlier
+    /// release's run stays, for `verify`.
     pub fn discard(&mut self, id: &str) -> anyhow::Result<()> {
         let position = self.record.position(id)?;
+        if self.record.runs[position].is_inherited() && self.record.runs[position].read(&self.folder).is_ok()
+        {
+            return self.keep_only_here(id);
+        }
         if self.record.runs[position].place.is_with_agents()
             && let Err(error) = self.cluster()?.delete(id.parse()?, &self.interrupt)
         {

@@ -20,6 +20,8 @@ pub const RECORD: &str = "chain-record.json";
 pub const COPIES: &str = "runs";
 /// Begins the name of a run that another chain carried out.
 pub const ADOPTED: &str = "adopted-";
+/// Raise it in a release whose chains would make other runs than the last one's did.
+pub const METHOD: u32 = 1;
 
 /// A finished run of a chain.
 #[derive(Clone, Serialize, Deserialize)]
@@ -83,6 +85,9 @@ pub struct Entry {
     /// A hash of the command's build and of the chain's overrides, which between them fix the rules. Earlier builds noted none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub maker: Option<String>,
+    /// Its build's [`METHOD`].
+    #[serde(default)]
+    pub method: u32,
 }
 
 /// Where a run's tables are.
@@ -97,6 +102,14 @@ pub enum Place {
 }
 
 impl Place {
+    /// That of the folder's copy, if there is one.
+    pub fn hash(&self) -> Option<&String> {
+        match self {
+            Self::Folder(hash) | Self::AgentsAndFolder(hash) => Some(hash),
+            Self::Agents | Self::Discarded => None,
+        }
+    }
+
     pub fn is_with_agents(&self) -> bool {
         matches!(self, Self::Agents | Self::AgentsAndFolder(_))
     }
@@ -170,6 +183,11 @@ pub fn check_name(name: &str) -> anyhow::Result<()> {
 }
 
 impl Entry {
+    /// Whether an earlier release made it for this chain. This build may have no way to make it again.
+    pub fn is_inherited(&self) -> bool {
+        self.method < METHOD && !self.name.starts_with(ADOPTED)
+    }
+
     fn check_names(&self) -> anyhow::Result<()> {
         for Table { name, .. } in &self.tables {
             ensure!(is_plain_name(name), "{name:?} cannot name a table");
@@ -194,12 +212,8 @@ impl Entry {
     }
 
     pub fn read(&self, chain: &Folder) -> anyhow::Result<Attachments> {
-        match (&self.place, self.read_unchecked(chain)?) {
-            (Place::Folder(expected) | Place::AgentsAndFolder(expected), (files, hash))
-                if hash == *expected =>
-            {
-                Ok(files)
-            }
+        match self.read_unchecked(chain)? {
+            (files, hash) if self.place.hash() == Some(&hash) => Ok(files),
             _ => Err(Exit::Stopped.because(format!(
                 "{} is missing or damaged; `tidewarp resume --recompute {}` starts again from the first run",
                 chain.path().join(copy_path(&self.name)).display(),

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use tidewarp_results::{Folder, Needs};
 
-use super::record::{ADOPTED, Entry, Record};
+use super::record::{ADOPTED, Entry, Place, Record};
 use super::{Chain, ChainedRun};
 use crate::commands::report::AfterRun;
 use crate::exit::Exit;
@@ -45,36 +45,76 @@ impl Expected {
 }
 
 impl Chain<'_> {
-    /// Succeeds only if every run has come out the same. The folder is only read.
+    /// Succeeds only if every run has come out the same, but for those that an earlier release made by a method of its own.
+    /// The folder is only read.
     pub(crate) fn repeat<C: Commands>(folder: &Folder, models: &Models) -> anyhow::Result<String> {
-        let (record, scratch) = (Record::load(folder)?, tempfile::tempdir()?);
-        let (adopted, own): (Vec<_>, Vec<_>) =
-            record.runs.iter().partition(|it| it.name.starts_with(ADOPTED));
+        let mut record = Record::load(folder)?;
+        for entry in record.runs.iter_mut().filter(|it| it.is_inherited() && !record.has_finished) {
+            // A command may have been killed before it noted that it had discarded them.
+            if entry.read_unchecked(folder)?.0.is_empty() {
+                entry.place = Place::Discarded;
+            }
+        }
+        let own = Vec::from_iter(record.runs.iter().filter(|it| !it.name.starts_with(ADOPTED)));
         if own.is_empty() {
             anyhow::bail!("it is NOT verified: none of its own runs has finished yet");
         }
+        let (inherited, later): (Vec<_>, Vec<_>) = own.iter().partition(|it| it.is_inherited());
+        let so_far = if record.has_finished { "" } else { " so far" };
+        let agree = format!("runs{so_far} have the digests and totals of sequential runs.");
+        match Self::repeat_from::<C>(folder, models, &record, &[], &own)? {
+            Ok(()) => return Ok(format!("All {} {agree}", own.len())),
+            Err(difference) if inherited.is_empty() => return Err(difference),
+            Err(_) => Self::repeat_from::<C>(folder, models, &record, &inherited, &later)??,
+        }
+        let rest = (!later.is_empty()).then(|| format!(" From those, the other {} {agree}", later.len()));
+        Ok(format!(
+            "An earlier release made {} of its runs, by a method that this one cannot repeat. They are taken as given, \
+             and the {} whose tables the folder keeps are intact.{}",
+            inherited.len(),
+            inherited.iter().filter_map(|it| it.place.hash()).count(),
+            rest.unwrap_or_default()
+        ))
+    }
+
+    /// Starts from the `given` runs. The inner error is the first difference among the `expected` ones.
+    fn repeat_from<C: Commands>(
+        folder: &Folder,
+        models: &Models,
+        record: &Record,
+        given: &[&Entry],
+        expected: &[&Entry],
+    ) -> anyhow::Result<anyhow::Result<()>> {
         let request = Request { engine: Engine::Sequential, ..Self::request_of(folder)? };
         let (access, report) = (Access::default(), AfterRun { no_report: true });
+        let (scratch, purpose) = (tempfile::tempdir()?, record.purpose.clone());
         let mut chain = Chain::create(
             scratch.path(),
             Needs::default(),
             (request, false),
-            record.purpose,
+            purpose,
             access,
             report,
             models,
         )?;
-        adopted.iter().try_for_each(|entry| chain.adopt(folder, &entry.run.id))?;
-        let is_this_builds = own.iter().all(|entry| entry.maker.as_ref() == Some(&chain.maker));
-        chain.expected = Some(Expected(own.iter().map(|it| (it.name.clone(), it.run.clone())).collect()));
-        let difference = match C::resume_chain(chain) {
-            Err(error) if error.is::<CaughtUp>() => {
-                let so_far = if record.has_finished { "" } else { " so far" };
-                return Ok(format!(
-                    "All {} runs{so_far} have the digests and totals of sequential runs.",
-                    own.len()
-                ));
+        let mut adopted = record.runs.iter().filter(|it| it.name.starts_with(ADOPTED));
+        adopted.try_for_each(|entry| chain.adopt(folder, &entry.run.id))?;
+        if !given.is_empty() {
+            (chain.record.nonce, chain.record.forgotten) = (record.nonce, record.forgotten.clone());
+            given.iter().try_for_each(|entry| chain.take_as_given(folder, entry))?;
+            // The command's own record says what the earlier release chose to do.
+            for name in C::chain_outputs(folder)?.iter().filter(|name| name.ends_with(".json")) {
+                folder.read(name)?.map(|bytes| chain.folder.write(name, &bytes)).transpose()?;
             }
+        }
+        if expected.is_empty() {
+            return Ok(Ok(()));
+        }
+        let is_this_builds = expected.iter().all(|entry| entry.maker.as_ref() == Some(&chain.maker));
+        chain.expected =
+            Some(Expected(expected.iter().map(|it| (it.name.clone(), it.run.clone())).collect()));
+        let difference = match C::resume_chain(chain) {
+            Err(error) if error.is::<CaughtUp>() => return Ok(Ok(())),
             Err(error) if Exit::of(&error) != Some(Exit::Different) => return Err(error),
             Err(difference) => difference,
             Ok(()) => {
@@ -82,11 +122,20 @@ impl Chain<'_> {
             }
         };
         if is_this_builds {
-            return Err(difference);
+            return Ok(Err(difference));
         }
-        anyhow::bail!(
+        Ok(Err(anyhow::anyhow!(
             "its runs are NOT verified: another build made them, which may have gone about it otherwise. \
              Here {difference}. That build's `verify` can check them"
-        )
+        )))
+    }
+
+    fn take_as_given(&mut self, folder: &Folder, entry: &Entry) -> anyhow::Result<()> {
+        let place = entry.place.hash().cloned().map_or(Place::Discarded, Place::Folder);
+        if place != Place::Discarded {
+            let tables = entry.read(folder).map_err(|error| Exit::Different.because(format!("{error:#}")))?;
+            self.write_tables(entry, &tables)?;
+        }
+        self.add(Entry { place, ..entry.clone() })
     }
 }

@@ -7,7 +7,7 @@ use tidewarp_model::{Scenario, Table};
 use tidewarp_results::{Summary, Writer, named_totals};
 use tidewarp_rows::RowDigest;
 
-use super::record::{Attachments, Entry, Place, check_name, copy_path, hash_of};
+use super::record::{Attachments, Entry, METHOD, Place, check_name, copy_path, hash_of};
 use super::{Chain, ChainedRun, in_process};
 use crate::distributed::{Cluster, Order, Start, Tables};
 use crate::exit::Exit;
@@ -93,6 +93,12 @@ impl<'a> Chain<'a> {
         let id = self.id(name);
         if let Some(finished) = self.finished(id)? {
             return Ok(Next::Finished(finished));
+        }
+        for input in inputs {
+            // `verify` starts from these.
+            if self.record.runs[self.record.position(input)?].is_inherited() {
+                self.keep(input)?;
+            }
         }
         let scenario = self.with_what_agents_lack(scenario, inputs)?;
         let model = self.models.build(&scenario)?;
@@ -205,7 +211,14 @@ impl<'a> Chain<'a> {
     }
 
     pub(super) fn entry(&self, name: &str, run: &ChainedRun, tables: Vec<Table>, place: Place) -> Entry {
-        Entry { name: name.into(), run: run.clone(), tables, place, maker: Some(self.maker.clone()) }
+        Entry {
+            name: name.into(),
+            run: run.clone(),
+            tables,
+            place,
+            maker: Some(self.maker.clone()),
+            method: METHOD,
+        }
     }
 
     pub(super) fn finished(&self, id: RunId) -> anyhow::Result<Option<ChainedRun>> {
