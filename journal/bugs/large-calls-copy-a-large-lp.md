@@ -11,8 +11,8 @@ An LP of 12 MiB that sent 400,000 messages took its worker's heap to 41 MiB, wit
 
 **The cost.** A large call of an LP with over 256 KiB may be begun once more.
 
-**What is still open.** The call of an LP that has no room to be copied keeps all its messages, packed, as every call used to. An LP of 4 MiB that sends 1.5 million to 24 workers takes its own heap to 26 MiB, with a budget of 16.
-Copying it does not fit either. `a_large_lp_that_fills_dozens_of_workers_keeps_its_own_to_the_budget` is expected to fail.
+**What stayed open,** until [the copy went altogether](one-call-fills-dozens-of-workers.md). The call of an LP that has no room to be copied keeps all its messages, packed, as every call used to. An LP of 4 MiB that sends 1.5 million to 24 workers takes its own heap to 26 MiB, with a budget of 16.
+Copying it does not fit either. `a_large_lp_that_fills_dozens_of_workers_keeps_its_own_to_the_budget` was expected to fail.
 
 **Tried against it,** by its author only: the [drawn runs and seeds](one-call-fills-dozens-of-workers.md) that came after it, most of the runs with an LP of 0.4 to 3 MiB.
 

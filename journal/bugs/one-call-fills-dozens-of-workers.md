@@ -20,4 +20,8 @@ emitted, changed cells and queues, and failed, with moves, kills, pauses and res
 87 of them were run without the fix too, and took as long in all. 2,000 more seeds kept the promises.
 
 **Later,** two whole copies of the LP gave way to a copy of its queues and of the pages of cells that the call writes, which are put back before each further run. An LP of 4 MiB in a worker of 16 then keeps to the budget.
-One whole copy was tried first, and did not fit either. A call that rewrites such an LP still holds all its messages, and that is [open](../../docs/known-issues.md).
+One whole copy was tried first, and did not fit either. A call that rewrites such an LP still held all its messages.
+
+**In the end** nothing is run again. No copy can work for an LP that fills most of its worker, so the messages that have no room go to a nameless file in the agent's data folder, through the
+spool that agents already had. That deleted the copies, and made the time linear. Sending frames from inside the call was not built: two such calls could wait for each other's inboxes.
+If the disk takes nothing they stay in memory, and if it loses them the worker ends, and the run recovers.

@@ -24,7 +24,7 @@ use std::sync::Arc;
 pub use batch::Batch;
 pub use codec::Garbled;
 pub use cut::{Cut, CutSums, Fault};
-pub use stint::{Allowance, Clock};
+pub use stint::{Allowance, Clock, Stowed};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{LpId, Model, ModelSpec, Scenario, ScenarioError, TileId, Time};
 use tidewarp_model::{TileGeometry, TileLoad, WorkerId};

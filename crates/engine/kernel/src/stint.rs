@@ -21,7 +21,15 @@ pub trait Clock {
     /// It may take away each table's rows, which then belong to the next cut. If an LP has more for the same time, they
     /// come first in the table's next portion, and last in this one.
     fn take_rows(&mut self, _: &mut [Vec<u64>]) {}
+
+    /// Puts bytes out of the worker's memory, if there is anywhere else.
+    fn stow(&mut self, bytes: Vec<u8>) -> Stowed {
+        Box::new(|| bytes)
+    }
 }
+
+/// Gives back the very bytes that were stowed, or panics.
+pub type Stowed = Box<dyn FnOnce() -> Vec<u8> + Send>;
 
 impl<F: FnMut() -> Duration> Clock for F {
     fn now(&mut self) -> Duration {

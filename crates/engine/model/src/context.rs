@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use crate::hash::event_fingerprint;
 use crate::large_call::{LargeCall, STRETCH_BYTES, StateLimits, make_room};
-use crate::{ChangedCells, Envelope, Journal, LpId, Model, ModelSpec, QueueChange, Time};
+use crate::{Envelope, Journal, LpId, Model, ModelSpec, QueueChange, Time};
 
 /// One LP at one moment: all that a handler may read or change.
 pub struct Context<'a, M: Model> {
@@ -168,7 +168,6 @@ impl<M: Model> Context<'_, M> {
         let mut call = earlier.unwrap_or_else(|| LargeCall::new(journal, effects));
         (self.stretch, self.is_large, effects.clear_until) = (STRETCH_BYTES, true, 0);
         let excess = if let Some(take) = &mut self.take {
-            effects.note_changes(journal, cells);
             call.hand_over(journal, effects, take);
             call.excess_state(effects)
         } else {
@@ -237,9 +236,7 @@ impl<'a, M: Model> Memory<'a, M> {
         mut take: impl FnMut(&mut Effects<M>),
         call: impl FnOnce(&mut Context<M>),
     ) {
-        let memory = Memory { cells: &mut *self.cells, ..self };
-        memory.enter(phase, now, journal, effects, Some(&mut take), call);
-        effects.note_changes(journal, self.cells);
+        self.enter(phase, now, journal, effects, Some(&mut take), call);
         take(effects);
         journal.clear();
     }
@@ -298,8 +295,6 @@ pub struct Effects<M: Model> {
     pub is_broken_off: bool,
     /// A call that is run for good, and passes these, is broken off with a fault.
     pub state_limits: StateLimits,
-    /// If this is set, a call that is run for good adds to it.
-    pub changed_cells: Option<ChangedCells<M::Cell>>,
     large_call: Option<LargeCall>,
     lps: u32,
     largest_values: Vec<Vec<u64>>,
@@ -320,15 +315,10 @@ impl<M: Model> Effects<M> {
             most_bytes: usize::MAX,
             is_broken_off: false,
             state_limits: StateLimits { messages: usize::MAX, item_bytes: usize::MAX },
-            changed_cells: None,
             large_call: None,
             lps: spec.lps,
             largest_values: spec.tables.iter().map(largest).collect(),
         }
-    }
-
-    fn note_changes(&mut self, journal: &Journal<M>, cells: &[M::Cell]) {
-        self.changed_cells.iter_mut().for_each(|changed| changed.note(&journal.cells, cells));
     }
 
     #[inline(always)]

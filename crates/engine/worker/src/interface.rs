@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewarp_balance::HostSample;
 use tidewarp_checkpoint::{Address, EpochId, Parcel, Settings};
-use tidewarp_kernel::{Clock, CutSums};
+use tidewarp_kernel::{Clock, CutSums, Stowed};
 use tidewarp_messages::{Blocks, Cargo, Report};
 use tidewarp_model::{LpId, Scenario, Table, TileId, Time, WorkerId};
 
@@ -105,6 +105,10 @@ pub trait Host {
     fn note_lp(&mut self, _: Option<LpId>) {}
     /// Sends a notice to the agent now, and returns when it no longer takes any of the worker's memory.
     fn send_now(&mut self, notice: Notice);
+    /// Puts bytes on the machine's disk, if that takes them.
+    fn stow(&mut self, bytes: Vec<u8>) -> Parcel {
+        bytes.into()
+    }
     fn stamp(&mut self) -> Stamp;
     /// When it was last given cause to run after a sleep, though it may have had to wait for a core.
     fn woken_at(&mut self) -> Stamp;
@@ -163,6 +167,11 @@ impl<H: Host> Clock for RowClock<'_, H> {
 
     fn note_lp(&mut self, lp: LpId) {
         self.host.note_lp(lp);
+    }
+
+    fn stow(&mut self, bytes: Vec<u8>) -> Stowed {
+        let parcel = self.host.0.stow(bytes);
+        Box::new(|| parcel.into_bytes().expect("the disk has lost a large call's messages").into())
     }
 
     fn take_rows(&mut self, rows: &mut [Vec<u64>]) {

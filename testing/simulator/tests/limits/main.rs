@@ -289,9 +289,7 @@ fn a_call_that_is_run_again_for_its_messages_finds_its_cells_as_they_were() {
     keeps_to_its_budget(Trial { settings, ..trial(model, &[8; 8]) });
 }
 
-/// This bug is open, and is among the known issues.
 #[test]
-#[should_panic(expected = "the messages are all held at once")]
 fn a_call_that_rewrites_a_large_lp_and_fills_dozens_of_workers_keeps_its_own_to_the_budget() {
     let model = Heavy { holders: 1, messages: 1_500_000, start_together: true, ..tokens(4096, 1) };
     let settings = Settings { memory: BUDGET / 2, ..Settings::default() };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewarp_balance::{HostSample, Move};
-use tidewarp_checkpoint::{Counters, Settings};
+use tidewarp_checkpoint::{Counters, Parcel, Settings, Stowed};
 use tidewarp_kernel::{Catalog, CutSums};
 use tidewarp_messages::{Blocks, Pace, Poll, Report};
 use tidewarp_model::{Model, Time, WorkerId};
@@ -193,6 +193,21 @@ thread_local! {
     static SENT_AHEAD: RefCell<Vec<Vec<Block>>> = const { RefCell::new(Vec::new()) };
 }
 
+/// Its bytes are charged to the worker again when they are read.
+struct OnDisk(Vec<u8>);
+
+impl Stowed for OnDisk {
+    fn fetch(&self) -> std::io::Result<bytes::Bytes> {
+        Ok(self.0.clone().into())
+    }
+}
+
+impl Drop for OnDisk {
+    fn drop(&mut self) {
+        free_of_charge(|| self.0 = Vec::new());
+    }
+}
+
 struct Clock;
 
 impl Host for Clock {
@@ -204,6 +219,12 @@ impl Host for Clock {
     fn send_now(&mut self, notice: Notice) {
         let Notice::Rows(rows) = &notice else { panic!("{notice:?}") };
         free_of_charge(|| SENT_AHEAD.with_borrow_mut(|portions| portions.push(copy(&rows[0]))));
+    }
+
+    fn stow(&mut self, bytes: Vec<u8>) -> Parcel {
+        let mut copy = Vec::new();
+        free_of_charge(|| copy = bytes.clone());
+        Parcel::stowed(OnDisk(copy), bytes.len())
     }
 
     fn stamp(&mut self) -> Stamp {

@@ -24,6 +24,7 @@ const DISTRUST: Duration = Duration::from_secs(600);
 
 #[derive(Clone)]
 pub(crate) struct RealSpool {
+    pub folder: Arc<Path>,
     share_bytes: usize,
     held: Arc<AtomicUsize>,
     /// `None` if the folder takes no file.
@@ -52,7 +53,13 @@ impl RealSpool {
             thread.spawn(move || slots.iter().for_each(|slot| own.clear(slot))).map(|_| (overflow, released))
         });
         let workspace = Semaphore::new(kibibytes(share_bytes) as usize).into();
-        Ok(Self { share_bytes, held: Arc::default(), overflow: overflow.transpose()?, workspace })
+        Ok(Self {
+            folder: folder.into(),
+            share_bytes,
+            held: Arc::default(),
+            overflow: overflow.transpose()?,
+            workspace,
+        })
     }
 
     /// [`Spool::hold`] for a task, whose thread has others to serve.

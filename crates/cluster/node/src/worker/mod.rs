@@ -4,6 +4,7 @@ mod agent_link;
 pub(crate) mod inputs;
 mod turns;
 
+use std::ffi::OsString;
 use std::io::{self, Write};
 use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
@@ -15,6 +16,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 use serde::{Deserialize, Serialize};
 use tidewarp_balance::HostSample;
+use tidewarp_checkpoint::{Parcel, Spool};
 use tidewarp_kernel::Catalog;
 use tidewarp_model::{EarlierRuns, LpId, Time, WorkerId};
 use tidewarp_worker::{Assignment, Host, Notice, Origin, Packet, Rest, Stamp, Worker, WorkerOutput};
@@ -24,6 +26,7 @@ use self::inputs::Inputs;
 use self::turns::Turns;
 use crate::os::clocks::{machine_time, thread_cpu_time};
 use crate::os::host_sample::HostSampler;
+use crate::os::spool::RealSpool;
 use crate::transport::relay::Batching;
 use crate::transport::shared::{Endpoint, Layout, Segment, Signal};
 use crate::transport::shared_files::SharedFiles;
@@ -44,6 +47,8 @@ const SPIN: Duration = Duration::from_micros(50);
 pub(crate) struct Setup {
     pub agent_pid: u32,
     pub layout: Layout,
+    /// Where a large call's messages may wait.
+    pub spool_folder: OsString,
 }
 
 /// Serves the agent that started this process, until that kills it. Standard input is a socket to the agent.
@@ -138,6 +143,8 @@ impl Process {
             turns: Turns::new(segment.clone(), slot),
             sampler: HostSampler::new(),
             buffered_bytes: 0,
+            spool_folder: setup.spool_folder,
+            spool: None,
             segment: segment.clone(),
             slot,
         };
@@ -240,6 +247,9 @@ struct Machine {
     turns: Turns,
     sampler: HostSampler,
     buffered_bytes: usize,
+    spool_folder: OsString,
+    /// Opened when it is first needed, as it seldom is.
+    spool: Option<io::Result<RealSpool>>,
     segment: Arc<Segment>,
     slot: usize,
 }
@@ -257,6 +267,12 @@ impl Host for Machine {
         self.agent.queue(notice).expect("a worker's parcels are all in its memory");
         // What could not be sent stays queued, and the next flush meets the same error.
         self.agent.drain().ok();
+    }
+
+    fn stow(&mut self, bytes: Vec<u8>) -> Parcel {
+        let spool = self.spool.get_or_insert_with(|| RealSpool::new(self.spool_folder.as_ref(), 0));
+        let stowed = spool.as_ref().ok().and_then(|spool| spool.take_all(&mut &bytes[..]).ok());
+        stowed.unwrap_or_else(|| bytes.into())
     }
 
     fn stamp(&mut self) -> Stamp {

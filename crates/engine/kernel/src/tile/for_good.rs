@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidewarp_model::{ChangedCells, Effects, Envelope, LpId, Memory, Model, Phase, Table, TileId};
+use tidewarp_model::{Effects, Envelope, LpId, Model, Phase, Table, TileId};
 
 use super::{KEPT_BYTES, Scratch, Tile};
 use crate::Clock;
@@ -13,7 +13,7 @@ use crate::batch::{pack, unpack};
 use crate::compression::Compressor;
 use crate::cut::Fault;
 use crate::pending::Pending;
-use crate::stint::Stint;
+use crate::stint::{Stint, Stowed};
 
 const PORTION_BYTES: usize = 1 << 20;
 /// The rest of what a call may take is left for those of its messages that stay with this worker.
@@ -77,81 +77,25 @@ impl Turns {
     }
 }
 
-/// The messages of a call that has sent many. They cannot leave while it runs, so they wait packed. Those that have no room
-/// are dropped, and made again by putting its LP back as it was and running the call again, once the others have gone.
-pub(super) struct Backlog<M: Model> {
-    portions: VecDeque<Box<[u8]>>,
-    /// How many portions the call has made in this run, and how many have been kept in all its runs.
-    made: usize,
-    kept: usize,
+/// The messages of a call that has sent many. They cannot leave while it runs, so they wait packed, and those that have no room
+/// are stowed.
+#[derive(Default)]
+pub(super) struct Backlog {
+    portions: VecDeque<Stowed>,
     room: usize,
-    /// As it was before the call. If that has no room, every message is kept.
-    lp: Option<LpCopy<M>>,
     compressor: Compressor,
 }
 
-struct LpCopy<M: Model> {
-    state: M::State,
-    cells: ChangedCells<M::Cell>,
-    queues: Vec<VecDeque<M::Item>>,
-}
-
-fn queue_bytes<M: Model>(lp: &Memory<M>) -> usize {
-    size_of_val(&**lp.queues) + lp.queues.iter().map(VecDeque::len).sum::<usize>() * size_of::<M::Item>()
-}
-
-impl<M: Model> Backlog<M> {
-    pub fn new() -> Self {
-        Self {
-            portions: VecDeque::new(),
-            made: 0,
-            kept: 0,
-            room: 0,
-            lp: None,
-            compressor: Compressor::default(),
-        }
-    }
-
-    fn begin_run(&mut self, stint: &Stint) {
-        let room = if self.lp.is_some() { stint.call_bytes / BACKLOGS_IN_AN_ALLOWANCE } else { usize::MAX };
-        (self.made, self.room) = (0, room.max(1));
-    }
-
-    fn offer_messages(&mut self, effects: &mut Effects<M>) {
+impl Backlog {
+    fn offer_messages<M: Model>(&mut self, effects: &mut Effects<M>, clock: &mut dyn Clock) {
         if size_of_val(&*effects.sent) < KEPT_BYTES {
             return;
         }
-        if self.made == self.kept && self.room > 0 {
-            let packed = pack(
-                bytemuck::cast_slice_mut(&mut effects.sent),
-                size_of::<Envelope<M::Event>>(),
-                &mut self.compressor,
-            );
-            (self.kept, self.room) = (self.kept + 1, self.room.saturating_sub(packed.len()));
-            self.portions.push_back(packed.into());
-        }
-        self.made += 1;
+        let events = bytemuck::cast_slice_mut(&mut effects.sent);
+        let packed = pack(events, size_of::<Envelope<M::Event>>(), &mut self.compressor);
+        self.room = self.room.saturating_sub(packed.len());
+        self.portions.push_back(if self.room > 0 { Box::new(|| packed) } else { clock.stow(packed) });
         effects.sent.clear();
-    }
-
-    /// A call that changes too much to be put back keeps all its messages, unless it is too late for that.
-    fn weigh_changes(&mut self, effects: &mut Effects<M>, most_bytes: usize) {
-        if effects
-            .changed_cells
-            .take_if(|cells| self.made == self.kept && cells.bytes() > most_bytes)
-            .is_some()
-        {
-            (self.lp, self.room) = (None, usize::MAX);
-        }
-    }
-
-    fn is_empty(&self) -> bool {
-        self.portions.is_empty() && self.kept == self.made
-    }
-
-    fn clear(&mut self) {
-        self.portions.clear();
-        (self.made, self.kept, self.lp) = (0, 0, None);
     }
 }
 
@@ -161,10 +105,8 @@ impl<M: Model> Tile<M> {
     pub(super) fn take_for_good(&mut self, place: Place, scratch: &mut Scratch<M>, stint: &mut Stint) {
         let (event, undone_before) = (scratch.effects.sent[place.position as usize], scratch.activity.undone);
         if let Some(portion) = scratch.backlog.portions.pop_front() {
-            let bytes = unpack(&portion, size_of::<Envelope<M::Event>>()).expect("it was packed here");
+            let bytes = unpack(&portion(), size_of::<Envelope<M::Event>>()).expect("it was packed here");
             self.send_for_good(bytemuck::cast_slice(&bytes), &mut scratch.outgoing, stint);
-        } else if !scratch.backlog.is_empty() {
-            self.refill_backlog(event, scratch, stint);
         } else {
             // An LP's rows of one tick must all leave in the same way, so it begins the tick again.
             self.roll_back(event.lp, |done| done.time >= event.time, scratch, stint);
@@ -175,8 +117,7 @@ impl<M: Model> Tile<M> {
                 return;
             }
         }
-        if scratch.backlog.is_empty() {
-            scratch.backlog.clear();
+        if scratch.backlog.portions.is_empty() {
             scratch.agenda.batch.pop();
         }
     }
@@ -190,7 +131,7 @@ impl<M: Model> Tile<M> {
     ) -> bool {
         let Envelope { time, lp, .. } = event;
         stint.clock.note_lp(lp);
-        if !self.run_if_small(event, KEPT_BYTES, scratch) {
+        if !self.run_if_small(event, scratch) {
             let rows = &mut scratch.final_effects.rows;
             if scratch.turns.give_way(self.id, lp, rows, &scratch.spec.tables) {
                 stint.clock.take_rows(rows);
@@ -207,7 +148,7 @@ impl<M: Model> Tile<M> {
         (effects.sent_sum, effects.row_bytes) = (0, 0);
         if let Some(reason) = effects.fault.take() {
             // The run will stop, and may have no room for them.
-            backlog.clear();
+            backlog.portions.clear();
             self.faults.push(Fault { time, lp, reason });
         }
         self.sums.event_fingerprints = self.sums.event_fingerprints.wrapping_add(event.fingerprint());
@@ -219,18 +160,13 @@ impl<M: Model> Tile<M> {
         true
     }
 
-    /// Only a call that proves to be large is worth a copy of its LP. It leaves no trace here.
-    fn run_if_small(
-        &mut self,
-        event: Envelope<M::Event>,
-        most_bytes: usize,
-        scratch: &mut Scratch<M>,
-    ) -> bool {
+    /// A call that proves to be large leaves no trace here, since its tile may have to give way first.
+    fn run_if_small(&mut self, event: Envelope<M::Event>, scratch: &mut Scratch<M>) -> bool {
         let Scratch { model, final_effects: effects, spare_journal: journal, .. } = scratch;
         let row_words = Vec::from_iter(effects.rows.iter().map(Vec::len));
         let memory = self.lps.memory(event.lp, &self.constants);
         let state_before = *memory.state;
-        effects.most_bytes = most_bytes;
+        effects.most_bytes = KEPT_BYTES;
         memory.run(Phase::Event, event.time, journal, effects, |context| {
             model.handle(context, &{ event.payload })
         });
@@ -246,53 +182,16 @@ impl<M: Model> Tile<M> {
     }
 
     fn run_large(&mut self, event: Envelope<M::Event>, scratch: &mut Scratch<M>, stint: &mut Stint) {
-        let lp_bytes = queue_bytes(&self.lps.memory(event.lp, &self.constants));
-        let room = (stint.call_bytes - stint.call_bytes / BACKLOGS_IN_AN_ALLOWANCE).checked_sub(lp_bytes);
-        // The copy would take longer than a call that makes less.
-        if room.is_some() && lp_bytes > KEPT_BYTES && self.run_if_small(event, lp_bytes, scratch) {
-            return;
-        }
         let Scratch { model, final_effects: effects, spare_journal, backlog, .. } = scratch;
         let memory = self.lps.memory(event.lp, &self.constants);
-        let copy = |_| LpCopy {
-            state: *memory.state,
-            cells: ChangedCells::default(),
-            queues: memory.queues.clone(),
-        };
-        (backlog.lp, effects.changed_cells) = (room.map(copy), room.map(|_| ChangedCells::default()));
-        backlog.begin_run(stint);
+        backlog.room = stint.call_bytes / BACKLOGS_IN_AN_ALLOWANCE;
         let take = |effects: &mut Effects<M>| {
             offer_rows(&mut effects.rows, stint.clock);
-            backlog.weigh_changes(effects, room.unwrap_or(0));
-            backlog.offer_messages(effects);
+            backlog.offer_messages(effects, stint.clock);
         };
         memory.run_for_good(Phase::Event, event.time, spare_journal, effects, take, |context| {
             model.handle(context, &{ event.payload })
         });
-        backlog.lp.iter_mut().zip(effects.changed_cells.take()).for_each(|(lp, cells)| lp.cells = cells);
-    }
-
-    fn refill_backlog(&mut self, event: Envelope<M::Event>, scratch: &mut Scratch<M>, stint: &mut Stint) {
-        let Scratch { model, spec, final_effects: effects, spare_journal, backlog, .. } = scratch;
-        let lp = backlog.lp.as_ref().expect("the call was large");
-        let memory = self.lps.memory(event.lp, &self.constants);
-        *memory.state = lp.state;
-        lp.cells.put_back(memory.cells);
-        memory.queues.clone_from(&lp.queues);
-        let rows = std::mem::replace(&mut effects.rows, vec![Vec::new(); spec.tables.len()]);
-        stint.clock.note_lp(event.lp);
-        backlog.begin_run(stint);
-        let take = |effects: &mut Effects<M>| {
-            effects.rows.iter_mut().for_each(Vec::clear);
-            backlog.offer_messages(effects);
-        };
-        memory.run_for_good(Phase::Event, event.time, spare_journal, effects, take, |context| {
-            model.handle(context, &{ event.payload })
-        });
-        effects.sent.clear();
-        (effects.rows, effects.sent_sum, effects.row_bytes, effects.fault) = (rows, 0, 0, None);
-        // It may have taken long.
-        stint.spend(usize::MAX);
     }
 
     fn send_for_good(

@@ -105,7 +105,7 @@ pub struct Scratch<M: Model> {
     /// For calls into the model that the history has no part in.
     spare_journal: Journal<M>,
     revoked_rows: RevokedRows,
-    backlog: Backlog<M>,
+    backlog: Backlog,
 }
 
 impl<M: Model> Scratch<M> {
@@ -115,7 +115,7 @@ impl<M: Model> Scratch<M> {
             effects: Effects::new(&spec),
             revoked_rows: RevokedRows::new(spec.tables.len()),
             final_effects: Effects::new(&spec),
-            backlog: Backlog::new(),
+            backlog: Backlog::default(),
             put_off: None,
             turns: Turns::default(),
             model,

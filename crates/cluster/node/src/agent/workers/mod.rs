@@ -181,7 +181,8 @@ impl Workers {
                 (segment, None)
             }
         };
-        let setup = Setup { agent_pid: std::process::id(), layout: segment.layout };
+        let spool_folder = self.agent.spool.folder.as_os_str().into();
+        let setup = Setup { agent_pid: std::process::id(), layout: segment.layout, spool_folder };
         let earlier_kills = tidewarp_process::kills_for_memory();
         let (_epoch_end, epoch_end) = watch::channel(());
         let (agent, pool) = (self.agent.clone(), self.pool.clone());
