@@ -50,8 +50,8 @@ impl Chain<'_> {
     pub(crate) fn repeat<C: Commands>(folder: &Folder, models: &Models) -> anyhow::Result<String> {
         let mut record = Record::load(folder)?;
         for entry in record.runs.iter_mut().filter(|it| it.is_inherited() && !record.has_finished) {
-            // A command may have been killed before it noted that it had discarded them.
-            if entry.read_unchecked(folder)?.0.is_empty() {
+            // A command may have been killed while it discarded them. Any run that reads them still fails.
+            if entry.read(folder).is_err() {
                 entry.place = Place::Discarded;
             }
         }
