@@ -102,7 +102,7 @@ def compare(
 def resume(
     folder: StrPath, *, progress: Progress = True, **options: Unpack[ResumeOptions]
 ) -> Run | Study | Comparison | Calibration:
-    """Finishes a run, study or comparison that was stopped or killed."""
+    """Finishes a run, study or comparison that was stopped or killed. `iterations` and `gap` take a study further."""
     program.call("resume", [folder], options, progress)
     results = open(folder)
     with_warnings(results)

@@ -40,6 +40,7 @@ class AssignOptions(EngineOptions, total=False):
     gap: float | str
     iterations: int
     from_: StrPath
+    project: StrPath
     counts: StrPath
     skim_minutes: int
     keep_iterations: bool
@@ -61,6 +62,8 @@ class CompareOptions(EngineOptions, total=False):
 
 class ResumeOptions(EngineOptions, total=False):
     recompute: bool
+    iterations: int
+    gap: float | str
 
 
 class ImportOptions(TypedDict, total=False):

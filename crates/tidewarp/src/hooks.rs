@@ -69,6 +69,16 @@ pub trait Commands: clap::Subcommand {
         None
     }
 
+    /// More options for `resume`, which only a chain takes. None may have a default.
+    fn resume_arguments() -> Vec<clap::Arg> {
+        Vec::new()
+    }
+
+    /// Applies those, if any is given, before the chain is carried on.
+    fn amend_chain(_chain: &mut Chain, _own: &clap::ArgMatches) -> anyhow::Result<()> {
+        Ok(())
+    }
+
     /// Carries on a [`Chain`] that one of these commands started. `resume` calls it.
     fn resume_chain(_chain: Chain) -> anyhow::Result<()> {
         Err(Exit::BadInput.because(FOREIGN_CHAIN))

@@ -1,11 +1,12 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
+use clap::Arg;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tidewarp::{Exit, Models, Needs, RunOptions, Time};
 use tidewarp_assign::Rule;
 use tidewarp_import::AllTrips;
-use tidewarp_study::{Counts, Lender, Purpose, Study, roads_of};
+use tidewarp_study::{Counts, Lender, Project, Purpose, Study, roads_of};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -14,11 +15,14 @@ pub struct Options {
     #[arg(long, value_name = "SHARE", default_value = "1%", value_parser = share)]
     gap: f64,
     /// Stops after this many iterations in any case
-    #[arg(long, value_name = "N", default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..=999))]
+    #[arg(long, value_name = "N", default_value_t = 60, value_parser = iterations())]
     iterations: u32,
     /// Starts from the routes of a finished study of the same roads, to go on from it or to try other demand
     #[arg(long, value_name = "STUDY")]
     from: Option<PathBuf>,
+    /// Studies the roads as this project's TOML file leaves them
+    #[arg(long, value_name = "FILE")]
+    project: Option<PathBuf>,
     /// Which trips switch routes: those that would save most, or an equal share of all
     #[arg(long, default_value = "saving", value_parser = rule())]
     rule: Rule,
@@ -44,13 +48,21 @@ pub fn assign(options: &Options, models: &Models) -> anyhow::Result<()> {
         Counts::read(&path.display().to_string(), &text, &scenario).and(Ok(text))
     };
     let counts = options.counts.as_ref().map(read_counts).transpose().map_err(Exit::BadInput.mark())?;
+    let project = options.project.as_ref().map(|path| Project::read(path, &scenario));
+    let project = project.transpose().map_err(Exit::BadInput.mark())?;
     let purpose = Purpose::Study(Study {
         goal: options.gap,
         most_iterations: options.iterations as usize,
         rule: options.rule,
         keeps_iterations: options.keep_iterations,
         skim_period_ms: Some(Time::from(options.skim_minutes) * 60_000).filter(|&ms| ms > 0),
-        from: options.from.as_ref().map(|path| Lender::open(path, &scenario)).transpose()?,
+        from: options
+            .from
+            .as_ref()
+            .map(|path| Lender::open(path, &scenario, project.as_ref()))
+            .transpose()?,
+        project: project.map(Box::new),
+        earlier_limits: Vec::new(),
     });
     let all_trips = AllTrips::load(&scenario).map_err(Exit::BadInput.mark())?;
     let files = [(Counts::NAME, counts), (AllTrips::FILE, all_trips)];
@@ -63,6 +75,25 @@ pub fn assign(options: &Options, models: &Models) -> anyhow::Result<()> {
         outputs,
         models,
     )?)
+}
+
+pub fn resume_arguments() -> Vec<Arg> {
+    vec![
+        Arg::new("iterations")
+            .long("iterations")
+            .value_name("N")
+            .value_parser(iterations())
+            .help("For a study, finished or not: goes on until it has had this many iterations in all"),
+        Arg::new("gap")
+            .long("gap")
+            .value_name("SHARE")
+            .value_parser(share)
+            .help("For a study, finished or not: goes on until its gap is under this"),
+    ]
+}
+
+fn iterations() -> impl TypedValueParser<Value = u32> {
+    clap::value_parser!(u32).range(1..=999)
 }
 
 fn share(text: &str) -> Result<f64, &'static str> {

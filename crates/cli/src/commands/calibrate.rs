@@ -30,7 +30,7 @@ pub struct Options {
 
 pub fn calibrate(options: &Options, models: &Models) -> anyhow::Result<()> {
     let folder = Folder::at(std::path::absolute(&options.dir)?);
-    let study = StudyRecord::of_finished(&folder).map_err(Exit::BadInput.mark())?;
+    let study = StudyRecord::of_base(&folder).map_err(Exit::BadInput.mark())?;
     let (scenario, purpose) = (Chain::scenario_in(&folder)?, Chain::purpose_in::<Purpose>(&folder)?);
     purpose.check_scenario(&folder)?;
     let Purpose::Study(asked) = purpose else {

@@ -37,7 +37,7 @@ pub struct Options {
 
 pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
     let folder = Folder::at(std::path::absolute(&options.dir)?);
-    let study = StudyRecord::of_finished(&folder).map_err(Exit::BadInput.mark())?;
+    let study = StudyRecord::of_base(&folder).map_err(Exit::BadInput.mark())?;
     let scenario = Chain::scenario_in(&folder)?;
     // A record that names a place outside the study is refused before anything is written.
     let asked = Chain::purpose_in::<Purpose>(&folder)?;

@@ -49,6 +49,15 @@ impl Commands for TrafficCommand {
         day::run(options, own, models)
     }
 
+    fn resume_arguments() -> Vec<clap::Arg> {
+        assign::resume_arguments()
+    }
+
+    fn amend_chain(chain: &mut Chain, own: &clap::ArgMatches) -> anyhow::Result<()> {
+        let iterations = own.get_one::<u32>("iterations").map(|&count| count as usize);
+        Purpose::extend(chain, iterations, own.get_one("gap").copied())
+    }
+
     fn resume_chain(chain: Chain) -> anyhow::Result<()> {
         Chain::purpose_in::<Purpose>(chain.folder())?.carry_out(chain)
     }

@@ -12,6 +12,7 @@ mod described_outputs;
 mod diversion;
 mod editions;
 mod equality;
+mod extending;
 mod file_systems;
 mod following;
 mod foreign_folders;

@@ -1,6 +1,7 @@
 //! A chain of runs, in which later ones read the tables of earlier ones.
 
 mod cancelling;
+mod going_on;
 mod in_process;
 mod lending;
 mod record;

@@ -136,18 +136,7 @@ impl<'a> Chain<'a> {
             "Another build left the runs from {} on half done, so they are made again.",
             names[0]
         ));
-        for (name, id) in names.iter().zip(ids) {
-            if self.request.engine.job().is_some()
-                && let Err(error) = self.cluster()?.call_off(id, &self.interrupt)
-            {
-                note(format_args!(
-                    "warning: run {id} is no longer needed, but could not be deleted: {error}"
-                ));
-            }
-            self.folder.remove_tables(copy_path(name))?;
-            self.record.runs.retain(|entry| entry.name != *name);
-            self.record.forgotten.push(id.to_string());
-        }
+        names.iter().try_for_each(|name| self.forget(name))?;
         self.save()
     }
 

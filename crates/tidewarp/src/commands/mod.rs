@@ -5,6 +5,7 @@ mod cancel;
 mod completions;
 mod credentials;
 mod delete;
+mod extended;
 mod follow;
 pub mod report;
 mod resume;
@@ -18,6 +19,7 @@ mod vet;
 mod watch;
 
 use clap::{CommandFactory, Parser, Subcommand};
+use extended::Extended;
 
 use crate::{Chain, Commands, Folder, Models};
 
@@ -38,9 +40,9 @@ enum Command<C: Commands> {
     #[command(flatten)]
     Own(C),
     /// Runs a scenario to its end, on this machine or on a cluster
-    Run(run::Extended<C>),
+    Run(Extended<run::Options, C>),
     /// Carries on a stopped or killed run from its last saved GVT
-    Resume(resume::Options),
+    Resume(Extended<resume::Options, C>),
     /// Draws a run's maps and charts in one HTML file, or its differences from another run
     Report(report::Options),
     /// Shows how far a run has come

@@ -6,6 +6,7 @@ use tidewarp_checkpoint::StopReason;
 use tidewarp_results::{Folder, State, Writer};
 use tidewarp_web::report::Run;
 
+use super::extended::{Extended, Extensible};
 use super::report::{AfterRun, set_aside_stale_report};
 use crate::chain::Resumption;
 use crate::distributed::{self, Cluster, Order, Start, Tables, local_files};
@@ -41,9 +42,15 @@ pub struct Options {
     access: Access,
 }
 
-pub fn resume<C: Commands>(options: Options, models: &Models) -> anyhow::Result<()> {
-    confirm_dead(&options.dead)?;
-    carry_on::<C>(options, models).map_err(Exit::stop_if_full)
+impl Extensible for Options {
+    fn own_arguments<C: Commands>() -> Vec<clap::Arg> {
+        C::resume_arguments()
+    }
+}
+
+pub fn resume<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow::Result<()> {
+    confirm_dead(&given.options.dead)?;
+    carry_on(given, models).map_err(Exit::stop_if_full)
 }
 
 /// Hosts that answer are refused later, but only the operator can tell one that is off from one that is cut off.
@@ -61,7 +68,8 @@ fn confirm_dead(hosts: &[String]) -> anyhow::Result<()> {
     }
 }
 
-fn carry_on<C: Commands>(mut options: Options, models: &Models) -> anyhow::Result<()> {
+fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow::Result<()> {
+    let (first_own, Extended { mut options, own, .. }) = (given.first_own(), given);
     let mut folder = Writer::reopen(&options.dir).map_err(Exit::BadInput.mark())?;
     if Chain::is_in(&folder) {
         let mut request = Chain::request_of(&folder)?;
@@ -74,9 +82,16 @@ fn carry_on<C: Commands>(mut options: Options, models: &Models) -> anyhow::Resul
         let (outputs, Options { recompute, dead, access, report, .. }) =
             (C::chain_outputs(&folder)?, options);
         let resumption = Resumption { recompute, dead, has_new_copies };
-        let chain = Chain::reopen(folder, outputs, request, resumption, access, report, models)?;
+        let mut chain = Chain::reopen(folder, outputs, request, resumption, access, report, models)?;
         let folder = Folder::clone(chain.folder());
+        first_own.map(|_| C::amend_chain(&mut chain, &own)).transpose()?;
         return C::resume_chain(chain).inspect_err(|_| tell_of_set_aside(&folder));
+    }
+    if let Some(option) = first_own {
+        let (name, path) = (option.get_id(), options.dir.display());
+        return Err(
+            Exit::BadInput.because(format!("--{name}: {path} holds a single run, which has no such option"))
+        );
     }
     let (mut request, earlier) =
         (Request::load(&folder)?, folder.last_summary().map_err(Exit::BadInput.mark())?);

@@ -1,15 +1,14 @@
 use std::hash::{BuildHasher, RandomState};
-use std::marker::PhantomData;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use clap::{ArgMatches, Args, FromArgMatches};
 use serde::Serialize;
 use tidewarp_checkpoint::{RunId, Settings};
 use tidewarp_model::Scenario;
 use tidewarp_results::{Folder, Needs, Writer};
 use tidewarp_web::report::Run;
 
+use super::extended::{Extended, Extensible};
 use super::report::AfterRun;
 use crate::chain::is_small;
 use crate::distributed::{self, Start, local_files};
@@ -51,34 +50,17 @@ pub struct Launcher {
     engine: EngineOptions,
 }
 
-/// Those, with the program's own [`Commands::run_arguments`].
-pub struct Extended<C>(Options, ArgMatches, PhantomData<C>);
+impl Extensible for Options {
+    fn own_arguments<C: Commands>() -> Vec<clap::Arg> {
+        C::run_arguments()
+    }
+}
 
-impl<C: Commands> Extended<C> {
+impl<C: Commands> Extended<Options, C> {
     pub fn run(self, models: &Models) -> anyhow::Result<()> {
-        let (Self(options, own, _), stopwatch) = (self, Stopwatch::start());
+        let (Self { options, own, .. }, stopwatch) = (self, Stopwatch::start());
         let plain = || options.launcher.run_timed(options.load_scenario()?, &options.out, models, &stopwatch);
         C::run(&options, &own, models).unwrap_or_else(plain).map_err(Exit::stop_if_full)
-    }
-}
-
-impl<C> FromArgMatches for Extended<C> {
-    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
-        Ok(Self(Options::from_arg_matches(matches)?, matches.clone(), PhantomData))
-    }
-
-    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
-        Self::from_arg_matches(matches).map(|new| *self = new)
-    }
-}
-
-impl<C: Commands> Args for Extended<C> {
-    fn augment_args(command: clap::Command) -> clap::Command {
-        Options::augment_args(command.args(C::run_arguments()))
-    }
-
-    fn augment_args_for_update(command: clap::Command) -> clap::Command {
-        Self::augment_args(command)
     }
 }
 

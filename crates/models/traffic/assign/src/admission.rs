@@ -21,7 +21,7 @@ use crate::claims::witnessed;
 use crate::desk::{Brief, Desk};
 use crate::loaded::Loaded;
 use crate::loading::is_study_run;
-use crate::plans::{Plans, emit_route, planning_spec};
+use crate::plans::{Plans, emit_route, planning_spec, turns};
 use crate::proposals::{Proposal, Proposals};
 use crate::roads::{BaseNetwork, Roads};
 use crate::route::Encoded;
@@ -43,7 +43,8 @@ pub fn refused_table() -> Table {
     Table::new("refused", &[("trip", U32)])
 }
 
-/// The model for a traffic scenario that has `admission`. Dockets sit at tick 0, and origins write their plans at tick 1.
+/// The model for a traffic scenario that has `admission`. Desks take turns, and their origins write their plans a tick later.
+/// A checkpoint can come between ticks, so a failure costs only the desks that were sitting.
 pub struct Admission<N> {
     roads: Roads<N>,
     replanning: EarlierRun,
@@ -126,7 +127,8 @@ impl<N: BaseNetwork> Model for Admission<N> {
 
     fn spec(&self) -> ModelSpec {
         let totals = ["switched", "at_stake_ms"].map(|name| Total::new(name, TotalFormat::Count)).into();
-        let mut spec = ModelSpec { totals, ..planning_spec(self.roads.intersections(), 2) };
+        let mut spec =
+            ModelSpec { totals, ..planning_spec(self.roads.intersections(), turns(&self.switching) + 1) };
         spec.tables.push(refused_table());
         spec
     }
@@ -159,19 +161,19 @@ impl<N: BaseNetwork> Model for Admission<N> {
     }
 
     fn start(&self, lp: &mut Context<Self>) {
-        let (tile, here) = (lp.constants, lp.id());
+        let (tile, here, turn) = (lp.constants, lp.id(), self.turn_of(lp.id()));
         for (desk, trip) in tile.dockets.iter().zip(0..).filter(|(desk, _)| desk.at == here) {
             (0..desk.sittings().count() as u32)
-                .for_each(|index| lp.send(here, 0, Notice { trip, index, word: 0 }));
+                .for_each(|index| lp.send(here, turn, Notice { trip, index, word: 0 }));
         }
         if !tile.plans.from(here).is_empty() {
-            lp.send(here, 1, Notice::WRITE);
+            lp.send(here, turn + 1, Notice::WRITE);
         }
     }
 
     fn handle(&self, lp: &mut Context<Self>, notice: &Notice) {
         match *notice {
-            Notice { trip: desk, index, .. } if lp.now() == 0 => {
+            Notice { trip: desk, index, .. } if lp.now() == self.turn_of(lp.id()) => {
                 self.sit(lp, &lp.constants.dockets[desk as usize], index as usize)
             }
             Notice::WRITE => write_plans(lp),
@@ -185,6 +187,12 @@ impl<N: BaseNetwork> Model for Admission<N> {
 }
 
 impl<N: BaseNetwork> Admission<N> {
+    /// The tick at which an origin's desk sits.
+    fn turn_of(&self, origin: LpId) -> Time {
+        let [desks, intersections] = [self.switching.desks, self.roads.intersections()].map(Time::from);
+        ((Time::from(origin) + 1) * desks - 1) / intersections % turns(&self.switching)
+    }
+
     fn loaded(&self) -> &(Loaded, Landmarks, Array<u32>) {
         self.loaded.get_or_init(|| {
             let loaded = Loaded::read(&self.roads, &self.loading);

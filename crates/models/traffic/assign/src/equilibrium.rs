@@ -14,7 +14,7 @@ use crate::switching::{Rule, WHOLE_STEP};
 
 /// The gap is measured on between this many trips and twice as many, or on all if there are fewer.
 const SAMPLED_TRIPS: u64 = 20_000;
-/// An admission has a desk for so many trips, which it hears in a few seconds. A recovery starts them all again.
+/// An admission has a desk for so many trips, which it hears in a few seconds.
 const TRIPS_AT_A_DESK: u64 = 150_000;
 const MOST_DESKS: u64 = 1024;
 /// Desks learn of each other from about so many trips.
@@ -150,13 +150,30 @@ impl Equilibrium {
     /// Goes on from here on changed roads, with the same draws. Before the first loading, only the trips whose
     /// routes the changes close are moved.
     pub fn branch(&self, runner: &mut dyn Runner, name: &str, changes: &Changes) -> Result<Self> {
-        let project = format!("project={}", serde_json::to_string(&serde_json::to_string(changes)?)?);
-        let (scenario, prefix) = (with(&self.scenario, [project]), format!("{}{name}-", self.prefix));
-        let mut branch = Self { scenario, prefix, ..self.clone() };
         let last = self.iterations.last().context("there is no iteration to branch from")?;
-        branch.plans = branch.replan(runner, &self.diversions_name(name), &last.loading, 0)?;
-        match branch.plans.total("cut_off")? {
-            0 => Ok(branch),
+        let branch = Self { prefix: format!("{}{name}-", self.prefix), ..self.clone() };
+        branch.divert(runner, &self.diversions_name(name), changes, &last.loading)
+    }
+
+    /// The same before any iteration, and so by the times of empty roads.
+    pub fn on_changed_roads(self, runner: &mut dyn Runner, changes: &Changes) -> Result<Self> {
+        let without_delays = self.plans.clone();
+        self.divert(runner, "diversions", changes, &without_delays)
+    }
+
+    fn divert(
+        mut self,
+        runner: &mut dyn Runner,
+        name: &str,
+        changes: &Changes,
+        loading: &FinishedRun,
+    ) -> Result<Self> {
+        self.scenario
+            .overrides
+            .push(format!("project={}", serde_json::to_string(&serde_json::to_string(changes)?)?));
+        self.plans = self.replan(runner, name, loading, 0)?;
+        match self.plans.total("cut_off")? {
+            0 => Ok(self),
             trips => Err(CutOff(trips).into()),
         }
     }

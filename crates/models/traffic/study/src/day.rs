@@ -26,7 +26,7 @@ impl Day {
         informed: f64,
         overrides: &[String],
     ) -> Result<Self> {
-        let (study, mut scenario) = (StudyRecord::of_finished(folder)?, Chain::scenario_in(folder)?);
+        let (study, mut scenario) = (StudyRecord::of_base(folder)?, Chain::scenario_in(folder)?);
         Chain::purpose_in::<crate::Purpose>(folder)?.check_scenario(folder)?;
         let last = study.history.last().context("the study has no iteration")?;
         let project = project.map(|path| Project::read(path, &scenario)).transpose()?;

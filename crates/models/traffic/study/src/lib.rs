@@ -11,6 +11,7 @@ mod comparison;
 mod counts;
 mod day;
 mod earlier_comparison;
+mod extension;
 mod guessed_units;
 mod interval;
 mod lender;
@@ -73,6 +74,7 @@ impl Purpose {
     /// Refuses a folder whose scenario is not that of its finished loadings. An earlier build's has no other proof of it.
     pub fn check_scenario(&self, folder: &Folder) -> Result<()> {
         let keys: &[_] = match self {
+            Self::Study(Study { project: Some(_), .. }) => &["project", "loading"],
             Self::Study(_) => &["loading"],
             Self::Comparison(_) if seed_draws_only_departures(&Chain::scenario_in(folder)?) => {
                 &["seed", "project"]

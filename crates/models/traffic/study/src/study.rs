@@ -3,10 +3,12 @@
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tidewarp::{Chain, Exit, Folder, Outlook, Scenario, Time, note};
-use tidewarp_assign::{Equilibrium, Iteration, Rule};
+use tidewarp_assign::{CutOff, Equilibrium, Iteration, Rule};
 use tidewarp_import::{Provenance, TripCounts};
 
+use crate::changed_links::listing;
 use crate::lender::Lender;
+use crate::project::Project;
 use crate::runner::{ChainRunner, check_own};
 use crate::time_left::{ENDING, Pace, iterations_left};
 use crate::{outputs, page};
@@ -29,6 +31,12 @@ pub struct Study {
     pub skim_period_ms: Option<Time>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub from: Option<Lender>,
+    /// What is done to the scenario's roads first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub project: Option<Box<Project>>,
+    /// The iterations that were once to be the last, and therefore had the true storage.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_limits: Vec<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -52,6 +60,9 @@ pub struct StudyRecord {
     pub gap: Option<f64>,
     pub goal: f64,
     pub rule: Rule,
+    /// The name of the project that its roads have.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub project: Option<String>,
     /// Of the rows of all its runs, in order.
     pub digest: String,
     /// The real vehicles that each simulated one stands for. The next three are multiplied by it, and `history` is not.
@@ -82,6 +93,17 @@ impl StudyRecord {
         history.filter(|it| chain.has_run(&it.replanning.id)).collect()
     }
 
+    /// That of a finished study whose routes are for its scenario's own roads.
+    pub fn of_base(folder: &Folder) -> Result<Self> {
+        match Self::of_finished(folder)? {
+            Self { project: Some(name), .. } => Err(Exit::BadInput.because(format!(
+                "the study in {} has the project `{name}`; expected one that was made without --project",
+                folder.path().display()
+            ))),
+            record => Ok(record),
+        }
+    }
+
     pub fn of_finished(folder: &Folder) -> Result<Self> {
         let path = folder.path().display();
         let record = folder.read_json::<Self>(Self::NAME).map_err(Exit::BadInput.mark())?;
@@ -104,8 +126,8 @@ impl Study {
         let (mut runner, mut history) = (ChainRunner::new(chain, self.keeps_iterations), Vec::new());
         let steps_taken = StudyRecord::steps_in(&runner.chain);
         if let Err(error) = self.iterate(&mut runner, &mut history, &steps_taken) {
-            if runner.chain.was_refused(&error) {
-                return runner.chain.abandon().and(Err(error));
+            if error.is::<CutOff>() || runner.chain.was_refused(&error) {
+                return runner.chain.abandon().and(Err(Exit::BadInput.mark()(error)));
             }
             if history.len() >= steps_taken.len() {
                 // A full disk may be why it stopped, and that is what to tell.
@@ -142,9 +164,16 @@ impl Study {
             Some(lender) => lender.start(runner, &scenario, self.rule)?,
             None => Equilibrium::start(runner, &scenario, self.rule)?,
         };
+        if let Some(project) = &self.project {
+            note(format_args!("The project changes {}", listing(&project.changed_links)));
+            let undiverted = equilibrium.plans().clone();
+            equilibrium = equilibrium.on_changed_roads(runner, &project.changes)?;
+            runner.discard([&undiverted])?;
+        }
         let mut pace = Pace::start();
         for left in (0..self.most_iterations).rev() {
-            let mut damping = equilibrium.damping(left);
+            let was_last = self.earlier_limits.contains(&(history.len() + 1));
+            let mut damping = equilibrium.damping(if was_last { 0 } else { left });
             damping.step = steps_taken.get(history.len()).copied().unwrap_or(damping.step);
             let is_own = !runner.chain.has_finished(&equilibrium.next_names()[0]);
             let iteration = equilibrium.iterate(runner, damping)?.clone();
@@ -223,6 +252,7 @@ impl Study {
             gap: last.map(|last| last.gap),
             goal: self.goal,
             rule: self.rule,
+            project: self.project.as_ref().map(|project| project.name.clone()),
             digest: runner.digest(),
             expansion,
             trips: last.map_or(0, |last| expanded(last.trips, expansion)),
@@ -239,7 +269,7 @@ impl Study {
 
     fn warnings(&self, last: &Iteration, history: &[Iteration], expansion: f64) -> Vec<String> {
         let advice = match history.iter().filter(|iteration| iteration.is_locked_up()).count() {
-            0 => "More --iterations may reach it; `assign --from` goes on from its routes.".into(),
+            0 => "More iterations may reach it: `tidewarp resume --iterations N` goes on from here.".into(),
             locked => format!("The network locked up in {locked} of them, so it is close to gridlock."),
         };
         let iterations = history.len();

@@ -3,7 +3,7 @@
 //! Entering later never means leaving earlier, which is what lets a search settle each intersection once.
 
 use bytemuck::{Pod, Zeroable};
-use tidewarp_model::{Array, EarlierRun, LpId, Time};
+use tidewarp_model::{Array, EarlierRun, LpId, Table, Time};
 use tidewarp_traffic::delay_tables;
 
 use super::{ArcId, Graph, NEVER};
@@ -115,7 +115,7 @@ impl TravelTimes {
 /// With their marks. `shut` has the open links that incidents shut, in order.
 fn read_profiles(loading: &EarlierRun, graph: &Graph, shut: &[ArcId]) -> (Array<Profile>, Array<u32>) {
     let ([link_delays, _], mut delays) = (delay_tables(), Vec::new());
-    loading.read(&link_delays, EarlierRun::ALL_ROWS, |row| {
+    read_any(loading, &link_delays, |row| {
         let &[_, _, from, exit, entered, travel_ms] = row else { unreachable!() };
         let arc = graph.arc_id(from as LpId, exit as u16);
         // The loading may be from before a project made the link slower than its traffic was.
@@ -135,12 +135,19 @@ fn read_profiles(loading: &EarlierRun, graph: &Graph, shut: &[ArcId]) -> (Array<
 
 fn read_waits(loading: &EarlierRun, graph: &Graph) -> (Array<[Time; 2]>, Array<u32>) {
     let ([_, origin_waits], mut waits) = (delay_tables(), Vec::new());
-    loading.read(&origin_waits, EarlierRun::ALL_ROWS, |row| {
+    read_any(loading, &origin_waits, |row| {
         let &[got_on, origin, exit, wait_ms] = row else { unreachable!() };
         waits.push((graph.arc_id(origin as LpId, exit as u16), [got_on - wait_ms, got_on]));
     });
     let (waits, starts) = by_arc(waits, graph);
     (waits.into(), starts.into())
+}
+
+/// A run that is no loading stands for empty roads.
+fn read_any(loading: &EarlierRun, table: &Table, visit: impl FnMut(&[u64])) {
+    if loading.has(table) {
+        loading.read(table, EarlierRun::ALL_ROWS, visit);
+    }
 }
 
 /// Sorts items stably by their arcs. Says where each arc's begin, and then where the last one's end.

@@ -126,3 +126,19 @@ fn a_cut_in_capacity_holds_up_the_trips_that_end_on_the_link() {
     let least_ms = u64::from(HEADWAY_MS - 2 * link.headway_ms);
     assert!(exits.len() > 3 && exits.windows(2).all(|pair| pair[1] - pair[0] >= least_ms), "{exits:?}");
 }
+
+/// A checkpoint can come only between ticks.
+#[test]
+fn desks_take_turns_and_every_plan_is_written_once() {
+    let (mut memory, scenario) = (Memory::default(), town(&[]));
+    let mut study = Equilibrium::start(&mut memory, &scenario, Rule::Saving).unwrap();
+    let first = study.iterate(&mut memory, study.damping(1)).unwrap().clone();
+    let keys = "plans='001-replanning',loading='001-loading',rule='saving',step=5120,draw=0,settles=false,hears_all=true";
+    let run = memory.run("shared", town(&[&format!("admission={{{keys},desks=23}}")]), &[]).unwrap();
+    let mut by_tick = BTreeMap::<u64, u64>::new();
+    let count = |row: &[u64]| *by_tick.entry(row[0]).or_default() += 1;
+    memory.runs().named("shared").read(&Plans::tables()[0], EarlierRun::ALL_ROWS, count);
+    assert_eq!(by_tick.values().sum::<u64>(), first.trips);
+    assert!(by_tick.values().all(|&trips| trips < first.trips / 4), "{by_tick:?}");
+    assert!(run.total("switched").unwrap() > first.switched / 2);
+}
