@@ -49,6 +49,13 @@ fn files_that_leave_nothing_open_give_no_warning() {
 }
 
 #[test]
+fn what_a_footpath_leaves_open_is_no_guess() {
+    let files =
+        town_with_links("free_speed,capacity,lanes,allowed_uses", "36,1800,1,auto\npath,A,B,1,,,,walk");
+    assert_eq!(warnings(&files.import(&["--period", "07:00-08:00"])), "");
+}
+
+#[test]
 fn guesses_reach_the_results() {
     let twin = "<person id='ann'><plan><activity link='home'/></plan></person></population>";
     for (files, text) in [

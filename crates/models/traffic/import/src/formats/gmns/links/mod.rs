@@ -139,7 +139,11 @@ pub fn add(
 ) -> Result<()> {
     let (mut errors, mut barred_turns) = (Errors::default(), Vec::new());
     let mut add = |row: &LinkRow| {
-        let day = LinkDay::new(row, row.link(units, roads, notes)?, rules, units, notes)?;
+        let day_of =
+            |notes: &mut Notes| LinkDay::new(row, row.link(units, roads, notes)?, rules, units, notes);
+        // No result rests on what is guessed of a footpath.
+        let path = (!row.for_cars).then(|| day_of(&mut Notes::default())).transpose()?;
+        let day = path.filter(|day| !day.is_ever_driven()).map_or_else(|| day_of(notes), Ok)?;
         let (links, is_driven) = (day.links(), day.is_ever_driven());
         let turn_round = |link: &Link| Link {
             from: link.to,
