@@ -127,3 +127,52 @@ fn a_gap_that_could_be_in_any_column_is_refused() {
         assert!(said.contains(says), "{said}");
     }
 }
+
+#[test]
+fn a_unit_in_any_heading_is_obeyed() {
+    let by_day = |heading| format!("link_id,time_day,{heading}\nbridge,11111111_0000_2400,");
+    let links = |heading| format!("from_node_id,to_node_id,length,free_speed,lanes,{heading}\nA,D,2,36,1,");
+    let turns = |heading| format!("node_id,ib_link_id,ob_link_id,{heading}\nB,west,bridge,");
+    let segments = |heading| format!("link_id,start_lr,end_lr,{heading}\nbridge,0,500,");
+    let demand = |heading| format!("origin,destination,{heading}\nA,D,");
+    for (name, plain, stated) in [
+        ("link_tod.csv", by_day("toll") + "0.5", by_day("Toll (cents)") + "50"),
+        ("link_tod.csv", by_day("free_speed") + "27", by_day("Free Speed (m/s)") + "7.5"),
+        ("segment.csv", segments("free_speed") + "27", segments("Free Speed [m/s]") + "7.5"),
+        ("link.csv", links("capacity") + "1200", links("Capacity (veh/15 min)") + "300"),
+        ("movement.csv", turns("penalty") + "30", turns("Penalty (min)") + "0.5"),
+        ("demand.csv", demand("trips") + "500", demand("Trips ('000s)") + "0.5"),
+        ("demand.csv", demand("trips") + "500", demand("Trips (in thousands)") + "0.5"),
+    ] {
+        let arrivals = |text: &String| {
+            let files = town().with("demand.csv", "o,d,trips\nA,D,500").with(name, text);
+            Vec::from_iter(files.import(&[]).run("").into_iter().map(|trip| trip.arrive))
+        };
+        assert!(arrivals(&stated) == arrivals(&plain), "{stated}");
+    }
+    assert!(refusal("link_tod.csv", by_day("Toll ($/mi)") + "0.5").contains("a price by distance"));
+}
+
+#[test]
+fn an_hourly_flow_over_another_period_needs_a_scale() {
+    let flows = "origin,destination,Flow (veh/h)\nA,D,100";
+    let refusal = town().with("demand.csv", flows).refusal(&["--period", "07:00-09:00"]);
+    assert!(refusal.contains("--demand-scale 2"), "{refusal}");
+    assert_eq!(trips(flows, &["--period", "07:00-09:00", "--demand-scale", "2"]), 200);
+}
+
+#[test]
+fn a_period_may_say_pm_only_once() {
+    for (period, hours) in [("5:00 - 6:00 PM", [17, 17]), ("11-1 pm", [11, 12]), ("7-9 AM", [7, 8])] {
+        let files = town().with("demand.csv", format!("origin,destination,period,trips\nA,D,{period},20"));
+        let mut departures = Vec::from_iter(files.import(&[]).run("").iter().map(|it| it.depart / 3_600_000));
+        departures.sort_unstable();
+        assert_eq!([departures[0], departures[19]], hours, "{period}");
+    }
+}
+
+#[test]
+fn a_pivot_table_is_a_matrix() {
+    let pivot = "Sum of trips,Column Labels,,\nRow Labels,B,D,Grand Total\nA,30,90,120\nB,,5,5\nGrand Total,30,95,125";
+    assert_eq!(trips(pivot, &[]), 125);
+}

@@ -19,7 +19,6 @@ const ENDS: [&[&str]; 2] = [
 const DIRECTIONS: [&str; 5] = ["direction", "dir", "travel_direction", "travel_dir", "bound"];
 /// These are directions under any heading.
 const BOUNDS: [&str; 8] = ["nb", "sb", "eb", "wb", "northbound", "southbound", "eastbound", "westbound"];
-const HOURLY: [&str; 4] = ["/h", "/hr", "hour", "vph"];
 const CLASSES: [&str; 8] =
     ["class", "vehicle_class", "veh_class", "vehicle_type", "veh_type", "mode", "mode_type", "agent_type"];
 const EVERY_CLASS: [&str; 5] = ["all", "any", "total", "all vehicles", "vehicles"];
@@ -100,10 +99,8 @@ pub fn read(
         }
         let id = |column| row.id(column).map(String::from);
         let period = period(row, [from, to], span)?;
-        let is_hourly =
-            row.unit(count).is_some_and(|unit| HOURLY.iter().any(|ending| unit.ends_with(ending)));
-        let hours =
-            period.as_ref().filter(|_| is_hourly).map(|it| it.end.abs_diff(it.start) as f64 / HOUR_MS);
+        let times = period.as_ref().zip(row.hours_of_rate(count));
+        let times = times.map(|(period, hours)| period.end.abs_diff(period.start) as f64 / HOUR_MS / hours);
         let is_bound = |&at: &usize| {
             row.text(Some(at)).is_some_and(|text| BOUNDS.contains(&text.to_lowercase().as_str()))
         };
@@ -114,7 +111,7 @@ pub fn read(
             direction: id(direction.or(others.iter().copied().find(is_bound))),
             lane: id(lane),
             period,
-            vehicles: vehicles.map(|vehicles| vehicles * hours.unwrap_or(1.0)),
+            vehicles: vehicles.map(|vehicles| vehicles * times.unwrap_or(1.0)),
             class: own_class.map(String::from),
             screenline: id(screenline),
             weight: row.amount_in(weight)?.unwrap_or(1.0),

@@ -82,7 +82,8 @@ pub fn read(file: &DemandFile, options: &Options, trips: &mut OdTable, notes: &m
         one_trip: lists_trips,
     };
     others.check(&table, &says, &file.modes)?;
-    departures.settle(trips, notes)?;
+    let rate = volumes.iter().find_map(|volume| table.hours_of_rate(volume.column));
+    departures.settle(rate, trips, notes)?;
     vehicles.finish(&table, notes)?;
     table.note_unused(notes);
     Ok(says)

@@ -194,8 +194,8 @@ impl<'a> Departures<'a> {
         Some(time.round() as Time).filter(|&time| time < LATEST - HOUR).ok_or_else(wrong)
     }
 
-    /// Gives each profile its times, once every row has been read.
-    pub fn settle(self, trips: &mut OdTable, notes: &mut Notes) -> Result<()> {
+    /// Gives each profile its times, once every row has been read. `rate` is the hours that a heading says the volumes are for.
+    pub fn settle(self, rate: Option<f64>, trips: &mut OdTable, notes: &mut Notes) -> Result<()> {
         if self.may_be_durations && !self.are_given() {
             notes.unused(format!(
                 "the numbers headed `time` in {} (--depart-unit)",
@@ -212,6 +212,7 @@ impl<'a> Departures<'a> {
         let periods = Vec::from_iter(self.times.iter().filter_map(|time| errors.keep(period(time))));
         errors.finish()?;
         let slice = self.slice(&periods, unit, notes);
+        rate.map_or(Ok(()), |hours| self.check_rate(hours, &periods, slice))?;
         for ((profile, ..), period) in self.times.iter().zip(periods) {
             let departures = match period.length {
                 0 => Profile::even(Period { length: slice as u32, ..period }),
@@ -220,6 +221,25 @@ impl<'a> Departures<'a> {
             trips.set_profile(*profile, departures);
         }
         Ok(())
+    }
+
+    /// An hour's flow over two hours may be meant to go on for both, or to be spread over them.
+    fn check_rate(&self, hours: f64, of_rows: &[Period], slice: Time) -> Result<()> {
+        let of_table = self.file.period.or(self.options.period).map_or(HOUR, |it| it.length.into());
+        let lengths = of_rows.iter().map(|it| if it.length == 0 { slice } else { it.length.into() });
+        let mut factors =
+            lengths.chain(of_rows.is_empty().then_some(of_table)).map(|it| it as f64 / HOUR as f64 / hours);
+        let is_scaled = self.file.scale.or(self.options.demand_scale).is_some();
+        match factors.find(|&factor| factor > 0.0 && (factor - 1.0).abs() > 0.02 && !is_scaled) {
+            None => Ok(()),
+            Some(factor) => Err(Place::whole(&self.file.path).error(
+                format!("its heading gives trips for {hours} h, and they leave over {:.2} h", hours * factor),
+                format!(
+                    "keep that rate with --demand-scale {factor:.3}; or take the unit out of the heading, if they \
+                     are all the trips"
+                ),
+            )),
+        }
     }
 
     fn numbers(&self) -> impl Iterator<Item = (f64, &Place)> {

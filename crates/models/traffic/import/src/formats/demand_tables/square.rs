@@ -8,7 +8,7 @@ use crate::od_table::OdTable;
 use crate::problem::{Located, Result};
 
 /// The first word of what may stand above the origins' ids.
-const CORNERS: [&str; 8] = ["", "unnamed", "zone", "zones", "taz", "od", "id", "origins"];
+const CORNERS: [&str; 9] = ["", "unnamed", "row", "zone", "zones", "taz", "od", "id", "origins"];
 const IDS_FIX: &str = "give the zones' ids in the first row and in the first column, or head the columns \
                        o_zone_id, d_zone_id and volume";
 

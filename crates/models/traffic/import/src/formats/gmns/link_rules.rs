@@ -8,15 +8,15 @@ use super::calendar::{Calendar, Timed};
 use super::links::LinkRow;
 use super::uses::Uses;
 use crate::formats::modes::{Meaning, Modes};
-use crate::formats::table::{Column, Table};
+use crate::formats::table::{Column, Price, Table};
 use crate::notes::Notes;
 use crate::problem::{Located, Result};
 
 /// The toll for every class, and those for single modes, which DTALite heads `toll_truck`.
 #[derive(Clone, Default, PartialEq)]
 pub struct Tolls {
-    for_all: Option<f64>,
-    by_mode: Vec<(String, f64)>,
+    for_all: Option<Price>,
+    by_mode: Vec<(String, Price)>,
 }
 
 pub struct TollColumns(Column, Vec<(String, Column)>);
@@ -63,7 +63,7 @@ impl Tolls {
         }
     }
 
-    fn of(&self, class: &Class, modes: &Modes) -> Option<f64> {
+    fn of(&self, class: &Class, modes: &Modes) -> Option<Price> {
         let kind = |name: &str| {
             modes.meaning(name).map(|it| if it == Meaning::LoneDrivers { Meaning::Cars } else { it })
         };
@@ -135,9 +135,9 @@ impl<'a> LinkRules<'a> {
                 || row.error(format!("there is no link `{id}`"), "correct the link_id, or delete the row");
             let links = by_id.get_mut(id).ok_or_else(unknown)?;
             let value = Change {
-                capacity: row.amount_in(capacity)?,
+                capacity: row.hourly_in(capacity)?,
                 lanes: row.amount_in(lanes)?,
-                speed: row.amount_in(speed)?.filter(|&speed| speed > 0.0),
+                speed: row.speed_in(speed)?,
                 admitted: row.text(uses).map(|list| self.uses.admitted(list, row)).transpose()?,
                 tolls: tolls.read(row)?,
             };
@@ -153,7 +153,9 @@ impl<'a> LinkRules<'a> {
 
     /// In the currency of values of time.
     pub fn price(&self, tolls: &Tolls, class: &Class) -> Option<f64> {
-        tolls.of(class, &self.uses.modes).map(|price| price * self.toll_unit)
+        tolls
+            .of(class, &self.uses.modes)
+            .map(|price| price.amount * if price.is_in_cents { 0.01 } else { self.toll_unit })
     }
 
     pub fn bans_by_type(&self, row: &LinkRow) -> impl Iterator<Item = (Hours, Classes)> {

@@ -81,9 +81,9 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let rules = LinkRules::new(&uses, settings.bans_by_type(&uses, &periods)?, settings.tolls_are_cents);
     rules.change_by_period(&mut links, &settings.hours_of_periods(&periods))?;
     if let Some(table) = open_table(folder, "link_tod", &["link_id"], options, notes)? {
-        rules.read_changes(table, &mut links, &calendar, notes)?;
+        rules.read_changes(table.with_speeds_in(units.speed), &mut links, &calendar, notes)?;
     }
-    segments::read(folder, &mut links, (&uses, &calendar), options, roads, notes)?;
+    segments::read(folder, &mut links, (&uses, &calendar, units.speed), options, roads, notes)?;
     links::add(&links, &units, &rules, roads, notes)?;
     roads.sort();
     settings.add_events(&periods, roads, notes)?;

@@ -49,7 +49,10 @@ impl Terms {
     fn read(row: &Table, [list, penalty, is_banned]: [Column; 3], uses: &Uses) -> Result<Self> {
         let admitted = row.text(list).map(|list| uses.admitted(list, row)).transpose()?;
         let ban = (row.flag_in(is_banned)? == Some(true)).then_some(PROHIBITIVE_S);
-        Ok(Self { admitted, penalty_s: ban.or(row.number_in(penalty)?) })
+        Ok(Self {
+            admitted,
+            penalty_s: ban.or(row.number_in(penalty)?.map(|time| time * row.factor_to(1.0, penalty))),
+        })
     }
 }
 

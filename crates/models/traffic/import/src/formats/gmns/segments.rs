@@ -17,6 +17,7 @@ use crate::notes::Notes;
 use crate::options::Options;
 use crate::problem::{Located, Place, Result};
 use crate::roads::Roads;
+use crate::units::SpeedUnit;
 
 pub struct Segment {
     pub place: Place,
@@ -65,7 +66,7 @@ impl Columns {
         if lanes.is_some_and(|lanes| lanes < 0.0) {
             return Err(row.error("the segment drops more lanes than its link has", "give its lanes"));
         }
-        let capacity = row.amount_in(capacity)?;
+        let capacity = row.hourly_in(capacity)?;
         let is_less = |own: Option<f64>, usual| own.is_some() && own < usual;
         if link.may_run_both_ways() && (is_less(lanes, link.lanes) || is_less(capacity, link.capacity)) {
             return Err(row.error(NARROWS_BOTH_WAYS, BOTH_WAYS_FIX));
@@ -74,7 +75,7 @@ impl Columns {
             width: lanes
                 .map(|lanes| Width { lanes, dropped: added.map(|added| (-added.unwrap_or(0.0)).max(0.0)) }),
             capacity,
-            speed: row.amount_in(speed)?.filter(|&speed| speed > 0.0),
+            speed: row.speed_in(speed)?,
             admitted: row.text(list).map(|list| uses.admitted(list, row)).transpose()?,
             tolls: self.1.read(row)?,
         })
@@ -90,15 +91,15 @@ struct Segments(Vec<(usize, Segment)>, HashMap<String, Vec<usize>>);
 pub fn read(
     folder: &Folder,
     links: &mut [LinkRow],
-    (uses, calendar): (&Uses, &Calendar),
+    (uses, calendar, speed_unit): (&Uses, &Calendar, SpeedUnit),
     options: &Options,
     roads: &Roads,
     notes: &mut Notes,
 ) -> Result<()> {
     let Some(table) = open_table(folder, "segment", &["link_id"], options, notes)? else { return Ok(()) };
-    let mut segments = Segments::read(table, links, uses, roads, notes)?;
+    let mut segments = Segments::read(table.with_speeds_in(speed_unit), links, uses, roads, notes)?;
     if let Some(table) = open_table(folder, "segment_tod", &["segment_id"], options, notes)? {
-        segments.read_changes(table, links, uses, calendar, notes)?;
+        segments.read_changes(table.with_speeds_in(speed_unit), links, uses, calendar, notes)?;
     }
     if let Some(table) = open_table(folder, "segment_lane", &["segment_id"], options, notes)? {
         segments.read_lanes(table, links, uses, notes)?;

@@ -69,7 +69,7 @@ impl Uses {
                     description: row.text(description).unwrap_or_default().into(),
                     size: row.amount_in(pce)?,
                     occupancy: row.amount_in(persons)?,
-                    value_of_time: row.amount_in(vot)?.filter(|&money| money > 0.0),
+                    value_of_time: row.hourly_in(vot)?.filter(|&money| money > 0.0),
                     is_driven: Definition::is_driven_by_size(row.amount_in(pce)?),
                 });
                 Ok(())

@@ -13,7 +13,7 @@ const SEPARATORS: [u8; 4] = *b"|\t;,";
 const SPACE: u8 = b' ';
 /// The heading is sought among so many lines.
 const MOST_TITLE_LINES: usize = 50;
-const TOTALS: [&str; 5] = ["total", "totals", "grand total", "subtotal", "sum"];
+const TOTALS: [&str; 6] = ["total", "totals", "grand total", "grand_total", "subtotal", "sum"];
 
 pub struct Heading {
     pub label: String,

@@ -2,6 +2,7 @@
 
 mod layout;
 mod numbers;
+mod stated_units;
 mod times;
 
 use std::cell::{OnceCell, RefCell};
@@ -14,10 +15,12 @@ use tidewarp_model::Time;
 use crate::formats::input::{Input, Source};
 use crate::notes::{Notes, file_name};
 use crate::problem::{Errors, InputError, Located, Place, Result};
+use crate::units::SpeedUnit;
 use layout::Rows;
 pub use layout::{is_total, same_name};
 pub use numbers::DecimalMark;
 use numbers::{Evidence, Number};
+pub use stated_units::Price;
 pub use times::{parse_span, parse_time_of_day};
 
 /// Parts of the headings of columns that name, draw or describe, or that hold another program's results.
@@ -56,6 +59,7 @@ pub struct Table {
     marks: Vec<OnceCell<Option<DecimalMark>>>,
     /// A second reading of the file, and what it has shown so far.
     survey: RefCell<(Option<Rows>, Vec<Evidence>)>,
+    speed_unit: Option<SpeedUnit>,
     /// The first date that stood before a time.
     date: OnceCell<String>,
     /// For each column that no reader has asked for, the rows so far in which it is neither blank nor zero.
@@ -89,6 +93,7 @@ impl Table {
             stated_mark,
             marks,
             survey: RefCell::default(),
+            speed_unit: None,
             date: OnceCell::new(),
             unread,
         })
@@ -199,14 +204,6 @@ impl Table {
         self.parse(column, self.text(column))
     }
 
-    /// An amount, perhaps with the sign of a currency.
-    pub fn price_in(&self, column: Column) -> Result<Option<f64>> {
-        let text = self
-            .text(column)
-            .map(|text| if says_something(text) { text.trim_matches(['$', '€', '£', ' ']) } else { "0" });
-        self.not_negative(column, self.parse(column, text)?)
-    }
-
     fn parse(&self, column: Column, text: Option<&str>) -> Result<Option<f64>> {
         let (Some(at), Some(text)) = (column, text) else { return Ok(None) };
         let number = match Number::read(text) {
@@ -228,7 +225,10 @@ impl Table {
             }
             Number { with_point, with_comma } => with_point.or(with_comma),
         };
-        number.map(Some).ok_or_else(|| self.wrong(column, "write a number such as 12.5, under 1e15"))
+        let multiple = self.unit(column).map_or(1.0, stated_units::multiple);
+        number
+            .map(|number| Some(number * multiple))
+            .ok_or_else(|| self.wrong(column, "write a number such as 12.5, under 1e15"))
     }
 
     /// A number that is not negative.

@@ -49,7 +49,12 @@ pub fn parse_span(text: &str) -> Option<Range<Time>> {
     {
         return (start < end).then(|| start * HOUR..end * HOUR);
     }
-    let (start, end) = (parse_time_of_day(from)?, parse_time_of_day(to)?);
+    let end = parse_time_of_day(to)?;
+    // In `5:00 - 6:00 PM` and `11 - 1 PM`, the start is the last time that the clock showed that.
+    let halves = ["am", "pm"].into_iter().filter(|_| to.contains(['a', 'A', 'p', 'P']));
+    let starts = halves.filter_map(|half| parse_time_of_day(&format!("{from}{half}")));
+    let start = starts.min_by_key(|start| (end + 24 * HOUR - 1 - start) % (24 * HOUR));
+    let start = start.or_else(|| parse_time_of_day(from))?;
     Some(start..if end < start { end + 24 * HOUR } else { end })
 }
 

@@ -35,7 +35,7 @@ pub struct Offset {
 pub type Plans = BTreeMap<String, Plan>;
 
 fn seconds(row: &Table, column: Column) -> Result<Option<f64>> {
-    match row.amount_in(column)? {
+    match row.amount_in(column)?.map(|time| time * row.factor_to(1.0, column)) {
         Some(seconds) if seconds > LONGEST_S => Err(row.wrong(column, "write a number of seconds")),
         seconds => Ok(seconds),
     }
@@ -116,7 +116,7 @@ pub fn read_offsets(mut table: Table, plans: &mut Plans) -> Result<()> {
             controller: row.id(controller).unwrap_or_default().into(),
             phase: whole(row, phase)?,
             part: row.text(part).unwrap_or_default().to_lowercase(),
-            seconds: row.number_in(offset)?.unwrap_or(0.0),
+            seconds: row.number_in(offset)?.unwrap_or(0.0) * row.factor_to(1.0, offset),
         });
         Ok(())
     })
