@@ -85,7 +85,10 @@ impl Checkpoint {
             self.made.keys().copied().eq(0..orders.len() as u32) && self.states.len() == machines
         };
         let Some((sums, orders)) = self.plan.take_if(is_made) else { return Ok(None) };
-        let manifest = self.manifest(last, tree, sums, orders);
+        let (emitted, manifest) = (sums.row_bytes, self.manifest(last, tree, sums, orders));
+        if row_bytes(&manifest) != row_bytes(last).wrapping_add(emitted) {
+            return Err(self.failed_audit("a row"));
+        }
         validation::check_manifest(&manifest).map_err(|rule| EpochEnd::Failure(rule.into()))?;
         Ok(Some(manifest))
     }
@@ -105,9 +108,7 @@ impl Checkpoint {
         let mut tiles: Vec<_> = self.cuts.values().flat_map(|cut| cut.tiles_by_worker.concat()).collect();
         tiles.sort_unstable();
         if !sums.pass_audit() || !tiles.into_iter().eq(0..last.spec.tiles()) {
-            let reason = format!("AUDIT FAILED at {}: an event or a tile was lost or doubled", self.time);
-            tracing::error!(reason);
-            return Err(EpochEnd::Failure(reason));
+            return Err(self.failed_audit("an event or a tile"));
         }
         if let Some(fault) = &sums.fault {
             let (time, lp, reason) = (fault.time, fault.lp, &fault.reason);
@@ -116,6 +117,12 @@ impl Checkpoint {
             ))));
         }
         Ok(sums)
+    }
+
+    fn failed_audit(&self, what: &str) -> EpochEnd {
+        let reason = format!("AUDIT FAILED at {}: {what} was lost or doubled", self.time);
+        tracing::error!(reason);
+        EpochEnd::Failure(reason)
     }
 
     fn index(&self, table: usize) -> BlockIndex {
@@ -149,4 +156,14 @@ impl Checkpoint {
         }
         manifest
     }
+}
+
+/// Of all its rows, as handlers emitted them.
+fn row_bytes(manifest: &Manifest) -> u64 {
+    let tables = manifest.spec.tables.iter().zip(manifest.parts.iter().zip(&manifest.tails));
+    let bytes = tables.flat_map(|(table, (parts, tail))| {
+        let row = (table.width() * size_of::<u64>()) as u64;
+        parts.iter().chain(tail).map(move |part| part.digest.rows.wrapping_mul(row))
+    });
+    bytes.fold(0, u64::wrapping_add)
 }

@@ -23,6 +23,9 @@ pub struct CutSums {
     pub sent: u64,
     /// The fingerprints of the events sent before the cut and due at or after it.
     pub pending: u64,
+    /// Of the rows that committed events have emitted since the last cut. Only the sum over all workers has that meaning,
+    /// since a tile takes its rows along when it moves.
+    pub row_bytes: u64,
     pub totals: Vec<u64>,
     /// The earliest error in a committed event.
     pub fault: Option<Fault>,
@@ -41,6 +44,7 @@ impl AddAssign for CutSums {
         self.event_digest = self.event_digest.wrapping_add(other.event_digest);
         self.sent = self.sent.wrapping_add(other.sent);
         self.pending = self.pending.wrapping_add(other.pending);
+        self.row_bytes = self.row_bytes.wrapping_add(other.row_bytes);
         self.totals.resize(self.totals.len().max(other.totals.len()), 0);
         self.totals.iter_mut().zip(other.totals).for_each(|(total, more)| *total = total.wrapping_add(more));
         self.fault = self.fault.take().into_iter().chain(other.fault).min_by_key(Fault::place);

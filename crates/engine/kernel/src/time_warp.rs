@@ -428,6 +428,10 @@ impl<M: Model> Kernel for TimeWarp<M> {
         } else {
             self.tiles.iter_mut().for_each(|tile| tile.cut(time, &mut self.scratch, &mut cut));
         }
+        let tables = 0..self.scratch.spec.tables.len();
+        let later = tables.flat_map(|table| self.tiles.iter().map(move |tile| tile.row_words(table)));
+        let later = (later.sum::<usize>() * size_of::<u64>()) as i64;
+        cut.sums.row_bytes = (std::mem::replace(&mut self.scratch.row_bytes, later) - later) as u64;
         (0..self.tiles.len()).for_each(|slot| self.measure(slot));
         cut
     }

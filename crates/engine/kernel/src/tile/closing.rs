@@ -30,6 +30,7 @@ impl<M: Model> Tile<M> {
             }
         }
         std::mem::swap(&mut cut.rows, &mut scratch.final_effects.rows);
+        scratch.row_bytes += std::mem::take(&mut scratch.final_effects.row_bytes) as i64;
         cut.sums += CutSums { totals: scratch.final_effects.totals.clone(), ..CutSums::default() };
     }
 

@@ -186,10 +186,9 @@ impl<M: Model> Tile<M> {
         }
         let (Envelope { time, lp, .. }, sent) = (entries[executed - 1].event, effects.sent.len() - listed);
         let history_bytes = executed * size_of::<Entry<M>>() + journal.used_bytes() - journal_bytes;
-        stint.count_events(
-            executed,
-            history_bytes + std::mem::take(&mut effects.row_bytes) + sent * Pending::<M::Event>::EVENT_BYTES,
-        );
+        let row_bytes = std::mem::take(&mut effects.row_bytes);
+        stint.count_events(executed, history_bytes + row_bytes + sent * Pending::<M::Event>::EVENT_BYTES);
+        scratch.row_bytes += row_bytes as i64;
         self.queue_changes += journal.queues.len() - queue_changes;
         history.advance(executed);
         history.count_growth(position, sent as i64 - executed as i64);

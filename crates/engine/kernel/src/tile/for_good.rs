@@ -145,6 +145,7 @@ impl<M: Model> Tile<M> {
         if offer_rows(&mut effects.rows, stint.clock) {
             turns.last_sent = Some(lp);
         }
+        scratch.row_bytes += effects.row_bytes as i64;
         (effects.sent_sum, effects.row_bytes) = (0, 0);
         if let Some(reason) = effects.fault.take() {
             // The run will stop, and may have no room for them.

@@ -97,6 +97,8 @@ pub struct Scratch<M: Model> {
     /// See [`crate::Kernel::take_put_off`].
     pub put_off: Option<Time>,
     pub turns: Turns,
+    /// Of the rows that have been emitted here, and neither revoked here nor counted in a cut.
+    pub row_bytes: i64,
     agenda: Agenda,
     /// In a visit, its list of what has been sent is also the agenda's, and begins with the events that were due.
     effects: Effects<M>,
@@ -118,6 +120,7 @@ impl<M: Model> Scratch<M> {
             backlog: Backlog::default(),
             put_off: None,
             turns: Turns::default(),
+            row_bytes: 0,
             model,
             spec,
             outgoing: Vec::new(),

@@ -133,6 +133,7 @@ impl<M: Model> Tile<M> {
         self.lps.restore(lp, done.state_before, journal.all());
         journal.clear();
 
+        scratch.row_bytes -= effects.row_bytes as i64;
         if std::mem::take(&mut effects.row_bytes) > 0 {
             revoked_rows.add_new(&mut effects.rows, &spec.tables, self.lps.index(lp));
         }

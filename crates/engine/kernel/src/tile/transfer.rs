@@ -57,6 +57,7 @@ impl<M: Model> Tile<M> {
             event_digest: sums.event_fingerprints,
             sent: sums.sent_fingerprints,
             pending: events.iter().map(signed).fold(0, u64::wrapping_add),
+            row_bytes: 0,
             totals: Vec::new(),
             fault: self
                 .faults
