@@ -1,3 +1,4 @@
+import json
 import subprocess
 import time
 from pathlib import Path
@@ -8,7 +9,7 @@ import tidewarp
 PHOLD = Path(__file__).resolve().parents[2] / "scenarios/phold.toml"
 
 
-def test_another_processs_run_is_listed_cancelled_and_salvaged():
+def test_another_processs_run_is_listed_cancelled_and_salvaged(monkeypatch):
     slowly = ["--set", "phold.work_ns=5000000", "--set", "output.tables=[events]", "--workers", "2"]
     with subprocess.Popen(["tidewarp", "run", PHOLD, *slowly, "--out", "out"]) as process:
         try:
@@ -21,6 +22,11 @@ def test_another_processs_run_is_listed_cancelled_and_salvaged():
                 tidewarp.adopt("out", from_="unlabelled")
             with pytest.raises(tidewarp.BadInput):
                 tidewarp.delete("out")
+            cluster = json.loads(Path("out/cluster.json").read_text())
+            monkeypatch.setenv("TIDEWARP_TOKEN", cluster["token"])
+            with pytest.raises(tidewarp.BadInput, match="cannot be drained: runs need 2 machines"):
+                tidewarp.drain(cluster["machines"][0]["run_url"])
+            tidewarp.drain(cluster["machines"][0]["run_url"], undo=True)
             tidewarp.cancel("out", reason="enough")
             assert process.wait() == 3
         finally:

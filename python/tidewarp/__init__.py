@@ -9,7 +9,7 @@ Each function runs the `tidewarp` program that is installed with this package, a
 
 from importlib.metadata import version
 
-from .clusters import adopt, delete, runs, salvage
+from .clusters import adopt, delete, drain, runs, salvage
 from .commands import assign, calibrate, cancel, compare, example, import_network, report, resume, run, status, verify
 from .errors import BadInput, Different, Interrupted, ResultWarning, Stopped, TidewarpError
 from .folders import Calibration, Comparison, Example, Network, Run, Study, open
@@ -36,6 +36,7 @@ __all__ = [
     "cancel",
     "compare",
     "delete",
+    "drain",
     "example",
     "import_network",
     "measure",

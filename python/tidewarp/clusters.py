@@ -28,6 +28,11 @@ def adopt(
     return list(json.loads(program.call("adopt", [target], asked, progress=False)))
 
 
+def drain(*machines: str, undo: bool = False, **options: Unpack[AccessOptions]) -> None:
+    """Moves the work and the copies off machines, each `HOST:PORT`, and returns once they can be switched off."""
+    program.call("drain", machines, {"undo": undo, **options}, progress=False)
+
+
 def salvage(*data: StrPath, out: StrPath, run: str | None = None, progress: Progress = True) -> Run:
     """Reads a run's results straight from agents' data folders, with no cluster."""
     program.call("salvage", data, {"out": out, "run": run}, progress)

@@ -67,6 +67,9 @@ pub enum Mark {
     CoordinatorDeposed,
     OtherBuildInOffice,
     MachineJoined,
+    /// A machine was told that it could go, or that the cluster could not spare it.
+    Drained,
+    DrainRefused,
     MachineFellSilent,
     /// The coordinator was alive, and cut off from some other machine that was.
     CoordinatorCutOff,

@@ -167,6 +167,9 @@ pub enum Fault {
     FullRegister,
     /// No machine has the memory for two runs, and each kills the workers of the later. It is never drawn.
     ScarceMemory,
+    /// No fault: a machine is drained, and is destroyed as soon as it is told that it can go. If that takes too long, the
+    /// drain is undone.
+    Drain,
 }
 
 /// What a blackout does to the disks of the machines that were up, but for the slow one.
@@ -260,6 +263,7 @@ impl Plan {
         }
         if seed > LAST_PINNED_SEED {
             plan.add_rarities(&mut Rng::new(seed.rotate_left(32) ^ 2));
+            plan.add_drains(&mut Rng::new(seed.rotate_left(32) ^ 3));
         }
         plan
     }
@@ -288,6 +292,15 @@ impl Plan {
         kinds.extend(rng.one_in(10).then_some(Fault::FullRegister));
         for kind in kinds {
             self.faults.insert(rng.below(self.faults.len() + 1), draw_fault(rng, &[kind]));
+        }
+    }
+
+    /// Machines join and are drained: before any fault, where more can be demanded of them, or among the faults.
+    fn add_drains(&mut self, rng: &mut Rng) {
+        let places = if rng.one_in(2) { 1 } else { self.faults.len() + 1 };
+        for _ in 0..rng.pick(&[0, 0, 0, 0, 0, 0, 1, 4]) {
+            let planned = draw_fault(rng, &[Fault::Drain, Fault::Drain, Fault::NewMachine]);
+            self.faults.insert(rng.below(places), planned);
         }
     }
 

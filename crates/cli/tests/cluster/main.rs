@@ -6,6 +6,7 @@ mod api;
 mod changed_hosts;
 mod copies;
 mod disks;
+mod drains;
 mod failures;
 mod folder_ahead;
 mod formats;

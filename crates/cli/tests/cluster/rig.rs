@@ -275,6 +275,16 @@ impl Cluster {
         agents.iter_mut().for_each(|agent| _ = agent.wait().unwrap());
     }
 
+    /// Sends SIGTERM to these agents, and waits for them to end well.
+    pub fn terminate(&mut self, machines: &[usize]) {
+        machines.iter().for_each(|&machine| signal(self.agent_pid(machine), Signal::TERM));
+        for &machine in machines {
+            let ended = || self.agents[machine].as_mut().unwrap().try_wait().unwrap();
+            assert!(eventually("an agent's end", ended).success());
+            self.agents[machine] = None;
+        }
+    }
+
     /// Signals the agent and its workers.
     pub fn signal_machine(&self, machine: usize, signal: Signal) {
         kill_process_group(self.agent_pid(machine), signal).unwrap();

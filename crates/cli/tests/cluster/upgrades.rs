@@ -80,6 +80,21 @@ fn a_cluster_works_at_each_step_of_an_upgrade_and_after_a_restart_on_another_bui
 }
 
 #[test]
+fn an_upgrade_that_keeps_the_version_of_the_state_carries_a_run_on_from_its_checkpoint() {
+    let mut cluster = Cluster::only_operators_etcd(3).debugged().booted();
+    let (other, (mut job, hold)) = (other_build(&cluster), Job::held(&cluster, &settings()));
+    for machine in 0..3 {
+        cluster.kill(machine);
+        fs::write(cluster.path(&format!("{machine}.log")), "").unwrap();
+        cluster.boot_program(machine, &other);
+    }
+    assert_ne!(job.finish_recovered(&cluster, &hold).build, hold.manifest.build);
+    let logs = [0, 1, 2].map(|machine| cluster.log(machine)).concat();
+    let saved = logs.split_whitespace().filter_map(|word| word.strip_prefix("gvt=")?.parse::<u64>().ok());
+    assert!(saved.min().unwrap() >= hold.manifest.gvt, "the run went back");
+}
+
+#[test]
 fn a_record_that_cannot_be_read_is_left_untouched_and_named() {
     let mut cluster = Cluster::with_operators_etcd(2);
     let mut job = Job::submit(&cluster, &[], &settings());

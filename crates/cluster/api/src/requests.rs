@@ -50,3 +50,6 @@ impl Declaration {
         )
     }
 }
+
+/// For which an agent holds `POST /drain` before it answers that its machine is still draining.
+pub const LONGEST_DRAIN_REQUEST: std::time::Duration = std::time::Duration::from_secs(2);

@@ -6,6 +6,7 @@
 
 mod agents;
 mod collect;
+mod drain;
 mod early_parts;
 mod run;
 mod watch;

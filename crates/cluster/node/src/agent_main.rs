@@ -164,8 +164,13 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         // With a handler, a write past a limit on file size fails like one to a full disk, and does not kill.
         drop(signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?);
         let (mut terminated, server) = (signal(SignalKind::terminate())?, server.clone());
+        let drain_timeout = if options.local.is_some() { Duration::ZERO } else { options.drain_timeout };
         tokio::spawn(async move {
             terminated.recv().await;
+            tokio::select! {
+                () = server.drain_before_exit(drain_timeout) => {}
+                _ = terminated.recv() => {}
+            }
             server.let_streams_end().await;
             // Nothing needs saving: whatever was promised is already synced.
             std::process::exit(0)

@@ -8,6 +8,7 @@ mod copier;
 #[cfg(test)]
 mod deletion_tests;
 mod disk_health;
+mod drain;
 mod health;
 mod heartbeat_timer;
 mod holdings;
@@ -64,6 +65,11 @@ pub enum AgentInput {
     Provenance(Provenance),
     /// From an earlier life, or from timing the machine.
     Speed(Speed),
+    /// The machine is to be switched off. See [`tidewarp_messages::Draining`].
+    Drain {
+        voters: Vec<Address>,
+    },
+    Undrain,
     /// What the disk has gained, from its cluster's parent or by adoption.
     Gained(Box<Saved>),
     /// Scenarios that the disk had without a manifest, and the record as it was read since.
@@ -138,6 +144,7 @@ pub struct Agent {
     disk: DiskHealth,
     scrubber: Scrubber,
     health: Health,
+    drain: drain::Drain,
     /// What the last heartbeat said of that.
     ailment_told: Option<Ailment>,
     /// A run for each tidying that is under way.
@@ -166,6 +173,7 @@ impl Agent {
             members: BTreeMap::new(),
             disk: DiskHealth::default(),
             health: Health::default(),
+            drain: drain::Drain::default(),
             ailment_told: None,
             tidying: Vec::new(),
             discarded: Vec::new(),
@@ -275,6 +283,8 @@ impl Agent {
                 self.heartbeat.bring_forward(now);
             }
             AgentInput::Speed(speed) => self.health.speed = speed,
+            AgentInput::Drain { voters } => self.begin_drain(now, voters),
+            AgentInput::Undrain => self.drain = drain::Drain::default(),
             AgentInput::Gained(gained) => self.take_in(now, *gained),
             AgentInput::Leftovers { scenarios, record } => self.discard_leftovers(&scenarios, &record),
             AgentInput::DamageFound { piece } => {
@@ -409,6 +419,7 @@ impl Agent {
             epochs: self.members.values_mut().filter_map(Member::report).collect(),
             disk_fault: self.disk.fault(),
             ailment: self.ailment_told,
+            draining: self.drain.draining.clone(),
             fitness: self.fitness(),
             has_foreign_runs: self.provenance.has_foreign_runs,
             catalog: self.catalog.report(),
@@ -462,6 +473,7 @@ impl Agent {
         if !self.election.hear_leader(now, from, &heartbeat, &mut self.outbox) {
             return;
         }
+        self.hear_of_drain(now, &heartbeat);
         if let Some((_, version)) = heartbeat.holdings.filter(|&(of, _)| of == self.config.incarnation) {
             let has_taken_more = std::mem::replace(&mut self.holdings_told, version) < version;
             if has_taken_more && self.holdings.has_backlog(version) {

@@ -35,6 +35,7 @@ impl Agent {
         self.look_after_disk(now, late_by);
         self.health.sit_out_if_due(now, self.members.values().any(|member| member.has_workers()));
 
+        self.election.is_draining = self.is_draining();
         let ailment = self.health.ailment();
         self.election.set_feeble(
             matches!(ailment, Some(Ailment::Drags | Ailment::Starved | Ailment::DiskHangs)),

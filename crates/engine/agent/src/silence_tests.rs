@@ -47,6 +47,7 @@ fn complaint_of(worker_timeout: Duration, usage: impl Fn(Duration) -> Usage) -> 
         moves: Vec::new(),
         measure: false,
         was_tick_clear: false,
+        stop: None,
         pace,
         sent_us: 0,
     };

@@ -44,7 +44,8 @@ impl Breach {
         let (mut holders, mut usable, mut copysets) = (BTreeMap::<CopysetId, Vec<_>>::new(), Vec::new(), 1);
         for (machine, heartbeat, holdings) in roster.holdings(entry.run()) {
             let zone = heartbeat.zone.as_deref();
-            if let Some(held) = holdings.and_then(|it| whole(it, entry)) {
+            if let Some(held) = holdings.and_then(|it| whole(it, entry)).filter(|_| !heartbeat.is_draining())
+            {
                 held.own_copysets.iter().for_each(|&it| holders.entry(it).or_default().push((machine, zone)));
                 copysets = held.copysets;
             }

@@ -62,7 +62,7 @@ impl Coordinator {
         let fit = self.roster.alive().into_iter().filter(|(_, it)| it.can_keep_copies());
         let asked: Vec<Address> =
             fit.map(|(machine, _)| machine.clone()).take(copies + SPARE_RECEIPTS).collect();
-        asked.iter().for_each(|machine| self.send_heartbeat(machine, &[], outbox));
+        asked.iter().for_each(|machine| self.send_heartbeat(machine, &[], None, outbox));
     }
 
     pub(super) fn answer_confirmations(&mut self, now: Duration) {

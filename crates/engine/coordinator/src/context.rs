@@ -113,8 +113,8 @@ pub enum EpochEnd {
     Failure(String),
     /// Nothing failed, but this machine wants to join.
     Join(Address),
-    /// Nothing failed, but the run is better off without this machine.
-    Leave(Address),
+    /// Nothing failed, but the run is to go on without some machine, for this reason.
+    Leave(String),
     /// Machines are missing, with pieces or memory that the run needs, and may return.
     Shortage(StopReason),
     /// No epoch could do better.
@@ -132,11 +132,8 @@ impl EpochEnd {
 impl fmt::Display for EpochEnd {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::Failure(what) => what.fmt(formatter),
+            Self::Failure(what) | Self::Leave(what) => what.fmt(formatter),
             Self::Join(machine) => write!(formatter, "{machine} joins"),
-            Self::Leave(machine) => {
-                write!(formatter, "{machine} is left out, because it keeps pausing or failing")
-            }
             Self::Shortage(reason) | Self::Fatal(reason) => reason.fmt(formatter),
         }
     }

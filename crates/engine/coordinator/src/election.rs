@@ -45,6 +45,7 @@ pub struct Election {
     patience: Option<Duration>,
     /// Whether its machine is too sick to coordinate well.
     is_feeble: bool,
+    pub is_draining: bool,
     /// Whether it has abdicated since it last took a census, or learnt that a checkpoint was saved.
     has_had_turn: bool,
     /// The manifests of the runs that had started when it last left office.
@@ -111,6 +112,7 @@ impl Election {
             parent: None,
             patience: None,
             is_feeble: false,
+            is_draining: false,
             has_had_turn: false,
             left_behind: Vec::new(),
             deferring_since: None,
@@ -407,7 +409,9 @@ impl Election {
             && self.incumbent.is_senior(now)
             && !self.config.hosts.contains(&self.config.address);
         let deference = match () {
-            () if self.is_feeble || (is_second_loss && now < timing::BRIEF_LIFE) => timing::ABDICATION,
+            () if self.is_feeble || self.is_draining || (is_second_loss && now < timing::BRIEF_LIFE) => {
+                timing::ABDICATION
+            }
             () if is_latecomer => 2 * timing::DEFERENCE,
             () if self.config.is_voter || self.has_had_turn => timing::DEFERENCE,
             () => Duration::ZERO,

@@ -247,7 +247,9 @@ impl Epoch {
         self.members.broadcast(&Broadcast::Saved(manifest.id, completeness), context);
         if manifest.outcome != Outcome::Running || matches!(self.phase, Phase::RepairOnly) {
             self.members.broadcast(&Broadcast::Dismiss, context);
-        } else if let Some(change) = self.members.change.take_if(|_| manifest.id.sequence > 0) {
+        } else if matches!(&self.phase, Phase::Running(rounds) if rounds.ends_at(manifest.gvt))
+            && let Some(change) = self.members.change.take()
+        {
             self.phase = Phase::Changing(change);
         }
         Ok(Some(manifest))
@@ -260,6 +262,9 @@ impl Epoch {
         if rounds.next_poll().is_none_or(|due| now < due) {
             return Ok(());
         }
+        if self.members.change.is_some() {
+            rounds.wind_down();
+        }
         // There must be a cut at the end, and at the time of a checkpoint that is ahead. GVT waits there for it.
         let fixed_cut = self.ahead.as_ref().map_or(manifest.spec.end + 1, |ahead| ahead.gvt);
         let gvt = rounds.gvt().min(fixed_cut);
@@ -268,8 +273,7 @@ impl Epoch {
         }
         context.outlook.note_progress(now, manifest.spec.end.saturating_sub(gvt));
         let is_scheduled = self.schedule.is_due(now, manifest.spec.end.saturating_sub(gvt));
-        let is_wanted =
-            gvt == fixed_cut || is_scheduled || rounds.wants_cut() || self.members.change.is_some();
+        let is_wanted = gvt == fixed_cut || is_scheduled || rounds.wants_cut();
         let is_due = is_wanted && matches!(self.saving, Saving::Idle) && gvt > manifest.gvt;
         let cut = (is_due && rounds.is_everyone_home()).then_some(manifest.id.sequence + 1);
         if let Some(sequence) = cut {

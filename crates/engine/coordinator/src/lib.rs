@@ -17,6 +17,7 @@ mod confirmation;
 mod context;
 mod cut_schedule;
 mod deletion;
+mod drain;
 mod election;
 mod epoch;
 #[cfg(test)]
@@ -73,8 +74,8 @@ use telemetry::Telemetry;
 use tidewarp_catalog::{Entry, Replica, Standing, Turn};
 use tidewarp_checkpoint::{Address, CheckpointId, EpochId, Outcome, RunId, StopReason};
 use tidewarp_messages::{
-    AgentConfig, AgentHeartbeat, Broadcast, HoldingsUpdate, LeaderHeartbeat, Message, Refusal, ToAgent,
-    timing,
+    AgentConfig, AgentHeartbeat, Broadcast, DrainVerdict, HoldingsUpdate, LeaderHeartbeat, Message, Refusal,
+    ToAgent, timing,
 };
 use tidewarp_telemetry::Overview;
 
@@ -171,7 +172,7 @@ impl Coordinator {
             coordinator.take_whole_copy();
         }
         for machine in Vec::from_iter(coordinator.roster.known().cloned()) {
-            coordinator.send_heartbeat(&machine, &[], outbox);
+            coordinator.send_heartbeat(&machine, &[], None, outbox);
         }
         coordinator
     }
@@ -260,10 +261,11 @@ impl Coordinator {
         match message {
             Message::AgentHeartbeat(mut heartbeat, holdings) => {
                 let buckets = std::mem::take(&mut heartbeat.catalog.buckets);
+                let refusal = self.refuse_drain(now, from, &mut heartbeat);
                 self.hear_agent(now, from, heartbeat, holdings);
-                self.send_heartbeat(from, &buckets, outbox);
+                self.send_heartbeat(from, &buckets, refusal.or(self.judge_drain(now, from)), outbox);
             }
-            Message::Hail => self.send_heartbeat(from, &[], outbox),
+            Message::Hail => self.send_heartbeat(from, &[], None, outbox),
             Message::Probed { probe, unreachable } => {
                 self.jobs.values_mut().for_each(|job| job.stage.take_probe(from, probe, &unreachable));
             }
@@ -328,6 +330,7 @@ impl Coordinator {
         for (_, run) in turns {
             self.advance_job(now, run, is_review_due, has_had_turn, recorded, outbox);
         }
+        self.hand_over_if_leaving(now);
         self.take_recorded(recorded, outbox);
         self.answer_confirmations(now);
         for (_, request, result) in self.answers.extract_if(.., |answer| answer.0 <= recorded.revision) {
@@ -340,7 +343,13 @@ impl Coordinator {
         self.record.wall_clock = (self.roster.clock_origin + now).as_millis() as u64;
     }
 
-    fn send_heartbeat(&mut self, to: &Address, buckets: &[u64], outbox: &mut Outbox) {
+    fn send_heartbeat(
+        &mut self,
+        to: &Address,
+        buckets: &[u64],
+        drain: Option<DrainVerdict>,
+        outbox: &mut Outbox,
+    ) {
         let heartbeat = LeaderHeartbeat {
             term: self.record.term,
             incarnation: self.record.incarnation,
@@ -349,6 +358,7 @@ impl Coordinator {
             live_epochs: self.jobs.values().filter_map(|job| job.stage.epoch()).collect(),
             holdings: self.roster.holdings_version(to),
             patience: self.roster.patience_with(to),
+            drain,
             catalog: self.news_for(to, buckets),
         };
         outbox.send(to, Message::LeaderHeartbeat(heartbeat));
@@ -493,6 +503,7 @@ impl Coordinator {
         recorded: &Record,
         outbox: &mut Outbox,
     ) {
+        let is_staying = self.abdicating_until.is_none() && !self.is_leaving();
         let Self { record, roster, queue, telemetry, jobs, .. } = self;
         let Some(job) = jobs.get_mut(&run) else { return };
         let mut context = JobContext {
@@ -500,7 +511,7 @@ impl Coordinator {
             is_review_due,
             has_had_turn,
             budget_bytes: self.budget_bytes,
-            may_claim: self.abdicating_until.is_none() && record.epoch == recorded.epoch,
+            may_claim: is_staying && record.epoch == recorded.epoch,
             record,
             recorded,
             roster,

@@ -171,7 +171,8 @@ impl Members {
             return BTreeSet::new();
         }
         if let Some(member) = working.iter().find(|&it| choice.on_probation.contains(it)) {
-            self.change = Some(EpochEnd::Leave(member.clone()));
+            self.change =
+                Some(EpochEnd::Leave(format!("{member} is left out, because it keeps pausing or failing")));
         }
         let chosen = able.into_iter().filter(|&it| !choice.on_probation.contains(it));
         context.outlook.crew = chosen.cloned().collect();
@@ -181,6 +182,11 @@ impl Members {
     /// Now and then has machines check that they can reach every member: the members if they have stalled, and any
     /// others if they are welcome.
     pub fn probe(&mut self, is_stalled: bool, are_others_welcome: bool, context: &mut JobContext) {
+        let is_draining = |it: &&Address| context.roster.is_draining(it);
+        if let Some(machine) = self.tree.members.iter().chain([&context.record.coordinator]).find(is_draining)
+        {
+            self.change = Some(EpochEnd::Leave(format!("{machine} is draining")));
+        }
         if context.now < self.next_probe {
             return;
         }

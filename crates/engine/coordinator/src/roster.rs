@@ -146,6 +146,7 @@ impl Roster {
         let is_as_before = |old: &Machine| {
             old.is_alive
                 && old.heartbeat.ailment == heartbeat.ailment
+                && old.heartbeat.is_draining() == heartbeat.is_draining()
                 && old.heartbeat.disk_fault.is_none() == heartbeat.disk_fault.is_none()
         };
         self.changes += u64::from(!same.as_ref().is_some_and(is_as_before));
@@ -375,6 +376,14 @@ impl Roster {
         self.heartbeat(machine).is_some_and(|heartbeat| heartbeat.disk_fault.is_some())
     }
 
+    pub fn is_draining(&self, machine: &Address) -> bool {
+        self.heartbeat(machine).is_some_and(AgentHeartbeat::is_draining)
+    }
+
+    pub fn runs_on(&self, machine: &Address) -> impl Iterator<Item = (RunId, &RunHoldings)> {
+        self.machines.get(machine).into_iter().flat_map(|it| &it.holdings).map(|(&run, held)| (run, held))
+    }
+
     pub fn is_in(&self, machine: &Address, epoch: EpochId) -> bool {
         self.heartbeat(machine)
             .is_some_and(|heartbeat| heartbeat.epochs.iter().any(|(other, _)| *other == epoch))
@@ -393,7 +402,8 @@ impl Roster {
             Some(Machine { heartbeat, .. }) => {
                 let fault = heartbeat.disk_fault.as_ref().map(|fault| format!("disk: {fault}"));
                 let ailment = self.ailment_of(address).map(|ailment| ailment.to_string());
-                fault.or(ailment).map(|why| format!("{address} ({why})").into())
+                let drain = heartbeat.is_draining().then(|| "it is draining".into());
+                drain.or(fault).or(ailment).map(|why| format!("{address} ({why})").into())
             }
         };
         Absent(self.known().filter_map(describe).collect())

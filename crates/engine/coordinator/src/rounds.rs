@@ -39,6 +39,8 @@ pub struct Rounds {
     next_poll: Option<Duration>,
     gvt: Gvt,
     end: Time,
+    /// See [`Poll::stop`].
+    stop: Option<Time>,
     is_closed: bool,
     /// Rounds since GVT last advanced.
     still_rounds: u32,
@@ -69,6 +71,7 @@ impl Rounds {
             next_poll: Some(now),
             gvt: Gvt::new(work.gvt),
             end: spec.end,
+            stop: None,
             is_closed: false,
             still_rounds: 0,
             pace: PaceController::new(now, spec, settings, &work.workers_per_machine),
@@ -103,7 +106,20 @@ impl Rounds {
 
     /// Once nothing is left before the end, this is `end + 1`, the time of the closing cut.
     pub fn gvt(&self) -> Time {
-        if self.gvt.time >= self.end { self.end + 1 } else { self.gvt.time }
+        let gvt = if self.gvt.time >= self.end { self.end + 1 } else { self.gvt.time };
+        self.stop.map_or(gvt, |stop| gvt.min(stop))
+    }
+
+    /// Has all the workers stop where the furthest is, and asks for a cut there. So the epoch can end with no work lost.
+    /// If that is the run's end, the run simply finishes.
+    pub fn wind_down(&mut self) {
+        let stop = self.furthest.max(self.gvt()).saturating_add(self.pace.pace().step);
+        self.stop = self.stop.or((stop < self.end).then_some(stop));
+    }
+
+    /// Whether a cut at this time is the last of an epoch that is winding down.
+    pub fn ends_at(&self, time: Time) -> bool {
+        self.stop == Some(time)
     }
 
     pub fn next_poll(&self) -> Option<Duration> {
@@ -111,7 +127,7 @@ impl Rounds {
     }
 
     pub fn wants_cut(&self) -> bool {
-        self.wants_cut
+        self.wants_cut || self.ends_at(self.gvt())
     }
 
     /// Whether no tile is in transit. A cut is made only then, so that each tile is cut once, by its owner.
@@ -142,7 +158,7 @@ impl Rounds {
             MEASURE_INTERVAL_PER_TILE * self.owners.len() as u32 + MEASURE_INTERVAL_PER_WORKER * self.workers,
         );
         // An event that is forwarded after a tile holds GVT back. If the tile kept moving, it would never arrive.
-        let may_move = may_move && self.still_rounds < 2;
+        let may_move = may_move && self.still_rounds < 2 && !self.ends_at(gvt);
         let pace = self.pace.pace();
         let moves = if may_move && gvt <= self.end { self.moving.take_if_due(gvt) } else { Vec::new() };
         let is_settled = self.moving.is_idle()
@@ -155,7 +171,17 @@ impl Rounds {
         }
         moves.iter().for_each(|shift| self.owners[shift.tile as usize] = shift.to);
         let (pace, was_tick_clear) = (self.moving.hold(gvt, pace), self.is_tick_clear);
-        Poll { round: self.round, gvt, cut, moves, measure, was_tick_clear, pace, sent_us: 0 }
+        Poll {
+            round: self.round,
+            gvt,
+            cut,
+            moves,
+            measure,
+            was_tick_clear,
+            pace,
+            stop: self.stop,
+            sent_us: 0,
+        }
     }
 
     pub fn take_report(&mut self, report: Report) {

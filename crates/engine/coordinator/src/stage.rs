@@ -36,6 +36,11 @@ impl Stage {
         if let Self::Active(epoch) = self { Some(&epoch.members) } else { None }
     }
 
+    /// Whether it has an epoch whose members have all the copies of its checkpoint.
+    pub fn has_opened(&self) -> bool {
+        matches!(self, Self::Active(epoch) if epoch.has_opened())
+    }
+
     pub fn next_poll(&self) -> Option<Duration> {
         if let Self::Active(epoch) = self { epoch.next_poll() } else { None }
     }

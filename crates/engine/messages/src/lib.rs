@@ -10,6 +10,7 @@ mod command;
 mod config;
 pub mod copysets;
 mod debt;
+mod drain;
 mod laggard;
 mod message;
 mod neighbours;
@@ -26,6 +27,7 @@ pub use cargo::{Blocks, Cargo, Divider, Runs};
 pub use command::{Command, Refusal};
 pub use config::AgentConfig;
 pub use debt::Debt;
+pub use drain::{DrainRefusal, DrainVerdict, DrainWait, Draining};
 pub use laggard::{Arrivals, Laggard};
 pub use message::{
     AgentHeartbeat, Ailment, Broadcast, DiskFault, HeldManifest, HoldingsUpdate, Inventory, LeaderHeartbeat,

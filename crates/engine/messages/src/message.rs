@@ -87,6 +87,7 @@ pub struct AgentHeartbeat {
     /// Why its disk takes no writes.
     pub disk_fault: Option<DiskFault>,
     pub ailment: Option<Ailment>,
+    pub draining: Option<crate::Draining>,
     pub fitness: crate::Fitness,
     /// See [`crate::Provenance`].
     pub has_foreign_runs: bool,
@@ -135,12 +136,18 @@ pub enum Ailment {
 }
 
 impl AgentHeartbeat {
+    pub fn is_draining(&self) -> bool {
+        self.draining.is_some()
+    }
+
     pub fn is_fit(&self) -> bool {
-        self.disk_fault.is_none() && self.ailment.is_none()
+        self.can_keep_copies() && self.ailment.is_none()
     }
 
     pub fn can_keep_copies(&self) -> bool {
-        self.disk_fault.is_none() && !matches!(self.ailment, Some(Ailment::Restarts | Ailment::DiskHangs))
+        self.disk_fault.is_none()
+            && !self.is_draining()
+            && !matches!(self.ailment, Some(Ailment::Restarts | Ailment::DiskHangs))
     }
 
     /// Whether the next is promised sooner than usual, unless polls show that the agent is alive.
@@ -190,6 +197,8 @@ pub struct LeaderHeartbeat {
     pub holdings: Option<(u64, u64)>,
     /// How long a silence the coordinator would bear from the receiver, if that is in an epoch.
     pub patience: Option<Duration>,
+    /// If the heartbeat that this answers told of a drain.
+    pub drain: Option<crate::DrainVerdict>,
     pub catalog: catalog::News,
 }
 

@@ -24,6 +24,8 @@ pub struct Poll {
     /// Whether nobody had anything left to run at the previous round's GVT, but for large calls that were giving way.
     pub was_tick_clear: bool,
     pub pace: Pace,
+    /// The time of the epoch's last cut, once that is settled. Whatever is run from then on would have to be run again.
+    pub stop: Option<Time>,
     /// Since the run was submitted. Workers time their spans by this.
     pub sent_us: u64,
 }

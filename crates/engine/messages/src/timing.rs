@@ -65,6 +65,9 @@ pub const LONG_GRACE: Duration = ms(6000);
 /// Each machine that comes begins those waits again, but for no longer than this in all.
 pub const LONGEST_GRACE: Duration = ms(15_000);
 
+/// A draining agent goes by the coordinator's last verdict for this long, which outlasts an election.
+pub const DRAIN_VERDICT: Duration = ms(5000);
+
 // Lost packets, for which the whole run waits.
 
 /// TCP would wait 200 ms. On a slower network, its own measure of the round trip prevails.

@@ -63,6 +63,7 @@ impl Pacer {
 
     pub fn follow(&mut self, poll: &Poll) {
         (self.gvt, self.pace) = (poll.gvt, poll.pace);
+        self.end = poll.stop.map_or(self.end, |stop| stop.min(self.end));
     }
 
     pub fn note_work(&mut self, took: Duration, finished: bool) {

@@ -5,6 +5,7 @@ mod cancel;
 mod completions;
 mod credentials;
 mod delete;
+mod drain;
 mod extended;
 mod follow;
 pub mod report;
@@ -59,6 +60,8 @@ enum Command<C: Commands> {
     Delete(delete::Options),
     /// Takes in the runs on disks that came from another cluster, or that have no cluster's label
     Adopt(adopt::Options),
+    /// Moves the work and the copies off machines, and returns once they can be switched off with nothing lost
+    Drain(drain::Options),
     /// Reads results straight from surviving disks, with no cluster, and lists what is missing
     Salvage(salvage::Options),
     /// Checks saved output against a sequential run, and names the first row that differs
@@ -93,6 +96,7 @@ impl<C: Commands> CommandLine<C> {
             Command::Runs(options) => runs::runs(&options),
             Command::Delete(options) => delete::delete(&options),
             Command::Adopt(options) => adopt::adopt(&options),
+            Command::Drain(options) => drain::drain(&options),
             Command::Salvage(options) => salvage::salvage(&options, &models),
             Command::Verify(options) => match Folder::at(&options.dir) {
                 folder if Chain::is_in(&folder) => verify_chain::verify::<C>(&folder, &models),

@@ -60,6 +60,15 @@ impl AgentsOptions {
         }
     }
 
+    /// The agent of one machine, named as `HOST[:PORT]` or by its URL.
+    pub fn reach_only(&self, machine: &str) -> anyhow::Result<Agents> {
+        if !self.access.cluster.is_empty() {
+            return Err(Exit::BadInput.because("--cluster: only the machines' own agents are asked"));
+        }
+        let url = if machine.contains("://") { machine.into() } else { format!("https://{machine}") };
+        self.reach(Some(url.as_ref()))
+    }
+
     fn urls(&self, target: Option<&OsStr>) -> Vec<String> {
         let named =
             target.and_then(OsStr::to_str).into_iter().flat_map(|target| target.split(',')).map(String::from);

@@ -34,6 +34,7 @@ impl World<'_> {
         agent.recording.iter_mut().for_each(|it| it.steps.push((now - agent.born, Some(input.clone()))));
         agent.state.handle(now - agent.born, input);
         self.carry_out(life);
+        self.heed_drain(life);
     }
 
     pub(super) fn tick(&mut self, life: Life) {

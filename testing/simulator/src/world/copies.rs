@@ -120,7 +120,7 @@ impl World<'_> {
             && self.register.record.iter().flat_map(|record| record.runs.entries()).all(is_simple)
     }
 
-    fn manifest_of(&self, entry: &Entry) -> Option<&Manifest> {
+    pub(super) fn manifest_of(&self, entry: &Entry) -> Option<&Manifest> {
         let with_id = |id| self.checker.manifests_of(entry.run()).find(|manifest| manifest.id == id);
         with_id(entry.saved).or_else(|| with_id(entry.manifest))
     }

@@ -63,6 +63,7 @@ impl World<'_> {
         let fault = self.plan.faults[number].fault;
         let lengths = self.rng.pick(match fault {
             Fault::LongAbsence | Fault::DeadlyRun => &[(60_000, 70_000)],
+            Fault::Drain => &[(1, 300), (2000, 8000), (8000, 20_000), (8000, 20_000)],
             Fault::Blackout(_) => &[(2000, 8000), (8000, 20_000), (8000, 70_000)],
             Fault::DyingWorkers | Fault::HungDisk | Fault::StarvedWorker | Fault::StarvedMachine => {
                 &[(300, 4000), (2000, 20_000), (45_000, 70_000)]
@@ -285,6 +286,7 @@ impl World<'_> {
                 }
                 return Vec::new();
             }
+            Fault::Drain => self.drain(victim, until),
             Fault::OldDisk => self.age_disk(victim, until),
             Fault::EmptyDisk => self.lose_disk(victim, until, false),
             Fault::DestroyedMachine => self.lose_disk(victim, until, true),
@@ -367,7 +369,7 @@ impl World<'_> {
         self.machines[id].disk_changed_at = self.now;
     }
 
-    fn lose_disk(&mut self, id: MachineId, until: Duration, is_for_good: bool) {
+    pub(super) fn lose_disk(&mut self, id: MachineId, until: Duration, is_for_good: bool) {
         self.bring_down(id, until, false);
         self.machines[id].disk.erase(self.checker.epochs());
         self.machines[id].disk.expose_losses(self.now);

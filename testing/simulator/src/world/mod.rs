@@ -10,6 +10,7 @@ mod clients;
 mod copies;
 mod deadly_run;
 mod deletions;
+mod drains;
 mod faults;
 mod folder;
 mod machine;

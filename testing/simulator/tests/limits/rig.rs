@@ -76,7 +76,7 @@ impl Trial {
                 moves.push(Move { tile: 0, to: self.speeds.len() as WorkerId - 1 });
             }
             let (measure, was_tick_clear) = (round % 4 == 0, round > 1 && rig.report.is_tick_clear);
-            rig.poll(&Poll { round, gvt, cut, moves, measure, was_tick_clear, pace, sent_us: 0 });
+            rig.poll(&Poll { round, gvt, cut, moves, measure, was_tick_clear, pace, stop: None, sent_us: 0 });
             if rig.findings.stop.is_some() {
                 return rig.findings();
             }

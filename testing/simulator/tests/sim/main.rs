@@ -7,6 +7,7 @@ mod cases;
 mod churn;
 mod copies;
 mod costs;
+mod drains;
 mod known_bugs;
 mod large;
 mod migration;

@@ -82,6 +82,7 @@ fn with_no_pacing_a_worker_still_sends_its_events_after_every_step() {
         moves: Vec::new(),
         measure: false,
         was_tick_clear: false,
+        stop: None,
         pace,
         sent_us: 0,
     };

@@ -63,7 +63,7 @@ fn later_seeds_keep_the_promises_and_reach_the_rarities() {
     use Mark::*;
     let campaign = pass(LAST_PINNED_SEED + 1..=LAST_PINNED_SEED + 200);
     let struck = [Fault::OtherBuildOnTwo, Fault::FullRegister].map(Struck);
-    for mark in [OtherRunCancelled, OtherRunResumed, CopiesChanged].iter().chain(&struck) {
+    for mark in [OtherRunCancelled, OtherRunResumed, CopiesChanged, Drained].iter().chain(&struck) {
         assert!(campaign.reached.contains_key(mark), "no seed reached {mark:?}\n{campaign}");
     }
 }

@@ -62,6 +62,11 @@ impl Coordination {
         self.supervision.as_ref()?.member_pid()
     }
 
+    /// The positions of the hosts that run members of etcd. An operator's etcd has none.
+    pub(crate) fn voters(&self) -> Vec<usize> {
+        self.supervision.as_ref().map_or(Vec::new(), Supervision::voters)
+    }
+
     /// Adds to a complaint what the operator can do about it.
     pub(crate) fn explain(&self, complaint: impl std::fmt::Display) -> String {
         match &self.supervision {

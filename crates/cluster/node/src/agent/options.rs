@@ -69,6 +69,9 @@ pub struct AgentOptions {
     /// Deletes runs that finished longer ago than this, such as 30d. Give every agent the same [default: none is deleted]
     #[arg(long, value_name = "DURATION", value_parser = age)]
     pub keep: Option<Duration>,
+    /// On SIGTERM, the most time that is spent on draining this machine. With 0s, or on a second SIGTERM, it ends at once
+    #[arg(long, default_value = "25s", value_name = "DURATION", value_parser = time_limit)]
+    pub drain_timeout: Duration,
     #[arg(long, value_enum, default_value_t = LogFormat::Text)]
     pub log_format: LogFormat,
     /// For a cluster within one machine: a locked file in this folder stands in for etcd, and the API is plain HTTP
@@ -143,6 +146,13 @@ fn age(text: &str) -> Result<Duration, &'static str> {
     let has_unit = text.ends_with(|it: char| it.is_ascii_alphabetic());
     let millis = days().or_else(|| tidewarp_model::parse_duration(text)).filter(|&it| it > 0 && has_unit);
     millis.map(Duration::from_millis).ok_or("expected a duration such as 12h or 30d")
+}
+
+/// A bare number would be milliseconds, where seconds were probably meant.
+fn time_limit(text: &str) -> Result<Duration, &'static str> {
+    let has_unit = text.ends_with(|it: char| it.is_ascii_alphabetic());
+    let millis = tidewarp_model::parse_duration(text).filter(|&it| it == 0 || has_unit);
+    millis.map(Duration::from_millis).ok_or("expected a duration such as 25s")
 }
 
 fn find_self(hosts: &[(&Address, SocketAddr)], port: u16) -> anyhow::Result<Address> {

@@ -18,6 +18,8 @@ pub(super) async fn scrape(State(api): Shared) -> Result<impl IntoResponse, Fail
     let (agent, mut registry) = (&api.context.agent, Registry::with_prefix("tidewarp"));
     let coordinates = api.coordinator().await.as_ref() == Some(&api.context.identity.address);
     gauge(&mut registry, "coordinator", "Whether this agent coordinates the cluster", coordinates.into());
+    let is_draining = agent.inspect(Agent::is_draining).await;
+    gauge(&mut registry, "draining", "Whether this machine is draining or drained", is_draining.into());
     gauge(
         &mut registry,
         "workers",

@@ -4,6 +4,7 @@ mod adoption;
 mod answering;
 mod budget;
 mod commands;
+mod drain;
 mod failure;
 mod ipc;
 mod leftovers;
@@ -118,6 +119,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/disk/origin", get(parentage::origin))
         .route("/disk/foreign", get(parentage::portions))
         .route("/disk/adopt", post(adoption::obey))
+        .route("/drain", post(drain::begin).delete(drain::undo))
         .route("/agent", get(watching::agent))
         .route("/metrics", get(metrics::scrape))
         .fallback(async || Failure::not_found("there is no such path"))

@@ -21,7 +21,7 @@ use crate::transport::unauthenticated::Admission;
 
 /// Bounds a request's head, and so what a client without the token can make us hold.
 const BUFFER_BYTES: usize = 32 << 10;
-const LONGEST_DRAIN: Duration = Duration::from_secs(4);
+const LONGEST_WAIT_FOR_READERS: Duration = Duration::from_secs(4);
 
 /// A request's way back to its connection.
 #[derive(Clone)]
@@ -66,6 +66,10 @@ impl Server {
         self.api.clone()
     }
 
+    pub(crate) async fn drain_before_exit(&self, limit: Duration) {
+        self.api.drain_before_exit(limit).await;
+    }
+
     /// Gives readers a moment to get their last rows. A local run's agents all end together, so there each also
     /// waits for the others' readers, who may need its parts.
     pub(crate) async fn let_streams_end(&self) {
@@ -82,7 +86,7 @@ impl Server {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         };
-        tokio::time::timeout(LONGEST_DRAIN, wait).await.ok();
+        tokio::time::timeout(LONGEST_WAIT_FOR_READERS, wait).await.ok();
     }
 
     pub(crate) async fn look_for_leftovers(self: Arc<Self>) {

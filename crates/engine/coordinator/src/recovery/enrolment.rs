@@ -179,7 +179,9 @@ impl Enrolment {
 
     fn roles(&self, needs: Needs, context: &JobContext) -> BTreeMap<Address, Role> {
         let can_write = |it: &&Candidate| it.inventory.as_ref().is_none_or(|it| it.disk_fault.is_none());
-        let usable: Vec<_> = self.candidates.iter().filter(can_write).map(|it| it.address.clone()).collect();
+        let mut usable: Vec<_> =
+            self.candidates.iter().filter(can_write).map(|it| it.address.clone()).collect();
+        usable.retain(|it| !context.roster.is_draining(it));
         let mut sick = context.unwanted(usable.iter(), needs.least_members);
         let able = Vec::from_iter((0..usable.len()).filter(|at| !sick.contains(at)).map(|at| &usable[at]));
         let is_in_need = needs.their_pieces

@@ -145,6 +145,11 @@ impl Supervision {
         self.view.borrow().member_pid
     }
 
+    /// The positions of the hosts that run members.
+    pub fn voters(&self) -> Vec<usize> {
+        self.view.borrow().voter_set.voters().iter().copied().collect()
+    }
+
     /// What etcd needs in order to answer, for telling the operator when it does not.
     pub fn requirement(&self) -> String {
         let voter_set = self.view.borrow().voter_set.clone();

@@ -1,0 +1,62 @@
+//! Draining this machine, at a client's request or before the agent ends.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use tidewarp_agent::{Agent, AgentInput};
+use tidewarp_api::LONGEST_DRAIN_REQUEST;
+use tidewarp_messages::{DrainVerdict, DrainWait};
+use tokio::time::{Instant, sleep};
+
+use super::{Api, Failure, Shared};
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(super) async fn begin(State(api): Shared) -> Result<StatusCode, Failure> {
+    let machine = &api.context.identity.address;
+    let conflict = |why: String| Failure::new(StatusCode::CONFLICT, why);
+    match api.drain(LONGEST_DRAIN_REQUEST, |_| true).await {
+        Some(DrainVerdict::Drained) => Ok(StatusCode::NO_CONTENT),
+        Some(DrainVerdict::Waiting(wait)) => Err(Failure::unsure(format!("it is still draining: {wait}"))),
+        Some(DrainVerdict::Refused(why)) => Err(conflict(format!("{machine} cannot be drained: {why}"))),
+        None => Err(conflict(format!("the drain of {machine} was undone"))),
+    }
+}
+
+pub(super) async fn undo(State(api): Shared) -> StatusCode {
+    api.context.agent.tell(AgentInput::Undrain).await;
+    StatusCode::NO_CONTENT
+}
+
+impl Api {
+    /// It does not wait where that could not help, as when all the agents are being stopped.
+    pub(super) async fn drain_before_exit(&self, limit: Duration) {
+        if limit.is_zero() || !self.context.agent.inspect(Agent::is_led).await {
+            return;
+        }
+        if let Some(DrainVerdict::Waiting(wait)) = self.drain(limit, |it| it != DrainWait::Coordinator).await
+        {
+            tracing::warn!("this agent ends before its machine is drained: {wait}");
+        }
+    }
+
+    /// Gives the last verdict, or `None` if the drain has been undone.
+    async fn drain(&self, limit: Duration, is_worth_waiting: fn(DrainWait) -> bool) -> Option<DrainVerdict> {
+        let (identity, agent) = (&self.context.identity, &self.context.agent);
+        let voters = self.context.coordination.voters().into_iter();
+        let mut voters = Vec::from_iter(voters.map(|host| identity.hosts[host].clone()));
+        if !voters.contains(&identity.address) {
+            voters.clear();
+        }
+        agent.tell(AgentInput::Drain { voters }).await;
+        let began = Instant::now();
+        loop {
+            match agent.inspect(Agent::drain_verdict).await {
+                Some(DrainVerdict::Waiting(wait)) if is_worth_waiting(wait) && began.elapsed() < limit => {}
+                verdict => return verdict,
+            }
+            sleep(LOOK_INTERVAL).await;
+        }
+    }
+}

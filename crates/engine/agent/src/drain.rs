@@ -1,0 +1,62 @@
+//! An agent's side of a drain. It lasts until it is refused or undone, or the process ends.
+
+use std::time::Duration;
+
+use tidewarp_checkpoint::Address;
+use tidewarp_messages::timing::DRAIN_VERDICT;
+use tidewarp_messages::{DrainVerdict, DrainWait, Draining, LeaderHeartbeat};
+
+use super::Agent;
+
+#[derive(Default)]
+pub struct Drain {
+    /// What its heartbeats say.
+    pub draining: Option<Draining>,
+    /// The coordinator's last, and when that came.
+    verdict: Option<(DrainVerdict, Duration)>,
+}
+
+impl Agent {
+    /// `None` unless a drain has been asked for.
+    pub fn drain_verdict(&self) -> Option<DrainVerdict> {
+        let (verdict, heard_at) = self.drain.verdict?;
+        let is_stale = self.next_tick > heard_at + DRAIN_VERDICT && self.drain.draining.is_some();
+        Some(if is_stale { DrainVerdict::Waiting(DrainWait::Coordinator) } else { verdict })
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.drain.draining.is_some()
+    }
+
+    pub(super) fn begin_drain(&mut self, now: Duration, voters: Vec<Address>) {
+        if !self.is_draining() {
+            tracing::info!("this machine is draining");
+            self.drain = Drain {
+                draining: Some(Draining { voters, is_released: false }),
+                verdict: Some((DrainVerdict::Waiting(DrainWait::Census), now)),
+            };
+            self.heartbeat.bring_forward(now);
+        }
+    }
+
+    pub(super) fn hear_of_drain(&mut self, now: Duration, heartbeat: &LeaderHeartbeat) {
+        let is_for_this_process = heartbeat.holdings.is_some_and(|(of, _)| of == self.config.incarnation);
+        let verdict = heartbeat.drain.filter(|_| is_for_this_process);
+        let Some((verdict, draining)) = verdict.zip(self.drain.draining.as_mut()) else { return };
+        match verdict {
+            DrainVerdict::Drained if !draining.is_released => {
+                tracing::info!("this machine is drained, and can be switched off");
+                draining.is_released = true;
+            }
+            // While all the agents are being stopped, one new coordinator after another says that.
+            DrainVerdict::Waiting(DrainWait::Census) => return,
+            DrainVerdict::Refused(_) if draining.is_released => return,
+            DrainVerdict::Refused(refusal) => {
+                tracing::info!("this machine cannot be drained: {refusal}");
+                self.drain.draining = None;
+            }
+            DrainVerdict::Drained | DrainVerdict::Waiting(_) => {}
+        }
+        self.drain.verdict = Some((verdict, now));
+    }
+}

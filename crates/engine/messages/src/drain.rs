@@ -1,0 +1,43 @@
+//! What an agent and the coordinator say of a machine that is to be switched off.
+
+use serde::{Deserialize, Serialize};
+use tidewarp_checkpoint::{Address, RunId};
+
+/// A draining machine is given no tiles and no pieces, and its copies do not count. It still serves them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Draining {
+    /// The hosts that run members of etcd, if it is one of them.
+    pub voters: Vec<Address>,
+    /// Whether it has been told that it can go. It may then vanish at any moment, so the drain is no longer refused.
+    pub is_released: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DrainVerdict {
+    Waiting(DrainWait),
+    /// The machine can be switched off.
+    Drained,
+    Refused(DrainRefusal),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum DrainWait {
+    #[error("no coordinator has answered")]
+    Coordinator,
+    #[error("the coordinator has yet to hear what the machines hold")]
+    Census,
+    #[error("run {0} has yet to move off it")]
+    Work(RunId),
+    #[error("run {0} has too few copies elsewhere")]
+    Copies(RunId),
+    #[error("it still coordinates the cluster")]
+    Handover,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum DrainRefusal {
+    #[error("runs need {copies} machines for their copies, and {left} would be left; add a machine first")]
+    TooFewMachines { left: usize, copies: usize },
+    #[error("etcd needs most of its {voters} members, and {left} would be left")]
+    TooFewVoters { left: usize, voters: usize },
+}
