@@ -1,3 +1,4 @@
+from datetime import timedelta
 from pathlib import Path
 
 import pytest
@@ -42,3 +43,21 @@ def test_a_study_is_measured_by_zone_and_district(study):
     assert "01" in set(measures.frame("districts").district)
     links = measures.frame("links")
     assert links.delay_hours_caused.sum() == pytest.approx(links.delay_hours.sum(), abs=0.1)
+
+
+def test_projects_are_ranked(town, study):
+    Path("007.toml").write_text("cost = 2\n[[change]]\nlinks = ['D2-E2']\nspeed_factor = 0.5\n")
+    board = tidewarp.rank(study, ["007.toml", town.project], out="board", seeds=2, iterations=4)
+    table = board.projects()
+    assert list(table.project) == ["A bridge at Garden Street", "007"]
+    assert table.hours_per_cost[1] == pytest.approx(table.vehicle_hours_saved[1] / 2)
+    assert len(board.project("007")["seeds"]) == 2
+    assert isinstance(tidewarp.open("board"), tidewarp.Ranking)
+
+
+def test_a_deadline_leaves_an_unsettled_ranking(town, study):
+    with pytest.raises(tidewarp.Unsettled):
+        tidewarp.rank(study, town.project, out="board", iterations=999, deadline=timedelta(seconds=15), require_settled=True)
+    board = tidewarp.open("board")
+    assert not board.settled and not board.finished
+    assert list(board.projects().effect) == ["unknown"]

@@ -10,10 +10,14 @@ Each function runs the `tidewarp` program that is installed with this package, a
 from importlib.metadata import version
 
 from .clusters import adopt, delete, drain, runs, salvage
-from .commands import assign, calibrate, cancel, compare, example, import_network, report, resume, run, status, verify
 from .errors import BadInput, Different, Interrupted, ResultWarning, Stopped, TidewarpError
 from .folders import Calibration, Comparison, Example, Network, Run, Study, open
+from .commands import assign, calibrate, cancel, compare, example, import_network, rank, report, resume, run, status, verify
+from .errors import BadInput, Different, Interrupted, ResultWarning, Stopped, TidewarpError, Unsettled
+from .folders import Calibration, Comparison, Example, Network, Run, Study
 from .measures import Measures, measure
+from .opening import open
+from .ranking import Ranking
 
 __version__ = version("tidewarp")
 __all__ = [
@@ -25,11 +29,13 @@ __all__ = [
     "Interrupted",
     "Measures",
     "Network",
+    "Ranking",
     "ResultWarning",
     "Run",
     "Stopped",
     "Study",
     "TidewarpError",
+    "Unsettled",
     "adopt",
     "assign",
     "calibrate",
@@ -41,6 +47,7 @@ __all__ = [
     "import_network",
     "measure",
     "open",
+    "rank",
     "report",
     "resume",
     "run",

@@ -1,25 +1,29 @@
 """A function for each of the program's commands."""
 
 import json
+import os
 import warnings
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any, Literal, TypeVar, Unpack
 
 from . import program
 from .errors import ResultWarning
-from .folders import Calibration, Comparison, Example, Network, Results, Run, Study, open
+from .folders import Calibration, Comparison, Example, Network, Results, Run, Study
+from .opening import open
 from .options import (
     AccessOptions,
     AssignOptions,
     CalibrateOptions,
     CompareOptions,
     ImportOptions,
+    RankOptions,
     ResumeOptions,
     RunOptions,
     StrPath,
 )
 from .progress import Progress
+from .ranking import Ranking
 
 Kind = TypeVar("Kind", bound=Results)
 
@@ -99,10 +103,24 @@ def compare(
     return with_warnings(Comparison(out))
 
 
+def rank(
+    study: StrPath,
+    projects: Iterable[StrPath] | StrPath,
+    out: StrPath,
+    *,
+    progress: Progress = True,
+    **options: Unpack[RankOptions],
+) -> Ranking:
+    """Judges the projects in these files against one finished study, and puts them in order."""
+    files = [projects] if isinstance(projects, str | os.PathLike) else projects
+    program.call("rank", [study, *files], {"out": out, **options}, progress)
+    return with_warnings(Ranking(out))
+
+
 def resume(
     folder: StrPath, *, progress: Progress = True, **options: Unpack[ResumeOptions]
-) -> Run | Study | Comparison | Calibration:
-    """Finishes a run, study or comparison that was stopped or killed. `iterations` and `gap` take a study further."""
+) -> Run | Study | Comparison | Calibration | Ranking:
+    """Finishes work that was stopped or killed. `iterations` and `gap` take a study further."""
     program.call("resume", [folder], options, progress)
     results = open(folder)
     with_warnings(results)

@@ -17,6 +17,10 @@ class Different(TidewarpError):
     """`verify` found that the results are not those of the sequential engine."""
 
 
+class Unsettled(TidewarpError):
+    """`require_settled` was given, and the answer has not settled. `open` gives what there is."""
+
+
 class Interrupted(KeyboardInterrupt):
     """Ctrl-C stopped the work in good order. It ends a script as any Ctrl-C does."""
 

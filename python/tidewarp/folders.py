@@ -17,7 +17,7 @@ import pyarrow as pa
 import pyarrow.dataset
 
 from . import parts, program
-from .errors import BadInput, ResultWarning, TidewarpError
+from .errors import ResultWarning, TidewarpError
 from .options import StrPath
 
 # Ids are text, however much they look like numbers.
@@ -309,6 +309,11 @@ class Chain(Results):
                 raise TidewarpError(f"{file} describes other runs; tidewarp.resume({str(self.path)!r}) mends it")
         return summary
 
+    @property
+    def settled(self) -> bool:
+        """Whether the work has finished, with an answer that more iterations would hardly move."""
+        return self.finished and bool(self.summary.get("settled", self.summary.get("converged")))
+
 
 class Study(Chain):
     """Route choice, iterated to equilibrium. Among its tables are `iterations` and `skims`."""
@@ -435,19 +440,6 @@ class Calibration(Chain):
     def _outcome(self) -> str:
         before, after = (self.summary[when]["fitted"]["share_of_good_geh"] for when in ("before", "after"))
         return f"{after:.0%} of the fitted counts have a GEH under 5, against {before:.0%} before"
-
-
-def open(folder: StrPath) -> Run | Study | Comparison | Calibration:
-    """Opens the folder that a command filled, here or on the command line, whether or not it finished."""
-    path = Path(folder)
-    if (path / "run.json").exists() or (path / Run.RECORD).exists():
-        return Run(path)
-    if (path / "chain-record.json").exists():
-        purpose = json.loads((path / "chain-record.json").read_bytes())["purpose"]
-        if "calibration" in purpose:
-            return Calibration(path)
-        return Study(path) if "study" in purpose else Comparison(path)
-    raise BadInput(f"{path} holds no run, study or comparison")
 
 
 def chained_run(chain: Path, name: str) -> Run:

@@ -6,6 +6,7 @@
 import json
 import os
 from collections.abc import Iterator, Mapping, Sequence
+from datetime import datetime, time, timedelta
 from typing import Literal, TypedDict
 
 StrPath = str | os.PathLike[str]
@@ -36,7 +37,14 @@ class RunOptions(EngineOptions, total=False):
     informed: float | str
 
 
-class AssignOptions(EngineOptions, total=False):
+class UnattendedOptions(EngineOptions, total=False):
+    """A `deadline` is a moment, a time of day such as "06:00", or a duration such as "8h"."""
+
+    deadline: str | datetime | time | timedelta
+    require_settled: bool
+
+
+class AssignOptions(UnattendedOptions, total=False):
     gap: float | str
     iterations: int
     from_: StrPath
@@ -46,21 +54,28 @@ class AssignOptions(EngineOptions, total=False):
     keep_iterations: bool
 
 
-class CalibrateOptions(EngineOptions, total=False):
+class CalibrateOptions(UnattendedOptions, total=False):
     max_change: float | str
     holdout: float | str
     rounds: int
 
 
-class CompareOptions(EngineOptions, total=False):
+class VerdictOptions(UnattendedOptions, total=False):
     seeds: int
     sample_only: bool
-    skim_minutes: int
     iterations: int
     keep_iterations: bool
 
 
-class ResumeOptions(EngineOptions, total=False):
+class CompareOptions(VerdictOptions, total=False):
+    skim_minutes: int
+
+
+class RankOptions(VerdictOptions, total=False):
+    per_cost: bool
+
+
+class ResumeOptions(UnattendedOptions, total=False):
     recompute: bool
     iterations: int
     gap: float | str
@@ -98,6 +113,8 @@ def as_arguments(options: Mapping[str, object]) -> Iterator[str]:
         flag = "--" + name.removesuffix("_").replace("_", "-")
         if value is True:
             yield flag
+        elif isinstance(value, timedelta):
+            yield f"{flag}={value // timedelta(milliseconds=1)}ms"
         elif isinstance(value, Mapping):
             yield from (f"{flag}={key}={as_setting(item)}" for key, item in value.items())
         elif isinstance(value, list | tuple):

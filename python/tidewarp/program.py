@@ -9,13 +9,13 @@ import tempfile
 from collections.abc import Callable, Iterable, Mapping
 from importlib.metadata import files
 
-from .errors import BadInput, Different, Interrupted, Stopped, TidewarpError
+from .errors import BadInput, Different, Interrupted, Stopped, TidewarpError, Unsettled
 from .options import StrPath, as_arguments
 from .progress import Progress, showing
 
-ERRORS = {2: BadInput, 3: Stopped, 4: Different}
+ERRORS = {2: BadInput, 3: Stopped, 4: Different, 5: Unsettled}
 # What the program says of a failure begins with one of these, and runs to its last line.
-FAILURE_HEADINGS = ("error: ", "stopped: ", "different: ")
+FAILURE_HEADINGS = ("error: ", "stopped: ", "different: ", "unsettled: ")
 UNCONFIRMED = "may still be going on"
 PR_SET_PDEATHSIG = 1
 

@@ -14,6 +14,8 @@ pub enum Exit {
     Stopped = 3,
     /// `verify` found a difference.
     Different = 4,
+    /// With `--require-settled`: there is an answer, but it has not settled.
+    Unsettled = 5,
 }
 
 impl Exit {
@@ -78,6 +80,7 @@ pub fn conclude(result: anyhow::Result<()>) -> ExitCode {
     let heading = match exit {
         Some(Exit::Stopped) => "stopped",
         Some(Exit::Different) => "different",
+        Some(Exit::Unsettled) => "unsettled",
         Some(Exit::BadInput) | None => "error",
     };
     crate::progress::note(format_args!("{heading}: {error:#}"));

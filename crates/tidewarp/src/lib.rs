@@ -31,7 +31,7 @@ mod vetting;
 
 use std::process::ExitCode;
 
-pub use chain::{Chain, ChainStatus, ChainedRun, Side};
+pub use chain::{Chain, ChainStatus, ChainedRun, Side, Unattended};
 pub use commands::run::{Launcher, Options as RunOptions};
 pub use exit::Exit;
 pub use hooks::{Commands, Hooks};

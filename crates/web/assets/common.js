@@ -14,6 +14,13 @@ function element(tag, ...children) {
   return made;
 }
 
+function showHeader(title, subtitle, warnings) {
+  byId("title").textContent = title;
+  document.title = `${title} · Tidewarp`;
+  byId("subtitle").textContent = subtitle;
+  byId("warnings").append(...warnings.map((warning) => element("p.warning", warning)));
+}
+
 function figure(label, value, remark) {
   return element("div.card", element("small", label), element("b", value), element("small", remark ?? ""));
 }

@@ -20,6 +20,11 @@ const SHARED_SCRIPTS: [&str; 3] = [
     include_str!("../assets/charts.js"),
 ];
 
+/// A page under the header that every report has, which its scripts fill with `showHeader`.
+pub fn report_page(body: &str, json: &str, scripts: &[&str]) -> String {
+    page(&[include_str!("../assets/report/header.html"), body].concat(), json, scripts)
+}
+
 /// A whole page. Its scripts find `json` in the element with the id `data`.
 pub fn page(body: &str, json: &str, scripts: &[&str]) -> String {
     let mut html = format!(

@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::Arg;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use tidewarp::{Exit, Models, Needs, RunOptions, Time};
+use tidewarp::{Exit, Models, Needs, RunOptions, Time, Unattended};
 use tidewarp_assign::Rule;
 use tidewarp_import::AllTrips;
 use tidewarp_study::{Counts, Lender, Project, Purpose, Study, roads_of};
@@ -36,6 +36,8 @@ pub struct Options {
     #[arg(long, value_name = "N", default_value_t = 30)]
     skim_minutes: u32,
     #[command(flatten)]
+    unattended: Unattended,
+    #[command(flatten)]
     run: RunOptions,
 }
 
@@ -63,18 +65,14 @@ pub fn assign(options: &Options, models: &Models) -> anyhow::Result<()> {
             .transpose()?,
         project: project.map(Box::new),
         earlier_limits: Vec::new(),
+        deadline_limit: None,
     });
     let all_trips = AllTrips::load(&scenario).map_err(Exit::BadInput.mark())?;
     let files = [(Counts::NAME, counts), (AllTrips::FILE, all_trips)];
     let files = files.into_iter().filter_map(|(name, bytes)| Some((name.into(), bytes?))).collect();
     let outputs = Needs { names: purpose.outputs(), files, ..Needs::default() };
-    purpose.carry_out(options.run.launcher.start_chain(
-        scenario,
-        &purpose,
-        &options.run.out,
-        outputs,
-        models,
-    )?)
+    let chain = options.run.launcher.start_chain(scenario, &purpose, &options.run.out, outputs, models)?;
+    options.unattended.see_through::<super::TrafficCommand>(chain)
 }
 
 pub fn resume_arguments() -> Vec<Arg> {

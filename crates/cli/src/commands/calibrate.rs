@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use tidewarp::{Chain, Exit, Folder, Launcher, Models, Needs};
+use tidewarp::{Chain, Exit, Folder, Launcher, Models, Needs, Unattended};
 use tidewarp_study::{Calibration, Counts, Purpose, StudyRecord};
 
 #[derive(clap::Args)]
@@ -24,6 +24,8 @@ pub struct Options {
     /// The most times that the demand is adjusted and finds its routes again. It stops once that gains little
     #[arg(long, value_name = "N", default_value_t = 6, value_parser = clap::value_parser!(u32).range(1..=99))]
     rounds: u32,
+    #[command(flatten)]
+    unattended: Unattended,
     #[command(flatten)]
     launcher: Launcher,
 }
@@ -49,7 +51,8 @@ pub fn calibrate(options: &Options, models: &Models) -> anyhow::Result<()> {
     };
     let purpose = Purpose::Calibration(Box::new(calibration));
     let outputs = Needs { names: purpose.outputs(), ..Needs::default() };
-    purpose.carry_out(options.launcher.start_chain(scenario, &purpose, &options.out, outputs, models)?)
+    let chain = options.launcher.start_chain(scenario, &purpose, &options.out, outputs, models)?;
+    options.unattended.see_through::<super::TrafficCommand>(chain)
 }
 
 fn some_share(text: &str) -> Result<f64, &'static str> {

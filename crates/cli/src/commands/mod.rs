@@ -7,6 +7,8 @@ mod day;
 mod example;
 mod import;
 mod measure;
+mod rank;
+mod terms;
 
 use std::path::PathBuf;
 
@@ -25,6 +27,8 @@ pub enum TrafficCommand {
     Calibrate(Box<calibrate::Options>),
     /// Shows what a road project changes, against a study that `assign` made
     Compare(Box<compare::Options>),
+    /// Judges many projects against one study, and puts them in order
+    Rank(Box<rank::Options>),
     /// Sums distance, hours, emissions and access by class, zone and district, and finds the links that cause queues
     Measure(measure::Options),
 }
@@ -38,6 +42,7 @@ impl Commands for TrafficCommand {
             Self::Calibrate(options) => calibrate::calibrate(&options, models),
             Self::Measure(options) => measure::measure(&options, models),
             Self::Compare(options) => compare::compare(&options, models),
+            Self::Rank(options) => rank::rank(&options, models),
         }
     }
 

@@ -21,6 +21,7 @@ mod moved_disks;
 mod newest_run;
 mod object_store;
 mod passage;
+mod planning;
 mod queue;
 mod releases;
 mod returning_disks;

@@ -10,7 +10,7 @@ use crate::rig::Rig;
 
 impl Rig {
     /// The cells of a CSV file's rows.
-    fn rows(&self, file: &str) -> Vec<Vec<String>> {
+    pub fn rows(&self, file: &str) -> Vec<Vec<String>> {
         let text = fs::read_to_string(self.path(file)).unwrap();
         text.lines().skip(1).map(|line| line.split(',').map(String::from).collect()).collect()
     }

@@ -12,7 +12,7 @@ const LINKS: &str = "link_id,from_node_id,to_node_id,directed,length,free_speed,
 
 /// 2,400 trips in an hour choose between `-1` (6 minutes, 1,200 an hour) and `long` (12 minutes, and ample). The queue
 /// on `-1` grows until it costs the 6 minutes that it saves, and stays there. Nobody wants `spare` (30 minutes).
-fn study() -> Rig {
+pub fn study() -> Rig {
     study_of(LINKS, "--length-unit km --speed-unit kph")
 }
 

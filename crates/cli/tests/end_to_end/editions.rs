@@ -336,8 +336,8 @@ fn and_one_whose_record_ends_there() {
     rig.ok("compare study --project widen.toml --sample-only --seeds 3 --keep-iterations --no-report --out effect");
     rig.edit("effect/chain-record.json", |record| {
         let runs = record["runs"].as_array_mut().unwrap();
-        runs.truncate(runs.iter().position(|run| run["name"] == "seed-1-base-008-loading").unwrap());
-        assert!(runs.last().unwrap()["name"].as_str().unwrap().starts_with("seed-1-project-008"));
+        runs.truncate(runs.iter().position(|run| run["name"] == "seed-1-project-008-loading").unwrap());
+        assert!(runs.iter().any(|run| run["name"] == "seed-1-base-008-loading"));
         record["has_finished"] = false.into();
     });
     fs::remove_file(rig.path("effect/comparison.json")).unwrap();

@@ -43,6 +43,19 @@ pub fn watch(folder: &Arc<Writer>, interrupt: &Interrupt) {
     });
 }
 
+/// Does at that moment what `cancel` would, unless the chain has let go of its folder by then.
+pub fn cancel_at(moment: Instant, reason: &'static str, folder: &Arc<Writer>, interrupt: &Interrupt) {
+    let (chain, request, raise) = (Arc::downgrade(folder), folder.place(request_name()), interrupt.raiser());
+    spawn(move || {
+        sleep(moment.saturating_duration_since(Instant::now()));
+        if Weak::strong_count(&chain) > 0 {
+            // With a full disk only the reason is lost.
+            fs::write(request, reason).ok();
+            raise();
+        }
+    });
+}
+
 impl Chain<'_> {
     /// Waits until no command is at work on the chain in this folder, and says how it stands.
     pub(crate) fn cancel_in(folder: &Folder, reason: &str, target: &Target) -> anyhow::Result<String> {

@@ -11,6 +11,7 @@ mod running;
 mod saving;
 mod side_by_side;
 mod standing;
+mod unattended;
 
 use std::cell::OnceCell;
 use std::hash::{BuildHasher, RandomState};
@@ -24,11 +25,12 @@ use record::{ADOPTED, COPIES, Entry, Place, RECORD, Record, copy_path, hash_of};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 pub use side_by_side::Side;
-pub(crate) use side_by_side::is_small;
+pub(crate) use side_by_side::needs_no_workers;
 pub use standing::ChainStatus;
 use tidewarp_client::Error;
 use tidewarp_model::{EarlierRun, Scenario};
 use tidewarp_results::{Folder, Needs, State, Writer, hex};
+pub use unattended::Unattended;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Models;
@@ -58,6 +60,9 @@ pub struct Chain<'a> {
     maker: String,
     /// Whether this command began it.
     is_new: bool,
+    runs_at_start: usize,
+    /// When a deadline stops this command.
+    stop_at: Option<std::time::Instant>,
     /// `None` once a run has been carried out since the last stop.
     resumption: Option<Resumption>,
     /// After `--recompute`, the folder keeps the old record until it is clear that the first run can be made again.
@@ -115,7 +120,8 @@ impl<'a> Chain<'a> {
         }
     }
 
-    pub(crate) fn has_finished_in(folder: &Folder) -> anyhow::Result<bool> {
+    /// Whether a command has brought the chain in this folder to its end.
+    pub fn has_finished_in(folder: &Folder) -> anyhow::Result<bool> {
         Ok(Record::load(folder)?.has_finished)
     }
 
@@ -220,6 +226,8 @@ impl<'a> Chain<'a> {
         cancelling::watch(&folder, &interrupt);
         Ok(Self {
             expected: None,
+            runs_at_start: record.runs.len(),
+            stop_at: None,
             maker: hex(xxh3_64_with_seed(overrides.as_bytes(), tidewarp_node::identify_build()?)),
             cluster: OnceCell::new(),
             folder,
@@ -287,7 +295,7 @@ impl<'a> Chain<'a> {
     /// Forgets its own runs, as `--recompute` does.
     pub fn start_again(&mut self) {
         self.record.start_again(fresh_nonce(), &self.folder);
-        self.is_record_held_back = true;
+        (self.is_record_held_back, self.runs_at_start) = (true, self.record.runs.len());
     }
 
     /// Whether it remembers a run with this id.

@@ -70,7 +70,7 @@ pub struct Record {
     /// Whether a command has come to its end.
     #[serde(default)]
     pub has_finished: bool,
-    /// Whether it has no workers only because it is small.
+    /// Whether it has no workers only because it ends sooner without them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_small: bool,
 }

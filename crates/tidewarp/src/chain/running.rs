@@ -15,7 +15,6 @@ use crate::finish::{Stopwatch, unless_stopped};
 use crate::interrupt::{self, Interrupt};
 use crate::models::{AnyModel, Models};
 use crate::outlook::shown;
-use crate::progress::note;
 use crate::request::Engine;
 use crate::sequential::EVENTS_IN_A_STEP;
 
@@ -121,23 +120,6 @@ impl<'a> Chain<'a> {
         files.into_iter().for_each(|files| self.unsaved.add(&run.id, files));
         self.add(self.entry(&name, &run, tables, place))?;
         if may_wait { Ok(run) } else { self.save().map(|()| run) }
-    }
-
-    /// For runs that come next in this order, and are of use only if one build makes them all. If another build has left
-    /// them half done, they are forgotten, and so are made again. Their inputs must not have been discarded.
-    pub fn hold_together(&mut self, names: &[String]) -> anyhow::Result<()> {
-        let ids = Vec::from_iter(names.iter().map(|name| self.id(name)));
-        if names.last().is_none_or(|last| self.has_finished(last))
-            || !ids.iter().any(|id| self.is_another_builds(&id.to_string()))
-        {
-            return Ok(());
-        }
-        note(format_args!(
-            "Another build left the runs from {} on half done, so they are made again.",
-            names[0]
-        ));
-        names.iter().try_for_each(|name| self.forget(name))?;
-        self.save()
     }
 
     /// Whether the run with this id has finished, and may have followed other rules than it would now.

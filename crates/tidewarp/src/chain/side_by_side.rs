@@ -14,6 +14,10 @@ use crate::request::Engine;
 const FEWEST_EVENTS_FOR_WORKERS: u64 = 6_000_000;
 /// With more threads than cores, the last few parts do not leave cores idle.
 const THREADS_FOR_A_CORE: usize = 2;
+/// The memory that a run in this process is allowed for, with its inputs and its tables.
+const BYTES_FOR_AN_EVENT: u64 = 30;
+/// A cluster's queue gives each of the runs that wait a few machines of its own.
+const RUNS_SUBMITTED: u32 = 32;
 
 /// One part's way to the chain.
 pub struct Side<'s, 'c, 'a> {
@@ -25,8 +29,26 @@ pub struct Side<'s, 'c, 'a> {
     ids: Vec<String>,
 }
 
-pub(crate) fn is_small(model: &dyn AnyModel) -> bool {
+fn is_small(model: &dyn AnyModel) -> bool {
     model.expected_events().is_some_and(|events| events < FEWEST_EVENTS_FOR_WORKERS)
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// How many runs of such a model this process carries out at once.
+fn threads_for(model: &dyn AnyModel) -> usize {
+    let in_memory = |events: u64| tidewarp_process::machine_bytes() / 2 / (BYTES_FOR_AN_EVENT * events);
+    match is_small(model) {
+        true => THREADS_FOR_A_CORE * cores(),
+        false => model.expected_events().map_or(1, |events| (in_memory(events) as usize).clamp(1, cores())),
+    }
+}
+
+/// Whether a chain of so many parts ends sooner in this process than on workers, which lose half their time to each other.
+pub(crate) fn needs_no_workers(model: &dyn AnyModel, parts: usize) -> bool {
+    is_small(model) || parts > 1 && 2 * threads_for(model).min(parts) >= cores()
 }
 
 impl<'c, 'a> Side<'_, 'c, 'a> {
@@ -52,8 +74,8 @@ impl<'c, 'a> Side<'_, 'c, 'a> {
 }
 
 impl Chain<'_> {
-    /// Does the work for each item, and records their runs in the items' order. Small runs in this process go on several
-    /// threads. On a cluster, as many go on at once as `--runs-at-once` says. Other runs follow each other.
+    /// Does the work for each item, and records their runs in the items' order. Runs in this process go on several
+    /// threads, and those on a cluster are submitted together. Runs on local workers follow each other.
     pub fn side_by_side<T: Send, R: Send>(
         &mut self,
         items: &mut [T],
@@ -103,10 +125,8 @@ impl Chain<'_> {
 
     fn most_at_once(&self) -> anyhow::Result<usize> {
         Ok(match &self.request.engine {
-            Engine::Cluster { job, .. } => job.settings.runs_at_once.unwrap_or(1) as usize,
-            Engine::Sequential if is_small(&*self.models.build(self.scenario())?) => {
-                THREADS_FOR_A_CORE * std::thread::available_parallelism()?.get()
-            }
+            Engine::Cluster { job, .. } => job.settings.runs_at_once.unwrap_or(RUNS_SUBMITTED) as usize,
+            Engine::Sequential => threads_for(&*self.models.build(self.scenario())?),
             _ => 1,
         })
     }

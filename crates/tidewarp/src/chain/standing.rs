@@ -12,9 +12,11 @@ use crate::Commands;
 pub struct ChainStatus {
     /// What its user calls such a chain.
     pub noun: &'static str,
+    /// Whether it has come far enough to report anything.
+    pub has_figures: bool,
     /// Each with its label.
     pub lines: Vec<(&'static str, String)>,
-    /// For `status --json`. A `reason` among them says why the chain stopped.
+    /// For `status --json`. A `reason` among them says why the chain stopped, and `settled` whether its answer is final.
     pub fields: serde_json::Map<String, Value>,
 }
 
@@ -24,7 +26,7 @@ impl Chain<'_> {
         // Asked first, since a command that ends meanwhile leaves its record finished.
         let is_in_use = folder.is_in_use()?;
         let record = Record::load(folder)?;
-        let ChainStatus { noun, mut lines, fields } = C::chain_status(folder)?;
+        let ChainStatus { noun, mut lines, fields, .. } = C::chain_status(folder)?;
         let mut json = Value::Object(fields);
         let (state, reason) = match (record.has_finished, is_in_use) {
             (true, _) => ("finished", None),

@@ -20,7 +20,7 @@ use crate::options::{Access, EngineOptions};
 use crate::progress::note;
 use crate::request::{Engine, Request};
 use crate::vetting::{check_rows_recur, check_scenario};
-use crate::{Chain, Commands, Models, sequential};
+use crate::{Chain, Commands, Models, Unattended, sequential};
 
 const SALVAGED: &str = "salvaged results cannot be resumed; resume the run's own folder";
 
@@ -34,6 +34,8 @@ pub struct Options {
     /// Declares that these machines are gone for good, so that the rest may form a new etcd and list their runs without them
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     dead: Vec<String>,
+    #[command(flatten)]
+    unattended: Unattended,
     #[command(flatten)]
     report: AfterRun,
     #[command(flatten)]
@@ -79,16 +81,17 @@ fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow
         let copies = request.engine.copies();
         options.amend(&mut request.engine, &folder)?;
         let has_new_copies = request.engine.copies() != copies;
-        let (outputs, Options { recompute, dead, access, report, .. }) =
+        let (outputs, Options { recompute, dead, access, report, unattended, .. }) =
             (C::chain_outputs(&folder)?, options);
         let resumption = Resumption { recompute, dead, has_new_copies };
         let mut chain = Chain::reopen(folder, outputs, request, resumption, access, report, models)?;
         let folder = Folder::clone(chain.folder());
         first_own.map(|_| C::amend_chain(&mut chain, &own)).transpose()?;
-        return C::resume_chain(chain).inspect_err(|_| tell_of_set_aside(&folder));
+        return unattended.see_through::<C>(chain).inspect_err(|_| tell_of_set_aside(&folder));
     }
-    if let Some(option) = first_own {
-        let (name, path) = (option.get_id(), options.dir.display());
+    if let Some(name) = first_own.as_ref().map(|it| it.get_id().as_str()).or(options.unattended.first_given())
+    {
+        let path = options.dir.display();
         return Err(
             Exit::BadInput.because(format!("--{name}: {path} holds a single run, which has no such option"))
         );
@@ -269,9 +272,7 @@ impl Options {
             Engine::Sequential
                 if !self.engine.are_absent() && Chain::is_in(folder) && Chain::is_small_in(folder)? =>
             {
-                note(
-                    "Its runs are so small that they go on in this process, so the options for workers have no effect.",
-                );
+                note("Its runs go on in this process, so the options for workers have no effect.");
             }
             Engine::Sequential => self.engine.check_sequential()?,
             Engine::Local { machines, job } => {

@@ -10,7 +10,7 @@ use tidewarp_web::report::Run;
 
 use super::extended::{Extended, Extensible};
 use super::report::AfterRun;
-use crate::chain::is_small;
+use crate::chain::needs_no_workers;
 use crate::distributed::{self, Start, local_files};
 use crate::exit::Exit;
 use crate::finish::Stopwatch;
@@ -48,6 +48,8 @@ pub struct Launcher {
     access: Access,
     #[command(flatten)]
     engine: EngineOptions,
+    #[arg(skip)]
+    parts: usize,
 }
 
 impl Extensible for Options {
@@ -83,6 +85,12 @@ impl Launcher {
         Self { report: AfterRun { no_report: true }, ..self.clone() }
     }
 
+    /// The same options, for a chain that will have so many parts [side by side](Chain::side_by_side).
+    #[must_use]
+    pub fn for_parts(&self, parts: usize) -> Self {
+        Self { parts, ..self.clone() }
+    }
+
     /// Starts a chain of runs in a new folder. `purpose` is whatever the command needs to carry it on after a stop, and
     /// `outputs` is what it will write there. The folder is refused if any of that is in use.
     pub fn start_chain<'a>(
@@ -98,7 +106,7 @@ impl Launcher {
         let is_small = !self.sequential
             && self.access.cluster.is_empty()
             && self.engine.are_absent()
-            && is_small(&*model);
+            && needs_no_workers(&*model, self.parts);
         let engine = if is_small { Engine::Sequential } else { self.engine(&*model)? };
         let request = (Request { engine, scenario }, is_small);
         let (purpose, Self { access, report, .. }) = (serde_json::to_value(purpose)?, self.clone());

@@ -27,7 +27,7 @@ pub fn html(
         data[&run.scenario.model] = section.data;
     }
     let body = BODY.replace(PLACE_OF_SECTION, html);
-    Ok(crate::page(&body, &serde_json::to_string(&data)?, &[scripts, &SCRIPTS].concat()))
+    Ok(crate::report_page(&body, &serde_json::to_string(&data)?, &[scripts, &SCRIPTS].concat()))
 }
 
 fn describe(Run { folder, scenario, spec }: &Run) -> Result<Value> {

@@ -152,7 +152,7 @@ impl Equilibrium {
     pub fn branch(&self, runner: &mut dyn Runner, name: &str, changes: &Changes) -> Result<Self> {
         let last = self.iterations.last().context("there is no iteration to branch from")?;
         let branch = Self { prefix: format!("{}{name}-", self.prefix), ..self.clone() };
-        branch.divert(runner, &self.diversions_name(name), changes, &last.loading)
+        branch.divert(runner, &format!("{}{name}-diversions", self.prefix), changes, &last.loading)
     }
 
     /// The same before any iteration, and so by the times of empty roads.
@@ -178,11 +178,6 @@ impl Equilibrium {
         }
     }
 
-    /// The name of the run with which a branch begins.
-    pub fn diversions_name(&self, branch: &str) -> String {
-        format!("{}{branch}-diversions", self.prefix)
-    }
-
     /// The run that holds what the next loading will drive.
     pub fn plans(&self) -> &FinishedRun {
         &self.plans
@@ -200,7 +195,11 @@ impl Equilibrium {
         let mut tip = |percent: u32| {
             let keys = format!("choice={{yesterday='{}',perceived_percent={percent}}}", last.loading.id);
             let scenario = with(&self.judged_loading(&last.plans, last.storage_percent), [keys]);
-            runner.run(&format!("{}tipped-{percent}", self.prefix), scenario, &[&last.loading, &last.plans])
+            runner.run(
+                &format!("{}{:03}-tipped-{percent}", self.prefix, self.iterations.len()),
+                scenario,
+                &[&last.loading, &last.plans],
+            )
         };
         Ok([tip(100 - TIP_PERCENT)?, tip(100 + TIP_PERCENT)?])
     }
@@ -214,14 +213,6 @@ impl Equilibrium {
             self.is_large() && self.is_cold && self.iterations.is_empty() && self.rule == Rule::Saving;
         let step = if is_thorough { GREATEST_STEP } else { schedule::step(self.rule, self.own_iterations()) };
         Damping { step, storage_percent }
-    }
-
-    /// The same, for both of two searches that are to move alike.
-    pub fn damping_beside(&self, other: &Self, left: usize) -> Damping {
-        Damping {
-            step: schedule::joint_step(self.rule, [self.own_iterations(), other.own_iterations()]),
-            storage_percent: self.damping(left).storage_percent.max(other.damping(left).storage_percent),
-        }
     }
 
     /// The names of the next iteration's runs.

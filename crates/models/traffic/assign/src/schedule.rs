@@ -51,13 +51,6 @@ pub fn exploring(earlier: &[Iteration]) -> u32 {
     by_gap.clamp(LEAST_EXPLORING, WHOLE_STEP.into()) as u32
 }
 
-/// A step that suits both of two searches that are to move alike. One in which nobody switches holds no other back.
-pub fn joint_step(rule: Rule, searches: [&[Iteration]; 2]) -> u32 {
-    let is_at_rest = |earlier: &[Iteration]| earlier.last().is_some_and(|last| last.switched == 0);
-    let [one, other] = searches.map(|earlier| (is_at_rest(earlier), step(rule, earlier)));
-    one.min(other).1
-}
-
 /// In gridlock every route is slow, so travel times no longer show a way out. Longer links let the queues stand
 /// without blocking each other, and they shrink back while the routes adapt. This is tried once.
 pub fn storage_percent(earlier: &[Iteration]) -> u32 {

@@ -105,10 +105,7 @@ function showWorst(title, note, key) {
   ], { visit() {}, otherwise: "Nobody was delayed" });
 }
 
-byId("title").textContent = measures.name;
-document.title = `${measures.name} · Tidewarp`;
-byId("subtitle").textContent = hasBase ? "Measures, and their changes from the base" : "Measures";
-byId("warnings").append(...measures.warnings.map((warning) => element("p.warning", warning)));
+showHeader(measures.name, hasBase ? "Measures, and their changes from the base" : "Measures", measures.warnings);
 byId("figures").append(...Object.entries(LABELS).map(([key, label]) => figure(label, amount(totals[key]), changeOf(totals, key))));
 showLinkMaps();
 showWinners();

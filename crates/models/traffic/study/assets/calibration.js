@@ -44,10 +44,7 @@ function showLengths() {
   ]);
 }
 
-byId("title").textContent = name;
-document.title = `${name} · Tidewarp`;
-byId("subtitle").textContent = `A demand adjusted to counts, before → after · digest ${calibration.digest}`;
-byId("warnings").append(...calibration.warnings.map((warning) => element("p.warning", warning)));
+showHeader(name, `A demand adjusted to counts, before → after · digest ${calibration.digest}`, calibration.warnings);
 showFit("Held out", "held_out");
 showFit("Fitted", "fitted");
 byId("figures").append(

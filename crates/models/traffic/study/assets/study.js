@@ -6,14 +6,6 @@ const ITERATION_AXIS = { write: format.count, steps: [1, 2, 5, 10, 20, 50, 100, 
 const gapText = (gap) => `${(100 * gap).toFixed(2)}%`;
 const hoursText = (hours) => hours.toLocaleString("en-US", { maximumFractionDigits: Math.abs(hours) < 1000 ? 1 : 0 });
 
-function showHeader(title, subtitle, warnings, loadingTitle) {
-  byId("title").textContent = title;
-  document.title = `${title} · Tidewarp`;
-  byId("subtitle").textContent = subtitle;
-  byId("warnings").append(...warnings.map((warning) => element("p.warning", warning)));
-  byId("loading-title").textContent = loadingTitle;
-}
-
 /** Each line is a series with its `values`, one for each iteration. */
 function byIteration(title, note, options, lines) {
   const numbers = lines[0].values.map((_, index) => index + 1);
@@ -28,10 +20,13 @@ const aroundValues = (_, low, high) => [low - 0.08 * (high - low) - 0.1, high + 
 
 function showStudy({ name, study, driven_gaps, gap_by_period, counts }) {
   const { history, converged, gap, goal, trips, unfinished } = study;
-  showHeader(name, `A study of route choice · digest ${study.digest}`, study.warnings, "The last loading");
-  const outcome = converged ? "Converged" : study.locked_up ? "Locked up" : "Not converged";
+  const isFinished = study.state === "finished";
+  const stopped = isFinished ? [] : ["The study is not finished, so it has no traffic to show yet. If it has stopped, `tidewarp resume` carries it on."];
+  showHeader(name, `A study of route choice · digest ${study.digest}`, [...stopped, ...study.warnings]);
+  byId("loading-title").textContent = "The last loading";
+  const outcome = !isFinished ? "Not finished" : converged ? "Converged" : study.locked_up ? "Locked up" : "Not converged";
   byId("study-figures").append(
-    figure("Outcome", element(converged ? "span.good" : "span.bad", outcome), `after ${format.counted(history.length, "iteration")}`),
+    figure("Outcome", element(isFinished && converged ? "span.good" : "span.bad", outcome), `after ${format.counted(history.length, "iteration")}`),
     figure("Gap", gapText(gap), `the goal is ${gapText(goal)}`),
     figure("Gap by the times driven", gapText(driven_gaps.at(-1)), "a check on the router's travel times"),
     figure("Vehicle-hours", hoursText(study.vehicle_hours), `${format.count(trips)} trips, ${format.count(unfinished)} unfinished`),
@@ -49,6 +44,7 @@ function showStudy({ name, study, driven_gaps, gap_by_period, counts }) {
   byIteration("Time on the road", "Vehicle-hours, by iteration", { y: { write: hoursText }, yRange: aroundValues }, [
     { label: "all trips", colour: COLOURS.blue, values: history.map(({ travel_ms }) => (study.expansion * travel_ms) / 3_600_000) },
   ]);
+  if (!isFinished) return;
   const { start, end } = report.traffic.periods;
   const series = [{ label: "gap", colour: COLOURS.red }];
   const xRange = (_, low, high) => [Math.max(start, low - 450_000), Math.min(end, high + 450_000)];
@@ -69,14 +65,9 @@ function rangeInWords({ low, high }) {
 
 function showChanges(changes, places, map) {
   if (!changes.length) return;
-  const rows = changes.map((change, index) => ({ ...change, ...places[index] }));
-  const note = `${format.counted(rows.length, "link")}, marked in pink on the map. Check these figures against the real roads.`;
-  const columns = [
-    ["Link", (row) => withRemark(row.street ? `${row.link_id}, ${row.street}` : row.link_id, `${row.from} → ${row.to}`)],
-    ["Length", (row) => `${(row.length_m / 1000).toFixed(2)} km`],
-    ["Change", (row) => row.change],
-  ];
-  table(card(byId("project"), "What the project changes", note), rows, columns, { visit: (row) => map?.visit(row.at) });
+  const rows = changes.map((change, index) => ({ ...change, ...places?.[index] }));
+  const note = `${format.counted(rows.length, "link")}${map ? ", marked in pink on the map" : ""}. Check these figures against the real roads.`;
+  table(card(byId("project"), "What the project changes", note), rows, CHANGE_COLUMNS, { visit: (row) => map?.visit(row.at) });
 }
 
 function showAppraisal({ net_benefit: { mean, low, high }, drivers_benefit, base_revenue, project_revenue, classes }) {
@@ -97,7 +88,8 @@ function showAppraisal({ net_benefit: { mean, low, high }, drivers_benefit, base
 function showComparison({ comparison, effects, changed }) {
   const { project, effect, vehicle_hours_saved: saved, seeds, iterations, base_vehicle_hours } = comparison;
   const work = `${seeds.length} seeds, ${format.counted(iterations, "iteration")} of each case`;
-  showHeader(project, `A project against its base · ${work}`, comparison.warnings, "The project's last loading under the first seed, against the base's");
+  showHeader(project, `A project against its base · ${work}`, comparison.warnings);
+  byId("loading-title").textContent = "The project's last loading under the first seed, against the base's";
   const unclear = Math.abs(saved.mean) > comparison.margins.seeds ? "Too uncertain to call" : "Within the noise";
   const verdicts = { saves: ["span.good", "Saves time"], costs: ["span.bad", "Costs time"], none: ["span", unclear], unknown: ["span.bad", "No verdict"] };
   const confidence = effect === "unknown" ? "not to be relied on" : `with ${100 * comparison.confidence}% confidence`;
@@ -124,10 +116,11 @@ function showComparison({ comparison, effects, changed }) {
     seeds.map((seed) => sign * seed.vehicle_hours_saved),
   ]);
   if (comparison.appraisal) showAppraisal(comparison.appraisal);
-  Object.assign(report.traffic, { effects, changed });
+  if (report.traffic) Object.assign(report.traffic, { effects, changed });
 }
 
 if (report.study) showStudy(report);
 else showComparison(report);
-const { map } = showSection(report);
+byId("loading-title").hidden = !report.traffic;
+const { map } = report.traffic ? showSection(report) : {};
 if (report.comparison) showChanges(report.comparison.changes, report.changed, map);

@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 use tidewarp_assign::Iteration;
 use tidewarp_traffic::rules::{Class, ClassTotals};
 
-use crate::comparison::Seed;
 use crate::interval::{Interval, mean};
 use crate::margins::{Difference, Estimate, Margins, later_half};
+use crate::verdict::Seed;
 
 const HOUR_MS: f64 = 3_600_000.0;
 

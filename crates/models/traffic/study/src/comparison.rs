@@ -1,125 +1,46 @@
-//! `tidewarp compare`: what a project changes, against a study.
-//!
-//! A study that has met its goal still drifts, by more than many projects save. So the base is iterated further
-//! too, side by side with the project, on the same draws and by the same steps. Only their difference is reported.
+//! `tidewarp compare`: one project's verdict, with the traffic of both cases.
 
-use std::path::PathBuf;
-
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tidewarp::{Chain, Exit, Folder, note};
-use tidewarp_assign::{CutOff, Iteration};
-use tidewarp_import::Provenance;
+use tidewarp::{Chain, EarlierRun, Folder, Scenario, Time, note};
+use tidewarp_assign::{FinishedRun, Runner};
+use tidewarp_traffic::link_stats_table;
 
-use crate::appraisal::Appraisal;
+use crate::cases::{BASE, Branch, Cases, Terms};
 use crate::changed_links::{ChangedLink, listing};
-use crate::interval::{Interval, mean};
-use crate::margins::{CONFIDENCE, Difference, Estimate, Margins, later_half};
-use crate::names::roads_of;
-use crate::pair::Pair;
 use crate::project::Project;
 use crate::runner::ChainRunner;
-use crate::standing::{Cause, Doubt, doubt_of};
-use crate::study::{State, StudyRecord, left_out};
-use crate::verdict_words::{CLONES, closing_report, drift_warning, edge_warning, sample_warning};
+use crate::study::State;
+use crate::verdict::{PROJECT, Seed, Verdict};
+use crate::verdict_words::{CLONES, closing_report};
 use crate::{earlier_comparison, outputs, page};
 
-/// The cases, which also name the results folders of their last loadings under the first seed.
-pub const PROJECT: &str = "project";
-pub const BASE: &str = "base";
-/// Unless the user gives their number, iterations end after the first of these at which both cases and the effect have settled.
-const STAGES: [usize; 3] = [10, 20, 40];
-const MOST_ITERATIONS: usize = 80;
-/// An effect is on a knife's edge if the margin for that is over this share of it, and over the noise.
-const EDGE_SHARE: f64 = 0.1;
-
-/// What the user asked for, and what the study had come to.
+/// What the user asked for.
 #[derive(Serialize, Deserialize)]
 pub struct Comparison {
     pub project: Project,
-    pub seeds: u32,
-    /// Of each case and seed, or `None` for as many as the effect needs to settle. The later half are averaged.
-    pub iterations: Option<usize>,
-    pub keeps_iterations: bool,
     /// The length of the skims' periods, unless none are wanted.
-    pub skim_period_ms: Option<tidewarp::Time>,
-    /// Whether the study is of a sample, whose trips have been cloned for want of the whole table.
-    #[serde(default)]
-    pub has_clones: bool,
-    pub study_folder: PathBuf,
-    pub study: StudyRecord,
+    pub skim_period_ms: Option<Time>,
+    #[serde(flatten)]
+    pub terms: Terms,
 }
 
 /// `comparison.json`.
 #[derive(Serialize, Deserialize)]
 pub struct ComparisonRecord {
     pub state: State,
+    #[serde(default)]
+    pub settled: bool,
     pub project: String,
     #[serde(default)]
     pub changes: Vec<ChangedLink>,
     pub study: String,
-    pub effect: Effect,
-    /// Why the effect is [`Effect::Unknown`].
-    #[serde(default)]
-    pub doubts: Vec<Doubt>,
-    /// Positive if the project saves time.
-    pub vehicle_hours_saved: Interval,
-    pub confidence: f64,
-    /// What makes up that interval.
-    #[serde(default)]
-    pub margins: Margins,
-    pub base_vehicle_hours: f64,
-    pub project_vehicle_hours: f64,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub appraisal: Option<Appraisal>,
-    pub iterations: usize,
-    pub seeds: Vec<Seed>,
+    #[serde(flatten)]
+    pub verdict: Verdict,
     /// Of the rows of all its runs, in order.
     pub digest: String,
     pub warnings: Vec<String>,
     pub wall_s: f64,
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Effect {
-    Saves,
-    Costs,
-    /// The interval includes zero.
-    None,
-    /// There is no verdict, and the figures are not to be relied on.
-    Unknown,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Seed {
-    pub vehicle_hours_saved: f64,
-    /// How much more is saved if drivers at forks think the queues there a little longer, than if they think them shorter.
-    #[serde(default)]
-    pub tipping: f64,
-    pub base: Case,
-    pub project: Case,
-}
-
-impl Seed {
-    /// [`Margins::edge`].
-    pub fn edge(seeds: &[Self]) -> f64 {
-        mean(seeds.iter().map(|seed| seed.tipping)).abs()
-    }
-}
-
-/// The base or the project under one seed. If the trips are a sample, its hours and volumes are scaled up.
-#[derive(Serialize, Deserialize)]
-pub struct Case {
-    /// The means over the later half of its iterations.
-    pub vehicle_hours: f64,
-    pub gap: f64,
-    pub vehicle_hours_by_iteration: Vec<f64>,
-    #[serde(skip)]
-    pub iterations: Vec<Iteration>,
-    /// The vehicles that left each link in the last loading, by the link's number.
-    #[serde(skip)]
-    pub volumes: Vec<u32>,
 }
 
 impl ComparisonRecord {
@@ -137,126 +58,101 @@ impl Comparison {
             }
         }
         note(format_args!("The project changes {}", listing(&self.project.changed_links)));
-        let mut runner = ChainRunner::new(chain, self.keeps_iterations);
-        for run in self.study.history.last().iter().flat_map(|last| [&last.plans, &last.loading]) {
-            runner.chain.adopt(&Folder::at(&self.study_folder), &run.id)?;
-        }
-        let seeds = match self.try_seeds(&mut runner) {
-            Err(error) if error.is::<CutOff>() || runner.chain.was_refused(&error) => {
-                return runner.chain.abandon().and(Err(Exit::BadInput.mark()(error)));
-            }
-            seeds => seeds?,
+        let mut runner = ChainRunner::new(chain, self.terms.keeps_iterations);
+        let mut cases = match Cases::start(&mut runner, &self.terms, &[(PROJECT.into(), &self.project)]) {
+            Ok(cases) => cases,
+            Err(error) => return runner.fail_at_start(error),
         };
-        runner.chain.save_runs()?;
-        let classes = roads_of(runner.chain.scenario())?.rules.classes;
-        let appraisal = Appraisal::of(&seeds, &classes, expansion(&runner)?);
-        let record = ComparisonRecord { appraisal, ..self.record(seeds, &runner)? };
-        let cases = (1..).zip(&record.seeds).flat_map(|(seed, Seed { base, project, .. })| {
-            [(BASE, base), (PROJECT, project)].map(|(name, case)| (Some((name, seed)), &case.iterations[..]))
-        });
-        outputs::write_iterations(runner.chain.folder(), &Vec::from_iter(cases))?;
-        outputs::write_link_volumes(runner.chain.folder(), runner.chain.models(), &record.seeds)?;
-        runner.chain.folder().write_json(ComparisonRecord::NAME, &record)?;
+        let record = self.judge(&mut runner, &mut cases)?;
         finish(runner.chain, &record)
     }
 
-    fn try_seeds(&self, runner: &mut ChainRunner) -> Result<Vec<Seed>> {
-        let pairs = (0..self.seeds).map(|seed| Pair::start(runner, self, seed));
-        let mut pairs = pairs.collect::<Result<Vec<_>>>()?;
-        let iterations = self.iterations.map_or_else(|| self.iterations_to_settle(runner, &mut pairs), Ok)?;
-        Pair::iterate_all(runner, &mut pairs, iterations)?;
-        pairs.iter().map(|pair| pair.conclude(runner)).collect()
-    }
-
-    pub(crate) fn most_iterations(&self) -> usize {
-        self.iterations.unwrap_or(MOST_ITERATIONS)
-    }
-
-    fn iterations_to_settle(&self, runner: &mut ChainRunner, pairs: &mut [Pair]) -> Result<usize> {
-        for iterations in STAGES {
-            Pair::iterate_all(runner, pairs, iterations)?;
-            let (estimate, doubts) =
-                self.weigh(&Vec::from_iter(pairs.iter().map(Pair::iterations)), expansion(runner)?);
-            let unsettled = match doubts.first().and_then(|doubt| doubt.case.as_deref()) {
-                None if estimate.has_settled() => return Ok(iterations),
-                case => case.unwrap_or("effect"),
-            };
-            note(format_args!(
-                "The {unsettled} has not settled after {iterations} iterations, so as many again follow"
-            ));
+    fn judge(&self, runner: &mut ChainRunner, cases: &mut Cases) -> Result<ComparisonRecord> {
+        while let Some(stage) = self.terms.stage_after(cases.iterations(0)) {
+            match Verdict::of(cases, 0) {
+                Some(verdict) if verdict.has_settled => break,
+                Some(Verdict { doubts, iterations, .. }) => note(format_args!(
+                    "The {} has not settled after {iterations} iterations, so as many again follow",
+                    doubts.first().and_then(|doubt| doubt.case.as_deref()).unwrap_or("effect")
+                )),
+                None => {}
+            }
+            cases.advance(runner, &[stage], |runner, cases, state| {
+                Verdict::of(cases, 0).map_or(Ok(()), |it| self.save(runner, it.cut_short(), state).map(drop))
+            })?;
         }
-        Ok(MOST_ITERATIONS)
+        cases.tip(runner, true)?;
+        let mut verdict = Verdict::of(cases, 0).context("a comparison needs one iteration at least")?;
+        for (seed, Seed { base, project, .. }) in verdict.seeds.iter_mut().enumerate() {
+            for (name, case, branches) in [(PROJECT, project, &cases.projects[0]), (BASE, base, &cases.base)]
+            {
+                let volumes = self.drive_last(runner, name, seed, &branches[seed])?.into_iter();
+                case.volumes = volumes.map(|it| (cases.expansion * f64::from(it)).round() as u32).collect();
+            }
+        }
+        runner.chain.save_runs()?;
+        let series = (1..).zip(&verdict.seeds).flat_map(|(seed, Seed { base, project, .. })| {
+            [(BASE, base), (PROJECT, project)].map(|(name, case)| (Some((name, seed)), &case.iterations[..]))
+        });
+        outputs::write_iterations(runner.chain.folder(), &Vec::from_iter(series))?;
+        outputs::write_link_volumes(runner.chain.folder(), runner.chain.models(), &verdict.seeds)?;
+        self.save(runner, verdict, State::Finished)
     }
 
-    /// From the iterations of the base and of the project under each seed.
-    fn weigh(&self, seeds: &[[&[Iteration]; 2]], expansion: f64) -> (Estimate, Vec<Doubt>) {
-        let differences =
-            seeds.iter().map(|[base, project]| Difference::by_iteration(base, project, expansion));
-        let doubt = |(case, name)| {
-            let averaged = Vec::from_iter(seeds.iter().map(|seed| later_half::<Iteration>(seed[case])));
-            doubt_of(name, self.study.goal, expansion, &averaged)
-        };
-        (
-            Estimate::of(&Vec::from_iter(differences)),
-            [BASE, PROJECT].into_iter().enumerate().filter_map(doubt).collect(),
-        )
+    /// Gives the volumes of a case's last loading. Under the first seed, that also fills a results folder of the case's name.
+    fn drive_last(
+        &self,
+        runner: &mut ChainRunner,
+        name: &str,
+        seed: usize,
+        branch: &Branch,
+    ) -> Result<Vec<u32>> {
+        let last = branch.iterations().last().context("there is no iteration to drive")?;
+        let last_run = format!("seed-{}-{name}-volumes", seed + 1);
+        let loading = runner.as_driven(&branch.equilibrium, last, &last_run)?;
+        if seed == 0 {
+            runner.run_into(name, loading.clone(), &last.plans)?;
+            outputs::write_case(&mut runner.chain, name, &loading, last, self.skim_period_ms)?;
+        }
+        let volumes = volumes(runner, &last_run, branch.equilibrium.in_overtime(loading), &last.plans)?;
+        // `resume` writes the first seed's routes and skims again.
+        branch.discard(runner, seed == 0).map(|()| volumes)
     }
 
-    fn record(&self, seeds: Vec<Seed>, runner: &ChainRunner) -> Result<ComparisonRecord> {
-        let (scenario, expansion) = (runner.chain.scenario(), expansion(runner)?);
-        let cases =
-            Vec::from_iter(seeds.iter().map(|seed| [&seed.base.iterations[..], &seed.project.iterations]));
-        let (estimate, mut doubts) = self.weigh(&cases, expansion);
-        let margins = Margins {
-            edge: Seed::edge(&seeds),
-            ..estimate.margins(expansion, self.study.vehicle_hours / self.study.trips.max(1) as f64)
-        };
-        let (saved, iterations) = (margins.around(estimate.mean()), seeds[0].base.iterations.len());
-        doubts.extend((expansion > 1.0).then(|| Doubt {
-            cause: Cause::SampleOnly,
-            case: None,
-            text: sample_warning(margins),
-        }));
-        let remarks = [
-            estimate.is_moving().then(|| drift_warning(margins, iterations)),
-            (margins.edge > margins.seeds.max(EDGE_SHARE * saved.mean.abs())).then(|| edge_warning(margins)),
-            self.has_clones.then(|| CLONES.into()),
-        ];
-        let warnings = self.project.warnings(scenario).into_iter().chain(left_out(scenario));
-        let warnings = warnings
-            .chain(doubts.iter().map(|doubt| doubt.text.clone()))
-            .chain(remarks.into_iter().flatten())
-            .collect();
-        Ok(ComparisonRecord {
-            state: State::Finished,
+    fn save(&self, runner: &mut ChainRunner, verdict: Verdict, state: State) -> Result<ComparisonRecord> {
+        let warnings = self.project.warnings(runner.chain.scenario()).into_iter().chain(verdict.warnings());
+        let record = ComparisonRecord {
+            state,
+            settled: state == State::Finished && verdict.is_final(),
             project: self.project.name.clone(),
             changes: self.project.changed_links.clone(),
-            study: self.study.digest.clone(),
-            effect: match saved {
-                _ if !doubts.is_empty() => Effect::Unknown,
-                Interval { low, .. } if low > 0.0 => Effect::Saves,
-                Interval { high, .. } if high < 0.0 => Effect::Costs,
-                _ => Effect::None,
-            },
-            doubts,
-            vehicle_hours_saved: saved,
-            confidence: CONFIDENCE,
-            margins,
-            base_vehicle_hours: mean(seeds.iter().map(|seed| seed.base.vehicle_hours)),
-            project_vehicle_hours: mean(seeds.iter().map(|seed| seed.project.vehicle_hours)),
-            appraisal: None,
-            iterations,
+            study: self.terms.study.digest.clone(),
             digest: runner.digest(),
-            warnings,
+            warnings: warnings.chain(self.terms.has_clones.then(|| CLONES.into())).collect(),
             wall_s: runner.chain.seconds(),
-            seeds,
-        })
+            verdict,
+        };
+        runner.chain.save_runs()?;
+        runner.chain.folder().write_json(ComparisonRecord::NAME, &record)?;
+        Ok(record)
     }
 }
 
-/// The real vehicles that each of a comparison's stands for.
-pub(crate) fn expansion(runner: &ChainRunner) -> Result<f64> {
-    Ok(Provenance::of(runner.chain.scenario())?.expansion())
+/// Drives a loading again with one bin for the whole run.
+fn volumes(
+    runner: &mut ChainRunner,
+    name: &str,
+    mut loading: Scenario,
+    plans: &FinishedRun,
+) -> Result<Vec<u32>> {
+    loading.overrides.extend(["output.tables=[link_stats]", "output.bin=24000h"].map(String::from));
+    let (run, mut volumes) = (runner.run(name, loading, &[plans])?, Vec::new());
+    runner.chain.fetch(&run.id)?.read(&link_stats_table(), EarlierRun::ALL_ROWS, |row| {
+        let &[_, _, link, volume, ..] = row else { unreachable!() };
+        volumes.resize(volumes.len().max(link as usize + 1), 0);
+        volumes[link as usize] += volume as u32;
+    });
+    Ok(volumes)
 }
 
 fn finish(chain: Chain, record: &ComparisonRecord) -> Result<()> {

@@ -1,21 +1,23 @@
-//! A comparison that a build without choice at forks began. Its runs cannot be gone through again, since that build decided by other
-//! rules which to make.
+//! A comparison or a ranking that another build began. Its runs cannot be gone through again, since that build may have
+//! decided by other rules which to make.
 
 use anyhow::Result;
 use tidewarp::{Chain, note};
 
-use crate::comparison::{BASE, ComparisonRecord, PROJECT};
+use crate::cases::BASE;
+use crate::comparison::ComparisonRecord;
 use crate::runner::check_own;
+use crate::study::State;
+use crate::verdict::PROJECT;
 
-/// Only such a build's replannings made trips switch.
 pub fn is_one(chain: &Chain) -> Result<bool> {
-    let mut runs = Chain::runs_in(chain.folder())?.into_iter().filter(|run| chain.has_run(&run.id));
-    Ok(runs.any(|run| ["own_ms", "switched"].iter().all(|&total| run.totals.contains_key(total))))
+    Ok(Chain::runs_in(chain.folder())?.iter().any(|run| chain.is_another_builds(&run.id)))
 }
 
 pub fn finished_record(chain: &Chain) -> Option<ComparisonRecord> {
     let record = chain.folder().read_json::<ComparisonRecord>(ComparisonRecord::NAME).ok()??;
-    check_own(chain.folder(), ComparisonRecord::NAME, &record.digest).ok().map(|()| record)
+    check_own(chain.folder(), ComparisonRecord::NAME, &record.digest).ok()?;
+    (record.state == State::Finished && chain.has_finished(BASE)).then_some(record)
 }
 
 /// Its results folders have their own scenarios and inputs.
@@ -27,10 +29,10 @@ pub fn mend(chain: &mut Chain) -> Result<()> {
         .try_for_each(|name| chain.run_into(name, chain.scenario().clone(), &ids).map(drop))
 }
 
-/// Its two cases must be treated alike from the start, so none of its iterations is kept.
+/// Its cases must be treated alike from the start, so none of its iterations is kept.
 pub fn begin_again(chain: &mut Chain) {
     note(format_args!(
-        "An earlier build began this comparison. It starts again from the study's routes, by the present method."
+        "Another build began this work. It starts again from the study's routes, by the present method."
     ));
     chain.start_again();
 }

@@ -1,10 +1,12 @@
-//! What planners run and take away: a [`Study`] of route choice, and a [`Comparison`] of a project with it.
+//! What planners run and take away: a [`Study`] of route choice, its [`Calibration`], a [`Comparison`] of a project
+//! with it, and a [`Ranking`] of many.
 //!
-//! Both are a [`Chain`] of runs. Neither keeps a state of its own to resume from: it is gone through again from
+//! Each is a [`Chain`] of runs. None keeps a state of its own to resume from: it is gone through again from
 //! its start, and the chain answers at once for the runs that have finished.
 
 mod appraisal;
 mod calibration;
+mod cases;
 mod changed_links;
 mod changed_rules;
 mod comparison;
@@ -20,28 +22,34 @@ mod names;
 mod outputs;
 mod own_scenario;
 mod page;
-mod pair;
 mod project;
+mod ranking;
 mod runner;
 mod standing;
 mod status;
 mod study;
 mod time_left;
+mod verdict;
 mod verdict_words;
+mod winding_up;
 
 use anyhow::Result;
 pub use calibration::Calibration;
+use cases::BASE;
+pub use cases::Terms;
 pub use comparison::Comparison;
-use comparison::{BASE, ComparisonRecord, PROJECT};
+use comparison::ComparisonRecord;
 pub use counts::Counts;
 pub use day::Day;
 pub use lender::Lender;
 pub use names::roads_of;
 pub use project::Project;
+pub use ranking::{Measure, Ranking};
 use serde::{Deserialize, Serialize};
 pub use study::{Study, StudyRecord};
 use tidewarp::{Chain, Exit, Folder, Models};
 use tidewarp_assign::seed_draws_only_departures;
+use verdict::PROJECT;
 
 /// The results folders that a study or a comparison holds.
 const LOADINGS: [&str; 3] = [study::FINAL, BASE, PROJECT];
@@ -53,6 +61,7 @@ pub enum Purpose {
     Study(Study),
     Comparison(Box<Comparison>),
     Calibration(Box<Calibration>),
+    Ranking(Box<Ranking>),
 }
 
 impl Purpose {
@@ -67,6 +76,7 @@ impl Purpose {
                 [&[ComparisonRecord::NAME, BASE, PROJECT], &outputs::OF_A_COMPARISON[..]].concat()
             }
             Self::Calibration(_) => calibration::OUTPUTS.into(),
+            Self::Ranking(_) => ranking::OUTPUTS.into(),
         };
         names.into_iter().map(String::from).collect()
     }
@@ -80,7 +90,7 @@ impl Purpose {
                 &["seed", "project"]
             }
             Self::Comparison(_) => &["project"],
-            Self::Calibration(_) => return Ok(()),
+            Self::Calibration(_) | Self::Ranking(_) => return Ok(()),
         };
         LOADINGS.iter().try_for_each(|name| Chain::check_scenario_of(folder, name, keys))
     }
@@ -92,8 +102,9 @@ impl Purpose {
         } else {
             let study = match self {
                 Self::Study(_) => &StudyRecord::history_in(&chain),
-                Self::Comparison(comparison) => &comparison.study.history,
+                Self::Comparison(comparison) => &comparison.terms.study.history,
                 Self::Calibration(calibration) => &calibration.study.history,
+                Self::Ranking(ranking) => &ranking.terms.study.history,
             };
             own_scenario::check_against_runs(&mut chain, study)?;
         }
@@ -101,17 +112,19 @@ impl Purpose {
             Self::Study(study) => study.carry_out(chain),
             Self::Comparison(comparison) => comparison.carry_out(chain),
             Self::Calibration(calibration) => calibration.carry_out(chain),
+            Self::Ranking(ranking) => ranking.carry_out(chain),
         };
         outcome.map_err(Exit::stop_if_full)
     }
 
-    /// Writes `report.html` again, once the chain has finished.
+    /// Writes `report.html` again, from as much as is known.
     pub fn report(&self, folder: &Folder, models: &Models) -> Result<std::path::PathBuf> {
         self.check_scenario(folder)?;
         match self {
             Self::Study(_) => page::write_study(folder, models),
             Self::Comparison(_) => page::write_comparison(folder, models),
             Self::Calibration(_) => calibration::write_page(folder),
+            Self::Ranking(_) => ranking::write_page(folder),
         }
     }
 }

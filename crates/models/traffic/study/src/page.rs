@@ -10,20 +10,30 @@ use arrow_array::cast::AsArray;
 use arrow_array::types::{Int64Type, UInt32Type};
 use serde_json::{Value, json};
 use tidewarp::report::{Run, replace};
-use tidewarp::{Exit, Folder, Models};
+use tidewarp::{Chain, Exit, Folder, Models};
 use tidewarp_report::Summed;
 
+use crate::cases::BASE;
 use crate::changed_links::ChangedLink;
-use crate::comparison::{BASE, ComparisonRecord, PROJECT};
+use crate::comparison::ComparisonRecord;
 use crate::counts::Counts;
 use crate::outputs::{GAP_SAMPLE, LINK_VOLUMES, ORIGIN_WAITS, link_confidence};
 use crate::runner::check_own;
-use crate::study::{FINAL, StudyRecord};
+use crate::study::{FINAL, State, StudyRecord};
+use crate::verdict::PROJECT;
 
+const BODY: &str = include_str!("../assets/study.html");
+const SCRIPT: &str = include_str!("../assets/study.js");
 const GAP_PERIOD_MS: i64 = 900_000;
 
 pub fn write_study(folder: &Folder, models: &Models) -> Result<PathBuf> {
-    let record = StudyRecord::of_finished(folder)?;
+    let record = folder.read_json::<StudyRecord>(StudyRecord::NAME).map_err(Exit::BadInput.mark())?;
+    let Some(record) = record.filter(|record| !record.history.is_empty()) else { return write_empty(folder) };
+    check_own(folder, StudyRecord::NAME, &record.digest)?;
+    let driven_gaps: Vec<f64> = record.history.iter().map(|iteration| iteration.driven_gap()).collect();
+    if record.state != State::Finished {
+        return write(folder, BODY, &[SCRIPT], json!({ "study": record, "driven_gaps": driven_gaps }));
+    }
     let last = models.open_run(&folder.within(FINAL))?;
     let name = folder.path().join(Counts::NAME).display().to_string();
     let counts = folder.read(Counts::NAME)?.map(|text| Counts::read(&name, &text, &last.scenario));
@@ -32,37 +42,58 @@ pub fn write_study(folder: &Folder, models: &Models) -> Result<PathBuf> {
         .map_err(Exit::BadInput.mark())?
         .map(|counts| counts.fit(&last.folder))
         .transpose()?;
-    let driven_gaps: Vec<f64> = record.history.iter().map(|iteration| iteration.driven_gap()).collect();
     let data = json!({ "study": record, "driven_gaps": driven_gaps, "gap_by_period": gap_by_period(folder)?, "counts": counts });
-    write(folder, &Summed::read(&last, None)?.with_origin_waits(&origin_waits(folder)?), &[&last], data)
+    write_with_traffic(
+        folder,
+        &Summed::read(&last, None)?.with_origin_waits(&origin_waits(folder)?),
+        &[&last],
+        data,
+    )
 }
 
 pub fn write_comparison(folder: &Folder, models: &Models) -> Result<PathBuf> {
     let record = folder.read_json::<ComparisonRecord>(ComparisonRecord::NAME)?;
-    let record = record.ok_or_else(|| {
-        Exit::BadInput.because("the comparison has not finished; `tidewarp resume` carries it on")
-    })?;
+    let Some(record) = record else { return write_empty(folder) };
     check_own(folder, ComparisonRecord::NAME, &record.digest)?;
+    if record.state != State::Finished {
+        return write(folder, BODY, &[SCRIPT], json!({ "comparison": record }));
+    }
     let [project, base] = [PROJECT, BASE].map(|case| models.open_run(&folder.within(case)));
     let (project, base) = (project?, base?);
     let traffic = Summed::read(&project, Some(&base))?;
     let (effects, changed) =
-        (effects(folder, &traffic, record.seeds.len())?, places(&record.changes, &traffic)?);
+        (effects(folder, &traffic, record.verdict.seeds.len())?, places(&record.changes, &traffic)?);
     let data = json!({ "effects": effects, "changed": changed, "comparison": record });
-    write(folder, &traffic, &[&project, &base], data)
+    write_with_traffic(folder, &traffic, &[&project, &base], data)
 }
 
-fn write(folder: &Folder, traffic: &Summed, runs: &[&Run], mut data: Value) -> Result<PathBuf> {
+fn write_with_traffic(folder: &Folder, traffic: &Summed, runs: &[&Run], mut data: Value) -> Result<PathBuf> {
     let section = traffic.section();
     let summaries = runs.iter().map(|run| Ok(json!({ "summary": run.folder.summary()? })));
     data["runs"] = summaries.collect::<Result<_>>()?;
     data["traffic"] = section.data;
+    write(folder, &[BODY, section.html].concat(), &[SCRIPT], data)
+}
+
+/// For work that has no record yet.
+pub fn write_empty(folder: &Folder) -> Result<PathBuf> {
+    if Chain::has_finished_in(folder)? {
+        let path = folder.path().display();
+        return Err(
+            Exit::BadInput.because(format!("{path} lacks its record; `tidewarp resume {path}` mends it"))
+        );
+    }
+    let script = "const { name, text } = JSON.parse(byId('data').textContent); showHeader(name, 'Not finished', [text]);";
+    let text = "The work has no figures yet. If it has stopped, `tidewarp resume` carries it on.";
+    write(folder, "", &[script], json!({ "text": text }))
+}
+
+/// Its own scripts come after those of every page of traffic, and find the folder's `name` in the data.
+pub fn write(folder: &Folder, body: &str, own: &[&str], mut data: Value) -> Result<PathBuf> {
     data["name"] = folder.place("").canonicalize()?.file_name().unwrap_or_default().to_string_lossy().into();
-    let body = [include_str!("../assets/study.html"), section.html].concat();
-    let scripts =
-        [section.scripts, &[include_str!("../assets/counts.js"), include_str!("../assets/study.js")]]
-            .concat();
-    let html = tidewarp_web::page(&body, &data.to_string(), &scripts);
+    let shared = [include_str!("../assets/counts.js"), include_str!("../assets/changes.js")];
+    let scripts = [&tidewarp_report::SCRIPTS[..], &shared, own].concat();
+    let html = tidewarp_web::report_page(body, &data.to_string(), &scripts);
     replace(folder, Folder::REPORT, |out| Ok(out.write_all(html.as_bytes())?))
 }
 

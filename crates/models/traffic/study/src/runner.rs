@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use tidewarp::{Chain, ChainedRun, Exit, Folder, Scenario, Side, Summary};
-use tidewarp_assign::{Equilibrium, FinishedRun, Iteration, Runner};
+use tidewarp_assign::{CutOff, Equilibrium, FinishedRun, Iteration, Runner};
 use tidewarp_import::earlier_rules;
 use tidewarp_model::hash::mix;
 use tidewarp_results::hex;
@@ -72,18 +72,26 @@ impl<'a> ChainRunner<'a> {
     }
 
     /// As [`Chain::side_by_side`]. The digest takes their runs in the items' order.
-    pub fn side_by_side<T: Send>(
+    pub fn side_by_side<T: Send, R: Send>(
         &mut self,
         items: &mut [T],
-        work: impl Fn(&mut SideRunner, &mut T) -> Result<()> + Sync,
-    ) -> Result<()> {
+        work: impl Fn(&mut SideRunner, &mut T) -> Result<R> + Sync,
+    ) -> Result<Vec<R>> {
         let keeps_iterations = self.keeps_iterations;
-        let digests = self.chain.side_by_side(items, |side, item| {
+        let done = self.chain.side_by_side(items, |side, item| {
             let mut runner = SideRunner { side, keeps_iterations, digests: Vec::new() };
-            work(&mut runner, item).map(|()| runner.digests)
+            work(&mut runner, item).map(|answer| (runner.digests, answer))
         })?;
-        digests.iter().flatten().for_each(|digest| self.absorb(digest));
-        Ok(())
+        done.iter().flat_map(|(digests, _)| digests).for_each(|digest| self.absorb(digest));
+        Ok(done.into_iter().map(|(_, answer)| answer).collect())
+    }
+
+    /// Leaves the folder free for another try, if the error shows that the input was bad.
+    pub fn fail_at_start(self, error: anyhow::Error) -> Result<()> {
+        if error.is::<CutOff>() || self.chain.was_refused(&error) {
+            return self.chain.abandon().and(Err(Exit::BadInput.mark()(error)));
+        }
+        Err(error)
     }
 
     fn absorb(&mut self, digest: &str) {

@@ -21,6 +21,7 @@ pub enum Cause {
     UnfinishedTrips,
     NotSettled,
     SampleOnly,
+    CutShort,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

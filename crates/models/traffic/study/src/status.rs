@@ -1,4 +1,4 @@
-//! What `status` says of a study or a comparison.
+//! What `status` says of a study, or of any work that goes on from one.
 
 use anyhow::Result;
 use serde_json::{Map, Value};
@@ -7,19 +7,28 @@ use tidewarp::{ChainStatus, Folder};
 use crate::Purpose;
 use crate::calibration::CalibrationRecord;
 use crate::comparison::ComparisonRecord;
+use crate::ranking::RankingRecord;
 use crate::study::{StudyRecord, percent};
 
 impl Purpose {
-    /// A comparison has no record until its end.
     pub fn status(&self, folder: &Folder) -> Result<ChainStatus> {
         let (noun, name) = match self {
             Self::Study(_) => ("study", StudyRecord::NAME),
             Self::Comparison(_) => ("comparison", ComparisonRecord::NAME),
             Self::Calibration(_) => ("calibration", CalibrationRecord::NAME),
+            Self::Ranking(_) => ("ranking", RankingRecord::NAME),
         };
         folder.read(name)?.map(|bytes| folder.check_as_written(name.as_ref(), &bytes)).transpose()?;
         let mut fields: Map<String, Value> = folder.read_json(name)?.unwrap_or_default();
         fields.retain(|name, _| name != "history" && name != "counts");
+        for project in fields.get_mut("projects").and_then(Value::as_array_mut).into_iter().flatten() {
+            project
+                .as_object_mut()
+                .into_iter()
+                .for_each(|it| it.retain(|name, _| name != "seeds" && name != "changes"));
+        }
+        let converged = fields.get("converged").cloned();
+        fields.entry("settled").or_insert(converged.unwrap_or(false.into()));
         let record = Value::Object(fields.clone());
         let number = |pointer| record.pointer(pointer)?.as_f64();
         let gap = || {
@@ -38,12 +47,15 @@ impl Purpose {
             ("iterations", number("/iterations").map(|count| count.to_string())),
             ("gap", gap()),
             ("effect", effect()),
+            ("best", record["projects"][0]["project"].as_str().map(String::from)),
+            ("rounds", number("/rounds").map(|count| count.to_string())),
         ];
         let warnings = record["warnings"].as_array().into_iter().flatten();
         let lines =
             figures.into_iter().chain(warnings.map(|text| ("warning", text.as_str().map(String::from))));
         Ok(ChainStatus {
             noun,
+            has_figures: record["digest"].is_string() && number("/iterations") != Some(0.0),
             lines: lines.filter_map(|(label, text)| Some((label, text?))).collect(),
             fields,
         })

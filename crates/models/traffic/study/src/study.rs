@@ -37,6 +37,9 @@ pub struct Study {
     /// The iterations that were once to be the last, and therefore had the true storage.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier_limits: Vec<usize>,
+    /// The limit that a deadline last brought it down to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deadline_limit: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -55,6 +58,9 @@ pub struct StudyRecord {
     /// Why it stopped.
     pub reason: Option<String>,
     pub converged: bool,
+    /// Whether it has also finished.
+    #[serde(default)]
+    pub settled: bool,
     pub locked_up: bool,
     pub iterations: usize,
     pub gap: Option<f64>,
@@ -170,8 +176,8 @@ impl Study {
             equilibrium = equilibrium.on_changed_roads(runner, &project.changes)?;
             runner.discard([&undiverted])?;
         }
-        let mut pace = Pace::start();
-        for left in (0..self.most_iterations).rev() {
+        let (mut pace, mut limit) = (Pace::start(), self.most_iterations);
+        while let Some(left) = limit.checked_sub(history.len() + 1) {
             let was_last = self.earlier_limits.contains(&(history.len() + 1));
             let mut damping = equilibrium.damping(if was_last { 0 } else { left });
             damping.step = steps_taken.get(history.len()).copied().unwrap_or(damping.step);
@@ -195,6 +201,7 @@ impl Study {
             if is_last {
                 break;
             }
+            limit = self.limit_for_deadline(&mut runner.chain, history, &pace, limit)?;
         }
         let last = history.last().context("a study needs one iteration at least")?;
         let loading = runner.as_driven(&equilibrium, last, FINAL)?;
@@ -241,12 +248,18 @@ impl Study {
         let expansion = provenance.expansion();
         let last_of_all = last.filter(|_| state == State::Finished);
         let of_end = last_of_all.map(|last| {
-            [left_out(runner.chain.scenario()), self.warnings(last, history, expansion)].concat()
+            [
+                left_out(runner.chain.scenario()),
+                self.deadline_warnings(&runner.chain, history),
+                self.warnings(last, history, expansion),
+            ]
+            .concat()
         });
         let record = StudyRecord {
             state,
             reason,
             converged: last.is_some_and(|last| last.has_converged(self.goal)),
+            settled: last_of_all.is_some_and(|last| last.has_converged(self.goal)),
             locked_up: last.is_some_and(Iteration::is_locked_up),
             iterations: history.len(),
             gap: last.map(|last| last.gap),

@@ -11,16 +11,20 @@ const RECENT: usize = 4;
 const USUAL_POWER: f64 = 2.0;
 /// The last loading and the outputs, in iterations.
 pub const ENDING: f64 = 0.5;
+/// What is allowed for them before a deadline; and for syncing their files, a share of the time so far, up to a limit.
+const SAFE_ENDING: f64 = 3.0;
+const SYNCING: (f64, Duration) = (0.25, Duration::from_secs(10));
 
 /// Times the iterations that this command carries out.
 pub struct Pace {
+    first_began: Instant,
     began: Instant,
     usual: Option<Duration>,
 }
 
 impl Pace {
     pub fn start() -> Self {
-        Self { began: Instant::now(), usual: None }
+        Self { first_began: Instant::now(), began: Instant::now(), usual: None }
     }
 
     /// One that an earlier command had begun says nothing of the pace.
@@ -29,6 +33,12 @@ impl Pace {
         if is_own {
             self.usual = Some(self.usual.map_or(took, |usual| (usual + took) / 2));
         }
+    }
+
+    /// How many more leave time for the ending.
+    pub fn iterations_within(&self, time: Duration) -> Option<usize> {
+        let time = time.saturating_sub(self.first_began.elapsed().mul_f64(SYNCING.0).min(SYNCING.1));
+        Some((time.div_duration_f64(self.usual?) - SAFE_ENDING) as usize)
     }
 
     pub fn end_after(&self, iterations: f64) -> Option<Instant> {

@@ -4,10 +4,11 @@ use tidewarp::Folder;
 
 use crate::appraisal::Appraisal;
 use crate::changed_links::listing;
-use crate::comparison::{ComparisonRecord, Effect};
+use crate::comparison::ComparisonRecord;
 use crate::interval::Interval;
 use crate::margins::Margins;
 use crate::standing::Cause;
+use crate::verdict::{Effect, Verdict};
 
 pub const CLONES: &str = "The study is of a sample, and the whole table is not at hand, so its trips were cloned to full size for \
                           this verdict. The interval does not allow for the chance of which trips were sampled.";
@@ -43,21 +44,15 @@ fn in_words(hours_saved: f64) -> String {
 }
 
 pub fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
-    let ComparisonRecord {
-        project,
-        base_vehicle_hours,
-        project_vehicle_hours,
-        iterations,
-        digest,
-        wall_s,
-        ..
-    } = record;
+    let ComparisonRecord { project, changes, digest, wall_s, verdict: record, .. } = record;
+    let Verdict { base_vehicle_hours, project_vehicle_hours, iterations, .. } = record;
     let Interval { mean, low, high } = record.vehicle_hours_saved;
     let Margins { seeds: noise, drift, sample, edge, rounding } = record.margins;
     let (verdict, range) = match record.effect {
         Effect::Unknown => {
             let why = match record.doubts.first().map(|doubt| doubt.cause) {
                 Some(Cause::SampleOnly) => "this is an estimate on a sample",
+                Some(Cause::CutShort) => "the work was cut short",
                 Some(Cause::LockedUp) => "the network locks up",
                 Some(Cause::UnfinishedTrips) => "some trips never arrive",
                 Some(Cause::NotSettled) | None => "routes have not settled",
@@ -104,7 +99,7 @@ pub fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
          digest   {digest}\n  \
          results  {}",
         seeds.join(", "),
-        listing(&record.changes),
+        listing(changes),
         folder.path().display()
     )
 }

@@ -47,5 +47,5 @@ pub fn html(
     data["classes"] = records(classes).into();
     data["districts"] = records(districts).into();
     let scripts = [&SCRIPTS[..], &[include_str!("../../assets/measures.js")]].concat();
-    tidewarp_web::page(include_str!("../../assets/measures.html"), &data.to_string(), &scripts)
+    tidewarp_web::report_page(include_str!("../../assets/measures.html"), &data.to_string(), &scripts)
 }

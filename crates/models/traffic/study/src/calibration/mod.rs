@@ -21,7 +21,7 @@ use tidewarp_import::ImportedTrips;
 use crate::counts::{Count, Counts, Fit};
 use crate::names::roads_of;
 use crate::runner::ChainRunner;
-use crate::study::{Study, StudyRecord, describe, percent};
+use crate::study::{State, Study, StudyRecord, describe, percent};
 
 /// If a larger share of the trips changes, they start from the import's routes. Detours round queues that have gone cost
 /// too little to be given up, and would be mistaken for too much demand.
@@ -90,6 +90,9 @@ impl Calibration {
         let (cells, mut guess) = (Cells::new(&trips, &roads_of(&demand.0)?, counts), Vec::new());
         let mut rounds = vec![judged(0, demand.0, vec![1.0; cells.all.len()], last.clone(), modelled)];
         for number in 1..=self.most_rounds as usize {
+            if runner.chain.has_worked() {
+                outputs::save(self, &mut runner, &cells, &rounds, State::Running)?;
+            }
             let (latest, runner) = (&rounds[number - 1], &mut InRound(&mut runner, number));
             let problem = cells.problem(counts, &passes, &latest.modelled, &latest.factors, self.most_change);
             let factors = problem.solve(&mut guess);
@@ -108,7 +111,7 @@ impl Calibration {
                 break;
             }
         }
-        outputs::finish(self, runner, counts, &cells, &rounds)
+        outputs::save(self, &mut runner, &cells, &rounds, State::Finished)?.finish(runner.chain)
     }
 
     /// As `assign` finds it.

@@ -6,15 +6,15 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewarp::report::replace;
-use tidewarp::{Exit, Folder};
+use tidewarp::{Chain, Folder};
 use tidewarp_import::{ImportedTrips, Provenance, csv_table};
 use tidewarp_model::format_clock;
 
 use super::cells::Cells;
 use super::{Calibration, Round};
-use crate::counts::{Count, Counts, Fit};
+use crate::counts::{Count, Fit};
 use crate::names::roads_of;
+use crate::page;
 use crate::runner::{ChainRunner, check_own};
 use crate::study::State;
 
@@ -28,6 +28,8 @@ const NEAR_THE_BOUND: f64 = 0.9;
 #[derive(Serialize, Deserialize)]
 pub struct CalibrationRecord {
     pub state: State,
+    #[serde(default)]
+    pub settled: bool,
     pub study: String,
     pub max_change: f64,
     pub rounds: usize,
@@ -79,14 +81,15 @@ fn rounded(number: f64) -> f64 {
     (100.0 * number).round() / 100.0
 }
 
-pub(super) fn finish(
+/// Writes the best of the rounds so far.
+pub(super) fn save(
     asked: &Calibration,
-    runner: ChainRunner,
-    counts: &Counts,
+    runner: &mut ChainRunner,
     cells: &Cells,
     rounds: &[Round],
-) -> Result<()> {
-    let before = &rounds[0];
+    state: State,
+) -> Result<CalibrationRecord> {
+    let (counts, before) = (&asked.counts, &rounds[0]);
     let after = rounds.iter().fold(before, |best, round| if round.error < best.error { round } else { best });
     let standing = |round: &Round| {
         let ([trips, mean_length_m], fit) =
@@ -117,7 +120,8 @@ pub(super) fn finish(
     let is_at_bound = |factor: &f64| f64::from((factor - 1.0).abs() > NEAR_THE_BOUND * asked.most_change);
     let [at_bound, _] = cells.totals(&Vec::from_iter(after.factors.iter().map(is_at_bound)));
     let mut record = CalibrationRecord {
-        state: State::Finished,
+        state,
+        settled: state == State::Finished && asked.unsettled_warning(after).is_none(),
         study: asked.study.digest.clone(),
         max_change: asked.most_change,
         rounds: rounds.len() - 1,
@@ -131,6 +135,7 @@ pub(super) fn finish(
     };
     record.warnings.extend(asked.unsettled_warning(after).into_iter().chain(record.doubts()));
 
+    runner.chain.save_runs()?;
     let folder = runner.chain.folder();
     let headings = "link_id,screenline,class,from,to,held_out,count,before,after,geh_before,geh_after";
     folder.write(VALIDATION, &csv_table(headings, record.counts.iter()))?;
@@ -143,8 +148,7 @@ pub(super) fn finish(
         .iter()
         .try_for_each(|(name, bytes)| folder.write(name, bytes))?;
     folder.write_json(CalibrationRecord::NAME, &record)?;
-    let folder = Folder::clone(folder);
-    runner.chain.finish(|_| write_page(&folder), &record.closing_report(&folder), &record.warnings)
+    Ok(record)
 }
 
 /// Over all hours, before the trips are rounded to whole ones.
@@ -169,7 +173,18 @@ fn demand_table(cells: &Cells, round: &Round) -> Result<Vec<u8>> {
 }
 
 impl CalibrationRecord {
+    pub fn finish(&self, chain: Chain) -> Result<()> {
+        let folder = Folder::clone(chain.folder());
+        chain.finish(|_| write_page(&folder), &self.closing_report(&folder), &self.warnings)
+    }
+
     fn doubts(&self) -> Vec<String> {
+        if self.state != State::Finished {
+            return vec![format!(
+                "The calibration is not finished. This is the best demand after {} rounds.",
+                self.rounds
+            )];
+        }
         let Self { before, after, at_bound, .. } = self;
         let held_out = before.held_out.as_ref().zip(after.held_out.as_ref());
         let doubts = [
@@ -209,15 +224,10 @@ impl CalibrationRecord {
 }
 
 pub fn write_page(folder: &Folder) -> Result<PathBuf> {
-    let unfinished =
-        || Exit::BadInput.because("the calibration has not finished; `tidewarp resume` carries it on");
-    let record = folder.read_json::<CalibrationRecord>(CalibrationRecord::NAME)?.ok_or_else(unfinished)?;
+    let record = folder.read_json::<CalibrationRecord>(CalibrationRecord::NAME)?;
+    let Some(record) = record else { return page::write_empty(folder) };
     check_own(folder, CalibrationRecord::NAME, &record.digest)?;
-    let name =
-        folder.place("").canonicalize()?.file_name().unwrap_or_default().to_string_lossy().into_owned();
-    let own = [include_str!("../../assets/counts.js"), include_str!("../../assets/calibration.js")];
-    let (scripts, data) =
-        ([&tidewarp_report::SCRIPTS[..], &own].concat(), json!({ "name": name, "calibration": record }));
-    let html = tidewarp_web::page(include_str!("../../assets/calibration.html"), &data.to_string(), &scripts);
-    replace(folder, Folder::REPORT, |out| Ok(out.write_all(html.as_bytes())?))
+    let (body, script) =
+        (include_str!("../../assets/calibration.html"), include_str!("../../assets/calibration.js"));
+    page::write(folder, body, &[script], json!({ "calibration": record }))
 }

@@ -7,7 +7,7 @@ use tidewarp_results::Writer;
 use super::parquet_file::{column, write_batches};
 
 /// Some iterations in order. A comparison has many such, each with its case and seed.
-pub type Series<'a> = (Option<(&'static str, u32)>, &'a [Iteration]);
+pub type Series<'a> = (Option<(&'a str, u32)>, &'a [Iteration]);
 
 pub fn write_iterations(folder: &Writer, series: &[Series]) -> Result<()> {
     let batch = |&(branch, rows): &Series| {

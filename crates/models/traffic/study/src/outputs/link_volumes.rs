@@ -5,9 +5,9 @@ use tidewarp::Models;
 use tidewarp_results::Writer;
 
 use super::parquet_file::{column, write, write_batches};
-use crate::comparison::{Case, PROJECT, Seed};
 use crate::interval::{Confidence, mean};
 use crate::names::roads_of;
+use crate::verdict::{Case, PROJECT, Seed};
 
 pub const LINK_VOLUMES: &str = "link_volumes.parquet";
 

@@ -1,0 +1,54 @@
+//! What `compare` and `rank` share.
+
+use std::path::PathBuf;
+
+use tidewarp::{Chain, Exit, Folder, Scenario};
+use tidewarp_import::AllTrips;
+use tidewarp_study::{Purpose, StudyRecord, Terms};
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Options {
+    /// The folder of a finished study
+    dir: PathBuf,
+    /// How many times the comparison is made, with other draws. More give a narrower interval
+    #[arg(long, value_name = "N", default_value_t = 5, value_parser = clap::value_parser!(u32).range(2..=1000))]
+    seeds: u32,
+    /// Further iterations of both the base and a project, under each seed. The later half are averaged. Without
+    /// this there are 10, 20, 40 or 80, as the routes and the effect need to settle
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=999))]
+    iterations: Option<u32>,
+    /// For the study of a sample: makes a quick estimate on the sample alone, and no verdict on all the trips
+    #[arg(long)]
+    sample_only: bool,
+    /// Keeps the plans and delays of every iteration in DIR/runs
+    #[arg(long)]
+    keep_iterations: bool,
+}
+
+impl Options {
+    /// Gives the scenario that the projects are judged on, too.
+    pub fn terms(&self) -> anyhow::Result<(Terms, Scenario)> {
+        let folder = Folder::at(std::path::absolute(&self.dir)?);
+        let study = StudyRecord::of_base(&folder).map_err(Exit::BadInput.mark())?;
+        let scenario = Chain::scenario_in(&folder)?;
+        // A record that names a place outside the study is refused before anything is written.
+        Chain::purpose_in::<Purpose>(&folder)?.check_scenario(&folder)?;
+        let all_trips = match self.sample_only {
+            true => None,
+            false => AllTrips::of(&scenario, folder.read(AllTrips::FILE)?.map(Into::into))
+                .map_err(Exit::BadInput.mark())?,
+        };
+        let (scenario, has_clones) =
+            all_trips.map_or((scenario, false), |all| (all.scenario, all.are_clones));
+        let terms = Terms {
+            seeds: self.seeds,
+            iterations: self.iterations.map(|count| count as usize),
+            keeps_iterations: self.keep_iterations,
+            has_clones,
+            study_folder: folder.path().into(),
+            study,
+        };
+        Ok((terms, scenario))
+    }
+}

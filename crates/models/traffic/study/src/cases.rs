@@ -1,0 +1,216 @@
+//! A base and any number of projects, each iterated on from a study under several seeds.
+//!
+//! A study that has met its goal still drifts, by more than many projects save. So the base is iterated further too, on the
+//! same draws, and only the difference is reported. No case depends on another, so one base serves every project.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tidewarp::{Folder, Time, note};
+use tidewarp_assign::{Changes, CutOff, Equilibrium, Iteration, Runner};
+use tidewarp_import::Provenance;
+use tidewarp_traffic::rules::Class;
+
+use crate::names::roads_of;
+use crate::project::Project;
+use crate::runner::{ChainRunner, SideRunner};
+use crate::study::{State, StudyRecord, describe, percent};
+use crate::time_left::Countdown;
+
+pub const BASE: &str = "base";
+/// Unless the user gives their number, a project has as many iterations as one of these.
+const STAGES: [usize; 4] = [10, 20, 40, 80];
+const FIRST_STEP: usize = 2;
+const STEP: usize = 5;
+/// How long loadings go on after the scenario's `end`. A trip that was counted only so far would hide a project's cost.
+const OVERTIME_MS: Time = 24 * 3_600_000;
+
+/// How projects are to be judged, and what the study had come to.
+#[derive(Serialize, Deserialize)]
+pub struct Terms {
+    pub seeds: u32,
+    /// Of each case and seed, or `None` for as many as it needs. The later half are averaged.
+    pub iterations: Option<usize>,
+    pub keeps_iterations: bool,
+    /// Whether the study is of a sample, whose trips have been cloned for want of the whole table.
+    #[serde(default)]
+    pub has_clones: bool,
+    pub study_folder: PathBuf,
+    pub study: StudyRecord,
+}
+
+impl Terms {
+    /// The iterations that a project is brought to if it goes on after so many. `None` if it may not.
+    pub(crate) fn stage_after(&self, done: usize) -> Option<usize> {
+        let stages = self.iterations.as_ref().map_or(&STAGES[..], std::slice::from_ref);
+        stages.iter().copied().find(|&stage| stage > done)
+    }
+
+    fn most_iterations(&self) -> usize {
+        self.iterations.unwrap_or(STAGES[STAGES.len() - 1])
+    }
+}
+
+/// The base or a project, under one seed.
+pub struct Branch {
+    /// What the terminal calls it.
+    label: String,
+    pub equilibrium: Equilibrium,
+    /// By the iterations that it had then: how many more vehicle-hours it took when it was tipped one way than the other.
+    tippings: BTreeMap<usize, f64>,
+}
+
+pub struct Cases<'a> {
+    pub terms: &'a Terms,
+    /// The real vehicles that each simulated one stands for.
+    pub expansion: f64,
+    pub classes: Vec<Class>,
+    /// By seed.
+    pub base: Vec<Branch>,
+    pub projects: Vec<Vec<Branch>>,
+}
+
+impl<'a> Cases<'a> {
+    /// Each project comes after the name for its runs. One that strands trips gives the error [`CutOff`].
+    pub fn start(
+        runner: &mut ChainRunner,
+        terms: &'a Terms,
+        projects: &[(String, &Project)],
+    ) -> Result<Self> {
+        let (scenario, study) = (runner.chain.scenario().clone(), &terms.study);
+        for run in study.history.last().iter().flat_map(|last| [&last.plans, &last.loading]) {
+            runner.chain.adopt(&Folder::at(&terms.study_folder), &run.id)?;
+        }
+        let expansion = Provenance::of(&scenario)?.expansion();
+        let starts = runner.side_by_side(&mut Vec::from_iter(0..terms.seeds), |runner, &mut seed| {
+            let is_of_a_sample = expansion < study.expansion;
+            Equilibrium::reseed(runner, &scenario, study.rule, &study.history, seed, is_of_a_sample)?
+                .with_overtime(OVERTIME_MS)
+        })?;
+        let nothing = Changes::new();
+        let projects = projects.iter().map(|(name, project)| (&**name, &*project.name, &project.changes));
+        let cases = [(BASE, BASE, &nothing)].into_iter().chain(projects);
+        let mut wanted =
+            Vec::from_iter(cases.flat_map(|case| (0..starts.len()).map(move |seed| (case, seed))));
+        let branches = runner.side_by_side(&mut wanted, |runner, &mut ((name, title, changes), seed)| {
+            let equilibrium = match starts[seed].branch(runner, name, changes) {
+                Err(error) if error.is::<CutOff>() => Err(error).context(format!("`{title}`")),
+                branch => branch,
+            }?;
+            let label = format!("{title}, seed {} of {}", seed + 1, starts.len());
+            Ok(Branch { label, equilibrium, tippings: BTreeMap::new() })
+        })?;
+        runner.discard(starts.iter().map(Equilibrium::plans))?;
+        let mut branches = branches.into_iter();
+        let mut next_case = || Vec::from_iter(branches.by_ref().take(starts.len()));
+        let base = next_case();
+        let projects = std::iter::repeat_with(next_case).take_while(|case| !case.is_empty()).collect();
+        Ok(Self { terms, expansion, classes: roads_of(&scenario)?.rules.classes, base, projects })
+    }
+
+    /// How many iterations both this project and the base have had under every seed.
+    pub fn iterations(&self, project: usize) -> usize {
+        self.base.iter().chain(&self.projects[project]).map(|it| it.iterations().len()).min().unwrap_or(0)
+    }
+
+    /// Brings each project to as many iterations as are wanted of it, and the base to the most of those. All go a few at a
+    /// time, and `save` is called after each such step and at a stop, so that there are figures whenever the work ends.
+    pub fn advance(
+        &mut self,
+        runner: &mut ChainRunner,
+        wanted: &[usize],
+        save: impl Fn(&mut ChainRunner, &Self, State) -> Result<()>,
+    ) -> Result<()> {
+        let behind = |cases: &Self| {
+            let done = (0..).map(|project| cases.iterations(project));
+            wanted.iter().zip(done).filter(|&(&goal, done)| done < goal).map(|(_, done)| done).min()
+        };
+        while let Some(done) = behind(self) {
+            let limit = if done < FIRST_STEP { FIRST_STEP } else { (done + 1).next_multiple_of(STEP) };
+            let outcome = self.iterate(runner, &Vec::from_iter(wanted.iter().map(|&goal| goal.min(limit))));
+            // A resumed command leaves the record alone until it has caught up with it.
+            let saved = match runner.chain.has_worked() {
+                true => save(runner, self, if outcome.is_ok() { State::Running } else { State::Stopped }),
+                false => Ok(()),
+            };
+            outcome.and(saved)?;
+        }
+        Ok(())
+    }
+
+    fn iterate(&mut self, runner: &mut ChainRunner, wanted: &[usize]) -> Result<()> {
+        let of_base = wanted.iter().copied().max().unwrap_or(0);
+        let cases = [(&mut self.base, &of_base)].into_iter().chain(self.projects.iter_mut().zip(wanted));
+        let branches = cases.flat_map(|(case, &goal)| case.iter_mut().map(move |branch| (branch, goal)));
+        let mut behind = Vec::from_iter(branches.filter(|(branch, goal)| branch.iterations().len() < *goal));
+        let done = behind.iter().map(|(branch, _)| branch.iterations().len()).sum();
+        let countdown = Countdown::new("iterations", done, behind.iter().map(|(_, goal)| goal).sum());
+        let (most, expansion) = (self.terms.most_iterations(), self.expansion);
+        runner.side_by_side(&mut behind, |runner, (branch, goal)| {
+            (branch.iterations().len()..*goal)
+                .try_for_each(|_| branch.iterate(runner, most, expansion, &countdown))
+        })?;
+        Ok(())
+    }
+
+    /// Finds whether the base, where it stands, is on a knife's edge; and the projects too, if `all`. A verdict allows for
+    /// that only if both its cases were tipped after its last iteration.
+    pub fn tip(&mut self, runner: &mut ChainRunner, all: bool) -> Result<()> {
+        let (projects, expansion) = (self.projects.iter_mut().flatten().filter(|_| all), self.expansion);
+        let mut branches = Vec::from_iter(self.base.iter_mut().chain(projects));
+        runner.side_by_side(&mut branches, |runner, branch| branch.tip(runner, expansion)).map(drop)
+    }
+}
+
+impl Branch {
+    pub fn iterations(&self) -> &[Iteration] {
+        self.equilibrium.own_iterations()
+    }
+
+    pub fn tipping_after(&self, iterations: usize) -> Option<f64> {
+        self.tippings.get(&iterations).copied()
+    }
+
+    /// Lets go of its last iteration, but perhaps not of the routes that were driven and their times.
+    pub fn discard(&self, runner: &mut ChainRunner, keeps_driven: bool) -> Result<()> {
+        let Some(last) = self.iterations().last() else { return Ok(()) };
+        let driven = [&last.plans, &last.loading].into_iter().filter(|_| !keeps_driven);
+        runner.discard(driven.chain(&last.planned).chain([last.next_plans()]))
+    }
+
+    fn iterate(
+        &mut self,
+        runner: &mut SideRunner,
+        most: usize,
+        expansion: f64,
+        countdown: &Countdown,
+    ) -> Result<()> {
+        let (number, equilibrium) = (self.iterations().len() + 1, &mut self.equilibrium);
+        let is_own = !runner.has_finished(&equilibrium.next_names()[0]);
+        let iteration = equilibrium.iterate(runner, equilibrium.damping(most - number))?;
+        countdown.count(is_own, percent(iteration.gap));
+        if is_own {
+            note(format_args!("{}, iteration {number:3}  {}", self.label, describe(iteration, expansion)));
+        }
+        match equilibrium.own_iterations() {
+            [.., previous, last] => runner.discard_iteration(previous, last),
+            _ => Ok(()),
+        }
+    }
+
+    fn tip(&mut self, runner: &mut SideRunner, expansion: f64) -> Result<()> {
+        let (iterations, mut hours) = (self.iterations().len(), 0.0);
+        if self.tippings.contains_key(&iterations) {
+            return Ok(());
+        }
+        if self.equilibrium.iterations.iter().any(Iteration::has_blocked_a_fork) {
+            let [shorter, longer] = &self.equilibrium.tip_both_ways(runner)?;
+            runner.discard([shorter, longer])?;
+            hours = (longer.total("travel_ms")? as f64 - shorter.total("travel_ms")? as f64) / 3.6e6;
+        }
+        self.tippings.insert(iterations, expansion * hours);
+        Ok(())
+    }
+}

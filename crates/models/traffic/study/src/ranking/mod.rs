@@ -1,0 +1,76 @@
+//! `tidewarp rank`: many projects against one base. `journal/ranking.md` has the reasons.
+
+mod order;
+mod outputs;
+
+use anyhow::Result;
+pub use order::Measure;
+use order::Order;
+pub use outputs::{OUTPUTS, RankingRecord, write_page};
+use serde::{Deserialize, Serialize};
+use tidewarp::{Chain, note};
+
+use crate::cases::{Cases, Terms};
+use crate::earlier_comparison;
+use crate::project::Project;
+use crate::runner::ChainRunner;
+use crate::study::State;
+use crate::verdict::Verdict;
+
+/// What the user asked for.
+#[derive(Serialize, Deserialize)]
+pub struct Ranking {
+    pub projects: Vec<Project>,
+    pub by: Measure,
+    pub terms: Terms,
+}
+
+impl Ranking {
+    pub(crate) fn carry_out(&self, mut chain: Chain) -> Result<()> {
+        if earlier_comparison::is_one(&chain)? {
+            match RankingRecord::of(chain.folder()) {
+                Ok(Some(record)) if record.state == State::Finished => {
+                    return record.write_table(chain.folder()).and_then(|()| record.finish(chain));
+                }
+                _ => earlier_comparison::begin_again(&mut chain),
+            }
+        }
+        let mut runner = ChainRunner::new(chain, self.terms.keeps_iterations);
+        let named = Vec::from_iter((1..).map(|number| format!("project-{number}")).zip(&self.projects));
+        let mut cases = match Cases::start(&mut runner, &self.terms, &named) {
+            Ok(cases) => cases,
+            Err(error) => return runner.fail_at_start(error),
+        };
+        loop {
+            let wanted = self.wanted(&cases);
+            let going_on = (0..).zip(&wanted).filter(|&(project, &goal)| goal > cases.iterations(project));
+            match going_on.count() {
+                0 => break,
+                count => note(format_args!("Iterating {count} of the {} projects", wanted.len())),
+            }
+            cases.advance(&mut runner, &wanted, |runner, cases, state| {
+                outputs::save(self, runner, cases, &wanted, state).map(drop)
+            })?;
+            cases.tip(&mut runner, false)?;
+        }
+        cases.tip(&mut runner, true)?;
+        let mut branches = cases.base.iter().chain(cases.projects.iter().flatten());
+        branches.try_for_each(|branch| branch.discard(&mut runner, false))?;
+        outputs::save(self, &mut runner, &cases, &self.wanted(&cases), State::Finished)?.finish(runner.chain)
+    }
+
+    /// The iterations that each project is to have had by the end of the next stage.
+    fn wanted(&self, cases: &Cases) -> Vec<usize> {
+        let verdicts = Vec::from_iter((0..self.projects.len()).map(|project| Verdict::of(cases, project)));
+        let order = Order::of(self, &verdicts);
+        let wanted = |(project, verdict): (usize, &Option<Verdict>)| {
+            let done = cases.iterations(project);
+            let goes_on = verdict.as_ref().is_none_or(|verdict| {
+                let is_in_equilibrium = verdict.doubts.iter().all(|doubt| doubt.case.is_none());
+                !(verdict.has_settled || is_in_equilibrium && order.is_clear(project))
+            });
+            self.terms.stage_after(done).filter(|_| goes_on).unwrap_or(done)
+        };
+        verdicts.iter().enumerate().map(wanted).collect()
+    }
+}

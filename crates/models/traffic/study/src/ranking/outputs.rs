@@ -1,0 +1,203 @@
+//! What a ranking leaves in its folder, and tells its user.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tidewarp::{Chain, Folder};
+use tidewarp_import::csv_table;
+use tidewarp_results::Writer;
+
+use super::Ranking;
+use super::order::{Measure, Order, per_cost};
+use crate::cases::{BASE, Cases};
+use crate::changed_links::ChangedLink;
+use crate::interval::Interval;
+use crate::outputs::write_iterations;
+use crate::page;
+use crate::runner::{ChainRunner, check_own};
+use crate::study::State;
+use crate::verdict::{Effect, Verdict};
+use crate::verdict_words::CLONES;
+
+const TABLE: &str = "ranking.csv";
+const HEADINGS: &str = "project,vehicle_hours_saved,low,high,effect,rank,best_rank,worst_rank,settled,iterations,\
+                        cost,hours_per_cost,hours_per_cost_low,hours_per_cost_high,net_benefit,benefit_per_cost";
+pub const OUTPUTS: [&str; 3] = [RankingRecord::NAME, TABLE, "iterations.parquet"];
+
+/// `ranking.json`.
+#[derive(Serialize, Deserialize)]
+pub struct RankingRecord {
+    pub state: State,
+    pub settled: bool,
+    pub study: String,
+    pub by: Measure,
+    /// Best first.
+    pub projects: Vec<Ranked>,
+    /// Of the rows of all its runs, in order.
+    pub digest: String,
+    pub warnings: Vec<String>,
+    pub wall_s: f64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Ranked {
+    project: String,
+    rank: usize,
+    best_rank: usize,
+    worst_rank: usize,
+    /// Whether it has a verdict, and needs no more iterations for its place.
+    settled: bool,
+    cost: Option<f64>,
+    hours_per_cost: Option<Interval>,
+    changes: Vec<ChangedLink>,
+    warnings: Vec<String>,
+    /// `None` until it has had an iteration.
+    #[serde(flatten)]
+    verdict: Option<Verdict>,
+}
+
+/// `wanted` has the iterations that each project was to be brought to.
+pub(super) fn save(
+    asked: &Ranking,
+    runner: &mut ChainRunner,
+    cases: &Cases,
+    wanted: &[usize],
+    state: State,
+) -> Result<RankingRecord> {
+    let verdict = |(project, &goal): (usize, &usize)| {
+        Verdict::of(cases, project).map(|it| if it.iterations < goal { it.cut_short() } else { it })
+    };
+    let mut verdicts = Vec::from_iter(wanted.iter().enumerate().map(verdict));
+    let order = Order::of(asked, &verdicts);
+    let ranked = |(rank, index): (usize, usize)| {
+        let (project, verdict) = (&asked.projects[index], verdicts[index].take());
+        let [best_rank, worst_rank] = order.places(index);
+        let is_settled =
+            |it: &Verdict| it.effect != Effect::Unknown && (it.has_settled || order.is_clear(index));
+        Ranked {
+            project: project.name.clone(),
+            rank,
+            best_rank,
+            worst_rank,
+            settled: state == State::Finished && verdict.as_ref().is_some_and(is_settled),
+            cost: project.cost,
+            hours_per_cost: verdict.as_ref().and_then(|it| per_cost(it.vehicle_hours_saved, project.cost)),
+            changes: project.changed_links.clone(),
+            warnings: verdict.iter().flat_map(Verdict::warnings).collect(),
+            verdict,
+        }
+    };
+    let projects = Vec::from_iter((1..).zip(order.best_first()).map(ranked));
+    let mut warnings = Vec::new();
+    for warning in asked.projects.iter().flat_map(|project| project.warnings(runner.chain.scenario())) {
+        warnings.extend((!warnings.contains(&warning)).then_some(warning));
+    }
+    warnings
+        .extend(asked.terms.has_clones.then(|| CLONES.into()).into_iter().chain(unsettled(&projects, state)));
+    let record = RankingRecord {
+        state,
+        settled: projects.iter().all(|it| it.settled),
+        study: asked.terms.study.digest.clone(),
+        by: asked.by,
+        projects,
+        digest: runner.digest(),
+        warnings,
+        wall_s: runner.chain.seconds(),
+    };
+    runner.chain.save_runs()?;
+    let named = asked.projects.iter().map(|project| &*project.name).zip(&cases.projects);
+    let series = [(BASE, &cases.base)].into_iter().chain(named).flat_map(|(name, case)| {
+        (1..).zip(case).map(move |(seed, branch)| (Some((name, seed)), branch.iterations()))
+    });
+    let folder = runner.chain.folder();
+    write_iterations(folder, &Vec::from_iter(series))?;
+    record.write_table(folder)?;
+    folder.write_json(RankingRecord::NAME, &record)?;
+    Ok(record)
+}
+
+fn unsettled(projects: &[Ranked], state: State) -> Option<String> {
+    if state != State::Finished {
+        return Some("The ranking is not finished. Its order may change, and its intervals do not yet allow for ties at forks.".into());
+    }
+    let names =
+        Vec::from_iter(projects.iter().filter(|it| !it.settled).map(|it| format!("`{}`", it.project)));
+    let text = format!(
+        "These have not settled, so their places are unsure. The report says why: {}.",
+        names.join(", ")
+    );
+    (!names.is_empty()).then_some(text)
+}
+
+impl RankingRecord {
+    pub const NAME: &str = "ranking.json";
+
+    pub fn of(folder: &Folder) -> Result<Option<Self>> {
+        let record = folder.read_json::<Self>(Self::NAME)?;
+        record.map(|record| check_own(folder, Self::NAME, &record.digest).map(|()| record)).transpose()
+    }
+
+    pub fn write_table(&self, folder: &Writer) -> Result<()> {
+        let cells = |figure: Option<Interval>| {
+            figure.map_or([None; 3], |Interval { mean, low, high }| [mean, low, high].map(Some))
+        };
+        let rows = self.projects.iter().map(|it| {
+            let verdict = it.verdict.as_ref();
+            let benefit = verdict.and_then(|it| it.appraisal.as_ref()).map(|it| it.net_benefit);
+            (
+                (&it.project, cells(verdict.map(|it| it.vehicle_hours_saved))),
+                verdict.map_or(Effect::Unknown, |it| it.effect),
+                (it.rank, it.best_rank, it.worst_rank, it.settled, verdict.map_or(0, |it| it.iterations)),
+                (it.cost, cells(it.hours_per_cost)),
+                [benefit, benefit.and_then(|benefit| per_cost(benefit, it.cost))]
+                    .map(|it| it.map(|it| it.mean)),
+            )
+        });
+        Ok(folder.write(TABLE, &csv_table(HEADINGS, rows))?)
+    }
+
+    pub fn finish(&self, chain: Chain) -> Result<()> {
+        let folder = Folder::clone(chain.folder());
+        chain.finish(|_| write_page(&folder), &self.closing_report(&folder), &self.warnings)
+    }
+
+    fn closing_report(&self, folder: &Folder) -> String {
+        let line = |Ranked { project, rank, settled, hours_per_cost, verdict, .. }: &Ranked| {
+            let Verdict { vehicle_hours_saved: Interval { mean, low, high }, effect, iterations, .. } =
+                verdict.as_ref()?;
+            let remark = match effect {
+                Effect::Unknown => " (no verdict)",
+                _ if !settled => " (not settled)",
+                Effect::None => " (no clear effect)",
+                _ => "",
+            };
+            let per_cost = hours_per_cost.map(|it| match it.mean.abs() {
+                0.0 | 0.01.. => format!("{:.3}", it.mean),
+                _ => format!("{:.2e}", it.mean),
+            });
+            let per_cost = per_cost.unwrap_or_default();
+            Some(format!(
+                "\n  {rank:4} {mean:12.1} {low:10.1} {high:10.1} {per_cost:>10} {iterations:10}  {project}{remark}"
+            ))
+        };
+        format!(
+            "Ranked {} projects in {:.1} s\n  \
+             rank  hours saved        low       high   per cost iterations  project{}\n  \
+             digest   {}\n  \
+             table    {}",
+            self.projects.len(),
+            self.wall_s,
+            String::from_iter(self.projects.iter().filter_map(line)),
+            self.digest,
+            folder.path().join(TABLE).display()
+        )
+    }
+}
+
+pub fn write_page(folder: &Folder) -> Result<PathBuf> {
+    let Some(record) = RankingRecord::of(folder)? else { return page::write_empty(folder) };
+    let (body, script) = (include_str!("../../assets/ranking.html"), include_str!("../../assets/ranking.js"));
+    page::write(folder, body, &[script], json!({ "ranking": record }))
+}

@@ -1,0 +1,177 @@
+//! What a project saves against the base, as far as the two have been iterated.
+
+use serde::{Deserialize, Serialize};
+use tidewarp_assign::Iteration;
+
+use crate::appraisal::Appraisal;
+use crate::cases::{BASE, Branch, Cases};
+use crate::interval::{Interval, mean};
+use crate::margins::{CONFIDENCE, Difference, Estimate, Margins, later_half};
+use crate::standing::{Cause, Doubt, doubt_of};
+use crate::verdict_words::{drift_warning, edge_warning, sample_warning};
+
+pub const PROJECT: &str = "project";
+/// An effect is on a knife's edge if the margin for that is over this share of it, and over the noise.
+const EDGE_SHARE: f64 = 0.1;
+
+#[derive(Serialize, Deserialize)]
+pub struct Verdict {
+    pub effect: Effect,
+    /// Why the effect is [`Effect::Unknown`].
+    #[serde(default)]
+    pub doubts: Vec<Doubt>,
+    /// Positive if the project saves time.
+    pub vehicle_hours_saved: Interval,
+    pub confidence: f64,
+    /// What makes up that interval.
+    #[serde(default)]
+    pub margins: Margins,
+    pub base_vehicle_hours: f64,
+    pub project_vehicle_hours: f64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub appraisal: Option<Appraisal>,
+    pub iterations: usize,
+    pub seeds: Vec<Seed>,
+    /// Whether more iterations would do little for it.
+    #[serde(skip)]
+    pub has_settled: bool,
+    /// What the user should hear besides the doubts.
+    #[serde(skip)]
+    pub remarks: Vec<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Effect {
+    Saves,
+    Costs,
+    /// The interval includes zero.
+    None,
+    /// There is no verdict, and the figures are not to be relied on.
+    Unknown,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Seed {
+    pub vehicle_hours_saved: f64,
+    /// How much more is saved if drivers at forks think the queues there a little longer, than if they think them shorter.
+    #[serde(default)]
+    pub tipping: f64,
+    pub base: Case,
+    pub project: Case,
+}
+
+impl Seed {
+    /// [`Margins::edge`].
+    pub fn edge(seeds: &[Self]) -> f64 {
+        mean(seeds.iter().map(|seed| seed.tipping)).abs()
+    }
+}
+
+/// The base or the project under one seed. If the trips are a sample, its hours and volumes are scaled up.
+#[derive(Serialize, Deserialize)]
+pub struct Case {
+    /// The means over the later half of its iterations.
+    pub vehicle_hours: f64,
+    pub gap: f64,
+    pub vehicle_hours_by_iteration: Vec<f64>,
+    #[serde(skip)]
+    pub iterations: Vec<Iteration>,
+    /// The vehicles that left each link in the last loading, by the link's number. Only a finished comparison has them.
+    #[serde(skip)]
+    pub volumes: Vec<u32>,
+}
+
+impl Case {
+    fn of(iterations: &[Iteration], expansion: f64) -> Self {
+        let hours = Vec::from_iter(iterations.iter().map(|iteration| expansion * iteration.vehicle_hours()));
+        Self {
+            vehicle_hours: mean(later_half(&hours).iter().copied()),
+            gap: mean(later_half(iterations).iter().map(|iteration| iteration.gap)),
+            vehicle_hours_by_iteration: hours,
+            iterations: iterations.into(),
+            volumes: Vec::new(),
+        }
+    }
+}
+
+impl Verdict {
+    /// `None` until the project has had an iteration.
+    pub fn of(cases: &Cases, project: usize) -> Option<Self> {
+        let (iterations, expansion, study) = (cases.iterations(project), cases.expansion, &cases.terms.study);
+        if iterations == 0 {
+            return None;
+        }
+        let seed = |(base, project): (&Branch, &Branch)| {
+            let tippings = base.tipping_after(iterations).zip(project.tipping_after(iterations));
+            let tipping = tippings.map_or(0.0, |(base, project)| base - project);
+            let [base, project] =
+                [base, project].map(|it| Case::of(&it.iterations()[..iterations], expansion));
+            Seed { vehicle_hours_saved: base.vehicle_hours - project.vehicle_hours, tipping, base, project }
+        };
+        let seeds = Vec::from_iter(cases.base.iter().zip(&cases.projects[project]).map(seed));
+        let differences = |seed: &Seed| {
+            Difference::by_iteration(&seed.base.iterations, &seed.project.iterations, expansion)
+        };
+        let estimate = Estimate::of(&Vec::from_iter(seeds.iter().map(differences)));
+        let doubt = |name, case: fn(&Seed) -> &Case| {
+            let averaged = Vec::from_iter(seeds.iter().map(|seed| later_half(&case(seed).iterations)));
+            doubt_of(name, study.goal, expansion, &averaged)
+        };
+        let doubts = [doubt(BASE, |seed| &seed.base), doubt(PROJECT, |seed| &seed.project)];
+        let mut doubts = Vec::from_iter(doubts.into_iter().flatten());
+        let has_settled = doubts.is_empty() && estimate.has_settled();
+        let margins = Margins {
+            edge: Seed::edge(&seeds),
+            ..estimate.margins(expansion, study.vehicle_hours / study.trips.max(1) as f64)
+        };
+        doubts.extend((expansion > 1.0).then(|| Doubt {
+            cause: Cause::SampleOnly,
+            case: None,
+            text: sample_warning(margins),
+        }));
+        let saved = margins.around(estimate.mean());
+        let remarks = [
+            estimate.is_moving().then(|| drift_warning(margins, iterations)),
+            (margins.edge > margins.seeds.max(EDGE_SHARE * saved.mean.abs())).then(|| edge_warning(margins)),
+        ];
+        Some(Self {
+            effect: match saved {
+                _ if !doubts.is_empty() => Effect::Unknown,
+                Interval { low, .. } if low > 0.0 => Effect::Saves,
+                Interval { high, .. } if high < 0.0 => Effect::Costs,
+                _ => Effect::None,
+            },
+            doubts,
+            vehicle_hours_saved: saved,
+            confidence: CONFIDENCE,
+            margins,
+            base_vehicle_hours: mean(seeds.iter().map(|seed| seed.base.vehicle_hours)),
+            project_vehicle_hours: mean(seeds.iter().map(|seed| seed.project.vehicle_hours)),
+            appraisal: Appraisal::of(&seeds, &cases.classes, expansion),
+            iterations,
+            seeds,
+            has_settled,
+            remarks: remarks.into_iter().flatten().collect(),
+        })
+    }
+
+    /// For one whose iterations were to go on.
+    pub fn cut_short(mut self) -> Self {
+        let text = format!(
+            "The work was not finished, and these are the figures after {} iterations.",
+            self.iterations
+        );
+        self.doubts.insert(0, Doubt { cause: Cause::CutShort, case: None, text });
+        Self { effect: Effect::Unknown, has_settled: false, ..self }
+    }
+
+    /// Whether there is a verdict, which more iterations would hardly move.
+    pub fn is_final(&self) -> bool {
+        self.has_settled && self.effect != Effect::Unknown
+    }
+
+    pub fn warnings(&self) -> impl Iterator<Item = String> {
+        self.doubts.iter().map(|doubt| &doubt.text).chain(&self.remarks).cloned()
+    }
+}

@@ -1,0 +1,41 @@
+//! A study with a deadline ends its iterations early enough for its last loading and its outputs.
+
+use anyhow::Result;
+use tidewarp::Chain;
+use tidewarp_assign::Iteration;
+
+use crate::Purpose;
+use crate::study::Study;
+use crate::time_left::Pace;
+
+impl Study {
+    /// Lowers the limit once at most one more iteration fits. The chain's purpose has it from then on, so that `resume`
+    /// and `verify` make the same runs.
+    pub(crate) fn limit_for_deadline(
+        &self,
+        chain: &mut Chain,
+        history: &[Iteration],
+        pace: &Pace,
+        limit: usize,
+    ) -> Result<usize> {
+        let Some(fitting @ ..=1) = chain.time_left().and_then(|left| pace.iterations_within(left)) else {
+            return Ok(limit);
+        };
+        // The last iteration has the true storage.
+        let needed = usize::from(history.last().is_none_or(Iteration::has_extra_storage));
+        let lower = history.len() + fitting.max(needed);
+        if lower < limit {
+            let study = Self { most_iterations: lower, deadline_limit: Some(lower), ..self.clone() };
+            chain.amend_purpose(&Purpose::Study(study))?;
+        }
+        Ok(lower.min(limit))
+    }
+
+    pub(crate) fn deadline_warnings(&self, chain: &Chain, history: &[Iteration]) -> Vec<String> {
+        let was_cut = matches!(Chain::purpose_in(chain.folder()), Ok(Purpose::Study(now)) if now.deadline_limit == Some(history.len()));
+        let has_converged = history.last().is_some_and(|last| last.has_converged(self.goal));
+        Vec::from_iter(
+            (was_cut && !has_converged).then(|| "The study ended early, to meet its deadline.".into()),
+        )
+    }
+}

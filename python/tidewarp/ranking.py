@@ -1,0 +1,30 @@
+"""The folder that `rank` fills."""
+
+from typing import Any
+
+import pandas as pd
+
+from . import parts
+from .errors import TidewarpError
+from .folders import Chain
+
+
+class Ranking(Chain):
+    """Many projects against one study."""
+
+    RECORD = "ranking.json"
+
+    def projects(self) -> pd.DataFrame:
+        """A row for each project, best first, as in `ranking.csv`."""
+        file = self.path / "ranking.csv"
+        if parts.first_changed(self.path, [file]):
+            raise TidewarpError(f"{file} is not as it was written; tidewarp.resume({str(self.path)!r}) mends it")
+        return pd.read_csv(file, converters={"project": str})
+
+    def project(self, name: str) -> dict[str, Any]:
+        """All that is known of one, with its `doubts`, `margins`, `seeds` and `changes`."""
+        return dict({entry["project"]: entry for entry in self.summary["projects"]}[name])
+
+    def _outcome(self) -> str:
+        projects = self.summary["projects"]
+        return f"{projects[0]['project']!r} is the best of {len(projects)}{'' if self.settled else ', but not all have settled'}"
