@@ -148,7 +148,7 @@ stage_blackbox() {
         testing/blackbox/check.py --binary "$TIDEWARP"
 }
 
-stage_systemd() { testing/deployment/systemd.sh; }
+stage_systemd() { testing/deployment/systemd.sh && testing/deployment/night.sh; }
 
 # As a planner would have it: the wheel, in a new virtual environment, on a PATH without Rust.
 stage_python() (
