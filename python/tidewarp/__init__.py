@@ -10,8 +10,6 @@ Each function runs the `tidewarp` program that is installed with this package, a
 from importlib.metadata import version
 
 from .clusters import adopt, delete, drain, runs, salvage
-from .errors import BadInput, Different, Interrupted, ResultWarning, Stopped, TidewarpError
-from .folders import Calibration, Comparison, Example, Network, Run, Study, open
 from .commands import assign, calibrate, cancel, compare, example, import_network, rank, report, resume, run, status, verify
 from .errors import BadInput, Different, Interrupted, ResultWarning, Stopped, TidewarpError, Unsettled
 from .folders import Calibration, Comparison, Example, Network, Run, Study
