@@ -78,5 +78,4 @@ With one agent killed, 9,831 runs were repaired in 75 s. 100,000 runs have not b
 
 - 4 of 30,000 fresh seeds failed on the first version. Three were the product's faults, of two kinds, and each kind is a kept case. In the fourth the checker did not allow for a catalog that vanishes under a new agent.
   Only 5,000 seeds have run since.
-- The planted bug `forget-a-cancel-at-the-finish` fails a seed, but as a cluster that never rests. No check names the lost cancel.
 - `a_slow_run_is_not_stopped_beside_one_that_ends_coordinators` failed once while the catalog was being written, and the cause was not found.

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from rig import comparison, copies, deletions, episodes, folders, idle_workers, lost_record, queue, relays, ruled_town
-from rig import sickness, small_runs, stops, store, study
+from rig import planning, sickness, small_runs, stops, store, study
 
 HERE = Path(__file__).resolve().parent
 
@@ -118,6 +118,7 @@ SHORT = [
     Story("store", PHOLD, 3, [*STORE, episodes.kill_coordinator], has_store=True),
     Story("rules", RULES, 3, [episodes.kill_worker, episodes.return_with_old_disk, episodes.kill_all], options=CHURN),
     Story("comparison", PHOLD, 3, [], options=AT_ONCE, afterwards=[comparison.compare_through_faults]),
+    Story("calibration", PHOLD, 3, [], options=AT_ONCE, afterwards=[planning.calibrate_and_drive_a_day]),
     Story("study", PHOLD, 3, [], options=AT_ONCE, afterwards=[study.study_through_faults]),
     Story(
         "manifest",

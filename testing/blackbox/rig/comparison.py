@@ -13,14 +13,17 @@ from . import ruled_town
 from .storm import Storm
 from .study import Study
 
-INCIDENTAL = ("id", "wall_s", "recoveries")
+INCIDENTAL = ("id", "wall_s", "cpu_s", "recoveries")
+SUMMARIES = ("study.json", "comparison.json", "calibration.json", "ranking.json")
 
 
 def outputs(folder):
     """Its figures and tables, but for those that say how the work went."""
     found = {}
-    for path in [*folder.glob("study.json"), *folder.glob("comparison.json")]:
+    for path in [path for name in SUMMARIES for path in folder.glob(name)]:
         found |= json.loads(path.read_text(), object_pairs_hook=lambda pairs: {k: v for k, v in pairs if k not in INCIDENTAL})
+    for path in [*folder.glob("*.csv"), *folder.glob("network.bin")]:
+        found[path.name] = sha1(path.read_bytes()).hexdigest()
     for path in sorted(folder.rglob("*.parquet")):
         name = path.relative_to(folder)
         if name.parts[0] != "runs" and path.name != "timeline.parquet":
@@ -78,43 +81,57 @@ def kill_the_command(trial, study):
     study.start("resume", study.folder, "--no-report")
 
 
-def compare_through_faults(trial):
-    run, town = trial.run, trial.cluster.folder / "town"
-    scenario = ruled_town.make(trial.binary, town, side=8, trips=12_000, hours=1)
-    faults = [kill_workers, pause_the_coordinator, cut_off_a_machine, cut_the_power, kill_the_command]
-    comparing = ["compare", run.folder / "study", "--project", town / "project.toml", "--seeds", 2, "--iterations", 3]
-    for name, command, own_faults in [
-        ("study", ["assign", scenario, "--gap", 0, "--iterations", 8], [kill_workers, cut_the_power]),
-        ("comparison", comparing, [*faults, lose_a_disk]),
-    ]:
-        right, study = Study(run, f"sequential-{name}"), Study(run, name)
-        right.start(*command, "--no-report", "--out", right.folder, "--sequential")
-        study.start(*command, "--no-report", "--out", study.folder, *run.cluster)
-        for fault in trial.draws.sample(own_faults, len(own_faults)):
-            study.advance()
-            fault(trial, study)
+FAULTS = [kill_workers, pause_the_coordinator, cut_off_a_machine, cut_the_power, kill_the_command, lose_a_disk]
+
+
+def through_faults(trial, name, command, faults):
+    """Gives the command to the cluster, which suffers the faults in a drawn order, and to the sequential engine."""
+    run = trial.run
+    right, study = Study(run, f"sequential-{name}"), Study(run, name)
+    right.start(*command, "--no-report", "--out", right.folder, "--sequential")
+    study.start(*command, "--no-report", "--out", study.folder, *run.cluster)
+    for fault in trial.draws.sample(faults, len(faults)):
         study.advance()
-        record(study, "outputs", name)
-        record(right, "sequential outputs", name)
+        fault(trial, study)
+    study.advance()
+    record(study, "outputs", name)
+    record(right, "sequential outputs", name)
+
+
+def through_a_storm(trial, name, command):
+    """The same, but faults overlap and wait for nothing. Now and then the command is killed too."""
+    run = trial.run
+    storm, options = Storm(trial.cluster, run.history, trial.draws), ["--no-report", "--patience", "120s"]
+    right, study = Study(run, f"sequential-{name}"), Study(run, name)
+    right.start(*command, "--no-report", "--out", right.folder, "--sequential")
+    study.start(*command, *options, "--out", study.folder, *run.cluster, "--wait", "120s")
+    study.advance()
+    for _ in range(6):
+        storm.blow(1)
+        if not study.thread.is_alive():
+            break
+        run.history.add("at work")
+        if trial.draws.random() < 0.25:
+            kill_the_command(trial, study)
+    record(study, "outputs", name)
+    record(right, "sequential outputs", name)
+
+
+def commands(trial, **size):
+    """Makes a town, and returns the commands for its study and for a comparison against that."""
+    town = trial.cluster.folder / "town"
+    scenario = ruled_town.make(trial.binary, town, **size)
+    comparing = ["compare", trial.run.folder / "study", "--project", town / "project.toml", "--seeds", 2, "--iterations", 3]
+    return ["assign", scenario, "--gap", 0, "--iterations", 8], comparing
+
+
+def compare_through_faults(trial):
+    assigning, comparing = commands(trial, side=8, trips=12_000, hours=1)
+    through_faults(trial, "study", assigning, [kill_workers, cut_the_power])
+    through_faults(trial, "comparison", comparing, FAULTS)
 
 
 def compare_in_a_storm(trial):
-    """Faults overlap and wait for nothing. Now and then the command is killed too."""
-    run, town = trial.run, trial.cluster.folder / "town"
-    scenario = ruled_town.make(trial.binary, town, side=16, trips=40_000, hours=2)
-    comparing = ["compare", run.folder / "study", "--project", town / "project.toml", "--seeds", 2, "--iterations", 3]
-    storm, options = Storm(trial.cluster, run.history, trial.draws), ["--no-report", "--patience", "120s"]
-    for name, command in [("study", ["assign", scenario, "--gap", 0, "--iterations", 8]), ("comparison", comparing)]:
-        right, study = Study(run, f"sequential-{name}"), Study(run, name)
-        right.start(*command, "--no-report", "--out", right.folder, "--sequential")
-        study.start(*command, *options, "--out", study.folder, *run.cluster, "--wait", "120s")
-        study.advance()
-        for _ in range(6):
-            storm.blow(1)
-            if not study.thread.is_alive():
-                break
-            run.history.add("at work")
-            if trial.draws.random() < 0.25:
-                kill_the_command(trial, study)
-        record(study, "outputs", name)
-        record(right, "sequential outputs", name)
+    assigning, comparing = commands(trial, side=16, trips=40_000, hours=2)
+    through_a_storm(trial, "study", assigning)
+    through_a_storm(trial, "comparison", comparing)

@@ -2,6 +2,7 @@
 
 use tidewarp_catalog::Stamp;
 use tidewarp_checkpoint::{EpochId, RunId};
+use tidewarp_coordinator::Record;
 use tidewarp_messages::Command;
 
 use super::{RUN, World};
@@ -43,6 +44,16 @@ impl World<'_> {
         let (Command::Cancel { after, .. } | Command::Resume { after, .. }) = command else { unreachable!() };
         let is_same_record = self.register.has_dated(*after);
         assert!(!is_same_record || self.has_rival_command(), "the latest command was refused as overtaken");
+    }
+
+    /// Called as a swap takes effect. A cancel may be lifted but never dropped, not even by a finish, which may yet be lost.
+    pub(super) fn check_cancels_stay(&self, record: &Record) {
+        let before = self.register.record.iter().filter(|old| old.lineage() == record.lineage());
+        for old in before.flat_map(|old| old.runs.entries()) {
+            let is_dropped =
+                record.entry(old.run()).is_some_and(|new| old.cancels.are_newer_than(new.cancels.last.0));
+            assert!(!is_dropped, "the record has dropped a cancel of run {}", old.run());
+        }
     }
 
     /// Called as an epoch begins. If a member had the cancel when it enrolled, the epoch may only repair the run.

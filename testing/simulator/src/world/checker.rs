@@ -154,6 +154,7 @@ impl World<'_> {
         self.checker.taken_on.extend(record.runs.entries().map(|entry| (entry.run(), record.lineage())));
         self.checker.changes.extend(record.runs.entries().map(|entry| (entry.run(), entry.changed)));
         self.check_queue(record);
+        self.check_cancels_stay(record);
         self.note_checkpoints(record);
         for other in record.runs.entries().filter(|entry| entry.run() != RUN) {
             self.check_stop(other, record);

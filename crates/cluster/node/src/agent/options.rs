@@ -27,7 +27,7 @@ pub struct AgentOptions {
     /// The cluster's credentials
     #[arg(long, env = "TIDEWARP_CREDENTIALS", value_name = "DIR")]
     pub credentials: PathBuf,
-    /// The port of hosts that name none. A supervised etcd member takes the next two, and workers those after
+    /// The port of hosts that name none. A supervised etcd member takes the next two
     #[arg(long, default_value_t = 7400)]
     pub port: u16,
     /// This machine's name [default: the host that resolves to this machine]
