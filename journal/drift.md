@@ -64,3 +64,15 @@ A test with a known answer then failed. A new road saves each of 600 trips one m
   drift covers it, nor would a long comparison show it. But the gap does: it is the time that drivers could still save. So the margin is at least the difference of that time between the cases.
 
 In such a case the verdict is often "too uncertain to call", with a warning, although the sign is plain. A rule of switching that finds small gains sooner would be the real cure.
+
+## Before and after the rules
+
+These are the cases that showed the faults, and that the rules were partly fitted to. They are on Eastern Massachusetts after `assign --gap 2%`, in vehicle-hours.
+The figures of before are of a model in which [a trip's last link had no capacity](../../journal/last-link.md), so they differ for that reason too.
+
+| project | before | before, with 80 iterations | now | now, with 200 iterations |
+|---|---|---|---|---|
+| Closing 33-24 costs | 3,645 [3,608, 3,683] | 3,442 | 2,317 [2,165, 2,468] | 2,381 |
+| A lane on 33-24 saves | 841 [832, 849] | | 805 [753, 856] | 763 |
+| … on a sample of 10% | 248 [222, 275] | | 890 [623, 1,156] | |
+| Cutting 3-2 to 50 an hour costs | 0 [0, 0] | | 13,968 [13,564, 14,372] | |

@@ -659,3 +659,31 @@ A second reader found the first as strict as before, and the second stricter.
 |---|---|
 | `an_interrupted_command_does_not_say_that_a_deleted_run_may_be_going_on` | It deletes by the run's id. Its paused command's folder lacks rows, so deleting by that is now refused. The verdict is the same |
 | The reproducer `stray-passes-without-its-model`, and `test_the_rows_of_another_programs_model_are_held_to_their_order` | Both demanded that a file with no proof be read. Their successors in `python/tests/test_folders.py` have the reproducer's stray beside a local run's checkpoints, and demand that a sequential run's folder be refused |
+
+## The catalog's last changes, and the rewritten coordinator
+
+A model that made none of these changes read them.
+
+| test | is the new one as strict? |
+|---|---|
+| The checker, on a finish that names no GVT (`9f6f1b96`, `2e6fdbb3`) | Yes. It is again word for word that of `ca1633c` |
+| What a client may be told of such a finish (`5454249e`) | Looser than it had been for some hours, when it contradicted the guarantees. Stricter than at `ca1633c`, which excused it for the rest of the seed |
+| The checker, on a catalog that vanishes under a new agent (`52b11030`) | As strict as it rightly can be. What an agent read at its start counts as what it wrote does, and for as long |
+| `tombstones_that_cannot_be_read_are_filled_anew…` | Yes. It spoils every segment and counts the tombstones, where it compared one file's bytes. There is only one run to have deleted |
+| `with_every_disk_lost_the_run_stops_and_does_not_start_afresh` | Stricter by one step, with the same last demand |
+| The checker, on hosts that show a command (`5454249e`) | Stricter. Like the code, it counts any listed hosts, and not only etcd's members |
+| `releases.rs` and the operations, on `verify` of an earlier release's study (`fa2b00a1`) | Stricter. It must pass where it had to refuse, and find a changed digest and a lost table |
+| The rig of `limits`, whose host now stows bytes (`4117b40a`) | Stricter: an expected failure must pass. Stowed bytes are charged again when they are read |
+
+### Three kept cases that had lost their situations
+
+None of 400 attempts at each took its old path. All three situations still exist, as about 6,200 fresh seeds showed.
+
+| case | its situation | now |
+|---|---|---|
+| `cancel-after-a-finish-that-was-undone` | The plan still brings it about, but the third record finds the finish 3 s before the cancel, and not after | Its path demands that finding and then the confirmed cancel, which 16 attempts of 16 reach |
+| `found-finish-is-cut-off` | Its siblings destroy the only disk with the finish, and none cut it off | `found-finish-is-cut-off-2` does, in 20 attempts of 40. The old plan is kept too |
+| `last-manifest-is-on-another-build-3` | About one seed in 100 takes its old path | Its two siblings demand that path. The old plan is kept too |
+
+The planted bug `forget-a-cancel-at-the-finish` was caught only as a cluster that never rests: the check of cancels asked the members' disks, and the bug takes the cancel from those.
+`check_cancels_stay` now demands that no record drop a cancel, and fails 20 of the first 89 seeds with the bug.
