@@ -68,7 +68,7 @@ In such a case the verdict is often "too uncertain to call", with a warning, alt
 ## Before and after the rules
 
 These are the cases that showed the faults, and that the rules were partly fitted to. They are on Eastern Massachusetts after `assign --gap 2%`, in vehicle-hours.
-The figures of before are of a model in which [a trip's last link had no capacity](../../journal/last-link.md), so they differ for that reason too.
+The figures of before are of a model in which [a trip's last link had no capacity](last-link.md), so they differ for that reason too.
 
 | project | before | before, with 80 iterations | now | now, with 200 iterations |
 |---|---|---|---|---|

@@ -1,6 +1,5 @@
 """What a planner does with a finished study, each through faults and beside the sequential engine."""
 
-import json
 from hashlib import sha1
 
 from record import commands
