@@ -15,7 +15,7 @@ state is about 670 MB, or 230 MB compressed.
 ## Only what has changed, or a cheaper whole?
 
 `cargo run --release -p tidewarp-kernel --example changes -- scenarios/tidewater.toml 55 city.intersections=40000 demand.trips=800000`
-saves every tile in each of these ways. On 100 machines, a second is about 55 minutes of the morning. The figures are for one LP in
+at `788fc972` saves every tile in each of these ways. On 100 machines, a second is about 55 minutes of the morning. The figures are for one LP in
 one cut, from a build with less optimisation than a release, on a busy machine.
 
 | | every 55 minutes: bytes | ns | every 5 minutes: bytes | ns |

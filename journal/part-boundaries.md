@@ -18,7 +18,7 @@ closing rows of the main job are to be made into parts on many machines in a fra
   bound the keys between which any position must lie. The maker is sent every block in that range and is told how many rows to
   count off, which gives the exact rows (`rows/src/slice.rs`).
 
-`cargo run --release -p tidewarp-rows --example boundaries` applies each rule to 4.2 million made-up rows from 600 workers,
+`cargo run --release -p tidewarp-rows --example boundaries` at `788fc972` applies each rule to 4.2 million made-up rows from 600 workers,
 aiming at parts of 524,288. It still has all three, though only counts were built into the engine. Times are the best of five on
 one core of a machine under a load of 14, and differ by about 10% between runs. Blocks have 256 rows.
 
