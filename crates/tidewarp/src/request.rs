@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use tidewarp_checkpoint::{Address, HistoryId, RunId, Settings};
+use tidewarp_checkpoint::{Address, HistoryId, Lineage, RunId, Settings};
 use tidewarp_model::Scenario;
 use tidewarp_results::{Folder, Needs, Writer, hex};
 
@@ -18,6 +18,8 @@ use crate::{Chain, Models};
 pub const FILES: &str = "scenario-files.bin";
 /// Any one of them leads to the rest.
 const MOST_HOSTS_KEPT: usize = 5;
+const FIRST_TRIED: &str = "first_tried";
+const NEVER: &str = "never";
 
 #[derive(Deserialize)]
 pub struct Request {
@@ -29,6 +31,9 @@ pub struct Request {
 struct Saved<'a> {
     engine: &'a Engine,
     scenario: Map<String, Value>,
+    /// The cluster's lineage before the folder's first submission, or [`NEVER`]. An earlier release noted neither.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    first_tried: Option<Value>,
     /// For other programs to read while there is no summary.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     warnings: Vec<String>,
@@ -159,18 +164,35 @@ impl Request {
 
     /// Adds to the URLs of a folder's cluster, so that later commands do not depend on the machine that was named.
     pub fn add_hosts(folder: &Writer, hosts: &[Address]) -> anyhow::Result<()> {
+        Self::amend(folder, |saved| {
+            let urls = saved.get_mut("engine").and_then(|it| it.pointer_mut("/cluster/urls")?.as_array_mut());
+            let Some(urls) = urls else { return };
+            let all = hosts.iter().take(MOST_HOSTS_KEPT).map(|host| Value::from(format!("https://{host}")));
+            urls.extend(Vec::from_iter(all.filter(|url| !urls.contains(url))));
+        })
+    }
+
+    /// To be called before any submission, with the cluster's lineage. Gives the one that it had before the folder's first.
+    pub fn note_try(folder: &Writer, present: Lineage) -> anyhow::Result<Lineage> {
+        let first = Self::amend(folder, |saved| {
+            let first = saved.get_mut(FIRST_TRIED)?;
+            if first == NEVER {
+                *first = present.to_string().into();
+            }
+            first.as_str()?.parse().ok()
+        })?;
+        Ok(first.unwrap_or(Lineage::UNKNOWN))
+    }
+
+    fn amend<T>(folder: &Writer, change: impl FnOnce(&mut Map<String, Value>) -> T) -> anyhow::Result<T> {
         let name = if Chain::is_in(folder) { Folder::CHAIN } else { Folder::REQUEST };
         let mut saved: Map<String, Value> = folder.read_json(name)?.unwrap_or_default();
-        let urls = saved.get_mut("engine").and_then(|it| it.pointer_mut("/cluster/urls")?.as_array_mut());
-        let Some(urls) = urls else { return Ok(()) };
-        let all = hosts.iter().take(MOST_HOSTS_KEPT).map(|host| Value::from(format!("https://{host}")));
-        let new = Vec::from_iter(all.filter(|url| !urls.contains(url)));
-        if !new.is_empty() {
-            urls.extend(new);
-            saved.remove("format");
+        saved.remove("format");
+        let (before, answer) = (saved.clone(), change(&mut saved));
+        if saved != before {
             folder.write_json(name, &saved)?;
         }
-        Ok(())
+        Ok(answer)
     }
 
     /// What its results folder will hold, besides the tables and what the agents keep.
@@ -202,7 +224,13 @@ impl Request {
         let mut scenario: Map<_, _> = serde_json::from_value(serde_json::to_value(scenario)?)?;
         // A version that was never noted stays so.
         scenario.retain(|_, value| !value.is_null());
-        Ok(folder.write_json(name, &Saved { engine: &self.engine, scenario, warnings })?)
+        let first_tried = match folder.read_json::<Map<String, Value>>(name) {
+            Ok(None) if self.engine.job().is_some() && !Chain::is_in(&folder.within("..")) => {
+                Some(NEVER.into())
+            }
+            saved => saved.ok().flatten().and_then(|mut saved| saved.remove(FIRST_TRIED)),
+        };
+        Ok(folder.write_json(name, &Saved { engine: &self.engine, scenario, first_tried, warnings })?)
     }
 }
 

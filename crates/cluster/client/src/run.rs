@@ -95,18 +95,13 @@ pub struct Run {
 }
 
 impl Run {
-    /// For a run whose id has just been drawn.
-    pub async fn submit(&self, scenario: &Scenario, settings: &Settings) -> Result<(), Error> {
-        self.put(scenario, settings, &self.agents.lineage().await?.to_string()).await
-    }
-
-    /// For a run that an earlier process may have submitted, though the cluster knows nothing of it.
-    pub async fn submit_again(&self, scenario: &Scenario, settings: &Settings) -> Result<(), Error> {
-        self.put(scenario, settings, &Lineage::UNKNOWN.to_string()).await
-    }
-
-    /// If the cluster's record is made anew between two tries, the lineage tells it that the run may not be new.
-    async fn put(&self, scenario: &Scenario, settings: &Settings, lineage: &str) -> Result<(), Error> {
+    /// `lineage` is the cluster's from before anyone first tried. If its record has been made anew since, the run may not be new.
+    pub async fn submit(
+        &self,
+        scenario: &Scenario,
+        settings: &Settings,
+        lineage: Lineage,
+    ) -> Result<(), Error> {
         let body = SUBMISSION.encode(&Submission { scenario: scenario.clone(), settings: settings.clone() });
         self.command(Method::PUT, &format!("?lineage={lineage}"), "application/octet-stream", body.into())
             .await

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use tidewarp_checkpoint::{Address, Manifest, Outcome, RunId};
+use tidewarp_checkpoint::{Manifest, Outcome, RunId};
 use tidewarp_client::{Agents, Error, Run, Watch, collect};
 use tidewarp_results::{Summary, Writer, hex};
 use tidewarp_rows::digest_without_asides;
@@ -16,7 +16,7 @@ use crate::exit::{Exit, from_client};
 use crate::interrupt::{self, Interrupt};
 use crate::options::Access;
 use crate::progress::note;
-use crate::request::{Engine, Job, Request};
+use crate::request::{Engine, Job};
 
 /// How long after Ctrl-C a request that is on its way is waited for.
 const ERRAND_LIMIT: Duration = Duration::from_secs(2);
@@ -89,9 +89,8 @@ impl Cluster {
     pub fn attend(&self, id: RunId, order: Order) -> anyhow::Result<Summary> {
         let run = Run { agents: self.agents.clone(), id };
         let (settings, is_on_cluster) = (&self.job.settings, self.local.is_none());
-        // If the disk is full, the run itself says so.
-        let note_hosts = &|hosts: &[Address]| drop(Request::add_hosts(&self.folder, hosts));
-        let follower = RunFollower { run, settings, order, advice: &self.advice, is_on_cluster, note_hosts };
+        let follower =
+            RunFollower { run, settings, order, advice: &self.advice, is_on_cluster, home: &self.folder };
         self.work_on(id, follower.attend())
     }
 

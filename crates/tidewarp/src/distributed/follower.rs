@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use tidewarp_checkpoint::{Address, Outcome, Settings, StopReason};
+use tidewarp_checkpoint::{Outcome, Settings, StopReason};
 use tidewarp_client::{Error, Run, Watch, collect};
 use tidewarp_model::{ModelSpec, Scenario, Table};
 use tidewarp_results::{Folder, Summary, TimelineRow, Writer};
@@ -18,6 +18,7 @@ use crate::exit::from_client;
 use crate::finish::{Stopwatch, complete, own_cpu_s};
 use crate::interrupt::{self, Interrupt};
 use crate::progress::note;
+use crate::request::Request;
 
 /// How long after Ctrl-C a submission that is on its way is waited for, since a cancel could overtake it.
 const BEGINNING_LIMIT: Duration = Duration::from_secs(5);
@@ -68,8 +69,8 @@ pub struct RunFollower<'a> {
     pub advice: &'a str,
     /// Whether the run would go on without this command.
     pub is_on_cluster: bool,
-    /// Is told the cluster's hosts, before anything is asked of them.
-    pub note_hosts: &'a dyn Fn(&[Address]),
+    /// The command's own folder, which may be a chain's.
+    pub home: &'a Writer,
 }
 
 impl RunFollower<'_> {
@@ -107,17 +108,23 @@ impl RunFollower<'_> {
     async fn begin(&self, has_asked: &Cell<bool>) -> Result<Watch, Error> {
         let Self { run, settings, order: Order { scenario, .. }, .. } = self;
         // Learns of the other agents first, in case the one that was named is lost.
-        (self.note_hosts)(&run.agents.agent().await?.hosts);
+        Request::add_hosts(self.home, &run.agents.agent().await?.hosts).ok();
+        let submit = async |is_new: bool| {
+            let present = run.agents.lineage().await?;
+            let first =
+                Request::note_try(self.home, present).map_err(|error| Error::Local(format!("{error:#}")))?;
+            run.submit(scenario, settings, if is_new { present } else { first }).await
+        };
         has_asked.set(true);
         match &self.order.start {
-            Start::Submit => run.submit(scenario, settings).await?,
+            Start::Submit => submit(true).await?,
             Start::Resume { recompute, dead, is_replacement, .. } => {
                 match run.resume(settings, *recompute, dead).await {
                     Err(Error::NotFound(message)) if !is_replacement && self.had_saved_anything() => {
                         return Err(Error::Stopped(format!("every checkpoint is lost: {message}")));
                     }
                     // It was stopped before its submission arrived.
-                    Err(Error::NotFound(_)) => run.submit_again(scenario, settings).await?,
+                    Err(Error::NotFound(_)) => submit(false).await?,
                     other => other?,
                 }
             }
