@@ -107,6 +107,7 @@ The open ones are listed under the [known issues](../docs/known-issues.md). [lea
 | [choice-at-forks](choice-at-forks.md) | How can a study find the right hours behind a fork that a full link blocks? |
 | [forecast](forecast.md) | How can many drivers switch at once without overshooting? |
 | [hidden-queues](hidden-queues.md) | How does a study find a queue that hangs on a saving of seconds, or know that it has not? |
+| [sight-through-junctions](sight-through-junctions.md) | How are the hours found when the way round crosses a junction, and what is said of a near tie? |
 | [desks](desks.md) | How are the switches of forty million trips found and admitted? |
 | [verdicts](verdicts.md) | When may a comparison give a verdict, and on which trips? |
 | [drift](drift.md) | How does an interval allow for routes that have not settled? |

@@ -291,23 +291,48 @@ fn they_come_back_to_a_full_link_that_is_hardly_faster() {
     assert!((slowed / all_queue - 1.0).abs() < 0.02, "{slowed} for {all_queue}");
 }
 
-/// Only drivers who saw the queue on `r2`, beyond the crossing, could keep both ways busy. They would take 144 hours.
-#[test]
-fn a_study_that_cannot_find_the_hours_does_not_converge() {
-    let round = ["r1,2,5,480,1800", "r2,5,3,480,673", "x,7,5,500,1800", "y,5,8,500,1800"];
-    let study = fork_with(&[&["main,2,3,198,938"], &round[..]].concat(), [1664, 86]).assign("", "study");
-    let says_so = study["converged"] == false && study["warnings"].to_string().contains("could go round");
-    assert!(says_so || (hours(&study) / 144.0 - 1.0).abs() < 0.02, "{}", hours(&study));
+/// The two halves of the way round are of one length, and have a crossing between them.
+fn crossed_fork(main: &str, [half_m, capacity]: [u32; 2], trips: [u32; 2]) -> Rig {
+    let (first, second) = (format!("r1,2,5,{half_m},1800"), format!("r2,5,3,{half_m},{capacity}"));
+    fork_with(&[&format!("main,2,3,{main}"), &first, &second, "x,7,5,500,1800", "y,5,8,500,1800"], trips)
 }
 
-/// This bug is open, and is among the known issues. `main` takes 464.5 s with the wait for a place, and the way round 466 s.
+/// Only drivers who see the queue on `r2`, beyond the crossing, can keep both ways busy.
 #[test]
-#[should_panic(expected = "the hours are off")]
-fn nor_does_one_within_two_seconds_of_a_tie() {
-    let round = ["r1,2,5,3883,1800", "r2,5,3,3883,1800", "x,7,5,500,1800", "y,5,8,500,1800"];
-    let study = fork_with(&[&["main,2,3,1536,954"], &round[..]].concat(), [1729, 0]).assign("", "study");
-    let is_right = (hours(&study) / 832.0 - 1.0).abs() < 0.05;
-    assert!(is_right || study["converged"] == false, "the hours are off: {}", hours(&study));
+fn they_see_a_bottleneck_beyond_a_junction() {
+    assert_converged_at(&crossed_fork("198,938", [480, 673], [1664, 86]).assign("", "study"), 144.0);
+}
+
+/// Between them the two ways have just enough room for all, so the trips should take no longer than those above.
+#[test]
+fn and_allow_for_the_traffic_that_joins_there() {
+    let rig = crossed_fork("198,938", [480, 873], [1564, 86]);
+    std::fs::remove_dir_all(rig.path("roads")).unwrap();
+    rig.write("files/demand.csv", "o_node_id,d_node_id,volume\n1,4,1500\n1,6,86\n7,4,300\n7,8,400\n");
+    rig.import("--accept demand");
+    let study = rig.assign("", "study");
+    assert!(hours(&study) < 144.0, "{}", hours(&study));
+    rig.ok("assign roads/scenario.toml --iterations 3 --workers 3 --churn 0.2 --out workers");
+    assert_eq!(rig.json("workers/study.json")["digest"], rig.assign("--iterations 3", "short")["digest"]);
+}
+
+/// `main` takes 464.5 s with the wait for a place, and the way round 466 s. If nobody takes that, the trips need 832 hours.
+#[test]
+fn a_study_within_two_seconds_of_a_tie_gives_a_range_and_no_figure() {
+    let rig = crossed_fork("1536,954", [3883, 1800], [1729, 0]);
+    let said = rig.ok("assign roads/scenario.toml --out study");
+    let study = rig.json("study/study.json");
+    let [low, high] = [0, 1].map(|end| study["knife_edge"][end].as_f64().expect("it has no range"));
+    let faster = hours(&crossed_fork("1536,954", [3783, 1800], [1729, 0]).assign("", "study"));
+    assert!(study["converged"] == false && low < 1.1 * faster && high > 0.94 * 832.0, "{low} to {high}");
+    assert!(
+        said.contains("anything from") && study["warnings"].to_string().contains("knife's edge"),
+        "{said}"
+    );
+    rig.ok("resume study");
+    assert_eq!(rig.json("study/study.json")["knife_edge"], study["knife_edge"]);
+
+    assert_converged_at(&crossed_fork("1536,954", [4300, 1800], [1729, 0]).assign("", "study"), 832.0);
 }
 
 /// They would wait on `gate` for a place on `neck`. The bound is what the trips take if all go round.

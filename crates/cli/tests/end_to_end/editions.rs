@@ -186,7 +186,7 @@ fn a_study_that_an_earlier_build_left_ends_with_the_traffic_that_it_had_judged()
 
         rig.edit("odd/chain-record.json", |record| {
             let mut runs = record["runs"].as_array_mut().unwrap().iter_mut().rev();
-            *runs.find_map(|run| run["totals"].get_mut("travel_ms")).unwrap() = 1_000_000.into();
+            runs.find(|run| run["name"] == "002-loading").unwrap()["totals"]["travel_ms"] = 1_000_000.into();
         });
         rig.start("resume odd").exits_with(3).says("--recompute");
         fs::remove_dir_all(rig.path("odd")).unwrap();

@@ -56,6 +56,10 @@ impl<N: BaseNetwork> Network for Choosing<N> {
         self.forks().map_or_else(Vec::new, |forks| forks.ways.of_tile(&self.routed.roads, lps))
     }
 
+    fn links_along(&self, entered: &WayLink, route: OpenRoute) -> u16 {
+        self.forks().map_or(0, |forks| forks.links_along(entered, route, self.routed.long_routes()))
+    }
+
     fn turn(&self, sight: &Sight, route: OpenRoute) -> Option<Turn<OpenRoute>> {
         self.forks()?.turn(sight, self.class_of(sight.trip), route, self.routed.long_routes())
     }

@@ -239,6 +239,7 @@ impl Equilibrium {
         let admission = replanning.totals.get("proposed").map(admit).transpose()?;
         let (own_ms, best_ms) = (replanning.total("own_ms")?, replanning.total("best_ms")?);
         self.iterations.push(Iteration {
+            tipped_ms: None,
             trips: self.trips,
             unfinished: self.trips - loading.total("trips_finished")?,
             traversals: loading.total("traversals")?,
@@ -341,7 +342,8 @@ impl Equilibrium {
         runner.run(name, scenario, &[&self.plans, loading])
     }
 
-    fn is_large(&self) -> bool {
+    /// Whether it has so many trips that no one fork can decide their hours, and that searches are most of its cost.
+    pub fn is_large(&self) -> bool {
         self.trips > LARGE
     }
 

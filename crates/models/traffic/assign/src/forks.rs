@@ -10,7 +10,7 @@ use std::sync::{Mutex, OnceLock, PoisonError};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{EarlierRun, LpId, Time};
 use tidewarp_traffic::rules::ClassId;
-use tidewarp_traffic::{Sight, Turn};
+use tidewarp_traffic::{Sight, Turn, WayLink};
 
 use crate::roads::{BaseNetwork, Roads};
 use crate::route::OpenRoute;
@@ -120,6 +120,18 @@ impl Forks {
         })
     }
 
+    /// As [`tidewarp_traffic::Network::links_along`].
+    pub fn links_along(&self, entered: &WayLink, mut route: OpenRoute, long_routes: &[u64]) -> u16 {
+        let (graph, steps) = (&self.router.graph, &self.ways.steps[self.ways.places_of(entered.fork)]);
+        let driven = steps[entered.position.into()..].windows(2).take_while(|pair| {
+            let arc = graph.arc(pair[0].arc);
+            let mut next =
+                || route.next_exit(arc.straight_on, long_routes).map(|exit| graph.arc_id(arc.to, exit));
+            pair[1].way == entered.way && next() == Some(pair[1].arc)
+        });
+        1 + driven.count() as u16
+    }
+
     pub fn turn(
         &self,
         sight: &Sight,
@@ -198,12 +210,18 @@ impl Forks {
             let alone_ms = graph.alone_ms(arc, entered);
             let least_ms = elapsed_ms.saturating_add(alone_ms);
             let delay_ms = || times.delayed_ms(arc, entered).map_or(0, |ms| ms.saturating_sub(alone_ms));
-            match in_sight.iter().zip(leaves).find(|(link, _)| link.arc == arc) {
-                Some((link, left)) => {
-                    let delay_ms = (left - ready).saturating_sub(link.empty_ms)
-                        * Time::from(self.perceived_percent)
-                        / 100;
-                    least_ms.max((link.empty_ms + delay_ms).min(NEVER.into()) as u32)
+            let seen_ms = |place: usize| {
+                let empty_ms = in_sight[place].empty_ms;
+                let delay_ms = (leaves[place] - ready).saturating_sub(empty_ms);
+                (empty_ms + delay_ms * Time::from(self.perceived_percent) / 100).min(NEVER.into()) as u32
+            };
+            match in_sight.iter().position(|link| link.arc == arc) {
+                Some(place) => {
+                    // A route that joins a way at a junction is spared its queues before that.
+                    let before =
+                        place.checked_sub(1).filter(|&before| in_sight[before].way == in_sight[place].way);
+                    let spared_ms = before.map_or(0, |before| seen_ms(before).saturating_sub(elapsed_ms));
+                    least_ms.max(seen_ms(place).saturating_sub(spared_ms))
                 }
                 None if jam.contains(&arc) => least_ms.saturating_add(delay_ms()),
                 None if beyond.contains(&arc) => least_ms,

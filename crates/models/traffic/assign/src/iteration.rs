@@ -20,6 +20,10 @@ const MOST_AT_STAKE: f64 = 0.01;
 const MOST_AVOIDABLE: f64 = 0.005;
 /// The share that may meet a ban which holds for only some hours, since each loading moves a few across its edges.
 const MOST_FORBIDDEN: f64 = 0.001;
+/// An equilibrium is on a knife's edge if tipping it one way and the other makes a difference of this share of its hours.
+const EDGE_SHARE: f64 = 0.05;
+/// With a range as wide as this share, the hours say so little that a study has not converged.
+const UNDECIDED_SHARE: f64 = 0.25;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FinishedRun {
@@ -59,6 +63,9 @@ pub struct Iteration {
     /// Whether it had as many forced releases as gridlock does, but its hours do not depend on them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_forced_harmlessly: bool,
+    /// The time of all trips once it was [tipped both ways](crate::Equilibrium::tip_both_ways), if a study ended with it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tipped_ms: Option<[u64; 2]>,
     pub trips: u64,
     pub unfinished: u64,
     pub traversals: u64,
@@ -102,9 +109,21 @@ impl Iteration {
         self.travel_before_ms.is_some_and(has_moved)
     }
 
-    /// Whether a fork was blocked in it that had not been before.
-    pub fn has_blocked_a_fork(&self) -> bool {
-        self.loading.total("newly_blocked").is_ok_and(|lost| lost > 0)
+    /// Whether drivers had a choice at any.
+    pub fn has_forks(&self) -> bool {
+        self.loading.total("forks").is_ok_and(|forks| forks > 0)
+    }
+
+    /// The fewest and the most vehicle-hours, if they hang on a near tie.
+    pub fn knife_edge(&self) -> Option<[f64; 2]> {
+        let [shorter, longer] = self.tipped_ms?;
+        let ends = [self.travel_ms.min(shorter).min(longer), self.travel_ms.max(shorter).max(longer)];
+        (shorter.abs_diff(longer) as f64 > EDGE_SHARE * self.travel_ms as f64)
+            .then(|| ends.map(|ms| ms as f64 / 3.6e6))
+    }
+
+    pub fn is_undecided(&self) -> bool {
+        self.knife_edge().is_some_and(|[low, high]| high - low > UNDECIDED_SHARE * self.vehicle_hours())
     }
 
     pub fn breaks_bans(&self) -> bool {

@@ -1,4 +1,4 @@
-//! The ways of a loading's forks: each exit, with the links after it that nothing else feeds.
+//! The ways of a loading's forks: each exit, with the links after it as far as where it meets another way.
 
 use std::ops::Range;
 
@@ -6,17 +6,19 @@ use bytemuck::{Pod, Zeroable};
 use tidewarp_model::{Array, EarlierRun, LpId, LpSet};
 use tidewarp_traffic::{Link, WayLink, choice_tables};
 
+use crate::junctions::Junctions;
 use crate::roads::{BaseNetwork, Roads};
 use crate::router::{ArcId, Graph, NEVER};
 
-const LONGEST_WAY: usize = 64;
+pub const LONGEST_WAY: usize = 64;
+const NO_JUNCTION: u32 = u32::MAX;
 
 pub struct Ways {
     /// By arc: whether more than one road feeds it.
     follows_merge: Array<u8>,
     /// By fork, and then by position.
     pub steps: Array<Step>,
-    /// The far end of each, with its place among them, in order.
+    /// The far end of each, and the near one if that is a junction, with its place among them, in order.
     ends: Array<[u32; 2]>,
 }
 
@@ -33,6 +35,15 @@ pub struct Step {
     link: u32,
     pub places: u32,
     pub free_flow_ms: u32,
+    junction_after: u32,
+    /// Whether many others join its way before it.
+    is_guessed: u32,
+}
+
+impl Step {
+    pub fn follows_junction(&self) -> bool {
+        self.junction_after != NO_JUNCTION
+    }
 }
 
 impl Ways {
@@ -76,8 +87,10 @@ impl Ways {
     ) -> Self {
         let follows_merge = merges(graph);
         let (steps, ends) = graph.shelf.get(name, &[loading], || {
-            let steps = Self::walk(roads, graph, &follows_merge, &forks());
+            let steps = Self::walk(roads, graph, &follows_merge, &forks(), &Junctions::read(graph, loading));
             let mut ends = Vec::from_iter(steps.iter().zip(0..).map(|(step, place)| [step.to, place]));
+            let beyond_junctions = steps.iter().zip(0..).filter(|(step, _)| step.follows_junction());
+            ends.extend(beyond_junctions.map(|(step, place)| [step.from, place]));
             ends.sort_unstable();
             (steps.into(), ends.into())
         });
@@ -89,6 +102,7 @@ impl Ways {
         graph: &Graph,
         follows_merge: &[u8],
         forks: &[LpId],
+        junctions: &Junctions,
     ) -> Vec<Step> {
         let mut links = Vec::new();
         let next = |&link: &_| {
@@ -98,13 +112,28 @@ impl Ways {
             // Positions have 16 bits.
             let (before, longest) =
                 (links.len(), LONGEST_WAY.min(usize::from(u16::MAX) / graph.leaving(fork).len()));
-            for first in open_exits(graph, fork) {
-                for (from, arc) in std::iter::successors(Some((fork, first)), next).take(longest) {
+            for stretches in junctions.ways_from(fork, next) {
+                let way = (stretches[0].1 - graph.arc_id(fork, 0)) as u16;
+                let arcs = stretches.iter().flat_map(|&first| std::iter::successors(Some(first), next));
+                let mut last: Option<Step> = None;
+                for (from, arc) in arcs.take(longest) {
                     let link = link_from(roads, from, graph.link(arc));
-                    let (position, way) =
-                        ((links.len() - before) as u16, (first - graph.arc_id(fork, 0)) as u16);
-                    let (Link { id, to, free_flow_ms, .. }, places) = (link, link.places());
-                    links.push(Step { fork, position, way, arc, from, to, link: id, places, free_flow_ms });
+                    let junction_after = last.filter(|_| stretches.contains(&(from, arc)));
+                    let is_joined = junction_after.is_some_and(|last| junctions.many_join(last.arc, arc));
+                    last = Some(Step {
+                        fork,
+                        position: (links.len() - before) as u16,
+                        way,
+                        arc,
+                        from,
+                        to: link.to,
+                        link: link.id,
+                        places: link.places(),
+                        free_flow_ms: link.free_flow_ms,
+                        junction_after: junction_after.map_or(NO_JUNCTION, |last| last.link),
+                        is_guessed: last.map_or(0, |last| last.is_guessed) | u32::from(is_joined),
+                    });
+                    links.extend(last);
                 }
             }
         }
@@ -129,7 +158,7 @@ impl Ways {
     pub fn part_in_sight(&self, graph: &Graph, [one, other]: [&[ArcId]; 2]) -> bool {
         let before = one.iter().zip(other).take_while(|(one, other)| one == other).count();
         let Some(fork) = one[..before].last().map(|&arc| graph.arc(arc).to) else { return false };
-        let is_seen = |arc: &ArcId| self.of_fork(fork).any(|step| step.arc == *arc);
+        let is_seen = |arc: &ArcId| self.of_fork(fork).any(|step| step.arc == *arc && step.is_guessed == 0);
         let [one, other] = [one, other].map(|route| route[before..].iter().copied().skip_while(is_seen));
         one.eq(other)
     }
@@ -138,10 +167,15 @@ impl Ways {
     pub fn of_tile<N: BaseNetwork>(&self, roads: &Roads<N>, lps: &LpSet) -> Vec<WayLink> {
         let ending_at = |lp| {
             let ends = self.ends[self.ends.partition_point(|end| end[0] < lp)..].iter();
-            ends.take_while(move |end| end[0] == lp).map(|end| &self.steps[end[1] as usize])
+            ends.take_while(move |end| end[0] == lp).map(|end| end[1] as usize)
         };
-        let of_others = lps.iter().flat_map(ending_at).filter(|way| !lps.contains(way.fork));
-        let in_full = |&Step { fork, position, way, from, link, .. }| WayLink {
+        let mut places = Vec::from_iter(lps.iter().flat_map(ending_at));
+        places.sort_unstable();
+        places.dedup();
+        let of_others =
+            places.into_iter().map(|place| &self.steps[place]).filter(|way| !lps.contains(way.fork));
+        let in_full = |step @ &Step { fork, position, way, from, link, junction_after, .. }: &Step| WayLink {
+            junction_after: step.follows_junction().then_some(junction_after),
             fork,
             position,
             way,
@@ -167,7 +201,7 @@ fn next_of_way(graph: &Graph, follows_merge: &[u8], (from, arc): (LpId, ArcId)) 
     (!graph.arc(arc).enters_centroid).then_some((at, next))
 }
 
-fn open_exits(graph: &Graph, at: LpId) -> impl Iterator<Item = ArcId> {
+pub fn open_exits(graph: &Graph, at: LpId) -> impl Iterator<Item = ArcId> {
     graph.leaving(at).filter(|&arc| graph.arc(arc).empty_ms != NEVER)
 }
 

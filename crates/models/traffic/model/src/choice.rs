@@ -4,7 +4,7 @@ use tidewarp_model::{LpId, Time};
 
 use crate::Link;
 
-/// A link of a **way**: an exit of a fork, and the links after it that nothing else feeds.
+/// A link of a **way**: an exit of a fork, and the links after it, as far as where it meets another way.
 #[derive(Clone, Copy, Debug)]
 pub struct WayLink {
     pub fork: LpId,
@@ -13,6 +13,8 @@ pub struct WayLink {
     /// The exit with which its way begins.
     pub way: u16,
     pub link: Link,
+    /// The id of the link before it, if there is a junction between them, where vehicles can join the way and leave it.
+    pub junction_after: Option<u32>,
 }
 
 /// What the driver at the head of a fork's approach knows.

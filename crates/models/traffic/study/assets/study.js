@@ -24,12 +24,14 @@ function showStudy({ name, study, driven_gaps, gap_by_period, counts }) {
   const stopped = isFinished ? [] : ["The study is not finished, so it has no traffic to show yet. If it has stopped, `tidewarp resume` carries it on."];
   showHeader(name, `A study of route choice · digest ${study.digest}`, [...stopped, ...study.warnings]);
   byId("loading-title").textContent = "The last loading";
-  const outcome = !isFinished ? "Not finished" : converged ? "Converged" : study.locked_up ? "Locked up" : "Not converged";
+  const trouble = study.locked_up ? "Locked up" : study.knife_edge ? "On a knife's edge" : "Not converged";
+  const hours = (study.knife_edge ?? [study.vehicle_hours]).map(hoursText).join(" to ");
+  const outcome = !isFinished ? "Not finished" : converged ? "Converged" : trouble;
   byId("study-figures").append(
     figure("Outcome", element(isFinished && converged ? "span.good" : "span.bad", outcome), `after ${format.counted(history.length, "iteration")}`),
     figure("Gap", gapText(gap), `the goal is ${gapText(goal)}`),
     figure("Gap by the times driven", gapText(driven_gaps.at(-1)), "a check on the router's travel times"),
-    figure("Vehicle-hours", hoursText(study.vehicle_hours), `${format.count(trips)} trips, ${format.count(unfinished)} unfinished`),
+    figure("Vehicle-hours", hours, `${format.count(trips)} trips, ${format.count(unfinished)} unfinished`),
   );
   // The gap falls by orders of magnitude, so the chart holds its logarithm.
   const logarithm = (gap) => (gap > 0 ? Math.log10(gap) : null);

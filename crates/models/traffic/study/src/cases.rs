@@ -205,7 +205,7 @@ impl Branch {
         if self.tippings.contains_key(&iterations) {
             return Ok(());
         }
-        if self.equilibrium.iterations.iter().any(Iteration::has_blocked_a_fork) {
+        if self.iterations().last().is_some_and(Iteration::has_forks) {
             let [shorter, longer] = &self.equilibrium.tip_both_ways(runner)?;
             runner.discard([shorter, longer])?;
             hours = (longer.total("travel_ms")? as f64 - shorter.total("travel_ms")? as f64) / 3.6e6;

@@ -94,6 +94,7 @@ mod tests {
             admission: None,
             patient: None,
             is_forced_harmlessly: false,
+            tipped_ms: None,
             trips: 1000,
             unfinished: 0,
             traversals: 5000,

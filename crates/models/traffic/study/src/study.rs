@@ -62,6 +62,9 @@ pub struct StudyRecord {
     #[serde(default)]
     pub settled: bool,
     pub locked_up: bool,
+    /// The fewest and the most vehicle-hours, if they hang on a near tie.
+    #[serde(default)]
+    pub knife_edge: Option<[f64; 2]>,
     pub iterations: usize,
     pub gap: Option<f64>,
     pub goal: f64,
@@ -203,7 +206,13 @@ impl Study {
             }
             limit = self.limit_for_deadline(&mut runner.chain, history, &pace, limit)?;
         }
-        let last = history.last().context("a study needs one iteration at least")?;
+        let last = history.last_mut().context("a study needs one iteration at least")?;
+        let may_tip = last.has_converged(self.goal) && last.has_forks() && !equilibrium.is_large();
+        if runner.chain.name_after(&last.next_plans().id)?.map_or(may_tip, |next| next != FINAL) {
+            let [shorter, longer] = &equilibrium.tip_both_ways(runner)?;
+            last.tipped_ms = Some([shorter.total("travel_ms")?, longer.total("travel_ms")?]);
+            runner.discard([shorter, longer])?;
+        }
         let loading = runner.as_driven(&equilibrium, last, FINAL)?;
         let outputs =
             outputs::prepare_last_iteration(&mut runner.chain, loading.clone(), last, self.skim_period_ms)?;
@@ -231,7 +240,7 @@ impl Study {
     /// What an earlier command did after it stands, even if this build would have done otherwise.
     fn ends_with(&self, iteration: &Iteration, chain: &Chain) -> Result<bool> {
         Ok(match chain.name_after(&iteration.next_plans().id)? {
-            Some(next) => next == FINAL,
+            Some(next) => !next.ends_with("loading"),
             None => iteration.has_converged(self.goal) || chain.has_begun_into(FINAL, &iteration.plans.id),
         })
     }
@@ -255,11 +264,15 @@ impl Study {
             ]
             .concat()
         });
+        let knife_edge = last.and_then(Iteration::knife_edge).map(|ends| ends.map(|hours| expansion * hours));
+        let converged = last.is_some_and(|last| last.has_converged(self.goal))
+            && !last.is_some_and(Iteration::is_undecided);
         let record = StudyRecord {
             state,
             reason,
-            converged: last.is_some_and(|last| last.has_converged(self.goal)),
-            settled: last_of_all.is_some_and(|last| last.has_converged(self.goal)),
+            converged,
+            settled: converged && state == State::Finished,
+            knife_edge,
             locked_up: last.is_some_and(Iteration::is_locked_up),
             iterations: history.len(),
             gap: last.map(|last| last.gap),
@@ -305,7 +318,21 @@ impl Study {
         };
         let blocked =
             blocked.map(|why| format!("The study did not converge: {why}. More --iterations may move them."));
-        unconverged.into_iter().chain(blocked).chain(unfinished_warning(last, expansion)).collect()
+        let edge = last.knife_edge().map(|[low, high]| {
+            format!(
+                "The equilibrium is on a knife's edge: a way round a full link is so nearly as fast that 1% of its time decides \
+                 whether the trips take {:.0} vehicle-hours or {:.0}. More iterations cannot tell. Check the lengths, speeds and \
+                 capacities at the head of the longest queue.",
+                expansion * low,
+                expansion * high
+            )
+        });
+        unconverged
+            .into_iter()
+            .chain(blocked)
+            .chain(edge)
+            .chain(unfinished_warning(last, expansion))
+            .collect()
     }
 }
 
@@ -361,14 +388,23 @@ pub fn percent(fraction: f64) -> String {
 
 fn closing_report(record: &StudyRecord, folder: &Folder) -> String {
     let StudyRecord { iterations, wall_s, trips, unfinished, vehicle_hours, digest, .. } = record;
-    let outcome = if record.converged { "Converged" } else { "Did not converge" };
+    let (outcome, hours) = match record.knife_edge {
+        Some([low, high]) if record.converged => (
+            "Converged on a knife's edge",
+            format!("{vehicle_hours:.0}, or anything from {low:.0} to {high:.0},"),
+        ),
+        Some([low, high]) => ("Came to a knife's edge", format!("anything from {low:.0} to {high:.0}")),
+        None => {
+            (if record.converged { "Converged" } else { "Did not converge" }, format!("{vehicle_hours:.0}"))
+        }
+    };
     let [gap, goal, driven] =
         [record.gap, Some(record.goal), record.history.last().map(Iteration::driven_gap)]
             .map(|fraction| percent(fraction.unwrap_or_default()));
     format!(
         "{outcome} in {iterations} iterations and {wall_s:.1} s\n  \
          gap      {gap}, against a goal of {goal}; {driven} by the times really driven\n  \
-         trips    {trips}, of which {unfinished} unfinished, in {vehicle_hours:.0} vehicle-hours\n  \
+         trips    {trips}, of which {unfinished} unfinished, in {hours} vehicle-hours\n  \
          digest   {digest}\n  \
          results  {}",
         folder.path().display()

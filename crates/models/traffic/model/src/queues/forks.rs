@@ -1,8 +1,10 @@
 //! Choice at forks, for a network that [has it](Network::CHOOSES). `journal/choice-at-forks.md` has the reasons.
 //!
 //! A fork alone feeds its ways, so a clock for each of their links (Lindley's recursion) tells exactly when one more vehicle
-//! would come out, unless something beyond holds it up. News from the links' far ends tells of that. Neither acts on the
+//! would come out, unless something beyond holds it up or others join at a junction. News tells of both. Neither acts on the
 //! traffic, and a driver chooses just as the exit begins to matter. So the routes as driven give the same traffic with no choice.
+
+use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable, cast, cast_mut};
 use tidewarp_model::ColumnKind::{Bool, U32, U64};
@@ -27,7 +29,7 @@ const BUSY_PART: u64 = 5;
 /// An exit gets a row for a bin in which it holds up its fork for this part of the time.
 const HELD_PART: u64 = 100;
 
-pub const TOTALS: [&str; 2] = ["turns", "newly_blocked"];
+pub const TOTALS: [&str; 3] = ["turns", "newly_blocked", "forks"];
 
 /// - `busy_links` has the vehicles that left a link in a bin, if they were delayed or many.
 /// - `blocked` has a row for each intersection that had a choice, or should have had one.
@@ -49,6 +51,8 @@ pub struct Post {
     ways: Vec<(WayLink, Approach)>,
     /// Its approaches that lie on a way.
     watched: Vec<WayLink>,
+    /// Its exits by which a way goes on through it.
+    crossing: Vec<WayLink>,
 }
 
 impl Post {
@@ -72,6 +76,9 @@ impl Post {
             if let Some(index) = lps.find(way.link.to) {
                 posts[index].watched.push(way);
             }
+            if let Some(index) = way.junction_after.and(lps.find(way.link.from)) {
+                posts[index].crossing.push(way);
+            }
         }
         posts
     }
@@ -81,7 +88,10 @@ impl Post {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of::<Self>() + size_of_val(&*self.ways) + size_of_val(&*self.watched)
+        size_of::<Self>()
+            + size_of_val(&*self.ways)
+            + size_of_val(&*self.watched)
+            + size_of_val(&*self.crossing)
     }
 }
 
@@ -250,18 +260,20 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         // If each vehicle needs a whole headway, old news still tells what slight hold-ups have cost a standing queue.
         let network = &self.model.network;
         let are_alike = network.sample().is_none() && network.rulebook().is_none_or(|it| !it.has_sizes());
-        for way in post.ways.chunk_by(|(one, _), (next, _)| one.way == next.way) {
-            // The clocks know all about a link that only its own way holds up.
-            let last: Heard = cast(cell(2 * (leaves.len() + way.len()) - 1));
-            let is_held = last.held_ms > way[way.len() - 1].1.headway_ms / 10;
-            let mut time = ready;
-            for (place, (_, road)) in way.iter().enumerate() {
-                let position = leaves.len();
-                time = self.by_clock(post, position, time);
-                if (is_held || place > 0 || are_alike) && self.incidents(road.incidents).is_empty() {
+        let is_unbroken =
+            |one: &WayLink, next: &WayLink| one.way == next.way && next.junction_after.is_none();
+        let mut time = ready;
+        for stretch in post.ways.chunk_by(|(one, _), (next, _)| is_unbroken(one, next)) {
+            // The clocks know all about a link that only its own stretch holds up.
+            let last: Heard = cast(cell(2 * (leaves.len() + stretch.len()) - 1));
+            let is_held = last.held_ms > stretch[stretch.len() - 1].1.headway_ms / 10;
+            for (way, road) in stretch {
+                let (position, is_first) = (leaves.len(), way.link.from == way.fork);
+                time = self.by_clock(post, position, if is_first { ready } else { time });
+                if (is_held || !is_first || are_alike) && self.incidents(road.incidents).is_empty() {
                     let (clock, heard): (Clock, Heard) =
                         (cast(cell(2 * position)), cast(cell(2 * position + 1)));
-                    let ahead = if place == 0 { clock.sent.wrapping_sub(heard.count) } else { heard.count };
+                    let ahead = if is_first { clock.sent.wrapping_sub(heard.count) } else { heard.count };
                     let headway_ms = road.headway_ms.saturating_add(if is_held { heard.held_ms } else { 0 });
                     time = time.max(heard.left + (Time::from(ahead) + 1) * Time::from(headway_ms));
                 }
@@ -274,11 +286,46 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
 
     /// For a vehicle that is put on an exit at `time`.
     #[inline(always)]
-    pub fn advance_clocks(&mut self, exit: u16, trip: u32, mut time: Time) {
+    pub fn watch_entering(
+        &mut self,
+        came_by: Option<&Approach>,
+        exit: u16,
+        vehicle: Vehicle<N::Route>,
+        time: Time,
+    ) {
+        let (Some(post), Vehicle { trip, route, .. }) = (self.post(), vehicle) else { return };
+        if let Some(first) = post.ways.iter().position(|(way, _)| way.way == exit) {
+            let way = post.ways[first..].iter().take_while(|(way, _)| way.way == exit);
+            let links = match way.clone().any(|(link, _)| link.junction_after.is_some()) {
+                true => self.model.network.links_along(&post.ways[first].0, route).into(),
+                false => way.count(),
+            };
+            self.advance_clocks(post, first..first + links, trip, time);
+        }
+        let came_by = came_by.map(|road| road.id);
+        for way in post.crossing.iter().filter(|way| way.link.exit == exit && way.junction_after != came_by) {
+            let joined = Message::Joined {
+                position: way.position,
+                links: self.model.network.links_along(way, route),
+                trip,
+            };
+            self.lp.send(way.fork, time - self.now() + news_delay_ms(way), joined.pack());
+        }
+    }
+
+    /// The vehicle stands for one that will join just ahead of the next that the fork sends.
+    pub fn hear_of_joining(&mut self, position: usize, links: usize, trip: u32) {
         let Some(post) = self.fork() else { return };
+        let before = (0..position).filter(|&before| post.ways[before].0.way == post.ways[position].0.way);
+        let time = before.fold(self.now(), |time, before| self.by_clock(post, before, time));
+        self.advance_clocks(post, position..position + links, trip, time);
+    }
+
+    /// For a vehicle that enters the first of these links at `time`.
+    fn advance_clocks(&mut self, post: &Post, positions: Range<usize>, trip: u32, mut time: Time) {
         let network = &self.model.network;
         let size = network.rulebook().map_or(1.0, |rulebook| rulebook.class(network.class_of(trip)).size);
-        for (position, (_, road)) in post.ways.iter().enumerate().filter(|(_, (way, _))| way.way == exit) {
+        for (position, (_, road)) in positions.clone().zip(&post.ways[positions]) {
             time = self.by_clock(post, position, time);
             let cell = self.post_cell(post, 2 * position);
             let Clock { leaves, sent, held_ms } = cast(self.lp.cells()[cell]);
@@ -395,6 +442,7 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         if is_new || self.fork().is_some() {
             self.lp.emit(table + 1, &[(!is_new).into()]);
             self.lp.add_to_total(total + 1, if is_new { lost } else { 0 });
+            self.lp.add_to_total(total + 2, (!is_new).into());
         }
         for message in unhandled {
             if let Message::Turned { trip, links, skipped, detour } = message {
