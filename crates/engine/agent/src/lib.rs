@@ -329,6 +329,11 @@ impl Agent {
         Some(self.election.coordinator()?.holders(run))
     }
 
+    /// See [`tidewarp_coordinator::Coordinator::standbys`].
+    pub fn standbys(&self, epoch: EpochId) -> Vec<Address> {
+        self.election.coordinator().map_or(Vec::new(), |coordinator| coordinator.standbys(epoch))
+    }
+
     /// The machines that are up, each with whether it has foreign runs. Only the coordinator knows.
     pub fn machines(&self) -> Option<Vec<(Address, bool)>> {
         self.election.coordinator()?.machines(self.next_tick)
@@ -435,6 +440,7 @@ impl Agent {
         let outbox = &mut self.outbox;
         match message {
             Message::LeaderHeartbeat(heartbeat) => self.hear_leader(now, from, heartbeat),
+            Message::TakeOver { term } => self.election.inherit(now, from, term, outbox),
             Message::RollCall => outbox.send(from, Message::Present),
             Message::Present => self.election.reach.hear(now, from),
             Message::Ping { probe } => outbox.send(from, Message::Pong { probe }),

@@ -26,7 +26,7 @@ pub struct Member {
     pub cpu_ns: u64,
     state: State,
     pub coordinator: Address,
-    /// Its place in the tree. Until it has one, it only hands over what is on its disk.
+    /// Its place in the tree. Without one, it only hands over what is on its disk, and keeps what it is sent.
     place: Option<(Tree, usize)>,
     pub audience: Audience,
     /// The run's scenario, as far as it is known to be on the disk. Two builds may each have encoded it.
@@ -284,7 +284,7 @@ impl Member {
             self.audience = Audience::new(&tree, work.as_ref().map_or(&[], |work| &work.workers_per_machine));
             self.place = tree.rank(&outbox.address).map(|rank| (tree, rank));
         }
-        let (tree, rank) = self.place.clone()?;
+        let Some((tree, rank)) = self.place.clone() else { return self.keep_up(broadcast, outbox) };
         let children = match &broadcast {
             Broadcast::Poll(poll) => self.audience.among(tree.children(Some(rank)), poll.cut.is_some()),
             _ => tree.children(Some(rank)).to_vec(),
@@ -305,6 +305,19 @@ impl Member {
                     parts.assemble(&tree, rank, &tables, &orders, outbox);
                 }
             }
+            other => return self.keep_up(other, outbox),
+        }
+        self.pass_up(outbox);
+        None
+    }
+
+    /// Takes the broadcasts that a witness gets too.
+    fn keep_up(
+        &mut self,
+        broadcast: Broadcast,
+        outbox: &mut Outbox,
+    ) -> Option<(Arc<Manifest>, Completeness)> {
+        match broadcast {
             Broadcast::Manifest(manifest) => {
                 outbox.push(Task::KeepManifest(manifest.clone()).for_epoch(self.epoch));
                 self.manifest = Some(manifest);
@@ -313,8 +326,8 @@ impl Member {
                 return self.manifest.take_if(|manifest| manifest.id == id).zip(Some(completeness));
             }
             Broadcast::Dismiss => self.leave(outbox),
+            _ => {}
         }
-        self.pass_up(outbox);
         None
     }
 

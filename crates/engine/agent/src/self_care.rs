@@ -37,10 +37,8 @@ impl Agent {
 
         self.election.is_draining = self.is_draining();
         let ailment = self.health.ailment();
-        self.election.set_feeble(
-            matches!(ailment, Some(Ailment::Drags | Ailment::Starved | Ailment::DiskHangs)),
-            &mut self.outbox,
-        );
+        self.election
+            .set_feeble(matches!(ailment, Some(Ailment::Drags | Ailment::Starved | Ailment::DiskHangs)));
     }
 
     fn look_after_disk(&mut self, now: Duration, late_by: Duration) {

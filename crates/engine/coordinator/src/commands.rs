@@ -8,7 +8,7 @@ use tidewarp_messages::{Command, Refusal};
 
 use super::confirmation::Kind;
 use super::job::{Intent, Job};
-use super::{Coordinator, attempts, submissions};
+use super::{Coordinator, attempts, queue, submissions};
 use crate::outbox::Outbox;
 use crate::{Census, Effect, NoAnswer};
 
@@ -123,7 +123,7 @@ impl Coordinator {
             let accepted = self.start(now, entry.history, intent)?;
             if is_new_here {
                 // Its job would keep a new coordinator's queue from learning that the run has started.
-                self.queue.start(run, entry.demand, None, Vec::new());
+                self.queue.start(run, entry.demand, &queue::settings_of(&entry), None, Vec::new());
             }
             // The job that takes it on may have entered an earlier resumption already, and will enter no other.
             if !matches!(entry.outcome, Outcome::Stopped { .. }) && entry.lineage == self.record.lineage() {

@@ -124,6 +124,7 @@ impl Coordinator {
         // A new record may hear only the hosts. But while those are away, the others carry on with the runs that they have.
         let hosts = || self.roster.hosts().iter().filter_map(|host| self.roster.heartbeat(host));
         let able = hosts().filter(|it| it.can_keep_copies() && !it.catalog.is_failing).count();
+        let able = if self.roster.is_complete(self.now, timing::BRIEF_GRACE) { able } else { usize::MAX };
         let most_voters = self.roster.hosts().len().min(MOST_VOTERS).div_ceil(2);
         let wanted = able.min(most_voters).max(matches!(kind, Kind::Submission | Kind::Deletion).into());
         let lack = if disks < copies {

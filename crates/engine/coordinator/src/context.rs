@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, Demand, EpochId, RunId, StopReason};
+use tidewarp_checkpoint::{Address, Demand, EpochId, Settings, StopReason};
 use tidewarp_messages::{Ailment, Refusal};
 
 use super::confirmation::Kind;
@@ -72,6 +72,7 @@ pub enum JobEvent {
     /// The run has workers on these machines.
     Started {
         demand: Demand,
+        settings: Settings,
         allotment: u32,
         machines: Vec<Address>,
     },
@@ -99,8 +100,8 @@ pub enum JobEvent {
     Dismiss(EpochId),
     /// Each of the rest ends the job.
     Done,
-    /// The run goes back to the queue, until these others have given up their memory.
-    CrowdedOut(BTreeSet<RunId>),
+    /// The run goes back to the queue, until it can have its machines to itself.
+    CrowdedOut,
     Repaired,
     RepairFailed(EpochEnd),
     GaveUp(Refusal),
@@ -122,10 +123,8 @@ pub enum EpochEnd {
 }
 
 impl EpochEnd {
-    /// A machine that is missing, sick, or back but not yet among the members may bring the room.
-    pub fn no_room(reason: String, members: usize, roster: &Roster) -> Self {
-        let reason = StopReason::NoRoom(reason);
-        if members == roster.known().count() { Self::Fatal(reason) } else { Self::Shortage(reason) }
+    pub fn no_room(reason: String) -> Self {
+        Self::Shortage(StopReason::NoRoom(reason))
     }
 }
 

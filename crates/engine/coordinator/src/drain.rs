@@ -48,13 +48,7 @@ impl Coordinator {
             && self.roster.alive().iter().any(|(_, successor)| !successor.is_draining())
     }
 
-    pub(super) fn hand_over_if_leaving(&mut self, now: Duration) {
-        self.is_resigning |= self.is_leaving()
-            && self.knows_all(now)
-            && self.jobs.values().all(|job| job.stage.epoch().is_none());
-    }
-
-    fn knows_all(&self, now: Duration) -> bool {
+    pub(super) fn knows_all(&self, now: Duration) -> bool {
         self.record.census != Census::NotTaken && self.replication.is_whole && self.roster.has_settled(now)
     }
 

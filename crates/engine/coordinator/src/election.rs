@@ -4,9 +4,7 @@
 //! unanswered. The coordinator reads the record several times a second, to answer challenges and to learn whether it has
 //! been replaced. So one agent that is cut off cannot unseat a coordinator that works, no clock needs to be right, and a
 //! cluster at rest writes nothing. It may be the coordinator that is cut off. So a challenge says how many machines its
-//! writer can reach, and a coordinator that hears fewer and has no run at work abdicates by not answering. One that
-//! lacks something for a run also abdicates on a tie, but only once until a checkpoint is saved. So a run is not stopped
-//! while an equal is waiting to try, and two that are cut off cannot take turns for ever.
+//! writer can reach, and [`crate::succession`] decides whether to give way.
 
 use std::time::Duration;
 
@@ -52,6 +50,8 @@ pub struct Election {
     left_behind: Vec<CheckpointId>,
     /// Since when it has let pass a chance to take office.
     deferring_since: Option<Duration>,
+    /// The coordinator that has asked this agent to take over, and its term.
+    bequest: Option<(Address, u64)>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "there is only one")]
@@ -116,6 +116,7 @@ impl Election {
             has_had_turn: false,
             left_behind: Vec::new(),
             deferring_since: None,
+            bequest: None,
         }
     }
 
@@ -151,10 +152,17 @@ impl Election {
     }
 
     /// It gives up office on falling sick, but takes it again if nobody else will.
-    pub fn set_feeble(&mut self, is_feeble: bool, outbox: &mut Outbox) {
+    pub fn set_feeble(&mut self, is_feeble: bool) {
         let was_feeble = std::mem::replace(&mut self.is_feeble, is_feeble);
-        if is_feeble && !was_feeble && self.coordinator().is_some_and(Coordinator::can_spare_its_machine) {
-            self.resign(outbox);
+        if let Some(coordinator) = self.coordinator_mut().filter(|_| is_feeble && !was_feeble) {
+            coordinator.note_feebleness();
+        }
+    }
+
+    pub fn inherit(&mut self, now: Duration, from: &Address, term: u64, outbox: &mut Outbox) {
+        if self.coordinator().is_none() {
+            (self.bequest, self.next_request) = (Some((from.clone(), term)), now);
+            self.tick(now, outbox);
         }
     }
 
@@ -170,7 +178,9 @@ impl Election {
             return self.hail_if_due(now, outbox);
         }
         let is_suspicious = self.is_suspicious(now);
-        if (is_suspicious || self.would_do_better(now)) && self.request.is_none() && now >= self.next_request
+        if (is_suspicious || self.bequest.is_some() || self.would_do_better(now))
+            && self.request.is_none()
+            && now >= self.next_request
         {
             self.next_request = now + timing::HEARTBEAT;
             self.read(outbox);
@@ -202,7 +212,10 @@ impl Election {
             coordinator.advance(now, recorded, self.has_had_turn, outbox);
         }
         // The answer to a request that is under way would be taken for a follower's.
-        if coordinator.is_resigning && self.request.is_none() {
+        if coordinator.succession.is_resigning && self.request.is_none() {
+            if let Some(heir) = coordinator.heir() {
+                outbox.send(heir, Message::TakeOver { term: self.term });
+            }
             // The record still names this agent, which must not claim it again before the others can.
             (self.has_had_turn, self.next_request) = (true, now + timing::SUCCESSION);
             return self.resign(outbox);
@@ -311,6 +324,11 @@ impl Election {
         self.next_hail = None;
         if matches!(self.role, Role::Leader(_)) {
             self.confirm(now, bytes.and_then(|bytes| Record::decode(&bytes).ok()), outbox);
+        } else if let Some((from, term)) = self.bequest.take()
+            && let Some(Ok(record)) = bytes.as_deref().map(Record::decode)
+            && (&record.coordinator, record.term, record.cluster) == (&from, term, self.config.cluster)
+        {
+            self.write_claim(bytes, record, outbox);
         } else if self.is_suspicious(now) {
             self.contend(now, bytes, outbox);
         } else if self.would_do_better(now)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, CheckpointId, Completeness, EpochId, Manifest, Outcome, StopReason};
-use tidewarp_messages::{Audience, Broadcast, Poll, ToCoordinator, timing};
+use tidewarp_messages::{Audience, Broadcast, Poll, ToAgent, ToCoordinator, timing};
 
 use super::checkpoint::Checkpoint;
 use super::context::{EpochEnd, JobContext};
@@ -36,8 +36,8 @@ pub struct Epoch {
     /// When a worker that keeps a round waiting last went on to another LP.
     headway_at: Duration,
     worker_timeout: Duration,
-    /// Whether it needs pieces from a machine that is not a member, whose failure nobody would report.
-    borrows: bool,
+    /// The machines that it needs pieces from, and that are not members. Nobody would report a broken link to one.
+    lenders: BTreeSet<Address>,
 }
 
 enum Phase {
@@ -66,20 +66,10 @@ enum Saving {
 
 impl Epoch {
     pub fn begin(plan: EpochPlan, context: &mut JobContext) -> Self {
-        let EpochPlan {
-            manifest,
-            standing,
-            ahead,
-            tree,
-            incarnations,
-            working,
-            least_members,
-            holders,
-            scenario_piece,
-            start,
-        } = plan;
+        let EpochPlan { manifest, standing, ahead, crew, holders, scenario_piece, start } = plan;
+        let (tree, working) = (crew.tree.clone(), crew.working);
         let (id, now, settings) = (manifest.id.epoch, context.now, &manifest.settings);
-        let mut members = Members::new(id, tree.clone(), incarnations, working, least_members, context);
+        let mut members = Members::new(id, crew, context);
         let (mut phase, mut work) = (Phase::RepairOnly, None);
         let follows_failure = start.as_ref().is_some_and(|start| start.follows_failure);
         let first_cut = context.outlook.note_epoch(now, follows_failure, &tree.members[..working]);
@@ -106,14 +96,28 @@ impl Epoch {
             context,
         );
 
-        let copies = Copies::new(&tree, &manifest, &holders, scenario_piece.is_some(), context.roster);
+        let mut copies = Copies::new(&tree, &manifest, &holders, scenario_piece.is_some(), context.roster);
         copies.repair(id, &tree, &manifest, &holders, context.outbox);
+        let has_scenario = holders.get(&manifest.scenario.id).into_iter().flatten();
+        has_scenario
+            .filter(|it| members.witnesses.contains(it))
+            .for_each(|it| copies.add(manifest.scenario.id, it));
         if let Some(bytes) = &scenario_piece {
             context.outbox.spread(&tree.members, id, manifest.scenario.id, bytes);
+            context.outbox.spread(&members.witnesses, id, manifest.scenario.id, bytes);
+        } else if let Some(sources) = holders.get(&manifest.scenario.id) {
+            for to in members.witnesses.iter().filter(|it| !sources.contains(it)) {
+                context.outbox.tell(
+                    &sources[0],
+                    id,
+                    ToAgent::Copy { piece: manifest.scenario.id, to: to.clone() },
+                );
+            }
         }
-        let mut sources = manifest.pieces().filter_map(|piece| holders.get(&piece.id)?.first());
-        let borrows = sources.any(|source| tree.rank(source).is_none());
-        drop(sources);
+        let needless = members.standbys.keys().filter(|it| !members.witnesses.contains(it));
+        context.outbox.broadcast(&Vec::from_iter(needless.cloned()), id, &Broadcast::Dismiss);
+        let sources = manifest.pieces().filter_map(|piece| holders.get(&piece.id));
+        let lenders = sources.map(|it| &it[0]).filter(|it| tree.rank(it).is_none()).cloned().collect();
         Self {
             members,
             began: now,
@@ -128,7 +132,7 @@ impl Epoch {
             heard_at: now,
             headway_at: now,
             worker_timeout,
-            borrows,
+            lenders,
         }
     }
 
@@ -156,7 +160,12 @@ impl Epoch {
     }
 
     pub fn receive(&mut self, now: Duration, from: &Address, body: ToCoordinator) {
-        let Some(rank) = self.members.tree.rank(from) else { return };
+        let Some(rank) = self.members.tree.rank(from) else {
+            if matches!(body, ToCoordinator::Kept(piece) if piece == self.manifest.scenario.id) {
+                self.copies.add(self.manifest.scenario.id, from);
+            }
+            return;
+        };
         if !matches!(body, ToCoordinator::Report(_)) {
             self.heard_at = now;
         }
@@ -230,9 +239,13 @@ impl Epoch {
             self.saving = Saving::Publishing(Publication::new(manifest));
         }
         let Saving::Publishing(publication) = &mut self.saving else { return Ok(None) };
-        let Some(manifest) =
-            publication.advance(tree, &mut self.copies, self.standing, self.ahead.as_deref(), context)
-        else {
+        let Some(manifest) = publication.advance(
+            &self.members,
+            &mut self.copies,
+            self.standing,
+            self.ahead.as_deref(),
+            context,
+        ) else {
             return Ok(None);
         };
         (self.saving, self.manifest) = (Saving::Idle, manifest.clone());
@@ -298,13 +311,18 @@ impl Epoch {
         let round = if let Phase::Running(rounds) = &self.phase { rounds.waiting_since() } else { None };
         let since = round.into_iter().chain(awaits_members.then_some(self.heard_at)).min();
         let stall = since.map_or(Duration::ZERO, |since| context.now - since.max(self.headway_at));
-        let is_borrowing = self.borrows && self.manifest.id.sequence == 0;
+        let is_fetching = matches!(self.phase, Phase::Loading { .. }) && !self.manifest.state.is_empty();
+        let is_borrowing = !self.lenders.is_empty() && (is_fetching || !self.has_opened());
+        let mut lenders = self.lenders.iter().filter(|_| is_borrowing);
+        if let Some(lost) = lenders.find(|it| context.roster.heartbeat(it).is_none()) {
+            return Err(EpochEnd::Failure(format!("{lost} fell silent")));
+        }
         let timeouts = if is_borrowing { 1 } else { timing::TIMEOUTS_IN_ENDLESS_STALL };
         if stall > timeouts * self.worker_timeout {
             return Err(EpochEnd::Failure(format!("nothing moved for {} s", stall.as_secs())));
         }
         let has_work = !matches!(self.phase, Phase::RepairOnly);
-        self.members.probe(stall > timing::SUSPICIOUS_STALL, has_work, context);
+        self.members.probe(stall > timing::SUSPICIOUS_STALL, has_work.then_some(&self.manifest), context);
         Ok(())
     }
 }
@@ -324,6 +342,8 @@ mod tests {
     use super::*;
     use crate::Record;
     use crate::fixtures::Recorder;
+    use crate::members::Crew;
+    use crate::placement::Needs;
 
     /// The second at which an epoch gives up on a round that is never answered, if there is headway until this one.
     fn end_of_stall(last_headway: u64) -> u64 {
@@ -345,10 +365,14 @@ mod tests {
             manifest,
             standing: Standing::Current,
             ahead: None,
-            tree: Tree::new([machine.clone()].into(), [vec![0]].into()),
-            incarnations: vec![1],
-            working: 1,
-            least_members: 1,
+            crew: Crew {
+                tree: Tree::new([machine.clone()].into(), [vec![0]].into()),
+                incarnations: vec![1],
+                working: 1,
+                needs: Needs { least_members: 1, most_working: 1, copies: 1, their_pieces: false },
+                witnesses: Vec::new(),
+                standbys: BTreeMap::new(),
+            },
             holders: BTreeMap::new(),
             scenario_piece: None,
             start: Some(Start { work, geometry, ratings: Default::default(), follows_failure: false }),

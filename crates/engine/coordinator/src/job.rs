@@ -15,9 +15,10 @@ use super::confirmation::Kind;
 use super::context::{EpochEnd, JobContext, JobEvent};
 use super::epoch::Epoch;
 use super::outlook::Outlook;
+use super::placement::Needs;
 use super::planning::Plan;
-use super::queue::{ALL_MACHINES, Pool};
-use super::recovery::{Goal, Launch, Model, Needs, plan_epoch};
+use super::queue::{ALL_MACHINES, Offer, Pool};
+use super::recovery::{Goal, Launch, Model, plan_epoch};
 use super::roster::Roster;
 use super::stage::Stage;
 use super::suspects::{Shunned, Suspects};
@@ -256,9 +257,9 @@ impl Job {
             return self.fail_to_repair(end, lost_since, context);
         }
         context.telemetry.note_ending(context.now, self.run(), self.stage.epoch(), end.to_string());
-        if let Some(others) = self.crowd(context) {
+        if self.is_crowded_out(context) {
             context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
-            return context.events.push(JobEvent::CrowdedOut(others));
+            return context.events.push(JobEvent::CrowdedOut);
         }
         self.follows_failure |=
             matches!(self.stage, Stage::Active(_)) && !matches!(end, EpochEnd::Join(_) | EpochEnd::Leave(_));
@@ -324,8 +325,10 @@ impl Job {
                     let demand = Demand::of(&info.spec, &settings);
                     let (run, pool) = (self.history.run, Pool::of(context.roster));
                     let planned = findings.machines_planned();
-                    let allotment = (context.queue.allotment_of(run, planned, pool))
-                        .or_else(|| context.queue.offer(run, demand, context.record, pool));
+                    let allotment = context.queue.allotment_of(run, planned, &pool).or_else(|| {
+                        let offer = context.queue.offer(run, demand, &settings, context.record, &pool);
+                        if let Offer::Allotment(allotment) = offer { Some(allotment) } else { None }
+                    });
                     self.allotment_tried = match (allotment, demand.runs_at_once) {
                         (Some(allotment), None) => allotment.max(self.least_allotment),
                         _ => ALL_MACHINES,
@@ -396,21 +399,26 @@ impl Job {
         let copies = self.settings.as_ref().map(|settings| settings.copies).or_else(recorded);
         let copies = copies.unwrap_or_else(|| Settings::default().copies) as usize;
         let least_members = copies.max(self.machines_too_few + 1);
-        Needs { least_members, copies, their_pieces: self.is_repair() || self.setbacks.short_since.is_some() }
+        let most_working =
+            self.settings.as_ref().and_then(|it| it.machines).unwrap_or(self.allotment_tried) as usize;
+        Needs {
+            least_members,
+            most_working,
+            copies,
+            their_pieces: self.is_repair() || self.setbacks.short_since.is_some(),
+        }
     }
 
     fn patience(&self) -> Duration {
         self.settings.as_ref().map_or(Settings::default().patience, |settings| settings.patience)
     }
 
-    /// The runs that share the memory for want of which this one keeps failing. Nobody can know beforehand what they add up to.
-    fn crowd(&self, context: &JobContext) -> Option<BTreeSet<RunId>> {
-        let troubles = context.roster.troubles_in(self.stage.epoch()?);
-        let full = troubles.filter(|(_, trouble)| trouble.source == TroubleSource::Memory);
-        let others: BTreeSet<_> =
-            full.flat_map(|(machine, _)| context.queue.others_on(machine, self.run())).collect();
+    /// Whether it keeps failing for want of memory that other runs share. Something else may have taken what was reserved.
+    fn is_crowded_out(&self, context: &JobContext) -> bool {
+        let troubles = self.stage.epoch().into_iter().flat_map(|epoch| context.roster.troubles_in(epoch));
+        let mut full = troubles.filter(|(_, trouble)| trouble.source == TroubleSource::Memory);
         let has_tried = self.intent == Intent::Continue && self.setbacks.failures >= FAILURES_IN_A_CROWD;
-        (has_tried && !others.is_empty()).then_some(others)
+        has_tried && full.any(|(machine, _)| context.queue.is_shared(machine, self.run()))
     }
 
     /// How long to wait before the next epoch, or why there is to be none.
@@ -421,11 +429,17 @@ impl Job {
             EpochEnd::Join(_) | EpochEnd::Leave(_) => Ok(Duration::ZERO),
             EpochEnd::Failure(last) => self.rest_after_failure(last, context),
             // The run may have to overlap with others, but a stop would need a user to undo it.
-            EpochEnd::Shortage(StopReason::NoRoom(_)) | EpochEnd::Fatal(StopReason::NoRoom(_))
+            EpochEnd::Shortage(StopReason::NoRoom(_))
                 if (self.allotment_tried as usize) < self.machines_tried =>
             {
                 self.least_allotment = 2 * self.allotment_tried;
                 Ok(Duration::ZERO)
+            }
+            // Only a machine that is missing, sick, or back but not yet enrolled could bring the room.
+            EpochEnd::Shortage(reason @ StopReason::NoRoom(_))
+                if self.machines_tried == context.roster.known().count() =>
+            {
+                Err(reason)
             }
             // Nothing is lost by refusing a new run, and its client need not wait for disks that only the user can free.
             // But a machine that is absent may bring the room.

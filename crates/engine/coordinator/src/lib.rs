@@ -35,6 +35,7 @@ mod outbox;
 mod outlook;
 mod pace;
 mod part_orders;
+mod placement;
 mod planning;
 mod probation;
 mod publication;
@@ -49,6 +50,7 @@ mod roster;
 mod rounds;
 mod stage;
 mod submissions;
+mod succession;
 mod suspects;
 mod telemetry;
 mod throttle;
@@ -112,14 +114,9 @@ pub struct Coordinator {
     now: Duration,
     /// Answers that wait for the register to hold this revision.
     answers: Vec<(u64, u64, Result<(), Refusal>)>,
-    /// Until then it answers no challenge, so that an agent which cannot hear it may take over.
-    abdicating_until: Option<Duration>,
+    succession: succession::Succession,
     /// See [`timing::SUSPECTS_TURN`].
     suspects_turn_ends: Duration,
-    /// Whether a job has lacked machines, pieces or room since one last got going or gave up.
-    is_short: bool,
-    /// Whether a job has asked that it give up its office.
-    pub is_resigning: bool,
     /// Whether to look over the machines at the next chance. Doing so for every message would cost too much.
     is_review_due: bool,
     /// Since its load was last noted.
@@ -160,10 +157,8 @@ impl Coordinator {
             requests: Vec::new(),
             confirmations: Vec::new(),
             answers: Vec::new(),
-            abdicating_until: None,
+            succession: succession::Succession::default(),
             suspects_turn_ends: now,
-            is_short: false,
-            is_resigning: false,
             is_review_due: true,
             messages: 0,
         };
@@ -183,6 +178,12 @@ impl Coordinator {
 
     pub fn telemetry(&self, run: RunId) -> Option<&Telemetry> {
         self.telemetry.get(&run)
+    }
+
+    /// The machines that are as fit for a run's epoch as its members, and that it has no need of.
+    pub fn standbys(&self, epoch: EpochId) -> Vec<Address> {
+        let members = self.jobs.values().filter_map(|job| job.stage.members()).filter(|it| it.epoch == epoch);
+        members.flat_map(|it| it.standbys.keys().cloned()).collect()
     }
 
     pub fn holders(&self, run: RunId) -> Holders {
@@ -221,17 +222,6 @@ impl Coordinator {
         if self.jobs.is_empty() { timing::HEARTBEAT } else { timing::HURRIED_HEARTBEAT }
     }
 
-    /// Whether most of the others are well, so that one of them could do its work.
-    pub fn can_spare_its_machine(&self) -> bool {
-        let alive = self.roster.alive();
-        alive.len() > 2
-            && 2 * alive.iter().filter(|(_, heartbeat)| heartbeat.ailment.is_some()).count() < alive.len()
-    }
-
-    pub fn is_abdicating(&self) -> bool {
-        self.abdicating_until.is_some()
-    }
-
     pub fn note_register_failure(&mut self, now: Duration) {
         self.roster.note_contest(now);
     }
@@ -267,7 +257,11 @@ impl Coordinator {
             }
             Message::Hail => self.send_heartbeat(from, &[], None, outbox),
             Message::Probed { probe, unreachable } => {
-                self.jobs.values_mut().for_each(|job| job.stage.take_probe(from, probe, &unreachable));
+                self.take_complaint(probe, &unreachable);
+                let incarnation = self.roster.heartbeat(from).map_or(0, |it| it.incarnation);
+                self.jobs
+                    .values_mut()
+                    .for_each(|job| job.stage.take_probe(from, incarnation, probe, &unreachable));
             }
             Message::ToCoordinator { epoch, body } => {
                 if let Some(job) = self.job_in(epoch) {
@@ -322,7 +316,7 @@ impl Coordinator {
         if is_review_due {
             self.review(now);
         }
-        self.face_challenge(now, recorded, has_had_turn);
+        self.consider_stepping_down(recorded, has_had_turn, outbox);
         self.start_repairs(now);
         // Only one can claim an epoch at a time, and that must be the one that has waited longest.
         let mut turns = Vec::from_iter(self.jobs.iter().map(|(&run, job)| (job.stage.due_since(), run)));
@@ -330,7 +324,6 @@ impl Coordinator {
         for (_, run) in turns {
             self.advance_job(now, run, is_review_due, has_had_turn, recorded, outbox);
         }
-        self.hand_over_if_leaving(now);
         self.take_recorded(recorded, outbox);
         self.answer_confirmations(now);
         for (_, request, result) in self.answers.extract_if(.., |answer| answer.0 <= recorded.revision) {
@@ -421,24 +414,16 @@ impl Coordinator {
     fn serve_queue(&mut self, now: Duration) {
         let at_end = self.record.unfinished().filter(|entry| self.roster.shows_end_of(entry));
         self.queue.at_end = at_end.map(Entry::run).collect();
-        self.queue.release(&self.record);
         let idle =
             self.record.unfinished().filter(|entry| self.jobs.get(&entry.run()).is_none_or(Job::is_repair));
         let (started, queued): (Vec<_>, Vec<_>) =
             idle.cloned().partition(|entry| entry.turn == Turn::Started);
         for entry in started {
             self.start_run(now, Job::after_failure(now, entry.history));
-            self.queue.start(entry.run(), entry.demand, None, Vec::new());
+            self.queue.start(entry.run(), entry.demand, &queue::settings_of(&entry), None, Vec::new());
         }
-        let pool = Pool::of(&self.roster);
-        for entry in queued {
-            if !self.queue.at_end.contains(&entry.run())
-                && let Some(allotment) = self.queue.offer(entry.run(), entry.demand, &self.record, pool)
-            {
-                self.start_run(now, Job::new(now, entry.history, Intent::Continue));
-                self.queue.start(entry.run(), entry.demand, Some(allotment), Vec::new());
-                self.record.enter(Entry { turn: Turn::Started, ..entry });
-            }
+        for entry in self.queue.serve(queued, &mut self.record, &Pool::of(&self.roster)) {
+            self.start_run(now, Job::new(now, entry.history, Intent::Continue));
         }
     }
 
@@ -503,7 +488,7 @@ impl Coordinator {
         recorded: &Record,
         outbox: &mut Outbox,
     ) {
-        let is_staying = self.abdicating_until.is_none() && !self.is_leaving();
+        let is_staying = !self.is_abdicating() && !self.is_leaving();
         let Self { record, roster, queue, telemetry, jobs, .. } = self;
         let Some(job) = jobs.get_mut(&run) else { return };
         let mut context = JobContext {
@@ -542,8 +527,8 @@ impl Coordinator {
                 }
                 attempts::note(&mut self.record, run);
             }
-            JobEvent::Started { demand, allotment, machines } => {
-                self.queue.start(run, demand, Some(allotment), machines)
+            JobEvent::Started { demand, settings, allotment, machines } => {
+                self.queue.start(run, demand, &settings, Some(allotment), machines)
             }
             JobEvent::Saved(mut entry) => {
                 if entry.saved.sequence > 0 {
@@ -562,7 +547,7 @@ impl Coordinator {
                 self.record.enter(entry);
             }
             JobEvent::Short => {
-                self.is_short = true;
+                self.succession.is_short = true;
                 attempts::yield_turn(&mut self.record, run);
             }
             JobEvent::StandAside => {
@@ -571,29 +556,28 @@ impl Coordinator {
             }
             JobEvent::LacksRoomSince(Some(since)) => _ = self.queue.without_room_since.insert(run, since),
             JobEvent::LacksRoomSince(None) => _ = self.queue.without_room_since.remove(&run),
-            JobEvent::Resign => self.is_resigning = true,
+            JobEvent::Resign => self.succession.is_resigning = true,
             JobEvent::Opened(kind) => {
-                self.is_short = false;
+                self.succession.is_short = false;
                 for (_, request) in Vec::from_iter(self.requests.extract_if(.., |&mut (of, _)| of == run)) {
                     self.await_disks(now, request, run, kind);
                 }
             }
             JobEvent::Advanced => {
-                self.queue.note_checkpoint(run);
                 self.roster.failures = 0;
                 self.roster.forget_suspects();
                 self.telemetry.entry(run).or_default().forget_endings();
             }
             JobEvent::Failed => self.roster.failures += 1,
             JobEvent::Done => _ = self.end_job(run),
-            JobEvent::CrowdedOut(others) => {
+            JobEvent::CrowdedOut => {
                 self.end_job(run);
                 self.settle(run);
-                self.queue.hold_back(run, others);
+                self.queue.keep_apart(run);
                 self.requeue(run);
             }
             JobEvent::Repaired => {
-                self.is_short = false;
+                self.succession.is_short = false;
                 attempts::forget(&mut self.record, run);
                 self.end_job(run);
                 self.repairs.note_end(now, run, None);
@@ -609,7 +593,7 @@ impl Coordinator {
                 self.repairs.note_end(now, run, Some(&setback));
             }
             JobEvent::GaveUp(refusal) => {
-                self.is_short = false;
+                self.succession.is_short = false;
                 if self.end_job(run).is_some_and(|job| !job.is_repair()) {
                     self.roster.failures = 0;
                 }
@@ -629,31 +613,6 @@ impl Coordinator {
 
     fn tell_all(&self, epoch: EpochId, body: &ToAgent, outbox: &mut Outbox) {
         self.roster.alive().into_iter().for_each(|(machine, _)| outbox.tell(machine, epoch, body.clone()));
-    }
-
-    /// If nobody has taken over by the end of an abdication, the challenger may be gone, and must write again.
-    fn face_challenge(&mut self, now: Duration, recorded: &Record, has_had_turn: bool) {
-        // A challenger finds only the hosts, so one that finds as many may reach what is lacking here. A tie gets one turn.
-        let hosts_to_match = self.roster.reach(&self.record.coordinator) + usize::from(has_had_turn);
-        let is_short = self.is_short || self.record.census == Census::NotTaken || !self.replication.is_whole;
-        let may_do_better = recorded
-            .challenge
-            .map(|reach| reach as usize)
-            .is_some_and(|reach| reach > self.roster.alive().len() || (is_short && reach >= hosts_to_match));
-        // It counts as a contest even if a write that is due anyway will answer it.
-        if may_do_better {
-            self.roster.note_contest(now);
-        }
-        if recorded.challenge.is_none() || self.record.revision != recorded.revision {
-            self.abdicating_until = None;
-            return;
-        }
-        let gives_way = may_do_better
-            && self.roster.is_complete(now, timing::BRIEF_GRACE)
-            && !self.jobs.values().any(|job| !job.is_repair() && job.stage.members().is_some());
-        if !gives_way || now >= *self.abdicating_until.get_or_insert(now + timing::ABDICATION) {
-            self.record.change();
-        }
     }
 
     fn job_in(&mut self, epoch: EpochId) -> Option<&mut Job> {

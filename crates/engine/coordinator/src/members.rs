@@ -4,21 +4,34 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, EpochId};
+use tidewarp_checkpoint::{Address, EpochId, Manifest};
 use tidewarp_messages::{
     Arrivals, Audience, Broadcast, Debt, Laggard, Message, Poll, ToAgent, Tree, Trouble, TroubleSource,
     neighbours, timing,
 };
 
 use super::context::{EpochEnd, JobContext};
-use super::probation;
+use super::placement::{self, Needs};
 use super::recovery::probe_number;
+
+/// The machines that an epoch begins with.
+pub struct Crew {
+    pub tree: Tree,
+    /// Which process each member was when it enrolled, by rank.
+    pub incarnations: Vec<u64>,
+    /// The members of lower rank than this may have workers, and the rest only keep copies.
+    pub working: usize,
+    pub needs: Needs,
+    /// See [`placement::Seat::Witness`].
+    pub witnesses: Vec<Address>,
+    /// The other machines that could work, and whose disks show nothing further, each with its incarnation.
+    pub standbys: BTreeMap<Address, u64>,
+}
 
 pub struct Members {
     pub epoch: EpochId,
     pub tree: Tree,
     pub audience: Audience,
-    /// Which process each was when it enrolled, by rank.
     incarnations: Vec<u64>,
     /// A poll goes out only once all the audience has answered the last.
     pub polled_at: Duration,
@@ -26,10 +39,12 @@ pub struct Members {
     pub arrivals: Arrivals,
     /// For holding up rounds, by rank.
     debts: BTreeMap<u32, Debt>,
-    /// The members of lower rank than this may have workers, and the rest only keep copies.
     working: usize,
-    /// How many members must stay, however sick.
-    least: usize,
+    needs: Needs,
+    pub witnesses: Vec<Address>,
+    pub standbys: BTreeMap<Address, u64>,
+    /// The machines that are being probed because the run would restart to take them in.
+    wanted: BTreeSet<Address>,
     probes: u64,
     /// How many of them in a row have found the members stalled.
     probes_in_stall: u32,
@@ -42,14 +57,8 @@ pub struct Members {
 }
 
 impl Members {
-    pub fn new(
-        epoch: EpochId,
-        tree: Tree,
-        incarnations: Vec<u64>,
-        working: usize,
-        least: usize,
-        context: &JobContext,
-    ) -> Self {
+    pub fn new(epoch: EpochId, crew: Crew, context: &JobContext) -> Self {
+        let Crew { tree, incarnations, working, needs, witnesses, standbys } = crew;
         let next_probe = context.now + context.roster.timeout() + timing::PROBE_GAP;
         Self {
             epoch,
@@ -60,7 +69,10 @@ impl Members {
             arrivals: Arrivals::default(),
             debts: BTreeMap::new(),
             working,
-            least,
+            needs,
+            witnesses,
+            standbys,
+            wanted: BTreeSet::new(),
             probes: 0,
             probes_in_stall: 0,
             next_probe,
@@ -76,6 +88,10 @@ impl Members {
 
     pub fn broadcast(&self, broadcast: &Broadcast, context: &mut JobContext) {
         context.outbox.broadcast(self.tree.children(None), self.epoch, broadcast);
+        if matches!(broadcast, Broadcast::Manifest(_) | Broadcast::Saved(..) | Broadcast::Dismiss) {
+            let alive = self.witnesses.iter().filter(|it| context.roster.heartbeat(it).is_some());
+            context.outbox.broadcast(&Vec::from_iter(alive.cloned()), self.epoch, broadcast);
+        }
     }
 
     /// The coordinator's children in a round.
@@ -105,14 +121,15 @@ impl Members {
         }
     }
 
-    pub fn take_probe(&mut self, from: &Address, probe: u64, unreachable: &[Address]) {
+    pub fn take_probe(&mut self, from: &Address, incarnation: u64, probe: u64, unreachable: &[Address]) {
         if probe != probe_number(self.epoch, self.probes) || self.probes == 0 {
             return;
         }
         self.silent.remove(from);
         match (self.tree.rank(from), unreachable.first()) {
             (Some(_), Some(other)) => self.accuse(from, format!("{from} cannot reach {other}")),
-            (None, None) => self.change = Some(EpochEnd::Join(from.clone())),
+            (None, None) if self.wanted.contains(from) => self.change = Some(EpochEnd::Join(from.clone())),
+            (None, None) => _ = self.standbys.insert(from.clone(), incarnation),
             _ => {}
         }
     }
@@ -129,7 +146,8 @@ impl Members {
 
     /// If the run needs every machine that there is, no other epoch could begin before a silent one speaks again.
     fn is_worth_awaiting(&self, member: &Address, context: &JobContext) -> bool {
-        context.roster.has_just_fallen_silent(member) && context.roster.known().count() <= self.least
+        context.roster.has_just_fallen_silent(member)
+            && context.roster.known().count() <= self.needs.least_members
     }
 
     /// How long to wait for the other members' troubles. Found one at a time, each would cost an epoch.
@@ -145,7 +163,9 @@ impl Members {
 
     fn sickness(&self, context: &JobContext) -> Option<String> {
         let (working, keepers) = context.is_review_due.then(|| self.tree.members.split_at(self.working))?;
-        let unwanted = context.unwanted(working.iter(), self.least).first().map(|&rank| &working[rank]);
+        let standbys = self.standbys.keys().filter(|it| self.is_standby(it, context));
+        let unwanted = context.unwanted(working.iter().chain(standbys), self.needs.least_members);
+        let unwanted = unwanted.into_iter().find_map(|rank| working.get(rank));
         let is_useless = |keeper: &&Address| !context.adds_a_zone(keeper, working, self.tree.copies());
         let machine = unwanted.or(keepers.iter().find(is_useless))?;
         Some(format!("{machine} is left out, because {}", context.roster.ailment_of(machine)?))
@@ -160,14 +180,13 @@ impl Members {
         let able = Vec::from_iter(able.into_iter().map(|(machine, _)| machine));
         let working = &self.tree.members[..self.working];
         context.outlook.crew = working.iter().cloned().collect();
-        // A run that has lacked room, or that makes do with sick machines, takes any that it can get.
-        let is_in_need =
-            self.least > self.tree.copies() || working.iter().any(|it| context.ailment_of(it).is_some());
-        let choice = probation::choose(&able, if is_in_need { usize::MAX } else { self.least }, context);
+        let Some(choice) = placement::weigh(&able, self.needs, context) else {
+            return able.into_iter().cloned().collect();
+        };
         if choice.is_crew_clear {
             context.outlook.forget_failures(context.now);
         }
-        if !is_in_need && !context.outlook.repays_change(context.now, choice.gain) {
+        if !context.outlook.repays_change(context.now, choice.gain) {
             return BTreeSet::new();
         }
         if let Some(member) = working.iter().find(|&it| choice.on_probation.contains(it)) {
@@ -175,13 +194,19 @@ impl Members {
                 Some(EpochEnd::Leave(format!("{member} is left out, because it keeps pausing or failing")));
         }
         let chosen = able.into_iter().filter(|&it| !choice.on_probation.contains(it));
-        context.outlook.crew = chosen.cloned().collect();
-        context.outlook.crew.clone()
+        context.outlook.crew.retain(|it| !choice.on_probation.contains(it));
+        chosen.cloned().collect()
+    }
+
+    fn is_standby(&self, machine: &Address, context: &JobContext) -> bool {
+        let heartbeat = context.roster.heartbeat(machine);
+        heartbeat
+            .is_some_and(|it| self.standbys.get(machine) == Some(&it.incarnation) && it.can_keep_copies())
     }
 
     /// Now and then has machines check that they can reach every member: the members if they have stalled, and any
-    /// others if they are welcome.
-    pub fn probe(&mut self, is_stalled: bool, are_others_welcome: bool, context: &mut JobContext) {
+    /// others that could be of use to a run that is at work and has `saved` this much.
+    pub fn probe(&mut self, is_stalled: bool, saved: Option<&Manifest>, context: &mut JobContext) {
         let is_draining = |it: &&Address| context.roster.is_draining(it);
         if let Some(machine) = self.tree.members.iter().chain([&context.record.coordinator]).find(is_draining)
         {
@@ -196,15 +221,25 @@ impl Members {
         }
         let timeout = context.roster.timeout();
         (self.probes, self.next_probe) = (self.probes + 1, context.now + timeout + timing::PROBE_GAP);
-        let wanted = if are_others_welcome { self.weigh_changes(context) } else { BTreeSet::new() };
-        for (machine, _) in context.roster.alive() {
+        self.wanted = saved.map_or(BTreeSet::new(), |_| self.weigh_changes(context));
+        if self.working >= self.needs.most_working {
+            self.wanted.clear();
+        }
+        context.outlook.crew.extend(self.wanted.iter().cloned());
+        for (machine, heartbeat) in context.roster.alive() {
             let (rank, is_member) = (self.tree.rank(machine), self.tree.rank(machine).is_some());
-            let adds_a_zone = || context.adds_a_zone(machine, &self.tree.members, self.tree.copies());
-            let is_welcome = wanted.contains(machine) || (are_others_welcome && adds_a_zone());
-            if is_welcome && rank >= Some(self.working) {
+            let is_new = saved.is_some() && !is_member && !self.is_standby(machine, context);
+            if is_new
+                && (context.adds_a_zone(machine, &self.tree.members, self.tree.copies())
+                    || heartbeat.is_fit() && saved.is_some_and(|it| context.roster.is_ahead_of(machine, it)))
+            {
+                self.wanted.insert(machine.clone());
+            }
+            if self.wanted.contains(machine) && rank >= Some(self.working) {
                 self.change = Some(EpochEnd::Join(machine.clone()));
             }
-            if if is_member { is_stalled } else { is_welcome } {
+            let may_stand_by = is_new && heartbeat.is_fit() && self.working >= self.needs.most_working;
+            if if is_member { is_stalled } else { may_stand_by || self.wanted.contains(machine) } {
                 let probe = probe_number(self.epoch, self.probes);
                 let machines = neighbours(&self.tree.members, rank.unwrap_or(0), 2 * self.probes_in_stall);
                 context.outbox.send(machine, Message::Probe { probe, timeout, machines });

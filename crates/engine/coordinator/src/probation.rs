@@ -4,6 +4,7 @@
 //! share of the time that none of its machines wastes. `journal/churn.md` has the evidence.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use tidewarp_checkpoint::Address;
 
@@ -42,8 +43,8 @@ impl Worth {
     }
 }
 
-/// Keeps at least `least` of the machines, and all the crew's veterans, which nothing sets apart from each other.
-pub fn choose(machines: &[&Address], least: usize, context: &JobContext) -> Choice {
+/// `used` is how many the run works on. It keeps the least of that, and all the crew's veterans, which nothing sets apart from each other.
+pub fn choose(machines: &[&Address], used: RangeInclusive<usize>, context: &JobContext) -> Choice {
     let &JobContext { now, roster, ref outlook, .. } = context;
     let risks = roster.lapses.risks(now, outlook.cost_of_failure(now), machines);
     let cores = |machine| roster.heartbeat(machine).map_or(1, |it| it.cores.max(1)).into();
@@ -63,8 +64,8 @@ pub fn choose(machines: &[&Address], least: usize, context: &JobContext) -> Choi
         if outlook.crew.contains(machine) {
             crew = crew.with(worth);
         }
-        if place < least || is_veteran(machine) || chosen.gains_by(worth) {
-            chosen = chosen.with(worth);
+        if place < *used.start() || is_veteran(machine) || chosen.gains_by(worth) {
+            chosen = if place < *used.end() { chosen.with(worth) } else { chosen };
         } else {
             on_probation.insert(machine.clone());
         }

@@ -9,6 +9,7 @@ use tidewarp_messages::copysets::Rule;
 use tidewarp_messages::{Broadcast, ToAgent, Tree};
 
 use super::context::{JobContext, JobEvent};
+use super::members::Members;
 use super::roster::Roster;
 use super::telemetry::SaveStep;
 use crate::outbox::Outbox;
@@ -57,7 +58,7 @@ impl Copies {
             };
             let rank =
                 holders.first().and_then(|holder| tree.rank(holder)).unwrap_or(turn % tree.members.len());
-            let (mut taken, mut sources) = (holders.clone(), sources.iter().cycle());
+            let (mut taken, mut sources) = (holders.clone(), sources[..holders.len().max(1)].iter().cycle());
             while !self.meet_the_rule(piece, &taken) {
                 let mut choices = tree.copyset(rank).chain(&*tree.members).filter(|&it| !taken.contains(it));
                 let is_elsewhere =
@@ -86,7 +87,7 @@ impl Copies {
     /// The scenario cannot be computed again, so it goes wherever the manifest does.
     fn meet_the_rule(&self, piece: PieceId, holders: &BTreeSet<Address>) -> bool {
         match piece.kind {
-            PieceKind::Scenario => holders.len() == self.zones.len(),
+            PieceKind::Scenario => self.zones.keys().all(|member| holders.contains(member)),
             _ => self.rule.is_met_by(&self.zones_of(holders)),
         }
     }
@@ -140,7 +141,7 @@ impl Publication {
     /// Gives the manifest once the register is known to have taken note of it.
     pub fn advance(
         &mut self,
-        tree: &Tree,
+        members: &Members,
         copies: &mut Copies,
         standing: Standing,
         ahead: Option<&Manifest>,
@@ -152,10 +153,10 @@ impl Publication {
                 while short.pop_if(|piece| copies.are_enough(*piece)).is_some() {}
                 if short.is_empty() {
                     context.telemetry.note_saving(context.now, id, SaveStep::PiecesKept);
-                    self.send_manifest(tree, copies, context);
+                    self.send_manifest(members, copies, context);
                 }
             }
-            Step::Manifest(receipts) if receipts.len() == tree.members.len() => {
+            Step::Manifest(receipts) if receipts.len() == members.tree.members.len() => {
                 let entry = Entry::after_saving(
                     context.record.entry(run),
                     standing,
@@ -181,7 +182,7 @@ impl Publication {
         None
     }
 
-    fn send_manifest(&mut self, tree: &Tree, copies: &mut Copies, context: &mut JobContext) {
+    fn send_manifest(&mut self, members: &Members, copies: &mut Copies, context: &mut JobContext) {
         let manifest = Arc::make_mut(&mut self.manifest);
         let mut listed = BTreeMap::new();
         for piece in manifest.pieces_mut() {
@@ -193,8 +194,7 @@ impl Publication {
         }
         copies.holders = listed;
         context.telemetry.sign(context.now, manifest);
-        let epoch = manifest.id.epoch;
-        context.outbox.broadcast(tree.children(None), epoch, &Broadcast::Manifest(self.manifest.clone()));
+        members.broadcast(&Broadcast::Manifest(self.manifest.clone()), context);
         self.step = Step::Manifest(BTreeSet::new());
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Absent, Address, EpochId, ManifestSummary, Outcome, RunId};
+use tidewarp_checkpoint::{Absent, Address, EpochId, Manifest, ManifestSummary, Outcome, RunId};
 use tidewarp_messages::copysets::Rule;
 use tidewarp_messages::timing::{self, MACHINE_SILENCE};
 use tidewarp_messages::{AgentConfig, AgentHeartbeat, Ailment, HoldingsUpdate, RunHoldings, Trouble};
@@ -224,6 +224,7 @@ impl Roster {
             latenesses.get(latenesses.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         self.worst_lateness = latenesses.last().copied().unwrap_or_default();
 
+        let heard_most = self.hears_most_hosts();
         let timeouts: Vec<_> =
             living().map(|it| self.hurried_timeout(it).unwrap_or(self.timeout())).collect();
         for ((address, machine), timeout) in
@@ -238,6 +239,9 @@ impl Roster {
                 self.changes += 1;
                 self.lapses.note_lapse(machine.heard_at, address);
             }
+        }
+        if heard_most && !self.hears_most_hosts() && self.hosts.len() > 2 {
+            self.note_contest(now);
         }
     }
 
@@ -420,6 +424,14 @@ impl Roster {
             .filter_map(move |machine| machine.holdings.get(&run))
             .flat_map(|held| &held.manifests)
             .map(|held| &held.summary)
+    }
+
+    /// Whether a machine has a checkpoint that is further on than this one, from another epoch.
+    pub fn is_ahead_of(&self, machine: &Address, saved: &Manifest) -> bool {
+        let held = self.machines.get(machine).and_then(|it| it.holdings.get(&saved.run()));
+        let mut manifests = held.into_iter().flat_map(|it| &it.manifests).map(|it| &it.summary);
+        manifests
+            .any(|it| it.history == saved.history() && it.gvt > saved.gvt && it.id.epoch != saved.id.epoch)
     }
 
     /// Whether a manifest of the run is on some disk, or may be for all that the machines have said.

@@ -196,7 +196,7 @@ impl Rounds {
 
     /// Ends the round, if everyone has reported.
     pub fn conclude(&mut self, epoch: EpochId, context: &mut JobContext) -> Result<(), EpochEnd> {
-        self.adopt_plan(context)?;
+        self.adopt_plan()?;
         let Some(mut report) = Tally::take_if_complete(&mut self.tally) else { return Ok(()) };
         report.measurements.sort_unstable_by_key(|measurement| measurement.load.worker);
         self.check(&report.measurements).map_err(|rule| EpochEnd::Failure(rule.into()))?;
@@ -256,7 +256,7 @@ impl Rounds {
         }
     }
 
-    fn adopt_plan(&mut self, context: &JobContext) -> Result<(), EpochEnd> {
+    fn adopt_plan(&mut self) -> Result<(), EpochEnd> {
         let moves;
         (self.planning, moves) = match std::mem::replace(&mut self.planning, Planning::Busy) {
             Planning::Done(Plan { planner, moves }) => (Planning::Idle(planner), Some(moves)),
@@ -273,7 +273,7 @@ impl Rounds {
                 self.moving = Moving::Draining { moves, until: self.furthest }
             }
             Some(Ok(moves)) => self.moving = Moving::Due(moves),
-            Some(Err(why)) => return Err(EpochEnd::no_room(why.to_string(), self.machines, context.roster)),
+            Some(Err(why)) => return Err(EpochEnd::no_room(why.to_string())),
         }
         Ok(())
     }

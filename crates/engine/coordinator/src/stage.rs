@@ -8,7 +8,8 @@ use tidewarp_messages::{ToCoordinator, timing};
 use super::context::{JobContext, JobEvent};
 use super::epoch::Epoch;
 use super::members::Members;
-use super::recovery::{Needs, Recovery};
+use super::placement::Needs;
+use super::recovery::Recovery;
 use super::roster::Roster;
 
 #[expect(clippy::large_enum_variant, reason = "there are only a few")]
@@ -53,11 +54,11 @@ impl Stage {
         }
     }
 
-    pub fn take_probe(&mut self, from: &Address, probe: u64, unreachable: &[Address]) {
+    pub fn take_probe(&mut self, from: &Address, incarnation: u64, probe: u64, unreachable: &[Address]) {
         match self {
             Self::Waiting { .. } => {}
             Self::Recovering(recovery) => recovery.take_probe(from, probe, unreachable),
-            Self::Active(epoch) => epoch.members.take_probe(from, probe, unreachable),
+            Self::Active(epoch) => epoch.members.take_probe(from, incarnation, probe, unreachable),
         }
     }
 

@@ -26,6 +26,10 @@ pub enum Message {
     LeaderHeartbeat(LeaderHeartbeat),
     /// From a guest that is unsure who coordinates and cannot read the record, to every host. A coordinator answers it too.
     Hail,
+    /// From a coordinator that has given up this term, to its heir.
+    TakeOver {
+        term: u64,
+    },
     /// Asks which hosts the sender can reach.
     RollCall,
     Present,

@@ -31,6 +31,8 @@ pub const ABDICATION: Duration = ms(2500);
 pub const RESIGNATION: Duration = ms(6000);
 /// How long agents may take to leave a deposed coordinator and challenge the next, or to challenge one again.
 pub const SUCCESSION: Duration = ms(9000);
+/// While it has work, a coordinator asks this often whether the others find it slow to answer.
+pub const COMPLAINT_GAP: Duration = ms(750);
 /// A guest with no coordinator asks the hosts for one this often, while the register gives no answer.
 pub const HAIL: Duration = ms(500);
 /// An agent that has heard no coordinator for this long says that it knows none.

@@ -90,7 +90,7 @@ impl World<'_> {
         while let Some(output) = self.agent(life).and_then(|agent| agent.state.poll_output()) {
             match output {
                 AgentOutput::Send { to, message } => {
-                    self.observe_message(&message);
+                    self.observe_message(life, &message);
                     self.observe_sharing(life, &message);
                     self.send_message(life, machine_at(&to), message);
                 }
@@ -147,12 +147,15 @@ impl World<'_> {
         }
     }
 
-    fn observe_message(&mut self, message: &Message) {
+    fn observe_message(&mut self, sender: Life, message: &Message) {
         self.script.told(message);
         if let Message::ToAgent { epoch, body: ToAgent::Broadcast(Broadcast::Begin { members, work, .. }) } =
             message
         {
-            self.checker.members.insert(*epoch, members.iter().map(|member| machine_at(member)).collect());
+            // The coordinator is the first to send it.
+            let standbys = self.agent(sender).map_or(Vec::new(), |agent| agent.state.standbys(*epoch));
+            let all = members.iter().chain(&standbys).map(|machine| machine_at(machine));
+            self.checker.members.entry(*epoch).or_insert_with(|| all.collect());
             self.check_cancel_holds(*epoch, work.is_some());
         }
         match message {
@@ -166,10 +169,11 @@ impl World<'_> {
             Message::ToAgent { body: ToAgent::Broadcast(broadcast), epoch } => match broadcast {
                 Broadcast::Begin { members, work: Some(work), .. } => {
                     let workers: u32 = work.workers_per_machine.iter().sum();
-                    self.checker.work.insert(self.checker.run_of_epoch[epoch], work.clone());
-                    let idle =
-                        members.iter().zip(&work.workers_per_machine).filter(|&(_, &count)| count == 0);
-                    let idle = idle.map(|(member, _)| machine_at(member)).collect();
+                    let (all, mut padded) = (&self.checker.members[epoch], (**work).clone());
+                    padded.workers_per_machine.resize(all.len(), 0);
+                    let idle = all.iter().zip(&padded.workers_per_machine).filter(|&(_, &count)| count == 0);
+                    let idle = idle.map(|(&machine, _)| machine).collect();
+                    self.checker.work.insert(self.checker.run_of_epoch[epoch], padded.into());
                     self.checker.idle_members.insert(self.checker.run_of_epoch[epoch], idle);
                     self.mark_times(Mark::TwoLevelTree, (members.len() > 16).into());
                     self.mark_times(Mark::SixHundredWorkers, (workers >= 600).into());

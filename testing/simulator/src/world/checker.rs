@@ -52,6 +52,7 @@ pub struct Checker {
     pub cancelled: BTreeSet<RunId>,
     /// The runs of which a resumption has reached an agent since they were last seen to go.
     pub may_be_resumed: BTreeSet<RunId>,
+    /// The members of each epoch by rank, and then its standbys, which it could as well have used.
     pub members: BTreeMap<EpochId, Vec<MachineId>>,
     /// When each record was made.
     pub lineages: BTreeMap<Lineage, Duration>,

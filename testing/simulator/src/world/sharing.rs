@@ -30,6 +30,8 @@ struct Allotment {
     coordinator: Life,
     /// Whether the run left it to the queue.
     is_given: bool,
+    /// Whether the run has since stopped, or gone back to the queue.
+    is_given_back: bool,
     machines: BTreeSet<MachineId>,
     /// Whether it left out a sound machine that no other run had.
     passed_one_over: bool,
@@ -65,9 +67,13 @@ impl World<'_> {
             );
         }
         let Allotments { latest, recorded, .. } = &mut self.checker.allotments;
-        recorded.retain(|&(run, _), _| started(record).any(|entry| entry.run() == run));
+        for ((run, _), _) in recorded.extract_if(.., |&(run, _), _| started(record).all(|it| it.run() != run))
+        {
+            latest.entry(run).and_modify(|it| it.is_given_back = true);
+        }
         for entry in started(record) {
-            let is_settled = |it: &&Allotment| it.is_given && it.epoch == entry.settled.epoch;
+            let is_settled =
+                |it: &&Allotment| it.is_given && !it.is_given_back && it.epoch == entry.settled.epoch;
             if let Some(allotment) = latest.get(&entry.run()).filter(is_settled) {
                 recorded.insert((entry.run(), allotment.epoch.lineage), allotment.machines.len());
             }
@@ -158,8 +164,16 @@ impl World<'_> {
             self.checker.allotments.recorded.retain(|&(other, _), _| other != run);
         }
         let polled = (0, Duration::ZERO);
-        let allotment =
-            Allotment { epoch, coordinator, is_given, machines, passed_one_over, began: self.now, polled };
+        let allotment = Allotment {
+            epoch,
+            coordinator,
+            is_given,
+            is_given_back: false,
+            machines,
+            passed_one_over,
+            began: self.now,
+            polled,
+        };
         self.checker.allotments.latest.insert(run, allotment);
     }
 

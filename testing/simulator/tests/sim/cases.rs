@@ -59,3 +59,9 @@ fn some_cases_keep_the_promises_for_twice_as_many_attempts() {
         (LEAST_ATTEMPTS..2 * LEAST_ATTEMPTS).for_each(|attempt| _ = case.attempt(attempt, false));
     }
 }
+
+#[test]
+fn a_run_goes_on_without_a_coordinator_whose_network_is_slow() {
+    let case = Case::parse(include_str!("../../cases/distant-coordinator-stops-a-run.ron")).unwrap();
+    (0..MOST_ATTEMPTS).for_each(|attempt| _ = case.attempt(attempt, false));
+}

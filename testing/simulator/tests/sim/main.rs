@@ -10,6 +10,7 @@ mod costs;
 mod drains;
 mod known_bugs;
 mod large;
+mod members;
 mod migration;
 mod orders;
 mod pacing;

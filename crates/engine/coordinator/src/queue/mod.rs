@@ -5,11 +5,16 @@
 //!
 //! A run wastes less of a few machines than of many. So runs that set no limit of their own each get an *allotment* of the
 //! machines, which no other of their class has.
+//!
+//! Runs share a machine only if its memory holds all their workers' budgets. No later run passes one that waits for memory.
+
+mod memory;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, Demand, Manifest, Outcome, RunId};
+use memory::Reservations;
+use tidewarp_checkpoint::{Address, Demand, Manifest, Outcome, RunId, Settings};
 use tidewarp_messages::validation::MOST_WORKERS_ON_A_MACHINE;
 
 use super::roster::Roster;
@@ -22,34 +27,41 @@ const FEWEST_MACHINES: u32 = 2;
 /// With a quarter more, the main job still fits the default budget, but its tiles keep moving to make room.
 const LPS_FOR_A_CORE: u32 = 100_000;
 
-/// After so many, no run starts until the one that was crowded out has had a try alone.
-const MOST_CROWDINGS: u32 = 3;
-
 /// The classes end at 4,096, 65,536 and 1,048,576 LPs.
 fn size_class(demand: Demand) -> u32 {
     demand.lps.max(1).ilog(16).clamp(2, 5)
 }
 
-/// The machines that are fit to run workers, and their cores in all.
-#[derive(Clone, Copy)]
-pub struct Pool {
-    machines: u32,
-    cores: u32,
-}
+/// The machines that are fit to run workers, each with its cores and its memory.
+#[derive(Default)]
+pub struct Pool(BTreeMap<Address, (u32, u64)>);
 
 impl Pool {
     pub fn of(roster: &Roster) -> Self {
         let fit = roster.alive().into_iter().filter(|(_, heartbeat)| heartbeat.is_fit());
-        let cores: Vec<_> =
-            fit.map(|(_, heartbeat)| heartbeat.cores.min(MOST_WORKERS_ON_A_MACHINE)).collect();
-        Self { machines: cores.len() as u32, cores: cores.iter().sum() }
+        Self(
+            fit.map(|(at, it)| (at.clone(), (it.cores.min(MOST_WORKERS_ON_A_MACHINE), it.memory_bytes)))
+                .collect(),
+        )
     }
 
-    fn least_allotment(self, demand: Demand) -> u32 {
-        let cores_each = (self.cores / self.machines.max(1)).max(1);
-        let for_memory = (demand.lps / LPS_FOR_A_CORE).div_ceil(cores_each);
-        self.machines.div_ceil(MOST_ALLOTMENTS).max(FEWEST_MACHINES).max(for_memory)
+    fn machines(&self) -> u32 {
+        self.0.len() as u32
     }
+
+    fn least_allotment(&self, demand: Demand) -> u32 {
+        let cores: u32 = self.0.values().map(|&(cores, _)| cores).sum();
+        let for_memory = (demand.lps / LPS_FOR_A_CORE).div_ceil((cores / self.machines().max(1)).max(1));
+        self.machines().div_ceil(MOST_ALLOTMENTS).max(FEWEST_MACHINES).max(for_memory)
+    }
+}
+
+/// What the queue says to a run that has not started.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Offer {
+    Allotment(u32),
+    NotItsTurn,
+    NoMemory,
 }
 
 #[derive(Default)]
@@ -60,10 +72,9 @@ pub struct Queue {
     pub at_end: BTreeSet<RunId>,
     /// Runs whose jobs wait for something that they lack. Nobody waits behind those either.
     aside: BTreeSet<RunId>,
-    /// Runs that came back for want of memory, each with those that it still waits for.
-    crowded_out: BTreeMap<RunId, BTreeSet<RunId>>,
-    /// How often that has befallen each run since its last checkpoint.
-    crowdings: BTreeMap<RunId, u32>,
+    memory: Reservations,
+    /// The oldest run that only lacks memory.
+    first_for_memory: Option<RunId>,
     /// Since when each run has kept finding that its state has no room. It may save a checkpoint before it finds that, and may
     /// go back to the queue afterwards, and neither gives it a new patience. Each has the most machines that were too few.
     pub without_room_since: BTreeMap<RunId, (Duration, usize)>,
@@ -73,8 +84,6 @@ struct Started {
     demand: Demand,
     /// `None` if another coordinator started the run, until its manifest has been read.
     allotment: Option<u32>,
-    /// Those that have its workers, once it has had an epoch.
-    machines: Vec<Address>,
 }
 
 impl Queue {
@@ -82,17 +91,53 @@ impl Queue {
         if self.started.contains_key(&run) { Turn::Started } else { Turn::Queued }
     }
 
-    /// The allotment that a run which has not started may start with now, if any.
-    pub fn offer(&self, run: RunId, demand: Demand, record: &Record, pool: Pool) -> Option<u32> {
-        if let Some(owed) = self.owed_a_try_alone(record) {
-            return (run == owed && self.started.is_empty()).then_some(ALL_MACHINES);
-        }
+    /// Starts each of these queued runs that may start, and gives those.
+    pub fn serve(&mut self, mut queued: Vec<Entry>, record: &mut Record, pool: &Pool) -> Vec<Entry> {
+        let goes_on = |&run: &RunId| record.entry(run).is_some_and(|it| it.outcome == Outcome::Running);
+        self.memory.solitary.retain(goes_on);
+        self.without_room_since.retain(|run, _| goes_on(run));
+        self.first_for_memory = None;
+        queued.retain(|entry| {
+            let run = entry.run();
+            let turn = self.turn_of(run, entry.demand, record, pool).filter(|_| !self.at_end.contains(&run));
+            let Some(settings) = turn.map(|_| settings_of(entry)) else { return false };
+            match self.offer(run, entry.demand, &settings, record, pool) {
+                Offer::Allotment(allotment) => {
+                    self.start(run, entry.demand, &settings, Some(allotment), Vec::new());
+                    record.enter(Entry { turn: Turn::Started, ..entry.clone() });
+                }
+                Offer::NoMemory => self.first_for_memory = Some(run),
+                Offer::NotItsTurn => {}
+            }
+            self.started.contains_key(&run)
+        });
+        queued
+    }
+
+    pub fn offer(
+        &self,
+        run: RunId,
+        demand: Demand,
+        settings: &Settings,
+        record: &Record,
+        pool: &Pool,
+    ) -> Offer {
+        let Some(allotment) = self.turn_of(run, demand, record, pool) else { return Offer::NotItsTurn };
+        let wanted = settings.machines.unwrap_or(allotment).min(pool.machines()) as usize;
+        let roomy = self.memory.with_room(run, self.memory.claim(run, demand, settings, wanted), pool).len();
+        if roomy < wanted { Offer::NoMemory } else { Offer::Allotment(allotment) }
+    }
+
+    /// The allotment that a run may start with, if its turn has come.
+    fn turn_of(&self, run: RunId, demand: Demand, record: &Record, pool: &Pool) -> Option<u32> {
         let mut queued = record.unfinished().filter(|entry| {
             entry.is_queued()
                 && size_class(entry.demand) == size_class(demand)
                 && (entry.run() == run || !self.may_be_passed(entry.run()))
         });
-        if queued.next().is_some_and(|first| first.run() != run) || self.is_held_back(run) {
+        if queued.next().is_some_and(|first| first.run() != run)
+            || self.first_for_memory.is_some_and(|it| it != run)
+        {
             return None;
         }
         let limits = self.class_of(demand).map(|other| other.demand).chain([demand]);
@@ -106,36 +151,27 @@ impl Queue {
         }
     }
 
-    /// The queued runs of its class, those that it has crowded out, and all while a try alone is owed.
+    /// The queued runs of its class, and all while one waits for memory.
     pub fn kept_waiting_by<'a>(&'a self, run: RunId, record: &'a Record) -> impl Iterator<Item = &'a Entry> {
-        let class =
-            record.unfinished().find(|entry| entry.run() == run).map(|entry| size_class(entry.demand));
-        let do_all_wait = self.started.contains_key(&run) && self.owed_a_try_alone(record).is_some();
-        record.unfinished().filter(move |it| it.is_queued() && it.run() != run).filter(move |it| {
-            do_all_wait
-                || Some(size_class(it.demand)) == class
-                || self.crowded_out.get(&it.run()).is_some_and(|others| others.contains(&run))
-        })
-    }
-
-    fn owed_a_try_alone(&self, record: &Record) -> Option<RunId> {
-        let is_owed = |run: &RunId| self.crowdings.get(run) >= Some(&MOST_CROWDINGS);
-        (!self.crowdings.is_empty()).then(|| record.unfinished().map(Entry::run).find(is_owed))?
+        let class = record.entry(run).map(|entry| size_class(entry.demand));
+        let others = record.unfinished().filter(move |it| it.is_queued() && it.run() != run);
+        others.filter(move |it| self.first_for_memory.is_some() || Some(size_class(it.demand)) == class)
     }
 
     /// Cuts the runs into as few waves as will fit, all of about one size, and divides the machines within a wave.
     ///
     /// The runs of a wave end at very different moments. So machines are handed on as they come free, and in allotments no
     /// larger than those in use, or some run of the last wave would be left without.
-    fn even_allotment(&self, demand: Demand, waiting: u32, pool: Pool) -> Option<u32> {
+    fn even_allotment(&self, demand: Demand, waiting: u32, pool: &Pool) -> Option<u32> {
         let in_use = || self.class_of(demand).map(|other| other.allotment.unwrap_or(ALL_MACHINES));
-        let (free, least) = (in_use().fold(pool.machines, u32::saturating_sub), pool.least_allotment(demand));
+        let (free, least) =
+            (in_use().fold(pool.machines(), u32::saturating_sub), pool.least_allotment(demand));
         let runs = in_use().count() as u32 + waiting;
-        let wave = runs.div_ceil(runs.div_ceil((pool.machines / least).max(1)));
+        let wave = runs.div_ceil(runs.div_ceil((pool.machines() / least).max(1)));
         if wave == 1 && runs == waiting {
             return Some(ALL_MACHINES);
         }
-        let even = in_use().fold(pool.machines / wave, u32::min).max(free / waiting).max(least);
+        let even = in_use().fold(pool.machines() / wave, u32::min).max(free / waiting).max(least);
         Some(if free < even + least { free } else { even }).filter(|_| free >= least)
     }
 
@@ -143,7 +179,7 @@ impl Queue {
     ///
     /// It has none yet if it was started with a limit, or by a coordinator that was lost before it saved one. Then it
     /// takes the least, unless it is alone.
-    pub fn allotment_of(&self, run: RunId, planned: u32, pool: Pool) -> Option<u32> {
+    pub fn allotment_of(&self, run: RunId, planned: u32, pool: &Pool) -> Option<u32> {
         let &Started { demand, allotment, .. } = self.started.get(&run)?;
         let known = allotment.unwrap_or(planned);
         Some(if known > 0 && demand.runs_at_once.is_none() {
@@ -155,75 +191,63 @@ impl Queue {
         })
     }
 
-    pub fn start(&mut self, run: RunId, demand: Demand, allotment: Option<u32>, machines: Vec<Address>) {
-        self.started.insert(run, Started { demand, allotment, machines });
+    /// `machines` are those with its workers, once it has had an epoch.
+    pub fn start(
+        &mut self,
+        run: RunId,
+        demand: Demand,
+        settings: &Settings,
+        allotment: Option<u32>,
+        machines: Vec<Address>,
+    ) {
+        self.started.insert(run, Started { demand, allotment });
         self.aside.remove(&run);
-        self.crowded_out.remove(&run);
-    }
-
-    pub fn note_checkpoint(&mut self, run: RunId) {
-        self.crowdings.remove(&run);
+        self.memory.reserve(run, self.memory.claim(run, demand, settings, machines.len()), machines);
     }
 
     pub fn stand_aside(&mut self, run: RunId) {
-        self.crowdings.remove(&run);
-        self.crowded_out.values_mut().for_each(|others| _ = others.remove(&run));
-        self.started.remove(&run);
+        self.end(run);
         self.aside.insert(run);
     }
 
     pub fn end(&mut self, run: RunId) {
         self.started.remove(&run);
         self.aside.remove(&run);
-        self.crowded_out.remove(&run);
-    }
-
-    /// Holds no run back for others that have finished, stopped or been deleted.
-    pub fn release(&mut self, record: &Record) {
-        let goes_on = |&run: &RunId| record.entry(run).is_some_and(|it| it.outcome == Outcome::Running);
-        self.crowdings.retain(|run, _| goes_on(run));
-        self.without_room_since.retain(|run, _| goes_on(run));
-        self.crowded_out.retain(|run, others| {
-            others.retain(goes_on);
-            goes_on(run) && !others.is_empty()
-        });
+        self.memory.release(run);
     }
 
     fn may_be_passed(&self, run: RunId) -> bool {
-        self.at_end.contains(&run) || self.aside.contains(&run) || self.is_held_back(run)
+        self.at_end.contains(&run) || self.aside.contains(&run)
     }
 
-    fn is_held_back(&self, run: RunId) -> bool {
-        self.crowded_out.contains_key(&run)
+    pub fn is_shared(&self, machine: &Address, run: RunId) -> bool {
+        self.memory.others_on(machine, run).next().is_some()
     }
 
-    /// The other runs that have workers on this machine.
-    pub fn others_on(&self, machine: &Address, run: RunId) -> BTreeSet<RunId> {
-        let on_it = self.started.iter().filter(|&(&other, it)| other != run && it.machines.contains(machine));
-        on_it.map(|(&other, _)| other).collect()
+    pub fn keep_apart(&mut self, run: RunId) {
+        self.memory.solitary.insert(run);
     }
 
-    /// Offers the run nothing until these have ended or stood aside. Nobody waits behind it. They are at work and wait for no run, so
-    /// there can be no circle.
-    pub fn hold_back(&mut self, run: RunId, others: BTreeSet<RunId>) {
-        self.crowded_out.insert(run, others);
-        *self.crowdings.entry(run).or_default() += 1;
-    }
-
-    /// Says of each machine whether it is among the `wanted` that the fewest other runs use, those of the run's own
-    /// class counting first. Of equals, the run keeps those that hold its state.
-    pub fn choose_machines(&self, manifest: &Manifest, machines: &[&Address], wanted: usize) -> Vec<bool> {
-        let class = size_class(Demand::of(&manifest.spec, &manifest.settings));
-        let mut users = BTreeMap::<&Address, (u32, u32)>::new();
-        for (_, other) in self.started.iter().filter(|&(&other, _)| other != manifest.run()) {
-            for machine in &other.machines {
-                let (of_class, all) = users.entry(machine).or_default();
-                (*of_class, *all) = (*of_class + u32::from(size_class(other.demand) == class), *all + 1);
-            }
-        }
+    /// Says of each machine whether it is among the `wanted` that have the memory and that the fewest other runs use, those of
+    /// the run's own class counting first. Of equals, the run keeps those that hold its state.
+    pub fn choose_machines(
+        &self,
+        manifest: &Manifest,
+        machines: &[&Address],
+        wanted: usize,
+        pool: &Pool,
+    ) -> Vec<bool> {
+        let (run, demand) = (manifest.run(), Demand::of(&manifest.spec, &manifest.settings));
+        let roomy =
+            self.memory.with_room(run, self.memory.claim(run, demand, &manifest.settings, wanted), pool);
+        let is_of_class = |other: &RunId| size_class(self.started[other].demand) == size_class(demand);
         let own: BTreeSet<_> = manifest.state.iter().map(|state| &state.machine).collect();
         let mut ranks: Vec<usize> = (0..machines.len()).collect();
-        ranks.sort_by_key(|&rank| (users.get(machines[rank]), !own.contains(machines[rank])));
+        ranks.sort_by_cached_key(|&rank| {
+            let (machine, others) = (machines[rank], || self.memory.others_on(machines[rank], run));
+            let is_full = pool.0.contains_key(machine) && !roomy.contains(machine);
+            (is_full, others().filter(is_of_class).count(), others().count(), !own.contains(machine))
+        });
         let mut is_chosen = vec![false; machines.len()];
         ranks.into_iter().take(wanted).for_each(|rank| is_chosen[rank] = true);
         is_chosen
@@ -232,6 +256,11 @@ impl Queue {
     fn class_of(&self, demand: Demand) -> impl Iterator<Item = &Started> {
         self.started.values().filter(move |other| size_class(other.demand) == size_class(demand))
     }
+}
+
+/// Those of a run that only its manifests tell of are not known until it has had an epoch.
+pub fn settings_of(entry: &Entry) -> Settings {
+    entry.settings.as_ref().and_then(|it| it.open()).unwrap_or_default()
 }
 
 #[cfg(test)]

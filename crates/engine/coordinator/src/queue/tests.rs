@@ -1,3 +1,4 @@
+use tidewarp_catalog::SavedSettings;
 use tidewarp_checkpoint::{HistoryId, StatePiece};
 use tidewarp_fixtures::{entry, manifest};
 
@@ -11,7 +12,7 @@ const fn at_once(limit: u32) -> Demand {
     Demand { runs_at_once: Some(limit), ..NIGHT }
 }
 
-/// Machines of two cores, and runs that are numbered from 0 in the order of their submission.
+/// Machines of two cores and 8 GiB, and runs that are numbered from 0 in the order of their submission.
 struct Rig {
     queue: Queue,
     record: Record,
@@ -31,19 +32,22 @@ impl Rig {
             epoch: tidewarp_fixtures::epoch(1),
             ..Record::default()
         };
-        Self { queue: Queue::default(), record, pool: Pool { machines, cores: 2 * machines } }
+        Self {
+            queue: Queue::default(),
+            record,
+            pool: Pool((0..machines).map(|it| (it.to_string().into(), (2, 8 << 30))).collect()),
+        }
     }
 
     /// Starts every run that may start, and gives their allotments.
     fn serve(&mut self) -> Vec<u32> {
         let queued: Vec<_> = self.record.unfinished().filter(|it| it.is_queued()).cloned().collect();
-        let start = |entry: Entry| {
-            let allotment = self.queue.offer(entry.run(), entry.demand, &self.record, self.pool)?;
-            self.queue.start(entry.run(), entry.demand, Some(allotment), Vec::new());
-            self.record.enter(Entry { turn: Turn::Started, ..entry });
-            Some(allotment)
-        };
-        queued.into_iter().filter_map(start).collect()
+        let started = self.queue.serve(queued, &mut self.record, &self.pool);
+        started.iter().filter_map(|it| self.queue.started[&it.run()].allotment).collect()
+    }
+
+    fn offer(&self, run: u64, demand: Demand) -> Offer {
+        self.queue.offer(RunId(run), demand, &Settings::default(), &self.record, &self.pool)
     }
 
     fn alter(&mut self, run: u64, change: impl FnOnce(&mut Entry)) {
@@ -52,9 +56,9 @@ impl Rig {
         self.record.enter(entry);
     }
 
-    fn crowd_out(&mut self, run: u64, other: u64) {
+    fn crowd_out(&mut self, run: u64) {
         self.queue.end(RunId(run));
-        self.queue.hold_back(RunId(run), [RunId(other)].into());
+        self.queue.keep_apart(RunId(run));
         self.alter(run, |it| it.turn = Turn::Queued);
     }
 
@@ -76,7 +80,7 @@ fn a_run_waits_only_for_earlier_ones_of_its_size() {
     assert_eq!(rig.serve_after(0).len(), 1);
     assert_eq!(rig.queue.turn(RunId(1)), Turn::Started);
     rig.queue.end(RunId(1));
-    let may_start = |rig: &Rig, run| rig.queue.offer(RunId(run), at_once(1), &rig.record, rig.pool).is_some();
+    let may_start = |rig: &Rig, run| rig.offer(run, at_once(1)) != Offer::NotItsTurn;
     assert!(may_start(&rig, 3) && !may_start(&rig, 4) && !may_start(&rig, 5));
     rig.queue.at_end.insert(RunId(3));
     assert!(may_start(&rig, 4));
@@ -95,7 +99,7 @@ fn a_limit_holds_against_earlier_runs_and_later_ones() {
 fn a_lone_run_has_every_machine_and_keeps_the_next_waiting() {
     let mut rig = Rig::new(100, &[NIGHT]);
     assert_eq!(rig.serve(), [ALL_MACHINES]);
-    assert_eq!(rig.queue.offer(RunId(1), NIGHT, &rig.record, rig.pool), None);
+    assert_eq!(rig.offer(1, NIGHT), Offer::NotItsTurn);
 }
 
 #[test]
@@ -124,43 +128,47 @@ fn an_allotment_is_never_one_machine_nor_too_small_for_the_state() {
 }
 
 #[test]
-fn a_run_that_newcomers_keep_crowding_out_gets_a_try_alone() {
-    let (large, town) = (RunId(0), Demand { runs_at_once: Some(1), ..TOWN });
-    let mut rig = Rig::new(4, &[NIGHT, town, town, town, town, town]);
+fn no_newcomer_starts_before_a_run_that_was_crowded_out() {
+    let town = Demand { runs_at_once: Some(1), ..TOWN };
+    let mut rig = Rig::new(4, &[NIGHT, town, town]);
     assert_eq!(rig.serve().len(), 2);
-    let mut started = Vec::new();
-    for other in 1..=3 {
-        rig.queue.end(large);
-        rig.queue.hold_back(large, [RunId(other)].into());
-        rig.alter(0, |it| it.turn = Turn::Queued);
-        rig.alter(other, |it| it.outcome = Outcome::Finished);
-        rig.queue.release(&rig.record);
-        rig.queue.end(RunId(other));
-        started.push(rig.serve().len());
-    }
-    rig.queue.note_checkpoint(large);
-    assert_eq!((started, rig.serve().len()), (vec![2, 2, 1], 1));
+    rig.crowd_out(0);
+    assert_eq!([rig.serve().len(), rig.serve_after(1).len()], [0, 1]);
+    assert_eq!(rig.queue.turn(RunId(0)), Turn::Started);
+    assert_eq!([rig.serve().len(), rig.serve_after(0).len()], [0, 1]);
+}
+
+#[test]
+fn runs_share_machines_only_as_far_as_their_budgets_fit() {
+    let started = |gibibytes: &[u64]| {
+        let mut rig = Rig::new(4, &vec![at_once(9); gibibytes.len()]);
+        for (run, each) in (0..).zip(gibibytes) {
+            let settings = SavedSettings::of(&Settings { memory: each << 30, ..Settings::default() });
+            rig.alter(run, |it| it.settings = Some(settings));
+        }
+        rig.serve().len()
+    };
+    assert_eq!([&[1; 5][..], &[64, 1], &[2, 3, 1], &[3, 1]].map(started), [4, 1, 1, 2]);
 }
 
 #[test]
 fn a_run_that_stands_aside_holds_back_none_that_it_had_crowded_out() {
     let mut rig = Rig::new(4, &[NIGHT, TOWN]);
     rig.serve();
-    rig.crowd_out(0, 1);
+    rig.crowd_out(0);
     assert_eq!((rig.serve().len(), rig.kept_waiting_by(1)), (0, vec![0]));
     rig.queue.stand_aside(RunId(1));
-    rig.queue.release(&rig.record);
     assert_eq!(rig.serve().len(), 1);
 }
 
 #[test]
-fn every_size_waits_behind_a_try_alone() {
+fn every_size_waits_behind_a_run_that_needs_all_the_memory() {
     let mut rig = Rig::new(4, &[NIGHT, TOWN]);
     rig.serve();
     rig.queue.end(RunId(1));
     rig.alter(1, |it| it.turn = Turn::Queued);
     assert_eq!(rig.kept_waiting_by(0), []);
-    (0..MOST_CROWDINGS).for_each(|_| rig.crowd_out(0, 9));
+    rig.crowd_out(0);
     assert_eq!((rig.serve().len(), rig.kept_waiting_by(0)), (1, vec![1]));
     rig.queue.stand_aside(RunId(0));
     assert_eq!(rig.serve().len(), 1);
@@ -169,18 +177,18 @@ fn every_size_waits_behind_a_try_alone() {
 #[test]
 fn a_new_coordinator_starts_nothing_until_it_knows_the_allotments() {
     let mut rig = Rig::new(100, &[NIGHT]);
-    rig.queue.start(RunId(7), NIGHT, None, Vec::new());
+    rig.queue.start(RunId(7), NIGHT, &Settings::default(), None, Vec::new());
     assert!(rig.serve().is_empty());
-    assert_eq!(rig.queue.allotment_of(RunId(7), 30, rig.pool), Some(30));
-    rig.queue.start(RunId(7), NIGHT, Some(30), Vec::new());
+    assert_eq!(rig.queue.allotment_of(RunId(7), 30, &rig.pool), Some(30));
+    rig.queue.start(RunId(7), NIGHT, &Settings::default(), Some(30), Vec::new());
     assert_eq!(rig.serve(), [70]);
 }
 
 #[test]
 fn a_lone_run_that_gives_up_its_own_choice_of_machines_has_them_all() {
     let mut rig = Rig::new(100, &[]);
-    rig.queue.start(RunId(7), at_once(2), Some(2), Vec::new());
-    assert_eq!(rig.queue.allotment_of(RunId(7), 2, rig.pool), Some(ALL_MACHINES));
+    rig.queue.start(RunId(7), at_once(2), &Settings::default(), Some(2), Vec::new());
+    assert_eq!(rig.queue.allotment_of(RunId(7), 2, &rig.pool), Some(ALL_MACHINES));
 }
 
 #[test]
@@ -189,9 +197,15 @@ fn a_run_avoids_its_own_class_above_all_and_stays_with_its_state() {
     let (mut town, mut queue) = (manifest(1, 0), Queue::default());
     town.state =
         vec![StatePiece { piece: town.scenario.clone(), machine: d.clone(), tiles_by_worker: vec![] }];
-    queue.start(RunId(101), TOWN, Some(1), vec![a.clone()]);
-    queue.start(RunId(102), NIGHT, Some(1), vec![b.clone()]);
-    queue.start(RunId(103), NIGHT, Some(1), vec![b.clone()]);
-    assert_eq!(queue.choose_machines(&town, &[&a, &b, &c, &d], 1), [false, false, false, true]);
-    assert_eq!(queue.choose_machines(&town, &[&a, &b, &c, &d], 3), [false, true, true, true]);
+    queue.start(RunId(101), TOWN, &Settings::default(), Some(1), vec![a.clone()]);
+    queue.start(RunId(102), NIGHT, &Settings::default(), Some(1), vec![b.clone()]);
+    queue.start(RunId(103), NIGHT, &Settings::default(), Some(1), vec![b.clone()]);
+    assert_eq!(
+        queue.choose_machines(&town, &[&a, &b, &c, &d], 1, &Pool::default()),
+        [false, false, false, true]
+    );
+    assert_eq!(
+        queue.choose_machines(&town, &[&a, &b, &c, &d], 3, &Pool::default()),
+        [false, true, true, true]
+    );
 }

@@ -95,7 +95,7 @@ mod tests {
             Vec::from_iter((0..8).map(|machine| [PieceId::of(HISTORY, PieceKind::Part, &[machine % 4])]));
         let mut cuts = Cuts::default();
         pairs.iter().for_each(|&(one, other)| cuts.add(one, other));
-        let needs = Needs { least_members: 2, copies: 2, their_pieces: false };
+        let needs = Needs { least_members: 2, copies: 2, most_working: usize::MAX, their_pieces: false };
         cuts.to_leave_out(
             &Vec::from_iter(pieces.iter().map(|it| &it[..])),
             Some(0),

@@ -48,8 +48,8 @@ mod tests {
     use tidewarp_checkpoint::StatePiece;
     use tidewarp_fixtures::manifest;
 
-    use super::super::findings::Role;
     use super::*;
+    use crate::placement::Role;
 
     #[test]
     fn a_machine_with_no_tiles_takes_all_of_a_lost_ones_place() {

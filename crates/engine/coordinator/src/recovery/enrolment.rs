@@ -7,19 +7,10 @@ use tidewarp_checkpoint::{Address, EpochId, HistoryId};
 use tidewarp_messages::{Inventory, Message, neighbours, timing};
 
 use super::cuts::Cuts;
-use super::findings::{Machine, Role};
+use super::findings::Machine;
 use super::probe_number;
 use crate::context::{JobContext, JobEvent};
-use crate::probation;
-
-/// How far a job can do without sick machines.
-#[derive(Clone, Copy)]
-pub struct Needs {
-    pub least_members: usize,
-    pub copies: usize,
-    /// Whether to wait for their inventories, because they may hold what no other machine does.
-    pub their_pieces: bool,
-}
+use crate::placement::{self, Needs, Role};
 
 pub struct Enrolment {
     epoch: EpochId,
@@ -179,24 +170,10 @@ impl Enrolment {
 
     fn roles(&self, needs: Needs, context: &JobContext) -> BTreeMap<Address, Role> {
         let can_write = |it: &&Candidate| it.inventory.as_ref().is_none_or(|it| it.disk_fault.is_none());
-        let mut usable: Vec<_> =
-            self.candidates.iter().filter(can_write).map(|it| it.address.clone()).collect();
-        usable.retain(|it| !context.roster.is_draining(it));
-        let mut sick = context.unwanted(usable.iter(), needs.least_members);
-        let able = Vec::from_iter((0..usable.len()).filter(|at| !sick.contains(at)).map(|at| &usable[at]));
-        let is_in_need = needs.their_pieces
-            || needs.least_members > needs.copies
-            || able.iter().any(|it| context.ailment_of(it).is_some());
-        let choice = probation::choose(&able, if is_in_need { usize::MAX } else { needs.copies }, context);
-        sick.extend((0..usable.len()).filter(|&at| choice.on_probation.contains(&usable[at])));
-        let working: Vec<_> =
-            (0..usable.len()).filter(|at| !sick.contains(at)).map(|at| usable[at].clone()).collect();
-        let keepers =
-            sick.iter().map(|&at| &usable[at]).filter(|it| context.adds_a_zone(it, &working, needs.copies));
-        let mut roles: BTreeMap<_, _> =
-            self.candidates.iter().map(|it| (it.address.clone(), Role::Lends)).collect();
-        roles.extend(keepers.map(|keeper| (keeper.clone(), Role::Keeps)));
-        roles.extend(working.into_iter().map(|machine| (machine, Role::Works)));
+        let usable = self.candidates.iter().filter(can_write).map(|it| &it.address);
+        let mut roles =
+            BTreeMap::from_iter(self.candidates.iter().map(|it| (it.address.clone(), Role::Lends)));
+        roles.extend(placement::roles(&Vec::from_iter(usable), needs, context));
         roles
     }
 

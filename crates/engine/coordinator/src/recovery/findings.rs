@@ -9,10 +9,10 @@ use tidewarp_checkpoint::{
 use tidewarp_messages::{Inventory, Tree, copysets};
 
 use super::base::{self, Base, Goal, Loader};
-use super::enrolment::Needs;
 use crate::Entry;
 use crate::context::{EpochEnd, JobContext};
 use crate::model_info::{HeldScenario, ModelInfo};
+use crate::placement::{Needs, Role};
 use crate::roster::Roster;
 
 pub struct Findings {
@@ -21,7 +21,7 @@ pub struct Findings {
     pub needs: Needs,
     /// They can all reach each other. They are in the order of their roles.
     pub machines: Vec<Machine>,
-    /// The members that hold each piece, or failing that one other machine.
+    /// The keepers that hold each piece, or failing that one other machine.
     pub holders: BTreeMap<PieceId, Vec<Address>>,
     pub manifests: Vec<Arc<Manifest>>,
     /// It is fetched only if there is work to do, and the job does not have it yet.
@@ -37,23 +37,13 @@ pub struct Machine {
     pub role: Role,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Role {
-    /// A member that may be given workers.
-    Works,
-    /// A member that is too sick for that, but whose zone the copies need.
-    Keeps,
-    /// No member, since it is sick or its disk takes no writes. It still hands over what it holds.
-    Lends,
-}
-
 impl Findings {
     pub fn new(epoch: EpochId, history: HistoryId, needs: Needs, mut machines: Vec<Machine>) -> Self {
         machines.sort_by_key(|machine| machine.role);
         let mut holders = BTreeMap::<_, Vec<_>>::new();
         for machine in &machines {
             for &piece in &machine.inventory.pieces {
-                // Nobody watches a machine that is not a member, so it is asked only for pieces that no member has.
+                // A sick machine is asked only for pieces that no other has.
                 let known = holders.entry(piece).or_default();
                 if machine.role != Role::Lends || known.is_empty() {
                     known.push(machine.address.clone());
@@ -128,15 +118,16 @@ impl Findings {
         Ok(())
     }
 
-    pub fn tree(&self, copies: u32, roster: &Roster) -> Tree {
-        let zones: Vec<_> = self.members().map(|member| roster.zone_of(&member.address)).collect();
-        let addresses = self.members().map(|member| member.address.clone());
-        Tree::new(addresses.collect(), copysets::choose(&zones, copies as usize))
-    }
-
-    pub fn members(&self) -> impl Iterator<Item = &Machine> {
+    /// The machines that can keep copies.
+    pub fn keepers(&self) -> impl Iterator<Item = &Machine> {
         self.machines.iter().filter(|machine| machine.role != Role::Lends)
     }
+}
+
+pub fn tree(members: &[&Machine], copies: u32, roster: &Roster) -> Tree {
+    let zones: Vec<_> = members.iter().map(|member| roster.zone_of(&member.address)).collect();
+    let addresses = members.iter().map(|member| member.address.clone());
+    Tree::new(addresses.collect(), copysets::choose(&zones, copies as usize))
 }
 
 #[cfg(test)]
@@ -151,7 +142,7 @@ mod tests {
         let (kept, mut resumed) = (manifest(1, 50), manifest(2, 0));
         resumed.settings.copies = 3;
         let entry = Entry { manifest: kept.id, gvt: kept.gvt, ..entry(&resumed, Standing::Recomputing) };
-        let needs = Needs { least_members: 3, copies: 3, their_pieces: false };
+        let needs = Needs { least_members: 3, copies: 3, most_working: usize::MAX, their_pieces: false };
         let findings =
             Findings { manifests: vec![kept.into()], ..Findings::new(epoch(3), HISTORY, needs, Vec::new()) };
         assert_eq!(findings.settings(Some(&entry)).unwrap().copies, 3);

@@ -15,7 +15,6 @@ use std::time::Duration;
 
 pub use base::Goal;
 use enrolment::Enrolment;
-pub use enrolment::Needs;
 use findings::Findings;
 pub use model::Model;
 #[cfg(test)]
@@ -27,6 +26,7 @@ use tidewarp_messages::{ToAgent, ToCoordinator, timing};
 use tidewarp_model::hash::mix;
 
 use super::context::{EpochEnd, JobContext, JobEvent};
+use super::placement::Needs;
 use super::roster::Roster;
 use crate::HeldScenario;
 
@@ -175,8 +175,9 @@ mod tests {
     use tidewarp_fixtures::{HISTORY, config, epoch, heartbeat};
     use tidewarp_messages::{DiskFault, Inventory};
 
-    use super::findings::{Machine, Role};
+    use super::findings::Machine;
     use super::*;
+    use crate::placement::Role;
 
     #[test]
     fn an_inventory_of_a_disk_that_has_room_again_is_out_of_date() {
@@ -198,7 +199,7 @@ mod tests {
                 inventory,
                 role: Role::Lends,
             };
-            let needs = Needs { least_members: 2, copies: 2, their_pieces: false };
+            let needs = Needs { least_members: 2, copies: 2, most_working: usize::MAX, their_pieces: false };
             let findings = Findings::new(epoch(1), HISTORY, needs, vec![machine]).into();
             let step = Step::Fetching { findings, awaited: BTreeSet::new(), deadline: Duration::ZERO };
             Recovery { epoch: epoch(1), history: HISTORY, needs, step, rescue: None }.left_out(&roster)

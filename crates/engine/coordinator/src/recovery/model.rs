@@ -176,7 +176,7 @@ mod tests {
             ..Findings::new(
                 epoch(number),
                 HISTORY,
-                Needs { least_members: 2, copies: 2, their_pieces: false },
+                Needs { least_members: 2, copies: 2, most_working: usize::MAX, their_pieces: false },
                 Vec::new(),
             )
         };

@@ -4,17 +4,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewarp_checkpoint::{
-    Address, CheckpointId, Manifest, Outcome, Parcel, PieceId, Settings, StatePiece, Statistics, StopReason,
+    Address, CheckpointId, Manifest, Outcome, Parcel, PieceId, PieceKind, Settings, StatePiece, Statistics,
+    StopReason,
 };
-use tidewarp_messages::{DiskFault, Source, Tree, Work};
+use tidewarp_messages::{DiskFault, Source, Work};
 use tidewarp_model::TileGeometry;
 
 use super::base::Base;
 use super::dealing;
-use super::findings::{Findings, Machine};
+use super::findings::{Findings, Machine, tree};
 use super::workers::{check_fit, workers_per_machine};
 use crate::context::{EpochEnd, JobContext, JobEvent};
+use crate::members::Crew;
 use crate::model_info::{HeldScenario, ModelInfo};
+use crate::placement::{self, Applicant, Needs, Role, Seat};
+use crate::queue::Pool;
 use crate::ratings::Ratings;
 use crate::{Standing, Turn};
 
@@ -43,12 +47,7 @@ pub struct EpochPlan {
     pub manifest: Manifest,
     pub standing: Standing,
     pub ahead: Option<Arc<Manifest>>,
-    pub tree: Tree,
-    /// By rank.
-    pub incarnations: Vec<u64>,
-    /// The members of lower rank than this may have workers, and the rest only keep copies.
-    pub working: usize,
-    pub least_members: usize,
+    pub crew: Crew,
     pub holders: BTreeMap<PieceId, Vec<Address>>,
     /// The scenario, if the run begins at its start and nobody holds that yet.
     pub scenario_piece: Option<Parcel>,
@@ -58,12 +57,12 @@ pub struct EpochPlan {
 
 impl EpochPlan {
     pub fn started(&self) -> Option<JobEvent> {
-        let machines = self.tree.members.iter().zip(&self.start.as_ref()?.work.workers_per_machine);
+        let machines = self.crew.tree.members.iter().zip(&self.start.as_ref()?.work.workers_per_machine);
         let machines: Vec<_> =
             machines.filter(|&(_, &workers)| workers > 0).map(|(machine, _)| machine.clone()).collect();
         let demand = self.manifest.summary().demand;
         let allotment = demand.runs_at_once.map_or(self.manifest.machines_planned, |_| machines.len() as u32);
-        Some(JobEvent::Started { demand, allotment, machines })
+        Some(JobEvent::Started { demand, settings: self.manifest.settings.clone(), allotment, machines })
     }
 }
 
@@ -81,7 +80,7 @@ pub fn plan_epoch(
     resumed_with: Option<&Settings>,
     context: &JobContext,
 ) -> Result<EpochPlan, EpochEnd> {
-    let members: Vec<&Machine> = findings.members().collect();
+    let keepers: Vec<&Machine> = findings.keepers().collect();
     let working = findings.working();
     let (mut manifest, scenario_piece) = match (&base.manifest, &launch) {
         (Some(manifest), Some(launch)) if manifest.spec != launch.info.spec => {
@@ -126,7 +125,7 @@ pub fn plan_epoch(
             Outcome::Finished => manifest.settings.copies = settings.copies,
         }
     }
-    let (present, copies) = (members.len() as u32, manifest.settings.copies);
+    let (present, copies) = (keepers.len() as u32, manifest.settings.copies);
     if present < copies {
         let absent = context.roster.absent();
         // Deleting runs would not help a disk that hangs.
@@ -139,28 +138,72 @@ pub fn plan_epoch(
         }));
     }
     let start = launch.map(|launch| {
-        let workers = workers_per_machine(&manifest, &members, working, launch.allotment, context.queue);
+        let workers = workers_per_machine(
+            &manifest,
+            &keepers,
+            working,
+            launch.allotment,
+            context.queue,
+            &Pool::of(context.roster),
+        );
         (launch, workers)
     });
     if let Some((launch, workers)) = &start {
-        check_fit(launch, &members, workers)
-            .map_err(|reason| EpochEnd::no_room(reason, working, context.roster))?;
+        check_fit(launch, &keepers, workers).map_err(EpochEnd::no_room)?;
     }
     let start = start.filter(|(launch, _)| launch.turn == Turn::Started);
+    let workers = start.as_ref().map_or(&[][..], |(_, workers)| workers);
+    let seats = seat(&keepers, workers, &manifest, context);
+    let members = seated(&keepers, &seats, |it| it == Seat::Member);
+    let least_members = findings.needs.least_members.max(copies as usize);
+    let standbys = seated(&keepers[..working], &seats, |it| it != Seat::Member);
+    let working = members.partition_point(|member| member.role == Role::Works);
+    let wanted = start.as_ref().map_or(0, |(it, _)| it.settings.machines.unwrap_or(it.allotment));
+    let most_working = if standbys.is_empty() { wanted as usize } else { working };
+    let crew = Crew {
+        tree: tree(&members, copies, context.roster),
+        incarnations: members.iter().map(|member| member.incarnation).collect(),
+        working,
+        needs: Needs { least_members, most_working, copies: copies as usize, their_pieces: false },
+        witnesses: seated(&keepers, &seats, |it| it == Seat::Witness)
+            .iter()
+            .map(|it| it.address.clone())
+            .collect(),
+        standbys: standbys.iter().map(|it| (it.address.clone(), it.incarnation)).collect(),
+    };
+    let mut holders = findings.holders.clone();
+    // The loss of any other machine may go unnoticed, so it is asked only for pieces that no member has.
+    for (piece, holders) in &mut holders {
+        holders.sort_by_key(|it| crew.tree.rank(it).is_none());
+        if piece.kind != PieceKind::Scenario {
+            holders.truncate(holders.partition_point(|it| crew.tree.rank(it).is_some()).max(1));
+        }
+    }
     Ok(EpochPlan {
         start: start.map(|(launch, workers)| {
-            share_out(launch, &manifest, &members, workers, &findings.holders, context)
+            let workers = seated(&workers, &seats, |it| it == Seat::Member);
+            share_out(launch, &manifest, &members, workers, &holders, context)
         }),
         manifest,
         standing: base.standing,
         ahead: base.ahead,
-        tree: findings.tree(copies, context.roster),
-        incarnations: members.iter().map(|member| member.incarnation).collect(),
-        working,
-        least_members: findings.needs.least_members.max(copies as usize),
-        holders: findings.holders.clone(),
+        crew,
+        holders,
         scenario_piece,
     })
+}
+
+fn seat(keepers: &[&Machine], workers: &[u32], manifest: &Manifest, context: &JobContext) -> Vec<Seat> {
+    let applicants = keepers.iter().enumerate().map(|(at, Machine { address, inventory, .. })| Applicant {
+        zone: context.roster.zone_of(address),
+        has_workers: workers.get(at) > Some(&0),
+        files: inventory.pieces.len() + inventory.manifests.len(),
+    });
+    placement::seat(&Vec::from_iter(applicants), manifest.settings.copies as usize)
+}
+
+fn seated<T: Copy>(all: &[T], seats: &[Seat], is_wanted: fn(Seat) -> bool) -> Vec<T> {
+    all.iter().zip(seats).filter(|&(_, &seat)| is_wanted(seat)).map(|(&it, _)| it).collect()
 }
 
 /// The manifest of the model's start, and the scenario's bytes unless they are on the disks already.

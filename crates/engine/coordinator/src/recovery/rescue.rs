@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidewarp_checkpoint::{Address, Manifest, PieceId};
 use tidewarp_messages::{ToAgent, timing};
 
-use super::findings::Findings;
+use super::findings::{Findings, tree};
 use crate::Entry;
 use crate::context::{EpochEnd, JobContext};
 use crate::outbox::Outbox;
@@ -30,10 +30,10 @@ impl Rescue {
         let known = entry.map(|entry| entry.manifest);
         let manifest = findings.manifests.iter().max_by_key(|it| (Some(it.id) == known, it.gvt, it.id))?;
         let wanted = manifest.settings.copies;
-        if findings.members().count() < wanted as usize {
+        if findings.keepers().count() < wanted as usize {
             return None;
         }
-        let tree = findings.tree(wanted, context.roster);
+        let tree = tree(&Vec::from_iter(findings.keepers()), wanted, context.roster);
         let copies = Copies::new(&tree, manifest, &findings.holders, false, context.roster);
         copies.repair(findings.epoch, &tree, manifest, &findings.holders, context.outbox);
         entry.into_iter().for_each(|entry| copy_manifests(entry, findings, context.outbox));
@@ -64,7 +64,7 @@ fn copy_manifests(entry: &Entry, findings: &Findings, outbox: &mut Outbox) {
     let named = findings.manifests.iter().filter(|it| [entry.manifest, entry.saved].contains(&it.id));
     for manifest in named.filter(|it| !it.is_final() || entry.published_gvt().is_some()) {
         for member in
-            findings.members().filter(|it| it.inventory.manifests.iter().all(|it| it.id != manifest.id))
+            findings.keepers().filter(|it| it.inventory.manifests.iter().all(|it| it.id != manifest.id))
         {
             outbox.tell(&member.address, findings.epoch, ToAgent::KeepManifest(manifest.clone()));
         }

@@ -5,7 +5,7 @@ use tidewarp_messages::validation::MOST_WORKERS_ON_A_MACHINE;
 
 use super::findings::Machine;
 use super::plan::Launch;
-use crate::queue::Queue;
+use crate::queue::{Pool, Queue};
 
 /// What a worker's process needs before it has a tile.
 const WORKER_BYTES: u64 = 8 << 20;
@@ -20,10 +20,11 @@ pub fn workers_per_machine(
     working: usize,
     allotment: u32,
     queue: &Queue,
+    pool: &Pool,
 ) -> Vec<u32> {
     let wanted = manifest.settings.machines.unwrap_or(allotment).min(working as u32);
     let addresses: Vec<_> = members[..working].iter().map(|member| &member.address).collect();
-    let is_chosen = queue.choose_machines(manifest, &addresses, wanted as usize);
+    let is_chosen = queue.choose_machines(manifest, &addresses, wanted as usize, pool);
     // A queued run has no plan yet.
     let planned = if manifest.machines_planned == 0 { wanted } else { manifest.machines_planned };
     let planned = planned.max(wanted.min(manifest.settings.workers.unwrap_or(0)));
@@ -68,8 +69,8 @@ pub fn check_fit(launch: &Launch, members: &[&Machine], workers_per_machine: &[u
 mod tests {
     use tidewarp_fixtures::manifest;
 
-    use super::super::findings::Role;
     use super::*;
+    use crate::placement::Role;
     use crate::queue::ALL_MACHINES;
 
     #[test]
@@ -92,6 +93,7 @@ mod tests {
                 machines,
                 ALL_MACHINES,
                 &Queue::default(),
+                &Pool::default(),
             )
         };
         assert_eq!([1, 2, 6, 9].map(shares), [vec![4], vec![4, 4], vec![2, 2, 1, 1, 1, 1], vec![1; 9]]);

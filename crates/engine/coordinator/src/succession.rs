@@ -1,0 +1,129 @@
+//! When a coordinator steps down. The rule is that it does so when another agent would do better, and this file has all the evidence for that.
+//!
+//! - Its own machine is draining or too sick, or the hosts *complain* that they reach each other much sooner than they reach it.
+//!   It then names an heir, which takes over at once.
+//! - A challenger that cannot hear it reaches more machines than it does. It then abdicates, by leaving the challenge unanswered.
+//! - It is getting nowhere, and a challenger reaches as many, or half of the machines do not answer it in time. That may not be its
+//!   fault, so it gives way only once until a checkpoint is saved, and two that are cut off cannot take turns for ever.
+
+use std::time::Duration;
+
+use tidewarp_checkpoint::Address;
+use tidewarp_messages::{Message, timing};
+use tidewarp_model::hash::mix;
+
+use super::{Census, Coordinator, Record};
+use crate::outbox::Outbox;
+
+/// The first so many other machines are asked in turn whether they have a complaint.
+const JURY: usize = 4;
+const MOST_COMPLAINTS: u32 = 4;
+/// By then its runs have shunned any machine that they can do without.
+const MOST_FAILURES: u32 = 7;
+
+#[derive(Default)]
+pub struct Succession {
+    /// Until then it answers no challenge.
+    abdicating_until: Option<Duration>,
+    /// Whether a job has lacked machines, pieces or room since one last got going or gave up.
+    pub is_short: bool,
+    pub is_resigning: bool,
+    /// In a row.
+    complaints: u32,
+    questions: u64,
+    next_question: Duration,
+}
+
+impl Coordinator {
+    pub fn is_abdicating(&self) -> bool {
+        self.succession.abdicating_until.is_some()
+    }
+
+    /// For a machine that has become too sick to coordinate well. It stays if most of the others are sick too.
+    pub(super) fn note_feebleness(&mut self) {
+        let alive = self.roster.alive();
+        let sick = alive.iter().filter(|(_, heartbeat)| heartbeat.ailment.is_some()).count();
+        self.succession.is_resigning |= alive.len() > 2 && 2 * sick < alive.len();
+    }
+
+    /// The last of the fit hosts, which is the least likely to run etcd, or else any fit machine.
+    pub(super) fn heir(&self) -> Option<&Address> {
+        let is_fit = |it: &&Address| self.roster.heartbeat(it).is_some_and(|it| it.is_fit());
+        let all = self.roster.hosts().iter().rev().chain(self.roster.known());
+        all.filter(is_fit).find(|&it| *it != self.record.coordinator)
+    }
+
+    pub(super) fn consider_stepping_down(
+        &mut self,
+        recorded: &Record,
+        has_had_turn: bool,
+        outbox: &mut Outbox,
+    ) {
+        self.ask_for_complaints(outbox);
+        let has_drained = self.is_leaving()
+            && self.knows_all(self.now)
+            && self.jobs.values().all(|job| job.stage.epoch().is_none());
+        if has_drained || self.succession.complaints >= MOST_COMPLAINTS {
+            self.succession.is_resigning |= self.roster.alive().iter().any(|(_, it)| !it.is_draining());
+        }
+        self.face_challenge(recorded, has_had_turn);
+    }
+
+    pub(super) fn take_complaint(&mut self, probe: u64, unreachable: &[Address]) {
+        if self.question().wrapping_sub(probe) < self.succession.questions {
+            let is_complaint = unreachable == [self.record.coordinator.clone()];
+            self.succession.complaints = if is_complaint { self.succession.complaints + 1 } else { 0 };
+        }
+    }
+
+    fn ask_for_complaints(&mut self, outbox: &mut Outbox) {
+        if self.jobs.is_empty() || self.now < self.succession.next_question {
+            return;
+        }
+        self.succession.questions += 1;
+        self.succession.next_question = self.now + timing::COMPLAINT_GAP;
+        let others =
+            self.roster.alive().into_iter().map(|(it, _)| it).filter(|&it| *it != self.record.coordinator);
+        let mut machines = Vec::from_iter(others.take(JURY).cloned());
+        if machines.len() >= 2 {
+            let asked = machines.remove(self.succession.questions as usize % machines.len());
+            machines.push(self.record.coordinator.clone());
+            outbox.send(
+                &asked,
+                Message::Probe { probe: self.question(), timeout: timing::LEADER_SILENCE, machines },
+            );
+        }
+    }
+
+    fn question(&self) -> u64 {
+        mix(self.record.incarnation ^ self.record.term).wrapping_add(self.succession.questions)
+    }
+
+    /// If nobody has taken over by the end of an abdication, the challenger may be gone, and must write again.
+    fn face_challenge(&mut self, recorded: &Record, has_had_turn: bool) {
+        let now = self.now;
+        let is_stuck = self.succession.is_short
+            || self.roster.unexplained_failures() >= MOST_FAILURES
+            || self.record.census == Census::NotTaken
+            || !self.replication.is_whole;
+        // A challenger finds only the hosts, so one that finds as many may reach what is lacking here.
+        let may_do_better = recorded.challenge.map(|reach| reach as usize).is_some_and(|reach| {
+            let hosts_to_match = self.roster.reach(&self.record.coordinator) + usize::from(has_had_turn);
+            reach > self.roster.alive().len() || (is_stuck && reach >= hosts_to_match)
+        });
+        // It counts as a contest even if a write that is due anyway will answer it.
+        if may_do_better {
+            self.roster.note_contest(now);
+        }
+        if recorded.challenge.is_none() || self.record.revision != recorded.revision {
+            self.succession.abdicating_until = None;
+            return;
+        }
+        let gives_way = may_do_better
+            && self.roster.is_complete(now, timing::BRIEF_GRACE)
+            && !self.jobs.values().any(|job| !job.is_repair() && job.stage.members().is_some());
+        if !gives_way || now >= *self.succession.abdicating_until.get_or_insert(now + timing::ABDICATION) {
+            self.record.change();
+        }
+    }
+}
