@@ -113,7 +113,7 @@ pub struct Options {
     #[arg(long, value_name = "SHARE", value_parser = share)]
     pub sample: Option<f64>,
     /// Rounds of routing. After the first, some trips avoid the congestion of the round before
-    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    #[arg(long, default_value_t = crate::routing::USUAL_ROUNDS, value_parser = clap::value_parser!(u32).range(1..=1000))]
     pub rounds: u32,
     /// Leaves a link out, so that trips are routed around it. Repeatable
     #[arg(long, value_name = "ID")]

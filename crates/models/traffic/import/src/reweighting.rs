@@ -11,7 +11,7 @@ use crate::compiled::{Compiled, TripCopy};
 use crate::demand::Period;
 use crate::network::{FILE_KEY, file_error, open};
 
-/// A trip and its copies leave within the same five minutes, so that its route still suits them.
+/// A trip and its copies leave within the same five minutes.
 const SLICE_MS: Time = 300_000;
 
 pub struct ImportedTrips {
@@ -27,8 +27,7 @@ pub struct ImportedTrip {
     pub class: ClassId,
     pub depart: Time,
     period: Period,
-    /// Its route, which may be replaced by another.
-    pub exits: Box<[u16]>,
+    exits: Box<[u16]>,
 }
 
 impl ImportedTrips {
@@ -77,7 +76,8 @@ impl ImportedTrips {
 
     /// The scenario in which each trip is made so many times, and for each of its trips the number of the one that it copies.
     /// Fractions are carried from trip to trip, so neither a pair of nodes nor an origin is out by a whole one.
-    pub fn reweighted(&self, factors: &[f64]) -> Result<(Scenario, Vec<u32>), String> {
+    /// The routes are found afresh, since those that suited the old demand would outlast a study of the new.
+    pub fn reweighted(&self, factors: &[f64], flow_factor: f64) -> Result<(Scenario, Vec<u32>), String> {
         let mut order = Vec::from_iter(self.all.iter().zip(factors).zip(0_u32..));
         order.par_sort_by_key(|((trip, _), _)| (trip.origin, trip.destination, trip.class, trip.depart));
         let mut copies = Vec::new();
@@ -88,6 +88,10 @@ impl ImportedTrips {
                 copies.extend((0..due as u32).map(|_| TripCopy { of, origin, destination, period, exits }));
                 due = due.fract();
             }
+        }
+        let routes = self.file.routes_for(&copies, flow_factor);
+        for (copy, (period, exits)) in copies.iter_mut().zip(routes.iter().flatten()) {
+            (copy.period, copy.exits) = (*period, exits);
         }
         let mut scenario = self.scenario.clone();
         scenario.files.insert(FILE_KEY.into(), self.file.with_trips(&mut copies)?.into());

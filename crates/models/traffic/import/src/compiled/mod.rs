@@ -8,6 +8,7 @@
 
 mod partition;
 mod read;
+mod rerouting;
 mod rewrite;
 mod tiles;
 mod write;

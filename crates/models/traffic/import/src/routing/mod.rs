@@ -20,6 +20,7 @@ use crate::notes::Notes;
 use crate::progress::Progress;
 use crate::roads::{Curve, Link, Node, Roads};
 
+pub const USUAL_ROUNDS: u32 = 20;
 /// A tree grows over this many links in the time that a hierarchy takes to find one trip its routes, spread over
 /// the rounds, and in the time that it takes to contract one link.
 const TREE_LINKS_FOR_A_TRIP: usize = 500;

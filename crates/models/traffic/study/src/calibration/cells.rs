@@ -10,7 +10,7 @@ use tidewarp_traffic::rules::ClassId;
 use super::solver::{CAUSES, Problem, Target};
 use crate::counts::{Count, Counts};
 
-/// How far a demand may well be out: as a whole, and by class, time, districts, zones and the pair of zones.
+/// How far a demand may well be out, before any count is seen: as a whole, and by class, time, districts, zones and the pair of zones.
 /// A change that many cells share is cheap, so what the counts show is carried over to the roads that have none.
 const DOUBTS: [f64; CAUSES] = [0.5, 0.2, 0.1, 0.05, 0.05, 0.035, 0.22, 0.22, 0.1];
 /// Departures are adjusted in no shorter periods than this, whatever the counts'.
@@ -23,7 +23,7 @@ const BAND_DOUBT: f64 = 0.02;
 const LENGTH_DOUBT: f64 = 0.007;
 /// Beyond chance, a count may be out by this share.
 const COUNT_DOUBT: f64 = 0.03;
-/// The least part of that variance that is allowed for, however well the counts agree.
+/// The part of that variance that is allowed for, until the counts show that they scatter more.
 const LEAST_SCATTER: f64 = 0.3;
 
 pub struct Cell {
@@ -134,17 +134,13 @@ impl Cells {
         let shares = passing.chunk_by(|one, next| one == next);
         let mut terms =
             Vec::from_iter(shares.map(|alike| (alike[0], (self.expansion * alike.len() as f64) as f32)));
-        let fitted = Vec::from_iter(
-            counts.all.iter().zip(modelled.iter().copied()).filter(|(count, _)| count.is_fitted()),
-        );
         let variance =
             |count: &Count| 10.0 + self.expansion * count.vehicles + (COUNT_DOUBT * count.vehicles).powi(2);
-        let scatter = scatter(&fitted, variance);
         let target = |(count, modelled): (&Count, &f64)| {
             let weight = if count.is_fitted() { count.weight } else { 0.0 };
             Target {
                 value: count.vehicles - modelled,
-                per_unit: (weight / (scatter * variance(count))).sqrt(),
+                per_unit: (weight / (LEAST_SCATTER * variance(count))).sqrt(),
                 may_be_wrong: true,
             }
         };
@@ -168,16 +164,24 @@ impl Cells {
         }
         terms.sort_by_key(|&([cell, _], _)| cell);
         let shares = self.bands(&ones).into_iter().map(|[_, share]| share).collect();
-        let (causes, doubts) = self.causes();
-        Problem { terms, targets, shares: (first as usize, shares), causes, doubts, most_change }
+        let (causes, kinds) = self.causes();
+        Problem {
+            terms,
+            targets,
+            shares: (first as usize, shares),
+            causes,
+            kinds,
+            doubts: DOUBTS,
+            most_change,
+        }
     }
 
-    /// For each cell, the numbers of the errors that it shares with others; and how large each may be.
-    fn causes(&self) -> (Vec<[u32; CAUSES]>, Vec<f64>) {
+    /// For each cell, the numbers of the errors that it shares with others; and the kind of each.
+    fn causes(&self) -> (Vec<[u32; CAUSES]>, Vec<u8>) {
         let ranks =
             HashMap::<LpId, u32>::from_iter(BTreeSet::from_iter(&self.groups).into_iter().copied().zip(0..));
         let in_a_district = (ranks.len() as u32).isqrt();
-        let (mut numbers, mut doubts) = (HashMap::new(), Vec::new());
+        let (mut numbers, mut kinds) = (HashMap::new(), Vec::new());
         let causes = |&Cell { zones, class, slice, .. }: &Cell| {
             let [from, to] = zones.map(|zone| ranks[&self.groups[zone as usize]]);
             let [wide_from, wide_to] = [from, to].map(|rank| rank / in_a_district);
@@ -194,24 +198,11 @@ impl Cells {
             ];
             std::array::from_fn(|kind| {
                 *numbers.entry((kind, keys[kind])).or_insert_with(|| {
-                    doubts.push(DOUBTS[kind]);
-                    doubts.len() as u32 - 1
+                    kinds.push(kind as u8);
+                    kinds.len() as u32 - 1
                 })
             })
         };
-        (self.all.iter().map(causes).collect(), doubts)
+        (self.all.iter().map(causes).collect(), kinds)
     }
-}
-
-/// How many times their own variance the counts scatter by, whatever the demand's scale. Much of that comes of routes
-/// and of the network, so the more there is, the less each count is believed. A few counts cannot show it.
-fn scatter(fitted: &[(&Count, f64)], variance: impl Fn(&Count) -> f64) -> f64 {
-    let (counted, modelled) = fitted
-        .iter()
-        .fold((0.0, 0.0), |(all, own), (count, modelled)| (all + count.vehicles, own + modelled));
-    let miss = |&(count, own): &(&Count, f64)| {
-        (own * counted / f64::max(modelled, 1.0) - count.vehicles).abs() / variance(count).sqrt()
-    };
-    let mean_miss = fitted.iter().map(miss).sum::<f64>() / (fitted.len() as f64 + 20.0);
-    (mean_miss * mean_miss).max(LEAST_SCATTER)
 }

@@ -4,6 +4,7 @@
 //! equilibrium. The round that fits best is kept. Counts that are held out have no say in either.
 
 mod cells;
+mod doubts;
 mod outputs;
 mod passes;
 mod solver;
@@ -19,13 +20,10 @@ use tidewarp_assign::{Equilibrium, FinishedRun, Iteration, Runner, judged_loadin
 use tidewarp_import::ImportedTrips;
 
 use crate::counts::{Count, Counts, Fit};
-use crate::names::roads_of;
+use crate::names::{roads_of, sample_factors};
 use crate::runner::ChainRunner;
 use crate::study::{State, Study, StudyRecord, describe, percent};
 
-/// If a larger share of the trips changes, they start from the import's routes. Detours round queues that have gone cost
-/// too little to be given up, and would be mistaken for too much demand.
-const MOST_FOR_OLD_ROUTES: f64 = 0.03;
 /// Rounds end once two in a row leave this share of the error.
 const LEFT_BY_GOOD_ROUNDS: f64 = 0.93;
 
@@ -76,7 +74,7 @@ impl Calibration {
             runner.chain.adopt(&Folder::at(&self.study_folder), &run.id)?;
         }
         let counts = &self.counts;
-        let mut trips = ImportedTrips::of(&scenario)?;
+        let (trips, [flow_factor, _]) = (ImportedTrips::of(&scenario)?, sample_factors(&scenario)?);
         let mut passes = vec![Box::default(); trips.all.len()];
         let judged = |number: usize, scenario, factors, last, modelled: Vec<f64>| {
             let fit = Fit::of(counts, &modelled, Count::is_fitted);
@@ -86,8 +84,8 @@ impl Calibration {
 
         let demand = (scenario, Vec::from_iter(0..trips.all.len() as u32));
         let modelled =
-            passes::read(&mut InRound(&mut runner, 0), &demand, last, counts, &mut trips, &mut passes)?;
-        let (cells, mut guess) = (Cells::new(&trips, &roads_of(&demand.0)?, counts), Vec::new());
+            passes::read(&mut InRound(&mut runner, 0), &demand, last, counts, &trips, &mut passes)?;
+        let cells = Cells::new(&trips, &roads_of(&demand.0)?, counts);
         let mut rounds = vec![judged(0, demand.0, vec![1.0; cells.all.len()], last.clone(), modelled)];
         for number in 1..=self.most_rounds as usize {
             if runner.chain.has_worked() {
@@ -95,15 +93,11 @@ impl Calibration {
             }
             let (latest, runner) = (&rounds[number - 1], &mut InRound(&mut runner, number));
             let problem = cells.problem(counts, &passes, &latest.modelled, &latest.factors, self.most_change);
-            let factors = problem.solve(&mut guess);
-            let changes =
-                Vec::from_iter(factors.iter().zip(&latest.factors).map(|(new, old)| (new - old).abs()));
-            if cells.totals(&changes)[0] > MOST_FOR_OLD_ROUTES * cells.totals(&factors)[0] {
-                trips = ImportedTrips::of(&rounds[0].scenario)?;
-            }
-            let demand = trips.reweighted(&cells.by_trip(&factors)).map_err(anyhow::Error::msg)?;
+            let factors = problem.with_learnt_doubts().solve();
+            let demand =
+                trips.reweighted(&cells.by_trip(&factors), flow_factor).map_err(anyhow::Error::msg)?;
             let last = self.equilibrium(runner, &demand.0)?;
-            let modelled = passes::read(runner, &demand, &last, counts, &mut trips, &mut passes)?;
+            let modelled = passes::read(runner, &demand, &last, counts, &trips, &mut passes)?;
             rounds.push(judged(number, demand.0, factors, last, modelled));
             let (earlier, last_two) = rounds.split_at(number.max(2) - 1);
             let least = |rounds: &[Round]| rounds.iter().map(|round| round.error).fold(f64::MAX, f64::min);

@@ -13,14 +13,14 @@ use super::{InRound, counted_loading};
 use crate::counts::{Counts, Volumes};
 use crate::names::roads_of;
 
-/// Reads a round's routes. Each of the study's trips takes that of its last copy, and the counts that it passes.
+/// Reads a round's routes. Each of the study's trips takes the counts that its last copy passes.
 /// `parents` has the trip that each of the round's copies. Gives the vehicles that the round has for each count.
 pub fn read(
     runner: &mut InRound,
     (scenario, parents): &(Scenario, Vec<u32>),
     last: &Iteration,
     counts: &Counts,
-    trips: &mut ImportedTrips,
+    trips: &ImportedTrips,
     passes: &mut [Box<[u32]>],
 ) -> Result<Vec<f64>> {
     let roads = roads_of(scenario)?;
@@ -47,7 +47,7 @@ pub fn read(
     {
         let (parent, arcs) =
             (parents[plan.trip as usize] as usize, Vec::from_iter(router.graph.follow(origin, plan, &plans)));
-        let (trip, mut own) = (&mut trips.all[parent], Vec::new());
+        let (trip, mut own) = (&trips.all[parent], Vec::new());
         for (arc, left) in leavings(&router, Start::new(origin, trip.class, plan.time), &arcs) {
             for &number in on_arc[arc as usize].into_iter().flatten() {
                 let (count, [of_class, of_all]) =
@@ -59,9 +59,6 @@ pub fn read(
                 }
             }
         }
-        let tails = [origin].into_iter().chain(arcs.iter().map(|&arc| router.graph.arc(arc).to));
-        trip.exits =
-            arcs.iter().zip(tails).map(|(arc, tail)| (arc - router.graph.arc_id(tail, 0)) as u16).collect();
         passes[parent] = own.into();
     }
     [&counted, &last.loading, &last.plans].iter().try_for_each(|run| chain.keep_only_here(&run.id))?;

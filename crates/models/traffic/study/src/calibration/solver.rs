@@ -32,23 +32,29 @@ pub struct Problem {
     pub shares: (usize, Vec<f64>),
     /// A cell's change is the sum of its causes, each in units of its doubt.
     pub causes: Vec<[u32; CAUSES]>,
-    pub doubts: Vec<f64>,
+    /// By cause, its place in those arrays.
+    pub kinds: Vec<u8>,
+    /// By kind.
+    pub doubts: [f64; CAUSES],
     pub most_change: f64,
 }
 
 impl Problem {
-    /// Gives each cell's factor. `guess` is where the search begins, if it is not empty, and is left where it ends.
-    pub fn solve(&self, guess: &mut Vec<f64>) -> Vec<f64> {
-        guess.resize(self.doubts.len(), 0.0);
-        minimise(guess, &self.scales(), |causes| self.cost(causes));
-        self.factors(guess).into_iter().map(|[factor, _]| factor).collect()
+    /// Gives each cell's factor.
+    pub fn solve(&self) -> Vec<f64> {
+        let mut causes = vec![0.0; self.kinds.len()];
+        minimise(&mut causes, &self.scales(), |causes| self.cost(causes));
+        self.factors(&causes).into_iter().map(|[factor, _]| factor).collect()
     }
 
     /// Each with its slope. They come ever nearer to their bounds, and never reach them.
     fn factors(&self, causes: &[f64]) -> Vec<[f64; 2]> {
         let factor = |own: &[u32; CAUSES]| {
-            let change =
-                own.iter().map(|&cause| causes[cause as usize] * self.doubts[cause as usize]).sum::<f64>();
+            let change = own
+                .iter()
+                .zip(self.doubts)
+                .map(|(&cause, doubt)| causes[cause as usize] * doubt)
+                .sum::<f64>();
             let nearness = (change / self.most_change) * (change / self.most_change);
             let shrinking = 1.0 / (1.0 + nearness * nearness).sqrt().sqrt();
             [1.0 + change * shrinking, shrinking / (1.0 + nearness * nearness)]
@@ -86,19 +92,19 @@ impl Problem {
         let (first, shares) = &self.shares;
         let on_all = dot(&pulls[*first..], shares);
         pulls[*first..][..shares.len()].iter_mut().for_each(|pull| *pull -= on_all);
-        let (mut on_cells, mut on_causes) = (vec![0.0; factors.len()], vec![0.0; self.doubts.len()]);
+        let (mut on_cells, mut on_causes) = (vec![0.0; factors.len()], vec![0.0; self.kinds.len()]);
         for &([cell, target], amount) in &self.terms {
             on_cells[cell as usize] += f64::from(amount) * pulls[target as usize];
         }
         for ((causes, pull), [_, slope]) in self.causes.iter().zip(on_cells).zip(factors) {
             causes.iter().for_each(|&cause| on_causes[cause as usize] += pull * slope);
         }
-        on_causes.iter().zip(&self.doubts).map(|(pull, doubt)| pull * doubt).collect()
+        on_causes.iter().zip(&self.kinds).map(|(pull, &kind)| pull * self.doubts[usize::from(kind)]).collect()
     }
 
     /// One over the cost's curvature along each cause, from pulls with random signs. They differ a millionfold.
     fn scales(&self) -> Vec<f64> {
-        let (unchanged, mut curvatures) = (vec![[1.0; 2]; self.causes.len()], vec![1.0; self.doubts.len()]);
+        let (unchanged, mut curvatures) = (vec![[1.0; 2]; self.causes.len()], vec![1.0; self.kinds.len()]);
         for probe in 0..PROBES {
             let pull = |(target, number): (&Target, u64)| {
                 target.per_unit * (2.0 * (mix(number * PROBES + probe) % 2) as f64 - 1.0)
@@ -110,11 +116,11 @@ impl Problem {
     }
 }
 
-fn dot(one: &[f64], other: &[f64]) -> f64 {
+pub fn dot(one: &[f64], other: &[f64]) -> f64 {
     one.iter().zip(other).map(|(a, b)| a * b).sum()
 }
 
-fn add(to: &mut [f64], times: f64, other: &[f64]) {
+pub fn add(to: &mut [f64], times: f64, other: &[f64]) {
     to.iter_mut().zip(other).for_each(|(sum, part)| *sum += times * part);
 }
 

@@ -1,0 +1,145 @@
+//! Which kinds of error a demand has, and how far its counts scatter, as the counts themselves show.
+//!
+//! If only the origins are wrong, a fit that also moves destinations and pairs meets its counts for the wrong reasons, and
+//! spoils the other roads. So the doubts are those under which the counts' misses are most likely, by MacKay's updates.
+
+use rayon::prelude::*;
+
+use super::solver::{CAUSES, Problem, add, dot};
+
+/// The work grows with the cube of the counts, so it looks at an even spread of so many.
+const MOST_COUNTS: usize = 1000;
+const UPDATES: usize = 12;
+/// A first doubt weighs as much as so many errors that the counts have shown, and the first scatter as so many counts.
+const WEIGHT_OF_A_DOUBT: f64 = 0.5;
+const WEIGHT_OF_THE_SCATTER: f64 = 20.0;
+
+type Matrix = Vec<Vec<f64>>;
+
+impl Problem {
+    pub fn with_learnt_doubts(mut self) -> Self {
+        let (misses, terms) = self.sample();
+        let covariances = Vec::from_par_iter(
+            (0..CAUSES).into_par_iter().map(|kind| self.covariance(kind, &terms, misses.len())),
+        );
+        let first = self.doubts.map(|doubt| doubt * doubt);
+        let (mut variances, mut scatter) = (first, 1.0);
+        for _ in 0..UPDATES {
+            let mut precision = vec![vec![0.0; misses.len()]; misses.len()];
+            for (place, row) in precision.iter_mut().enumerate() {
+                row[place] = scatter;
+                covariances.iter().zip(variances).for_each(|(own, variance)| add(row, variance, &own[place]));
+            }
+            invert(&mut precision);
+            let pulls = times(&precision, &misses);
+            // Each variance becomes the sum of its errors' squares, over the number of them that the counts can show.
+            for ((variance, first), covariance) in variances.iter_mut().zip(first).zip(&covariances) {
+                let squares = *variance * *variance * dot(&pulls, &times(covariance, &pulls));
+                let shown = *variance
+                    * precision.iter().zip(covariance).map(|(one, other)| dot(one, other)).sum::<f64>();
+                *variance = ((squares.max(0.0) + WEIGHT_OF_A_DOUBT * first)
+                    / (shown.max(0.0) + WEIGHT_OF_A_DOUBT))
+                    .min(1.0);
+            }
+            let squares = scatter * scatter * dot(&pulls, &pulls);
+            let shown = scatter * precision.iter().enumerate().map(|(place, row)| row[place]).sum::<f64>();
+            scatter = ((squares + WEIGHT_OF_THE_SCATTER) / (shown + WEIGHT_OF_THE_SCATTER)).max(1.0);
+        }
+        self.doubts = variances.map(f64::sqrt);
+        self.targets.iter_mut().filter(|it| it.may_be_wrong).for_each(|it| it.per_unit /= scatter.sqrt());
+        self
+    }
+
+    /// Some counts' misses with the demand unchanged, and their terms, each in the count's own units.
+    fn sample(&self) -> (Vec<f64>, Vec<([u32; 2], f64)>) {
+        let fitted = Vec::from_iter(
+            self.targets.iter().enumerate().filter(|(_, it)| it.may_be_wrong && it.per_unit > 0.0),
+        );
+        let (mut places, mut misses, count) =
+            (vec![None; self.targets.len()], Vec::new(), fitted.len().min(MOST_COUNTS));
+        for place in 0..count {
+            let (number, target) = fitted[place * fitted.len() / count];
+            places[number] = Some((place, target.per_unit));
+            misses.push(target.value * target.per_unit);
+        }
+        let term = |&([cell, target], amount): &([u32; 2], f32)| {
+            let (place, per_unit) = places[target as usize]?;
+            misses[place] -= f64::from(amount) * per_unit;
+            Some(([cell, place as u32], f64::from(amount) * per_unit))
+        };
+        let terms = self.terms.iter().filter_map(term).collect();
+        (misses, terms)
+    }
+
+    /// Of the counts, if each cause of this kind has a variance of 1.
+    fn covariance(&self, kind: usize, terms: &[([u32; 2], f64)], counts: usize) -> Matrix {
+        let of_cause =
+            |&([cell, count], amount): &([u32; 2], f64)| ([self.causes[cell as usize][kind], count], amount);
+        let mut terms = Vec::from_iter(terms.iter().map(of_cause));
+        terms.sort_by_key(|&(key, _)| key);
+        let mut covariance = vec![vec![0.0; counts]; counts];
+        for own in terms.chunk_by(|one, next| one.0[0] == next.0[0]) {
+            let by_count = own.chunk_by(|one, next| one.0 == next.0);
+            let sums = Vec::from_iter(
+                by_count.map(|alike| (alike[0].0[1] as usize, alike.iter().map(|it| it.1).sum::<f64>())),
+            );
+            for &(row, amount) in &sums {
+                sums.iter().for_each(|&(column, other)| covariance[row][column] += amount * other);
+            }
+        }
+        covariance
+    }
+}
+
+fn times(matrix: &Matrix, vector: &[f64]) -> Vec<f64> {
+    matrix.iter().map(|row| dot(row, vector)).collect()
+}
+
+/// By Gauss and Jordan, in a fixed order. A library's blocks and fused products would give other bits on other machines.
+fn invert(positive_definite: &mut Matrix) {
+    for place in 0..positive_definite.len() {
+        let mut pivot = std::mem::take(&mut positive_definite[place]);
+        let divisor = std::mem::replace(&mut pivot[place], 1.0);
+        pivot.iter_mut().for_each(|cell| *cell /= divisor);
+        for row in positive_definite.iter_mut().filter(|row| !row.is_empty()) {
+            let factor = std::mem::take(&mut row[place]);
+            add(row, -factor, &pivot);
+        }
+        positive_definite[place] = pivot;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewarp::hash::mix;
+
+    use super::super::solver::Target;
+    use super::*;
+
+    /// The origins of 40 zones are out by 30%, and each of 60 counts sees a tenth of the pairs.
+    #[test]
+    fn errors_of_origins_are_not_put_down_to_destinations() {
+        let truth = |cell: u32| if mix((cell / 40).into()).is_multiple_of(2) { 1.3 } else { 0.7 };
+        let pairs = (0..1600_u32).flat_map(|cell| (0..60).map(move |count| [cell, count]));
+        let seen = pairs.filter(|&[cell, count]| mix((cell * 60 + count).into()).is_multiple_of(10));
+        let terms = Vec::from_iter(seen.map(|pair| (pair, 10.0)));
+        let mut targets = vec![Target { value: 0.0, per_unit: 1.0, may_be_wrong: true }; 60];
+        terms.iter().for_each(|&([cell, count], _)| targets[count as usize].value += 10.0 * truth(cell));
+        let problem = Problem {
+            terms,
+            targets,
+            shares: (60, Vec::new()),
+            causes: (0..1600)
+                .map(|cell| [0, 1, 2, 3, 4, 5, 6 + cell / 40, 46 + cell % 40, 86 + cell])
+                .collect(),
+            kinds: (0..6).chain([6; 40]).chain([7; 40]).chain([8; 1600]).collect(),
+            doubts: [0.1; CAUSES],
+            most_change: 0.5,
+        };
+        let error = |problem: &Problem| {
+            (0..).zip(problem.solve()).map(|(cell, it)| (it - truth(cell)).abs()).sum::<f64>() / 1600.0
+        };
+        let (before, after) = (error(&problem), error(&problem.with_learnt_doubts()));
+        assert!(before > 0.1 && after < 0.03, "{before} to {after}");
+    }
+}
