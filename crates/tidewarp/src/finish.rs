@@ -1,6 +1,7 @@
 //! What every run does last: it writes its summary, and says in a few lines how it went.
 
 use std::io::Write;
+use std::sync::OnceLock;
 use std::time::Instant;
 
 use indicatif::{HumanBytes, HumanCount};
@@ -18,11 +19,13 @@ const MACHINES_NAMED: usize = 3;
 pub struct Stopwatch {
     began: Instant,
     earlier_s: f64,
+    /// The processor time that workers and agents gave to the run, once it has ended.
+    pub agents_cpu_s: OnceLock<f64>,
 }
 
 impl Stopwatch {
     pub fn start() -> Self {
-        Self { began: Instant::now(), earlier_s: 0.0 }
+        Self { began: Instant::now(), earlier_s: 0.0, agents_cpu_s: OnceLock::new() }
     }
 
     pub fn after(earlier: Option<&Summary>) -> Self {

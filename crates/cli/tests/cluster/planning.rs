@@ -3,6 +3,8 @@
 use std::fs;
 use std::process::{Child, Command, Stdio};
 
+use arrow_array::cast::AsArray;
+use arrow_array::types::Int64Type;
 use serde_json::Value;
 
 use crate::rig::{Cluster, eventually};
@@ -109,7 +111,11 @@ fn drivers_divert_alike_though_the_coordinator_and_its_disk_are_lost() {
     cluster.carry_out(
         "assign city.toml --set city.intersections=10000 --set demand.trips=100000 --iterations 1 --skim-minutes 0 --no-report --out study",
     );
-    let links = Vec::from_iter((0..10_000).step_by(23).map(|link| link.to_string())).join(",");
+    let mut all =
+        tidewarp_rows::read_batches(fs::read(cluster.path("study/links.parquet")).unwrap().into()).unwrap();
+    let all = all.next().unwrap().unwrap();
+    let numbers = all.column(0).as_primitive::<Int64Type>().values().iter().step_by(67);
+    let links = Vec::from_iter(numbers.map(i64::to_string)).join(",");
     fs::write(
         cluster.path("works.toml"),
         format!("[[close]]\nlinks = [{links}]\nfrom = '07:00'\nto = '08:30'"),

@@ -69,6 +69,11 @@ fn a_ranking_is_the_same_on_workers_after_a_cancel_and_a_kill() {
         (record["digest"].clone(), record["projects"].clone(), rig.rows(&format!("{out}/ranking.csv")))
     };
     assert_eq!(answer("rough"), answer("calm"));
+    let [calm_s, rough_s] = ["calm", "rough"].map(|out| rig.status(out)["cpu_s"].as_f64().unwrap());
+    assert!(
+        calm_s > 0.0 && rough_s > calm_s.max(status["cpu_s"].as_f64().unwrap()),
+        "{calm_s} and {rough_s}"
+    );
     assert!(rig.ok("verify rough").contains("runs have the digests"));
 
     rig.write("rough/ranking.csv", "project\nclose\n");

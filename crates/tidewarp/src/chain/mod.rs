@@ -38,7 +38,7 @@ use crate::commands::report::AfterRun;
 use crate::distributed::{Cluster, local_files};
 use crate::earlier_runs::earlier_runs;
 use crate::exit::{Exit, from_client};
-use crate::finish::{Stopwatch, tell_of_moves};
+use crate::finish::{Stopwatch, own_cpu_s, tell_of_moves};
 use crate::interrupt::Interrupt;
 use crate::options::Access;
 use crate::progress::note;
@@ -74,6 +74,8 @@ pub struct Chain<'a> {
     models: &'a Models,
     interrupt: Arc<Interrupt>,
     stopwatch: Stopwatch,
+    /// That of earlier commands, and of the workers and agents of finished runs.
+    others_cpu_s: f64,
 }
 
 /// The options of `resume`.
@@ -159,6 +161,7 @@ impl<'a> Chain<'a> {
             scenario: Some(request.fingerprint()),
             nonce: fresh_nonce(),
             wall_s: 0.0,
+            cpu_s: 0.0,
             runs: Vec::new(),
             forgotten: Vec::new(),
             earlier_digests: Default::default(),
@@ -228,6 +231,7 @@ impl<'a> Chain<'a> {
             expected: None,
             runs_at_start: record.runs.len(),
             stop_at: None,
+            others_cpu_s: record.cpu_s,
             maker: hex(xxh3_64_with_seed(overrides.as_bytes(), tidewarp_node::identify_build()?)),
             cluster: OnceCell::new(),
             folder,
@@ -284,6 +288,11 @@ impl<'a> Chain<'a> {
     /// The wall time of all the commands that have worked on it.
     pub fn seconds(&self) -> f64 {
         self.stopwatch.seconds()
+    }
+
+    /// The processor time of those commands, and of the workers and agents of its finished runs.
+    pub fn cpu_seconds(&self) -> f64 {
+        self.others_cpu_s + own_cpu_s()
     }
 
     /// The name of the run that finished next after this one. It tells a resumed command what an earlier one chose to do,

@@ -59,6 +59,8 @@ pub struct Record {
     /// The runs' ids follow from this and their names, so a run is never started twice.
     pub nonce: u64,
     pub wall_s: f64,
+    #[serde(default)]
+    pub cpu_s: f64,
     /// In the order in which they finished.
     pub runs: Vec<Entry>,
     /// The ids that runs had before they were made again, by which the chain still knows the results folders that it began.

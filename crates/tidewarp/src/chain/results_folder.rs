@@ -84,6 +84,7 @@ impl Chain<'_> {
             let order =
                 Order { scenario, spec, models, folder, start, tables: Tables::Copied, stopwatch, interrupt };
             let mut summary = self.cluster()?.attend(id, order)?;
+            self.others_cpu_s += stopwatch.agents_cpu_s.get().unwrap_or(&0.0);
             // The agents' scenario lacks the inputs that they hold themselves.
             summary.scenario_fingerprint = Some(request.fingerprint());
             summary

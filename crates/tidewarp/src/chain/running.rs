@@ -43,12 +43,13 @@ pub(super) struct Done {
     tables: Vec<Table>,
     /// Unless agents have them.
     files: Option<Attachments>,
+    stopwatch: Stopwatch,
 }
 
 impl Errand<'_> {
     pub(super) fn carry_out(self, may_have_begun: bool) -> anyhow::Result<Done> {
         let Self { name, id, scenario, model, agents, models, interrupt } = self;
-        let (spec, stopwatch) = (model.spec(), &Stopwatch::start());
+        let (spec, stopwatch) = (model.spec(), Stopwatch::start());
         let (summary, files) = match agents {
             Some((cluster, folder, start)) => {
                 let start = match start {
@@ -56,7 +57,7 @@ impl Errand<'_> {
                     start => start,
                 };
                 let (scenario, spec, folder, interrupt) = (&scenario, &spec, &folder, &*interrupt);
-                let tables = Tables::LeftWithAgents;
+                let (tables, stopwatch) = (Tables::LeftWithAgents, &stopwatch);
                 let order = Order { scenario, spec, models, folder, start, tables, stopwatch, interrupt };
                 (unless_stopped(cluster.attend(id, order)?)?, None)
             }
@@ -64,7 +65,7 @@ impl Errand<'_> {
                 in_process::simulate(&*model, &id.to_string(), &interrupt).map(|it| (it.0, Some(it.1)))?
             }
         };
-        Ok(Done { name, run: ChainedRun::of(id.to_string(), summary), tables: spec.tables, files })
+        Ok(Done { name, run: ChainedRun::of(id.to_string(), summary), tables: spec.tables, files, stopwatch })
     }
 }
 
@@ -114,7 +115,11 @@ impl<'a> Chain<'a> {
         Ok(Next::Errand(Box::new(Errand { name, id, scenario, model, agents, models, interrupt })))
     }
 
-    pub(super) fn take_in(&mut self, Done { name, run, tables, files }: Done) -> anyhow::Result<ChainedRun> {
+    pub(super) fn take_in(
+        &mut self,
+        Done { name, run, tables, files, stopwatch }: Done,
+    ) -> anyhow::Result<ChainedRun> {
+        self.others_cpu_s += stopwatch.agents_cpu_s.get().unwrap_or(&0.0);
         let place = files.as_ref().map_or(Place::Agents, |files| Place::Folder(hash_of(files)));
         let may_wait = files.is_some() && self.unsaved.may_wait();
         files.into_iter().for_each(|files| self.unsaved.add(&run.id, files));

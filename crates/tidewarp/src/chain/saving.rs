@@ -62,7 +62,7 @@ impl Chain<'_> {
                 self.write_tables(entry, tables)?;
             }
         }
-        self.record.wall_s = self.seconds();
+        (self.record.wall_s, self.record.cpu_s) = (self.seconds(), self.cpu_seconds());
         self.folder.write_json(RECORD, &self.record)?;
         let Unsaved { discarded, .. } = std::mem::replace(&mut self.unsaved, Unsaved::nothing());
         discarded.iter().try_for_each(|name| self.folder.remove_tables(copy_path(name)))?;

@@ -177,6 +177,7 @@ impl RunFollower<'_> {
             summary = self.with_recorded_gvt(summary).await;
         }
         let saved_s = saved_s.unwrap_or_else(|| self.order.stopwatch.seconds());
+        self.order.stopwatch.agents_cpu_s.set(summary.cpu_s).ok();
         Ok(Summary { saved_s, cpu_s: summary.cpu_s + own_cpu_s(), ..summary }.or_further(self.earlier()))
     }
 

@@ -1,6 +1,7 @@
 //! Shows a run's progress and incidents, and gathers its timeline. Nothing here can fail a run.
 
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tidewarp_client::{Run, Watch};
@@ -38,7 +39,12 @@ impl<'a> Monitor<'a> {
         let mut progress =
             if is_brief { Progress::brief } else { Progress::new }(&self.watch.manifest().spec);
         let (mut shown, mut hides_start) = (Vec::new(), is_brief);
-        if self.run.status().await.is_ok_and(|status| status.state == "queued") {
+        // The runs of a chain queue behind each other all the time.
+        static WAS_QUEUED: AtomicBool = AtomicBool::new(false);
+        if !(is_brief && WAS_QUEUED.load(Ordering::Relaxed))
+            && self.run.status().await.is_ok_and(|status| status.state == "queued")
+            && !(WAS_QUEUED.swap(true, Ordering::Relaxed) && is_brief)
+        {
             note(format_args!("The run is queued behind others, and is safe on the cluster's disks."));
         }
         loop {

@@ -41,6 +41,8 @@ pub struct ComparisonRecord {
     pub digest: String,
     pub warnings: Vec<String>,
     pub wall_s: f64,
+    #[serde(default)]
+    pub cpu_s: f64,
 }
 
 impl ComparisonRecord {
@@ -130,6 +132,7 @@ impl Comparison {
             digest: runner.digest(),
             warnings: warnings.chain(self.terms.has_clones.then(|| CLONES.into())).collect(),
             wall_s: runner.chain.seconds(),
+            cpu_s: runner.chain.cpu_seconds(),
             verdict,
         };
         runner.chain.save_runs()?;

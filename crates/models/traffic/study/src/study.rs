@@ -81,6 +81,8 @@ pub struct StudyRecord {
     pub vehicle_hours: f64,
     pub warnings: Vec<String>,
     pub wall_s: f64,
+    #[serde(default)]
+    pub cpu_s: f64,
     pub history: Vec<Iteration>,
 }
 
@@ -286,6 +288,7 @@ impl Study {
             vehicle_hours: expansion * last.map_or(0.0, Iteration::vehicle_hours),
             warnings: [provenance.warnings(), of_end.unwrap_or_default()].concat(),
             wall_s: runner.chain.seconds(),
+            cpu_s: runner.chain.cpu_seconds(),
             history: history.into(),
         };
         outputs::write_iterations(runner.chain.folder(), &[(None, history)])?;

@@ -26,6 +26,8 @@ use crate::study::{State, Study, StudyRecord, describe, percent};
 
 /// Rounds end once two in a row leave this share of the error.
 const LEFT_BY_GOOD_ROUNDS: f64 = 0.93;
+/// Or once it is no more than chance makes a count differ from day to day.
+const CHANCE_GEH: f64 = 1.0;
 
 /// What the user asked for, and what the study had come to.
 #[derive(Serialize, Deserialize)]
@@ -101,7 +103,7 @@ impl Calibration {
             rounds.push(judged(number, demand.0, factors, last, modelled));
             let (earlier, last_two) = rounds.split_at(number.max(2) - 1);
             let least = |rounds: &[Round]| rounds.iter().map(|round| round.error).fold(f64::MAX, f64::min);
-            if number > 1 && least(last_two) >= LEFT_BY_GOOD_ROUNDS * least(earlier) {
+            if least(last_two) < CHANCE_GEH || number > 1 && least(last_two) >= LEFT_BY_GOOD_ROUNDS * least(earlier) {
                 break;
             }
         }

@@ -42,6 +42,8 @@ pub struct CalibrationRecord {
     pub digest: String,
     pub warnings: Vec<String>,
     pub wall_s: f64,
+    #[serde(default)]
+    pub cpu_s: f64,
 }
 
 /// How one demand stands. If the trips are a sample, its figures are scaled up.
@@ -132,6 +134,7 @@ pub(super) fn save(
         digest: runner.digest(),
         warnings: Provenance::of(&before.scenario)?.warnings(),
         wall_s: runner.chain.seconds(),
+        cpu_s: runner.chain.cpu_seconds(),
     };
     record.warnings.extend(asked.unsettled_warning(after).into_iter().chain(record.doubts()));
 

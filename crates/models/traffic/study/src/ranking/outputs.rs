@@ -39,6 +39,8 @@ pub struct RankingRecord {
     pub digest: String,
     pub warnings: Vec<String>,
     pub wall_s: f64,
+    #[serde(default)]
+    pub cpu_s: f64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,6 +107,7 @@ pub(super) fn save(
         digest: runner.digest(),
         warnings,
         wall_s: runner.chain.seconds(),
+        cpu_s: runner.chain.cpu_seconds(),
     };
     runner.chain.save_runs()?;
     let named = asked.projects.iter().map(|project| &*project.name).zip(&cases.projects);
