@@ -180,3 +180,22 @@ fn what_cannot_be_calibrated_is_refused() {
         rig.refuses(&format!("calibrate study --counts counts.csv {options} --out fitted"), says);
     }
 }
+
+/// With 2,000 trips the import sends some round by the detour, and with 1,000 none. One iteration cannot bring them back.
+#[test]
+fn the_adjusted_demand_does_not_keep_the_detours_of_the_old() {
+    for (importing, on_main) in [("", 1.0), ("--without-link main", 0.0)] {
+        let rig = crate::fork::fork(3000, 2000);
+        let links = "link_id,from_node_id,to_node_id,length,free_speed,capacity\n\
+                     in,1,2,3000,60,9000\nmain,2,3,3000,60,1200\nround,2,3,3600,60,9000\nout,3,4,3000,60,9000\n";
+        rig.write("files/link.csv", links);
+        rig.import(importing);
+        rig.assign("--iterations 1", "study");
+        rig.write("counts.csv", "link_id,count,held_out\nin,1000,false\nmain,1000,true\n");
+        rig.ok("calibrate study --counts counts.csv --max-change 70% --out fitted");
+        let after = Vec::from_iter(
+            rig.rows("fitted/validation.csv").iter().map(|row| row[8].parse::<f64>().unwrap()),
+        );
+        assert!(after[0] < 1100.0 && after[1] == on_main * after[0], "{after:?}");
+    }
+}

@@ -70,7 +70,7 @@ class CongestionMap {
       flows.map((flow) => (flow ? flow.delay_ms * flow.vehicles : 0)),
     );
     const interest = now.map((strain, period) => Math.abs(strain - (then[period] ?? 0)));
-    this.slider.max = periods.count - 1;
+    this.slider.max = Math.max(...mornings.map(({ flows }) => flows.findLastIndex(Boolean)));
     this.slider.value = interest.indexOf(Math.max(...interest));
     this.views = this.makeViews();
     byId("map-key").hidden = !changed.length;
@@ -218,7 +218,7 @@ class CongestionMap {
 
   togglePlay() {
     const advance = () => {
-      this.slider.value = (this.slider.valueAsNumber + 1) % this.periods.count;
+      this.slider.value = (this.slider.valueAsNumber + 1) % (Number(this.slider.max) + 1);
       this.redraw();
     };
     this.player = this.player ? clearInterval(this.player) : setInterval(advance, FRAME_MS);

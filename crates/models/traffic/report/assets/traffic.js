@@ -212,6 +212,15 @@ class TrafficReport {
     }
   }
 
+  /** A scenario may go on for hours after its last trip has arrived. */
+  busyUntil() {
+    const until = ({ trips: { periods, sums }, unfinished }) => {
+      const count = unfinished === 0 ? sums.findLastIndex(({ arrivals }) => arrivals) + 2 : periods.count;
+      return Math.min(periods.start + count * periods.length, periods.end);
+    };
+    return Math.max(...this.mornings.map(until));
+  }
+
   /** Each line is `[label, colour, values(morning)]`. The baseline's is dashed. Nothing shows past what was saved. */
   plot(title, note, periods, y, lines, yRange) {
     const ends = Array.from({ length: periods.count }, (_, index) =>
@@ -229,7 +238,7 @@ class TrafficReport {
         ),
       })),
     );
-    const options = { x: AXES.clock, xRange: [periods.start, periods.end], y, yRange, series };
+    const options = { x: AXES.clock, xRange: [periods.start, this.busyUntil()], y, yRange, series };
     chart(card(byId("morning"), title, note), options).setData([
       middles,
       ...series.map(({ values }) => values),

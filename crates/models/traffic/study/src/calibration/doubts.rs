@@ -13,21 +13,29 @@ const UPDATES: usize = 12;
 /// A first doubt weighs as much as so many errors that the counts have shown, and the first scatter as so many counts.
 const WEIGHT_OF_A_DOUBT: f64 = 0.5;
 const WEIGHT_OF_THE_SCATTER: f64 = 20.0;
+/// A count that nothing explains, as from a broken detector, gets a scatter of its own. These are Student's degrees of freedom.
+const WEIGHT_OF_THE_REST: f64 = 4.0;
 
 type Matrix = Vec<Vec<f64>>;
 
 impl Problem {
     pub fn with_learnt_doubts(mut self) -> Self {
-        let (misses, terms) = self.sample();
+        let numbers = self.sample();
+        let (misses, terms) = self.misses_and_terms(&numbers);
         let covariances = Vec::from_par_iter(
             (0..CAUSES).into_par_iter().map(|kind| self.covariance(kind, &terms, misses.len())),
         );
         let first = self.doubts.map(|doubt| doubt * doubt);
-        let (mut variances, mut scatter) = (first, 1.0);
+        // The counts are first distrusted, or the demand would be bent to a wrong one before that stood out.
+        let mut squares = Vec::from_iter(misses.iter().map(|miss| miss * miss));
+        squares.sort_by(f64::total_cmp);
+        let typical = squares.get(squares.len() / 2).copied().unwrap_or(0.0);
+        let (mut variances, mut scatter, mut oddities) =
+            (first, typical.max(1.0), vec![1.0_f64; numbers.len()]);
         for _ in 0..UPDATES {
             let mut precision = vec![vec![0.0; misses.len()]; misses.len()];
             for (place, row) in precision.iter_mut().enumerate() {
-                row[place] = scatter;
+                row[place] = scatter * oddities[place];
                 covariances.iter().zip(variances).for_each(|(own, variance)| add(row, variance, &own[place]));
             }
             invert(&mut precision);
@@ -41,24 +49,38 @@ impl Problem {
                     / (shown.max(0.0) + WEIGHT_OF_A_DOUBT))
                     .min(1.0);
             }
-            let squares = scatter * scatter * dot(&pulls, &pulls);
-            let shown = scatter * precision.iter().enumerate().map(|(place, row)| row[place]).sum::<f64>();
+            let (mut squares, mut shown) = (0.0, 0.0);
+            for (place, (oddity, pull)) in oddities.iter_mut().zip(pulls).enumerate() {
+                let own = scatter * *oddity;
+                let (square, share) = (own * pull * pull, own * precision[place][place]);
+                *oddity = ((*oddity * square + WEIGHT_OF_THE_REST) / (share + WEIGHT_OF_THE_REST)).max(1.0);
+                (squares, shown) = (squares + scatter * square, shown + share);
+            }
             scatter = ((squares + WEIGHT_OF_THE_SCATTER) / (shown + WEIGHT_OF_THE_SCATTER)).max(1.0);
         }
+        numbers
+            .iter()
+            .zip(oddities)
+            .for_each(|(&number, oddity)| self.targets[number].per_unit /= oddity.sqrt());
         self.doubts = variances.map(f64::sqrt);
         self.targets.iter_mut().filter(|it| it.may_be_wrong).for_each(|it| it.per_unit /= scatter.sqrt());
         self
     }
 
-    /// Some counts' misses with the demand unchanged, and their terms, each in the count's own units.
-    fn sample(&self) -> (Vec<f64>, Vec<([u32; 2], f64)>) {
-        let fitted = Vec::from_iter(
-            self.targets.iter().enumerate().filter(|(_, it)| it.may_be_wrong && it.per_unit > 0.0),
-        );
-        let (mut places, mut misses, count) =
-            (vec![None; self.targets.len()], Vec::new(), fitted.len().min(MOST_COUNTS));
-        for place in 0..count {
-            let (number, target) = fitted[place * fitted.len() / count];
+    /// The numbers of some targets that are fitted counts.
+    fn sample(&self) -> Vec<usize> {
+        let is_fitted =
+            |&number: &usize| self.targets[number].may_be_wrong && self.targets[number].per_unit > 0.0;
+        let fitted = Vec::from_iter((0..self.targets.len()).filter(is_fitted));
+        let count = fitted.len().min(MOST_COUNTS);
+        (0..count).map(|place| fitted[place * fitted.len() / count]).collect()
+    }
+
+    /// With the demand unchanged, and in each count's own units.
+    fn misses_and_terms(&self, numbers: &[usize]) -> (Vec<f64>, Vec<([u32; 2], f64)>) {
+        let (mut places, mut misses) = (vec![None; self.targets.len()], Vec::new());
+        for (place, &number) in numbers.iter().enumerate() {
+            let target = self.targets[number];
             places[number] = Some((place, target.per_unit));
             misses.push(target.value * target.per_unit);
         }
@@ -116,7 +138,7 @@ mod tests {
     use super::super::solver::Target;
     use super::*;
 
-    /// The origins of 40 zones are out by 30%, and each of 60 counts sees a tenth of the pairs.
+    /// The origins of 40 zones are out by 30%, and each of 60 counts sees a tenth of the pairs. One detector is broken.
     #[test]
     fn errors_of_origins_are_not_put_down_to_destinations() {
         let truth = |cell: u32| if mix((cell / 40).into()).is_multiple_of(2) { 1.3 } else { 0.7 };
@@ -125,6 +147,7 @@ mod tests {
         let terms = Vec::from_iter(seen.map(|pair| (pair, 10.0)));
         let mut targets = vec![Target { value: 0.0, per_unit: 1.0, may_be_wrong: true }; 60];
         terms.iter().for_each(|&([cell, count], _)| targets[count as usize].value += 10.0 * truth(cell));
+        targets[0].value /= 2.0;
         let problem = Problem {
             terms,
             targets,

@@ -103,7 +103,9 @@ impl Calibration {
             rounds.push(judged(number, demand.0, factors, last, modelled));
             let (earlier, last_two) = rounds.split_at(number.max(2) - 1);
             let least = |rounds: &[Round]| rounds.iter().map(|round| round.error).fold(f64::MAX, f64::min);
-            if least(last_two) < CHANCE_GEH || number > 1 && least(last_two) >= LEFT_BY_GOOD_ROUNDS * least(earlier) {
+            if least(last_two) < CHANCE_GEH
+                || number > 1 && least(last_two) >= LEFT_BY_GOOD_ROUNDS * least(earlier)
+            {
                 break;
             }
         }

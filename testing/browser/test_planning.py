@@ -1,0 +1,55 @@
+"""The pages of a ranking, and of work that has not finished."""
+
+import csv
+import json
+import subprocess
+import time
+
+import pytest
+from playwright.sync_api import expect
+from rig import BRIDGE, PROGRAM, figure, number, rows, tidewarp
+
+
+@pytest.fixture(scope="module")
+def town(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("town")
+    tidewarp("example", folder)
+    tidewarp("assign", folder / "scenario.toml", "--gap", "0", "--out", folder / "study")
+    return folder
+
+
+def test_a_ranking_shows_its_table_and_the_project_that_is_chosen(page, town):
+    (town / "slow.toml").write_text(f"name = '{BRIDGE}'\ncost = 4\n[[change]]\nlinks = ['D2-E2']\nspeed_factor = 0.5\n")
+    tidewarp("rank", town / "study", town / "slow.toml", town / "project.toml", "--seeds", "3", "--out", town / "board")
+    page.goto((town / "board/report.html").as_uri())
+    table = list(csv.DictReader((town / "board/ranking.csv").read_text().splitlines()))
+    for shown, row in zip(rows(page, "The projects, best first"), table, strict=True):
+        assert shown[0] == [row["rank"], row["project"]]
+        assert number(shown[2][0]) == pytest.approx(float(row["vehicle_hours_saved"]), rel=0.01)
+    saving, cost = (bar.bounding_box() for bar in page.locator(".interval .mean").all())
+    assert cost["x"] + cost["width"] == pytest.approx(saving["x"], abs=1)
+    page.get_by_text(BRIDGE).click()
+    expect(page.locator("#chosen")).to_have_text(BRIDGE)
+    assert "D2-E2" in rows(page, "What the project changes")[0][0][0]
+
+
+@pytest.mark.parametrize(
+    ("kind", "command", "label"),
+    [
+        ("study", "assign scenario.toml --gap 0 --iterations 999", "Gap"),
+        ("comparison", "compare study --project project.toml --iterations 999", "With the project"),
+        ("ranking", "rank study project.toml --iterations 999", "No verdict"),
+        ("calibration", "calibrate study --counts counts.csv", "Mean length"),
+    ],
+)
+def test_work_that_was_killed_has_a_page_with_its_figures(page, town, tmp_path, kind, command, label):
+    record = tmp_path / f"{kind}.json"
+    with subprocess.Popen([PROGRAM, *command.split(), "--out", tmp_path], cwd=town) as process:
+        while not record.exists() or json.loads(record.read_text()).get("iterations") == 0:
+            assert process.poll() is None
+            time.sleep(0.01)
+        process.kill()
+    tidewarp("report", tmp_path)
+    page.goto((tmp_path / "report.html").as_uri())
+    expect(page.locator("#warnings")).to_contain_text("not finished")
+    assert any(character.isdigit() for character in figure(page, label).inner_text())
