@@ -71,7 +71,13 @@ impl Run {
             own_copysets: self.bad_file_of(share).map_or(share.own_copysets.clone(), |_| BTreeSet::new()),
         };
         let &Self { losses, is_unreadable, .. } = self;
-        RunHoldings { manifests: self.readable_shares().map(describe).collect(), losses, is_unreadable }
+        let bytes = self.newest_share().map_or(0, |share| share.bytes);
+        RunHoldings {
+            manifests: self.readable_shares().map(describe).collect(),
+            bytes,
+            losses,
+            is_unreadable,
+        }
     }
 }
 

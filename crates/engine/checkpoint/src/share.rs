@@ -51,6 +51,8 @@ pub struct Share {
     /// The copysets of those pieces, and how many the whole manifest has.
     pub own_copysets: BTreeSet<CopysetId>,
     pub copysets: usize,
+    /// Of its parts, which are what a finished run leaves.
+    pub bytes: u64,
 }
 
 impl Share {
@@ -63,6 +65,13 @@ impl Share {
                 ..manifest.summary()
             },
             files: own().map(|piece| FileId::Piece(piece.id)).chain([itself]).collect(),
+            bytes: manifest
+                .parts
+                .iter()
+                .flatten()
+                .filter(|it| it.piece.holders.contains(machine))
+                .map(|it| it.bytes)
+                .sum(),
             own_copysets: own().map(CopysetId::of).collect(),
             copysets: BTreeSet::from_iter(manifest.pieces().map(CopysetId::of)).len(),
         }

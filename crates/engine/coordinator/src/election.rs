@@ -464,7 +464,7 @@ impl Election {
         (self.term, self.next_request) = (record.term, now);
         (self.patience, self.deferring_since) = (None, None);
         // Others have got on with a run since, perhaps on a build whose checkpoints this agent does not help to save.
-        self.has_had_turn &= started_manifests(&record).all(|it| self.left_behind.contains(&it));
+        self.has_had_turn &= started_manifests(&record).eq(self.left_behind.iter().copied());
         let coordinator = Coordinator::new(now, &self.config, record.clone(), own_copy, predecessor, outbox);
         self.role = Role::Leader(Leadership {
             coordinator,
@@ -498,7 +498,8 @@ impl Election {
         if let Role::Leader(leadership) = std::mem::replace(&mut self.role, Role::Follower { heard_at: None })
         {
             tracing::warn!(term = self.term, "no longer coordinating the cluster");
-            self.has_had_turn |= leadership.coordinator.is_abdicating();
+            self.has_had_turn |=
+                leadership.coordinator.is_abdicating() && leadership.coordinator.succession.is_tied;
             self.left_behind = started_manifests(leadership.coordinator.record()).collect();
             leadership.coordinator.resign(outbox);
             self.leader = None;

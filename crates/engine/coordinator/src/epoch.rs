@@ -12,7 +12,7 @@ use super::context::{EpochEnd, JobContext};
 use super::cut_schedule::CutSchedule;
 use super::members::Members;
 use super::planning::Plan;
-use super::publication::{Copies, Publication};
+use super::publication::{Copies, Publication, senders};
 use super::recovery::EpochPlan;
 use super::rounds::Rounds;
 use super::telemetry::SaveStep;
@@ -116,8 +116,8 @@ impl Epoch {
         }
         let needless = members.standbys.keys().filter(|it| !members.witnesses.contains(it));
         context.outbox.broadcast(&Vec::from_iter(needless.cloned()), id, &Broadcast::Dismiss);
-        let sources = manifest.pieces().filter_map(|piece| holders.get(&piece.id));
-        let lenders = sources.map(|it| &it[0]).filter(|it| tree.rank(it).is_none()).cloned().collect();
+        let sources = manifest.pieces().filter_map(|it| Some(senders(it.id, holders.get(&it.id)?, &tree)));
+        let lenders = sources.flatten().filter(|it| tree.rank(it).is_none()).cloned().collect();
         Self {
             members,
             began: now,

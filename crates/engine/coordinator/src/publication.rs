@@ -58,7 +58,7 @@ impl Copies {
             };
             let rank =
                 holders.first().and_then(|holder| tree.rank(holder)).unwrap_or(turn % tree.members.len());
-            let (mut taken, mut sources) = (holders.clone(), sources[..holders.len().max(1)].iter().cycle());
+            let (mut taken, mut sources) = (holders.clone(), senders(piece, sources, tree).iter().cycle());
             while !self.meet_the_rule(piece, &taken) {
                 let mut choices = tree.copyset(rank).chain(&*tree.members).filter(|&it| !taken.contains(it));
                 let is_elsewhere =
@@ -95,6 +95,14 @@ impl Copies {
     fn zones_of(&self, members: &BTreeSet<Address>) -> Vec<Option<&str>> {
         members.iter().map(|member| self.zones[member].as_deref()).collect()
     }
+}
+
+/// Those of a piece's holders that are to send it. The members come first, and any other is listed only if it is to
+/// send, unless it is a witness with the scenario.
+pub fn senders<'a>(piece: PieceId, holders: &'a [Address], tree: &Tree) -> &'a [Address] {
+    let (members, others) = holders.split_at(holders.partition_point(|it| tree.rank(it).is_some()));
+    let are_witnesses = piece.kind == PieceKind::Scenario && !members.is_empty();
+    others.get(..1).filter(|_| !are_witnesses).unwrap_or(members)
 }
 
 pub struct Publication {

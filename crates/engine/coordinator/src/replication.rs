@@ -106,7 +106,8 @@ impl Coordinator {
             return;
         };
         let takes_rows_back = |own: &Entry, found: &Entry| {
-            self.record.census != Census::NotTaken && own.gvt > found.gvt && found.changed > 0
+            (self.record.census != Census::NotTaken && own.gvt > found.gvt && found.changed > 0)
+                || takes_gvt_back(own, found)
         };
         match (self.record.runs.get(run), item.entry()) {
             (Some(Item::Deleted(_)), _) => {}
@@ -188,7 +189,9 @@ fn revise(own: &Entry, found: &Entry, present: Lineage) -> Option<Entry> {
     let is_later = (found.decided, found.changed) > (own.decided, own.changed);
     let mut revised = if !is_later {
         own.clone()
-    } else if own.history != found.history || found.outcome == Outcome::Finished {
+    } else if own.history != found.history
+        || (found.outcome == Outcome::Finished && !takes_gvt_back(own, &found))
+    {
         found.clone()
     } else if own.outcome == Outcome::Finished {
         Entry { decided: found.decided, ..own.clone() }
@@ -200,4 +203,10 @@ fn revise(own: &Entry, found: &Entry, present: Lineage) -> Option<Entry> {
     revised.cancels.merge(&own.cancels);
     revised.cancels.merge(&found.cancels);
     (is_later || revised != *own).then_some(revised)
+}
+
+/// A finish that was found on too few machines names no GVT, and may be dated later than one that was published.
+fn takes_gvt_back(own: &Entry, found: &Entry) -> bool {
+    let are_finished = [own, found].iter().all(|it| it.outcome == Outcome::Finished);
+    are_finished && own.published_gvt() > found.published_gvt()
 }

@@ -25,6 +25,8 @@ const MOST_FAILURES: u32 = 7;
 pub struct Succession {
     /// Until then it answers no challenge.
     abdicating_until: Option<Duration>,
+    /// Whether the last challenger reached no more machines than it hears.
+    pub is_tied: bool,
     /// Whether a job has lacked machines, pieces or room since one last got going or gave up.
     pub is_short: bool,
     pub is_resigning: bool,
@@ -119,6 +121,7 @@ impl Coordinator {
             self.succession.abdicating_until = None;
             return;
         }
+        self.succession.is_tied = recorded.challenge <= Some(self.roster.alive().len() as u32);
         let gives_way = may_do_better
             && self.roster.is_complete(now, timing::BRIEF_GRACE)
             && !self.jobs.values().any(|job| !job.is_repair() && job.stage.members().is_some());

@@ -175,6 +175,8 @@ pub struct HoldingsUpdate {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RunHoldings {
     pub manifests: Vec<HeldManifest>,
+    /// See [`tidewarp_checkpoint::Share::bytes`].
+    pub bytes: u64,
     /// How many of its files have been found bad, or good after all, so that each find is news.
     pub losses: u32,
     /// Whether it has files of a format that this build does not read, and so can keep no more.

@@ -7,7 +7,7 @@ use tidewarp_coordinator::{NoAnswer, Record};
 use tidewarp_messages::{Command, Refusal};
 
 use super::World;
-use super::machine::{Machine, MachineId};
+use super::machine::{Machine, MachineId, machine_at};
 use super::stops::SETTLING;
 use crate::Mark;
 
@@ -54,7 +54,11 @@ impl World<'_> {
         assert!(copies >= wanted, "a command was confirmed, but is on {copies} disks");
         // A new record may hear nobody but the listed hosts.
         let hosts = &self.machines[..self.plan.cluster.machines];
-        let sound = hosts.iter().filter(|it| self.is_sound(it) && !self.was_lately_sick(it)).count();
+        // One that is cut off, or runs another build, cannot tell that the others are up.
+        let hears_all =
+            self.register.record.iter().all(|it| self.is_sound(&self.machines[machine_at(&it.coordinator)]));
+        let sound =
+            hosts.iter().filter(|it| hears_all && self.is_sound(it) && !self.was_lately_sick(it)).count();
         let least = usize::from(
             matches!(command, Command::Submit { .. }) || hosts.iter().any(|it| self.is_sound(it)),
         );

@@ -179,6 +179,14 @@ pub fn plan_epoch(
             holders.truncate(holders.partition_point(|it| crew.tree.rank(it).is_some()).max(1));
         }
     }
+    // A draining machine has no work to disturb, so it can send much faster than the other holders.
+    for machine in
+        findings.machines.iter().filter(|it| start.is_none() && context.roster.is_draining(&it.address))
+    {
+        for piece in machine.inventory.pieces.iter().filter(|it| it.kind != PieceKind::Scenario) {
+            holders.entry(*piece).or_default().push(machine.address.clone());
+        }
+    }
     Ok(EpochPlan {
         start: start.map(|(launch, workers)| {
             let workers = seated(&workers, &seats, |it| it == Seat::Member);
