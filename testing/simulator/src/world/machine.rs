@@ -126,7 +126,8 @@ impl World<'_> {
         let config = AgentConfig {
             address: machine.address.clone(),
             hosts: (0..self.plan.cluster.machines).map(address_of).collect(),
-            incarnation: self.rng.word(),
+            // A case sets the generator for each fault, so it can give a word twice.
+            incarnation: self.rng.word().wrapping_add(machine.lives.into()),
             build,
             cores: self.plan.cluster.cores,
             zone: self.plan.zone_of(id).map(|zone| zone.to_string().into()),
