@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from rig import comparison, copies, deletions, episodes, folders, idle_workers, lost_record, queue, relays, ruled_town
-from rig import planning, sickness, small_runs, stops, store, study
+from rig import drains, planning, sickness, small_runs, stops, store, study
 
 HERE = Path(__file__).resolve().parent
 
@@ -86,6 +86,13 @@ IDLE_WORKERS = [
     idle_workers.pause_idle_workers,
     idle_workers.kill_the_agent_of_idle_workers,
 ]
+DRAINS = [
+    drains.drain_both_holders,
+    drains.drain_the_coordinator,
+    drains.drain_the_last_holder,
+    drains.terminate_an_agent,
+    drains.drain_too_many,
+]
 
 STORE = [*map(store.fail_for_one_machine, store.AILMENTS), store.fail_for_all, store.lose_every_disk]
 
@@ -119,6 +126,8 @@ SHORT = [
     Story("rules", RULES, 3, [episodes.kill_worker, episodes.return_with_old_disk, episodes.kill_all], options=CHURN),
     Story("comparison", PHOLD, 3, [], options=AT_ONCE, afterwards=[comparison.compare_through_faults]),
     Story("calibration", PHOLD, 3, [], options=AT_ONCE, afterwards=[planning.calibrate_and_drive_a_day]),
+    Story("ranking", PHOLD, 3, [], options=AT_ONCE, afterwards=[planning.rank_through_faults]),
+    Story("drains", LEDGER, 5, DRAINS, options=SLOWER, afterwards=[drains.drain_a_cluster_at_rest]),
     Story("study", PHOLD, 3, [], options=AT_ONCE, afterwards=[study.study_through_faults]),
     Story(
         "manifest",
@@ -158,7 +167,7 @@ SHORT = [
 def long(seeds):
     tight = [*IMPATIENT, "--memory", "64MiB", "--step", "1000"]
     memory = Story("memory", BULKY, 5, [stops.shrink_until_the_state_cannot_fit], operators_etcd=True, options=tight)
-    random_stories = (draw(seed) for seed in seeds for draw in (drawn, drawn_with_a_lost_record, drawn_with_rules, drawn_chain))
+    random_stories = (draw(seed) for seed in seeds for draw in (drawn, drawn_with_a_lost_record, drawn_with_rules, drawn_chain, drawn_ranking))
     # With the usual timeout, a machine that is short of a core may be taken for lost, and that must cost only time.
     crowd = Story("crowd", PHOLD, 25, [episodes.kill_agent, episodes.kill_coordinator], options=SLOWER)
     return [memory, crowd, stutter("many-relays", 25, runs=50), *random_stories]
@@ -182,6 +191,10 @@ def drawn(seed):
 def drawn_chain(seed):
     machines = random.Random(f"chain-{seed}").choice([3, 5])
     return Story(f"chain-{seed}", PHOLD, machines, [], options=AT_ONCE, afterwards=[comparison.compare_in_a_storm])
+
+
+def drawn_ranking(seed):
+    return Story(f"ranking-{seed}", PHOLD, 5, [], options=AT_ONCE, afterwards=[planning.rank_in_a_storm])
 
 
 def drawn_with_rules(seed):

@@ -67,3 +67,20 @@ def calibrate_and_drive_a_day(trial):
     counts.write_text("\n".join(["link_id,count", *rows, ""]))
     drive_a_day(trial, study)
     comparison.through_faults(trial, "calibration", ["calibrate", study, "--counts", counts], comparison.FAULTS)
+
+
+def ranking(trial, **size):
+    """Returns the command."""
+    study, town = study_a_town(trial, **size), trial.cluster.folder / "town"
+    (town / "lane.toml").write_text('cost = 4\n[[widen]]\nlinks = ["3_3-3_4"]\n')
+    (town / "closure.toml").write_text('[[close]]\nlinks = ["4_3-4_4"]\n')
+    projects = [town / f"{name}.toml" for name in ("project", "lane", "closure")]
+    return ["rank", study, *projects, "--seeds", 2, "--iterations", 4]
+
+
+def rank_through_faults(trial):
+    comparison.through_faults(trial, "ranking", ranking(trial, side=8, trips=12_000, hours=1), comparison.FAULTS)
+
+
+def rank_in_a_storm(trial):
+    comparison.through_a_storm(trial, "ranking", ranking(trial, side=16, trips=40_000, hours=2))
