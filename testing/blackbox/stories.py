@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from rig import comparison, copies, deletions, episodes, folders, idle_workers, lost_record, queue, relays, ruled_town
-from rig import drains, planning, sickness, small_runs, stops, store, study
+from rig import drains, neighbours, planning, sickness, small_runs, stops, store, study
 
 HERE = Path(__file__).resolve().parent
 
@@ -93,6 +93,14 @@ DRAINS = [
     drains.terminate_an_agent,
     drains.drain_too_many,
 ]
+NEIGHBOURS = [
+    neighbours.start_two,
+    neighbours.destroy_a_neighbours_machine,
+    neighbours.destroy_one_of_its_machines,
+    neighbours.cut_between_its_machines,
+    episodes.kill_coordinator,
+    episodes.kill_all,
+]
 
 STORE = [*map(store.fail_for_one_machine, store.AILMENTS), store.fail_for_all, store.lose_every_disk]
 
@@ -128,6 +136,7 @@ SHORT = [
     Story("calibration", PHOLD, 3, [], options=AT_ONCE, afterwards=[planning.calibrate_and_drive_a_day]),
     Story("ranking", PHOLD, 3, [], options=AT_ONCE, afterwards=[planning.rank_through_faults]),
     Story("drains", LEDGER, 5, DRAINS, options=SLOWER, afterwards=[drains.drain_a_cluster_at_rest]),
+    Story("neighbours", LEDGER, 7, NEIGHBOURS, options=neighbours.OPTIONS, afterwards=[neighbours.end_them]),
     Story("study", PHOLD, 3, [], options=AT_ONCE, afterwards=[study.study_through_faults]),
     Story(
         "manifest",
@@ -167,7 +176,7 @@ SHORT = [
 def long(seeds):
     tight = [*IMPATIENT, "--memory", "64MiB", "--step", "1000"]
     memory = Story("memory", BULKY, 5, [stops.shrink_until_the_state_cannot_fit], operators_etcd=True, options=tight)
-    random_stories = (draw(seed) for seed in seeds for draw in (drawn, drawn_with_a_lost_record, drawn_with_rules, drawn_chain, drawn_ranking))
+    random_stories = (draw(seed) for seed in seeds for draw in (drawn, drawn_with_a_lost_record, drawn_with_rules, drawn_chain, drawn_ranking, drawn_with_neighbours))
     # With the usual timeout, a machine that is short of a core may be taken for lost, and that must cost only time.
     crowd = Story("crowd", PHOLD, 25, [episodes.kill_agent, episodes.kill_coordinator], options=SLOWER)
     return [memory, crowd, stutter("many-relays", 25, runs=50), *random_stories]
@@ -195,6 +204,13 @@ def drawn_chain(seed):
 
 def drawn_ranking(seed):
     return Story(f"ranking-{seed}", PHOLD, 5, [], options=AT_ONCE, afterwards=[planning.rank_in_a_storm])
+
+
+def drawn_with_neighbours(seed):
+    draws = random.Random(f"neighbours-{seed}")
+    choices = [*PROCESSES, *NETWORK, *NEIGHBOURS[2:4] * 2, episodes.kill_during_recovery, episodes.return_with_old_disk]
+    faults = [*NEIGHBOURS[:2], *draws.sample([*choices, stops.cancel, episodes.fill_disk], 9)]
+    return Story(f"neighbours-{seed}", LEDGER, 8, faults, options=neighbours.OPTIONS, afterwards=[neighbours.end_them])
 
 
 def drawn_with_rules(seed):
