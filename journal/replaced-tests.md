@@ -674,6 +674,13 @@ A model that made none of these changes read them.
 | The checker, on hosts that show a command (`5454249e`) | Stricter. Like the code, it counts any listed hosts, and not only etcd's members |
 | `releases.rs` and the operations, on `verify` of an earlier release's study (`fa2b00a1`) | Stricter. It must pass where it had to refuse, and find a changed digest and a lost table |
 | The rig of `limits`, whose host now stows bytes (`4117b40a`) | Stricter: an expected failure must pass. Stowed bytes are charged again when they are read |
+| `closures.rs`, two forks whose way round crosses a junction (`10c46c1c`) | Stricter. The first must converge at the right hours, where it could also say that it had not. The second was an expected failure, and must now not converge, and give a range |
+| The checker's members of an epoch, which now include its standbys (`9d617255`) | Yes. Without them it would have asked less. It takes them from the coordinator, as it did the members |
+| The checker, on an allotment that shrinks (`9d617255`) | Looser, and rightly: only once the record has shown the run stopped or queued, as the guide now says |
+| `a_run_that_newcomers_keep_crowding_out_gets_a_try_alone`, replaced (`9d617255`) | Stricter. Newcomers must wait after the first crowding, not the third |
+| Two expected failures that became kept cases (`9d617255`) | Stricter, with the same 400 and 8 attempts |
+| The case `half-saved-run-loses-every-host-at-once` | The reader aimed it afresh, with a longer path that 11 attempts of 16 take. Its plan of 16 faults had lost the situation |
+| The checker, on hosts that show a command (`91bdf318`) | Looser, with the guarantees: a coordinator that is not sound need reach only one host. That is still as strict as before `5454249e` |
 
 ### Three kept cases that had lost their situations
 
