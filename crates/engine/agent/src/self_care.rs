@@ -16,6 +16,10 @@ impl Agent {
         self.health.speed
     }
 
+    pub fn has_workers(&self) -> bool {
+        self.members.values().any(|member| member.has_workers())
+    }
+
     pub(super) fn fitness(&self) -> Fitness {
         Fitness { speed: self.speed(), write_time: self.outbox.writes.usual_time }
     }
@@ -33,7 +37,7 @@ impl Agent {
             workers.keep_vigil(now, pause > timing::WORKER_SILENCE, &mut self.outbox);
         }
         self.look_after_disk(now, late_by);
-        self.health.sit_out_if_due(now, self.members.values().any(|member| member.has_workers()));
+        self.health.sit_out_if_due(now, self.has_workers());
 
         self.election.is_draining = self.is_draining();
         let ailment = self.health.ailment();

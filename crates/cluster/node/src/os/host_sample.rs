@@ -15,6 +15,8 @@ use super::clocks::thread_cpu_time;
 const TICK_NS: u64 = 10_000_000;
 /// Columns of `/proc/stat`. A core is idle with or without a disk to wait for.
 const IDLE: &[usize] = &[3, 4];
+/// Programs that are `nice` would give way to workers.
+const TAKEN: &[usize] = &[0, 2, 5, 6];
 const NOT_STOLEN: &[usize] = &[0, 1, 2, 3, 4, 5, 6];
 
 /// Samples the thread that made it, and must stay on that thread.
@@ -50,6 +52,28 @@ impl HostSampler {
             machine_idle_ns: now.machine_idle_ns.saturating_sub(before.machine_idle_ns),
             ..now
         }
+    }
+}
+
+/// What other processes take of the cores that this one may use.
+pub(super) struct ForeignLoad {
+    cores: CpuSet,
+    /// So far: their time, and all the cores' time.
+    times_ns: [f64; 2],
+}
+
+impl ForeignLoad {
+    pub(super) fn new() -> Self {
+        Self { cores: sched_getaffinity(None).unwrap_or_else(|_| CpuSet::new()), times_ns: [0.0; 2] }
+    }
+
+    /// Since the last call.
+    pub(super) fn share(&mut self) -> f64 {
+        let stat = read("/proc/stat");
+        let [taken, all] = [TAKEN, NOT_STOLEN].map(|it| (ticks(&stat, &self.cores, it) * TICK_NS) as f64);
+        let now = [taken - tidewarp_process::cpu_ns() as f64, all];
+        let before = std::mem::replace(&mut self.times_ns, now);
+        (now[0] - before[0]) / (now[1] - before[1]).max(1.0)
     }
 }
 

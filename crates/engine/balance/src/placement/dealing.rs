@@ -13,7 +13,7 @@ use crate::measure::speeds::Speeds;
 use crate::planner::grid::GridPlanner;
 
 /// What a recovery takes longer if every machine must fetch tiles from every other.
-const FETCHING: Duration = Duration::from_millis(400);
+const FETCHING: Duration = Duration::from_millis(200);
 
 /// `previous` has each tile's worker in the last epoch, if that is still there, and `left` is how long this one may last.
 pub fn deal(

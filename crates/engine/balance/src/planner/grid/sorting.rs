@@ -9,7 +9,9 @@ use crate::placement::graph::TileGraph;
 
 /// A longer grid repeats so seldom in one direction that few machines would share a hot spot.
 const GREATEST_ASPECT: usize = 3;
-const FEWEST_LINES: usize = 3;
+const FEWEST_LINES: usize = 2;
+/// Fewer can all be neighbours, and are evened out by diffusion.
+const FEWEST_MACHINES: usize = 9;
 const FITTING_ROUNDS: usize = 4;
 /// What hot spots are expected to add to the time, for each doubling of the square of the distance between a machine's cells.
 const COARSENESS: f64 = 0.05;
@@ -19,7 +21,7 @@ pub fn shapes(machines: usize) -> impl Iterator<Item = [usize; 2]> {
     let with_rows = move |rows: usize| (rows..=machines / rows).map(move |columns| [columns, rows]);
     let all = (FEWEST_LINES..=machines.isqrt()).flat_map(with_rows);
     all.filter(move |&[columns, rows]| {
-        columns <= GREATEST_ASPECT * rows && 4 * columns * rows >= 3 * machines
+        columns <= GREATEST_ASPECT * rows && columns * rows >= FEWEST_MACHINES.max((3 * machines).div_ceil(4))
     })
 }
 
