@@ -78,15 +78,6 @@ impl Period {
 impl Balancer {
     pub fn new(map: &TileGeometry, hosts: &[Host], owners: &[WorkerId], settings: &Settings) -> Self {
         let (graph, topology) = (TileGraph::new(map), Topology::of(hosts));
-        crate::trial::note(|| {
-            format!(
-                "RUN {:?} {:?} {:?} {:.3?}",
-                settings.balancer,
-                settings.churn_interval,
-                settings.cell,
-                Speeds::new(hosts).capacities()
-            )
-        });
         let speed_test = if graph.has_map() { SpeedTest::Events } else { SpeedTest::TimedLoop };
         let diffusion = || Planner::Diffusion(Links::allowed(&graph, &topology, owners));
         Self {
@@ -115,31 +106,6 @@ impl Balancer {
     ) -> Result<Vec<Move>, NoRoom> {
         for tile in loads.iter().flat_map(|load| &load.tiles) {
             self.bytes[tile.tile as usize] = tile.bytes;
-        }
-        crate::trial::note(|| {
-            let sum = |of: fn(&WorkerLoad) -> u64| {
-                Vec::from_iter(
-                    self.topology.machines.iter().map(|it| loads[it.clone()].iter().map(of).sum::<u64>()),
-                )
-            };
-            format!(
-                "LOAD [{left},{},{:?},{:?},{:?},{:?},{:?},{:?}]",
-                loads[0].host.wall_ns / 1000,
-                sum(|it| it.host.busy_ns / 1000),
-                sum(|it| it.host.cpu_ns / 1000),
-                sum(|it| it.tiles.iter().map(|it| it.executed_ns).sum::<u64>() / 1000),
-                sum(|it| it.tiles.iter().map(|it| it.committed_events).sum()),
-                sum(|it| it.tiles.len() as u64),
-                sum(|it| it.host.machine_idle_ns / 1000)
-            )
-        });
-        if crate::trial::digit(3) == 1 {
-            let mut events = vec![0; owners.len()];
-            loads
-                .iter()
-                .flat_map(|it| &it.tiles)
-                .for_each(|it| events[it.tile as usize] = it.committed_events);
-            crate::trial::note(|| format!("TILES {events:?}"));
         }
         let mut planned = owners.to_vec();
         if self.settings.balancer != Metric::None && self.measure(loads) {
@@ -207,7 +173,6 @@ impl Balancer {
                     left_ns,
                     error: ERROR_FOR_NOISE * machine_noise,
                 };
-                crate::trial::note(|| format!("CAP {recent:.2?}"));
                 let plan = planner.plan(&before, &draft, outlook);
                 plan.inspect(|_| self.speeds.accept_changes(&recent)).unwrap_or(owners)
             }

@@ -150,9 +150,7 @@ impl CapacityMeter {
                 capacity.is_saturated.push(machine.load.value().is_some_and(|load| load >= SATURATION));
             }
             let Machine { speed, efficiency, share, load, .. } = machine;
-            [speed, efficiency, share, load]
-                .into_iter()
-                .for_each(|ratio| ratio.fade(if crate::trial::digit(1) == 2 { 0.5 } else { TIMING_MEMORY }));
+            [speed, efficiency, share, load].into_iter().for_each(|ratio| ratio.fade(TIMING_MEMORY));
         }
         capacity
     }

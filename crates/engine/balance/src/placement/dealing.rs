@@ -23,7 +23,6 @@ pub fn deal(
     previous: &[Option<WorkerId>],
     left: Duration,
 ) -> Vec<WorkerId> {
-    crate::trial::choose(settings);
     let (graph, topology) = (TileGraph::new(map), Topology::of(hosts));
     let (counts, is_first) = (workers_of(hosts), previous.iter().all(Option::is_none));
     if settings.balancer == Metric::None || settings.placement == Placement::Compact {

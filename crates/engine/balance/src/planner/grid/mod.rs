@@ -99,10 +99,6 @@ impl GridPlanner {
     pub fn new(graph: &TileGraph, topology: &Topology, cell: Option<u32>) -> Option<Self> {
         let workers_each = topology.workers_each().filter(|_| graph.knowledge == Knowledge::Lattice)?;
         let (cell, zones) = (Torus::cell_side(graph, topology, cell).into(), topology.zones.clone());
-        let cell: f64 = cell;
-        let cell = cell * (1.0 + 0.25 * f64::from(crate::trial::digit(0)));
-        let workers_each =
-            if crate::trial::digit(2) > 0 { crate::trial::digit(2) as usize } else { workers_each };
         let planner = Self {
             workers_each,
             cell,
@@ -124,9 +120,6 @@ impl GridPlanner {
         let (grid, time) = sorting::best(self, graph, capacities, FIXED_COST * share)?;
         let weights = capacities.iter().map(|capacity| weight_of((1.0 + FIXED_COST) * share / capacity));
         let gain = 1.0 - time / step_time(weights.sum(), capacities.len());
-        crate::trial::note(|| {
-            format!("DEAL {gain:.3} {:?} {} {}", grid.shape, grid.walls[0].len(), grid.walls[1].len())
-        });
         (gain > LEAST_GAIN_OF_A_DEAL).then(|| grid.owners(graph, topology, self.workers_each))
     }
 
@@ -173,7 +166,7 @@ impl GridPlanner {
         }
         let lasts_ns = outlook.left_ns.min(LIFE_FOR_AGE * self.age_ns);
         let bearing = bearing(before_ns[1] / outlook.period_ns);
-        if bearing == 0.0 || crate::trial::digit(1) == 1 {
+        if bearing == 0.0 {
             return None;
         }
         let judge = |mut grid: Grid, most_moved: f64| {
@@ -193,27 +186,13 @@ impl GridPlanner {
         for (forgone_ns, gain) in self.forgone_ns.iter_mut().zip([of_sorting - of_walls.max(0.0), of_walls]) {
             *forgone_ns = (*forgone_ns + gain * outlook.period_ns).max(0.0);
         }
-        crate::trial::note(|| {
-            format!(
-                "GAIN {of_sorting:.3} {of_walls:.3} bearing {bearing:.2} stalls {:.0?}",
-                [&sorted, &walled].map(|it| it.as_ref().map(|it| it.stall_ns / 1e6))
-            )
-        });
-        let near_ns = NEAR_FUTURE_NS * if crate::trial::digit(1) == 2 { 2.0 } else { 1.0 };
-        let is_due = |it: &Candidate, forgone_ns: f64| forgone_ns + it.gain * near_ns >= it.stall_ns;
+        let is_due = |it: &Candidate, forgone_ns: f64| forgone_ns + it.gain * NEAR_FUTURE_NS >= it.stall_ns;
         let due = [sorted, walled].into_iter().zip(self.forgone_ns);
         let due = due.filter_map(|(plan, forgone_ns)| plan.filter(|it| is_due(it, forgone_ns)));
         let profit = |it: &Candidate| it.gain * lasts_ns - it.stall_ns;
         let paying = due.filter(|it| profit(it) > 0.0 && draft.has_memory_for(&it.owners));
         let Candidate { grid, owners, stall_ns, .. } =
             paying.max_by(|one, other| profit(one).total_cmp(&profit(other)))?;
-        crate::trial::note(|| {
-            format!(
-                "MOVE {} {:?}",
-                owners.iter().zip(&draft.owners).filter(|(a, b)| a != b).count(),
-                grid.shape
-            )
-        });
         self.forgone_ns[1] = 0.0;
         if self.grid.as_ref().is_none_or(|old| old.machines != grid.machines) {
             (self.forgone_ns[0], self.pending) = (0.0, Some((stall_ns, outlook.period_ns / outlook.ticks)));
