@@ -30,7 +30,7 @@ const MOVING_SHARE: f64 = 0.3;
 /// A smoothed estimate is out by about this many times its usual change in a period.
 const ERROR_FOR_NOISE: f64 = 2.0;
 /// Speeds can be learnt from machines that are this much idler than those which a plan could help.
-const IDLENESS_BORNE: f64 = 0.2;
+const IDLENESS_BORNE: f64 = 0.15;
 
 /// Turns load reports into moves. Make a new one whenever the workers change.
 #[derive(Clone)]
@@ -148,10 +148,7 @@ impl Balancer {
         owners.iter().for_each(|&owner| has_tiles[topology.machine_of[owner as usize]] = true);
         self.speeds.temper(&mut recent, &has_tiles);
         // Machines that are mostly idle show little but how long they take to wake.
-        let busy = (1.0 + capacity.fixed_cost) * demand.iter().sum::<f64>()
-            / recent.iter().sum::<f64>()
-            / period.wall_ns;
-        self.speeds.learn(&recent, bearing(busy + IDLENESS_BORNE) * period.wall_ns / 1e9);
+        self.speeds.learn(&recent, bearing(capacity.busiest + IDLENESS_BORNE) * period.wall_ns / 1e9);
         if matches!(self.planner, Planner::Grid(_)) {
             capacity.rescale(topology, self.speeds.steady(&recent));
         }

@@ -31,6 +31,8 @@ pub struct Capacity {
     pub fixed_cost: f64,
     /// For each machine, whether it has hardly any time to spare. One with a core for each worker always counts.
     pub is_saturated: Vec<bool>,
+    /// The share of the time for which the busiest machine has lately had work.
+    pub busiest: f64,
 }
 
 impl Capacity {
@@ -40,6 +42,7 @@ impl Capacity {
             machines: topology.by_machine(workers),
             fixed_cost: 0.0,
             is_saturated: vec![true; topology.machines.len()],
+            busiest: 1.0,
         }
     }
 
@@ -78,7 +81,7 @@ struct Machine {
     efficiency: Ratio,
     /// That processor time, over the time for which they wanted cores.
     share: Ratio,
-    /// That time, over all the time of its cores.
+    /// That time, over all the time of its cores; or its busiest worker's, over that of one core.
     load: Ratio,
 }
 
@@ -129,6 +132,7 @@ impl CapacityMeter {
             machines: Vec::new(),
             fixed_cost: FIXED_COST,
             is_saturated: Vec::new(),
+            busiest: self.machines.iter().filter_map(|it| it.load.value()).reduce(f64::max).unwrap_or(1.0),
         };
         let usual_efficiency = self.usual(|machine| machine.efficiency);
         for (workers, machine) in topology.machines.iter().zip(&mut self.machines) {
@@ -188,7 +192,8 @@ impl Machine {
         let all_ns = self.cores * first.wall_ns as f64;
         let executed_ns: f64 =
             loads.iter().flat_map(|load| &load.tiles).map(|tile| tile.executed_ns as f64).sum();
-        self.load.add(busy_ns, all_ns);
+        let longest_ns = loads.iter().map(|load| load.host.busy_ns as f64).fold(0.0, f64::max);
+        self.load.add(busy_ns.max(self.cores * longest_ns), all_ns);
         if executed_ns > 0.0 {
             self.efficiency.add(executed_ns * speed + fixed_ns, cpu_ns);
             self.share.add(cpu_ns.min(busy_ns), busy_ns);

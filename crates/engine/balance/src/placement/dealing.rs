@@ -9,6 +9,7 @@ use super::graph::TileGraph;
 use super::topology::Topology;
 use super::{TOLERANCE, even_out, inherit, place};
 use crate::Host;
+use crate::measure::capacity::FIXED_COST;
 use crate::measure::speeds::Speeds;
 use crate::planner::grid::GridPlanner;
 
@@ -43,7 +44,13 @@ pub fn deal(
     let whole = Option::<Vec<_>>::from_iter(previous.iter().copied());
     let kept = whole.filter(|owners| planner.recognise(&graph, &topology, owners).is_some());
     let (kept, fresh) = (kept.unwrap_or_else(|| inherit(map, &counts, settings, previous)), fresh());
-    let time = |owners| GridPlanner::time_for_lps(&graph, &topology, &capacities, owners);
+    let work = graph.likely_work();
+    let fixed = FIXED_COST * work.iter().sum::<f64>() / capacities.len() as f64;
+    // A lost machine's neighbours would be the slowest in every step, so here only the slowest counts.
+    let time = |owners| {
+        let loads = topology.by_machine(&topology.by_worker(owners, &work)).into_iter().zip(&capacities);
+        loads.filter(|&(load, _)| load > 0.0).map(|(load, it)| (fixed + load) / it).fold(0.0, f64::max)
+    };
     if (time(&kept) / time(&fresh) - 1.0) * left.as_secs_f64() > FETCHING.as_secs_f64() {
         fresh
     } else {

@@ -85,6 +85,15 @@ impl TileGraph {
         self.points.len()
     }
 
+    /// What each tile is likely to cost before anything is measured: its LPs, times how busy its borders are.
+    pub fn likely_work(&self) -> Vec<f64> {
+        let of = |(tile, lps): (usize, &f64)| match self.sides(tile) {
+            [] => *lps,
+            sides => lps * sides.iter().map(|side| f64::from(side.weight)).sum::<f64>() / sides.len() as f64,
+        };
+        self.sizes.iter().enumerate().map(of).collect()
+    }
+
     pub fn sides(&self, tile: usize) -> &[Side] {
         &self.sides[self.starts[tile] as usize..self.starts[tile + 1] as usize]
     }

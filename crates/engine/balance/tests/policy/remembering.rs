@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use tidewarp_balance::{Host, Speed, deal, place};
-use tidewarp_model::WorkerId;
+use tidewarp_model::{Border, WorkerId};
 use tidewarp_settings::{Placement, Settings};
 
-use crate::cost_model::{CostModel, links, square_map};
+use crate::cost_model::{CostModel, links, sides, square_map};
 use crate::fixed;
 
 fn unequal_cluster(side: usize) -> CostModel {
@@ -122,4 +122,38 @@ fn a_grid_outlasts_an_epoch_with_its_spares() {
     let previous = Vec::from_iter(owners.iter().copied().map(Some));
     assert_eq!(tiles_of_machines(&owners, 100)[7], 0);
     assert!(deal(&square_map(89), &hosts, &Settings::default(), &previous, Duration::from_secs(1)) == owners);
+}
+
+#[test]
+fn busy_roads_that_recur_in_step_with_the_grid_overload_nobody() {
+    let (mut map, mut work) = (square_map(90), vec![0.0; 90 * 90]);
+    for tiles @ [one, other] in sides(90) {
+        let line = if other == one + 1 { one / 90 } else { one % 90 };
+        let traffic = if line % 5 == 2 { 3.0 } else { 1.0 };
+        tiles.iter().for_each(|&tile| work[tile] += traffic);
+        map.borders.push(Border { tiles: tiles.map(|it| it as u32), least_delay: 1, traffic });
+    }
+    let speed = |machine: usize| 0.7 + 0.006 * machine as f32;
+    let owners =
+        deal(&map, &known((0..100).map(speed)), &Settings::default(), &[None; 90 * 90], Duration::ZERO);
+    let (mut loads, mean) = ([0.0; 100], work.iter().sum::<f32>() / 100.0);
+    owners.iter().zip(work).for_each(|(&owner, work)| loads[owner as usize / 6] += work / mean);
+    let slowest = (0..100).map(|it| (0.4 + loads[it]) / 1.4 / speed(it)).fold(0.0, f32::max);
+    assert!(slowest < 1.15, "{slowest}");
+}
+
+#[test]
+fn spares_stand_in_for_machines_that_turn_slow() {
+    let model = CostModel { side: 89, work_s: 1000.0, slowed: true, ..CostModel::cluster() };
+    let dealt_by = known((0..100).map(|machine| if machine % 10 == 0 { 0.2 } else { 1.0 }));
+    let outcome = model.run_from(first_deal(89, &dealt_by, &Settings::default()), &Settings::default());
+    assert_eq!(tiles_of_machines(&outcome.owners, 100)[3], 0);
+    assert!(outcome.most_moves < 89 * 89 / 7, "{}", outcome.summary());
+}
+
+#[test]
+fn a_prime_number_of_machines_leaves_only_one_over() {
+    let hosts = known((0..11).map(|machine| 1.0 + machine as f32 / 20.0));
+    let held = tiles_of_machines(&first_deal(89, &hosts, &Settings::default()), 11);
+    assert!(held.iter().filter(|&&tiles| tiles == 0).count() <= 1, "{held:?}");
 }

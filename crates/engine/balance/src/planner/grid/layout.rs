@@ -71,6 +71,18 @@ impl Grid {
         strips.flat_map(|(strip, walls)| (walls[0]..walls[1]).map(move |_| strip)).collect()
     }
 
+    /// The part of the work at each place, if these parts of it lie at each coordinate of the two axes.
+    pub fn shares(&self, profiles: [&[f64]; 2]) -> Vec<f64> {
+        let [columns, rows] = [0, 1].map(|axis| {
+            let mut lines = vec![0.0; self.shape[axis]];
+            for (strip, part) in self.strips(axis).into_iter().zip(profiles[axis]) {
+                lines[strip % self.shape[axis]] += part;
+            }
+            lines
+        });
+        rows.iter().flat_map(|row| columns.iter().map(move |column| row * column)).collect()
+    }
+
     /// Every machine uses `workers_each` of its workers.
     pub fn owners(&self, graph: &TileGraph, topology: &Topology, workers_each: usize) -> Vec<WorkerId> {
         let (strips, [columns, rows]) = ([0, 1].map(|axis| self.strips(axis)), self.shape);

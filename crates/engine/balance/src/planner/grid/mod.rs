@@ -1,10 +1,11 @@
 //! Sharing load between many machines on a lattice, without giving any a new neighbour.
 //!
-//! An epoch starts with a grid that suits the speeds which the machines remember. A plan then moves its walls, which is
-//! cheap. Sorting the machines into a new grid moves nearly every tile, and is for when some have changed for good.
+//! An epoch starts with a grid that suits the speeds which the machines remember. A plan then moves its walls, or has spares
+//! stand in for machines that have turned slow. Sorting the machines into a new grid moves nearly every tile, and costs the most.
 
 mod layout;
 mod sorting;
+mod standins;
 mod walls;
 
 use std::ops::Range;
@@ -12,27 +13,29 @@ use std::ops::Range;
 use layout::Grid;
 use tidewarp_model::WorkerId;
 
-use super::draft::{Draft, Limits, moving_ns};
+use super::draft::{Draft, moving_ns};
 use super::links::Links;
-use crate::measure::capacity::{Capacity, FIXED_COST};
+use crate::measure::capacity::FIXED_COST;
 use crate::placement::graph::{Knowledge, TileGraph};
 use crate::placement::topology::Topology;
 use crate::placement::torus::Torus;
 
 /// Each step waits for whichever machine is slowest in it, and chance decides which that is. So the run's pace follows
 /// neither the mean of the machines' times nor the greatest, but a mean of this power.
-const POWER: i32 = 10;
+const POWER: i32 = 16;
 /// A plan is expected to last this many times as long as the last one has, and the first to the end.
 const LIFE_FOR_AGE: f64 = 2.0;
 /// This much of a plan's gain comes from differences that will soon have passed, unless the reports are steadier than that.
 const PASSING_GAIN: f64 = 0.05;
-/// If the machines are busy for only the first share of the time, the run is waiting for messages or for corrections, and
-/// no plan would shorten it. From the second, it is waiting for their work alone.
-const BUSY_SHARES: [f64; 2] = [0.4, 0.8];
+/// If even the busiest machine is busy for only the first share of the time, the run is waiting for messages or for
+/// corrections, and no plan would shorten it. From the second, it is waiting for work alone.
+const BUSY_SHARES: [f64; 2] = [0.55, 0.85];
 /// For the rounds that any move takes.
 const PLAN_NS: f64 = 100e6;
 /// What moving every tile costs besides its bytes: new links, fresh pages, and a run that must regain its pace.
-const SETTLING_NS: f64 = 300e6;
+const SETTLING_NS: f64 = 450e6;
+/// A byte takes this many times as long to go to another machine as to go through shared memory.
+const SENDING_FOR_MOVING: u64 = 4;
 /// Whatever calls for a plan may pass. So what the want of it has cost, and will in this much more time, must repay it.
 const NEAR_FUTURE_NS: f64 = 1.2e9;
 /// The part of the tiles that walls may pass in one plan.
@@ -55,8 +58,8 @@ pub struct GridPlanner {
     grid: Option<Grid>,
     /// Since the last plan.
     age_ns: f64,
-    /// What a new grid would lately have saved, and what moving walls would.
-    forgone_ns: [f64; 2],
+    /// What a new grid would lately have saved, what stand-ins would, and what moving walls would.
+    forgone_ns: [f64; 3],
     /// Until the next period: the last plan's expected stall, and the run's wall time for each tick before it.
     pending: Option<(f64, f64)>,
     /// How many times as long as was expected the last new grid stalled the run, as it does if tiles must fetch their inputs.
@@ -105,7 +108,7 @@ impl GridPlanner {
             zones,
             grid: None,
             age_ns: f64::INFINITY,
-            forgone_ns: [0.0; 2],
+            forgone_ns: [0.0; 3],
             pending: None,
             surprise: 1.0,
         };
@@ -117,7 +120,7 @@ impl GridPlanner {
     /// `None` if these capacities are so alike that equal shares would do as well.
     pub fn deal(&self, graph: &TileGraph, topology: &Topology, capacities: &[f64]) -> Option<Vec<WorkerId>> {
         let share = 1.0 / capacities.len() as f64;
-        let (grid, time) = sorting::best(self, graph, capacities, FIXED_COST * share)?;
+        let (grid, time) = sorting::best(self, graph, &graph.likely_work(), capacities, FIXED_COST * share)?;
         let weights = capacities.iter().map(|capacity| weight_of((1.0 + FIXED_COST) * share / capacity));
         let gain = 1.0 - time / step_time(weights.sum(), capacities.len());
         (gain > LEAST_GAIN_OF_A_DEAL).then(|| grid.owners(graph, topology, self.workers_each))
@@ -133,25 +136,6 @@ impl GridPlanner {
         Self { grid: self.recognise(graph, topology, owners), ..self }
     }
 
-    /// How long these owners would take, in any unit, if all LPs were equally busy.
-    pub fn time_for_lps(
-        graph: &TileGraph,
-        topology: &Topology,
-        capacities: &[f64],
-        owners: &[WorkerId],
-    ) -> f64 {
-        let workers = topology.machine_of.iter().map(|&machine| capacities[machine]).collect();
-        let capacity = Capacity {
-            workers,
-            machines: capacities.into(),
-            fixed_cost: FIXED_COST,
-            is_saturated: Vec::new(),
-        };
-        let draft =
-            Draft::new(graph, topology, owners.into(), &graph.sizes, &capacity, Limits::none(topology));
-        Situation::of(&draft).time_ns(topology, owners)
-    }
-
     /// Takes the present owners under the last period's estimates and under this one's. Gives new owners if some would
     /// pay under both, since a plan that was fitted to noise gains nothing under other noise.
     pub fn plan(&mut self, earlier: &Draft, draft: &Draft, outlook: Outlook) -> Option<Vec<WorkerId>> {
@@ -165,7 +149,7 @@ impl GridPlanner {
                 ((outlook.period_ns - tick_ns * outlook.ticks) * self.surprise / stall_ns).max(1.0);
         }
         let lasts_ns = outlook.left_ns.min(LIFE_FOR_AGE * self.age_ns);
-        let bearing = bearing(before_ns[1] / outlook.period_ns);
+        let bearing = bearing(draft.capacity.busiest);
         if bearing == 0.0 {
             return None;
         }
@@ -179,23 +163,28 @@ impl GridPlanner {
             Candidate { grid, gain, stall_ns: self.surprise * stall_ns(draft, &owners), owners }
         };
         let fixed = situation.fixed / situation.demand.iter().sum::<f64>();
-        let sorted = sorting::best(self, draft.graph, &situation.capacities, fixed);
+        let sorted = sorting::best(self, draft.graph, situation.demand, &situation.capacities, fixed);
         let sorted = sorted.map(|(grid, _)| judge(grid, f64::INFINITY));
         let walled = self.grid.clone().map(|grid| judge(grid, MOST_MOVED_BY_WALLS));
-        let [of_sorting, of_walls] = [&sorted, &walled].map(|it| it.as_ref().map_or(0.0, |it| it.gain));
-        for (forgone_ns, gain) in self.forgone_ns.iter_mut().zip([of_sorting - of_walls.max(0.0), of_walls]) {
-            *forgone_ns = (*forgone_ns + gain * outlook.period_ns).max(0.0);
+        let relieved = self.grid.as_ref().and_then(|grid| standins::bring_in(grid, situation, &self.zones));
+        let plans = [sorted, relieved.map(|grid| judge(grid, 0.0)), walled];
+        // Each is credited only with what the cheaper ones could not gain.
+        let mut of_cheaper = 0.0;
+        for (forgone_ns, plan) in self.forgone_ns.iter_mut().zip(&plans).rev() {
+            let gain = plan.as_ref().map_or(0.0, |it| it.gain);
+            *forgone_ns = (*forgone_ns + (gain - of_cheaper) * outlook.period_ns).max(0.0);
+            of_cheaper = gain.max(of_cheaper);
         }
         let is_due = |it: &Candidate, forgone_ns: f64| forgone_ns + it.gain * NEAR_FUTURE_NS >= it.stall_ns;
-        let due = [sorted, walled].into_iter().zip(self.forgone_ns);
+        let due = plans.into_iter().zip(self.forgone_ns);
         let due = due.filter_map(|(plan, forgone_ns)| plan.filter(|it| is_due(it, forgone_ns)));
         let profit = |it: &Candidate| it.gain * lasts_ns - it.stall_ns;
         let paying = due.filter(|it| profit(it) > 0.0 && draft.has_memory_for(&it.owners));
         let Candidate { grid, owners, stall_ns, .. } =
             paying.max_by(|one, other| profit(one).total_cmp(&profit(other)))?;
-        self.forgone_ns[1] = 0.0;
+        self.forgone_ns[2] = 0.0;
         if self.grid.as_ref().is_none_or(|old| old.machines != grid.machines) {
-            (self.forgone_ns[0], self.pending) = (0.0, Some((stall_ns, outlook.period_ns / outlook.ticks)));
+            (self.forgone_ns, self.pending) = ([0.0; 3], Some((stall_ns, outlook.period_ns / outlook.ticks)));
         }
         (self.grid, self.age_ns) = (Some(grid), 0.0);
         Some(owners)
@@ -263,7 +252,8 @@ fn stall_ns(draft: &Draft, owners: &[WorkerId]) -> f64 {
     let moves = || draft.owners.iter().zip(owners).enumerate().filter(|(_, (from, to))| from != to);
     for (tile, (&from, &to)) in moves() {
         for worker in [from, to] {
-            spent_ns[draft.topology.machine_of[worker as usize]] += moving_ns(draft.limits.bytes[tile]);
+            spent_ns[draft.topology.machine_of[worker as usize]] +=
+                moving_ns(draft.limits.bytes[tile].saturating_mul(SENDING_FOR_MOVING));
         }
     }
     let times_ns = spent_ns.iter().zip(&draft.capacity.machines).map(|(ns, capacity)| ns / capacity);

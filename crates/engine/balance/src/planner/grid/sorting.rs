@@ -2,6 +2,7 @@
 //!
 //! A row has one height, so machines of like capacity share a row. Those that do not fill one, and any that would cost more
 //! than they bring, are left over as spares. Each zone has rows of its own, so that most neighbours share a zone.
+//! Where busy roads recur in step with the grid, some places get more of them, and those go to the faster machines.
 
 use super::layout::Grid;
 use super::{GridPlanner, step_time, weight_of};
@@ -18,30 +19,40 @@ const COARSENESS: f64 = 0.05;
 
 /// Those that leave at most a quarter of the machines over.
 pub fn shapes(machines: usize) -> impl Iterator<Item = [usize; 2]> {
-    let with_rows = move |rows: usize| (rows..=machines / rows).map(move |columns| [columns, rows]);
-    let all = (FEWEST_LINES..=machines.isqrt()).flat_map(with_rows);
-    all.filter(move |&[columns, rows]| {
-        columns <= GREATEST_ASPECT * rows && columns * rows >= FEWEST_MACHINES.max((3 * machines).div_ceil(4))
+    let with_rows = move |rows: usize| (FEWEST_LINES..=machines / rows).map(move |columns| [columns, rows]);
+    (FEWEST_LINES..=machines / FEWEST_LINES).flat_map(with_rows).filter(move |&[columns, rows]| {
+        columns.max(rows) <= GREATEST_ASPECT * columns.min(rows)
+            && columns * rows >= FEWEST_MACHINES.max((3 * machines).div_ceil(4))
     })
 }
 
-/// Gives the grid, and its time for a demand of 1 that is spread evenly. `fixed` is each machine's own demand.
-pub fn best(planner: &GridPlanner, graph: &TileGraph, capacities: &[f64], fixed: f64) -> Option<(Grid, f64)> {
+/// Gives the grid, and its time for a demand of 1 that lies as `work` does. `fixed` is each machine's own demand.
+pub fn best(
+    planner: &GridPlanner,
+    graph: &TileGraph,
+    work: &[f64],
+    capacities: &[f64],
+    fixed: f64,
+) -> Option<(Grid, f64)> {
     let mut fastest_first: Vec<usize> = (0..capacities.len()).collect();
     fastest_first.sort_by(|&one, &other| capacities[other].total_cmp(&capacities[one]));
-    let axes = [0, 1].map(|axis| Axis::of(graph, axis));
+    let axes = [0, 1].map(|axis| Axis::of(graph, work, axis));
     let usual_period = planner.cell * (capacities.len() as f64).sqrt();
     let mut best: Option<(Grid, f64)> = None;
     for shape in shapes(capacities.len()) {
         let machines = arrange(&fastest_first[..shape[0] * shape[1]], shape, &planner.zones);
-        let capacities = Vec::from_iter(machines.iter().map(|&machine| capacities[machine]));
-        let fit = Fit { shape, capacities, fixed, axes: &axes };
+        let by_place = Vec::from_iter(machines.iter().map(|&machine| capacities[machine]));
+        let fit = Fit { shape, capacities: by_place, fixed, axes: &axes };
         for laps in planner.laps(graph, shape) {
-            let (lengths, time) = fit.lengths(laps);
+            let mut grid = Grid::new(machines.clone(), &fit.lengths(laps), laps);
+            let shares = grid.shares(axes.each_ref().map(|axis| &axis.profile[..]));
+            match_places(&mut grid.machines, &shares, capacities, &planner.zones);
+            let times = grid.machines.iter().zip(shares).map(|(&it, share)| (fixed + share) / capacities[it]);
+            let time = step_time(times.map(weight_of).sum(), machines.len());
             let excess = |axis: usize| (axes[axis].whole() / laps[axis] as f64 / usual_period).powi(2) - 1.0;
             let time = time * (1.0 + COARSENESS * (excess(0).max(0.0) + excess(1).max(0.0)));
             if best.as_ref().is_none_or(|&(_, least)| time < least) {
-                best = Some((Grid::new(machines.clone(), &lengths, laps), time));
+                best = Some((grid, time));
             }
         }
     }
@@ -52,23 +63,45 @@ pub fn best(planner: &GridPlanner, graph: &TileGraph, capacities: &[f64], fixed:
 fn arrange(fastest_first: &[usize], [columns, _]: [usize; 2], zones: &[usize]) -> Vec<usize> {
     let mut machines = fastest_first.to_vec();
     machines.sort_by_key(|&machine| zones[machine]);
+    // Where two zones share a row, their machines in it are alike.
+    let by_zone = machines.chunk_by_mut(|&one, &other| zones[one] == zones[other]);
+    by_zone.rev().skip(1).step_by(2).for_each(<[usize]>::reverse);
     machines.rotate_right(columns);
     machines.chunks_mut(columns).for_each(|row| row.rotate_right(1));
     machines
 }
 
+/// Gives the largest of each zone's places to the fastest of its machines, and so on down.
+fn match_places(machines: &mut [usize], shares: &[f64], capacities: &[f64], zones: &[usize]) {
+    let ranked = |size: &dyn Fn(usize) -> f64| {
+        let (mut places, zone) = (Vec::from_iter(0..machines.len()), |place: usize| zones[machines[place]]);
+        places.sort_by(|&one, &other| zone(one).cmp(&zone(other)).then(size(one).total_cmp(&size(other))));
+        places
+    };
+    let (places, holders) = (ranked(&|place| shares[place]), ranked(&|place| capacities[machines[place]]));
+    let before = machines.to_vec();
+    places.into_iter().zip(holders).for_each(|(place, holder)| machines[place] = before[holder]);
+}
+
 struct Axis {
+    /// The part of the work at each coordinate.
+    profile: Vec<f64>,
     tiles: usize,
     /// The part of a tile by which the first and the last fall short.
     ends: [f64; 2],
 }
 
 impl Axis {
-    fn of(graph: &TileGraph, axis: usize) -> Self {
-        let mut lps = vec![0.0; graph.size[axis] as usize];
-        graph.points.iter().zip(&graph.sizes).for_each(|(point, size)| lps[point[axis] as usize] += size);
+    fn of(graph: &TileGraph, work: &[f64], axis: usize) -> Self {
+        let [lps, mut profile] = [&graph.sizes, work].map(|amounts| {
+            let mut sums = vec![0.0; graph.size[axis] as usize];
+            graph.points.iter().zip(amounts).for_each(|(point, amount)| sums[point[axis] as usize] += amount);
+            sums
+        });
+        let total = work.iter().sum::<f64>().max(f64::MIN_POSITIVE);
+        profile.iter_mut().for_each(|part| *part /= total);
         let most = lps.iter().copied().fold(1.0, f64::max);
-        Self { tiles: lps.len(), ends: [lps[0], lps[lps.len() - 1]].map(|lps| 1.0 - lps / most) }
+        Self { profile, tiles: lps.len(), ends: [lps[0], lps[lps.len() - 1]].map(|lps| 1.0 - lps / most) }
     }
 
     fn whole(&self) -> f64 {
@@ -107,17 +140,15 @@ struct Fit<'a> {
 
 impl Fit<'_> {
     /// Rows are fitted last, since they have more room.
-    fn lengths(&self, laps: [usize; 2]) -> ([Vec<usize>; 2], f64) {
+    fn lengths(&self, laps: [usize; 2]) -> [Vec<usize>; 2] {
         let mut shares = self.shape.map(|lines| vec![1.0 / lines as f64; lines]);
         self.refit(&mut shares, 1);
-        let lengths = [0, 1].map(|axis| {
+        [0, 1].map(|axis| {
             self.refit(&mut shares, axis);
             let lengths = self.axes[axis].apportion(&shares[axis], laps[axis]);
             shares[axis] = self.axes[axis].shares(&lengths);
             lengths
-        });
-        let weight = (0..self.shape[1]).map(|row| self.weight(&shares, 1, row)).sum();
-        (lengths, step_time(weight, self.capacities.len()))
+        })
     }
 
     fn refit(&self, shares: &mut [Vec<f64>; 2], axis: usize) {

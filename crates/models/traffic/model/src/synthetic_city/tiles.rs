@@ -7,11 +7,13 @@ use std::ops::Range;
 use tidewarp_model::{Border, LpId, TileGeometry, TileId, Tiling};
 
 use super::lattice::{Lattice, Point};
-use super::streets::least_delay_between_quads_ms;
+use super::streets::{is_freeway, least_delay_between_quads_ms};
 
 /// Tiles of 16 by 16 blocks are nearly as fast as any, and still leave a hundred machines enough to share out.
 const MOST_TILE_BITS: u32 = 8;
 const FEWEST_TILES: u32 = 256;
+/// A freeway carries about as much as this many streets, arterials among them.
+const STREETS_IN_A_FREEWAY: f32 = 16.0;
 
 pub struct CityTiles {
     lattice: Lattice,
@@ -68,13 +70,16 @@ impl CityTiles {
         (if is_whole { extent[0].len() * extent[1].len() } else { self.points(extent).count() }) as u32
     }
 
-    /// With the next tile to the east or the north. Every street that crosses is taken to be as busy.
+    /// With the next tile to the east or the north.
     fn border(&self, tile: TileId, axis: usize) -> Option<Border> {
         let mut place = self.place(tile);
         place[axis] += 1;
         let (next, mut edge) = (self.tile_at(place)?, self.extent(place));
         edge[axis].end = edge[axis].start + 1;
-        let traffic = self.count_points(edge) as f32;
+        let traffic = self
+            .points(edge)
+            .map(|at| if is_freeway(at[1 - axis]) { STREETS_IN_A_FREEWAY } else { 1.0 })
+            .sum();
         Some(Border { tiles: [tile, next], least_delay: least_delay_between_quads_ms(), traffic })
     }
 }
