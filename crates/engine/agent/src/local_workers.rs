@@ -73,6 +73,7 @@ impl LocalWorkers {
                 outbox.tell(holder, epoch, ToAgent::SendTiles { piece: source.piece, tiles });
             }
         }
+        tracing::debug!(%epoch, tiles_awaited, "loading");
         Self {
             epoch,
             machines: tree.members.iter().cloned().zip(work.workers_per_machine.iter().copied()).collect(),
@@ -135,6 +136,7 @@ impl LocalWorkers {
         if self.tiles.len() < self.tiles_awaited {
             return;
         }
+        tracing::debug!(epoch = %self.epoch, "starting the workers");
         self.tiles_awaited = 0;
         let Work { settings, gvt, owners, sources, .. } = &*self.work;
         let mut saved_tiles = vec![Vec::new(); self.workers()];
@@ -227,6 +229,7 @@ impl LocalWorkers {
     }
 
     pub fn note_ready(&mut self, now: Duration, worker: WorkerId) {
+        tracing::debug!(epoch = %self.epoch, worker, "a worker is ready");
         self.take_answer(now, worker);
         self.ready.as_mut().map(|ready| ready.insert(worker));
     }

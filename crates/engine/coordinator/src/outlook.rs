@@ -42,6 +42,7 @@ pub struct Outlook {
 
 impl Outlook {
     pub fn note_enrolment(&mut self, now: Duration) {
+        tracing::debug!("enrolling");
         self.restarting_since = Some(now);
     }
 
@@ -67,6 +68,7 @@ impl Outlook {
 
     pub fn note_ready(&mut self, now: Duration) {
         self.restart = self.restarting_since.take().map_or(self.restart, |since| now - since);
+        tracing::debug!(restart = ?self.restart, "every machine is ready");
     }
 
     /// `left` is the virtual time between GVT and the end.

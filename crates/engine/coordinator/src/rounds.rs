@@ -222,6 +222,7 @@ impl Rounds {
             (!self.is_closed).then(|| self.polled_at + interval / if is_awaited { HURRY } else { 1 });
 
         if !report.measurements.is_empty() {
+            tracing::debug!(%epoch, gvt = self.gvt(), ?pace, "progress");
             context.telemetry.note_measurements(context.now, &report.measurements, &self.owners);
             self.ask_for_plan(report.measurements, epoch, context);
             self.ratings.tell_if_due(epoch, self.is_closed, context);

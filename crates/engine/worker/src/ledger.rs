@@ -22,6 +22,8 @@ const FRAME_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Frame<'a> {
+    /// The epoch's number. Each epoch has channels of its own, so a frame of another shows a fault in those.
+    pub epoch: u32,
     /// Counts the channel's frames, from 0.
     pub sequence: u64,
     pub colour: u64,
@@ -68,6 +70,7 @@ impl Default for Channel {
 }
 
 pub struct FrameLedger {
+    epoch: u32,
     pacing: Pacing,
     /// By worker.
     channels: Vec<Channel>,
@@ -85,8 +88,9 @@ pub struct FrameLedger {
 }
 
 impl FrameLedger {
-    pub fn new(pacing: Pacing, workers: usize) -> Self {
+    pub fn new(epoch: u32, pacing: Pacing, workers: usize) -> Self {
         Self {
+            epoch,
             pacing,
             channels: vec![Channel::default(); workers],
             told: Vec::new(),
@@ -131,6 +135,9 @@ impl FrameLedger {
     /// Checks and counts a frame. One that has overtaken another is kept for [`Self::take_waiting`].
     pub fn accept<'a>(&mut self, from: WorkerId, bytes: &'a [u8]) -> Result<Option<Frame<'a>>, &'static str> {
         let frame: Frame = postcard::from_bytes(bytes).map_err(|_| "is garbled")?;
+        if frame.epoch != self.epoch {
+            return Err("is of another epoch");
+        }
         let channel = self.channels.get_mut(from as usize).ok_or("comes from no worker")?;
         if frame.sequence != channel.frames_received {
             let is_new = frame.sequence > channel.frames_received
@@ -214,6 +221,7 @@ impl FrameLedger {
             enlist(&mut self.told, to, std::mem::replace(&mut channel.clock_told, clock), clock);
         }
         let bytes = encode(&Frame {
+            epoch: self.epoch,
             sequence: channel.frames_sent,
             colour,
             clock: channel.clock_told,

@@ -93,7 +93,7 @@ impl Worker {
         Ok(Self {
             id,
             kernel,
-            ledger: FrameLedger::new(settings.pacing, machine_of_worker.len()),
+            ledger: FrameLedger::new(assignment.epoch.number, settings.pacing, machine_of_worker.len()),
             pacer: Pacer::new(&settings, machine_of_worker.chunk_by(PartialEq::eq).count(), gvt, spec.end),
             budget,
             recorder: Recorder::new(machine_of_worker.len()),

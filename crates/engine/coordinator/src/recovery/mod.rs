@@ -129,6 +129,7 @@ impl Recovery {
         if let Step::Enrolling(enrolment) = &mut self.step
             && let Some(machines) = enrolment.advance(self.needs, context)
         {
+            tracing::debug!(epoch = %self.epoch, "every machine has enrolled");
             let findings = Box::new(Findings::new(self.epoch, self.history, self.needs, machines));
             let sources = findings.manifest_sources();
             for (&id, holder) in &sources {
