@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Weak;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, Parcel, PieceId};
+use tidewarp_checkpoint::{Address, Parcel, PieceId, PieceKind};
 use tidewarp_messages::timing::TICK;
 
 use crate::task::Task;
@@ -14,6 +14,8 @@ const MOST_READS: u32 = 4;
 const MOST_UNSENT_BYTES: usize = 32 << 20;
 const BYTES_PER_SECOND: f64 = 200e6;
 const BYTES_PER_SECOND_BESIDE_ANOTHER_RUN: f64 = 10e6;
+/// However slowly tiles go, copies wait no longer than this for them.
+const LONGEST_WAIT_FOR_TILES: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Copier {
@@ -24,11 +26,19 @@ pub struct Copier {
     free_at: Duration,
     /// The pieces that have been read and may not have left yet, with their sizes.
     unsent: Vec<(Weak<[u8]>, usize)>,
+    /// The whole run waits for the tiles that other machines have asked for, so those go first.
+    tile_reads: u32,
+    unsent_tiles: Vec<Weak<[u8]>>,
+    loading_since: Option<Duration>,
 }
 
 impl Copier {
+    /// A new member's workers wait for the scenario as they do for tiles.
     pub fn order(&mut self, piece: PieceId, to: Address) {
-        self.orders.push_back((piece, to));
+        match piece.kind {
+            PieceKind::Scenario => self.orders.push_front((piece, to)),
+            _ => self.orders.push_back((piece, to)),
+        }
     }
 
     pub fn note_read(&mut self, piece: &mut Parcel) {
@@ -37,8 +47,29 @@ impl Copier {
         (self.reads, self.bytes) = (self.reads.saturating_sub(1), self.bytes + bytes);
     }
 
+    /// An epoch has begun to load, and its members will now ask for their tiles.
+    pub fn expect_tile_reads(&mut self, now: Duration) {
+        self.loading_since = Some(now);
+    }
+
+    pub fn begin_tile_read(&mut self) {
+        self.tile_reads += 1;
+    }
+
+    pub fn note_tiles_read(&mut self, last_tile: Option<&mut Parcel>) {
+        self.tile_reads = self.tile_reads.saturating_sub(1);
+        self.unsent_tiles.extend(last_tile.map(Parcel::watch));
+    }
+
     pub fn has_orders(&self) -> bool {
         !self.orders.is_empty()
+    }
+
+    fn gives_way_to_tiles(&self, now: Duration) -> bool {
+        let is_sending = self.tile_reads > 0 || self.unsent_tiles.iter().any(|tile| tile.strong_count() > 0);
+        let wait = if is_sending { LONGEST_WAIT_FOR_TILES } else { TICK };
+        self.loading_since.is_some_and(|since| now < since + wait)
+            && self.orders.front().is_some_and(|(piece, _)| piece.kind != PieceKind::Scenario)
     }
 
     /// The machine's limits are shared among all that are `copying` there.
@@ -49,7 +80,8 @@ impl Copier {
         self.free_at = self.free_at.max(now.saturating_sub(TICK)) + cost;
         self.unsent.retain(|(piece, _)| piece.strong_count() > 0);
         let unsent_bytes: usize = self.unsent.iter().map(|(_, bytes)| bytes).sum();
-        if now < self.free_at || self.reads == MOST_READS || unsent_bytes * copying > MOST_UNSENT_BYTES {
+        let is_held = now < self.free_at || self.gives_way_to_tiles(now);
+        if is_held || self.reads == MOST_READS || unsent_bytes * copying > MOST_UNSENT_BYTES {
             return None;
         }
         let (piece, to) = self.orders.pop_front()?;
@@ -63,6 +95,22 @@ mod tests {
     use tidewarp_fixtures::manifest;
 
     use super::*;
+
+    #[test]
+    fn tiles_and_the_scenario_leave_before_any_other_copy_is_read() {
+        let (mut copier, mut tile) = (Copier::default(), Parcel::from(vec![0; 9]));
+        copier.expect_tile_reads(Duration::ZERO);
+        copier.order(manifest(1, 10).state[0].piece.id, "b".into());
+        copier.order(manifest(1, 10).scenario.id, "b".into());
+        assert!(copier.next(Duration::ZERO, false, 1).is_some());
+        assert!(copier.next(Duration::ZERO, false, 1).is_none());
+        copier.begin_tile_read();
+        assert!(copier.next(TICK, false, 1).is_none());
+        copier.note_tiles_read(Some(&mut tile));
+        assert!(copier.next(TICK, false, 1).is_none());
+        drop(tile);
+        assert!(copier.next(TICK, false, 1).is_some());
+    }
 
     #[test]
     fn nothing_more_is_read_while_much_has_yet_to_be_sent() {

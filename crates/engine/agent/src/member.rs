@@ -152,7 +152,10 @@ impl Member {
             ToAgent::KeepManifest(manifest) => start(Task::KeepManifest(manifest)),
             ToAgent::SendScenario(piece) => start(Task::ReadScenario(piece)),
             ToAgent::Copy { piece, to } => self.copier.order(piece, to),
-            ToAgent::SendTiles { piece, tiles } => start(Task::ReadTiles { piece, tiles, to: from.clone() }),
+            ToAgent::SendTiles { piece, tiles } => {
+                self.copier.begin_tile_read();
+                start(Task::ReadTiles { piece, tiles, to: from.clone() });
+            }
             ToAgent::Keep { piece, bytes } => start(Task::Keep { piece, bytes }),
             ToAgent::Spread { piece, bytes, onward } => {
                 start(Task::Keep { piece, bytes: bytes.clone() });
@@ -237,8 +240,13 @@ impl Member {
             }
             TaskOutput::ForCoordinator(news) => self.tell_coordinator(news, outbox),
             TaskOutput::ForAgent(to, mut body) => {
-                if let ToAgent::Keep { bytes, .. } = &mut body {
-                    self.copier.note_read(bytes);
+                match &mut body {
+                    ToAgent::Keep { bytes, .. } => self.copier.note_read(bytes),
+                    ToAgent::Tiles(_) if to == outbox.address => self.copier.note_tiles_read(None),
+                    ToAgent::Tiles(tiles) => {
+                        self.copier.note_tiles_read(tiles.last_mut().map(|it| &mut it.1))
+                    }
+                    _ => {}
                 }
                 outbox.tell(&to, self.epoch, body);
             }
@@ -293,6 +301,9 @@ impl Member {
         match broadcast {
             Broadcast::Begin { .. } if matches!(self.state, State::Left) => {}
             Broadcast::Begin { work, .. } => {
+                if work.as_ref().is_some_and(|work| !work.sources.is_empty()) {
+                    self.copier.expect_tile_reads(now);
+                }
                 self.local_workers =
                     work.map(|work| LocalWorkers::new(now, self.epoch, &tree, rank, work, outbox));
                 self.note_on_disk(&[], outbox);
