@@ -20,6 +20,9 @@ use tidewarp_messages::AgentConfig;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::agent::{
     AgentOptions, Builders, Coordination, Driver, Greeting, Handle, Identity, Io, Links, LogFormat, Reach,
@@ -221,10 +224,13 @@ fn start_logging(format: LogFormat) {
     // A log on a full disk must not end the agent.
     let logs =
         tracing_subscriber::fmt().with_writer(io::stderr).log_internal_errors(false).with_target(false);
-    let logs = logs.with_max_level(level.unwrap_or(LevelFilter::INFO));
+    let level = level.unwrap_or(LevelFilter::INFO);
+    // The libraries would log every packet.
+    let only_own = Targets::new().with_default(LevelFilter::INFO).with_target("tidewarp", level);
+    let logs = logs.with_max_level(level);
     match format {
-        LogFormat::Text => logs.with_ansi(io::stderr().is_terminal()).init(),
-        LogFormat::Json => logs.json().flatten_event(true).init(),
+        LogFormat::Text => logs.with_ansi(io::stderr().is_terminal()).finish().with(only_own).init(),
+        LogFormat::Json => logs.json().flatten_event(true).finish().with(only_own).init(),
     }
 }
 
