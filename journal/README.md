@@ -54,6 +54,7 @@ The open ones are listed under the [known issues](../docs/known-issues.md). [lea
 | [results-index](results-index.md) | How does a results folder know its own files? |
 | [failure-detection](failure-detection.md) | When is a machine taken for lost? |
 | [eviction](eviction.md) | When is a machine that is alive left out? |
+| [restarts](restarts.md) | Where does the time of a loss go, and how does a machine leave without one? |
 | [churn](churn.md) | Which machines are worth their risk, and how often should a failing run save? |
 | [coordination](coordination.md) | Who keeps the one record, and what if they fail? |
 | [keeping-members](keeping-members.md) | When may a host give up its member of etcd? |

@@ -85,6 +85,11 @@ pub enum AgentInput {
     LinkBroken {
         peer: Address,
     },
+    /// A link to this process broke, and its machine then refused a connection.
+    PeerEnded {
+        peer: Address,
+        incarnation: u64,
+    },
     Notice {
         epoch: EpochId,
         worker: WorkerId,
@@ -259,6 +264,11 @@ impl Agent {
                 self.members.values_mut().for_each(|member| member.link_broke(&peer));
                 if let Some(coordinator) = self.election.coordinator_mut() {
                     coordinator.link_broke(&peer);
+                }
+            }
+            AgentInput::PeerEnded { peer, incarnation } => {
+                if let Some(coordinator) = self.election.coordinator_mut() {
+                    coordinator.note_end_of(now, &peer, incarnation);
                 }
             }
             AgentInput::Notice { epoch, worker, notice } => {

@@ -38,7 +38,7 @@ fn complaint_of(worker_timeout: Duration, usage: impl Fn(Duration) -> Usage) -> 
         is_wary: true,
         most_bundles: 1,
     };
-    let (mut now, pace) = (Duration::ZERO, Pace { step: 1, window: 1 });
+    let (mut now, pace) = (Duration::ZERO, Pace { step: 1, window: 1, slack: 0 });
     let mut workers = LocalWorkers::new(now, epoch(1), &tree, 0, Arc::new(work), outbox);
     let poll = Poll {
         round: 1,

@@ -255,7 +255,7 @@ impl Election {
         if is_credible {
             self.resign(outbox);
             (self.leader, self.term, self.led_at) = (Some(from.clone()), term, Some(now));
-            self.incumbent.hear(now, from, heartbeat.incarnation, heartbeat.uptime);
+            self.incumbent.hear(now, from, heartbeat.incarnation);
             self.role = Role::Follower { heard_at: Some(now) };
             (self.patience, self.deferring_since) = (heartbeat.patience, None);
         }
@@ -421,16 +421,14 @@ impl Election {
     fn claim(&mut self, now: Duration, expected: Option<Bytes>, old: Record, outbox: &mut Outbox) {
         // Once coordinators are being lost, one that has only just started may be an agent that keeps restarting.
         let is_second_loss = old.attempts.windows(2).any(|pair| pair[0].incarnation != pair[1].incarnation);
-        // A guest that came to take another's place may not last either, and what a coordinator has learnt ends with it.
+        // A guest is less likely to last than a host, and what a coordinator has learnt ends with it.
         // But a new record learns of a guest that is cut off from the hosts only if the guest takes it.
-        let is_latecomer = expected.is_some()
-            && self.incumbent.is_senior(now)
-            && !self.config.hosts.contains(&self.config.address);
+        let is_guest = expected.is_some() && !self.config.hosts.contains(&self.config.address);
         let deference = match () {
             () if self.is_feeble || self.is_draining || (is_second_loss && now < timing::BRIEF_LIFE) => {
                 timing::ABDICATION
             }
-            () if is_latecomer => 2 * timing::DEFERENCE,
+            () if is_guest => 2 * timing::DEFERENCE,
             () if self.config.is_voter || self.has_had_turn => timing::DEFERENCE,
             () => Duration::ZERO,
         };

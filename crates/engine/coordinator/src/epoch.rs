@@ -84,8 +84,11 @@ impl Epoch {
                 &start.geometry,
                 follows_failure,
             );
-            let rounds = Rounds::new(now, &manifest.spec, &start.work, start.geometry, working)
-                .knowing(start.ratings, &manifest.statistics);
+            let rounds = Rounds::new(now, &manifest.spec, &start.work, start.geometry, working).knowing(
+                start.ratings,
+                &manifest.statistics,
+                &context.outlook,
+            );
             (phase, worker_timeout) =
                 (Phase::Loading { ready: BTreeSet::new(), rounds }, start.work.settings.worker_timeout);
             members.audience = Audience::new(&tree, &start.work.workers_per_machine);

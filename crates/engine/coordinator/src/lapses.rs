@@ -20,6 +20,8 @@ pub struct Lapses {
     recent: VecDeque<Lapse>,
     /// Since when each machine that is up has had none.
     up: BTreeMap<Address, Duration>,
+    /// By how much those of them are overdue that may be in the midst of one. That time is no uptime.
+    pub overdue: BTreeMap<Address, Duration>,
 }
 
 struct Lapse {
@@ -55,7 +57,8 @@ impl Lapses {
     }
 
     pub fn uptime(&self, now: Duration, machine: &Address) -> Duration {
-        self.up.get(machine).map_or(Duration::ZERO, |&since| now - since)
+        let overdue = self.overdue.get(machine).copied().unwrap_or_default();
+        self.up.get(machine).map_or(Duration::ZERO, |&since| now.saturating_sub(since + overdue))
     }
 
     /// How many of the machines that were last heard after this time have not come back as they were.
@@ -63,17 +66,22 @@ impl Lapses {
         self.recent.iter().filter(|it| it.at >= then && it.length.is_none()).count() as u32
     }
 
-    /// The share of a run's time that each machine can be expected to waste. A short pause is waited out, and
-    /// anything else costs a `failure`.
-    pub fn risks(&self, now: Duration, failure: Duration, machines: &[&Address]) -> Vec<f64> {
-        let mut uptimes = Vec::from_iter(self.up.values().map(|&since| now - since));
+    /// The share of a run's time that each machine can be expected to waste. `cost` takes the length of a pause that is
+    /// waited out, or `None` for a failure.
+    pub fn risks(
+        &self,
+        now: Duration,
+        machines: &[&Address],
+        cost: impl Fn(Option<Duration>) -> Duration,
+    ) -> Vec<f64> {
+        let mut uptimes = Vec::from_iter(self.up.keys().map(|machine| self.uptime(now, machine)));
         uptimes.sort_unstable();
         let peers = |it: &Lapse| uptimes.partition_point(|&uptime| uptime <= it.uptime.mul_f64(OUTLIVING));
         let lapses = Vec::from_iter(self.recent.iter().rev().map(|it| (it, peers(it))));
         let risk = |machine: &&Address| {
             let uptime = self.uptime(now, machine);
             let telling = lapses.iter().filter(|(it, _)| uptime <= it.uptime.mul_f64(OUTLIVING));
-            worst_rate(now, failure, telling.copied())
+            worst_rate(now, &cost, telling.copied())
         };
         machines.iter().map(risk).collect()
     }
@@ -81,13 +89,17 @@ impl Lapses {
 
 /// The time lost for each second and each machine at risk, over whichever span up to now is the worst. The lapses come
 /// newest first, each with the number of machines at risk. One only opens a span, so a lone lapse foretells nothing.
-fn worst_rate<'a>(now: Duration, failure: Duration, lapses: impl Iterator<Item = (&'a Lapse, usize)>) -> f64 {
+fn worst_rate<'a>(
+    now: Duration,
+    cost: impl Fn(Option<Duration>) -> Duration,
+    lapses: impl Iterator<Item = (&'a Lapse, usize)>,
+) -> f64 {
     let (mut lost, mut at_risk, mut worst, mut later) = (Duration::ZERO, 1, 0.0_f64, Duration::MAX);
     for (lapse, peers) in lapses {
         if later - lapse.at >= ONE_CAUSE {
             at_risk = at_risk.max(peers);
             worst = worst.max(lost.div_duration_f64(now - lapse.at) / at_risk as f64);
-            lost += lapse.length.filter(|&length| length < LONGEST_HARMLESS_LATENESS).unwrap_or(failure);
+            lost += cost(lapse.length.filter(|&length| length < LONGEST_HARMLESS_LATENESS));
             later = lapse.at;
         }
     }
@@ -114,7 +126,8 @@ mod tests {
 
     /// In percent, if a failure costs 2 s.
     fn risk(lapses: &Lapses, at: u64, machine: u64) -> u32 {
-        (100.0 * lapses.risks(seconds(at), seconds(2), &[&name(machine)])[0]).round() as u32
+        (100.0 * lapses.risks(seconds(at), &[&name(machine)], |pause| pause.unwrap_or(seconds(2)))[0]).round()
+            as u32
     }
 
     #[test]
@@ -126,6 +139,8 @@ mod tests {
         }
         assert_eq!([7, 8].map(|machine| risk(&lapses, 1014, machine)), [20, 0]);
         assert_eq!(risk(&lapses, 1020, 7), 0);
+        lapses.overdue.insert(name(7), seconds(4));
+        assert!(risk(&lapses, 1020, 7) > 0);
     }
 
     #[test]

@@ -48,6 +48,7 @@ mod repairs;
 mod replication;
 mod roster;
 mod rounds;
+mod slack;
 mod stage;
 mod submissions;
 mod succession;
@@ -283,6 +284,11 @@ impl Coordinator {
         self.jobs.values_mut().for_each(|job| job.stage.link_broke(peer));
     }
 
+    pub fn note_end_of(&mut self, now: Duration, peer: &Address, incarnation: u64) {
+        self.roster.note_end(now, peer, incarnation);
+        self.is_review_due = true;
+    }
+
     pub fn has_job_in(&self, epoch: EpochId) -> bool {
         self.jobs.values().any(|job| job.stage.epoch() == Some(epoch))
     }
@@ -346,7 +352,6 @@ impl Coordinator {
         let heartbeat = LeaderHeartbeat {
             term: self.record.term,
             incarnation: self.record.incarnation,
-            uptime: self.now,
             latest_epoch: self.record.epoch,
             live_epochs: self.jobs.values().filter_map(|job| job.stage.epoch()).collect(),
             holdings: self.roster.holdings_version(to),

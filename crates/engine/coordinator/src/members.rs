@@ -59,7 +59,7 @@ pub struct Members {
 impl Members {
     pub fn new(epoch: EpochId, crew: Crew, context: &JobContext) -> Self {
         let Crew { tree, incarnations, working, needs, witnesses, standbys } = crew;
-        let next_probe = context.now + context.roster.timeout() + timing::PROBE_GAP;
+        let next_probe = context.now + timing::SHORTEST_CUT_INTERVAL;
         Self {
             epoch,
             tree,
@@ -220,7 +220,7 @@ impl Members {
             self.accuse(member, format!("the coordinator cannot reach {member}"));
         }
         let timeout = context.roster.timeout();
-        (self.probes, self.next_probe) = (self.probes + 1, context.now + timeout + timing::PROBE_GAP);
+        (self.probes, self.next_probe) = (self.probes + 1, context.now + timing::PROBE_GAP);
         self.wanted = saved.map_or(BTreeSet::new(), |_| self.weigh_changes(context));
         if self.working >= self.needs.most_working {
             self.wanted.clear();
@@ -243,6 +243,7 @@ impl Members {
                 let probe = probe_number(self.epoch, self.probes);
                 let machines = neighbours(&self.tree.members, rank.unwrap_or(0), 2 * self.probes_in_stall);
                 context.outbox.send(machine, Message::Probe { probe, timeout, machines });
+                self.next_probe = context.now + timeout + timing::PROBE_GAP;
                 self.silent.extend(is_member.then(|| machine.clone()));
             }
         }

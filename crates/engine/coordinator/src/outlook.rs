@@ -8,11 +8,16 @@ use tidewarp_messages::timing::{LONGEST_CUT_INTERVAL, MEMBER_SILENCE, SHORTEST_C
 use tidewarp_model::Time;
 
 use super::cut_schedule::Forecast;
+use super::pace::Headroom;
 
 /// Workers spend at most one part in this many on copying out their state, unless the run keeps failing.
 const INTERVAL_PER_COST: u32 = 30;
 /// What failures were seen to cost counts for at most this many times what they should, since a run may have waited.
 const GREATEST_SURPRISE: u32 = 4;
+/// A failure loses a few steps besides what came after the last cut, so at least this many fit between two cuts.
+const STEPS_IN_AN_INTERVAL: u32 = 16;
+/// Until a run has failed, its steps may take this long in any case.
+const LONGEST_CALM_STEP: Duration = Duration::from_millis(250);
 const FAILURES_KEPT: usize = 8;
 /// Long enough that a change of machines does not hang on a moment's pace.
 const FORECAST_INTERVAL: Duration = Duration::from_millis(500);
@@ -21,6 +26,7 @@ const FORECAST_INTERVAL: Duration = Duration::from_millis(500);
 pub struct Outlook {
     /// The machines that had its work last, and any that it has since chosen to take in.
     pub crew: BTreeSet<Address>,
+    pub headroom: Headroom,
     /// How long a worker took over the last two cuts, the later first. One may have been paused, so the lesser counts.
     cut_costs: [Option<Duration>; 2],
     /// From the last cut to its publication.
@@ -82,12 +88,13 @@ impl Outlook {
 
     pub fn note_checkpoint(&mut self, now: Duration, cut_at: Duration) {
         (self.saving, self.saved_at, self.has_advanced) = (now - cut_at, cut_at, true);
+        tracing::debug!(cost = ?self.cut_costs[0], saving = ?self.saving, "a cut is published");
     }
 
     /// Young's interval, `sqrt(2 * cost * MTBF)`, if that is shorter than a calm run's. Sending and writing the state cost
     /// as much again as copying it out. Failures may be regular, so two cuts must also fit between them.
     pub fn cut_interval(&self, now: Duration) -> Duration {
-        let cost = self.cut_costs.into_iter().flatten().min().unwrap_or_default();
+        let cost = self.cut_cost();
         let mut interval = cost.saturating_mul(INTERVAL_PER_COST);
         if let Some(mtbf) = self.time_between_failures(now) {
             let young = Duration::from_secs_f64((4.0 * cost.as_secs_f64() * mtbf.as_secs_f64()).sqrt());
@@ -96,10 +103,19 @@ impl Outlook {
         interval.clamp(SHORTEST_CUT_INTERVAL, LONGEST_CUT_INTERVAL)
     }
 
-    /// To notice it, to restart, and to do again what was not saved. Failures that come faster than the run can save
+    /// GVT moves by whole steps, and so does what a run can save.
+    pub fn longest_step(&self, now: Duration) -> Duration {
+        let step = self.cut_interval(now) / STEPS_IN_AN_INTERVAL;
+        if self.milestones.len() > 1 { step } else { step.max(LONGEST_CALM_STEP) }
+    }
+
+    /// To notice it, to restart, to do again what was not saved, and to cut twice more. Failures that come faster than the run can save
     /// anything cost more than their parts.
     pub fn cost_of_failure(&self, now: Duration) -> Duration {
-        let expected = MEMBER_SILENCE + self.cost_of_change() + self.cut_interval(now) / 2;
+        let expected = MEMBER_SILENCE
+            + self.cost_of_change()
+            + self.cut_interval(now) / 2
+            + self.cut_cost().min(LONGEST_CUT_INTERVAL) * 4;
         let unsaved =
             self.restarting_since.filter(|_| !self.milestones.is_empty()).map(|_| now - self.saved_at);
         let seen = unsaved.map_or(self.setback, |unsaved| unsaved + self.restart);
@@ -112,7 +128,11 @@ impl Outlook {
         gain * horizon.as_secs_f64() > self.cost_of_change().as_secs_f64()
     }
 
-    /// What is done while the cut is being saved is lost.
+    fn cut_cost(&self) -> Duration {
+        self.cut_costs.into_iter().flatten().min().unwrap_or_default()
+    }
+
+    /// The workers stand still while the cut is being saved.
     fn cost_of_change(&self) -> Duration {
         self.saving + self.restart
     }

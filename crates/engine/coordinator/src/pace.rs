@@ -6,6 +6,7 @@ use tidewarp_checkpoint::{Counters, Pacing, Settings, Statistics};
 use tidewarp_messages::Pace;
 use tidewarp_model::{ModelSpec, Time};
 
+use super::slack::Slack;
 use super::throttle::Throttle;
 
 /// A step is judged over at least this long, and this many steps of GVT's progress. Before that, what is being
@@ -22,6 +23,8 @@ const SPARSE_EVENTS: f64 = 200.0;
 /// An undone event costs several that commit, so a step that has many may waste no more than a longer one would save: those
 /// events for each worker, and this many for each tile.
 const WASTE_FOR_A_TILE: f64 = 0.7;
+/// A step is not shortened for its time alone once it takes only this long for each tile, or is sparse.
+const SHORTEST_VISIT_NS: f64 = 100_000.0;
 /// The first step is short, since one that is too long takes far longer to find out than one that is too short.
 const FIRST_STEPS_IN_A_DELAY: Time = 8;
 /// In typical delays. The upper bound keeps quiet hours from inflating the step just before a rush.
@@ -37,11 +40,26 @@ const WASTE_THAT_STOPS_WIDENING: f64 = 0.12;
 const WIDEST_WINDOW: f64 = 128.0;
 /// Past this, wrong work may be breeding faster than it is cancelled, and the window is cut to the lead.
 const RUNAWAY_WASTE: f64 = 0.6;
-/// GVT moves by whole steps, and so does what a run can save. If it keeps failing, a worker's step takes at most this long.
-const LONGEST_STEP_AMID_FAILURES: Duration = Duration::from_millis(200);
+
+/// What one epoch has learnt of the window and the lead, for the next to begin with.
+#[derive(Clone, Copy)]
+pub struct Headroom {
+    steps_per_round: f64,
+    widening: f64,
+    pub slack: Slack,
+}
+
+impl Default for Headroom {
+    fn default() -> Self {
+        Self { steps_per_round: 0.0, widening: 1.0, slack: Slack::default() }
+    }
+}
 
 pub struct PaceController {
-    is_failing: bool,
+    /// For a worker to take over one. See [`super::outlook::Outlook::longest_step`].
+    pub longest_step: Duration,
+    pub headroom: Headroom,
+    is_lead_fixed: bool,
     step: f64,
     is_fixed: bool,
     throttle: Throttle,
@@ -49,9 +67,7 @@ pub struct PaceController {
     workers: f64,
     tiles: f64,
     lead: f64,
-    steps_per_round: f64,
     recent_waste: f64,
-    widening: f64,
     trial: Counters,
     trial_span: f64,
     trial_began: Duration,
@@ -63,15 +79,15 @@ impl PaceController {
         Self {
             step: fixed.unwrap_or(spec.typical_delay / FIRST_STEPS_IN_A_DELAY).max(1) as f64,
             is_fixed: fixed.is_some(),
-            is_failing: false,
+            longest_step: Duration::MAX,
+            headroom: Headroom::default(),
+            is_lead_fixed: settings.lead.is_some(),
             throttle: Throttle::new(settings, spec),
             typical_delay: spec.typical_delay.max(1) as f64,
             workers: workers_per_machine.iter().sum::<u32>().into(),
             tiles: spec.tiles().into(),
             lead: settings.lead_on(workers_per_machine.len()).into(),
-            steps_per_round: 0.0,
             recent_waste: 0.0,
-            widening: 1.0,
             trial: Counters::default(),
             trial_span: 0.0,
             trial_began: now,
@@ -79,37 +95,44 @@ impl PaceController {
     }
 
     /// Begins with the step that the run had at its checkpoint. One that was fixed then may be of any length.
-    pub fn carry_on(&mut self, statistics: &Statistics) {
+    pub fn carry_on(&mut self, statistics: &Statistics, headroom: Headroom) {
         if !self.is_fixed && statistics.step > 0 {
             self.step = (statistics.step.min(Time::MAX >> 16) as f64).min(LONGEST_STEP * self.typical_delay);
         }
-        self.is_failing = statistics.recoveries > 0;
+        self.headroom = headroom;
     }
 
     pub fn pace(&self) -> Pace {
-        let slack = SPARE_STEPS + WINDOW_ROUNDS * self.steps_per_round;
-        let slack = (self.widening * slack).min(WIDEST_WINDOW);
-        let window = self.lead + if self.recent_waste > RUNAWAY_WASTE { 0.0 } else { slack };
-        self.throttle.limit(Pace { step: self.step as Time, window: window as u32 })
+        let (Headroom { steps_per_round, widening, .. }, slack) =
+            (self.headroom, self.headroom.slack.steps());
+        let spare = (widening * (SPARE_STEPS + WINDOW_ROUNDS * steps_per_round)).min(WIDEST_WINDOW);
+        let window =
+            self.lead + if self.recent_waste > RUNAWAY_WASTE { 0.0 } else { spare + f64::from(slack) };
+        self.throttle.limit(Pace { step: self.step as Time, window: window as u32, slack })
     }
 
     /// Takes what a round reported, how far GVT advanced in it, and how far past GVT any worker had run.
     pub fn observe(&mut self, now: Duration, counters: Counters, span: Time, ahead: Time) {
         self.throttle.observe(counters.events_executed, counters.events_undone, ahead);
         let steps = (span as f64 / self.step).min(WIDEST_WINDOW);
-        self.steps_per_round += (steps - self.steps_per_round) / 8.0;
+        self.headroom.steps_per_round += (steps - self.headroom.steps_per_round) / 8.0;
         let waste = counters.events_undone as f64 / counters.events_executed.max(1) as f64;
         self.recent_waste += (waste.min(1.0) - self.recent_waste) / 16.0;
         let change = if waste < WASTE_THAT_STOPS_WIDENING { 1.05 } else { 0.9 };
-        self.widening = (self.widening * change).clamp(1.0, GREATEST_WIDENING);
+        self.headroom.widening = (self.headroom.widening * change).clamp(1.0, GREATEST_WIDENING);
         self.trial += counters;
         self.trial_span += span as f64;
         let steps = self.trial_span / self.step;
         let is_too_long = self.step > LONGEST_STEP * self.typical_delay;
-        if self.is_fixed || now < self.trial_began + TRIAL_TIME || (steps < TRIAL_STEPS && !is_too_long) {
+        let step_ns = self.trial.executing_ns as f64 / self.workers / steps.max(1.0);
+        let executed = self.trial.events_executed.max(1) as f64;
+        let sparse_step_ns = (SPARSE_EVENTS * self.trial.executing_ns as f64 / executed)
+            .max(SHORTEST_VISIT_NS * self.tiles / self.workers);
+        let most = (self.longest_step.as_nanos() as f64).max(sparse_step_ns) / step_ns;
+        let is_judged = steps >= TRIAL_STEPS || is_too_long || (most < 0.5 && steps > 0.0);
+        if self.is_fixed || now < self.trial_began + TRIAL_TIME || !is_judged {
             return;
         }
-        let executed = self.trial.events_executed.max(1) as f64;
         let waste = self.trial.events_undone as f64 / executed;
         let sparseness = SPARSE_EVENTS * self.workers * steps / executed;
         let frame_share = self.trial.frames as f64 * FRAME_COST / executed;
@@ -125,9 +148,11 @@ impl PaceController {
             excess if excess < 0.8 && self.step * 1.15 <= LONGEST_STEP * self.typical_delay => 1.15,
             _ => 1.0,
         };
-        let step_ns = self.trial.executing_ns as f64 / self.workers / steps;
-        let most = LONGEST_STEP_AMID_FAILURES.as_nanos() as f64 / step_ns;
-        self.step *= if self.is_failing { factor.min(most.max(0.25)) } else { factor };
+        let factor = factor.min(most.max(0.25));
+        if !self.is_lead_fixed {
+            self.headroom.slack.adapt(step_ns * factor, self.lead, &self.trial);
+        }
+        self.step *= factor;
         self.step = self.step.min((Time::MAX >> 16) as f64).max(SHORTEST_STEP * self.typical_delay).max(1.0);
         (self.trial, self.trial_span, self.trial_began) = (Counters::default(), 0.0, now);
     }
@@ -138,11 +163,12 @@ mod tests {
     use super::*;
 
     /// The first step and the last, if no work is undone and a tick takes a worker 0.1 ms.
-    fn steps(statistics: Statistics) -> [Time; 2] {
+    fn steps(statistics: Statistics, longest_step: Duration) -> [Time; 2] {
         let spec = ModelSpec { typical_delay: 8000, ..ModelSpec::new(1, 0..1 << 40, 1) };
         let (mut now, mut controller) =
             (Duration::ZERO, PaceController::new(Duration::ZERO, &spec, &Settings::default(), &[1]));
-        controller.carry_on(&statistics);
+        controller.carry_on(&statistics, Headroom::default());
+        controller.longest_step = longest_step;
         let first = controller.pace().step;
         for _ in 0..200 {
             let step = controller.pace().step;
@@ -155,10 +181,11 @@ mod tests {
     }
 
     #[test]
-    fn an_epoch_begins_with_the_last_step_which_is_kept_short_once_the_run_has_failed() {
-        let [first, last] = steps(Statistics::default());
+    fn an_epoch_begins_with_the_last_step_which_is_kept_within_its_time() {
+        let [first, last] = steps(Statistics::default(), Duration::MAX);
         assert!(first == 1000 && last > 50_000, "{first} {last}");
-        let [first, last] = steps(Statistics { step: 30_000, recoveries: 1, ..Statistics::default() });
+        let [first, last] =
+            steps(Statistics { step: 30_000, ..Statistics::default() }, Duration::from_millis(200));
         assert!(first == 30_000 && (1900..=2001).contains(&last), "{first} {last}");
     }
 }

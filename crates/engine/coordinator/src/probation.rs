@@ -1,7 +1,8 @@
 //! Which of the healthy machines are worth their risk to a run. The rest are on probation, and get no work.
 //!
 //! A machine adds its cores, and each of its lapses stops all the others. So a run's goodput is its cores, times the
-//! share of the time that none of its machines wastes. `journal/churn.md` has the evidence.
+//! share of the time that none of its machines wastes. A pause that the others can work through stops only its own
+//! machine, and the run then goes at the pace of the one that pauses most. `journal/churn.md` has the evidence.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -26,45 +27,72 @@ pub struct Choice {
 #[derive(Clone, Copy, Default)]
 struct Worth {
     cores: f64,
+    /// The shares of the time for which all the machines are stopped, and only one.
     risk: f64,
+    delay: f64,
 }
 
 impl Worth {
     fn with(self, other: Self) -> Self {
-        Self { cores: self.cores + other.cores, risk: self.risk + other.risk }
+        Self {
+            cores: self.cores + other.cores,
+            risk: self.risk + other.risk,
+            delay: self.delay.max(other.delay),
+        }
+    }
+
+    fn waste(self) -> f64 {
+        self.risk + self.delay
+    }
+
+    fn useful_cores(self) -> f64 {
+        self.cores * (1.0 - self.waste())
     }
 
     fn goodput(self) -> f64 {
-        self.cores * (1.0 - self.risk).max(LEAST_USEFUL_SHARE)
+        self.useful_cores().max(self.cores * LEAST_USEFUL_SHARE)
     }
 
     fn gains_by(self, other: Self) -> bool {
-        other.risk * (self.cores + other.cores) <= other.cores * (1.0 - self.risk).max(0.0)
+        other.waste() == 0.0 || self.with(other).useful_cores() >= self.useful_cores()
     }
 }
 
 /// `used` is how many the run works on. It keeps the least of that, and all the crew's veterans, which nothing sets apart from each other.
 pub fn choose(machines: &[&Address], used: RangeInclusive<usize>, context: &JobContext) -> Choice {
     let &JobContext { now, roster, ref outlook, .. } = context;
-    let risks = roster.lapses.risks(now, outlook.cost_of_failure(now), machines);
+    let (failure, reach) = (outlook.cost_of_failure(now), outlook.headroom.slack.reach);
+    let risks =
+        roster.lapses.risks(now, machines, |pause| pause.map_or(failure, |it| it.saturating_sub(reach)));
+    let delays = roster.lapses.risks(now, machines, |pause| pause.unwrap_or_default().min(reach));
     let cores = |machine| roster.heartbeat(machine).map_or(1, |it| it.cores.max(1)).into();
     let uptime = |machine| roster.lapses.uptime(now, machine);
     let longest_uptime = machines.iter().copied().map(uptime).max().unwrap_or_default();
     let is_veteran =
         |machine| outlook.crew.contains(machine) && uptime(machine) >= longest_uptime.mul_f64(VETERAN);
-    let worths = machines.iter().zip(risks).map(|(&it, risk)| (it, Worth { cores: cores(it), risk }));
+    let worths = machines
+        .iter()
+        .zip(risks)
+        .zip(delays)
+        .map(|((&it, risk), delay)| (it, Worth { cores: cores(it), risk, delay }));
     let mut best_first = Vec::from_iter(worths);
     best_first.sort_by(|&(one, its), &(other, others)| {
         (is_veteran(other).cmp(&is_veteran(one)))
-            .then((its.risk / its.cores).total_cmp(&(others.risk / others.cores)))
+            .then((its.waste() / its.cores).total_cmp(&(others.waste() / others.cores)))
             .then(outlook.crew.contains(other).cmp(&outlook.crew.contains(one)))
     });
+    // Machines that pause may be worth having together, though none is by itself.
+    let totals = best_first.iter().take(*used.end()).scan(Worth::default(), |total, &(_, worth)| {
+        *total = total.with(worth);
+        Some(total.useful_cores())
+    });
+    let best_number = totals.zip(1..).max_by(|one, other| one.0.total_cmp(&other.0)).map_or(0, |it| it.1);
     let (mut crew, mut chosen, mut on_probation) = (Worth::default(), Worth::default(), BTreeSet::new());
     for (place, (machine, worth)) in best_first.into_iter().enumerate() {
         if outlook.crew.contains(machine) {
             crew = crew.with(worth);
         }
-        if place < *used.start() || is_veteran(machine) || chosen.gains_by(worth) {
+        if place < best_number.max(*used.start()) || is_veteran(machine) || chosen.gains_by(worth) {
             chosen = if place < *used.end() { chosen.with(worth) } else { chosen };
         } else {
             on_probation.insert(machine.clone());

@@ -37,7 +37,7 @@ pub struct Roster {
     /// When that was last 0, less the time that it takes to notice a loss.
     failing_since: Duration,
     pub lapses: Lapses,
-    /// Of the members that were given up, and were back sooner than a recovery is over.
+    /// Of the members that were given up, and proved only to have paused.
     false_alarms: Lateness,
     /// The machines whose workers have kept failing since the last checkpoint, though their trials pass.
     suspects: BTreeSet<Address>,
@@ -186,8 +186,22 @@ impl Roster {
             self.lapses.note_lapse(old.heard_at, machine);
             self.lapses.note_return(now, machine, is_same_process);
         }
-        if !old.is_alive && is_same_process && old.heartbeat.is_hurried() && late_by < MACHINE_SILENCE {
+        if !old.is_alive
+            && is_same_process
+            && old.heartbeat.is_hurried()
+            && late_by < timing::LONGEST_HARMLESS_LATENESS
+        {
             self.false_alarms.note(now, late_by);
+        }
+    }
+
+    /// The process is known to have ended, so there is no silence to wait out.
+    pub fn note_end(&mut self, now: Duration, address: &Address, incarnation: u64) {
+        let is_it = |it: &&mut Machine| it.is_alive && it.heartbeat.incarnation == incarnation;
+        if let Some(machine) = self.machines.get_mut(address).filter(is_it) {
+            (machine.is_alive, machine.lost_at) = (false, Some(now));
+            self.changes += 1;
+            self.lapses.note_lapse(machine.heard_at, address);
         }
     }
 
@@ -240,6 +254,8 @@ impl Roster {
                 self.lapses.note_lapse(machine.heard_at, address);
             }
         }
+        let living = self.machines.iter().filter(|(_, it)| it.is_alive && it.late_by(now) > timing::TICK);
+        self.lapses.overdue = living.map(|(address, it)| (address.clone(), it.late_by(now))).collect();
         if heard_most && !self.hears_most_hosts() && self.hosts.len() > 2 {
             self.note_contest(now);
         }
@@ -268,7 +284,7 @@ impl Roster {
         let pause = machine.lateness.worst().max(self.own_lateness.worst());
         let loss =
             if self.usual_lateness < timing::LOST_PACKET { Duration::ZERO } else { self.usual_lateness };
-        let false_alarm = (2 * self.false_alarms.worst()).min(MACHINE_SILENCE);
+        let false_alarm = self.false_alarms.worst() + self.false_alarms.worst().min(MACHINE_SILENCE / 2);
         let learnt = timing::HURRIED_HEARTBEAT + (2 * pause).max(4 * loss).max(false_alarm);
         let timeout = self.after_failures(learnt.max(self.machine_timeout)).min(self.timeout());
         machine.heartbeat.is_hurried().then_some(timeout)

@@ -12,6 +12,7 @@ use tidewarp_model::{ModelSpec, TileGeometry, Time, WorkerId};
 use super::context::{EpochEnd, JobContext};
 use super::gvt::Gvt;
 use super::moving::Moving;
+use super::outlook::Outlook;
 use super::pace::PaceController;
 use super::planning::{Plan, PlanRequest, Planner, Planning};
 use super::ratings::Ratings;
@@ -35,6 +36,8 @@ pub struct Rounds {
     round: u64,
     tally: Option<Tally>,
     polled_at: Duration,
+    /// Whether the last poll asked for a cut or for moves, which take time.
+    has_orders: bool,
     /// `None` while a round is under way, and after the closing one.
     next_poll: Option<Duration>,
     gvt: Gvt,
@@ -68,6 +71,7 @@ impl Rounds {
             round: 0,
             tally: None,
             polled_at: now,
+            has_orders: false,
             next_poll: Some(now),
             gvt: Gvt::new(work.gvt),
             end: spec.end,
@@ -96,11 +100,11 @@ impl Rounds {
     }
 
     /// Carries on with what earlier epochs and runs have learnt.
-    pub fn knowing(mut self, ratings: Ratings, statistics: &Statistics) -> Self {
+    pub fn knowing(mut self, ratings: Ratings, statistics: &Statistics, outlook: &Outlook) -> Self {
         if let Planning::Idle(Planner::Unbuilt { hosts, .. }) = &mut self.planning {
             hosts.iter_mut().zip(&ratings.hosts).for_each(|(host, known)| *host = *known);
         }
-        self.pace.carry_on(statistics);
+        self.pace.carry_on(statistics, outlook.headroom);
         Self { ratings, ..self }
     }
 
@@ -169,6 +173,7 @@ impl Rounds {
         if measure {
             self.measured_at = now;
         }
+        self.has_orders = cut.is_some() || !moves.is_empty() || !self.is_everyone_home;
         moves.iter().for_each(|shift| self.owners[shift.tile as usize] = shift.to);
         let (pace, was_tick_clear) = (self.moving.hold(gvt, pace), self.is_tick_clear);
         Poll {
@@ -204,7 +209,7 @@ impl Rounds {
         self.gvt.advance(context.now, &report);
         let span = self.gvt() - before;
         self.still_rounds = if span == 0 { self.still_rounds + 1 } else { 0 };
-        self.pace.observe(context.now, report.counters, span, report.furthest.saturating_sub(before));
+        self.adapt_pace(&report, span, report.furthest.saturating_sub(before), context);
         (self.wants_cut, self.is_tick_clear) = (report.wants_cut, report.is_tick_clear);
         self.is_everyone_home = report.tiles_at_home as usize == self.owners.len();
         if self.is_everyone_home {
@@ -232,6 +237,18 @@ impl Rounds {
             self.churn();
         }
         Ok(())
+    }
+
+    fn adapt_pace(&mut self, report: &Report, span: Time, ahead: Time, context: &mut JobContext) {
+        if !self.has_orders {
+            self.pace.headroom.slack.note_round(context.now, context.now - self.polled_at);
+        }
+        self.pace.longest_step = context.outlook.longest_step(context.now);
+        self.pace.observe(context.now, report.counters, span, ahead);
+        // GVT stands still at the end of an epoch that winds down.
+        if self.stop.is_none() {
+            context.outlook.headroom = self.pace.headroom;
+        }
     }
 
     fn check(&self, measurements: &[Measurement]) -> Verdict {

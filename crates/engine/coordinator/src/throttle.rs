@@ -37,7 +37,7 @@ impl Throttle {
     pub fn limit(&self, pace: Pace) -> Pace {
         let (State::Starting(reach) | State::Steady(reach)) = self.0 else { return pace };
         let step = pace.step.min(reach);
-        Pace { step, window: (reach / step).min(pace.window.into()) as u32 }
+        Pace { step, window: (reach / step).min(pace.window.into()) as u32, ..pace }
     }
 
     /// Takes the counts of a round, and how far past GVT any worker has run.
@@ -61,14 +61,15 @@ mod tests {
 
     #[test]
     fn the_pace_is_cut_while_most_work_is_undone_and_then_comes_back() {
-        let (given, mut throttle) = (Pace { step: 1000, window: 8 }, Throttle(State::Starting(100)));
-        assert_eq!(throttle.limit(given), Pace { step: 100, window: 1 });
+        let (given, mut throttle) =
+            (Pace { step: 1000, window: 8, slack: 0 }, Throttle(State::Starting(100)));
+        assert_eq!(throttle.limit(given), Pace { step: 100, window: 1, slack: 0 });
         (0..100).for_each(|_| throttle.observe(1000, 100, 8000));
         assert_eq!(throttle.limit(given), given);
         throttle.observe(1000, 600, 8000);
-        assert_eq!(throttle.limit(given), Pace { step: 1000, window: 4 });
+        assert_eq!(throttle.limit(given), Pace { step: 1000, window: 4, slack: 0 });
         (0..100).for_each(|_| throttle.observe(1000, 600, 8000));
-        assert_eq!(throttle.limit(given), Pace { step: 1, window: 1 });
+        assert_eq!(throttle.limit(given), Pace { step: 1, window: 1, slack: 0 });
         (0..100).for_each(|_| throttle.observe(1000, 100, 1));
         assert_eq!(throttle.limit(given), given);
     }

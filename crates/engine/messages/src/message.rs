@@ -195,7 +195,6 @@ pub struct HeldManifest {
 pub struct LeaderHeartbeat {
     pub term: u64,
     pub incarnation: u64,
-    pub uptime: Duration,
     /// Every epoch up to this one is over, except for the live ones.
     pub latest_epoch: EpochId,
     pub live_epochs: Vec<EpochId>,

@@ -36,6 +36,8 @@ pub struct Pace {
     pub step: Time,
     /// How many steps past the start of GVT's step a worker may run.
     pub window: u32,
+    /// How many steps are added to a worker's lead over its neighbours, so that it can work on while one is paused.
+    pub slack: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -51,7 +51,7 @@ impl Pacer {
             pacing: settings.pacing,
             lead: if settings.pacing == Pacing::LockStep { 1 } else { settings.lead_on(machines).into() },
             end,
-            pace: Pace { step: 1, window: 1 },
+            pace: Pace { step: 1, window: 1, slack: 0 },
             gvt,
             frontier: gvt,
             furthest: gvt,
@@ -136,7 +136,8 @@ impl Pacer {
         if self.pacing == Pacing::Off {
             return end;
         }
-        let neighbours = (self.steps_after(slowest_neighbour.max(self.gvt), self.lead), Hold::Neighbours);
+        let lead = self.lead + Time::from(self.pace.slack);
+        let neighbours = (self.steps_after(slowest_neighbour.max(self.gvt), lead), Hold::Neighbours);
         let window = (self.steps_after(self.gvt, self.pace.window.into()), Hold::Gvt);
         end.min(neighbours).min(window).min((memory_limit, Hold::Memory))
     }

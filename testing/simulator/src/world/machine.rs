@@ -188,6 +188,11 @@ impl World<'_> {
             for peer in self.living_agents() {
                 let delay = self.latency(id, peer.machine);
                 self.tell(delay, peer, AgentInput::LinkBroken { peer: address_of(id) });
+                // A firewall may drop what a closed port would refuse.
+                let incarnation = self.machines[id].incarnation;
+                if incarnation.is_multiple_of(2) {
+                    self.tell(3 * delay, peer, AgentInput::PeerEnded { peer: address_of(id), incarnation });
+                }
             }
         } else {
             self.lose_packets_from(id);

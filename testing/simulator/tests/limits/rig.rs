@@ -63,7 +63,7 @@ impl Trial {
         let (mut gvt, mut last_cut) = (0, 0);
         for round in 1.. {
             assert!(round <= self.most_rounds, "GVT has come only to {gvt} of {}", spec.end);
-            let pace = Pace { step: self.steps[usize::from(round > 1)], window: 8 };
+            let pace = Pace { step: self.steps[usize::from(round > 1)], window: 8, slack: 0 };
             let cut = (gvt > last_cut && (rig.report.wants_cut || gvt > spec.end)).then_some(0);
             let to = (round / 10 + 1) as WorkerId % 2 * (self.speeds.len() as WorkerId - 1);
             let is_moving = self.has_moves && round % 10 == 0 && cut.is_none();

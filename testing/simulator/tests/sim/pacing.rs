@@ -74,7 +74,7 @@ fn with_no_pacing_a_worker_still_sends_its_events_after_every_step() {
     };
     let mut host = SlowHost(Duration::ZERO);
     let mut worker = Worker::new(assignment, &catalog, &mut host).unwrap();
-    let pace = Pace { step: STEP, window: 1 };
+    let pace = Pace { step: STEP, window: 1, slack: 0 };
     let poll = Poll {
         round: 1,
         gvt: 0,

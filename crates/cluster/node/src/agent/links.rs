@@ -243,11 +243,17 @@ struct Outbound {
 
 impl Outbound {
     async fn run(mut self) {
-        let (mut first, mut back_off) = (None, FIRST_BACK_OFF);
+        let (mut first, mut back_off, mut last_reached) = (None, FIRST_BACK_OFF, None);
         loop {
-            let loss = match self.dial().await {
+            let dialled = self.dial().await;
+            let is_refused =
+                dialled.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused);
+            if let Some(incarnation) = last_reached.take_if(|_| is_refused) {
+                self.links.agent.tell(AgentInput::PeerEnded { peer: self.peer.clone(), incarnation }).await;
+            }
+            let loss = match dialled {
                 Ok((stream, incarnation)) => {
-                    back_off = FIRST_BACK_OFF;
+                    (back_off, last_reached) = (FIRST_BACK_OFF, Some(incarnation));
                     self.carry(stream, incarnation, first.take()).await.err()
                 }
                 // A dial ahead of need loses nothing by failing.
