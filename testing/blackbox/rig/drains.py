@@ -1,6 +1,5 @@
 """Machines that are drained, and then erased at once."""
 
-import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 from record import commands
