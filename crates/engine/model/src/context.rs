@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use crate::hash::event_fingerprint;
 use crate::large_call::{LargeCall, STRETCH_BYTES, StateLimits, make_room};
 use crate::{Envelope, Journal, LpId, Model, ModelSpec, QueueChange, Time};
 
@@ -281,8 +280,6 @@ pub struct Effects<M: Model> {
     /// The engine must look at the effects before it runs an event at this time or later. That is the earliest that has
     /// been sent since it reset this, or 0 after a fault or a large call.
     pub clear_until: Time,
-    /// The wrapping sum of the fingerprints of the events sent since the engine reset it.
-    pub sent_sum: u64,
     /// For each table, whole rows one after another.
     pub rows: Vec<Vec<u64>>,
     /// How much has been added to them since the engine reset this.
@@ -307,7 +304,6 @@ impl<M: Model> Effects<M> {
         Self {
             sent: Vec::new(),
             clear_until: Time::MAX,
-            sent_sum: 0,
             rows: vec![Vec::new(); spec.tables.len()],
             row_bytes: 0,
             totals: vec![0; spec.totals.len()],
@@ -323,9 +319,7 @@ impl<M: Model> Effects<M> {
 
     #[inline(always)]
     fn send(&mut self, now: Time, time: Time, to: LpId, event: M::Event) {
-        let fingerprint = event_fingerprint(time, now, to, &event);
         self.clear_until = self.clear_until.min(time);
-        self.sent_sum = self.sent_sum.wrapping_add(fingerprint);
         push_with(&mut self.sent, || Envelope::new(time, now, to, event));
     }
 }

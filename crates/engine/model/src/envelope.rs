@@ -41,6 +41,13 @@ impl<E: Pod + Ord> Envelope<E> {
         self.is_anti() && !event.is_anti() && *self == event.anti()
     }
 
+    /// Lends the payload where it lies, if that is aligned for it.
+    #[inline(always)]
+    pub fn with_payload<T>(&self, take: impl FnOnce(&E) -> T) -> T {
+        let bytes = &bytemuck::bytes_of(self)[size_of::<Envelope<()>>()..];
+        if align_of::<E>() == 1 { take(bytemuck::from_bytes(bytes)) } else { take(&{ self.payload }) }
+    }
+
     /// The same for an event and its anti-message.
     #[inline]
     pub fn fingerprint(&self) -> u64 {

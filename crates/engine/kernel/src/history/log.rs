@@ -29,24 +29,30 @@ pub struct Done<E, S> {
     pub changes_from: JournalMark,
 }
 
-impl<E: Pod, S> Done<E, S> {
+impl<E: Pod, S: Pod> Done<E, S> {
+    #[inline(always)]
+    pub fn event(&self) -> &Envelope<E> {
+        bytemuck::from_bytes(&bytemuck::bytes_of(self)[std::mem::offset_of!(Self, event)..][..size_of::<Envelope<E>>()])
+    }
+
     /// Records an event that is about to run, as the entry at a position. The state and the sum are left to the caller.
     #[inline(always)]
     pub fn begin<M: Model>(
         &mut self,
-        event: Envelope<E>,
+        event: &Envelope<E>,
         chain: &mut Chain,
         position: Position,
         journal: &Journal<M>,
     ) {
+        self.event = *event;
         // A store that misses the cache holds up the loads behind it, so the next lines are sent for early.
         for line in 0..size_of::<Self>().div_ceil(64).min(4) {
             prefetch(std::ptr::from_ref(self).wrapping_byte_add(LOOK_AHEAD_BYTES + 64 * line));
         }
         prefetch(journal.cells.as_ptr_range().end.wrapping_byte_add(LOOK_AHEAD_BYTES / 2));
         let head = Chain { newest: position, safe_from: event.time + 1 };
-        (self.event, self.previous, self.changes_from) =
-            (event, std::mem::replace(chain, head).newest, journal.mark());
+        (self.previous, self.changes_from) =
+            (std::mem::replace(chain, head).newest, journal.mark());
     }
 }
 
@@ -109,7 +115,7 @@ impl<M: Model> Log<M> {
     pub fn close_if_swollen(&mut self) {
         while self.open.is_swollen() {
             let (entries, journal) = self.room();
-            entries[0].begin(Envelope::zeroed().anti(), &mut Chain::default(), 0, journal);
+            entries[0].begin(&Envelope::zeroed().anti(), &mut Chain::default(), 0, journal);
             self.advance(1);
         }
     }

@@ -73,7 +73,7 @@ impl<M: Model> History<M> {
     fn append(&mut self, chain: &mut Chain, done: &Entry<M>, changes: Changes<M>) {
         let (position, entries, journal) = self.room();
         entries[0] = *done;
-        entries[0].begin(done.event, chain, position, journal);
+        entries[0].begin(done.event(), chain, position, journal);
         journal.extend(changes);
         self.advance(1);
     }

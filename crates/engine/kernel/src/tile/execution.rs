@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use tidewarp_model::{Envelope, Model, Phase, Prefetcher, STRETCH_BYTES, Time};
+use tidewarp_model::{Effects, Envelope, Journal, Model, Phase, Prefetcher, STRETCH_BYTES, Time};
 
 use super::{Scratch, Sums, Tile};
 use crate::Sweep;
 use crate::agenda::Place;
 use crate::cut::Fault;
-use crate::history::{Entry, History};
+use crate::history::{Entry, History, Position};
+use crate::lps::Lps;
 use crate::pending::Pending;
 use crate::stint::Stint;
 
@@ -153,7 +154,7 @@ impl<M: Model> Tile<M> {
     /// filed meanwhile, so the run ends when one of those might be next.
     #[inline(never)]
     fn run_batch(&mut self, first: Place, scratch: &mut Scratch<M>, stint: &mut Stint) -> Time {
-        let Scratch { model, history, effects, agenda, .. } = scratch;
+        let Scratch { model, history, effects, agenda, sent_sums, .. } = scratch;
         let (position, entries, journal) = history.room();
         // An orphan may be waiting for the next event.
         let most = if self.orphans.is_empty() {
@@ -168,22 +169,8 @@ impl<M: Model> Tile<M> {
         stint.begin_event(lp);
         self.lps.chain(first.index as usize).admit(time);
         (effects.clear_until, effects.most_bytes) = (Time::MAX, stint.call_bytes);
-        let (model, mut executed, mut sums) = (&**model, 0, self.sums);
-        for (place, entry) in places.iter().rev().zip(&mut *entries) {
-            let event = effects.sent[place.position as usize];
-            let (chain, memory) = self.lps.open(place.index as usize, event.lp, &self.constants);
-            if event.time >= effects.clear_until || chain.may_be_straggler(event.time) || event.is_anti() {
-                break;
-            }
-            entry.begin(event, chain, position + executed as u64, journal);
-            entry.state_before = *memory.state;
-            sums.event_fingerprints = sums.event_fingerprints.wrapping_add(event.fingerprint());
-            let payload = event.payload;
-            memory.run(Phase::Event, event.time, journal, effects, |context| model.handle(context, &payload));
-            entry.sent_sum = std::mem::take(&mut effects.sent_sum);
-            sums.sent_fingerprints = sums.sent_fingerprints.wrapping_add(entry.sent_sum);
-            executed += 1;
-        }
+        let executed = run_plain(&**model, &self.constants, &mut self.lps, places, (position, entries), journal, effects);
+        self.sums.add::<M>(&mut entries[..executed], &effects.sent, listed, sent_sums);
         let (Envelope { time, lp, .. }, sent) = (entries[executed - 1].event, effects.sent.len() - listed);
         let history_bytes = executed * size_of::<Entry<M>>() + journal.used_bytes() - journal_bytes;
         let row_bytes = std::mem::take(&mut effects.row_bytes);
@@ -193,7 +180,6 @@ impl<M: Model> Tile<M> {
         history.advance(executed);
         history.count_growth(position, sent as i64 - executed as i64);
         agenda.batch.truncate(agenda.batch.len() - executed);
-        self.sums = Sums { events: sums.events + executed as u64, ..sums };
         scratch.activity.executed += executed as u64;
         self.faults.extend(effects.fault.take().map(|reason| Fault { time, lp, reason }));
         if effects.is_broken_off {
@@ -224,5 +210,54 @@ impl<M: Model> Tile<M> {
             meter.committed_events += visited.executed;
         }
         history.end_visit(self.id, visited.latest, (ns / handled) as f32);
+    }
+}
+
+/// Gives the number of events that it ran. Each entry's `sent_sum` is left as the length of the list after its call.
+#[inline(never)]
+fn run_plain<M: Model>(
+    model: &M,
+    constants: &M::TileConstants,
+    lps: &mut Lps<M>,
+    places: &[Place],
+    (position, entries): (Position, &mut [Entry<M>]),
+    journal: &mut Journal<M>,
+    effects: &mut Effects<M>,
+) -> usize {
+    for (executed, (place, entry)) in places.iter().rev().zip(&mut *entries).enumerate() {
+        let event = &effects.sent[place.position as usize];
+        let (time, (chain, memory)) = (event.time, lps.open(place.index as usize, event.lp, constants));
+        if time >= effects.clear_until || chain.may_be_straggler(time) || event.is_anti() {
+            return executed;
+        }
+        entry.begin(event, chain, position + executed as u64, journal);
+        entry.state_before = *memory.state;
+        entry.event().with_payload(|payload| {
+            memory.run(Phase::Event, time, journal, effects, |context| model.handle(context, payload))
+        });
+        entry.sent_sum = effects.sent.len() as u64;
+    }
+    places.len().min(entries.len())
+}
+
+impl Sums {
+    /// Hashes what [`run_plain`] has run, and what that added to a list of so many events. The multiplications overlap in
+    /// loops of their own, and would not among the handler's branches.
+    #[inline(always)]
+    fn add<M: Model>(&mut self, entries: &mut [Entry<M>], list: &[Envelope<M::Event>], listed: usize, sums: &mut Vec<u64>) {
+        let (mut all, mut earlier, mut events) = (0_u64, 0, self.event_fingerprints);
+        sums.push(0);
+        sums.extend(list[listed..].iter().map(move |event| {
+            all = all.wrapping_add(event.fingerprint());
+            all
+        }));
+        for entry in &mut *entries {
+            let sum = sums[entry.sent_sum as usize - listed];
+            entry.sent_sum = sum.wrapping_sub(std::mem::replace(&mut earlier, sum));
+            events = events.wrapping_add(entry.event().fingerprint());
+        }
+        sums.clear();
+        self.events += entries.len() as u64;
+        (self.event_fingerprints, self.sent_fingerprints) = (events, self.sent_fingerprints.wrapping_add(earlier));
     }
 }
