@@ -92,6 +92,7 @@ impl<M: Model> Lps<M> {
     #[inline(always)]
     pub fn prefetch(&self, model: &M, constants: &M::TileConstants, index: usize, event: &M::Event) {
         prefetch(self.records.as_ptr().wrapping_add(index));
+        prefetch(self.queues.as_ptr().wrapping_add(index));
         let cells = self.cells.as_ptr().wrapping_add(cells_of(&self.spans, index).start);
         model.prefetch(constants, index, cells, event, &mut Prefetcher);
     }

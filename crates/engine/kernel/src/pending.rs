@@ -4,7 +4,7 @@
 //! between the rungs only save work. An event may lie on any rung, so they can follow the pace as it changes.
 
 use bytemuck::Pod;
-use tidewarp_model::{Envelope, Prefetcher, Time};
+use tidewarp_model::{Envelope, Prefetcher, Time, prefetch};
 
 use crate::tile::KEPT_BYTES;
 
@@ -18,6 +18,7 @@ const SAMPLES: usize = 64;
 /// Looking for pairs takes a sort, so it waits until one event in this many may be an anti-message.
 const EVENTS_FOR_EACH_ANTI: usize = 16;
 const SPARE_EVENTS: usize = 16;
+const WRITE_AHEAD_BYTES: usize = 192;
 
 #[repr(C)]
 pub struct Pending<E> {
@@ -51,6 +52,7 @@ impl<E: Pod + Ord> Pending<E> {
         let Rung { events, earliest } = &mut self.rungs[rung];
         *earliest = time.min(*earliest);
         self.new_antis += usize::from(event.is_anti());
+        prefetch(events.as_ptr_range().end.wrapping_byte_add(WRITE_AHEAD_BYTES));
         let grows = events.len() == events.capacity();
         if grows {
             grow(events);

@@ -3,8 +3,10 @@
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
+use bytemuck::Zeroable;
+
 use crate::large_call::{LargeCall, STRETCH_BYTES, StateLimits, make_room};
-use crate::{Envelope, Journal, LpId, Model, ModelSpec, QueueChange, Time};
+use crate::{Envelope, Journal, LpId, Model, ModelSpec, QueueChange, Time, prefetch};
 
 /// One LP at one moment: all that a handler may read or change.
 pub struct Context<'a, M: Model> {
@@ -81,8 +83,10 @@ impl<M: Model> Context<'_, M> {
         if values.len() != largest.len() || values.iter().zip(largest).any(|(value, limit)| value > limit) {
             return self.fail("a row does not fit its table's columns");
         }
-        self.effects.rows[table].extend_from_slice(&[self.now, self.id.into()]);
-        self.effects.rows[table].extend_from_slice(values);
+        let rows = &mut self.effects.rows[table];
+        rows.extend_from_slice(&[self.now, self.id.into()]);
+        rows.extend_from_slice(values);
+        [64, 128].into_iter().for_each(|ahead| prefetch(rows.as_ptr_range().end.wrapping_byte_add(ahead)));
         let bytes = (2 + values.len()) * size_of::<u64>();
         self.effects.row_bytes += bytes;
         self.count(bytes);
@@ -114,7 +118,7 @@ impl<M: Model> Context<'_, M> {
     pub fn cell_mut(&mut self, index: usize) -> &mut M::Cell {
         self.count(size_of::<(u32, M::Cell)>());
         let cell = &mut self.cells[index];
-        push_with(&mut self.journal.cells, || (index as u32, *cell));
+        self.journal.cells.push_mut((index as u32, M::Cell::zeroed())).1 = *cell;
         cell
     }
 

@@ -19,14 +19,14 @@ const LOOK_AHEAD_BYTES: usize = 1024;
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
 pub struct Done<E, S> {
+    /// Where its changes begin in its chunk's journal. It is read with the entry before, so it comes first.
+    pub changes_from: JournalMark,
     pub event: Envelope<E>,
     pub state_before: S,
     /// The sum of the fingerprints of what it sent.
     pub sent_sum: u64,
     /// The position of the same LP's event before it.
     pub previous: Position,
-    /// Where its changes begin in its chunk's journal.
-    pub changes_from: JournalMark,
 }
 
 impl<E: Pod, S: Pod> Done<E, S> {
