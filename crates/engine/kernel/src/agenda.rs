@@ -55,8 +55,6 @@ pub struct Agenda {
     open: usize,
     foreseen: usize,
     last: usize,
-    /// How many of the first events of that window are yet to be foreseen. Each event that runs sees to one.
-    unforeseen: usize,
     /// The next event is last.
     pub batch: Vec<Place>,
     /// The positions of the tile's events that are not due. The rest of the list means nothing.
@@ -78,7 +76,6 @@ impl Agenda {
             open: 0,
             foreseen: 0,
             last: 0,
-            unforeseen: 0,
             batch,
             later,
             later_count: 0,
@@ -107,7 +104,7 @@ impl Agenda {
             self.windows.resize(self.last + 1, Window::zeroed());
             self.spills.resize(self.last + 1, Vec::new());
         }
-        (self.open, self.foreseen, self.unforeseen) = (NO_WINDOW, NO_WINDOW, 0);
+        (self.open, self.foreseen) = (NO_WINDOW, NO_WINDOW);
     }
 
     /// Takes in what has been added to the list. Events for other tiles are copied out.
@@ -156,30 +153,14 @@ impl Agenda {
             self.open = (self.open + 1..=self.last).find(|&window| self.counts[window] > 0)?;
             while self.foreseen < self.last && (self.foreseen <= self.open || self.counts[self.foreseen] == 0)
             {
-                foresee(self.unforeseen());
                 self.foreseen += 1;
-                self.unforeseen = self.counts[self.foreseen].into();
-            }
-            if self.foreseen == self.open {
-                foresee(&self.windows[self.foreseen].places[..std::mem::take(&mut self.unforeseen)]);
+                foresee(&self.windows[self.foreseen].places[..self.counts[self.foreseen].into()]);
             }
         }
         if self.counts[self.open] > 0 {
             self.sort(events);
         }
         self.batch.last().copied()
-    }
-
-    #[inline]
-    pub fn unforeseen(&self) -> &[Place] {
-        &self.windows[self.foreseen].places[..self.unforeseen]
-    }
-
-    /// So many events of the batch have run, and as many have been foreseen.
-    #[inline]
-    pub fn pass(&mut self, events: usize) {
-        self.batch.truncate(self.batch.len() - events);
-        self.unforeseen = self.unforeseen.saturating_sub(events);
     }
 
     /// Ends a visit, and gives the positions of the tile's events that have not been taken.

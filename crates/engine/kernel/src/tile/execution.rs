@@ -169,7 +169,7 @@ impl<M: Model> Tile<M> {
         stint.begin_event(lp);
         self.lps.chain(first.index as usize).admit(time);
         (effects.clear_until, effects.most_bytes) = (Time::MAX, stint.call_bytes);
-        let executed = run_plain(&**model, &self.constants, &mut self.lps, [places, agenda.unforeseen()], (position, entries), journal, effects);
+        let executed = run_plain(&**model, &self.constants, &mut self.lps, places, (position, entries), journal, effects);
         self.sums.add::<M>(&mut entries[..executed], &effects.sent, listed, sent_sums);
         let (Envelope { time, lp, .. }, sent) = (entries[executed - 1].event, effects.sent.len() - listed);
         let history_bytes = executed * size_of::<Entry<M>>() + journal.used_bytes() - journal_bytes;
@@ -179,7 +179,7 @@ impl<M: Model> Tile<M> {
         self.queue_changes += journal.queues.len() - queue_changes;
         history.advance(executed);
         history.count_growth(position, sent as i64 - executed as i64);
-        agenda.pass(executed);
+        agenda.batch.truncate(agenda.batch.len() - executed);
         scratch.activity.executed += executed as u64;
         self.faults.extend(effects.fault.take().map(|reason| Fault { time, lp, reason }));
         if effects.is_broken_off {
@@ -219,15 +219,12 @@ fn run_plain<M: Model>(
     model: &M,
     constants: &M::TileConstants,
     lps: &mut Lps<M>,
-    [places, mut coming]: [&[Place]; 2],
+    places: &[Place],
     (position, entries): (Position, &mut [Entry<M>]),
     journal: &mut Journal<M>,
     effects: &mut Effects<M>,
 ) -> usize {
     for (executed, (place, entry)) in places.iter().rev().zip(&mut *entries).enumerate() {
-        if let Some(&Place { position, index }) = coming.split_off_last() {
-            effects.sent[position as usize].with_payload(|event| lps.prefetch(model, constants, index as usize, event));
-        }
         let event = &effects.sent[place.position as usize];
         let (time, (chain, memory)) = (event.time, lps.open(place.index as usize, event.lp, constants));
         if time >= effects.clear_until || chain.may_be_straggler(time) || event.is_anti() {
