@@ -28,12 +28,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (spec, began) = (simulation.spec(), Instant::now());
     let mut kernel = simulation.kernel(0, vec![0; spec.tiles() as usize]);
     (0..spec.tiles()).for_each(|tile| kernel.create(tile, &mut Duration::default));
+    // For counting instructions under Valgrind, where every event would seem slow.
+    let is_frozen = std::env::var_os("FROZEN").is_some();
     let (built, mut cutting) = (began.elapsed(), Duration::ZERO);
     for (steps, from) in (1..).zip((spec.start..spec.end).step_by(step as usize)) {
         kernel.sweep(
             Sweep { horizon: (from + step).min(spec.end), step, limit: spec.end },
             Allowance::UNLIMITED,
-            &mut || began.elapsed(),
+            &mut || if is_frozen { Duration::ZERO } else { began.elapsed() },
         );
         let gvt = from.saturating_sub(LAG_STEPS * step);
         if steps % CUT_STEPS == 0 {
