@@ -7,7 +7,7 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
-use tidewarp_model::{Envelope, LpSet, Time};
+use tidewarp_model::{Envelope, LpId, LpSet, Time};
 
 const EVENTS_IN_A_WINDOW: usize = 22;
 const WINDOW_ROOM: usize = 48;
@@ -16,7 +16,8 @@ const MOST_WINDOWS: usize = 255;
 const SMALL_VISITS_WINDOWS: usize = 8;
 /// Events at or past the horizon are written to this window and not counted, which saves a branch that is a coin toss.
 const NO_WINDOW: usize = 0;
-const KEY_BITS: u32 = i32::BITS - 1;
+/// The bits of a [`Scale`] under those of the window.
+const FRACTION_BITS: u32 = 56;
 
 /// An event's position in the list, and its LP's index in the tile.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -29,25 +30,23 @@ pub struct Place {
 #[derive(Clone, Copy, Zeroable)]
 #[repr(C, align(64))]
 struct Window {
-    keys: [i32; WINDOW_ROOM],
+    keys: [i16; WINDOW_ROOM],
     places: [Place; WINDOW_ROOM],
 }
 
-/// Makes a key of as many of the highest bits of an event's time and LP as fit. A lower key comes first.
+/// Spreads times and LPs evenly over the windows, in fixed point. The first bits of the fraction are an event's key within its
+/// window, and a lower key comes first.
 #[derive(Clone, Copy, Default)]
 struct Scale {
     earliest: Time,
     span: Time,
-    dropped_time_bits: u32,
-    index_bits: u32,
-    dropped_index_bits: u32,
-    /// Windows for each key, times `2^32`.
-    density: u64,
+    for_a_tick: u64,
+    for_an_lp: u64,
 }
 
 pub struct Agenda {
     scale: Scale,
-    windows: Vec<Window>,
+    windows: Box<[Window; MOST_WINDOWS + 1]>,
     counts: [u8; MOST_WINDOWS + 1],
     /// What has no room in each window.
     spills: Vec<Vec<Place>>,
@@ -66,7 +65,8 @@ pub struct Agenda {
 
 impl Agenda {
     pub fn new() -> Self {
-        let (scale, windows, spills, batch, later) = Default::default();
+        let (scale, batch, later) = Default::default();
+        let (windows, spills) = (bytemuck::zeroed_box(), vec![Vec::new(); MOST_WINDOWS + 1]);
         let counts = [0; MOST_WINDOWS + 1];
         Self {
             scale,
@@ -85,58 +85,57 @@ impl Agenda {
 
     /// Begins a visit that is likely to have this many events.
     pub fn start(&mut self, times: Range<Time>, events: usize, lps: usize) {
-        let bits = |count: u64| u64::BITS - (count - 1).leading_zeros();
-        let (span, lp_bits) = (times.end - times.start, bits(lps as u64));
-        let dropped_time_bits = bits(span).saturating_sub(KEY_BITS);
-        let index_bits = lp_bits.min(KEY_BITS.saturating_sub(bits(span)));
-        let keys = (((span - 1) >> dropped_time_bits) + 1) << index_bits;
         let windows = (events / EVENTS_IN_A_WINDOW).max((events / 8).min(SMALL_VISITS_WINDOWS));
         self.last = windows.clamp(1, MOST_WINDOWS);
-        self.scale = Scale {
-            earliest: times.start,
-            span,
-            dropped_time_bits,
-            index_bits,
-            dropped_index_bits: lp_bits - index_bits,
-            density: ((self.last as u64) << 32) / keys,
-        };
-        if self.windows.len() <= self.last {
-            self.windows.resize(self.last + 1, Window::zeroed());
-            self.spills.resize(self.last + 1, Vec::new());
-        }
+        let span = times.end - times.start;
+        let for_a_tick = ((self.last as u64) << FRACTION_BITS) / span;
+        self.scale = Scale { earliest: times.start, span, for_a_tick, for_an_lp: for_a_tick / lps as u64 };
         (self.open, self.foreseen) = (NO_WINDOW, NO_WINDOW);
     }
 
     /// Takes in what has been added to the list. Events for other tiles are copied out.
-    #[inline(never)]
+    #[inline(always)]
     pub fn file<E: Pod>(&mut self, events: &[Envelope<E>], lps: &LpSet, outgoing: &mut Vec<Envelope<E>>) {
-        let (scale, new) = (self.scale, &events[self.filed..]);
-        if self.later.len() < self.later_count + new.len() {
-            self.later.resize(self.later_count + new.len(), 0);
+        if self.later.len() < events.len() {
+            self.later.resize(events.len(), 0);
         }
-        let (windows, later, mut later_count) =
-            (&mut self.windows[..], &mut self.later[..], self.later_count);
-        for (event, position) in new.iter().zip(self.filed as u32..) {
-            let Some(index) = lps.find(event.lp) else {
-                outgoing.push(*event);
+        match lps.paged_finder() {
+            Some(find) => self.file_by(events, find, outgoing),
+            None => self.file_by(events, |lp| lps.find(lp), outgoing),
+        }
+    }
+
+    #[inline(never)]
+    fn file_by<E: Pod>(
+        &mut self,
+        events: &[Envelope<E>],
+        find: impl Fn(LpId) -> Option<usize>,
+        outgoing: &mut Vec<Envelope<E>>,
+    ) {
+        let (scale, windows, later, mut later_count) =
+            (&self.scale, &mut *self.windows, &mut self.later[..], self.later_count);
+        for position in self.filed..events.len() {
+            let event = &events[position];
+            let Some(index) = find(event.lp) else {
+                push_apart(outgoing, event);
                 continue;
             };
             let offset = event.time - scale.earliest;
-            let key = offset >> scale.dropped_time_bits << scale.index_bits
-                | index as u64 >> scale.dropped_index_bits;
+            let point = offset.wrapping_mul(scale.for_a_tick).wrapping_add(index as u64 * scale.for_an_lp);
             let is_due = offset < scale.span;
-            let window = ((key.wrapping_mul(scale.density) >> 32) as u8).wrapping_add(1);
+            later[later_count] = position as u32;
+            later_count += usize::from(!is_due);
+            let window = ((point >> FRACTION_BITS) as u8).wrapping_add(1);
             let window = usize::from(select_unpredictable(is_due, window, NO_WINDOW as u8));
-            let (count, place) = (usize::from(self.counts[window]), Place { position, index: index as u32 });
+            let (count, place) =
+                (usize::from(self.counts[window]), Place { position: position as u32, index: index as u32 });
             if count >= WINDOW_ROOM {
-                std::hint::cold_path();
-                self.spills[window].push(place);
+                push_apart(&mut self.spills[window], &{ place });
                 continue;
             }
-            let Window { keys, places } = &mut windows[window];
-            (keys[count], places[count], later[later_count]) = (key as i32, place, position);
             self.counts[window] = count as u8 + u8::from(is_due);
-            later_count += usize::from(!is_due);
+            let Window { keys, places } = &mut windows[window];
+            (keys[count], places[count]) = ((point >> (FRACTION_BITS - i16::BITS)) as i16 ^ i16::MIN, place);
         }
         (self.filed, self.later_count) = (events.len(), later_count);
     }
@@ -205,10 +204,18 @@ impl Agenda {
                 }
             }
             ..=16 => place_by_rank::<16, E>(window, places.len(), events, batch),
-            17..=32 => place_by_rank::<32, E>(window, places.len(), events, batch),
+            17..=24 => place_by_rank::<24, E>(window, places.len(), events, batch),
+            25..=32 => place_by_rank::<32, E>(window, places.len(), events, batch),
             _ => place_by_rank::<WINDOW_ROOM, E>(window, places.len(), events, batch),
         }
     }
+}
+
+/// Keeps a rare copy out of a loop that is short of registers.
+#[cold]
+#[inline(never)]
+fn push_apart<T: Copy>(list: &mut Vec<T>, value: &T) {
+    list.push(*value);
 }
 
 /// An event's place is the number of greater keys. Counting them takes no branch, and the compiler does several at once.
@@ -238,12 +245,12 @@ fn place_by_rank<const LANES: usize, E: Pod + Ord>(
 }
 
 #[inline(never)]
-fn count_greater<const LANES: usize>(keys: &[i32; WINDOW_ROOM], count: usize) -> [u32; LANES] {
+fn count_greater<const LANES: usize>(keys: &[i16; WINDOW_ROOM], count: usize) -> [u16; LANES] {
     let mut ranks = [0; LANES];
     for other in &keys[..count] {
         // Hiding it keeps the compiler from vectorising the outer loop.
         let other = *std::hint::black_box(other);
-        ranks.iter_mut().zip(keys).for_each(|(rank, &key)| *rank += u32::from(other > key));
+        ranks.iter_mut().zip(keys).for_each(|(rank, &key)| *rank += u16::from(other > key));
     }
     ranks
 }

@@ -31,13 +31,11 @@ impl Writer {
         self.plain.extend_from_slice(bytemuck::cast_slice(values));
     }
 
-    pub fn list<'a, T: Pod>(&mut self, values: impl IntoIterator<Item = &'a T>) {
-        let (start, values) = (self.plain.len(), values.into_iter());
-        self.count(0);
+    pub fn list<T: Pod>(&mut self, values: &[T]) {
+        self.count(values.len());
         // One more byte, for the tag that follows a tile's events.
-        self.plain.reserve(values.size_hint().0 * size_of::<T>() + 1);
-        let count = values.map(|value| self.value(value)).fold(0u32, |count, ()| count + 1);
-        self.plain[start..start + 4].copy_from_slice(&count.to_ne_bytes());
+        self.plain.reserve(size_of_val(values) + 1);
+        self.slice(values);
     }
 
     /// Compresses what was written, and leaves the writer empty for reuse.

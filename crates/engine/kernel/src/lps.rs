@@ -1,6 +1,7 @@
 //! The memory of a tile's LPs: what handlers change, and rollback changes back.
 
-use std::collections::VecDeque;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytemuck::Zeroable;
@@ -84,17 +85,22 @@ impl<M: Model> Lps<M> {
 
     /// Asks for what it takes to find any LP.
     pub fn prefetch_tables(&self) {
-        self.ids.prefetch(&mut Prefetcher);
-        Prefetcher.add_all(&self.spans);
+        self.ids.prefetch(&mut Prefetcher::default());
+        Prefetcher::default().add_all(&self.spans);
     }
 
     /// Starts loading what an event will read.
     #[inline(always)]
     pub fn prefetch(&self, model: &M, constants: &M::TileConstants, index: usize, event: &M::Event) {
         prefetch(self.records.as_ptr().wrapping_add(index));
-        prefetch(self.queues.as_ptr().wrapping_add(index));
         let cells = self.cells.as_ptr().wrapping_add(cells_of(&self.spans, index).start);
-        model.prefetch(constants, index, cells, event, &mut Prefetcher);
+        model.prefetch(
+            constants,
+            index,
+            cells,
+            event,
+            &mut Prefetcher::with_queues(self.queues.as_ptr().wrapping_add(index)),
+        );
     }
 
     /// Takes an LP back to where it was before its newest event.
@@ -129,13 +135,9 @@ impl<M: Model> Lps<M> {
         (queues().map(VecDeque::len).sum(), queues().map(VecDeque::capacity).sum())
     }
 
-    pub fn encode(&self, writer: &mut Writer) {
-        self.records.iter().for_each(|record| writer.value(&record.state));
-        writer.slice(&self.cells[self.first_cell()..]);
-        for queues in &self.queues {
-            writer.count(queues.len());
-            queues.iter().for_each(|queue| writer.list(queue));
-        }
+    pub fn snapshot(&self) -> Snapshot<'_, M> {
+        let states = self.records.iter().map(|record| record.state).collect();
+        Snapshot { lps: self, states, cells: Cow::Borrowed(&self.cells), queues: BTreeMap::new() }
     }
 
     /// Fills in LPs that are still zeroed.
@@ -156,14 +158,37 @@ impl<M: Model> Lps<M> {
     }
 }
 
-impl<M: Model> Clone for Lps<M> {
-    fn clone(&self) -> Self {
-        Self {
-            ids: self.ids.clone(),
-            records: self.records.clone(),
-            spans: self.spans.clone(),
-            cells: self.cells.clone(),
-            queues: self.queues.clone(),
+/// A tile's LPs, which can be taken back without touching them. Cells and queues are copied only if they change.
+pub struct Snapshot<'a, M: Model> {
+    lps: &'a Lps<M>,
+    states: Vec<M::State>,
+    cells: Cow<'a, [M::Cell]>,
+    queues: BTreeMap<usize, Vec<VecDeque<M::Item>>>,
+}
+
+impl<M: Model> Snapshot<'_, M> {
+    /// As [`Lps::restore`].
+    pub fn restore(&mut self, lp: LpId, state: M::State, changes: Changes<M>) {
+        let (index, mut none) = (self.lps.index(lp), Vec::new());
+        let queues = match changes.queues {
+            [] => &mut none,
+            _ => self.queues.entry(index).or_insert_with(|| self.lps.queues[index].clone()),
+        };
+        self.states[index] = state;
+        changes.undo(&mut self.cells.to_mut()[cells_of(&self.lps.spans, index)], queues);
+    }
+
+    pub fn encode(self, writer: &mut Writer) {
+        self.states.iter().for_each(|state| writer.value(state));
+        writer.slice(&self.cells[self.lps.first_cell()..]);
+        let mut changed = self.queues.iter().peekable();
+        for (index, queues) in self.lps.queues.iter().enumerate() {
+            let queues = changed.next_if(|it| *it.0 == index).map_or(queues, |it| it.1);
+            writer.count(queues.len());
+            for queue in queues {
+                writer.count(queue.len());
+                queue.iter().for_each(|item| writer.value(item));
+            }
         }
     }
 }

@@ -73,7 +73,7 @@ impl<E: Pod + Ord> Pending<E> {
     /// Asks for the first lines that [`Pending::take_due`] reads. The processor follows a long list by itself.
     pub fn prefetch(&self, horizon: Time) {
         for rung in self.rungs.iter().filter(|rung| rung.earliest < horizon) {
-            Prefetcher.add_all(&rung.events[..rung.events.len().min(SPARE_EVENTS)]);
+            Prefetcher::default().add_all(&rung.events[..rung.events.len().min(SPARE_EVENTS)]);
         }
     }
 
@@ -205,9 +205,23 @@ pub fn annihilate<E: Pod + Ord>(events: &mut Vec<Envelope<E>>) {
     if !events.iter().any(Envelope::is_anti) {
         return;
     }
-    events.sort_unstable();
-    let mut kept = 0;
-    for index in 0..events.len() {
+    // Only the events that may have an anti-message need sorting, so a sieve gathers them at the end.
+    let hole = |event: &Envelope<E>| {
+        ((event.time ^ u64::from(event.lp) << 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 52) as usize
+    };
+    let mut sieve = [0_u64; 64];
+    events.iter().filter(|event| event.is_anti()).map(hole).for_each(|it| sieve[it / 64] |= 1 << (it % 64));
+    let mut first = events.len();
+    for index in (0..first).rev() {
+        let hole = hole(&events[index]);
+        if sieve[hole / 64] >> (hole % 64) & 1 == 1 {
+            first -= 1;
+            events.swap(index, first);
+        }
+    }
+    events[first..].sort_unstable();
+    let mut kept = first;
+    for index in first..events.len() {
         if kept > 0 && events[kept - 1].cancels(&events[index]) {
             kept -= 1;
         } else {

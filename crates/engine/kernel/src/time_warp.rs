@@ -100,7 +100,7 @@ impl<M: Model> TimeWarp<M> {
             .take(FORESEEN_TILES)
             .filter(|&slot| self.next_times[slot] < sweep.horizon);
         coming.next().inspect(|&slot| self.tiles[slot].prefetch(sweep, &self.scratch.model));
-        coming.next().inspect(|&slot| Prefetcher.add_all(&self.tiles[slot..=slot]));
+        coming.next().inspect(|&slot| Prefetcher::default().add_all(&self.tiles[slot..=slot]));
     }
 
     /// Runs one tile, and says when that ended.
@@ -426,7 +426,9 @@ impl<M: Model> Kernel for TimeWarp<M> {
         if time > self.scratch.spec.end {
             Tile::close_all(&mut self.tiles, &mut self.scratch, &mut cut, clock);
         } else {
-            self.tiles.iter_mut().for_each(|tile| tile.cut(time, &mut self.scratch, &mut cut));
+            let Scratch { history, spec, writer, .. } = &mut self.scratch;
+            let late = history.work_from(time);
+            self.tiles.iter_mut().for_each(|tile| tile.cut(&late, spec, writer, &mut cut));
         }
         let tables = 0..self.scratch.spec.tables.len();
         let later = tables.flat_map(|table| self.tiles.iter().map(move |tile| tile.row_words(table)));
@@ -481,13 +483,11 @@ impl<M: Model> Kernel for TimeWarp<M> {
         if is_doubtful {
             self.shrink_tiles(true);
         }
+        let late = is_doubtful.then(|| self.scratch.history.work_from(self.gvt));
         let load = |tile: &mut Tile<M>| {
-            let bytes = if is_doubtful {
-                tile.state_bytes_at(self.gvt, &self.scratch.history)
-            } else {
-                tile.state_bytes()
-            };
-            tile.take_load(bytes)
+            tile.take_load(
+                late.as_ref().map_or_else(|| tile.state_bytes(), |late| tile.state_bytes_before(late)),
+            )
         };
         self.tiles.iter_mut().map(load).collect()
     }

@@ -3,8 +3,7 @@
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use bytemuck::Zeroable;
-
+use crate::hash::event_fingerprint;
 use crate::large_call::{LargeCall, STRETCH_BYTES, StateLimits, make_room};
 use crate::{Envelope, Journal, LpId, Model, ModelSpec, QueueChange, Time, prefetch};
 
@@ -55,13 +54,14 @@ impl<M: Model> Context<'_, M> {
     #[inline(always)]
     pub fn send(&mut self, to: LpId, delay: Time, event: M::Event) {
         let is_usual = self.phase == Phase::Event && delay > 0 && to < self.effects.lps;
-        if is_usual || self.may_send(to, delay) {
+        if is_usual || self.aside(move |it| it.may_send(to, delay)) {
             self.effects.send(self.now, self.now.saturating_add(delay), to, event);
             self.count(size_of::<Envelope<M::Event>>());
         }
     }
 
     #[cold]
+    #[inline(never)]
     fn may_send(&mut self, to: LpId, delay: Time) -> bool {
         self.fail(match self.phase {
             Phase::Start if to == self.id => return true,
@@ -74,8 +74,12 @@ impl<M: Model> Context<'_, M> {
     }
 
     /// Adds a row to a table of the spec. The engine supplies `time` and `lp`.
-    #[inline]
+    #[inline(always)]
     pub fn emit(&mut self, table: usize, values: &[u64]) {
+        self.aside(move |it| it.add_row(table, values));
+    }
+
+    fn add_row(&mut self, table: usize, values: &[u64]) {
         let largest = &self.effects.largest_values[table];
         if self.phase == Phase::Start {
             return self.fail("a row was emitted before the start");
@@ -101,10 +105,21 @@ impl<M: Model> Context<'_, M> {
     }
 
     /// Reports an impossible state. The run stops with this reason if the event commits.
-    #[cold]
+    #[inline(always)]
     pub fn fail(&mut self, reason: &str) {
-        self.effects.fault.get_or_insert_with(|| reason.into());
-        self.effects.clear_until = 0;
+        self.effects.fail(reason);
+    }
+
+    /// Calls a rare path of the handler with a copy of this context, to the same effect. If a handler gives its context to no
+    /// other function that is not inlined, the compiler can keep it in registers.
+    #[inline(always)]
+    pub fn aside<T>(&mut self, rare_path: impl FnOnce(&mut Context<M>) -> T) -> T {
+        let Self { state, cells, queues, journal, effects, take, .. } = self;
+        let take = take.as_deref_mut().map(|take| take as _);
+        let mut copy = Context { state: *state, cells, queues, journal, effects, take, ..*self };
+        let answer = rare_path(&mut copy);
+        (self.stretch, self.is_large) = (copy.stretch, copy.is_large);
+        answer
     }
 
     /// The LP's array, whose length [`Model::cells`] gives.
@@ -118,7 +133,7 @@ impl<M: Model> Context<'_, M> {
     pub fn cell_mut(&mut self, index: usize) -> &mut M::Cell {
         self.count(size_of::<(u32, M::Cell)>());
         let cell = &mut self.cells[index];
-        self.journal.cells.push_mut((index as u32, M::Cell::zeroed())).1 = *cell;
+        push_with(&mut self.journal.cells, || (index as u32, *cell));
         cell
     }
 
@@ -158,7 +173,7 @@ impl<M: Model> Context<'_, M> {
     fn count(&mut self, bytes: usize) {
         self.stretch -= bytes as isize;
         if self.stretch < 0 {
-            self.weigh();
+            self.aside(move |it| it.weigh());
         }
     }
 
@@ -284,6 +299,8 @@ pub struct Effects<M: Model> {
     /// The engine must look at the effects before it runs an event at this time or later. That is the earliest that has
     /// been sent since it reset this, or 0 after a fault or a large call.
     pub clear_until: Time,
+    /// The wrapping sum of the fingerprints of the events sent since the engine reset it.
+    pub sent_sum: u64,
     /// For each table, whole rows one after another.
     pub rows: Vec<Vec<u64>>,
     /// How much has been added to them since the engine reset this.
@@ -308,6 +325,7 @@ impl<M: Model> Effects<M> {
         Self {
             sent: Vec::new(),
             clear_until: Time::MAX,
+            sent_sum: 0,
             rows: vec![Vec::new(); spec.tables.len()],
             row_bytes: 0,
             totals: vec![0; spec.totals.len()],
@@ -321,9 +339,17 @@ impl<M: Model> Effects<M> {
         }
     }
 
+    #[cold]
+    fn fail(&mut self, reason: &str) {
+        self.fault.get_or_insert_with(|| reason.into());
+        self.clear_until = 0;
+    }
+
     #[inline(always)]
     fn send(&mut self, now: Time, time: Time, to: LpId, event: M::Event) {
+        let fingerprint = event_fingerprint(time, now, to, &event);
         self.clear_until = self.clear_until.min(time);
+        self.sent_sum = self.sent_sum.wrapping_add(fingerprint);
         push_with(&mut self.sent, || Envelope::new(time, now, to, event));
     }
 }
@@ -331,5 +357,9 @@ impl<M: Model> Effects<M> {
 /// Makes room before it makes the value, which then goes straight into place and not by way of the stack.
 #[inline(always)]
 fn push_with<T>(values: &mut Vec<T>, make: impl FnOnce() -> T) {
-    values.extend(std::iter::once_with(make));
+    while values.len() == values.capacity() {
+        std::hint::cold_path();
+        values.reserve(1);
+    }
+    values.push(make());
 }

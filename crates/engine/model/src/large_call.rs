@@ -27,6 +27,7 @@ pub struct StateLimits {
 pub(crate) struct LargeCall {
     changes: JournalMark,
     sent: usize,
+    sent_sum: u64,
     row_words: Vec<usize>,
     row_bytes: usize,
     /// How many saved cells were left by the last thinning.
@@ -41,6 +42,7 @@ impl LargeCall {
         Self {
             changes: journal.mark(),
             sent: effects.sent.len(),
+            sent_sum: effects.sent_sum,
             row_words: effects.rows.iter().map(Vec::len).collect(),
             row_bytes: effects.row_bytes,
             distinct_cells: 0,
@@ -115,7 +117,7 @@ impl LargeCall {
             rows.truncate(words);
             rows.shrink_to_fit();
         }
-        effects.row_bytes = self.row_bytes;
+        (effects.sent_sum, effects.row_bytes) = (self.sent_sum, self.row_bytes);
     }
 }
 

@@ -90,13 +90,21 @@ impl LpSet {
             Lookup::Range { first } => {
                 Some(lp.wrapping_sub(*first) as usize).filter(|&index| index < self.len())
             }
-            Lookup::Paged { first, pages, indices } => {
-                let offset = lp.wrapping_sub(*first) as usize;
-                let index = indices.get(usize::from(*pages.get(offset / PAGE_LPS)?))?[offset % PAGE_LPS];
-                (index != u16::MAX).then_some(index.into())
-            }
+            Lookup::Paged { .. } => self.paged_finder()?(lp),
             Lookup::Hashed(table) => search(table, &self.by_index, lp),
         }
+    }
+
+    /// For engines: [`LpSet::find`] for a loop, if the LPs lie in a few runs.
+    #[inline(always)]
+    pub fn paged_finder(&self) -> Option<impl Fn(LpId) -> Option<usize>> {
+        let Lookup::Paged { first, pages, indices } = &self.lookup else { return None };
+        let (first, pages, indices) = (*first, &**pages, &**indices);
+        Some(move |lp: LpId| {
+            let offset = lp.wrapping_sub(first) as usize;
+            let index = indices.get(usize::from(*pages.get(offset / PAGE_LPS)?))?[offset % PAGE_LPS];
+            (index != u16::MAX).then_some(index.into())
+        })
     }
 
     #[inline]

@@ -18,9 +18,24 @@ pub fn prefetch<T>(address: *const T) {
 
 /// Asks for cache lines that will soon be read.
 #[derive(Default)]
-pub struct Prefetcher;
+pub struct Prefetcher {
+    /// The address of the LP's list of queues.
+    queues: usize,
+}
 
 impl Prefetcher {
+    /// For engines.
+    #[inline(always)]
+    pub fn with_queues<T>(queues: *const T) -> Self {
+        Self { queues: queues.addr() }
+    }
+
+    /// For an event that will look at its LP's queues.
+    #[inline(always)]
+    pub fn add_queues(&mut self) {
+        prefetch(std::ptr::without_provenance::<u8>(self.queues));
+    }
+
     /// The address need not hold anything.
     #[inline(always)]
     pub fn add<T>(&mut self, address: *const T) {

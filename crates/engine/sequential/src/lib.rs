@@ -118,7 +118,13 @@ impl<'a, M: Model> Oracle<'a, M> {
             let constants = &self.terrains[self.spec.tile_of(self.model, event.lp) as usize];
             let lp = &self.lps[event.lp as usize];
             let cells = &self.cells[lp.cells.clone()];
-            self.model.prefetch(constants, lp.index, cells.as_ptr(), &event.content, &mut Prefetcher);
+            self.model.prefetch(
+                constants,
+                lp.index,
+                cells.as_ptr(),
+                &event.content,
+                &mut Prefetcher::default(),
+            );
         }
     }
 

@@ -32,7 +32,9 @@ pub struct Done<E, S> {
 impl<E: Pod, S: Pod> Done<E, S> {
     #[inline(always)]
     pub fn event(&self) -> &Envelope<E> {
-        bytemuck::from_bytes(&bytemuck::bytes_of(self)[std::mem::offset_of!(Self, event)..][..size_of::<Envelope<E>>()])
+        bytemuck::from_bytes(
+            &bytemuck::bytes_of(self)[std::mem::offset_of!(Self, event)..][..size_of::<Envelope<E>>()],
+        )
     }
 
     /// Records an event that is about to run, as the entry at a position. The state and the sum are left to the caller.
@@ -51,8 +53,7 @@ impl<E: Pod, S: Pod> Done<E, S> {
         }
         prefetch(journal.cells.as_ptr_range().end.wrapping_byte_add(LOOK_AHEAD_BYTES / 2));
         let head = Chain { newest: position, safe_from: event.time + 1 };
-        (self.previous, self.changes_from) =
-            (std::mem::replace(chain, head).newest, journal.mark());
+        (self.previous, self.changes_from) = (std::mem::replace(chain, head).newest, journal.mark());
     }
 }
 

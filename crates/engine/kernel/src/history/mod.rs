@@ -177,28 +177,12 @@ impl<M: Model> History<M> {
             .take_while(move |(done, _)| done.event.time >= time)
     }
 
-    /// Gives many LPs' events at or after a time, each LP's newest first. The entries have gone cold, so it takes one
-    /// from every chain in turn, and waits for their memory all together.
-    pub fn walk_back(
-        &self,
-        chains: impl Iterator<Item = Chain>,
-        time: Time,
-        mut take: impl FnMut(&Entry<M>, Changes<M>),
-    ) {
-        let mut heads: Vec<_> = chains.filter(|chain| chain.may_be_straggler(time)).collect();
-        heads.iter().flat_map(|&head| self.addresses(head)).for_each(prefetch);
-        let mut found = Vec::with_capacity(heads.len());
-        while !heads.is_empty() {
-            heads.retain_mut(|head| {
-                let Some((done, changes)) = self.since(*head, time).next() else { return false };
-                head.newest = done.previous;
-                self.addresses(*head).for_each(prefetch);
-                prefetch(changes.cells.as_ptr());
-                found.push((done, changes));
-                true
-            });
-            found.drain(..).for_each(|(done, changes)| take(done, changes));
-        }
+    /// Finds all the work at or after a time.
+    pub fn work_from(&self, time: Time) -> LateWork<'_, M> {
+        let mut visits =
+            Vec::from_iter((0..self.visits.len()).rev().filter_map(|it| self.visit_reaching(it, time)));
+        visits.sort_by_key(|&(tile, _)| tile);
+        LateWork { log: &self.log, time, visits }
     }
 
     pub fn end_visit(&mut self, tile: TileId, latest: Time, ns_per_event: f32) {
@@ -230,5 +214,31 @@ impl<M: Model> History<M> {
 
     pub fn bytes(&self) -> usize {
         self.log.bytes() + self.visits.capacity() * size_of::<Visit>()
+    }
+}
+
+pub struct LateWork<'a, M: Model> {
+    log: &'a Log<M>,
+    pub time: Time,
+    /// By tile, and then the newest first.
+    visits: Vec<(TileId, Range<Position>)>,
+}
+
+impl<M: Model> LateWork<'_, M> {
+    /// Gives a tile's events, each LP's newest first. They have gone cold, so it reads them as they lie, and not by their chains.
+    pub fn walk_back(&self, tile: TileId, mut take: impl FnMut(&Entry<M>, Changes<M>)) {
+        let visits = &self.visits[self.visits.partition_point(|visit| visit.0 < tile)..];
+        for position in
+            visits.iter().take_while(|visit| visit.0 == tile).flat_map(|visit| visit.1.clone().rev())
+        {
+            let (done, changes) = self.log.get(position);
+            [1024, 1088]
+                .into_iter()
+                .for_each(|back| prefetch(std::ptr::from_ref(done).wrapping_byte_sub(back)));
+            prefetch(changes.cells.as_ptr().wrapping_byte_sub(512));
+            if done.event.time >= self.time && !done.event().is_anti() {
+                take(done, changes);
+            }
+        }
     }
 }

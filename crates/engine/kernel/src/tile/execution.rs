@@ -48,7 +48,7 @@ impl<M: Model> Tile<M> {
             && self.density * sweep.step as f64 * LPS_FOR_EACH_EVENT as f64 >= self.lps.ids.len() as f64
         {
             self.lps.prefetch_tables();
-            model.prefetch_tile(&self.constants, &mut Prefetcher);
+            model.prefetch_tile(&self.constants, &mut Prefetcher::default());
         }
     }
 
@@ -154,7 +154,7 @@ impl<M: Model> Tile<M> {
     /// filed meanwhile, so the run ends when one of those might be next.
     #[inline(never)]
     fn run_batch(&mut self, first: Place, scratch: &mut Scratch<M>, stint: &mut Stint) -> Time {
-        let Scratch { model, history, effects, agenda, sent_sums, .. } = scratch;
+        let Scratch { model, history, effects, agenda, .. } = scratch;
         let (position, entries, journal) = history.room();
         // An orphan may be waiting for the next event.
         let most = if self.orphans.is_empty() {
@@ -169,8 +169,16 @@ impl<M: Model> Tile<M> {
         stint.begin_event(lp);
         self.lps.chain(first.index as usize).admit(time);
         (effects.clear_until, effects.most_bytes) = (Time::MAX, stint.call_bytes);
-        let executed = run_plain(&**model, &self.constants, &mut self.lps, places, (position, entries), journal, effects);
-        self.sums.add::<M>(&mut entries[..executed], &effects.sent, listed, sent_sums);
+        let executed = self.sums.run_plain(
+            &**model,
+            &self.constants,
+            &mut self.lps,
+            places,
+            (position, entries),
+            journal,
+            effects,
+        );
+        self.sums.events += executed as u64;
         let (Envelope { time, lp, .. }, sent) = (entries[executed - 1].event, effects.sent.len() - listed);
         let history_bytes = executed * size_of::<Entry<M>>() + journal.used_bytes() - journal_bytes;
         let row_bytes = std::mem::take(&mut effects.row_bytes);
@@ -213,51 +221,38 @@ impl<M: Model> Tile<M> {
     }
 }
 
-/// Gives the number of events that it ran. Each entry's `sent_sum` is left as the length of the list after its call.
-#[inline(never)]
-fn run_plain<M: Model>(
-    model: &M,
-    constants: &M::TileConstants,
-    lps: &mut Lps<M>,
-    places: &[Place],
-    (position, entries): (Position, &mut [Entry<M>]),
-    journal: &mut Journal<M>,
-    effects: &mut Effects<M>,
-) -> usize {
-    for (executed, (place, entry)) in places.iter().rev().zip(&mut *entries).enumerate() {
-        let event = &effects.sent[place.position as usize];
-        let (time, (chain, memory)) = (event.time, lps.open(place.index as usize, event.lp, constants));
-        if time >= effects.clear_until || chain.may_be_straggler(time) || event.is_anti() {
-            return executed;
-        }
-        entry.begin(event, chain, position + executed as u64, journal);
-        entry.state_before = *memory.state;
-        entry.event().with_payload(|payload| {
-            memory.run(Phase::Event, time, journal, effects, |context| model.handle(context, payload))
-        });
-        entry.sent_sum = effects.sent.len() as u64;
-    }
-    places.len().min(entries.len())
-}
-
 impl Sums {
-    /// Hashes what [`run_plain`] has run, and what that added to a list of so many events. The multiplications overlap in
-    /// loops of their own, and would not among the handler's branches.
-    #[inline(always)]
-    fn add<M: Model>(&mut self, entries: &mut [Entry<M>], list: &[Envelope<M::Event>], listed: usize, sums: &mut Vec<u64>) {
-        let (mut all, mut earlier, mut events) = (0_u64, 0, self.event_fingerprints);
-        sums.push(0);
-        sums.extend(list[listed..].iter().map(move |event| {
-            all = all.wrapping_add(event.fingerprint());
-            all
-        }));
-        for entry in &mut *entries {
-            let sum = sums[entry.sent_sum as usize - listed];
-            entry.sent_sum = sum.wrapping_sub(std::mem::replace(&mut earlier, sum));
-            events = events.wrapping_add(entry.event().fingerprint());
+    /// The inner loop. Gives the number of events that it ran. Its arguments are apart so that the compiler knows them not to overlap.
+    #[inline(never)]
+    #[expect(clippy::too_many_arguments)]
+    fn run_plain<M: Model>(
+        &mut self,
+        model: &M,
+        constants: &M::TileConstants,
+        lps: &mut Lps<M>,
+        places: &[Place],
+        (first, entries): (Position, &mut [Entry<M>]),
+        journal: &mut Journal<M>,
+        effects: &mut Effects<M>,
+    ) -> usize {
+        let count = places.len().min(entries.len());
+        let (places, entries) = (&places[places.len() - count..], &mut entries[..count]);
+        for executed in 0..count {
+            let (place, entry) = (places[count - 1 - executed], &mut entries[executed]);
+            let event = &effects.sent[place.position as usize];
+            let (time, (chain, memory)) = (event.time, lps.open(place.index as usize, event.lp, constants));
+            if time >= effects.clear_until || chain.may_be_straggler(time) || event.is_anti() {
+                return executed;
+            }
+            self.event_fingerprints = self.event_fingerprints.wrapping_add(event.fingerprint());
+            entry.begin(event, chain, first + executed as u64, journal);
+            entry.state_before = *memory.state;
+            entry.event().with_payload(|payload| {
+                memory.run(Phase::Event, time, journal, effects, |context| model.handle(context, payload))
+            });
+            entry.sent_sum = std::mem::take(&mut effects.sent_sum);
+            self.sent_fingerprints = self.sent_fingerprints.wrapping_add(entry.sent_sum);
         }
-        sums.clear();
-        self.events += entries.len() as u64;
-        (self.event_fingerprints, self.sent_fingerprints) = (events, self.sent_fingerprints.wrapping_add(earlier));
+        count
     }
 }

@@ -146,7 +146,7 @@ impl<M: Model> Tile<M> {
             turns.last_sent = Some(lp);
         }
         scratch.row_bytes += effects.row_bytes as i64;
-        effects.row_bytes = 0;
+        (effects.sent_sum, effects.row_bytes) = (0, 0);
         if let Some(reason) = effects.fault.take() {
             // The run will stop, and may have no room for them.
             backlog.portions.clear();
@@ -176,7 +176,7 @@ impl<M: Model> Tile<M> {
             self.lps.restore(event.lp, state_before, journal.all());
             effects.rows.iter_mut().zip(row_words).for_each(|(rows, words)| rows.truncate(words));
             effects.sent.clear();
-            (effects.row_bytes, effects.fault) = (0, None);
+            (effects.sent_sum, effects.row_bytes, effects.fault) = (0, 0, None);
         }
         journal.clear();
         !is_large

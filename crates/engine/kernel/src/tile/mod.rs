@@ -100,8 +100,6 @@ pub struct Scratch<M: Model> {
     /// Of the rows that have been emitted here, and neither revoked here nor counted in a cut.
     pub row_bytes: i64,
     agenda: Agenda,
-    /// For a batch: the sum of the fingerprints of its first so many messages.
-    sent_sums: Vec<u64>,
     /// In a visit, its list of what has been sent is also the agenda's, and begins with the events that were due.
     effects: Effects<M>,
     /// Of the calls that are run for good. Their rows stay there until they are sent.
@@ -130,7 +128,6 @@ impl<M: Model> Scratch<M> {
             writer: Writer::default(),
             history: History::new(),
             agenda: Agenda::new(),
-            sent_sums: Vec::new(),
             spare_journal: Journal::default(),
         }
     }
@@ -144,7 +141,6 @@ impl<M: Model> Scratch<M> {
         self.effects.sent.shrink_to(3 * Pending::<M::Event>::MOST_DUE);
         self.final_effects.sent.shrink_to(Pending::<M::Event>::MOST_DUE);
         self.agenda.shrink(KEPT_BYTES);
-        self.sent_sums.shrink_to(Pending::<M::Event>::MOST_DUE);
         if self.spare_journal.bytes() > KEPT_BYTES {
             self.spare_journal = Journal::default();
         }
@@ -173,6 +169,7 @@ impl<M: Model> Tile<M> {
             }
             tile.faults.extend(effects.fault.take().map(|reason| Fault { time: spec.start, lp, reason }));
         }
+        effects.sent_sum = 0;
         tile
     }
 

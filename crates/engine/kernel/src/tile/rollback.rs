@@ -143,6 +143,7 @@ impl<M: Model> Tile<M> {
         effects.sent[listed..].iter_mut().for_each(|sent| *sent = sent.anti());
         let messages = effects.sent.len() - listed;
         scratch.activity.anti_messages += messages as u64;
+        scratch.effects.sent_sum = 0;
         messages
     }
 }

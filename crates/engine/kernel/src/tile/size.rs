@@ -5,7 +5,7 @@ use tidewarp_model::{Envelope, Model, QueueChange, Table, Time};
 use super::Tile;
 use crate::Footprint;
 use crate::cut::Fault;
-use crate::history::History;
+use crate::history::LateWork;
 use crate::pending::Pending;
 
 impl<M: Model> Tile<M> {
@@ -47,13 +47,14 @@ impl<M: Model> Tile<M> {
         self.settled_bytes + self.pending.count() * Pending::<M::Event>::EVENT_BYTES
     }
 
-    /// As a cut at this time would have it. The tile must just have been shrunk exactly.
-    pub fn state_bytes_at(&self, time: Time, history: &History<M>) -> usize {
-        let count =
-            |event: Envelope<M::Event>| isize::from(event.sent < time) * if event.is_anti() { -1 } else { 1 };
+    /// As a cut before that work would have it. The tile must just have been shrunk exactly.
+    pub fn state_bytes_before(&self, late: &LateWork<M>) -> usize {
+        let count = |event: Envelope<M::Event>| {
+            isize::from(event.sent < late.time) * if event.is_anti() { -1 } else { 1 }
+        };
         let mut events: isize = self.pending.lists().flatten().chain(&self.orphans).copied().map(count).sum();
         let ((items, room_for_items), mut pushed) = (self.lps.items(), 0);
-        history.walk_back(self.lps.chains(), time, |done, changes| {
+        late.walk_back(self.id, |done, changes| {
             events += count(done.event);
             let growth = |change: &_| if matches!(change, QueueChange::Pushed(_)) { 1 } else { -1 };
             pushed += changes.queues.iter().map(growth).sum::<isize>();

@@ -6,16 +6,16 @@ use tidewarp_model::{Envelope, Model, ModelSpec, TileId, Time};
 use super::{Scratch, Sums, Tile};
 use crate::codec::{Garbled, Reader, Writer};
 use crate::cut::{Cut, CutSums, Fault};
-use crate::history::History;
-use crate::lps::Lps;
+use crate::history::LateWork;
+use crate::lps::Snapshot;
 use crate::pending::annihilate;
 
 const SAVED: u8 = 0;
 const LIVE: u8 = 1;
 
 /// A tile as a sequential run would have it at one time.
-struct Past<M: Model> {
-    lps: Lps<M>,
+struct Past<'a, M: Model> {
+    lps: Snapshot<'a, M>,
     /// Sent before that time, and due at or after it.
     events: Vec<Envelope<M::Event>>,
     sums: Sums,
@@ -27,14 +27,14 @@ impl<M: Model> Tile<M> {
         self.rows[table].len()
     }
 
-    /// Adds the tile to a cut, and runs on undisturbed.
-    pub fn cut(&mut self, time: Time, scratch: &mut Scratch<M>, cut: &mut Cut) {
-        let past = self.look_back(time, &scratch.history);
-        self.hand_over(time, past.sums, &past.events, &scratch.spec, cut);
-        encode_core(self.id, &past.sums, &past.lps, &past.events, &mut scratch.writer);
-        scratch.writer.value(&SAVED);
-        drop(past);
-        cut.tiles.push((self.id, scratch.writer.finish()));
+    /// Adds the tile to a cut as it was before the late work, and runs on undisturbed.
+    pub fn cut(&mut self, late: &LateWork<M>, spec: &ModelSpec, writer: &mut Writer, cut: &mut Cut) {
+        let Past { lps, events, sums } = self.look_back(late);
+        encode_core(self.id, &sums, lps, &events, writer);
+        writer.value(&SAVED);
+        self.hand_over(late.time, sums, &events, spec, cut);
+        drop(events);
+        cut.tiles.push((self.id, writer.finish()));
     }
 
     /// Adds to a cut all but the state. The sums and the pending events are as of its time.
@@ -76,13 +76,13 @@ impl<M: Model> Tile<M> {
         }
     }
 
-    fn look_back(&self, time: Time, history: &History<M>) -> Past<M> {
-        let mut events = Vec::with_capacity(self.pending.count());
+    fn look_back(&self, late: &LateWork<M>) -> Past<'_, M> {
+        let (time, mut events) = (late.time, Vec::with_capacity(self.pending.count()));
         for list in self.pending.lists().chain([&self.orphans[..]]) {
-            events.extend(list.iter().copied().filter(|event| event.sent < time));
+            list.split(|event| event.sent >= time).for_each(|early| events.extend(early.iter().copied()));
         }
-        let mut past = Past { lps: self.lps.clone(), events, sums: self.sums };
-        history.walk_back(self.lps.chains(), time, |done, changes| {
+        let mut past = Past { lps: self.lps.snapshot(), events, sums: self.sums };
+        late.walk_back(self.id, |done, changes| {
             past.lps.restore(done.event.lp, done.state_before, changes);
             past.sums.take_back({ done.event }.fingerprint(), done.sent_sum);
             if done.event.sent < time {
@@ -95,7 +95,7 @@ impl<M: Model> Tile<M> {
 
     /// Everything but the constants, which the new owner builds for itself.
     pub fn encode(mut self, Scratch { writer, history, .. }: &mut Scratch<M>) -> Vec<u8> {
-        encode_core(self.id, &self.sums, &self.lps, &self.pending.take_all(), writer);
+        encode_core(self.id, &self.sums, self.lps.snapshot(), &self.pending.take_all(), writer);
         writer.value(&LIVE);
         writer.list(&self.orphans);
         writer.value(&self.meter);
@@ -167,11 +167,11 @@ fn take_rows_before(time: Time, width: usize, rows: &mut Vec<u64>, taken: &mut V
 }
 
 /// What saved tiles and live ones have in common.
-fn encode_core<'a, M: Model>(
+fn encode_core<M: Model>(
     id: TileId,
     sums: &Sums,
-    lps: &Lps<M>,
-    events: impl IntoIterator<Item = &'a Envelope<M::Event>>,
+    lps: Snapshot<M>,
+    events: &[Envelope<M::Event>],
     writer: &mut Writer,
 ) {
     writer.value(&id);

@@ -455,8 +455,11 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     /// For a vehicle that leaves at `time`. Route choice knows closures to the millisecond, and a bin's mean would only blur them.
     #[inline(always)]
     pub fn less_time_shut(&self, road: &Approach, mut travel_ms: u32, time: Time) -> u32 {
+        if !N::CHOOSES {
+            return travel_ms;
+        }
         let (incidents, mut from) = (self.incidents(road.incidents), time.saturating_sub(travel_ms.into()));
-        while N::CHOOSES && !incidents.is_empty() && from < time {
+        while !incidents.is_empty() && from < time {
             let (capacity, until) = capacity_at(incidents, from);
             travel_ms -= if capacity == 0.0 { (until.min(time) - from) as u32 } else { 0 };
             from = until;

@@ -41,8 +41,8 @@ impl Path {
 pub struct Plan {
     /// For each place, a bit for each heading that has a link.
     exits: [u8; PLACES],
-    /// By destination, and then by origin.
-    paths: [[Path; PLACES]; PLACES],
+    /// By destination, two bits for the heading to take at each place. Whole paths would not stay in the cache.
+    headings: [u64; PLACES],
 }
 
 impl Plan {
@@ -57,19 +57,27 @@ impl Plan {
     }
 
     pub fn path(&self, from: Point, to: Point) -> Path {
-        self.paths[place(to)][place(from)]
+        const STEPS: [isize; 4] = [1, SIDE as isize + 1, -1, -(SIDE as isize) - 1];
+        let (mut here, mut path, mut bits) = (place(from), 0, 0);
+        while here != place(to) {
+            let heading = (self.headings[place(to)] >> (2 * here)) as u32 % 4;
+            (here, path, bits) =
+                (here.wrapping_add_signed(STEPS[heading as usize]), path | heading << bits, bits + 2);
+        }
+        Path(path | 1 << bits)
     }
 
     /// Bellman-Ford, backwards from each destination.
     fn with_paths(exits: [u8; PLACES]) -> Option<Self> {
-        let mut plan = Self { exits, paths: [[Path::EMPTY; PLACES]; PLACES] };
+        let mut plan = Self { exits, headings: [0; PLACES] };
         let link = |(from, heading): (Point, Heading)| {
             let cost = if is_arterial(from, heading) { ARTERIAL_COST } else { LOCAL_COST };
             (place(from), place(heading.step(from)), heading, cost)
         };
         let links: Vec<_> =
             segments().filter(|&(from, heading)| plan.has_link(from, heading)).map(link).collect();
-        for (destination, paths) in plan.paths.iter_mut().enumerate() {
+        for (destination, headings) in plan.headings.iter_mut().enumerate() {
+            let mut paths = [Path::EMPTY; PLACES];
             let (mut costs, mut improved) = ([NO_WAY; PLACES], true);
             costs[destination] = 0;
             while std::mem::take(&mut improved) {
@@ -83,6 +91,7 @@ impl Plan {
             if costs.contains(&NO_WAY) {
                 return None;
             }
+            *headings = paths.iter().rfold(0, |all, path| all << 2 | u64::from(path.split_first().0.0));
         }
         Some(plan)
     }
