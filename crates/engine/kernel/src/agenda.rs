@@ -114,8 +114,7 @@ impl Agenda {
     ) {
         let (scale, windows, later, mut later_count) =
             (&self.scale, &mut *self.windows, &mut self.later[..], self.later_count);
-        for position in self.filed..events.len() {
-            let event = &events[position];
+        for (event, position) in events[self.filed..].iter().zip(self.filed..) {
             let Some(index) = find(event.lp) else {
                 push_apart(outgoing, event);
                 continue;
