@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytemuck::{Pod, Zeroable};
-use tidewarp_model::{Changes, Envelope, Journal, JournalMark, Model, prefetch};
+use tidewarp_model::{Changes, Envelope, Journal, JournalMark, Model, copy_past_the_cache};
 
 use super::Chain;
 
@@ -12,8 +12,6 @@ const MOST_CHUNK_ENTRIES: usize = 256;
 const MOST_CHUNK_BYTES: usize = 128 << 10;
 /// A chunk whose journal has outgrown this is closed early, and is not used again.
 const MOST_JOURNAL_BYTES: usize = 256 << 10;
-/// How far ahead of the writes the log is brought into the cache.
-const LOOK_AHEAD_BYTES: usize = 1024;
 
 /// An executed event, with all that it takes to undo it. Once undone, the event is marked as an anti-message.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -47,11 +45,6 @@ impl<E: Pod, S: Pod> Done<E, S> {
         journal: &Journal<M>,
     ) {
         self.event = *event;
-        // A store that misses the cache holds up the loads behind it, so the next lines are sent for early.
-        for line in 0..size_of::<Self>().div_ceil(64).min(4) {
-            prefetch(std::ptr::from_ref(self).wrapping_byte_add(LOOK_AHEAD_BYTES + 64 * line));
-        }
-        prefetch(journal.cells.as_ptr_range().end.wrapping_byte_add(LOOK_AHEAD_BYTES / 2));
         let head = Chain { newest: position, safe_from: event.time + 1 };
         (self.previous, self.changes_from) = (std::mem::replace(chain, head).newest, journal.mark());
     }
@@ -63,7 +56,7 @@ pub type Entry<M> = Done<<M as Model>::Event, <M as Model>::State>;
 pub type Position = u64;
 
 struct Chunk<M: Model> {
-    entries: Box<[Entry<M>]>,
+    entries: Vec<Entry<M>>,
     journal: Journal<M>,
 }
 
@@ -161,14 +154,21 @@ impl<M: Model> Log<M> {
     #[cold]
     fn open_chunk(&mut self) {
         let spare = self.spare.pop().inspect(|chunk| self.bytes -= chunk.bytes());
-        let full = std::mem::replace(&mut self.open, spare.unwrap_or_else(Self::new_chunk));
+        let mut full = spare.unwrap_or_else(|| Chunk { entries: Vec::new(), journal: Journal::default() });
+        copy_past_the_cache(&self.open.entries, &mut full.entries);
+        if self.open.is_swollen() {
+            std::mem::swap(&mut self.open.journal, &mut full.journal);
+        } else {
+            copy_past_the_cache(&self.open.journal.cells, &mut full.journal.cells);
+            copy_past_the_cache(&self.open.journal.queues, &mut full.journal.queues);
+        }
         self.open.journal.clear();
         self.bytes += full.bytes();
         self.full.push_back(full);
     }
 
     fn new_chunk() -> Chunk<M> {
-        Chunk { entries: bytemuck::zeroed_slice_box(Self::CHUNK_ENTRIES), journal: Journal::default() }
+        Chunk { entries: bytemuck::zeroed_vec(Self::CHUNK_ENTRIES), journal: Journal::default() }
     }
 
     /// Its place among the full chunks, or their number if it is in the open one.
