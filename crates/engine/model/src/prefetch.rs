@@ -60,38 +60,3 @@ pub fn aligned_vec<T: Clone>(value: T, count: usize) -> Vec<T> {
     values.resize(count + if padding <= most_padding { padding } else { 0 }, value);
     values
 }
-
-/// For engines: makes a list a copy of values that will hardly be read again. The copy passes by the caches, so its lines are
-/// not loaded first, and push nothing out.
-pub fn copy_past_the_cache<T: Copy>(values: &[T], list: &mut Vec<T>) {
-    list.clear();
-    list.reserve_exact(values.len());
-    #[cfg(target_arch = "x86_64")]
-    if size_of_val(values) >= 2 * CACHE_LINE {
-        let (from, to) = (values.as_ptr().cast::<u8>(), list.as_mut_ptr().cast::<u8>());
-        let head = to.addr().wrapping_neg() % CACHE_LINE;
-        let tail = size_of_val(values) - (size_of_val(values) - head) % CACHE_LINE;
-        #[expect(unsafe_code, reason = "measured in journal/memory-traffic.md")]
-        // SAFETY: the list has room for the values, and cannot overlap them. The three copies cover their bytes exactly, so the
-        // list is then initialised. `head..tail` is one whole aligned line or more, and the fence orders its stores as usual.
-        unsafe {
-            to.copy_from_nonoverlapping(from, head);
-            std::arch::asm!(
-                "2:",
-                ".irp at, 0, 16, 32, 48",
-                "movups {word}, [{from} + {next} + \\at]",
-                "movntps [{to} + {next} + \\at], {word}",
-                ".endr",
-                "add {next}, 64",
-                "cmp {next}, {tail}",
-                "jb 2b",
-                "sfence",
-                from = in(reg) from, to = in(reg) to, next = inout(reg) head => _, tail = in(reg) tail,
-                word = out(xmm_reg) _, options(nostack),
-            );
-            to.add(tail).copy_from_nonoverlapping(from.add(tail), size_of_val(values) - tail);
-            return list.set_len(values.len());
-        }
-    }
-    list.extend_from_slice(values);
-}

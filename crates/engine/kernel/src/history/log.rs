@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytemuck::{Pod, Zeroable};
-use tidewarp_model::{Changes, Envelope, Journal, JournalMark, Model, copy_past_the_cache};
+use tidewarp_model::{Changes, Envelope, Journal, JournalMark, Model, prefetch};
 
 use super::Chain;
 
@@ -12,6 +12,8 @@ const MOST_CHUNK_ENTRIES: usize = 256;
 const MOST_CHUNK_BYTES: usize = 128 << 10;
 /// A chunk whose journal has outgrown this is closed early, and is not used again.
 const MOST_JOURNAL_BYTES: usize = 256 << 10;
+/// How far ahead of the writes the log is brought into the cache.
+const LOOK_AHEAD_BYTES: usize = 1024;
 
 /// An executed event, with all that it takes to undo it. Once undone, the event is marked as an anti-message.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -45,6 +47,11 @@ impl<E: Pod, S: Pod> Done<E, S> {
         journal: &Journal<M>,
     ) {
         self.event = *event;
+        // A store that misses the cache holds up the loads behind it, so the next lines are sent for early.
+        for line in 0..size_of::<Self>().div_ceil(64).min(4) {
+            prefetch(std::ptr::from_ref(self).wrapping_byte_add(LOOK_AHEAD_BYTES + 64 * line));
+        }
+        prefetch(journal.cells.as_ptr_range().end.wrapping_byte_add(LOOK_AHEAD_BYTES / 2));
         let head = Chain { newest: position, safe_from: event.time + 1 };
         (self.previous, self.changes_from) = (std::mem::replace(chain, head).newest, journal.mark());
     }
@@ -56,7 +63,7 @@ pub type Entry<M> = Done<<M as Model>::Event, <M as Model>::State>;
 pub type Position = u64;
 
 struct Chunk<M: Model> {
-    entries: Vec<Entry<M>>,
+    entries: Box<[Entry<M>]>,
     journal: Journal<M>,
 }
 
@@ -154,21 +161,14 @@ impl<M: Model> Log<M> {
     #[cold]
     fn open_chunk(&mut self) {
         let spare = self.spare.pop().inspect(|chunk| self.bytes -= chunk.bytes());
-        let mut full = spare.unwrap_or_else(|| Chunk { entries: Vec::new(), journal: Journal::default() });
-        copy_past_the_cache(&self.open.entries, &mut full.entries);
-        if self.open.is_swollen() {
-            std::mem::swap(&mut self.open.journal, &mut full.journal);
-        } else {
-            copy_past_the_cache(&self.open.journal.cells, &mut full.journal.cells);
-            copy_past_the_cache(&self.open.journal.queues, &mut full.journal.queues);
-        }
+        let full = std::mem::replace(&mut self.open, spare.unwrap_or_else(Self::new_chunk));
         self.open.journal.clear();
         self.bytes += full.bytes();
         self.full.push_back(full);
     }
 
     fn new_chunk() -> Chunk<M> {
-        Chunk { entries: bytemuck::zeroed_vec(Self::CHUNK_ENTRIES), journal: Journal::default() }
+        Chunk { entries: bytemuck::zeroed_slice_box(Self::CHUNK_ENTRIES), journal: Journal::default() }
     }
 
     /// Its place among the full chunks, or their number if it is in the open one.
