@@ -127,7 +127,7 @@ impl World<'_> {
             address: machine.address.clone(),
             hosts: (0..self.plan.cluster.machines).map(address_of).collect(),
             // A case sets the generator for each fault, so it can give a word twice.
-            incarnation: self.rng.word().wrapping_add(machine.lives.into()),
+            incarnation: self.rng.word().wrapping_add(self.now.as_nanos() as u64),
             build,
             cores: self.plan.cluster.cores,
             zone: self.plan.zone_of(id).map(|zone| zone.to_string().into()),
