@@ -122,6 +122,7 @@ fn a_day_needs_a_study_and_keeps_its_trips() {
     rig.refuses("run roads --out day", "holds no study");
     rig.refuses("run study --informed 30 --out day", "expected a share");
     rig.refuses("run study --set seed=2 --out day", "the study's roads and trips");
+    rig.refuses("run study --set end=07:30 --out day", "all the study's trips");
     rig.ok("run study --informed 100% --sequential --out day");
     assert_eq!(rig.summary("day").model["travel_ms"].as_f64().unwrap() / 3.6e6, usual);
 }

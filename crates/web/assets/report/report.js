@@ -5,17 +5,13 @@ const report = JSON.parse(byId("data").textContent);
 const { runs } = report;
 const hasSection = typeof showSection === "function";
 
-function showHeader([{ name, model, scenario, overrides, spec }, baseline]) {
-  byId("title").textContent = baseline ? `${name} against ${baseline.name}` : name;
-  document.title = `${byId("title").textContent} · Tidewarp`;
+function showRuns([{ name, model, scenario, overrides, spec }, baseline]) {
   const time = spec.time_of_day ? (ms) => format.clock(ms) : format.count;
   const size = `${format.count(spec.lps)} ${report.lp_noun ?? `LPs of ${model}`}`;
-  byId("subtitle").textContent = [
-    scenario,
-    ...overrides,
-    size,
-    `${time(spec.start)} to ${time(spec.end)}`,
-  ].join(" · ");
+  const settings = overrides.map((text) => (text.length > 120 ? `${text.split("=")[0]}=…` : text));
+  const subtitle = [scenario, ...settings, size, `${time(spec.start)} to ${time(spec.end)}`].join(" · ");
+  showHeader(baseline ? `${name} against ${baseline.name}` : name, subtitle, []);
+  byId("subtitle").title = overrides.join("\n");
 }
 
 function warnIfIncomplete({ name, summary, spec }) {
@@ -28,7 +24,7 @@ function warnIfIncomplete({ name, summary, spec }) {
   byId("warnings").append(element("p.warning", `The run ${name} ${what}. Only what ${source} is shown.`));
 }
 
-showHeader(runs);
+showRuns(runs);
 runs.forEach(warnIfIncomplete);
 byId("warnings").append(...report.warnings.map((warning) => element("p.warning", warning)));
 if (hasSection) showSection(report);

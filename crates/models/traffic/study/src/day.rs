@@ -30,7 +30,8 @@ impl Day {
         Chain::purpose_in::<crate::Purpose>(folder)?.check_scenario(folder)?;
         let last = study.history.last().context("the study has no iteration")?;
         let project = project.map(|path| Project::read(path, &scenario)).transpose()?;
-        let mut end = scenario.root()?.get("end").clock()?;
+        let studys_end = scenario.root()?.get("end").clock()?;
+        let mut end = studys_end;
         if let Some(Project { changes, changed_links, .. }) = &project {
             tidewarp::note(format_args!("The project changes {}", listing(changed_links)));
             scenario
@@ -60,6 +61,11 @@ impl Day {
             );
             scenario.overrides.push(setting.clone());
         }
+        anyhow::ensure!(
+            scenario.root()?.get("end").clock()? >= studys_end,
+            "--set end: a day has all the study's trips; expected {} or later",
+            format_clock(studys_end)
+        );
         let scenario = Chain::with_runs_of(folder, &[&last.plans.id, &last.loading.id], scenario)?;
         Ok(Self { study, scenario })
     }

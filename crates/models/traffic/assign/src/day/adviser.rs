@@ -1,5 +1,6 @@
 //! Which route a driver takes, from the times of a usual day, the changes that have begun, and the news.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::sync::{Mutex, PoisonError};
 
@@ -8,7 +9,7 @@ use tidewarp_model::{EarlierRun, LpId, Time};
 use tidewarp_traffic::rules::{ClassId, Rules};
 use tidewarp_traffic::{Bulletins, Link};
 
-use super::route::{DayRoute, Step, straight_on};
+use super::route::{DayRoute, Prospect, Step, straight_on};
 use crate::changes::LinkChange;
 use crate::roads::{BaseNetwork, Roads};
 use crate::router::{ArcId, Graph, Journey, Landmarks, NEVER, Router, Search, Start, TravelTimes};
@@ -17,6 +18,10 @@ use crate::router::{ArcId, Graph, Journey, Landmarks, NEVER, Router, Search, Sta
 const NEWS_MS: u32 = 60_000;
 /// Each driver diverts for a saving of their own, between these. If all had the same, they would all turn at once.
 const SAVINGS_MS: [u32; 2] = [30_000, 180_000];
+/// A delay's level is the square root of its number of these.
+const LEVEL_MS: u32 = 15_000;
+/// A driver who has a way gives up after so many. A long delay that no route avoids would otherwise have the whole city tried.
+const MOST_LINKS_TRIED: u32 = 100_000;
 
 pub struct Adviser {
     /// The project's roads, with the times of a usual day.
@@ -156,45 +161,61 @@ impl Adviser {
         // Each search starts afresh, so one that a panic cut short does no harm.
         let mut search = self.search.lock().unwrap_or_else(PoisonError::into_inner);
         let journey = Journey { start, goal, last: None };
-        self.graph().cheapest(&mut search, &self.landmarks, journey, limit_ms, self.clock(start, news))?;
+        let (graph, clock, tried) = (self.graph(), self.clock(start, news), Cell::new(0));
+        let within_budget = |arc, elapsed_ms| match tried.replace(tried.get() + 1) {
+            MOST_LINKS_TRIED.. if limit_ms != NEVER => NEVER,
+            _ => clock(arc, elapsed_ms),
+        };
+        graph.cheapest(&mut search, &self.landmarks, journey, limit_ms, within_budget)?;
         Some(journey.route(&search)).filter(|arcs| !arcs.is_empty())
     }
 
     /// For an informed driver near the end of a link. Only what is unusual moves anybody, and never the study's own gap.
-    pub fn better_route(
+    /// Says too whether the route is a new one.
+    pub fn look_ahead(
         &self,
         start: Start,
         route: DayRoute,
         draw: u16,
         news: Option<Bulletins>,
         long_routes: &[u64],
-    ) -> Option<DayRoute> {
-        let (graph, link) = (self.graph(), start.came_by.filter(|&arc| !self.graph().is_inside_ban(arc))?);
+    ) -> (DayRoute, bool) {
+        let (graph, prospect) = (self.graph(), route.prospect());
+        let is_idle = prospect == Prospect::CutShort || prospect == Prospect::Unchanged && news.is_none();
+        let Some(link) = start.came_by.filter(|&arc| !is_idle && !graph.is_inside_ban(arc)) else {
+            return (route, false);
+        };
         let steps = || route.steps_after(link, graph, long_routes);
         let is_unusual =
             |arc: ArcId| self.changed.contains(arc as usize) || news.is_some_and(|news| news(arc).is_some());
-        if route.is_cut_short() || !(self.has_bettered || steps().any(|(arc, _)| is_unusual(arc))) {
-            return None;
+        let may_gain = self.has_bettered && prospect == Prospect::Unknown;
+        if !may_gain && !steps().any(|(arc, _)| is_unusual(arc)) {
+            return (route.with(Prospect::Unchanged), false);
         }
-        let own = Vec::from_iter(steps());
-        let arcs = || own.iter().map(|step| step.0);
+        let own = Vec::from_iter(steps().map(|step| step.0));
         let [least, most] = SAVINGS_MS;
         let saving_ms = least + ((u64::from(most - least) * u64::from(draw)) >> u16::BITS) as u32;
         let [own_ms, usual_ms] =
             [self.clock_as_of(Some(start.depart), start, news), self.clock_as_of(None, start, None)]
-                .map(|clock| graph.cost_of(start, arcs(), clock).map(|reach| reach.cost_ms));
-        let is_worse = arcs().any(|arc| self.dearer.contains(arc as usize))
-            || own_ms
-                .zip(usual_ms)
-                .is_none_or(|(own_ms, usual_ms)| own_ms >= usual_ms.saturating_add(saving_ms));
-        if !is_worse && !self.has_bettered {
-            return None;
+                .map(|clock| graph.cost_of(start, own.iter().copied(), clock).map(|reach| reach.cost_ms));
+        let delay_ms =
+            own_ms.zip(usual_ms).map_or(NEVER, |(own_ms, usual_ms)| own_ms.saturating_sub(usual_ms));
+        let level = u8::try_from((delay_ms / LEVEL_MS).isqrt()).unwrap_or(u8::MAX);
+        let bearable = if let Prospect::Bearable(level) = prospect { level } else { 0 };
+        let is_worse = delay_ms >= saving_ms && level > bearable
+            || prospect == Prospect::Unknown && own.iter().any(|&arc| self.dearer.contains(arc as usize));
+        if !is_worse && !may_gain {
+            // So a way round that has cleared is found in a few looks.
+            return (route.with(Prospect::Bearable(bearable.saturating_sub(1))), false);
         }
         let limit_ms = own_ms.map_or(NEVER, |own_ms| own_ms.saturating_sub(saving_ms));
-        let other = self.cheapest(start, route.destination(), limit_ms, news)?;
-        let is_new =
-            |arc: &ArcId| self.bettered.contains(*arc as usize) && own.iter().all(|step| step.0 != *arc);
-        (is_worse || other.iter().any(is_new)).then(|| route.by_way_of(&other, &own, start, graph))
+        let is_new = |arc: &ArcId| self.bettered.contains(*arc as usize) && !own.contains(arc);
+        match self.cheapest(start, route.destination(), limit_ms, news) {
+            Some(other) if is_worse || other.iter().any(is_new) => {
+                (route.by_way_of(&other, &Vec::from_iter(steps()), start, graph), true)
+            }
+            _ => (route.with(Prospect::Bearable(if is_worse { level.saturating_add(1) } else { 0 })), false),
+        }
     }
 
     /// For a driver whose route has given this exit, or has run out. Anyone goes round a link that will not open again or

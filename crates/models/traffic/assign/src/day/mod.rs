@@ -11,7 +11,7 @@ use adviser::Adviser;
 use desks::Desks;
 use route::DayRoute;
 use tidewarp_model::hash::mix;
-use tidewarp_model::{EarlierRun, LpId, LpSet, Scenario, ScenarioError, Setting, Time};
+use tidewarp_model::{EarlierRun, LpId, LpSet, Prefetcher, Scenario, ScenarioError, Setting, Tiling, Time};
 use tidewarp_traffic::rules::{ClassId, Hours, Rulebook};
 use tidewarp_traffic::{
     Bulletin, Bulletins, Call, Departure, Guidance, Incident, Link, LinkPlace, Network, Sample, Settings,
@@ -103,10 +103,9 @@ impl<N: BaseNetwork> Guidance<DayRoute> for Day<N> {
         let ((link, lead_ms), adviser) = (route.calling_from()?, &self.aids().0);
         let (to, arrival) = (adviser.graph().arc(link).to, now + Time::from(lead_ms));
         let start = adviser.start(to, Some(link), self.class_of(trip), arrival);
-        let other =
-            adviser.better_route(start, route, self.draw(trip) as u16, news, self.routed.long_routes());
-        let route = other.unwrap_or(route).looking_again_at(arrival + LOOK_EVERY_MS);
-        Some(Call { to, lead_ms, route, has_diverted: other.is_some() })
+        let (route, has_diverted) =
+            adviser.look_ahead(start, route, self.draw(trip) as u16, news, self.routed.long_routes());
+        Some(Call { to, lead_ms, route: route.looking_again_at(arrival + LOOK_EVERY_MS), has_diverted })
     }
 
     #[inline]
@@ -175,7 +174,12 @@ impl<N: BaseNetwork> Network for Day<N> {
         Some(Departure { time, trip, route: DayRoute::new(route, self.is_informed(trip)) })
     }
 
-    #[inline]
+    #[inline(always)]
+    fn prefetch_departure(guide: &Guide, which: Option<(usize, u32)>, lines: &mut Prefetcher) {
+        Routed::<N>::prefetch_departure(guide, which, lines);
+    }
+
+    #[inline(always)]
     fn next_exit(&self, guide: &Guide, at: LpId, approach: Option<u16>, route: &mut DayRoute) -> Option<u16> {
         route.next_exit(guide.straight_on(at, approach), self.routed.long_routes())
     }
@@ -186,6 +190,10 @@ impl<N: BaseNetwork> Network for Day<N> {
 
     fn intersections(&self) -> u32 {
         self.routed.intersections()
+    }
+
+    fn trip_count(&self) -> Option<u32> {
+        self.routed.roads.base.trip_count()
     }
 
     #[inline(always)]
@@ -209,6 +217,11 @@ impl<N: BaseNetwork> Network for Day<N> {
 
     fn is_centroid(&self, intersection: LpId) -> bool {
         self.routed.is_centroid(intersection)
+    }
+
+    #[inline(always)]
+    fn tiling(&self) -> Option<(&impl Tiling, u32)> {
+        self.routed.tiling()
     }
 
     fn tile_position(&self, lps: Range<LpId>) -> Option<[f32; 2]> {

@@ -11,12 +11,24 @@ use crate::router::{ArcId, Graph, Start};
 pub struct DayRoute {
     plan: Route,
     detour: ShortRoute<16>,
-    /// Whether the detour is only the beginning of one that was too long to carry. There is no plan then.
-    is_cut_short: u8,
+    /// A [`Prospect`].
+    prospect: u8,
     /// It is 0 but on the way to a desk.
     lead_ms: u16,
     /// The second of the next look at the news; or on the way to a desk, the link that the vehicle is on.
     errand: u32,
+}
+
+/// What a driver remembers of the rest of the route.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Prospect {
+    Unknown,
+    /// The detour is only the beginning of one that was too long to carry, and there is no plan.
+    CutShort,
+    /// The project changes none of it.
+    Unchanged,
+    /// The project's lasting changes are no reason to leave it, and nor is a delay of up to this level.
+    Bearable(u8),
 }
 
 /// A link of a route, and what is left of the route on it.
@@ -32,7 +44,26 @@ impl DayRoute {
     }
 
     pub fn is_cut_short(&self) -> bool {
-        self.is_cut_short != 0
+        self.prospect() == Prospect::CutShort
+    }
+
+    pub fn prospect(&self) -> Prospect {
+        match self.prospect {
+            0 => Prospect::Unknown,
+            1 => Prospect::CutShort,
+            2 => Prospect::Unchanged,
+            level => Prospect::Bearable(level - 3),
+        }
+    }
+
+    pub fn with(self, prospect: Prospect) -> Self {
+        let prospect = match prospect {
+            Prospect::Unknown => 0,
+            Prospect::CutShort => 1,
+            Prospect::Unchanged => 2,
+            Prospect::Bearable(level) => level.saturating_add(3),
+        };
+        Self { prospect, ..self }
     }
 
     #[inline]
@@ -97,8 +128,10 @@ impl DayRoute {
         let mut links = whole;
         loop {
             match ShortRoute::of(&encode(&other[..links])) {
-                Some(detour) if links == whole => return Self { plan, detour, is_cut_short: 0, ..self },
-                Some(detour) => return Self { plan: nothing, detour, is_cut_short: 1, ..self },
+                Some(detour) if links == whole => {
+                    return Self { plan, detour, ..self }.with(Prospect::Bearable(0));
+                }
+                Some(detour) => return Self { plan: nothing, detour, ..self }.with(Prospect::CutShort),
                 None => links = links * 3 / 4,
             }
             // The rest is found afresh, knowing only of the last link.
