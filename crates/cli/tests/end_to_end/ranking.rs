@@ -98,3 +98,20 @@ fn bad_projects_are_named_and_leave_the_folder_free() {
     refused("wall.toml").says("`wall`: the project leaves 2400 trips with no way");
     assert!(!rig.path("board/chain.json").exists());
 }
+
+#[test]
+fn iterations_go_to_projects_in_doubt_and_a_stop_leaves_the_verdicts_so_far() {
+    let rig = Rig::new();
+    rig.ok("example town");
+    rig.ok("assign town/scenario.toml --out study");
+    rig.write("jam.toml", "[[change]]\nlinks = ['D2-E2', 'D6-E6']\ncapacity = 1");
+    let mut command = rig.start("rank study jam.toml town/project.toml --seeds 3 --out board");
+    let effect = || rig.status("board")["projects"][0]["effect"].clone();
+    command.wait_until("a stage has ended", || (effect() == "saves").then_some(()));
+    command.interrupt();
+    assert!(effect() == "saves" && rig.json("board/ranking.json")["settled"] == false);
+    rig.start("resume board --require-settled").exits_with(5).says("`jam`");
+    let rows = rig.rows("board/ranking.csv");
+    let [bridge, jam] = [0, 1].map(|row| rows[row][9].parse::<u32>().unwrap());
+    assert!(bridge < jam && rows[0][8] == "true" && rows[1][4] == "unknown", "{rows:?}");
+}

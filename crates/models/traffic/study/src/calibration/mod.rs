@@ -1,7 +1,7 @@
 //! `tidewarp calibrate`: adjusts a study's demand to counts. `journal/calibration.md` has the reasons.
 //!
 //! A round finds the factors that would fit best if everyone kept their routes, and then lets the new trips find their
-//! equilibrium. The round that fits best is kept. Counts that are held out have no say in either.
+//! equilibrium afresh. The round that fits best is kept. Counts that are held out have no say in either.
 
 mod cells;
 mod doubts;

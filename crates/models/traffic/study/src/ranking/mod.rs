@@ -48,15 +48,20 @@ impl Ranking {
                 0 => break,
                 count => note(format_args!("Iterating {count} of the {} projects", wanted.len())),
             }
-            cases.advance(&mut runner, &wanted, |runner, cases, state| {
-                outputs::save(self, runner, cases, &wanted, state).map(drop)
+            // Figures from the middle of a stage allow for no ties at forks, so they do not replace verdicts.
+            let has_verdicts = cases.iterations(0) > 0;
+            if has_verdicts && runner.chain.has_worked() {
+                outputs::save(self, &mut runner, &cases, State::Running)?;
+            }
+            cases.advance(&mut runner, &wanted, |runner, cases, state| match has_verdicts {
+                true => outputs::note_state(&runner.chain, state),
+                false => outputs::save(self, runner, cases, state).map(drop),
             })?;
-            cases.tip(&mut runner, false)?;
+            cases.tip(&mut runner, true)?;
         }
-        cases.tip(&mut runner, true)?;
         let mut branches = cases.base.iter().chain(cases.projects.iter().flatten());
         branches.try_for_each(|branch| branch.discard(&mut runner, false))?;
-        outputs::save(self, &mut runner, &cases, &self.wanted(&cases), State::Finished)?.finish(runner.chain)
+        outputs::save(self, &mut runner, &cases, State::Finished)?.finish(runner.chain)
     }
 
     /// The iterations that each project is to have had by the end of the next stage.

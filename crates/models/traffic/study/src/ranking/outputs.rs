@@ -60,18 +60,19 @@ pub struct Ranked {
     verdict: Option<Verdict>,
 }
 
-/// `wanted` has the iterations that each project was to be brought to.
 pub(super) fn save(
     asked: &Ranking,
     runner: &mut ChainRunner,
     cases: &Cases,
-    wanted: &[usize],
     state: State,
 ) -> Result<RankingRecord> {
-    let verdict = |(project, &goal): (usize, &usize)| {
-        Verdict::of(cases, project).map(|it| if it.iterations < goal { it.cut_short() } else { it })
+    let verdict = |project: usize| {
+        let is_tipped = |it: &Verdict| {
+            cases.projects[project].iter().all(|branch| branch.tipping_after(it.iterations).is_some())
+        };
+        Verdict::of(cases, project).map(|it| if is_tipped(&it) { it } else { it.cut_short() })
     };
-    let mut verdicts = Vec::from_iter(wanted.iter().enumerate().map(verdict));
+    let mut verdicts = Vec::from_iter((0..asked.projects.len()).map(verdict));
     let order = Order::of(asked, &verdicts);
     let ranked = |(rank, index): (usize, usize)| {
         let (project, verdict) = (&asked.projects[index], verdicts[index].take());
@@ -121,9 +122,24 @@ pub(super) fn save(
     Ok(record)
 }
 
+/// Leaves the figures as they are.
+pub(super) fn note_state(chain: &Chain, state: State) -> Result<()> {
+    let Ok(Some(record)) = RankingRecord::of(chain.folder()) else { return Ok(()) };
+    let record = RankingRecord {
+        state,
+        settled: false,
+        wall_s: chain.seconds(),
+        cpu_s: chain.cpu_seconds(),
+        ..record
+    };
+    Ok(chain.folder().write_json(RankingRecord::NAME, &record)?)
+}
+
 fn unsettled(projects: &[Ranked], state: State) -> Option<String> {
     if state != State::Finished {
-        return Some("The ranking is not finished. Its order may change, and its intervals do not yet allow for ties at forks.".into());
+        return Some(
+            "The ranking is not finished. Its intervals may narrow, and its order may change.".into(),
+        );
     }
     let names =
         Vec::from_iter(projects.iter().filter(|it| !it.settled).map(|it| format!("`{}`", it.project)));
