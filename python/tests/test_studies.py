@@ -39,6 +39,14 @@ def test_ctrl_c_leaves_a_study_to_resume(town, study):
     assert tidewarp.resume("study").summary["digest"] == study.summary["digest"]
 
 
+def test_a_study_is_taken_further_and_lends_its_routes_to_a_project(town, study):
+    with pytest.warns(tidewarp.ResultWarning, match="did not converge"):
+        tidewarp.assign(town, out="short", iterations=1)
+    assert tidewarp.resume("short", iterations=60).summary["digest"] == study.summary["digest"]
+    bridged = tidewarp.assign(town, out="bridged", project=town.project, from_=study)
+    assert bridged.summary["vehicle_hours"] < study.summary["vehicle_hours"] - 40
+
+
 def test_a_project_is_judged_alike_from_a_sample_once_it_is_scaled_up(town, study):
     quick = {"project": town.project, "seeds": 2, "sequential": True}
     whole = tidewarp.compare(study, out="whole", **quick)

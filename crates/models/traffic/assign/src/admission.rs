@@ -21,7 +21,7 @@ use crate::claims::witnessed;
 use crate::desk::{Brief, Desk};
 use crate::loaded::Loaded;
 use crate::loading::is_study_run;
-use crate::plans::{Plans, emit_route, planning_spec, turns};
+use crate::plans::{Plans, emit_route, planning_spec};
 use crate::proposals::{Proposal, Proposals};
 use crate::roads::{BaseNetwork, Roads};
 use crate::route::Encoded;
@@ -32,6 +32,8 @@ use crate::switching::Switching;
 const ROUNDS: usize = 64;
 /// A round has one sitting or more. Each is an event, and a worker can attend to its agent only between events.
 const LONGEST_SITTING: usize = 8192;
+/// With more than a worker may run ahead of its neighbours, each turn would wait for the slowest desk of the one before.
+const MOST_TURNS: u32 = 3;
 const REFUSED: usize = 2;
 /// What one more vehicle adds to the queue of a very small sample: its own headway, and the half that it makes the link repay.
 const OWN_HEADWAYS: f64 = 1.5;
@@ -128,7 +130,7 @@ impl<N: BaseNetwork> Model for Admission<N> {
     fn spec(&self) -> ModelSpec {
         let totals = ["switched", "at_stake_ms"].map(|name| Total::new(name, TotalFormat::Count)).into();
         let mut spec =
-            ModelSpec { totals, ..planning_spec(self.roads.intersections(), turns(&self.switching) + 1) };
+            ModelSpec { totals, ..planning_spec(self.roads.intersections(), self.turns() + 1) };
         spec.tables.push(refused_table());
         spec
     }
@@ -187,10 +189,14 @@ impl<N: BaseNetwork> Model for Admission<N> {
 }
 
 impl<N: BaseNetwork> Admission<N> {
+    fn turns(&self) -> Time {
+        self.switching.desks.min(MOST_TURNS).into()
+    }
+
     /// The tick at which an origin's desk sits.
     fn turn_of(&self, origin: LpId) -> Time {
         let [desks, intersections] = [self.switching.desks, self.roads.intersections()].map(Time::from);
-        ((Time::from(origin) + 1) * desks - 1) / intersections % turns(&self.switching)
+        ((Time::from(origin) + 1) * desks - 1) / intersections % self.turns()
     }
 
     fn loaded(&self) -> &(Loaded, Landmarks, Array<u32>) {

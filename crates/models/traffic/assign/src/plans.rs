@@ -9,22 +9,15 @@ use tidewarp_model::{Array, Context, EarlierRun, LpId, LpSet, Model, ModelSpec, 
 use tidewarp_traffic::Departure;
 
 use crate::route::{Code, Encoded, Route};
-use crate::switching::Switching;
 
 const PLANS: usize = 0;
 const LONG_ROUTES: usize = 1;
-const MOST_TURNS: u32 = 8;
 
 pub type Plan = Departure<Route>;
 
 /// A run that makes plans takes a few ticks, and its first two tables are these.
 pub fn planning_spec(intersections: u32, ticks: Time) -> ModelSpec {
     ModelSpec { tables: Plans::tables().into(), ..ModelSpec::new(intersections, 0..ticks, 1) }
-}
-
-/// The ticks over which a large study spreads such a run's work, since a checkpoint can come only between them.
-pub fn turns(switching: &Switching) -> Time {
-    switching.desks.min(MOST_TURNS).into()
 }
 
 /// Writes a plan with a new route.

@@ -7,7 +7,7 @@ use tidewarp::Outlook;
 
 /// The trend is taken over so many iterations, since a gap swings as it falls.
 const RECENT: usize = 4;
-/// A gap falls about as a power of the iteration's number. Until there is a trend, it is taken to be this one.
+/// A gap falls about as a power of the iteration's number. It is taken to be this one, and less so the longer the study is.
 const USUAL_POWER: f64 = 2.0;
 /// The last loading and the outputs, in iterations.
 pub const ENDING: f64 = 0.5;
@@ -20,18 +20,21 @@ pub struct Pace {
     first_began: Instant,
     began: Instant,
     usual: Option<Duration>,
+    timed: usize,
 }
 
 impl Pace {
     pub fn start() -> Self {
-        Self { first_began: Instant::now(), began: Instant::now(), usual: None }
+        Self { first_began: Instant::now(), began: Instant::now(), usual: None, timed: 0 }
     }
 
     /// One that an earlier command had begun says nothing of the pace.
     pub fn end_iteration(&mut self, is_own: bool) {
         let took = std::mem::replace(&mut self.began, Instant::now()).elapsed();
         if is_own {
-            self.usual = Some(self.usual.map_or(took, |usual| (usual + took) / 2));
+            // In the first, every trip searches.
+            self.usual = Some(self.usual.filter(|_| self.timed > 1).map_or(took, |usual| (usual + took) / 2));
+            self.timed += 1;
         }
     }
 
@@ -78,6 +81,7 @@ pub fn iterations_left(gaps: &[f64], goal: f64, most: usize) -> f64 {
         [earlier, .., last] => (earlier / last).ln() / (done / (first + 1) as f64).ln(),
         _ => USUAL_POWER,
     };
+    let power = power + (USUAL_POWER - power) / done;
     let needed = match gaps.last() {
         Some(&gap) if gap < goal => 0.0,
         Some(gap) if power > 0.0 => done * (gap / goal).powf(1.0 / power),
@@ -93,7 +97,7 @@ mod tests {
     #[test]
     fn the_iterations_left_follow_the_trend_as_far_as_the_limit() {
         let falling = Vec::from_iter((1..=5).map(|number| 0.195 / f64::from(number)));
-        assert_eq!([60, 12].map(|most| iterations_left(&falling, 0.01, most)), [15.0, 7.0]);
+        assert_eq!([60, 12].map(|most| iterations_left(&falling, 0.01, most)), [11.0, 7.0]);
         assert_eq!(iterations_left(&[0.2], 0.01, 60), 4.0);
         assert_eq!(iterations_left(&[0.2, 0.005], 0.01, 60), 1.0);
         for gaps in [[0.05, 0.06], [0.0, 0.0]] {
