@@ -111,6 +111,7 @@ The open ones are listed under the [known issues](../docs/known-issues.md). [lea
 | [forecast](forecast.md) | How can many drivers switch at once without overshooting? |
 | [hidden-queues](hidden-queues.md) | How does a study find a queue that hangs on a saving of seconds, or know that it has not? |
 | [sight-through-junctions](sight-through-junctions.md) | How are the hours found when the way round crosses a junction, and what is said of a near tie? |
+| [fans](fans.md) | How do forty million trips search in a minute? |
 | [desks](desks.md) | How are the switches of forty million trips found and admitted? |
 | [verdicts](verdicts.md) | When may a comparison give a verdict, and on which trips? |
 | [drift](drift.md) | How does an interval allow for routes that have not settled? |

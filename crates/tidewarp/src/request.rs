@@ -230,7 +230,9 @@ impl Request {
             }
             saved => saved.ok().flatten().and_then(|mut saved| saved.remove(FIRST_TRIED)),
         };
-        Ok(folder.write_json(name, &Saved { engine: &self.engine, scenario, first_tried, warnings })?)
+        // Its keys are then in the order that `amend` leaves, so a command that changes nothing leaves the same bytes.
+        let saved = serde_json::to_value(Saved { engine: &self.engine, scenario, first_tried, warnings })?;
+        Ok(folder.write_json(name, &saved)?)
     }
 }
 

@@ -46,6 +46,11 @@ impl Wanted {
         }
     }
 
+    /// Whether it is sure to have all the rows of some extent.
+    pub fn covers(&self, Extent { times, .. }: Extent) -> bool {
+        matches!(self, Self::During(wanted) if times.iter().all(|time| wanted.contains(time)))
+    }
+
     fn has(&self, [time, lp]: [u64; 2]) -> bool {
         match self {
             Self::Of(lps) => lps.contains(lp as LpId),

@@ -58,7 +58,11 @@ impl Api {
             self.encoded_parts.try_get_with((id, SHEAF), pack).await.map_err(Arc::<Failure>::unwrap_or_clone);
         self.encoded_parts.run_pending_tasks().await;
         let whole = whole?[0].clone();
-        let select = move || Sheaf::open(&table, whole)?.select(&wanted).map(|sheaf| (turn, sheaf));
+        let sheaf = Sheaf::open(&table, whole.clone()).map_err(Failure::bad_input)?;
+        if wanted.covers(sheaf.extent()) {
+            return Ok((turn, whole));
+        }
+        let select = move || sheaf.select(&wanted).map(|sheaf| (turn, sheaf));
         spawn_blocking(select).await.map_err(Failure::unsure)?.map_err(Failure::bad_input)
     }
 

@@ -3,16 +3,20 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
-use memmap2::Mmap;
-use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fcntl_get_seals, memfd_create};
+use memmap2::{Mmap, MmapMut};
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fcntl_get_seals, fstat, memfd_create};
 
 const FIXED: SealFlags = SealFlags::WRITE.union(SealFlags::SHRINK).union(SealFlags::GROW);
 /// A model may read a file in place, as records of any type.
 const ALIGNMENT: usize = 64;
+const HUGE_PAGE: usize = 2 << 20;
+const LEAST_IN_HUGE_PAGES: usize = 4 * HUGE_PAGE;
+/// Linux has had it since 6.1, but not every C library names it.
+const MADV_COLLAPSE: i32 = 25;
 
 pub(crate) struct SharedFiles {
     pub memory: OwnedFd,
@@ -58,14 +62,46 @@ impl SharedFiles {
         self.ranges.iter().map(Range::len).sum()
     }
 
-    #[expect(unsafe_code, reason = "measured in journal/bounds.md")]
     pub(crate) fn map(self) -> io::Result<Vec<Bytes>> {
+        self.map_for(false)
+    }
+
+    /// Files that are read at random get huge pages.
+    #[expect(unsafe_code, reason = "measured in journal/bounds.md and journal/fans.md")]
+    pub(crate) fn map_for(&self, is_read_at_random: bool) -> io::Result<Vec<Bytes>> {
         if !fcntl_get_seals(&self.memory)?.contains(FIXED) {
             return Err(io::Error::other("the shared memory is not sealed"));
         }
-        // SAFETY: the seals, which nobody can remove, keep every process from changing the file or its length.
-        let all = Bytes::from_owner(unsafe { Mmap::map(&self.memory)? });
-        Ok(self.ranges.into_iter().map(|range| all.slice(range)).collect())
+        let length = fstat(&self.memory)?.st_size as usize;
+        let all = match length {
+            // SAFETY: the seals, which nobody can remove, keep every process from changing the file or its length.
+            ..LEAST_IN_HUGE_PAGES => Bytes::from_owner(unsafe { Mmap::map(&self.memory)? }),
+            _ => {
+                let room = MmapMut::map_anon(length + HUGE_PAGE)?.make_read_only()?;
+                let offset = room.as_ptr().addr().wrapping_neg() % HUGE_PAGE;
+                let start = room.as_ptr().wrapping_add(offset).cast_mut().cast();
+                // SAFETY: likewise. The file takes the place of a part of `room`, which nobody has read, and is unmapped with it.
+                if unsafe {
+                    libc::mmap(
+                        start,
+                        length,
+                        libc::PROT_READ,
+                        libc::MAP_SHARED | libc::MAP_FIXED,
+                        self.memory.as_raw_fd(),
+                        0,
+                    )
+                } != start
+                {
+                    return Err(io::Error::last_os_error());
+                }
+                if is_read_at_random {
+                    // SAFETY: it changes no contents. A kernel that refuses leaves the pages small.
+                    unsafe { libc::madvise(start, length, MADV_COLLAPSE) };
+                }
+                Bytes::from_owner(room).slice(offset..offset + length)
+            }
+        };
+        Ok(self.ranges.iter().map(|range| all.slice(range.clone())).collect())
     }
 }
 
@@ -75,7 +111,12 @@ mod tests {
 
     #[test]
     fn files_come_back_whole_and_aligned() {
-        for files in [vec![], vec![Bytes::new()], vec!["odd".into(), Bytes::new(), vec![7; 5000].into()]] {
+        for files in [
+            vec![],
+            vec![Bytes::new()],
+            vec!["odd".into(), Bytes::new(), vec![7; 5000].into()],
+            vec![vec![9; 9 << 20].into(), "end".into()],
+        ] {
             let mapped = SharedFiles::share(files.clone()).unwrap().map().unwrap();
             assert_eq!(mapped, files);
             assert!(

@@ -151,13 +151,15 @@ impl RowSource for Inputs {
         let mut get = || -> Result<_, Lack> {
             let mut state = self.state();
             if let Some((_, ranges)) = state.ask(&Request::Shelved(label))?.batches.pop() {
-                return Ok(state.take_files(ranges)?);
+                return Ok(state.take_files(ranges)?.map_for(true)?);
             }
             drop(state);
             let (files, mut state) = (SharedFiles::share(make())?, self.state());
+            // It does so before its siblings do, or they would get in each other's way.
+            let arrays = files.map_for(true)?;
             state.tell(&Request::Made(files.ranges.clone()))?;
             descriptors::send(&state.agent, [files.memory.as_fd()])?;
-            Ok(files.map()?)
+            Ok(arrays)
         };
         get().unwrap_or_else(|lack| panic!("cannot share an array with the other workers: {lack:?}"))
     }
@@ -177,7 +179,7 @@ impl State {
         for (lps, ranges) in
             self.ask(&Request::Rows { run: run.into(), table: table.clone(), wanted, known })?.batches
         {
-            let sheaves = self.take_files(ranges)?.into_iter().map(|bytes| Sheaf::open(table, bytes));
+            let sheaves = self.take_files(ranges)?.map()?.into_iter().map(|bytes| Sheaf::open(table, bytes));
             view.batches.push(sheaves.collect::<Result<_, _>>().map_err(io::Error::other)?);
             view.lps |= lps;
         }
@@ -201,9 +203,9 @@ impl State {
         framing::decode(&framing::wait_for(&mut self.agent)?)?
     }
 
-    fn take_files(&self, ranges: Vec<Range<usize>>) -> io::Result<Vec<Bytes>> {
+    fn take_files(&self, ranges: Vec<Range<usize>>) -> io::Result<SharedFiles> {
         let [memory] = descriptors::receive(&self.agent)?;
-        SharedFiles { memory, ranges }.map()
+        Ok(SharedFiles { memory, ranges })
     }
 }
 

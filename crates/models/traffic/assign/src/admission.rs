@@ -2,7 +2,7 @@
 //!
 //! Each driver proposes as if nobody else switched. Here a switch stands only if it still pays by a [`Forecast`] of the
 //! switches before it, which is what lets the step be large. A large study has several desks. Each hears the trips from
-//! a range of origins, and [allows for the others](crate::claims).
+//! a [district](crate::districts), and [allows for the others](crate::claims).
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -19,10 +19,11 @@ use tidewarp_traffic::Settings;
 
 use crate::claims::witnessed;
 use crate::desk::{Brief, Desk};
+use crate::districts::Districts;
 use crate::loaded::Loaded;
 use crate::loading::is_study_run;
-use crate::plans::{Plans, emit_route, planning_spec};
-use crate::proposals::{Proposal, Proposals};
+use crate::plans::{Plans, emit_route, planning_spec, scattered};
+use crate::proposals::{Filed, Proposal, Proposals};
 use crate::roads::{BaseNetwork, Roads};
 use crate::route::Encoded;
 use crate::router::Landmarks;
@@ -34,6 +35,8 @@ const ROUNDS: usize = 64;
 const LONGEST_SITTING: usize = 8192;
 /// With more than a worker may run ahead of its neighbours, each turn would wait for the slowest desk of the one before.
 const MOST_TURNS: u32 = 3;
+/// It is so far off that no worker writes plans on a guess, only to undo them for each ruling.
+const WRITING: Time = 1 << 12;
 const REFUSED: usize = 2;
 /// What one more vehicle adds to the queue of a very small sample: its own headway, and the half that it makes the link repay.
 const OWN_HEADWAYS: f64 = 1.5;
@@ -45,7 +48,7 @@ pub fn refused_table() -> Table {
     Table::new("refused", &[("trip", U32)])
 }
 
-/// The model for a traffic scenario that has `admission`. Desks take turns, and their origins write their plans a tick later.
+/// The model for a traffic scenario that has `admission`. Desks take turns, and then origins write their plans.
 /// A checkpoint can come between ticks, so a failure costs only the desks that were sitting.
 pub struct Admission<N> {
     roads: Roads<N>,
@@ -80,20 +83,19 @@ pub struct Tile {
 /// What one desk has to hear.
 struct Docket {
     at: LpId,
-    /// In the order in which they are heard.
-    proposals: Proposals,
-    /// The desk after so many sittings. It follows from the inputs alone, so it is no state: it only saves working it out again.
-    memo: RefCell<Option<(usize, Desk)>>,
+    turn: Time,
+    filed: Filed,
+    /// The proposals in the order in which they are heard, and the desk after so many sittings. It follows from the inputs alone,
+    /// so it is no state: it only saves working it out again.
+    memo: RefCell<Option<(Proposals, (usize, Desk))>>,
 }
 
-impl Docket {
-    /// Each with whether it begins a round.
-    fn sittings(&self) -> impl Iterator<Item = (&[Proposal], bool)> {
-        let rounds = self.proposals.list.chunks(self.proposals.list.len().div_ceil(ROUNDS).max(1));
-        rounds.flat_map(|round| {
-            round.chunks(LONGEST_SITTING).zip(0..).map(|(sitting, place)| (sitting, place == 0))
-        })
-    }
+/// Each with whether it begins a round.
+fn sittings(proposals: &[Proposal]) -> impl Iterator<Item = (&[Proposal], bool)> {
+    let rounds = proposals.chunks(proposals.len().div_ceil(ROUNDS).max(1));
+    rounds.flat_map(|round| {
+        round.chunks(LONGEST_SITTING).zip(0..).map(|(sitting, place)| (sitting, place == 0))
+    })
 }
 
 impl<N: BaseNetwork> Model for Admission<N> {
@@ -129,28 +131,21 @@ impl<N: BaseNetwork> Model for Admission<N> {
 
     fn spec(&self) -> ModelSpec {
         let totals = ["switched", "at_stake_ms"].map(|name| Total::new(name, TotalFormat::Count)).into();
-        let mut spec =
-            ModelSpec { totals, ..planning_spec(self.roads.intersections(), self.turns() + 1) };
+        let mut spec = ModelSpec { totals, ..planning_spec(self.roads.intersections(), WRITING + 1) };
         spec.tables.push(refused_table());
         spec
     }
 
     fn constants(&self, lps: &LpSet) -> Tile {
         let (desks, intersections) = (self.switching.desks, self.roads.intersections());
-        let first = |desk| (u64::from(desk) * u64::from(intersections) / u64::from(desks)) as LpId;
-        let ranges =
-            (0..desks).map(|desk| first(desk)..first(desk + 1)).filter(|origins| !origins.is_empty());
-        let open = |origins: Range<LpId>| {
-            let at = origins.start;
+        let seat = |desk: u32| (desk << ModelSpec::usual_tile_bits(intersections)) % intersections;
+        let open = |desk: u32| {
             self.loaded();
-            let mut proposals = Proposals::read(&self.replanning, &origins.into());
-            // Within a round they stay in the order of their origins, which keeps to the cache.
-            proposals
-                .list
-                .sort_by_cached_key(|it| (mix(self.switching.roll(it.trip).into()) % ROUNDS as u64) as u8);
-            Docket { at, proposals, memo: RefCell::default() }
+            let origins = Districts::new(&self.roads, &self.replanning, desks).origins_of(desk);
+            let (turn, filed) = ((desk * MOST_TURNS / desks).into(), Filed::read(&self.replanning, &origins));
+            Docket { at: seat(desk), turn, filed, memo: RefCell::default() }
         };
-        let dockets = ranges.filter(|origins| lps.contains(origins.start)).map(open).collect();
+        let dockets = (0..desks).filter(|&desk| lps.contains(seat(desk))).map(open).collect();
         Tile { plans: Plans::read(&self.replanning, lps.span()), dockets }
     }
 
@@ -159,23 +154,23 @@ impl<N: BaseNetwork> Model for Admission<N> {
     }
 
     fn position(&self, lps: Range<LpId>) -> Option<[f32; 2]> {
-        self.roads.tile_position(lps)
+        scattered(lps, self.roads.intersections())
     }
 
     fn start(&self, lp: &mut Context<Self>) {
-        let (tile, here, turn) = (lp.constants, lp.id(), self.turn_of(lp.id()));
+        let (tile, here) = (lp.constants, lp.id());
         for (desk, trip) in tile.dockets.iter().zip(0..).filter(|(desk, _)| desk.at == here) {
-            (0..desk.sittings().count() as u32)
-                .for_each(|index| lp.send(here, turn, Notice { trip, index, word: 0 }));
+            (0..sittings(&desk.filed.list).count() as u32)
+                .for_each(|index| lp.send(here, desk.turn, Notice { trip, index, word: 0 }));
         }
         if !tile.plans.from(here).is_empty() {
-            lp.send(here, turn + 1, Notice::WRITE);
+            lp.send(here, WRITING, Notice::WRITE);
         }
     }
 
     fn handle(&self, lp: &mut Context<Self>, notice: &Notice) {
         match *notice {
-            Notice { trip: desk, index, .. } if lp.now() == self.turn_of(lp.id()) => {
+            Notice { trip: desk, index, .. } if lp.now() < WRITING => {
                 self.sit(lp, &lp.constants.dockets[desk as usize], index as usize)
             }
             Notice::WRITE => write_plans(lp),
@@ -189,16 +184,6 @@ impl<N: BaseNetwork> Model for Admission<N> {
 }
 
 impl<N: BaseNetwork> Admission<N> {
-    fn turns(&self) -> Time {
-        self.switching.desks.min(MOST_TURNS).into()
-    }
-
-    /// The tick at which an origin's desk sits.
-    fn turn_of(&self, origin: LpId) -> Time {
-        let [desks, intersections] = [self.switching.desks, self.roads.intersections()].map(Time::from);
-        ((Time::from(origin) + 1) * desks - 1) / intersections % self.turns()
-    }
-
     fn loaded(&self) -> &(Loaded, Landmarks, Array<u32>) {
         self.loaded.get_or_init(|| {
             let loaded = Loaded::read(&self.roads, &self.loading);
@@ -211,21 +196,30 @@ impl<N: BaseNetwork> Admission<N> {
 
     fn sit(&self, lp: &mut Context<Self>, docket: &Docket, sitting: usize) {
         let ((loaded, landmarks, witnessed), network) = (self.loaded(), &self.roads.base);
+        let (proposals, memo) = docket.memo.take().unzip();
+        let proposals = proposals.unwrap_or_else(|| {
+            let mut proposals = docket.filed.follow(&loaded.router.graph);
+            // Within a round they stay in the order of their origins, which keeps to the cache.
+            proposals.list.sort_by_cached_key(|it| {
+                ((mix(self.switching.roll(it.trip).into()) % ROUNDS as u64) as u8, it.origin)
+            });
+            proposals
+        });
         let brief = Brief {
             loaded,
             landmarks,
             witnessed,
             switching: &self.switching,
-            proposals: &docket.proposals,
+            proposals: &proposals,
             start_of: &|it| self.roads.start(&loaded.router.graph, it.origin, it.trip, it.depart),
             own_headways: network
                 .sample()
                 .filter(|_| self.switching.settles)
                 .map_or(0.0, |sample| (OWN_HEADWAYS * (1.0 - sample.share())).max(LEAST_OWN_HEADWAYS)),
         };
-        let memo = docket.memo.take().filter(|&(heard, _)| heard <= sitting);
+        let memo = memo.filter(|&(heard, _)| heard <= sitting);
         let ((heard, mut desk), mut rulings) = (memo.unwrap_or_else(|| (0, Desk::new(&brief))), Vec::new());
-        for (proposals, begins_round) in docket.sittings().take(sitting + 1).skip(heard) {
+        for (proposals, begins_round) in sittings(&proposals.list).take(sitting + 1).skip(heard) {
             if begins_round {
                 desk.end_round(&brief);
             }
@@ -233,11 +227,11 @@ impl<N: BaseNetwork> Admission<N> {
         }
         for (proposal, code) in rulings {
             for (&word, index) in code.as_ref().map_or(&[0][..], Encoded::words).iter().zip(0..) {
-                lp.send(proposal.origin, 1, Notice { trip: proposal.trip, index, word });
+                lp.send(proposal.origin, WRITING - docket.turn, Notice { trip: proposal.trip, index, word });
             }
         }
-        if docket.sittings().nth(sitting + 1).is_some() {
-            docket.memo.replace(Some((sitting + 1, desk)));
+        if sittings(&proposals.list).nth(sitting + 1).is_some() {
+            docket.memo.replace(Some((proposals, (sitting + 1, desk))));
         } else {
             lp.state[1] += desk.at_stake_ms;
         }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use tidewarp_model::{EarlierRun, LpId, LpSet, Scenario, ScenarioError, Setting, Tiling, Time};
+use tidewarp_model::{EarlierRun, LpId, LpSet, Prefetcher, Scenario, ScenarioError, Setting, Tiling, Time};
 use tidewarp_traffic::rules::{ClassId, Rulebook};
 use tidewarp_traffic::{Departure, Incident, Link, Network, Sample, Settings, Sight, Traffic, Turn, WayLink};
 
@@ -69,7 +69,12 @@ impl<N: BaseNetwork> Network for Choosing<N> {
         Some(Departure { time, trip, route: route.into() })
     }
 
-    #[inline]
+    #[inline(always)]
+    fn prefetch_departure(guide: &Guide, which: Option<(usize, u32)>, lines: &mut Prefetcher) {
+        Routed::<N>::prefetch_departure(guide, which, lines);
+    }
+
+    #[inline(always)]
     fn next_exit(
         &self,
         guide: &Guide,

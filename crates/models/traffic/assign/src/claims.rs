@@ -6,7 +6,7 @@
 use tidewarp_model::hash::mix;
 use tidewarp_model::{Array, EarlierRun};
 
-use crate::proposals::{Proposal, Proposals};
+use crate::proposals::{Filed, Proposal, Proposals};
 use crate::router::{ArcId, Graph};
 use crate::switching::Switching;
 
@@ -22,8 +22,9 @@ pub fn is_witness(switching: &Switching, trip: u32) -> bool {
 /// By arc, the proposals in that sample that would join it or leave it.
 pub fn witnessed(graph: &Graph, replanning: &EarlierRun) -> Array<u32> {
     graph.shelf.get("claims", &[replanning], || {
-        let (proposals, mut claims) = (Proposals::read_witnesses(replanning), vec![0_u32; graph.arcs()]);
-        each_claim(graph, &proposals, |_, arc| claims[arc as usize] += 1);
+        let (proposals, mut claims) =
+            (Filed::read_witnesses(replanning).follow(graph), vec![0_u32; graph.arcs()]);
+        each_claim(&proposals, |_, arc| claims[arc as usize] += 1);
         claims.into()
     })
 }
@@ -40,7 +41,7 @@ impl Claims {
     pub fn new(graph: &Graph, switching: &Switching, proposals: &Proposals, witnessed: Array<u32>) -> Self {
         let mut own = vec![[0; 2]; graph.arcs()];
         if switching.desks > 1 {
-            each_claim(graph, proposals, |proposal, arc| {
+            each_claim(proposals, |proposal, arc| {
                 let [all, in_sample] = &mut own[arc as usize];
                 (*all, *in_sample) = (*all + 1, *in_sample + u32::from(is_witness(switching, proposal.trip)));
             });
@@ -57,14 +58,9 @@ impl Claims {
 }
 
 /// The links between where a proposal's routes part and where they last meet. A trip with no other route may leave any.
-fn each_claim(graph: &Graph, proposals: &Proposals, mut claim: impl FnMut(&Proposal, ArcId)) {
-    let mut routes = [Vec::new(), Vec::new()];
+fn each_claim(proposals: &Proposals, mut claim: impl FnMut(&Proposal, ArcId)) {
     for proposal in &proposals.list {
-        for (route, arcs) in routes.iter_mut().zip(proposals.routes(graph, proposal)) {
-            route.clear();
-            route.extend(arcs);
-        }
-        let [own, other] = &routes;
+        let routes @ [own, other] = proposals.routes(proposal);
         let before = own.iter().zip(other).take_while(|(own, other)| own == other).count();
         let ends = own[before..].iter().rev().zip(other[before..].iter().rev());
         let after = ends.take_while(|(own, other)| own == other).count();

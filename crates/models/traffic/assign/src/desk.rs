@@ -99,9 +99,9 @@ impl Desk {
         let (mut rulings, [mut driven, mut own, mut other]) = (Vec::new(), <[Drive; 3]>::default());
         for proposal in round {
             let (start, [own_arcs, other_arcs]) =
-                ((brief.start_of)(proposal), brief.proposals.routes(graph, proposal));
-            own.set(own_arcs);
-            other.set(other_arcs);
+                ((brief.start_of)(proposal), brief.proposals.routes(proposal));
+            own.set(own_arcs.iter().copied());
+            other.set(other_arcs.iter().copied());
             let has_proposed = !other.arcs.is_empty();
             let switches = match brief.switching.rule {
                 Rule::Msa => has_proposed,

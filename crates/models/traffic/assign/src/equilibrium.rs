@@ -338,7 +338,8 @@ impl Equilibrium {
         step: u32,
     ) -> Result<FinishedRun> {
         let sample = format!("replanning.sample_one_in={}", (self.trips / SAMPLED_TRIPS).max(1));
-        let scenario = with(&self.switching("replanning", &self.plans, loading, step), [sample]);
+        let fans = format!("replanning.has_fans={}", self.is_large());
+        let scenario = with(&self.switching("replanning", &self.plans, loading, step), [sample, fans]);
         runner.run(name, scenario, &[&self.plans, loading])
     }
 

@@ -11,7 +11,7 @@ use tidewarp_model::{
 use tidewarp_traffic::{Departure, Settings};
 
 use crate::loading::is_study_run;
-use crate::plans::{Plan, Plans, emit_route, planning_spec};
+use crate::plans::{Plan, Plans, emit_route, planning_spec, scattered};
 use crate::roads::{BaseNetwork, Roads};
 use crate::router::Graph;
 
@@ -77,7 +77,7 @@ impl<N: BaseNetwork> Model for FirstPlans<N> {
     }
 
     fn position(&self, lps: Range<LpId>) -> Option<[f32; 2]> {
-        self.roads.tile_position(lps)
+        scattered(lps, self.roads.intersections())
     }
 
     fn start(&self, lp: &mut Context<Self>) {

@@ -5,7 +5,9 @@
 use std::ops::Range;
 
 use tidewarp_model::ColumnKind::{Bool, U32, U64};
-use tidewarp_model::{Array, Context, EarlierRun, LpId, LpSet, Model, ModelSpec, Shelf, Table, Time};
+use tidewarp_model::{
+    Array, Context, EarlierRun, LpId, LpSet, Model, ModelSpec, Prefetcher, Shelf, Table, Time,
+};
 use tidewarp_traffic::Departure;
 
 use crate::route::{Code, Encoded, Route};
@@ -18,6 +20,16 @@ pub type Plan = Departure<Route>;
 /// A run that makes plans takes a few ticks, and its first two tables are these.
 pub fn planning_spec(intersections: u32, ticks: Time) -> ModelSpec {
     ModelSpec { tables: Plans::tables().into(), ..ModelSpec::new(intersections, 0..ticks, 1) }
+}
+
+/// The [`Model::position`] of such a run's tile. Few events pass between them, so neighbours, which are alike in cost, are set
+/// as far apart as can be.
+pub fn scattered(lps: Range<LpId>, intersections: u32) -> Option<[f32; 2]> {
+    const GOLDEN_TURN: u32 = 0x9e37_79b9;
+    Some([
+        ((lps.start >> ModelSpec::usual_tile_bits(intersections)).wrapping_mul(GOLDEN_TURN) >> 8) as f32,
+        0.0,
+    ])
 }
 
 /// Writes a plan with a new route.
@@ -110,6 +122,12 @@ impl Timetable {
     pub fn from(&self, origin: LpId) -> &[Plan] {
         let [start, end] = self.spans[self.origins.index(origin)];
         &self.plans[start as usize..end as usize]
+    }
+
+    /// Asks for a plan, by the index of its origin and its own.
+    #[inline(always)]
+    pub fn prefetch(&self, origin: usize, index: u32, lines: &mut Prefetcher) {
+        lines.add(self.plans.as_ptr().wrapping_add(self.spans[origin][0] as usize + index as usize));
     }
 
     pub fn bytes(&self) -> usize {

@@ -4,7 +4,7 @@ use tidewarp_model::ColumnKind::{U32, U64};
 use tidewarp_model::{Context, EarlierRun, LpId, LpSet, Model, Table, Time};
 
 use crate::route::{Code, Encoded, Route};
-use crate::router::{ArcId, Graph};
+use crate::router::{ArcId, Graph, Walks};
 
 /// A proposal has a row for each word of the longer of its two routes' codes. `other` is all zeros for a trip that found none.
 /// `witnesses` repeats a sample of them, for all desks to read.
@@ -31,19 +31,34 @@ pub struct Proposal {
     pub trip: u32,
     pub origin: LpId,
     pub depart: Time,
+    /// Its place in the table's order.
+    number: u32,
     /// Where the code of its own route begins, and how long that is and the other, which follows it.
     first_word: u32,
     words: [u16; 2],
 }
 
-/// Those of one desk.
-#[derive(Default)]
+/// Those of one desk, with their routes followed.
 pub struct Proposals {
+    pub list: Vec<Proposal>,
+    walks: Walks,
+}
+
+impl Proposals {
+    /// The trip's own, and the other.
+    pub fn routes(&self, proposal: &Proposal) -> [&[ArcId]; 2] {
+        [0, 1].map(|which| self.walks.route(2 * proposal.number as usize + which))
+    }
+}
+
+/// The same as the table has them, in a tenth of the room.
+#[derive(Default)]
+pub struct Filed {
     pub list: Vec<Proposal>,
     codes: Vec<u64>,
 }
 
-impl Proposals {
+impl Filed {
     pub fn read(replanning: &EarlierRun, origins: &LpSet) -> Self {
         Self::of(|visit| replanning.read_of(&proposal_tables()[0], origins, visit))
     }
@@ -66,6 +81,7 @@ impl Proposals {
                 trip,
                 origin,
                 depart,
+                number: list.len() as u32,
                 first_word,
                 words: [0; 2],
             });
@@ -85,12 +101,12 @@ impl Proposals {
         Self { list, codes }
     }
 
-    /// The trip's own, and the other.
-    pub fn routes(&self, graph: &Graph, proposal: &Proposal) -> [impl Iterator<Item = ArcId>; 2] {
-        let (own, rest) = self.codes[proposal.first_word as usize..].split_at(proposal.words[0].into());
-        [own, &rest[..proposal.words[1].into()]].map(|words| {
-            let mut route = Route::new(0, Code::Stored(0));
-            graph.walk(proposal.origin, move |_, straight| route.next_exit(straight, words))
-        })
+    pub fn follow(&self, graph: &Graph) -> Proposals {
+        let routes = self.list.iter().flat_map(|proposal| {
+            let (own, rest) = self.codes[proposal.first_word as usize..].split_at(proposal.words[0].into());
+            [own, &rest[..proposal.words[1].into()]]
+                .map(|words| (proposal.origin, Route::new(0, Code::Stored(0)), words))
+        });
+        Proposals { list: self.list.clone(), walks: Walks::new(graph, routes) }
     }
 }

@@ -58,7 +58,27 @@ impl Route {
             self.straight_on = left;
             return Some(straight);
         }
-        let (leg, rest) = match self.code() {
+        let (leg, rest) = self.code().next_leg(long_routes)?;
+        *self = Self { straight_on: leg.straight_on, ..Self::new(self.destination, rest) };
+        Some(straight ^ leg.turn)
+    }
+
+    /// For each link of a route that has not been begun, its exit XOR the exit straight on.
+    #[inline]
+    pub fn add_turns(self, long_routes: &[u64], turns: &mut Vec<u32>) {
+        let mut code = self.code();
+        while let Some((leg, rest)) = code.next_leg(long_routes) {
+            turns.push(leg.turn.into());
+            turns.resize(turns.len() + usize::from(leg.straight_on), 0);
+            code = rest;
+        }
+    }
+}
+
+impl Code {
+    #[inline(always)]
+    fn next_leg(self, long_routes: &[u64]) -> Option<(Leg, Self)> {
+        Some(match self {
             Code::Carried(bits) => {
                 Leg::read(bits as u64).map(|(leg, used)| (leg, Code::Carried(bits >> used)))?
             }
@@ -69,9 +89,7 @@ impl Route {
                 let (leg, used) = Leg::read(((word(1) << 64 | word(0)) >> (position % 64)) as u64)?;
                 (leg, Code::Stored(position + u64::from(used)))
             }
-        };
-        *self = Self { straight_on: leg.straight_on, ..Self::new(self.destination, rest) };
-        Some(straight ^ leg.turn)
+        })
     }
 }
 

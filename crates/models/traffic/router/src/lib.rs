@@ -4,11 +4,13 @@
 //! links' times as a *clock*: a function from an arc, and the time since the departure on entering it, to that on
 //! leaving it. A clock never gives less than the empty arc would, and gives [`NEVER`] for an arc that is not to be used.
 
+mod fan;
 mod histories;
 mod landmarks;
 mod roadmap;
 mod search;
 
+pub use fan::{Entrances, FAN_ORIGINS, Fan, Wish};
 pub use landmarks::Landmarks;
 pub use roadmap::{Arc, ArcId, NEVER, Road, RoadArrays, Roadmap};
 pub use search::{Journey, Reach, Search, Start, Ties};

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::sync;
 
-use tidewarp_model::{Array, LpId, Time};
+use tidewarp_model::{Array, LpId, Time, prefetch};
 use tidewarp_traffic::rules::{Classes, Hours, LinkRules, Rulebook};
 
 use crate::histories::{Histories, Vertex};
@@ -165,6 +165,17 @@ impl Roadmap {
     #[inline]
     pub fn leaving(&self, from: LpId) -> Range<ArcId> {
         self.starts[from as usize]..self.starts[from as usize + 1]
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_leaving(&self, from: LpId) {
+        let Range { start, end } = self.leaving(from);
+        [start, end].iter().for_each(|&arc| prefetch(self.arcs.as_ptr().wrapping_add(arc as usize)));
+    }
+
+    /// Whether any bear on routes.
+    pub fn has_rules(&self) -> bool {
+        self.ruled.is_some()
     }
 
     /// The time of a vehicle that has the link to itself, at the speed of that hour.

@@ -100,6 +100,8 @@ mod tests {
         assert_eq!([60, 12].map(|most| iterations_left(&falling, 0.01, most)), [11.0, 7.0]);
         assert_eq!(iterations_left(&[0.2], 0.01, 60), 4.0);
         assert_eq!(iterations_left(&[0.2, 0.005], 0.01, 60), 1.0);
+        assert_eq!(iterations_left(&[0.225, 0.11], 0.01, 60), 8.0);
+        assert_eq!(iterations_left(&[0.03; 8], 0.01, 60), 52.0);
         for gaps in [[0.05, 0.06], [0.0, 0.0]] {
             assert_eq!(iterations_left(&gaps, 0.0, 60), 58.0);
         }

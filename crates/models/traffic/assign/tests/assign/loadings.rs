@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use tidewarp_assign::{Equilibrium, Graph, LinkChange, Loading, Plans, Rule, Runner};
+use tidewarp_assign::{Admission, Equilibrium, Graph, LinkChange, Loading, Plans, Rule, Runner};
 use tidewarp_model::{EarlierRun, Model};
+use tidewarp_sequential::{Oracle, Sequential};
 use tidewarp_traffic::{City, Link, Network, SyntheticTraffic};
 
 use crate::rig::{Memory, town};
@@ -133,12 +134,21 @@ fn desks_take_turns_and_every_plan_is_written_once() {
     let (mut memory, scenario) = (Memory::default(), town(&[]));
     let mut study = Equilibrium::start(&mut memory, &scenario, Rule::Saving).unwrap();
     let first = study.iterate(&mut memory, study.damping(1)).unwrap().clone();
-    let keys = "plans='001-replanning',loading='001-loading',rule='saving',step=5120,draw=0,settles=false,hears_all=true";
-    let run = memory.run("shared", town(&[&format!("admission={{{keys},desks=23}}")]), &[]).unwrap();
-    let mut by_tick = BTreeMap::<u64, u64>::new();
-    let count = |row: &[u64]| *by_tick.entry(row[0]).or_default() += 1;
-    memory.runs().named("shared").read(&Plans::tables()[0], EarlierRun::ALL_ROWS, count);
-    assert_eq!(by_tick.values().sum::<u64>(), first.trips);
-    assert!(by_tick.values().all(|&trips| trips < first.trips / 2), "{by_tick:?}");
+    let keys = "loading='001-loading',rule='saving',step=5120,draw=0,settles=false,hears_all=true";
+    let replanning = format!("replanning={{{keys},desks=23,plans='first-plans',sample_one_in=9}}");
+    memory.run("witnessed", town(&[&replanning]), &[]).unwrap();
+    let scenario = town(&[&format!("admission={{{keys},desks=23,plans='witnessed'}}")]);
+    let (run, mut plans) = (memory.run("shared", scenario.clone(), &[]).unwrap(), 0);
+    memory.runs().named("shared").read(&Plans::tables()[0], EarlierRun::ALL_ROWS, |_| plans += 1);
+    assert_eq!(plans, first.trips);
     assert!(run.total("switched").unwrap() > first.switched / 2);
+
+    let model = memory.model::<Admission<City>>(&scenario);
+    let mut oracle = Oracle::new(&model).unwrap();
+    let by_tick = [(); 3].map(|()| {
+        let before = oracle.outcome().events;
+        assert!(oracle.advance(1).unwrap());
+        oracle.outcome().events - before
+    });
+    assert!(by_tick.iter().all(|sittings| (7 * 32..=8 * 64).contains(sittings)), "{by_tick:?}");
 }

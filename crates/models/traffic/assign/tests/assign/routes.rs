@@ -4,9 +4,10 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use tidewarp_assign::{
-    Equilibrium, Graph, Journey, Landmarks, Loading, Plans, Router, Rule, Search, Start, TravelTimes,
+    Equilibrium, Graph, Journey, Landmarks, Loading, Plans, Router, Rule, Search, Start, TravelTimes, Walks,
 };
 use tidewarp_model::{LpId, Time};
+use tidewarp_router::{Fan, Wish};
 use tidewarp_traffic::City;
 
 use crate::rig::{Memory, town};
@@ -105,4 +106,34 @@ fn nobody_gains_by_entering_later_and_no_link_is_faster_than_when_empty() {
     }
     // The closure lasts 20 minutes, in which its links let nobody out.
     assert!(longest_ms > 600_000 && longest_wait_ms > 600_000, "{longest_ms}, {longest_wait_ms}");
+}
+
+#[test]
+fn a_fan_finds_nearly_all_the_savings_whatever_it_was_asked_before() {
+    let (router, plans) = jammed_town();
+    let (graph, entrances) = (&router.graph, router.graph.entrances());
+    let (mut fan, mut possible_ms, mut found_ms) = (Fan::default(), 0, 0);
+    for origin in 0..graph.intersections() {
+        let walks = Walks::of_plans(graph, plans.from(origin).iter().map(|plan| (origin, plan)), &plans);
+        for (number, plan) in plans.from(origin).iter().enumerate() {
+            let (own, goal) = (walks.route(number), plan.route.destination);
+            assert!(graph.follow(origin, plan, &plans).eq(own.iter().copied()));
+            let start = Start::new(origin, 0, plan.time);
+            let cost_ms = |route: &[u32]| router.reach(start, route.iter().copied()).unwrap().cost_ms;
+            let (limit_ms, empty_ms) = (cost_ms(own), own.iter().map(|&arc| graph.arc(arc).empty_ms).sum());
+            let wish = Wish { origin, goal, empty_ms, delay_ms: limit_ms - empty_ms, limit_ms };
+            let ask = |fan: &mut Fan| {
+                fan.candidate(graph, &entrances, wish, |arc, ms| router.after(arc, plan.time, ms))
+            };
+            let other = ask(&mut fan);
+            assert!(plan.trip % 8 > 0 || other == ask(&mut Fan::default()), "trip {}", plan.trip);
+            if let Some(other) = other {
+                let step = |at, &arc: &u32| graph.leaving(at).contains(&arc).then(|| graph.arc(arc).to);
+                assert_eq!(other.iter().try_fold(origin, step), Some(goal));
+                found_ms += u64::from(limit_ms.saturating_sub(cost_ms(&other)));
+            }
+            possible_ms += plan.time + u64::from(limit_ms) - dijkstra(&router, [origin, goal], plan.time).0;
+        }
+    }
+    assert!(possible_ms > 100_000_000 && 10 * found_ms > 9 * possible_ms, "{found_ms} of {possible_ms}");
 }

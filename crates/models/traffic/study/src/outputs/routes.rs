@@ -9,7 +9,7 @@ use anyhow::Result;
 use arrow_array::builder::{Int64Builder, ListBuilder};
 use rayon::prelude::*;
 use tidewarp::{EarlierRun, LpId, Time};
-use tidewarp_assign::{Graph, Plans};
+use tidewarp_assign::{Graph, Plans, Walks};
 use tidewarp_results::{Writer, part_name};
 
 use super::parquet_file::{Columns, column, encode_numbers};
@@ -70,10 +70,10 @@ fn routes_from(origins: Range<LpId>, graph: &Graph, plans: &EarlierRun) -> Colum
     let (plans, mut routes) = (Plans::read(plans, origins.clone()), ListBuilder::new(Int64Builder::new()));
     let trips =
         Vec::from_iter(origins.flat_map(|origin| plans.from(origin).iter().map(move |plan| (origin, plan))));
-    let mut links = Vec::new();
-    for &(origin, plan) in &trips {
+    let (walks, mut links) = (Walks::of_plans(graph, trips.iter().copied(), &plans), Vec::new());
+    for number in 0..trips.len() {
         links.clear();
-        links.extend(graph.follow(origin, plan, &plans).map(|arc| i64::from(graph.link(arc))));
+        links.extend(walks.route(number).iter().map(|&arc| i64::from(graph.link(arc))));
         routes.values().append_slice(&links);
         routes.append(true);
     }

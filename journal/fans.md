@@ -1,0 +1,42 @@
+# How do forty million trips search in a minute?
+
+## The problem
+
+The first replanning of the main job's city took 8,150 core-seconds, and later ones 2,200. Landmarks at the edge of the map are poor bounds for a trip of fifty links,
+so a search settled 900 intersections. On eleven machines of 8 cores, two iterations took 393 s with the machines busy for a third of that.
+
+## Fans
+
+An origin has 20 trips, too few to repay a tree. But 64 neighbouring origins have 1,280, and their trees grow in nearly the same order. So one sweep with 64 lanes of 16 bits
+finds all their times on empty roads, at 65 ns for each intersection. Those bound a search *backwards* from each destination exactly. That search cannot know when a link is entered. It
+guesses from the time on empty roads and the trip's own delay, and the route is then timed forwards by the true clock. The gap is still measured by exact searches.
+
+These trials replanned one tile in 100, or in 50, of a tenth of the city, on one core of a busy machine, once each.
+
+| | first replanning | second | share of the exact searches' savings |
+|---|---|---|---|
+| Landmarks | 4.1 s | 2.1 s | 1 |
+| **Fans** | 2.0 | 1.3 | 99.8% and 99.9% |
+| Bounds inflated by 1/64, 1/32 or 1/12 | No gain beyond the noise | | 99.7%, 99.6% and 99.1% in the second |
+| **By 1/16** | A fifth fewer samples in the searches | | 99.6% and 99.3% |
+| Trips of over 25 minutes search by landmarks, so that sweeps are shorter | 3.4 | 2.0 | |
+
+| not built | why not |
+|---|---|
+| Sweeps from destinations, with an exact search forwards | Every trip would travel to its destination's tile and back |
+| A lane for each trip, with true times | 64 trips that leave together gain about threefold (by arithmetic) |
+| A contraction hierarchy | [It suits a grid badly](router.md) |
+
+**A wrong guess.** The first version kept one sweep in each worker, and counted on a tile's events running together. The kernel turns to another tile after a few milliseconds, so nearly every origin swept
+again, and the whole was slower than before. A tile's first event now searches for all of it.
+
+## The rest of an iteration
+
+- **Following a route** took 20 ns a link, since each link waits for the memory of the one before. A replanning did it twice for each trip, and an admission five times for each proposal. Sixteen routes now
+  take turns, which costs a quarter less each time, and a desk follows each once.
+- **Desks** had ranges of origins, which in the city are bands five blocks high and 1,400 long, with very unequal numbers of trips. They now have compact districts with equal numbers of proposals.
+- **Desks take three turns,** so that an admission has checkpoints. With eight, the first admission took 76 s on 88 cores: a worker may lead its neighbours by only two or three steps, so each turn waited for the slowest desk of an earlier one.
+  Plans are written thousands of ticks later, since idle workers wrote them on a guess and undid them for each ruling.
+- **The tiles of these runs** are dealt by the golden ratio, since neighbours share nothing but their cost.
+- **Shelved arrays have huge pages.** A chase of pointers through 256 MiB of shared memory took 36 ns a step with them, and 60 without.
+- **A holder** sends a part that is wanted whole as it is. It used to pack its rows again for each machine.
