@@ -6,7 +6,7 @@
 
 **The fix.** Three deaths of workers with no checkpoint between, on more than one machine, double it too.
 
-**The tests.** `deaths_on_several_machines_ask_for_more_room` in `crates/engine/coordinator/src/suspects.rs`.
+**The tests.** `deaths_on_several_machines_ask_for_more_room` in `crates/engine/coordinator/src/placement/suspects.rs`.
 
 **The cost.** A run whose workers die for another reason overlaps its neighbours before it stops.
 

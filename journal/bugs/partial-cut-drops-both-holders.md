@@ -6,7 +6,7 @@
 
 **The fix.** Of sixteen greedy choices, the enrolment takes the one that keeps the most groups of holders, and then the most machines.
 
-**The tests.** `one_holder_of_each_piece_stays_if_it_can` in `crates/engine/coordinator/src/recovery/cuts.rs`.
+**The tests.** `one_holder_of_each_piece_stays_if_it_can` in `crates/engine/coordinator/src/placement/cuts.rs`.
 
 **The cost.** A run may have fewer machines while the cuts last.
 

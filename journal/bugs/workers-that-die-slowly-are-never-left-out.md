@@ -8,7 +8,7 @@
 without it if it can. It is tried again 5 s after the next checkpoint, and after twice as long at each relapse. If too few would be
 left for the copies, fewer than half of the machines are shunned.
 
-**The tests.** The tests in `crates/engine/coordinator/src/suspects.rs`, and `testing/simulator/tests/sim/blame.rs`. One seed in
+**The tests.** The tests in `crates/engine/coordinator/src/placement/suspects.rs`, and `testing/simulator/tests/sim/blame.rs`. One seed in
 twelve draws such a machine or a filtered relay.
 
 **The cost.** Each run finds such a machine for itself, at the price of three epochs, and so does each new coordinator.

@@ -40,7 +40,7 @@ impl Breach {
             _ => roster.manifests(entry.run()).any(is_news),
         };
         let is_stopped = matches!(entry.outcome, Outcome::Stopped { .. });
-        let mut facts = Facts { changes_of_machines: roster.changes, files_lost: 0, is_stopped };
+        let mut facts = Facts { changes_of_machines: roster.detector.changes, files_lost: 0, is_stopped };
         let (mut holders, mut usable, mut copysets) = (BTreeMap::<CopysetId, Vec<_>>::new(), Vec::new(), 1);
         for (machine, heartbeat, holdings) in roster.holdings(entry.run()) {
             let zone = heartbeat.zone.as_deref();

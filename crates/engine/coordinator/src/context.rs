@@ -5,15 +5,14 @@ use std::fmt;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, Demand, EpochId, Settings, StopReason};
-use tidewarp_messages::{Ailment, Refusal};
+use tidewarp_messages::Refusal;
 
 use super::confirmation::Kind;
 use super::outlook::Outlook;
+use super::placement::Shunned;
 use super::queue::Queue;
 use super::roster::Roster;
-use super::suspects::Shunned;
 use super::telemetry::Telemetry;
-use super::triage;
 use crate::outbox::Outbox;
 use crate::{Entry, Record};
 
@@ -43,25 +42,6 @@ pub struct JobContext<'a> {
     /// Whether a run that may have ended earlier coordinators has lately been taken up, so that another such should wait.
     pub is_suspects_turn: bool,
     pub events: Vec<JobEvent>,
-}
-
-impl JobContext<'_> {
-    /// The positions of the sick among these machines that a run which needs `least` of them is better off without.
-    pub fn unwanted<'a>(&self, machines: impl Iterator<Item = &'a Address>, least: usize) -> Vec<usize> {
-        let (ailments, shunned): (Vec<_>, Vec<_>) =
-            machines.map(|it| (self.ailment_of(it), self.shunned.get(it).map(|it| it.last_failure))).unzip();
-        triage::to_leave_out(&ailments, &shunned, least)
-    }
-
-    /// See [`Roster::adds_a_zone`].
-    pub fn adds_a_zone(&self, machine: &Address, others: &[Address], copies: usize) -> bool {
-        !self.shunned.get(machine).is_some_and(|it| it.cannot_keep)
-            && self.roster.adds_a_zone(machine, others, copies)
-    }
-
-    pub fn ailment_of(&self, machine: &Address) -> Option<Ailment> {
-        self.roster.ailment_of(machine).or(self.shunned.contains_key(machine).then_some(Ailment::Suspect))
-    }
 }
 
 pub enum JobEvent {

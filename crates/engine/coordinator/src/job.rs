@@ -16,12 +16,12 @@ use super::context::{EpochEnd, JobContext, JobEvent};
 use super::epoch::Epoch;
 use super::outlook::Outlook;
 use super::placement::Needs;
+use super::placement::{Shunned, Suspects};
 use super::planning::Plan;
 use super::queue::{ALL_MACHINES, Offer, Pool};
 use super::recovery::{Goal, Launch, Model, plan_epoch};
 use super::roster::Roster;
 use super::stage::Stage;
-use super::suspects::{Shunned, Suspects};
 use crate::model_info::ModelInfo;
 use crate::{Effect, Entry, Record, Standing, Turn};
 
@@ -509,8 +509,8 @@ impl Job {
         if may_lack_room {
             self.least_allotment = 2 * self.allotment_tried;
         }
-        let blamed =
-            roster.lost_since(self.setbacks.since) + self.shunned(now, roster).len().min(MOST_EXCUSES);
+        let blamed = roster.detector.lost_since(self.setbacks.since)
+            + self.shunned(now, roster).len().min(MOST_EXCUSES);
         // Failures that a machine caused say nothing of the run's chances once that machine is well.
         let dying = roster.alive().iter().filter(|(_, it)| it.ailment == Some(Ailment::WorkersDie)).count();
         let setbacks = &mut self.setbacks;
@@ -529,7 +529,8 @@ impl Job {
         if setbacks.bursts >= MOST_FAILURES && now >= setbacks.since + 2 * patience {
             return Err(StopReason::RepeatedFailures { last, absent: roster.absent() });
         }
-        let unexplained = setbacks.failures.saturating_sub(1 + roster.lapses.losses_since(setbacks.since));
+        let unexplained =
+            setbacks.failures.saturating_sub(1 + roster.detector.lapses.losses_since(setbacks.since));
         Ok(timing::REST_AFTER_FAILURE * unexplained.min(MOST_FAILURES))
     }
 

@@ -1,6 +1,7 @@
 //! The coordinator: the role of one elected agent. It touches no event and no row.
 //!
-//! It keeps three things apart. The `roster` knows which machines are alive and what they hold. A `job` carries a run
+//! The `roster` knows what the machines have said, the `detector` judges which are up and fit, and `placement` gives them to runs.
+//! A `job` carries a run
 //! to its end once the `queue` lets it start. `repairs` finds the other runs that are short of copies, and gives each
 //! a job with no workers. A job works in epochs. Each begins with a `recovery`, which finds the machines and the
 //! checkpoint to start from, and then the `epoch` itself polls for GVT and saves checkpoints. Whatever goes wrong, the
@@ -17,6 +18,7 @@ mod confirmation;
 mod context;
 mod cut_schedule;
 mod deletion;
+mod detector;
 mod drain;
 mod election;
 mod epoch;
@@ -26,8 +28,6 @@ mod gvt;
 mod holdups;
 mod incumbent;
 mod job;
-mod lapses;
-mod lateness;
 mod members;
 mod model_info;
 mod moving;
@@ -37,7 +37,6 @@ mod pace;
 mod part_orders;
 mod placement;
 mod planning;
-mod probation;
 mod publication;
 mod queue;
 mod ratings;
@@ -52,10 +51,8 @@ mod slack;
 mod stage;
 mod submissions;
 mod succession;
-mod suspects;
 mod telemetry;
 mod throttle;
-mod triage;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -188,7 +185,7 @@ impl Coordinator {
     }
 
     pub fn holders(&self, run: RunId) -> Holders {
-        self.roster.holders(run)
+        self.roster.holders(self.now, run)
     }
 
     /// The machines that are up, each with whether it has foreign runs. `None` until they have had time to speak.
@@ -237,7 +234,7 @@ impl Coordinator {
 
     pub fn tick(&mut self, now: Duration) {
         for members in self.jobs.values().filter_map(|job| job.stage.members()) {
-            self.roster.vouch_for(&members.audience.regulars, members.polled_at);
+            self.roster.detector.vouch_for(&members.audience.regulars, members.polled_at);
         }
         self.roster.tick(now);
         self.replication.items_sent = 0;
@@ -285,7 +282,7 @@ impl Coordinator {
     }
 
     pub fn note_end_of(&mut self, now: Duration, peer: &Address, incarnation: u64) {
-        self.roster.note_end(now, peer, incarnation);
+        self.roster.detector.note_end(now, peer, incarnation);
         self.is_review_due = true;
     }
 
@@ -355,7 +352,7 @@ impl Coordinator {
             latest_epoch: self.record.epoch,
             live_epochs: self.jobs.values().filter_map(|job| job.stage.epoch()).collect(),
             holdings: self.roster.holdings_version(to),
-            patience: self.roster.patience_with(to),
+            patience: self.roster.detector.patience_with(to),
             drain,
             catalog: self.news_for(to, buckets),
         };
@@ -569,11 +566,11 @@ impl Coordinator {
                 }
             }
             JobEvent::Advanced => {
-                self.roster.failures = 0;
-                self.roster.forget_suspects();
+                self.roster.detector.failures = 0;
+                self.roster.detector.forget_suspects();
                 self.telemetry.entry(run).or_default().forget_endings();
             }
-            JobEvent::Failed => self.roster.failures += 1,
+            JobEvent::Failed => self.roster.detector.failures += 1,
             JobEvent::Done => _ = self.end_job(run),
             JobEvent::CrowdedOut => {
                 self.end_job(run);
@@ -600,7 +597,7 @@ impl Coordinator {
             JobEvent::GaveUp(refusal) => {
                 self.succession.is_short = false;
                 if self.end_job(run).is_some_and(|job| !job.is_repair()) {
-                    self.roster.failures = 0;
+                    self.roster.detector.failures = 0;
                 }
                 self.repairs.note_end(now, run, None);
                 self.answer(run, Err(refusal));

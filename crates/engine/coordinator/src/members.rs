@@ -146,7 +146,7 @@ impl Members {
 
     /// If the run needs every machine that there is, no other epoch could begin before a silent one speaks again.
     fn is_worth_awaiting(&self, member: &Address, context: &JobContext) -> bool {
-        context.roster.has_just_fallen_silent(member)
+        context.roster.detector.has_just_fallen_silent(member)
             && context.roster.known().count() <= self.needs.least_members
     }
 
@@ -219,7 +219,7 @@ impl Members {
         if let Some(member) = std::mem::take(&mut self.silent).first().filter(|_| is_stalled) {
             self.accuse(member, format!("the coordinator cannot reach {member}"));
         }
-        let timeout = context.roster.timeout();
+        let timeout = context.roster.detector.timeout();
         (self.probes, self.next_probe) = (self.probes + 1, context.now + timing::PROBE_GAP);
         self.wanted = saved.map_or(BTreeSet::new(), |_| self.weigh_changes(context));
         if self.working >= self.needs.most_working {

@@ -75,13 +75,13 @@ impl Repairs {
     /// At least as many as there are, or at least one.
     pub fn runs_in_breach(&self, roster: &Roster) -> usize {
         let is_unsure =
-            self.sweep.is_some() || self.changes_seen != roster.changes || !self.changed.is_empty();
+            self.sweep.is_some() || self.changes_seen != roster.detector.changes || !self.changed.is_empty();
         self.cases.len().max(is_unsure.into())
     }
 
     /// Takes a step in finding the runs that break the rule.
     pub fn look(&mut self, now: Duration, record: &Record, roster: &Roster, has_job: impl Fn(RunId) -> bool) {
-        if std::mem::replace(&mut self.changes_seen, roster.changes) != roster.changes {
+        if std::mem::replace(&mut self.changes_seen, roster.detector.changes) != roster.detector.changes {
             // One that is under way goes on, or a machine that keeps coming and going would starve the later runs.
             self.sweeps_again = self.sweep.is_some();
             self.sweep.get_or_insert(None);

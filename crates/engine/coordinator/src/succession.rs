@@ -105,7 +105,7 @@ impl Coordinator {
     fn face_challenge(&mut self, recorded: &Record, has_had_turn: bool) {
         let now = self.now;
         let is_stuck = self.succession.is_short
-            || self.roster.unexplained_failures() >= MOST_FAILURES
+            || self.roster.detector.unexplained_failures() >= MOST_FAILURES
             || self.record.census == Census::NotTaken
             || !self.replication.is_whole;
         // A challenger finds only the hosts, so one that finds as many may reach what is lacking here.

@@ -156,12 +156,14 @@ impl World<'_> {
     }
 
     /// The machines that this record had to ask, whether or not it can reach them. It cannot know of one that is not
-    /// listed, or that has been given another disk since, until that has had time to speak.
+    /// listed, or that has been given another disk since, until that has had time to speak, and to a coordinator of its own build.
     pub(super) fn owed_a_hearing(&self, record: &Record) -> impl Iterator<Item = &Machine> {
         let born = self.checker.lineages[&record.lineage()];
         let owed = (0..).zip(&self.machines).filter(move |&(id, machine)| {
             let is_known = id < self.plan.cluster.machines;
-            (is_known && machine.disk_changed_at <= born) || self.is_sound(machine)
+            let is_deaf = self.machines[machine_at(&record.coordinator)].runs_other_build();
+            let can_know = is_known || !is_deaf || record.guests.contains(&machine.address);
+            (is_known && machine.disk_changed_at <= born) || (self.is_sound(machine) && can_know)
         });
         owed.map(|(_, machine)| machine)
     }

@@ -126,7 +126,11 @@ impl World<'_> {
             tombstones.iter().filter(|(run, _)| list.entries.iter().any(|it| it.run() == *run))
         {
             let holder = &self.machines[holder];
+            // One that an unheard disk has just brought may spread before the record has it.
+            let had_it =
+                holder.disk.catalog_before(self.checker.epochs_before(record.lineage())).is_deleted(run);
             let is_witness = holder.disk.tombstones().contains(run)
+                && (had_it || list.unheard.is_empty() || record.runs.is_deleted(run))
                 && self.owed_a_hearing(record).any(|machine| machine.address == holder.address);
             assert!(
                 !is_witness || list.unheard.contains(&holder.address),

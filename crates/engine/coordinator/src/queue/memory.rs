@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewarp_checkpoint::{Address, Demand, RunId, Settings};
 
-use super::{Pool, size_class};
+use super::{Means, Pool, size_class};
 
 /// What a run's workers may take on each of its machines.
 #[derive(Clone, Copy)]
@@ -41,7 +41,7 @@ impl Reservations {
 
     /// The machines on which the run would be alone, or would fit beside the others.
     pub fn with_room<'a>(&self, run: RunId, claim: Claim, pool: &'a Pool) -> BTreeSet<&'a Address> {
-        let has_room = |&(machine, &(cores, bytes)): &(&Address, &(u32, u64))| {
+        let has_room = |&(machine, &Means { cores, memory_bytes: bytes, .. }): &(&Address, &Means)| {
             let size = |it: Claim| it.bytes_each.saturating_mul(it.workers.unwrap_or(cores).max(1).into());
             let others = self.claims.iter().filter(|&(&other, _)| other != run).map(|(_, it)| it);
             let may_meet = |other: &Claim| other.class.is_none() || other.class != claim.class;

@@ -32,16 +32,32 @@ fn size_class(demand: Demand) -> u32 {
     demand.lps.max(1).ilog(16).clamp(2, 5)
 }
 
-/// The machines that are fit to run workers, each with its cores and its memory.
+/// The machines that are fit to run workers.
 #[derive(Default)]
-pub struct Pool(BTreeMap<Address, (u32, u64)>);
+pub struct Pool(BTreeMap<Address, Means>);
+
+struct Means {
+    cores: u32,
+    memory_bytes: u64,
+    /// See [`Roster::fullness`].
+    fullness: u64,
+}
 
 impl Pool {
     pub fn of(roster: &Roster) -> Self {
         let fit = roster.alive().into_iter().filter(|(_, heartbeat)| heartbeat.is_fit());
         Self(
-            fit.map(|(at, it)| (at.clone(), (it.cores.min(MOST_WORKERS_ON_A_MACHINE), it.memory_bytes)))
-                .collect(),
+            fit.map(|(at, it)| {
+                (
+                    at.clone(),
+                    Means {
+                        cores: it.cores.min(MOST_WORKERS_ON_A_MACHINE),
+                        memory_bytes: it.memory_bytes,
+                        fullness: roster.fullness(at),
+                    },
+                )
+            })
+            .collect(),
         )
     }
 
@@ -50,7 +66,7 @@ impl Pool {
     }
 
     fn least_allotment(&self, demand: Demand) -> u32 {
-        let cores: u32 = self.0.values().map(|&(cores, _)| cores).sum();
+        let cores: u32 = self.0.values().map(|it| it.cores).sum();
         let for_memory = (demand.lps / LPS_FOR_A_CORE).div_ceil((cores / self.machines().max(1)).max(1));
         self.machines().div_ceil(MOST_ALLOTMENTS).max(FEWEST_MACHINES).max(for_memory)
     }
@@ -229,7 +245,7 @@ impl Queue {
     }
 
     /// Says of each machine whether it is among the `wanted` that have the memory and that the fewest other runs use, those of
-    /// the run's own class counting first. Of equals, the run keeps those that hold its state.
+    /// the run's own class counting first. Of equals, the run keeps those that hold its state, and then takes the emptiest disks.
     pub fn choose_machines(
         &self,
         manifest: &Manifest,
@@ -245,8 +261,15 @@ impl Queue {
         let mut ranks: Vec<usize> = (0..machines.len()).collect();
         ranks.sort_by_cached_key(|&rank| {
             let (machine, others) = (machines[rank], || self.memory.others_on(machines[rank], run));
-            let is_full = pool.0.contains_key(machine) && !roomy.contains(machine);
-            (is_full, others().filter(is_of_class).count(), others().count(), !own.contains(machine))
+            let fullness = pool.0.get(machine).map(|it| it.fullness);
+            let is_full = fullness.is_some() && !roomy.contains(machine);
+            (
+                is_full,
+                others().filter(is_of_class).count(),
+                others().count(),
+                !own.contains(machine),
+                fullness.unwrap_or(0),
+            )
         });
         let mut is_chosen = vec![false; machines.len()];
         ranks.into_iter().take(wanted).for_each(|rank| is_chosen[rank] = true);

@@ -35,7 +35,16 @@ impl Rig {
         Self {
             queue: Queue::default(),
             record,
-            pool: Pool((0..machines).map(|it| (it.to_string().into(), (2, 8 << 30))).collect()),
+            pool: Pool(
+                (0..machines)
+                    .map(|it| {
+                        (
+                            it.to_string().into(),
+                            Means { cores: 2, memory_bytes: 8 << 30, fullness: (it == 0).into() },
+                        )
+                    })
+                    .collect(),
+            ),
         }
     }
 
@@ -208,4 +217,11 @@ fn a_run_avoids_its_own_class_above_all_and_stays_with_its_state() {
         queue.choose_machines(&town, &[&a, &b, &c, &d], 3, &Pool::default()),
         [false, true, true, true]
     );
+}
+
+#[test]
+fn a_run_takes_the_emptier_disks() {
+    let rig = Rig::new(3, &[]);
+    let machines = Vec::from_iter(rig.pool.0.keys());
+    assert_eq!(rig.queue.choose_machines(&manifest(1, 0), &machines, 2, &rig.pool), [false, true, true]);
 }

@@ -6,11 +6,10 @@ use std::time::Duration;
 use tidewarp_checkpoint::{Address, EpochId, HistoryId};
 use tidewarp_messages::{Inventory, Message, neighbours, timing};
 
-use super::cuts::Cuts;
 use super::findings::Machine;
 use super::probe_number;
 use crate::context::{JobContext, JobEvent};
-use crate::placement::{self, Needs, Role};
+use crate::placement::{self, Cuts, Needs, Role};
 
 pub struct Enrolment {
     epoch: EpochId,
@@ -51,7 +50,7 @@ impl Enrolment {
         }
         let enrolment = Self {
             epoch,
-            probe_timeout: context.roster.timeout(),
+            probe_timeout: context.roster.detector.timeout(),
             began: context.now,
             crew_ready_at: None,
             candidates,
@@ -64,7 +63,7 @@ impl Enrolment {
     fn probe(&self, context: &mut JobContext) {
         let (probe, timeout) = (probe_number(self.epoch, 0), self.probe_timeout);
         let machines: Vec<_> = self.candidates.iter().map(|candidate| candidate.address.clone()).collect();
-        let doublings = 3 * context.roster.unexplained_failures();
+        let doublings = 3 * context.roster.detector.unexplained_failures();
         for (position, candidate) in
             self.candidates.iter().enumerate().filter(|(_, it)| it.unreachable.is_none())
         {

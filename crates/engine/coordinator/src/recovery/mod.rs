@@ -1,7 +1,6 @@
 //! The start of an epoch: which machines can all reach each other, what they hold, and the checkpoint to start from.
 
 mod base;
-mod cuts;
 mod dealing;
 mod enrolment;
 mod findings;

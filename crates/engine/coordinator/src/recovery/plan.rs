@@ -204,6 +204,7 @@ pub fn plan_epoch(
 fn seat(keepers: &[&Machine], workers: &[u32], manifest: &Manifest, context: &JobContext) -> Vec<Seat> {
     let applicants = keepers.iter().enumerate().map(|(at, Machine { address, inventory, .. })| Applicant {
         zone: context.roster.zone_of(address),
+        fullness: context.roster.fullness(address),
         has_workers: workers.get(at) > Some(&0),
         files: inventory.pieces.len() + inventory.manifests.len(),
     });

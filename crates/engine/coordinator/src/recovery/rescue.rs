@@ -41,7 +41,7 @@ impl Rescue {
             manifest: manifest.clone(),
             copies,
             deadline: context.now + timing::RESCUE,
-            changes_of_machines: context.roster.changes,
+            changes_of_machines: context.roster.detector.changes,
             shortage,
         })
     }
@@ -53,7 +53,7 @@ impl Rescue {
     /// Gives the shortage, once there is no more to be done about it for now.
     pub fn check(&self, context: &JobContext) -> Result<(), EpochEnd> {
         let is_over = context.now >= self.deadline
-            || context.roster.changes != self.changes_of_machines
+            || context.roster.detector.changes != self.changes_of_machines
             || self.manifest.pieces().all(|piece| self.copies.are_enough(piece.id));
         if is_over { Err(self.shortage.clone()) } else { Ok(()) }
     }

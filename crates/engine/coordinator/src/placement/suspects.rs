@@ -10,7 +10,7 @@ use tidewarp_checkpoint::Address;
 use tidewarp_messages::timing::{FIRST_RETEST, LONGEST_RETEST};
 use tidewarp_messages::{Ailment, TroubleSource};
 
-use super::roster::Roster;
+use crate::roster::Roster;
 
 const MOST_POINTS: u32 = 12;
 const STRIKE: u32 = MOST_POINTS / 3;

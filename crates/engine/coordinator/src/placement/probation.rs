@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 
 use tidewarp_checkpoint::Address;
 
-use super::context::JobContext;
+use crate::context::JobContext;
 
 /// However bad things are, more cores are better than fewer.
 const LEAST_USEFUL_SHARE: f64 = 0.05;
@@ -62,11 +62,13 @@ impl Worth {
 pub fn choose(machines: &[&Address], used: RangeInclusive<usize>, context: &JobContext) -> Choice {
     let &JobContext { now, roster, ref outlook, .. } = context;
     let (failure, reach) = (outlook.cost_of_failure(now), outlook.headroom.slack.reach);
-    let risks =
-        roster.lapses.risks(now, machines, |pause| pause.map_or(failure, |it| it.saturating_sub(reach)));
-    let delays = roster.lapses.risks(now, machines, |pause| pause.unwrap_or_default().min(reach));
+    let risks = roster
+        .detector
+        .lapses
+        .risks(now, machines, |pause| pause.map_or(failure, |it| it.saturating_sub(reach)));
+    let delays = roster.detector.lapses.risks(now, machines, |pause| pause.unwrap_or_default().min(reach));
     let cores = |machine| roster.heartbeat(machine).map_or(1, |it| it.cores.max(1)).into();
-    let uptime = |machine| roster.lapses.uptime(now, machine);
+    let uptime = |machine| roster.detector.lapses.uptime(now, machine);
     let longest_uptime = machines.iter().copied().map(uptime).max().unwrap_or_default();
     let is_veteran =
         |machine| outlook.crew.contains(machine) && uptime(machine) >= longest_uptime.mul_f64(VETERAN);

@@ -3,12 +3,20 @@
 //! [`roles`] sorts the machines by what they are fit for, and the queue chooses among those that can work. [`seat`] then
 //! makes members of no more than the run needs, since the loss of any member ends its epoch.
 
+mod cuts;
+mod probation;
+mod suspects;
+mod triage;
+
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use cuts::Cuts;
+use probation::Choice;
+pub use suspects::{Shunned, Suspects};
 use tidewarp_checkpoint::Address;
+use tidewarp_messages::Ailment;
 
 use super::context::JobContext;
-use super::probation::{self, Choice};
 
 /// The scenario cannot be computed again, so it and the manifests go to this many machines beyond the copies.
 const SPARE_COPIES: usize = 3;
@@ -49,6 +57,27 @@ pub struct Applicant<'a> {
     pub has_workers: bool,
     /// How many of the run's files it has already.
     pub files: usize,
+    /// See [`crate::roster::Roster::fullness`].
+    pub fullness: u64,
+}
+
+impl JobContext<'_> {
+    /// The positions of the sick among these machines that a run which needs `least` of them is better off without.
+    pub fn unwanted<'a>(&self, machines: impl Iterator<Item = &'a Address>, least: usize) -> Vec<usize> {
+        let (ailments, shunned): (Vec<_>, Vec<_>) =
+            machines.map(|it| (self.ailment_of(it), self.shunned.get(it).map(|it| it.last_failure))).unzip();
+        triage::to_leave_out(&ailments, &shunned, least)
+    }
+
+    /// See [`crate::roster::Roster::adds_a_zone`].
+    pub fn adds_a_zone(&self, machine: &Address, others: &[Address], copies: usize) -> bool {
+        !self.shunned.get(machine).is_some_and(|it| it.cannot_keep)
+            && self.roster.adds_a_zone(machine, others, copies)
+    }
+
+    pub fn ailment_of(&self, machine: &Address) -> Option<Ailment> {
+        self.roster.ailment_of(machine).or(self.shunned.contains_key(machine).then_some(Ailment::Suspect))
+    }
 }
 
 /// Takes the machines whose disks take writes. Those that it leaves out can only lend.
@@ -78,7 +107,9 @@ pub fn weigh(able: &[&Address], needs: Needs, context: &JobContext) -> Option<Ch
 /// An epoch with no workers has nothing to lose by a failure, and is over at once, so it has members in place of witnesses.
 pub fn seat(applicants: &[Applicant], copies: usize) -> Vec<Seat> {
     let mut line = Vec::from_iter(0..applicants.len());
-    line.sort_by_key(|&at| (!applicants[at].has_workers, std::cmp::Reverse(applicants[at].files)));
+    line.sort_by_key(|&at| {
+        (!applicants[at].has_workers, std::cmp::Reverse(applicants[at].files), applicants[at].fullness)
+    });
     let mut members = applicants.iter().filter(|it| it.has_workers).count();
     let reserve = if members == 0 { Seat::Member } else { Seat::Witness };
     let mut zones = BTreeSet::from_iter(line[..members].iter().map(|&at| applicants[at].zone));
@@ -110,6 +141,7 @@ mod tests {
             zone: Some(&name[..1]),
             has_workers: it != name,
             files: it.len() - 1,
+            fullness: 0,
         });
         seat(&Vec::from_iter(applicants), 2).iter().map(|it| format!("{it:?}").remove(0)).collect()
     }

@@ -3,12 +3,12 @@ use tidewarp_fixtures::{config, epoch, heartbeat};
 use super::*;
 
 /// Five machines in an epoch, and the time.
-struct Rig(Roster, Duration);
+struct Rig(Detector, Duration);
 
 impl Rig {
     fn new() -> Self {
         let config = AgentConfig { machine_timeout: timing::MEMBER_SILENCE, ..config() };
-        let mut rig = Self(Roster::new(Duration::ZERO, &config, None), Duration::ZERO);
+        let mut rig = Self(Detector::new(Duration::ZERO, &config), Duration::ZERO);
         rig.hear_for_a_second("abcde");
         rig
     }
@@ -19,7 +19,7 @@ impl Rig {
             self.0.tick(self.1);
             for machine in machines.chars() {
                 let heartbeat = AgentHeartbeat { epochs: vec![(epoch(1), None)], ..heartbeat() };
-                self.0.hear(self.1, &machine.to_string().into(), heartbeat, None);
+                self.0.hear(self.1, &machine.to_string().into(), &heartbeat);
             }
         }
     }

@@ -1,0 +1,163 @@
+//! What the machines have said that their disks hold.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Address, Manifest, ManifestSummary, Outcome, RunId};
+use tidewarp_messages::{AgentHeartbeat, HoldingsUpdate, RunHoldings};
+
+use super::{Machine, Roster};
+use crate::{Entry, Record};
+
+/// Disks that differ by less count as equally full, so that a study's runs keep to the machines that have its inputs.
+const STEP_OF_FULLNESS: u64 = 2 << 30;
+/// A run counts for this much beyond its parts, so that many small ones are spread too.
+const BYTES_OF_ANY_RUN: u64 = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct Disk {
+    runs: BTreeMap<RunId, RunHoldings>,
+    bytes: u64,
+    version: u64,
+    /// Whether they have all come.
+    has_told_all: bool,
+    /// See [`HoldingsUpdate::writing`].
+    writing: Vec<RunId>,
+}
+
+impl Disk {
+    pub(super) fn take(&mut self, update: HoldingsUpdate, changed_runs: &mut BTreeSet<RunId>) {
+        if update.since > self.version {
+            return;
+        }
+        (self.version, self.writing) = (update.version, update.writing);
+        self.has_told_all |= !update.is_partial;
+        for (run, held) in update.runs {
+            changed_runs.insert(run);
+            self.forget(run);
+            self.bytes = self.bytes.wrapping_add(weight(&held));
+            self.runs.insert(run, held);
+        }
+    }
+
+    fn forget(&mut self, run: RunId) {
+        self.bytes = self.bytes.wrapping_sub(self.runs.remove(&run).as_ref().map_or(0, weight));
+    }
+}
+
+fn weight(held: &RunHoldings) -> u64 {
+    if held.bytes == 0 { BYTES_OF_ANY_RUN / 4 } else { held.bytes.saturating_add(BYTES_OF_ANY_RUN) }
+}
+
+/// The machines that are up and have a manifest of some run, those with the newest first.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct Holders {
+    pub machines: Vec<Address>,
+    /// Whether every machine that is up has had time to say what it holds.
+    pub is_settled: bool,
+}
+
+impl Roster {
+    /// How much of all the results a machine has, in coarse steps.
+    pub fn fullness(&self, machine: &Address) -> u64 {
+        self.machines.get(machine).map_or(0, |it| it.disk.bytes / STEP_OF_FULLNESS)
+    }
+
+    pub fn take_changed_runs(&mut self) -> BTreeSet<RunId> {
+        std::mem::take(&mut self.changed_runs)
+    }
+
+    /// Has the census look at every run again.
+    pub fn forget_census(&mut self) {
+        self.changed_runs.extend(self.machines.values().flat_map(|machine| machine.disk.runs.keys()));
+    }
+
+    pub fn runs_on(&self, machine: &Address) -> impl Iterator<Item = (RunId, &RunHoldings)> {
+        self.machines.get(machine).into_iter().flat_map(|it| &it.disk.runs).map(|(&run, held)| (run, held))
+    }
+
+    /// The manifests of a run that machines have said they hold, once for each machine.
+    pub fn manifests(&self, run: RunId) -> impl Iterator<Item = &ManifestSummary> {
+        self.machines
+            .values()
+            .filter_map(move |machine| machine.disk.runs.get(&run))
+            .flat_map(|held| &held.manifests)
+            .map(|held| &held.summary)
+    }
+
+    /// Whether a machine has a checkpoint that is further on than this one, from another epoch.
+    pub fn is_ahead_of(&self, machine: &Address, saved: &Manifest) -> bool {
+        let held = self.machines.get(machine).and_then(|it| it.disk.runs.get(&saved.run()));
+        let mut manifests = held.into_iter().flat_map(|it| &it.manifests).map(|it| &it.summary);
+        manifests
+            .any(|it| it.history == saved.history() && it.gvt > saved.gvt && it.id.epoch != saved.id.epoch)
+    }
+
+    /// Whether a manifest of the run is on some disk, or may be for all that the machines have said.
+    pub fn may_hold(&self, run: RunId) -> bool {
+        let may_write =
+            |it: &Address| !self.has_holdings_of(it) || self.machines[it].disk.writing.contains(&run);
+        self.manifests(run).next().is_some() || self.known().any(may_write)
+    }
+
+    /// Whether the checkpoint of a run that was found on the disks is its last.
+    pub fn shows_end_of(&self, entry: &Entry) -> bool {
+        let is_last = |it: &ManifestSummary| it.id == entry.manifest && it.outcome == Outcome::Finished;
+        entry.published_gvt().is_none() && self.manifests(entry.run()).any(is_last)
+    }
+
+    pub fn holders(&self, now: Duration, run: RunId) -> Holders {
+        let newest =
+            |machine: &Machine| machine.disk.runs.get(&run)?.manifests.iter().map(|it| it.summary.id).max();
+        let alive = self.machines.iter().filter(|(address, _)| self.is_up(address));
+        let mut holders: Vec<_> =
+            alive.filter_map(|(address, it)| Some((newest(it)?, address.clone()))).collect();
+        holders.sort();
+        let machines = holders.into_iter().rev().map(|(_, address)| address).collect();
+        let has_said =
+            |(address, machine): (&Address, &Machine)| !self.is_up(address) || machine.disk.has_told_all;
+        Holders { machines, is_settled: self.has_settled(now) && self.machines.iter().all(has_said) }
+    }
+
+    /// Each machine that is alive, with what it holds of a run.
+    pub fn holdings(
+        &self,
+        run: RunId,
+    ) -> impl Iterator<Item = (&Address, &AgentHeartbeat, Option<&RunHoldings>)> {
+        let alive = self.machines.iter().filter(|(address, _)| self.is_up(address));
+        alive.map(move |(address, machine)| (address, &machine.heartbeat, machine.disk.runs.get(&run)))
+    }
+
+    /// The most that any machine holds which counts as alive, but has given no sign of that since then.
+    pub fn runs_of_the_silent(&self, since: Duration) -> usize {
+        let silent = self.machines.iter().filter(|(it, _)| self.detector.is_silent_since(it, since));
+        silent.map(|(_, it)| it.disk.runs.len()).max().unwrap_or(0)
+    }
+
+    /// For a run that has been deleted.
+    pub fn forget(&mut self, run: RunId) {
+        self.machines.values_mut().for_each(|machine| machine.disk.forget(run));
+    }
+
+    /// One that has fallen silent since may come back with another disk, so what it said no longer counts.
+    pub fn has_holdings_of(&self, machine: &Address) -> bool {
+        self.is_up(machine) && self.machines[machine].disk.has_told_all
+    }
+
+    /// Those that have yet to say what they hold. One that is writing a manifest of a run which the catalog lacks cannot
+    /// yet say, and nor can one that cannot read it.
+    pub fn unheard(&self, awaited: &[Address], record: &Record) -> Vec<Address> {
+        let has_told_all = |machine: &Machine| {
+            let unreadable =
+                machine.disk.runs.iter().filter(|(_, held)| held.is_unreadable).map(|(run, _)| run);
+            machine.disk.writing.iter().chain(unreadable).all(|&run| record.runs.get(run).is_some())
+        };
+        let has_said = |it: &Address| self.has_holdings_of(it) && has_told_all(&self.machines[it]);
+        awaited.iter().filter(|it| !has_said(it)).cloned().collect()
+    }
+
+    /// The machine's incarnation, and the version of its holdings.
+    pub fn holdings_version(&self, machine: &Address) -> Option<(u64, u64)> {
+        self.machines.get(machine).map(|machine| (machine.heartbeat.incarnation, machine.disk.version))
+    }
+}

@@ -1,0 +1,237 @@
+//! The machines that the coordinator knows of, and what each has last said. The detector judges which are up.
+
+mod disks;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use disks::Disk;
+pub use disks::Holders;
+use tidewarp_checkpoint::{Absent, Address, EpochId, RunId};
+use tidewarp_messages::copysets::Rule;
+use tidewarp_messages::{AgentConfig, AgentHeartbeat, Ailment, HoldingsUpdate, Trouble, timing};
+
+use super::detector::Detector;
+
+pub struct Roster {
+    pub build: u64,
+
+    /// See [`AgentConfig::clock_origin`].
+    pub clock_origin: Duration,
+    hosts: Vec<Address>,
+    /// The machines that are not among the hosts, and that it or its predecessor has heard from.
+    guests: BTreeSet<Address>,
+    predecessor: Option<Address>,
+    machines: BTreeMap<Address, Machine>,
+    /// The first and the last of the machines that have lately come, each soon after another.
+    arrivals: RangeInclusive<Duration>,
+    pub detector: Detector,
+    /// Until then, the machines that it does not hear may be following or choosing another coordinator.
+    contested_until: Duration,
+    /// The runs of which some machine has said something that the census has not yet seen.
+    changed_runs: BTreeSet<RunId>,
+}
+
+struct Machine {
+    heartbeat: AgentHeartbeat,
+    disk: Disk,
+}
+
+impl Roster {
+    pub fn new(now: Duration, config: &AgentConfig, predecessor: Option<Address>) -> Self {
+        Self {
+            build: config.build,
+
+            clock_origin: config.clock_origin,
+            hosts: config.hosts.clone(),
+            guests: BTreeSet::new(),
+            predecessor,
+            machines: BTreeMap::new(),
+            arrivals: now..=now,
+            detector: Detector::new(now, config),
+            contested_until: now,
+            changed_runs: BTreeSet::new(),
+        }
+    }
+
+    pub fn hear(
+        &mut self,
+        now: Duration,
+        from: &Address,
+        mut heartbeat: AgentHeartbeat,
+        update: Option<HoldingsUpdate>,
+    ) {
+        self.detector.hear(now, from, &heartbeat);
+        heartbeat.ailment = self.ailment_of(from).or(heartbeat.ailment);
+        let old = self.machines.remove(from);
+        if old.is_none() {
+            let is_in_a_row = now < *self.arrivals.end() + timing::LONG_GRACE;
+            self.arrivals = if is_in_a_row { *self.arrivals.start() } else { now }..=now;
+            self.guests.extend((!self.hosts.contains(from)).then(|| from.clone()));
+        }
+        let same = old.filter(|old| old.heartbeat.incarnation == heartbeat.incarnation);
+        let mut disk = same.map(|old| old.disk).unwrap_or_default();
+        if let Some(update) = update {
+            disk.take(update, &mut self.changed_runs);
+        }
+        self.machines.insert(from.clone(), Machine { heartbeat, disk });
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        let heard_most = self.hears_most_hosts();
+        self.detector.tick(now);
+        if heard_most && !self.hears_most_hosts() && self.hosts.len() > 2 {
+            self.note_contest(now);
+        }
+    }
+
+    pub fn expect(&mut self, guests: &BTreeSet<Address>) {
+        self.guests.extend(guests.iter().filter(|guest| !self.hosts.contains(guest)).cloned());
+    }
+
+    /// Those that are up, or that it has yet to give time to speak.
+    pub fn present_guests(&self, now: Duration) -> impl Iterator<Item = &Address> {
+        let is_early = !self.has_waited(now, timing::LONG_GRACE);
+        self.guests
+            .iter()
+            .filter(move |&guest| self.machines.get(guest).map_or(is_early, |_| self.is_up(guest)))
+    }
+
+    /// The office has just changed hands, or is claimed by an agent that may do better, or the register is failing, so
+    /// that nobody could claim it.
+    pub fn note_contest(&mut self, now: Duration) {
+        self.contested_until = now + timing::SUCCESSION;
+    }
+
+    /// Whether machines that seem to be missing may be well, and about to replace this coordinator.
+    pub fn is_contested(&self, now: Duration) -> bool {
+        now < self.contested_until && self.known().any(|machine| self.heartbeat(machine).is_none())
+    }
+
+    /// Whether every known machine has been heard from, or has had this long since the last one was. A brief wait is not spent on
+    /// the last coordinator, which has most likely failed.
+    pub fn is_complete(&self, now: Duration, grace: Duration) -> bool {
+        let excused = self.predecessor.as_ref().filter(|_| grace <= timing::BRIEF_GRACE);
+        self.has_waited(now, grace)
+            || self.known().all(|machine| self.machines.contains_key(machine) || Some(machine) == excused)
+    }
+
+    /// Whether every host has said what it holds, or the rest have had long enough. A list of runs is given as soon as
+    /// the census names a host as unheard, so it must not do that before the machines that are not listed could speak.
+    pub fn is_ready_for_census(&self, now: Duration) -> bool {
+        self.has_waited(now, timing::LONG_GRACE) || self.hosts.iter().all(|host| self.has_holdings_of(host))
+    }
+
+    /// Whether machines that are not among the hosts, and that nobody would miss, have had their chance to speak.
+    pub fn has_settled(&self, now: Duration) -> bool {
+        self.has_waited(now, timing::BRIEF_GRACE)
+    }
+
+    /// Whether no machine has come for this long. Machines that keep coming are not waited for without end.
+    fn has_waited(&self, now: Duration, grace: Duration) -> bool {
+        now >= (*self.arrivals.end() + grace).min(*self.arrivals.start() + timing::LONGEST_GRACE)
+    }
+
+    /// Why a process that was enrolled in an epoch can no longer be counted on there.
+    pub fn failure_of(&self, machine: &Address, incarnation: u64, epoch: EpochId) -> Option<String> {
+        let Some(heartbeat) = self.heartbeat(machine) else { return Some(format!("{machine} fell silent")) };
+        if heartbeat.incarnation != incarnation {
+            return Some(format!("{machine} restarted"));
+        }
+        match heartbeat.epochs.iter().find(|(other, _)| *other == epoch) {
+            Some((_, trouble)) => trouble.as_ref().map(|trouble| format!("on {machine}, {}", trouble.reason)),
+            None => (heartbeat.highest_epoch >= epoch).then(|| format!("{machine} has left the epoch")),
+        }
+    }
+
+    pub fn ailment_of(&self, machine: &Address) -> Option<Ailment> {
+        self.detector.assess(machine)?.ailment
+    }
+
+    /// What the epoch's members have said is wrong.
+    pub fn troubles_in(&self, epoch: EpochId) -> impl Iterator<Item = (&Address, &Trouble)> {
+        self.machines.iter().filter_map(move |(address, machine)| {
+            let (_, trouble) = machine.heartbeat.epochs.iter().find(|(other, _)| *other == epoch)?;
+            Some((address, trouble.as_ref()?))
+        })
+    }
+
+    pub fn zone_of(&self, machine: &Address) -> Option<&str> {
+        self.machines.get(machine)?.heartbeat.zone.as_deref()
+    }
+
+    /// Whether a machine can keep copies in a zone that these others lack, and that this many copies should reach.
+    pub fn adds_a_zone(&self, machine: &Address, others: &[Address], copies: usize) -> bool {
+        let zones = || others.iter().map(|other| self.zone_of(other));
+        self.heartbeat(machine).is_some_and(AgentHeartbeat::can_keep_copies)
+            && Rule::new(copies, zones().chain([self.zone_of(machine)])).zones
+                > Rule::new(copies, zones()).zones
+    }
+
+    pub fn has_disk_fault(&self, machine: &Address) -> bool {
+        self.detector.assess(machine).is_some_and(|it| it.has_disk_fault)
+    }
+
+    pub fn is_draining(&self, machine: &Address) -> bool {
+        self.detector.assess(machine).is_some_and(|it| it.is_draining)
+    }
+
+    pub fn is_in(&self, machine: &Address, epoch: EpochId) -> bool {
+        self.heartbeat(machine)
+            .is_some_and(|heartbeat| heartbeat.epochs.iter().any(|(other, _)| *other == epoch))
+    }
+
+    /// In the order of the list of hosts, and then by name, so that copysets change as little as they can.
+    pub fn alive(&self) -> Vec<(&Address, &AgentHeartbeat)> {
+        self.known().filter_map(|machine| Some((machine, self.heartbeat(machine)?))).collect()
+    }
+
+    /// The machines that cannot take part, each with the reason if it is alive.
+    pub fn absent(&self) -> Absent {
+        let describe = |address: &Address| match self.heartbeat(address) {
+            None => Some(address.clone()),
+            Some(heartbeat) => {
+                let fault = heartbeat.disk_fault.as_ref().map(|fault| format!("disk: {fault}"));
+                let ailment = self.ailment_of(address).map(|ailment| ailment.to_string());
+                let drain = heartbeat.is_draining().then(|| "it is draining".into());
+                drain.or(fault).or(ailment).map(|why| format!("{address} ({why})").into())
+            }
+        };
+        Absent(self.known().filter_map(describe).collect())
+    }
+
+    pub fn highest_epoch(&self) -> EpochId {
+        self.machines.values().map(|machine| machine.heartbeat.highest_epoch).max().unwrap_or_default()
+    }
+
+    pub fn is_alive_as(&self, machine: &Address, incarnation: u64) -> bool {
+        self.heartbeat(machine).is_some_and(|heartbeat| heartbeat.incarnation == incarnation)
+    }
+
+    /// Counted as a challenger counts: itself, and the hosts that it hears.
+    pub fn reach(&self, own: &Address) -> usize {
+        1 + self.hosts.iter().filter(|&host| host != own && self.heartbeat(host).is_some()).count()
+    }
+
+    pub fn hears_most_hosts(&self) -> bool {
+        2 * self.hosts.iter().filter(|host| self.heartbeat(host).is_some()).count() > self.hosts.len()
+    }
+
+    pub fn hosts(&self) -> &[Address] {
+        &self.hosts
+    }
+
+    pub fn known(&self) -> impl Iterator<Item = &Address> {
+        self.hosts.iter().chain(&self.guests)
+    }
+
+    /// The last heartbeat of a machine that is alive.
+    pub fn heartbeat(&self, machine: &Address) -> Option<&AgentHeartbeat> {
+        self.is_up(machine).then(|| &self.machines[machine].heartbeat)
+    }
+
+    fn is_up(&self, machine: &Address) -> bool {
+        self.detector.assess(machine).is_some()
+    }
+}
