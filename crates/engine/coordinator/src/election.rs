@@ -481,7 +481,11 @@ impl Election {
             leadership.tenure = Tenure::Held;
         }
         let holder = |record: &Record| (record.term, record.coordinator.clone(), record.incarnation);
-        match record.filter(|record| holder(record) == holder(&leadership.recorded)) {
+        // A claim that it had made in vain may yet land in a register that has been emptied since.
+        let lineages = [leadership.recorded.lineage(), leadership.coordinator.record().lineage()];
+        match record
+            .filter(|it| holder(it) == holder(&leadership.recorded) && lineages.contains(&it.lineage()))
+        {
             Some(record) => {
                 // No run is tried before the census, so to have given way until then was no turn.
                 self.has_had_turn &=
