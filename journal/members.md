@@ -16,6 +16,8 @@ A run now takes no machine in while it has a standby, unless the newcomer adds a
 
 A sick member is left out only if a standby has been probed. Counting on any machine that is up would loop for ever while the only healthy one is cut off.
 
+Parts used to spread over the whole cluster. With narrow members, every small run's went to the first two machines, which also run etcd. Ties now go to the emptier disks, in steps of 2 GiB so that a study stays with its inputs.
+
 The simulator's checks on allotments and on further checkpoints look at an epoch's members. They would have gone blind, so they now count the standbys too.
 
 ## Memory

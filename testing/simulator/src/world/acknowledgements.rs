@@ -161,7 +161,8 @@ impl World<'_> {
         let born = self.checker.lineages[&record.lineage()];
         let owed = (0..).zip(&self.machines).filter(move |&(id, machine)| {
             let is_known = id < self.plan.cluster.machines;
-            let is_deaf = self.machines[machine_at(&record.coordinator)].runs_other_build();
+            let deaf_until = self.machines[machine_at(&record.coordinator)].other_build_until;
+            let is_deaf = !deaf_until.is_zero() && self.now < deaf_until + SETTLING;
             let can_know = is_known || !is_deaf || record.guests.contains(&machine.address);
             (is_known && machine.disk_changed_at <= born) || (self.is_sound(machine) && can_know)
         });
