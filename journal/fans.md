@@ -40,3 +40,21 @@ again, and the whole was slower than before. A tile's first event now searches f
 - **The tiles of these runs** are dealt by the golden ratio, since neighbours share nothing but their cost.
 - **Shelved arrays have huge pages.** A chase of pointers through 256 MiB of shared memory took 36 ns a step with them, and 60 without.
 - **A holder** sends a part that is wanted whole as it is. It used to pack its rows again for each machine.
+
+## At full size
+
+The question for 100 machines was whether the city converges, since smaller ones do so in three iterations. [The times are here](../docs/evidence/performance.md#a-study-of-the-main-jobs-city).
+The first two replannings took 46 and 26 s, where other machines had taken 100 and 44, and the admissions 25 and 7 for 43 and 22. The changes were not timed apart there.
+On the one machine that was profiled, the first replanning's events took 25 core-seconds, which makes about 2,500 in all. That machine then waited 16 s for slower ones, and had waited 6 s for their landmarks.
+Its cores were under half busy in loadings, which are now most of an iteration.
+
+| iteration | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| step before it | 20 | 20 | 20 | 10 | 10.5 | 20 | 20 | 20 | 5 | 5 |
+| gap, % | 6.0 | 11.0 | 8.5 | 3.6 | 1.7 | 1.5 | 4.0 | 6.9 | 3.2 | 4.1 |
+| forced releases, thousands | 102 | 203 | 180 | 53 | 8 | 3 | 64 | 173 | | 76 |
+| unfinished, thousands | 90 | 325 | 220 | 69 | 21 | 11 | 81 | 175 | 59 | 121 |
+
+The gap follows the forced releases: parts of the city lock up in some loadings and not in others. **A wrong guess** was that the step alone does that. It was set to 5 by hand for the last two, and the gap still rose,
+so the schedule is as it was. A queue for each turn has not been tried. The command was killed in iteration 9, and three machines lost power a minute apart after that, at the cost of one recovery each.
+The eleven iterations took 909 s and 53,600 core-seconds.
