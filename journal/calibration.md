@@ -13,7 +13,7 @@ L-BFGS, which is written here in forty lines because it must give the same bits 
 
 Routes give only the slope. Each round's own loading gives the level, so errors in which trip passes which count do not accumulate.
 
-## Trials
+## The first trials
 
 Each cell is the %RMSE of the held-out counts, before and after. The demand is spoiled as a whole, up or down, or by +30% or -30% for each origin, destination or pair.
 The town has true counts on every link, of which 30 are held out, and its bridges jam. Anaheim has 0.8 times its demand and 300 counts, 62 held out.
@@ -45,3 +45,36 @@ The priors were set on the town and Anaheim. The mean length moved by under 1.5%
 There is also a floor: Anaheim's true demand, taken to a gap of 0.2% in place of 1%, misses its own counts by 3.8%.
 
 Holding each tenth of the trips by length to 0.2% of all trips was too tight: on two roads of equal length it forbade moving trucks against cars. It is now 2%, and the mean length 0.7%.
+
+## Why Chicago Sketch stalled
+
+The guess about routes was the smaller of two causes. Each was measured by itself.
+
+**Old routes survive a study.** The true demand, put on the routes of each spoiled study, missed the true volumes by 3.2% (pairs), 6.6% (origins), 7.6% (destinations) and 17.6% (down), all at gaps under 0.4%.
+So each round now routes its trips as an import would. That also ended the choice between warm and cold starts.
+
+**The priors were fixed.** With 387 origins, as many destinations and 480 counts, a fit that may move both meets the counts for the wrong reasons. In a linear model on the true routes, the held-out %RMSE was:
+
+| | origins | destinations | pairs |
+|---|---|---|---|
+| Before | 25 | 32 | 9.0 |
+| Fixed priors | 18 | 9.5 | 10.4 |
+| Fixed priors, with the counts' scatter learnt | 16 | 12.5 | 13.7 |
+| **All learnt from the counts,** by MacKay's updates, and held lightly to the first guesses | 7.9 | 9.1 | |
+| The same, with one count in 20 halved or doubled | 17 | 14 | |
+| **That, with a scatter of its own for each count** | 9.9 | 7.1 | |
+
+Without that hold the updates reached 1.6 for both kinds of zone and 6.1 for pairs, and then overflowed in one. They must begin by distrusting the counts, or single pairs are bent to a broken one before it stands out.
+
+`benchmarks/calibration.py` makes whole trials, with 600 counts of which a fifth are held out. The second draw was not used in the design, and its counts come from a gap of 0.15%, where calibration stops at 1%.
+The first was made before each count had its own scatter.
+
+| Held out | up | down | origins | destinations | pairs |
+|---|---|---|---|---|---|
+| First draw: %RMSE | 46 to 1.2 | 46 to 0.7 | 29 to 8.8 | 25 to 3.5 | **11.5 to 7.1** |
+| GEH under 5 | 100% | 100% | 89% | 98% | 90% |
+| Second draw: %RMSE | 53 to 3.4 | 51 to 2.9 | 23 to 7.9 | **27 to 14.8** | **9.2 to 7.8** |
+| GEH under 5 | 98% | 97% | 90% | 93% | 91% |
+
+Those in bold do not halve. These trials flatter the method, since their truth has our own routes. Against the network's published static volumes, the true demand went from 23.5 to 24.1,
+and four fifths of it from 33.5 to 24.6.

@@ -32,7 +32,7 @@ project changes. Otherwise informed drivers would gain the study's own gap, and 
 On a fork whose main way keeps 450 an hour for 900 trips, the narrowing costs 450 vehicle-hours with nobody informed and 30 with everyone. 450 trips have to go round, and 522 do,
 because the news lags.
 
-## Cost
+## The first cost
 
 A fortieth of the city has 1M trips. These are core-seconds of a sequential day, from one run each of the tests' build on a busy machine. The aim was twice the plain day.
 
@@ -40,3 +40,27 @@ A fortieth of the city has 1M trips. These are core-seconds of a sequential day,
 |---|---|---|
 | No project | 30 | 43, 1.5x |
 | The 20 busiest links shut | 33 to 38 | 120, **3.2x to 3.7x**, with 59,514 diversions |
+
+## Making it cheaper
+
+A profile showed three things. The day did not use the network's own tiles. Every look walked the whole route, even with no news anywhere. And a driver who had found no way round searched again two minutes later.
+A vehicle now remembers in one byte that its route is unchanged, or what delay it has accepted. Together these took a fortieth of the city from 92 to 72 core-seconds on two workers, and moved the closure's cost by 0.4%.
+They were not measured apart.
+
+**The wrong guess was that failed searches cost most.** Those that succeed try 101M links of 126M, or 6,800 each, because the landmarks' bound is only three quarters of the time.
+
+| Tried for those | Links tried | Why it was not kept |
+|---|---|---|
+| No further from the destination than after 2,000 links | 108M in those that succeed | No gain |
+| Weighted A*, with 20% or 40% more bound | 89M or 75M | 3% or 7% of the diversions were lost. With vertices reopened it gained nothing. The branch `tried/hasty-diversions` has it |
+| Giving up after 30,000 links | 126M | The closure cost 1.2% more. The limit is 100,000, against a search of the whole city |
+
+`benchmarks/diversion.py` shuts the 20 busiest links for an hour. This is a tenth of the city, with 4M trips, after two iterations of a study, at `01e24dec` on 32 workers and as many idle cores. Each is three runs.
+
+| | Seconds | Core-seconds |
+|---|---|---|
+| Nobody informed | 7.4, 6.9, 6.9 | 112, 108, 109 |
+| Half informed, with 8,260 diversions | 12.7, 12.6, 13.8 | 210, 210, 219 |
+| Ratio | **1.7x to 2.0x** | **1.9x to 2.0x** |
+
+At a fortieth, with 14,886 diversions, it is 2.2x. The whole city has not been run.

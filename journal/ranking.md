@@ -34,6 +34,7 @@ It lowers its limit of iterations in time, and notes that limit, so that `resume
 All cases go a few iterations at a time, or a stop would find one seed finished and the rest not begun. At first a stopped ranking gave its latest figures. Those allow for no ties at forks, so on Chicago Sketch nine minutes
 ended in three times "no verdict", one of them for 534 to 721 hours. Every stage now ends with that test, and a stop leaves the last stage's verdicts.
 
-## Not done
+## The record
 
-With agents, the chain's record is written whole after each run. A ranking of 75 projects has over 10,000 runs, and that cost has not been measured.
+With agents, the chain's record was written whole after each run. It takes 1.8 KB for a run, and 75 projects of 20 iterations make 23,000, so that would have come to 470 GB.
+Runs side by side are now noted once ten times the last save's cost has passed, and their inputs are deleted only after that. No ranking of that size has been run.

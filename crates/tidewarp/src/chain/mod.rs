@@ -345,6 +345,9 @@ impl<'a> Chain<'a> {
     /// release's run stays, for `verify`.
     pub fn discard(&mut self, id: &str) -> anyhow::Result<()> {
         let position = self.record.position(id)?;
+        if self.record.runs[position].place.is_with_agents() && self.unsaved.puts_off(id) {
+            return Ok(());
+        }
         if self.record.runs[position].is_inherited() && self.record.runs[position].read(&self.folder).is_ok()
         {
             return self.keep_only_here(id);

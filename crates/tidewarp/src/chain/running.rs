@@ -79,7 +79,7 @@ impl<'a> Chain<'a> {
     pub fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&str]) -> anyhow::Result<ChainedRun> {
         match self.prepare(name, scenario, inputs)? {
             Next::Finished(run) => Ok(run),
-            Next::Errand(errand) => self.take_in(errand.carry_out(false)?),
+            Next::Errand(errand) => self.take_in(errand.carry_out(false)?, false),
         }
     }
 
@@ -118,11 +118,12 @@ impl<'a> Chain<'a> {
     pub(super) fn take_in(
         &mut self,
         Done { name, run, tables, files, stopwatch }: Done,
+        is_beside_others: bool,
     ) -> anyhow::Result<ChainedRun> {
         self.others_cpu_s += stopwatch.agents_cpu_s.get().unwrap_or(&0.0);
         let place = files.as_ref().map_or(Place::Agents, |files| Place::Folder(hash_of(files)));
-        let may_wait = files.is_some() && self.unsaved.may_wait();
-        files.into_iter().for_each(|files| self.unsaved.add(&run.id, files));
+        let may_wait = (files.is_some() || is_beside_others) && self.unsaved.may_wait(files.is_some());
+        self.unsaved.add(&run.id, files);
         self.add(self.entry(&name, &run, tables, place))?;
         if may_wait { Ok(run) } else { self.save().map(|()| run) }
     }

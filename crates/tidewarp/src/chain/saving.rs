@@ -1,7 +1,8 @@
 //! When a chain writes down what it has done.
 //!
 //! Syncing a small network's tables takes far longer than making them. So those of runs in this process stay in memory,
-//! and only the ones that are still needed when a save falls due are ever written.
+//! and only the ones that are still needed when a save falls due are ever written. A long record takes a while to write too, so
+//! runs that agents finish side by side are noted together. A resumed command finds the others with the agents.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -22,8 +23,12 @@ pub struct Unsaved {
     tables: HashMap<String, Attachments>,
     /// The names of runs whose copies the saved record still needs.
     discarded: Vec<String>,
+    /// The ids of runs that agents must keep for the same reason.
+    spent: Vec<String>,
     has_runs: bool,
-    due: Instant,
+    since: Instant,
+    /// Of the last save.
+    cost: Duration,
 }
 
 impl Unsaved {
@@ -32,17 +37,27 @@ impl Unsaved {
             tables: HashMap::new(),
             discarded: Vec::new(),
             has_runs: false,
-            due: Instant::now() + INTERVAL,
+            spent: Vec::new(),
+            since: Instant::now(),
+            cost: Duration::ZERO,
         }
     }
 
-    pub fn add(&mut self, id: &str, tables: Attachments) {
-        self.tables.insert(id.into(), tables);
+    /// `tables` is `None` if agents have them.
+    pub fn add(&mut self, id: &str, tables: Option<Attachments>) {
+        self.tables.extend(tables.map(|tables| (id.into(), tables)));
         self.has_runs = true;
     }
 
-    pub fn may_wait(&self) -> bool {
-        Instant::now() < self.due
+    pub fn may_wait(&self, is_in_process: bool) -> bool {
+        let waited = self.since.elapsed();
+        waited < INTERVAL_PER_COST * self.cost || is_in_process && waited < INTERVAL
+    }
+
+    /// Says whether the discarding of a run that agents have must wait for the next save, which then sees to it.
+    pub fn puts_off(&mut self, id: &str) -> bool {
+        self.spent.extend(self.has_runs.then(|| id.into()));
+        self.has_runs
     }
 }
 
@@ -64,10 +79,10 @@ impl Chain<'_> {
         }
         (self.record.wall_s, self.record.cpu_s) = (self.seconds(), self.cpu_seconds());
         self.folder.write_json(RECORD, &self.record)?;
-        let Unsaved { discarded, .. } = std::mem::replace(&mut self.unsaved, Unsaved::nothing());
+        let Unsaved { discarded, spent, .. } = std::mem::replace(&mut self.unsaved, Unsaved::nothing());
         discarded.iter().try_for_each(|name| self.folder.remove_tables(copy_path(name)))?;
-        self.unsaved.due = Instant::now() + INTERVAL.max(INTERVAL_PER_COST * began.elapsed());
-        Ok(())
+        self.unsaved.cost = began.elapsed();
+        spent.iter().try_for_each(|id| self.discard(id))
     }
 
     pub(super) fn tables_of(&self, entry: &Entry) -> anyhow::Result<Attachments> {

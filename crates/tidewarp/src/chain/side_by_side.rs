@@ -24,7 +24,7 @@ pub struct Side<'s, 'c, 'a> {
     chain: &'s Mutex<&'c mut Chain<'a>>,
     /// The first of any part's.
     error: &'s OnceLock<anyhow::Error>,
-    /// Whether its next run may have been submitted by an earlier command.
+    /// Whether its runs may have been submitted by an earlier command.
     is_resumed: bool,
     ids: Vec<String>,
 }
@@ -59,8 +59,8 @@ impl<'c, 'a> Side<'_, 'c, 'a> {
         let run = match next {
             Next::Finished(run) => run,
             Next::Errand(errand) => {
-                let done = errand.carry_out(std::mem::take(&mut self.is_resumed))?;
-                self.chain().take_in(done)?
+                let done = errand.carry_out(self.is_resumed)?;
+                self.chain().take_in(done, true)?
             }
         };
         self.ids.push(run.id.clone());
@@ -104,9 +104,10 @@ impl Chain<'_> {
             let later = &mut self.record.runs[first.unwrap_or(earlier)..];
             later.sort_by_cached_key(|entry| ids.iter().position(|id| **id == entry.run.id));
         }
-        error
-            .into_inner()
-            .map_or_else(|| Ok(done.into_iter().filter_map(|(.., answer)| answer).collect()), Err)
+        error.into_inner().map_or(Ok(()), Err)?;
+        // Only the first such work of a resumed command looks for runs that were submitted before.
+        self.request.engine.job().is_some().then(|| self.save_runs()).transpose()?;
+        Ok(done.into_iter().filter_map(|(.., answer)| answer).collect())
     }
 
     /// For the command's own work on the folder, which is done once the function that this gives has returned. With a cluster
