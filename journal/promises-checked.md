@@ -137,6 +137,7 @@ Every agent, worker and etcd member was a process of its own, all on one machine
 | G40 | A submission that is refused outright leaves no run; if a try may have reached a disk, the refusal says so; a half-saved run is listed and queued once `--copies` disks can take it | r/guarantees | Held in the cases that had broken it | `dcf5206` |
 | G41 | Workers and etcd members end with their agent, however it ends | r/guarantees, g/cluster | Held | `dcf5206` |
 | G42 | A machine that joins is given work | r/guarantees | Held | `dcf5206` |
+| G43 | A failure touches only the runs that have workers on that machine or need it for their copies, unless it is the coordinator's | g/cluster | Held | `42fa4b66` |
 
 ## H. The HTTP API
 
@@ -229,6 +230,7 @@ Every agent, worker and etcd member was a process of its own, all on one machine
 | K25 | An operator's etcd is not compacted unless asked; if its quota fills, runs stall and nothing saved is lost; a supervised etcd is always compacted | g/cluster | Held | `dcf5206` |
 | K26 | The systemd unit and the Slurm line work as given | g/cluster | Held in the cases that had broken it | `dcf5206` |
 | K27 | An agent's `--memory` bounds what clients can make it hold | README, r/http | Held in the cases that had broken it | `dcf5206` |
+| K28 | Once `drain` returns, the machine can be erased with nothing lost. It is refused only if too few machines or members of etcd would be left | g/cluster | Nothing was lost; one refusal was needless | `42fa4b66` |
 
 ## E. The engine and the balancer
 
@@ -330,6 +332,9 @@ Every agent, worker and etcd member was a process of its own, all on one machine
 | S16 | Skims hold the fastest time and its distance between every two zones, the same in Parquet and OMX, with null or NaN where there is no way | g/studies, r/studies | Held in the cases that had broken it | `dcf5206` |
 | S17 | `routes/` holds the links of every trip; `final/`, `base/` and `project/` are ordinary results folders | g/studies, r/studies | Held, also in [the case that had broken it](bugs/study-takes-anothers-unfinished-folder.md) | `dcf5206` |
 | S18 | Totals of a sampled study or comparison are multiplied by its expansion, and the other tables are not | r/studies | Held in the cases that had broken it | `dcf5206` |
+| S19 | A ranking, a calibration and a day with a surprise each have one digest, whatever fails | g/ranking, g/calibrating, g/surprises | Held | `42fa4b66` |
+| S20 | Work that goes on after a deadline gives the digest that it would have had without | g/nights | Held | `42fa4b66` |
+| S21 | A ranking's figure is exactly what `compare` gives with the same seeds and iterations | g/ranking | Held | `42fa4b66` |
 
 ## R. Results
 

@@ -681,6 +681,10 @@ A model that made none of these changes read them.
 | Two expected failures that became kept cases (`9d617255`) | Stricter, with the same 400 and 8 attempts |
 | The case `half-saved-run-loses-every-host-at-once` | The reader aimed it afresh, with a longer path that 11 attempts of 16 take. Its plan of 16 faults had lost the situation |
 | The checker, on hosts that show a command (`91bdf318`) | Looser, with the guarantees: a coordinator that is not sound need reach only one host. That is still as strict as before `5454249e` |
+| The simulator's incarnations (`6db9dec6`) | Yes. Two processes of one machine could draw the same word, which real ones cannot. No draw moves |
+| The simulator's ended agents (`966741ff`) | Yes. Half of them are now also seen to have ended, and the rest still only break their links |
+| The checker, on guests that a list must wait for (`b9400596`, `f349afa2`) | Looser, and rightly. The guarantees owe nothing to a guest that the record does not know, and a coordinator of another build cannot hear one |
+| The checker, on a list with a deleted run (`b9400596`) | **Looser, and by more than it need be.** A tombstone that has just come from a late disk is excused while the list says that it is incomplete, with no limit of time |
 
 ### Three kept cases that had lost their situations
 
