@@ -34,14 +34,18 @@ def main():
     parser.add_argument("agent", type=int)
     parser.add_argument("--start", type=float, default=-math.inf, help="seconds into each run (default: before it)")
     parser.add_argument("--stop", type=float, default=math.inf, help="likewise (default: never)")
+    parser.add_argument("--every", type=int, default=1, help="slow only one run in so many")
+    parser.add_argument("--turn", type=int, default=0, help="which of those, from 0")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
-    loops, began = [], None
+    loops, began, runs = [], None, -1
     try:
         while True:
-            began = (began or time.monotonic()) if has_workers(options.agent) else None
+            is_running = has_workers(options.agent)
+            runs += is_running and not began
+            began = (began or time.monotonic()) if is_running else None
             age = time.monotonic() - began if began else -1
-            if not options.start <= age < options.stop:
+            if not options.start <= age < options.stop or runs % options.every != options.turn:
                 stop(loops)
             elif not loops:
                 loops += [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(4)]

@@ -9,7 +9,7 @@ use crate::measure::capacity::{Capacity, CapacityMeter, SpeedTest};
 use crate::measure::demand::DemandMeter;
 use crate::measure::noise::Noise;
 use crate::measure::speeds::Speeds;
-use crate::placement::graph::TileGraph;
+use crate::placement::graph::{Knowledge, TileGraph};
 use crate::placement::topology::Topology;
 use crate::planner::draft::{Draft, Limits};
 use crate::planner::grid::{GridPlanner, Outlook, bearing};
@@ -25,6 +25,8 @@ const PERIOD_NS: f64 = 50e6;
 const LEAST_TOLERANCE: f64 = 0.05;
 const TOLERANCE_FOR_NOISE: f64 = 4.0;
 const GREATEST_TOLERANCE: f64 = 0.25;
+/// On a lattice, what the scatter leaves uneven between workers soon passes, and a busy tile takes milliseconds to move.
+const LEAST_TOLERANCE_ON_A_LATTICE: f64 = 0.25;
 /// The most that a worker spends on diffusion's moves, as a part of its time. It bounds the dip that they cause.
 const MOVING_SHARE: f64 = 0.3;
 /// A smoothed estimate is out by about this many times its usual change in a period.
@@ -199,5 +201,6 @@ fn diffuse(draft: &mut Draft, links: &mut Links, noises: [f64; 2], time_each_ns:
     if machines.any(|(time, &is_saturated)| time > limit && is_saturated) {
         diffusion::spread(draft, links, for_machines, diffusion::LINKING_OVERLOAD);
     }
-    workers::even_out(draft, for_workers);
+    let least = if draft.graph.knowledge == Knowledge::Lattice { LEAST_TOLERANCE_ON_A_LATTICE } else { 0.0 };
+    workers::even_out(draft, for_workers.max(least));
 }
