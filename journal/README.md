@@ -34,6 +34,7 @@ The open ones are listed under the [known issues](../docs/known-issues.md). [lea
 | [critical-path](critical-path.md) | What does a night wait for, and why had we got that wrong? |
 | [grid](grid.md) | How are a hundred machines balanced without giving any a new neighbour? |
 | [remembered-speeds](remembered-speeds.md) | How is a run dealt rightly from its start? |
+| [busiest-machine](busiest-machine.md) | What holds a dealt night back, and do coarse cells pay? |
 | [night-time](night-time.md) | Which of a dozen ways to shorten the night gained anything? |
 | [worker-life](worker-life.md) | How can a worker's process serve again, with nothing of its past? |
 | [layout](layout.md) | Which crate may depend on which, and how does a model add to the program? |
