@@ -36,8 +36,8 @@ Wrong guesses on the way:
 - **A recovery should keep all the machines that it has.** Each doomed one then cost one more failure. Now only the longest-lived are sure to stay.
   These two changes together took a loss every 2 s from 0.19 to 0.29 (one run each).
 - **A pause costs at most a failure.** Once its machine's timeout has grown it is waited out, however cheap a failure would be.
-- **The coordinator remembers.** It sat on a rented machine three times in a row, and each successor began with no history. A guest that came well after the
-  coordinator now leaves the office to others for 0.8 s.
+- **The coordinator remembers.** It sat on a rented machine three times in a row, and each successor began with no history. A guest
+  now leaves the office to others for 0.8 s.
 
 ## Joins and timeouts
 
@@ -45,7 +45,7 @@ A change of machines costs a restart and the work done while its cut is saved. I
 the next failure, is more. A recovery takes in any that are worth their risk, but waits only 0.2 s longer for them than for its own.
 
 Only failures that no machine's loss explains lengthen the timeouts. The last failure never counts, since a link often breaks before its
-machine is missed. A false alarm of under 1.5 s lengthens everyone's timeout, so three machines that pause in turn cost one alarm and not three.
+machine is missed. A false alarm of under 2.75 s lengthens everyone's timeout, so three machines that pause in turn cost one alarm and not three.
 
 ## What it gained
 
@@ -68,6 +68,30 @@ And the three steady machines reached 0.28 and not 0.5, for two reasons. GVT mov
 short after a failure. And the run went on cutting every 2 s, which took a fifth of its time, for failures that it could no longer meet. It now forgets
 them once all the risk lies with machines that it has left out.
 
-Those two changes have not been timed with real processes. In the simulator (`cargo test -p tidewarp-simulator --test sim churn -- --nocapture`), with both, a loss every
+In the simulator (`cargo test -p tidewarp-simulator --test sim churn -- --nocapture`), with both, a loss every
 5 s went from 1.20 times what the steady machines take alone to 0.87, one every 2 s from 1.32 to 1.18, and pauses of 2 s from 1.25 to 1.17.
-Nor has the case of 16M LPs been timed again: nothing was saved in it before or after, most likely because its workers were given only the default memory.
+
+## Steps and pauses
+
+A trace of that PHOLD showed that its whole run was 18 steps. GVT, and so each cut, lagged up to two of them, and the step was shortened only four steps after a failure.
+Now a step may take a sixteenth of the interval between cuts, or 250 ms in a run that has not failed, and one that takes twice that is shortened at once.
+It is never shortened for its time below 200 events for a worker or 0.1 ms for a tile. Without that floor, a run of 16M LPs whose first seconds were slow went to the shortest step there is.
+
+Short steps make pauses worse, since a lead of two steps is then soon used up. Three machines that pause for 2 s in turn, every 3 s, allow these at best:
+
+| policy | goodput, on paper |
+|---|---|
+| Wait for each | 0.33 |
+| Leave all three out | 0.50 |
+| Run ahead only while a round is stuck | 0.50, since the others then wait while the paused machine catches up. Not built |
+| **Keep a lead that outlasts a pause** (`slack.rs`) | 0.78, the pace of one machine that pauses 2 s in 9 |
+
+The lead grows only after a round has been held up, and only while under 1.5% of the events are undone. So the main job, which undoes 5%, gets none.
+Probation now adds up only the part of each pause that the lead could not cover, and takes the worst machine for the rest.
+
+Wrong guesses:
+
+- **A few steps show the waste.** In a small model they often showed none, so pausing machines were kept for a lead that never came: 3.25 times what the steady machines
+  take alone, in the simulator. With a hundred undone events added to those seen, it is 1.27.
+- **A machine is up until it is given up.** Once the timeout covered a pause, a paused machine went on gaining uptime, outlived its lapses, and was invited in while it
+  was frozen. That cost 0.85 against 0.70 in the simulator, with one such machine.
