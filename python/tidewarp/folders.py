@@ -300,9 +300,7 @@ class Chain(Results):
 
     @property
     def summary(self) -> dict[str, Any]:
-        summary, file = super().summary, self.path / self.RECORD
-        if parts.first_changed(self.path, [file]):
-            raise TidewarpError(f"{file} is not as it was written; tidewarp.resume({str(self.path)!r}) mends it")
+        summary, file = super().summary, self._as_written(self.RECORD)
         # Earlier builds listed no checksums.
         if summary["state"] == "finished" and file not in parts.proved(self.path):
             if summary["digest"] != digest_of_runs(self.path):
@@ -313,6 +311,12 @@ class Chain(Results):
     def settled(self) -> bool:
         """Whether the work has finished, with an answer that more iterations would hardly move."""
         return self.finished and bool(self.summary.get("settled", self.summary.get("converged")))
+
+    def _as_written(self, name: str) -> Path:
+        file = self.path / name
+        if parts.first_changed(self.path, [file]):
+            raise TidewarpError(f"{file} is not as it was written; tidewarp.resume({str(self.path)!r}) mends it")
+        return file
 
 
 class Study(Chain):
@@ -432,9 +436,7 @@ class Calibration(Chain):
 
     def demand(self) -> pd.DataFrame:
         """A row for each pair of zones and class, with its new `volume` and the `factor` that gave it."""
-        file = self.path / "demand.csv"
-        if parts.first_changed(self.path, [file]):
-            raise TidewarpError(f"{file} is not as it was written; tidewarp.resume({str(self.path)!r}) mends it")
+        file = self._as_written("demand.csv")
         return pd.read_csv(file, dtype=dict.fromkeys(["o_zone_id", "d_zone_id", "class"], str), keep_default_na=False)
 
     def _outcome(self) -> str:

@@ -4,8 +4,6 @@ from typing import Any
 
 import pandas as pd
 
-from . import parts
-from .errors import TidewarpError
 from .folders import Chain
 
 
@@ -16,10 +14,7 @@ class Ranking(Chain):
 
     def projects(self) -> pd.DataFrame:
         """A row for each project, best first, as in `ranking.csv`."""
-        file = self.path / "ranking.csv"
-        if parts.first_changed(self.path, [file]):
-            raise TidewarpError(f"{file} is not as it was written; tidewarp.resume({str(self.path)!r}) mends it")
-        return pd.read_csv(file, converters={"project": str})
+        return pd.read_csv(self._as_written("ranking.csv"), converters={"project": str})
 
     def project(self, name: str) -> dict[str, Any]:
         """All that is known of one, with its `doubts`, `margins`, `seeds` and `changes`."""

@@ -184,7 +184,7 @@ impl CalibrationRecord {
     fn doubts(&self) -> Vec<String> {
         if self.state != State::Finished {
             return vec![format!(
-                "The calibration is not finished. This is the best demand after {} rounds.",
+                "The calibration is not finished. This is the best demand up to round {}.",
                 self.rounds
             )];
         }
