@@ -1,0 +1,67 @@
+//! The true gap of a small study's routes: the day is driven again with one driver on another route, for every route of a sample.
+//!
+//!     true_gap SCENARIO END < ROUTES
+//!
+//! Each line has a trip's number, origin, departure and links, in the order of a study's `routes/`. `benchmarks/verdicts/tangles.py` uses it.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tidewarp_assign::{ArcId, Graph, Loading, Plans};
+use tidewarp_import::Imported;
+use tidewarp_model::{EarlierRuns, LpId, Model, Scenario};
+use tidewarp_rows::{AttachedRuns, attachment_key, encode_part};
+
+const SAMPLED: usize = 50;
+
+/// A row of the plans.
+fn plan(graph: &Graph, trip: &[u64], route: &[ArcId]) -> [u64; 8] {
+    let code = graph.encode(trip[1] as LpId, route.iter().copied()).words()[0];
+    [0, trip[1], trip[0], trip[2], graph.arc(route[route.len() - 1]).to.into(), 0, code, 0]
+}
+
+fn loading(scenario: &Scenario, plans: &[[u64; 8]]) -> Result<Loading<Imported>> {
+    let mut parts = BTreeMap::new();
+    for (table, words) in Plans::tables().iter().zip([plans.as_flattened(), &[]]) {
+        parts.insert(attachment_key("plans", &table.name, 0), encode_part(table, words)?.parquet);
+    }
+    let earlier_runs = EarlierRuns(Some(Arc::new(AttachedRuns::new(parts))));
+    Ok(Loading::from_scenario(&Scenario { earlier_runs, ..scenario.clone() })?)
+}
+
+fn arrivals(loading: &Loading<Imported>) -> Result<HashMap<u64, u64>> {
+    let (trips, (_, rows)) = (&loading.spec().tables[0], tidewarp_sequential::run(loading)?);
+    Ok(rows[0].chunks(2 + trips.columns.len()).map(|row| (row[2], row[0])).collect())
+}
+
+/// The network must have no cycle.
+fn all_routes(graph: &Graph, from: LpId, to: LpId) -> Vec<Vec<ArcId>> {
+    let by = |arc| all_routes(graph, graph.arc(arc).to, to).into_iter().map(move |on| [vec![arc], on].concat());
+    if from == to { vec![Vec::new()] } else { graph.leaving(from).flat_map(by).collect() }
+}
+
+fn main() -> Result<()> {
+    let argument = |index| std::env::args().nth(index).context("usage: true_gap SCENARIO END < ROUTES");
+    let keys = [&format!("end={}", argument(2)?), "loading={plans='plans'}", "output.tables=[trips]"];
+    let scenario = Scenario::load(argument(1)?.as_ref(), &keys)?;
+    let graph = Graph::new(&loading(&scenario, &[])?.network.roads);
+    let arcs = HashMap::<u64, _>::from_iter((0..graph.arcs() as ArcId).map(|arc| (graph.link(arc).into(), arc)));
+    let numbers = |line: &str| line.split(' ').map(str::parse).collect();
+    let trips: Vec<Vec<u64>> = std::io::read_to_string(std::io::stdin())?.lines().map(numbers).collect::<Result<_, _>>()?;
+    let own = |trip: &Vec<u64>| plan(&graph, trip, &Vec::from_iter(trip[3..].iter().map(|link| arcs[link])));
+    let plans = Vec::from_iter(trips.iter().map(own));
+    let (as_driven, mut own_ms, mut best_ms) = (arrivals(&loading(&scenario, &plans)?)?, 0, 0);
+    for (place, &[_, origin, trip, depart, goal, ..]) in plans.iter().enumerate().step_by(plans.len().div_ceil(SAMPLED)) {
+        let (mut changed, mut soonest) = (plans.clone(), as_driven[&trip]);
+        for route in all_routes(&graph, origin as LpId, goal as LpId) {
+            changed[place] = plan(&graph, &trips[place], &route);
+            if changed[place] != plans[place] {
+                soonest = soonest.min(arrivals(&loading(&scenario, &changed)?)?[&trip]);
+            }
+        }
+        (own_ms, best_ms) = (own_ms + as_driven[&trip] - depart, best_ms + soonest - depart);
+    }
+    println!("{}", own_ms as f64 / best_ms as f64 - 1.0);
+    Ok(())
+}
