@@ -62,6 +62,7 @@ class CalibrateOptions(UnattendedOptions, total=False):
 
 class VerdictOptions(UnattendedOptions, total=False):
     seeds: int
+    region: int
     sample_only: bool
     iterations: int
     keep_iterations: bool

@@ -5,7 +5,7 @@ mod traffic;
 
 use std::process::ExitCode;
 
-use tidewarp_assign::{Admission, ChoosingLoading, DayLoading, FirstPlans, Loading, Replanning};
+use tidewarp_assign::{Admission, ChoosingLoading, Cordon, DayLoading, FirstPlans, Loading, Replanning};
 use tidewarp_import::Imported;
 use tidewarp_traffic::City;
 use traffic::{EarlierRules, TrafficHooks};
@@ -16,6 +16,8 @@ fn main() -> ExitCode {
         // The runs of a study come first, since the plain models would take their scenarios too.
         .with::<FirstPlans<City>>()
         .with_hooks::<FirstPlans<Imported>>(&EarlierRules)
+        .with::<Cordon<City>>()
+        .with::<Cordon<Imported>>()
         .with::<Replanning<City>>()
         .with::<Replanning<Imported>>()
         .with::<Admission<City>>()

@@ -29,6 +29,7 @@ mod parts;
 mod ports;
 mod processes;
 mod ranking;
+mod regions;
 mod releases;
 mod reporting;
 mod reserved_lanes;

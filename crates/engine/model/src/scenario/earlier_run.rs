@@ -19,7 +19,7 @@ pub type RowKeys = Range<(Time, LpId)>;
 ///
 /// Read in [`crate::Model::constants`], so that a machine fetches only what its own tiles need. Never read in
 /// [`crate::Model::from_scenario`]: clients and agents call that too, and have no rows to give.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct EarlierRun {
     name: String,
     runs: EarlierRuns,

@@ -37,7 +37,8 @@ fn arrivals(loading: &Loading<Imported>) -> Result<HashMap<u64, u64>> {
 
 /// The network must have no cycle.
 fn all_routes(graph: &Graph, from: LpId, to: LpId) -> Vec<Vec<ArcId>> {
-    let by = |arc| all_routes(graph, graph.arc(arc).to, to).into_iter().map(move |on| [vec![arc], on].concat());
+    let by =
+        |arc| all_routes(graph, graph.arc(arc).to, to).into_iter().map(move |on| [vec![arc], on].concat());
     if from == to { vec![Vec::new()] } else { graph.leaving(from).flat_map(by).collect() }
 }
 
@@ -46,13 +47,17 @@ fn main() -> Result<()> {
     let keys = [&format!("end={}", argument(2)?), "loading={plans='plans'}", "output.tables=[trips]"];
     let scenario = Scenario::load(argument(1)?.as_ref(), &keys)?;
     let graph = Graph::new(&loading(&scenario, &[])?.network.roads);
-    let arcs = HashMap::<u64, _>::from_iter((0..graph.arcs() as ArcId).map(|arc| (graph.link(arc).into(), arc)));
+    let arcs =
+        HashMap::<u64, _>::from_iter((0..graph.arcs() as ArcId).map(|arc| (graph.link(arc).into(), arc)));
     let numbers = |line: &str| line.split(' ').map(str::parse).collect();
-    let trips: Vec<Vec<u64>> = std::io::read_to_string(std::io::stdin())?.lines().map(numbers).collect::<Result<_, _>>()?;
+    let trips: Vec<Vec<u64>> =
+        std::io::read_to_string(std::io::stdin())?.lines().map(numbers).collect::<Result<_, _>>()?;
     let own = |trip: &Vec<u64>| plan(&graph, trip, &Vec::from_iter(trip[3..].iter().map(|link| arcs[link])));
     let plans = Vec::from_iter(trips.iter().map(own));
     let (as_driven, mut own_ms, mut best_ms) = (arrivals(&loading(&scenario, &plans)?)?, 0, 0);
-    for (place, &[_, origin, trip, depart, goal, ..]) in plans.iter().enumerate().step_by(plans.len().div_ceil(SAMPLED)) {
+    for (place, &[_, origin, trip, depart, goal, ..]) in
+        plans.iter().enumerate().step_by(plans.len().div_ceil(SAMPLED))
+    {
         let (mut changed, mut soonest) = (plans.clone(), as_driven[&trip]);
         for route in all_routes(&graph, origin as LpId, goal as LpId) {
             changed[place] = plan(&graph, &trips[place], &route);

@@ -133,6 +133,11 @@ impl<N: BaseNetwork> Network for Choosing<N> {
         self.routed.links(lps)
     }
 
+    #[inline(always)]
+    fn replayed_delay_ms(&self, from: LpId, exit: u16, entered: Time) -> u32 {
+        self.routed.replayed_delay_ms(from, exit, entered)
+    }
+
     fn headway_before_project(&self, link: u32) -> Option<u32> {
         self.routed.headway_before_project(link)
     }

@@ -32,7 +32,7 @@ const DOUBTED_PART: u64 = 5;
 const FILLING_PART: Time = 4;
 /// One with more than a few is long, and the order of its drivers hardly matters until it fills.
 const FEW_PLACES: Time = 100;
-/// Turning drivers out of sight before a still longer one is full keeps a regional study from converging.
+/// Turning drivers out of sight before a still longer one keeps a regional study from converging, so only a major fork does.
 const MOST_PLACES: Time = 300;
 /// Until their way is filling, drivers go no further than this out of sight.
 const CALM_VENTURE_MS: u32 = 60_000;
@@ -57,6 +57,8 @@ struct InSight {
     filling_ms: Time,
     /// Whether that lets its own drivers go far out of sight.
     is_escaped: bool,
+    /// Whether its having no room does.
+    overflows: bool,
     /// The exit with which its way begins, and where that ends.
     way: u16,
     end: LpId,
@@ -110,6 +112,7 @@ impl Forks {
                         empty_ms,
                         filling_ms: filling * Time::from(self.router.graph.headway_ms(arc)),
                         is_escaped,
+                        overflows: is_escaped || step.is_major != 0,
                         way: way[0].way,
                         end: way[way.len() - 1].to,
                         is_short: places <= FEW_PLACES,
@@ -149,8 +152,8 @@ impl Forks {
             .iter()
             .zip(leaves)
             .filter(|(link, left)| *left - ready >= link.empty_ms + link.filling_ms);
-        let is_filling =
-            sight.is_full || filling.clone().any(|(link, _)| link.way == sight.exit && link.is_escaped);
+        let is_filling = (sight.is_full && own_way.overflows)
+            || filling.clone().any(|(link, _)| link.way == sight.exit && link.is_escaped);
         // Those bound for the other ways choose too. Otherwise every chance peak would take drivers off a way for good.
         let is_twin = |link: &InSight| link.way != own_way.way && link.end == own_way.end;
         if !is_filling && filling.count() == 0 && !in_sight.iter().any(|link| link.is_short || is_twin(link))

@@ -200,6 +200,11 @@ impl Iteration {
         self.travel_ms as f64 / 3.6e6
     }
 
+    /// The part of them that links added beyond its region.
+    pub fn replayed_hours(&self) -> f64 {
+        self.replanning.total("replayed_ms").unwrap_or(0) as f64 / 3.6e6
+    }
+
     /// What drivers could still save, each by switching alone.
     pub fn excess_hours(&self) -> f64 {
         self.vehicle_hours() * self.gap / (1.0 + self.gap)

@@ -12,7 +12,7 @@ use crate::ways::{LONGEST_WAY, open_exits};
 const STRETCHES_TRIED: usize = 16;
 /// Those who join a way are few if they number no more than this part of those who come along it.
 const FEW_PART: u32 = 10;
-/// A fork with this part of all crossings can decide a study's hours, and sees through any junction.
+/// A fork with this part of all crossings is major, and sees through any junction.
 const MAJOR_PART: u64 = 50;
 
 /// An arc, with the intersection that it leaves.
@@ -54,6 +54,11 @@ impl<'a> Junctions<'a> {
         Self { graph, all: entering.iter().copied().map(u64::from).sum(), on_arcs, entering }
     }
 
+    /// Whether an intersection has so much of the traffic that it can decide a study's hours.
+    pub fn is_major(&self, fork: LpId) -> bool {
+        MAJOR_PART * u64::from(self.entering[fork as usize]) > self.all
+    }
+
     /// Whether the later of two links in a row has much traffic from elsewhere. A fork's clock for it is then partly a guess.
     pub fn many_join(&self, arc: ArcId, onward: ArcId) -> bool {
         let [coming, going] = [arc, onward].map(|arc| self.on_arcs[arc as usize]);
@@ -74,7 +79,7 @@ impl<'a> Junctions<'a> {
         exit @ (fork, _): Exit,
         next: impl Fn(&Exit) -> Option<Exit> + Copy,
     ) -> Vec<Stretch> {
-        let (graph, is_major) = (self.graph, MAJOR_PART * u64::from(self.entering[fork as usize]) > self.all);
+        let (graph, is_major) = (self.graph, self.is_major(fork));
         let stretch = |first: Exit, before, before_ms: u32| {
             let add = |(_, ms): (_, u32), link: Exit| (link, ms.saturating_add(graph.arc(link.1).empty_ms));
             let (last, empty_ms) =

@@ -9,6 +9,9 @@ const FIRST_STEP: u32 = 5 * WHOLE_STEP;
 pub const GREATEST_STEP: u32 = 20 * WHOLE_STEP;
 /// Noise in the gap cuts the step, and with a smaller one a study would seem to settle only because it had all but stopped.
 const LEAST_STEP: u32 = WHOLE_STEP;
+/// A comparison begins with this, unless over that share of the trips would then want to switch.
+const HOTTEST_STEP: u32 = 100 * WHOLE_STEP;
+const MOST_SWITCHING: f64 = 0.8;
 /// So that a way which has become free is found in the end.
 const LEAST_EXPLORING: u64 = WHOLE_STEP as u64 / 32;
 /// A gap that grows by more than this factor shows an overshoot, and not just noise.
@@ -40,6 +43,17 @@ pub fn step(rule: Rule, earlier: &[Iteration]) -> u32 {
         (Rule::Saving, []) => FIRST_STEP,
     };
     step.clamp(LEAST_STEP, GREATEST_STEP)
+}
+
+/// For a case of a comparison that has had so many iterations. Small savings are taken up at once, which a study's steps would
+/// need hundreds of iterations for, and the noise of that then dies down. `journal/annealing.md` has the trials.
+pub fn annealing_step(done: usize, last: &Iteration) -> u32 {
+    let by_gap = if last.is_locked_up() {
+        LEAST_STEP
+    } else {
+        (MOST_SWITCHING / last.gap * f64::from(WHOLE_STEP)) as u32
+    };
+    (HOTTEST_STEP / (1 + 2 * done as u32)).min(by_gap).max(LEAST_STEP)
 }
 
 /// The share of the trips that search with no delay to avoid. It is the larger, the more of the gap lay beyond the delays.

@@ -7,6 +7,7 @@ use tidewarp_model::{Array, EarlierRun, LpId, LpSet};
 use tidewarp_traffic::{Link, WayLink, choice_tables};
 
 use crate::junctions::Junctions;
+use crate::region::Region;
 use crate::roads::{BaseNetwork, Roads};
 use crate::router::{ArcId, Graph, NEVER};
 
@@ -37,7 +38,9 @@ pub struct Step {
     pub free_flow_ms: u32,
     junction_after: u32,
     /// Whether many others join its way before it.
-    is_guessed: u32,
+    is_guessed: u16,
+    /// That of its fork.
+    pub is_major: u16,
 }
 
 impl Step {
@@ -86,8 +89,11 @@ impl Ways {
         forks: impl FnOnce() -> Vec<LpId>,
     ) -> Self {
         let follows_merge = merges(graph);
-        let (steps, ends) = graph.shelf.get(name, &[loading], || {
-            let steps = Self::walk(roads, graph, &follows_merge, &forks(), &Junctions::read(graph, loading));
+        let (steps, ends) = graph.shelf.get(name, &Region::sources(graph.region.as_deref(), loading), || {
+            let enters_region =
+                |&fork: &LpId| graph.leaving(fork).any(|arc| !graph.excludes(graph.arc(arc).to));
+            let forks = Vec::from_iter(forks().into_iter().filter(enters_region));
+            let steps = Self::walk(roads, graph, &follows_merge, &forks, &Junctions::read(graph, loading));
             let mut ends = Vec::from_iter(steps.iter().zip(0..).map(|(step, place)| [step.to, place]));
             let beyond_junctions = steps.iter().zip(0..).filter(|(step, _)| step.follows_junction());
             ends.extend(beyond_junctions.map(|(step, place)| [step.from, place]));
@@ -131,7 +137,8 @@ impl Ways {
                         places: link.places(),
                         free_flow_ms: link.free_flow_ms,
                         junction_after: junction_after.map_or(NO_JUNCTION, |last| last.link),
-                        is_guessed: last.map_or(0, |last| last.is_guessed) | u32::from(is_joined),
+                        is_guessed: last.map_or(0, |last| last.is_guessed) | u16::from(is_joined),
+                        is_major: junctions.is_major(fork).into(),
                     });
                     links.extend(last);
                 }

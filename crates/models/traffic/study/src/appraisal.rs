@@ -88,7 +88,8 @@ impl Appraisal {
         let estimate = Estimate::of(&Vec::from_iter(seeds.iter().map(differences)));
         let margins = estimate.margins(expansion, hours / sum(|it| it.base.trips).max(1.0));
         let Interval { mean, low, high } =
-            Margins { edge: Seed::edge(seeds), ..margins }.around(estimate.mean());
+            Margins { edge: Seed::edge(seeds), border: Seed::border(seeds, expansion), ..margins }
+                .around(estimate.mean());
         let net_benefit = Interval { mean: mean_vot * mean, low: mean_vot * low, high: mean_vot * high };
         let drivers_benefit = net_benefit.mean - (project_revenue - base_revenue);
         Some(Self { net_benefit, drivers_benefit, base_revenue, project_revenue, classes: effects })

@@ -1,12 +1,13 @@
 //! A base and any number of projects, each iterated on from a study under several seeds.
 //!
 //! A study that has met its goal still drifts, by more than many projects save. So the base is iterated further too, on the
-//! same draws, and only the difference is reported. No case depends on another, so one base serves every project.
+//! same draws, and only the difference is reported. No case depends on another, so one base serves every project,
+//! unless the study is so large that each is judged in a region of its own.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tidewarp::{Folder, Time, note};
 use tidewarp_assign::{Changes, CutOff, Equilibrium, Iteration, Runner};
@@ -15,6 +16,7 @@ use tidewarp_traffic::rules::Class;
 
 use crate::names::roads_of;
 use crate::project::Project;
+use crate::regions;
 use crate::runner::{ChainRunner, SideRunner};
 use crate::study::{State, StudyRecord, describe, percent};
 use crate::time_left::Countdown;
@@ -22,6 +24,9 @@ use crate::time_left::Countdown;
 pub const BASE: &str = "base";
 /// Unless the user gives their number, a project has as many iterations as one of these.
 const STAGES: [usize; 4] = [10, 20, 40, 80];
+/// A smaller study is cheap and quiet enough to be iterated whole.
+const FEWEST_TRIPS_FOR_REGIONS: u64 = 500_000;
+const REGION_MINUTES: u32 = 4;
 const FIRST_STEP: usize = 2;
 const STEP: usize = 5;
 /// How long loadings go on after the scenario's `end`. A trip that was counted only so far would hide a project's cost.
@@ -33,6 +38,9 @@ pub struct Terms {
     pub seeds: u32,
     /// Of each case and seed, or `None` for as many as it needs. The later half are averaged.
     pub iterations: Option<usize>,
+    /// How far a project's region reaches, or 0 for the whole network. `None` leaves that to the study's size.
+    #[serde(default)]
+    pub region_minutes: Option<u32>,
     pub keeps_iterations: bool,
     /// Whether the study is of a sample, whose trips have been cloned for want of the whole table.
     #[serde(default)]
@@ -46,6 +54,13 @@ impl Terms {
     pub(crate) fn stage_after(&self, done: usize) -> Option<usize> {
         let stages = self.iterations.as_ref().map_or(&STAGES[..], std::slice::from_ref);
         stages.iter().copied().find(|&stage| stage > done)
+    }
+
+    /// `None` if projects are judged on the whole network.
+    pub(crate) fn reach_minutes(&self, trips: u64) -> Option<u32> {
+        self.region_minutes
+            .or((trips > FEWEST_TRIPS_FOR_REGIONS).then_some(REGION_MINUTES))
+            .filter(|&it| it > 0)
     }
 
     fn most_iterations(&self) -> usize {
@@ -67,9 +82,13 @@ pub struct Cases<'a> {
     /// The real vehicles that each simulated one stands for.
     pub expansion: f64,
     pub classes: Vec<Class>,
-    /// By seed.
-    pub base: Vec<Branch>,
+    /// Each case has a branch for each seed. Projects on the whole network share the first base, and one in a region has its own.
+    pub bases: Vec<Vec<Branch>>,
     pub projects: Vec<Vec<Branch>>,
+    /// By project, the place of its base.
+    base_of: Vec<usize>,
+    /// All trips under the first seed, before any iteration.
+    pub whole: Equilibrium,
 }
 
 impl<'a> Cases<'a> {
@@ -89,30 +108,67 @@ impl<'a> Cases<'a> {
             Equilibrium::reseed(runner, &scenario, study.rule, &study.history, seed, is_of_a_sample)?
                 .with_overtime(OVERTIME_MS)
         })?;
-        let nothing = Changes::new();
-        let projects = projects.iter().map(|(name, project)| (&**name, &*project.name, &project.changes));
-        let cases = [(BASE, BASE, &nothing)].into_iter().chain(projects);
+        let (regions, nothing) = (regions::starts(runner, terms, &starts, projects)?, Changes::new());
+        // Each is a name for its runs, a title, its changes and its starts.
+        let shared = if regions.iter().any(Vec::is_empty) { &starts[..] } else { &[] };
+        let (mut bases, mut others, mut base_of) =
+            (vec![(BASE, BASE, &nothing, shared)], Vec::new(), Vec::new());
+        for ((name, project), region) in projects.iter().zip(&regions) {
+            base_of.push(if region.is_empty() { 0 } else { bases.len() });
+            bases.extend((!region.is_empty()).then_some((BASE, BASE, &nothing, &region[..])));
+            others.push((
+                &**name,
+                &*project.name,
+                &project.changes,
+                if region.is_empty() { shared } else { region },
+            ));
+        }
+        let cases = bases.iter().chain(&others);
         let mut wanted =
-            Vec::from_iter(cases.flat_map(|case| (0..starts.len()).map(move |seed| (case, seed))));
-        let branches = runner.side_by_side(&mut wanted, |runner, &mut ((name, title, changes), seed)| {
-            let equilibrium = match starts[seed].branch(runner, name, changes) {
-                Err(error) if error.is::<CutOff>() => Err(error).context(format!("`{title}`")),
-                branch => branch,
-            }?;
-            let label = format!("{title}, seed {} of {}", seed + 1, starts.len());
-            Ok(Branch { label, equilibrium, tippings: BTreeMap::new() })
-        })?;
-        runner.discard(starts.iter().map(Equilibrium::plans))?;
+            Vec::from_iter(cases.clone().flat_map(|&case| (0..case.3.len()).map(move |seed| (case, seed))));
+        let branches =
+            runner.side_by_side(&mut wanted, |runner, &mut ((name, title, changes, starts), seed)| {
+                let equilibrium = starts[seed].branch(runner, name, changes).map_err(naming(title))?;
+                let label = format!("{title}, seed {} of {}", seed + 1, starts.len());
+                Ok(Branch { label, equilibrium, tippings: BTreeMap::new() })
+            })?;
+        // The routes of a region go back among the first.
+        runner.discard(starts.iter().skip(usize::from(bases.len() > 1)).map(Equilibrium::plans))?;
         let mut branches = branches.into_iter();
-        let mut next_case = || Vec::from_iter(branches.by_ref().take(starts.len()));
-        let base = next_case();
-        let projects = std::iter::repeat_with(next_case).take_while(|case| !case.is_empty()).collect();
-        Ok(Self { terms, expansion, classes: roads_of(&scenario)?.rules.classes, base, projects })
+        let mut cases = cases.map(|case| Vec::from_iter(branches.by_ref().take(case.3.len())));
+        Ok(Self {
+            terms,
+            expansion,
+            classes: roads_of(&scenario)?.rules.classes,
+            bases: cases.by_ref().take(bases.len()).collect(),
+            projects: cases.collect(),
+            base_of,
+            whole: starts[0].clone(),
+        })
+    }
+
+    pub fn are_dear(&self) -> bool {
+        self.whole.trips() > FEWEST_TRIPS_FOR_REGIONS
+    }
+
+    pub fn base(&self, project: usize) -> &[Branch] {
+        &self.bases[self.base_of[project]]
+    }
+
+    /// Lets go of what the regions' runs have read.
+    pub fn discard_regions(&self, runner: &mut ChainRunner) -> Result<()> {
+        let cordons = Vec::from_iter(self.bases.iter().flatten().filter_map(|it| it.equilibrium.cordon()));
+        runner.discard(cordons.iter().copied().chain(cordons.first().map(|_| self.whole.plans())))
     }
 
     /// How many iterations both this project and the base have had under every seed.
     pub fn iterations(&self, project: usize) -> usize {
-        self.base.iter().chain(&self.projects[project]).map(|it| it.iterations().len()).min().unwrap_or(0)
+        self.base(project)
+            .iter()
+            .chain(&self.projects[project])
+            .map(|it| it.iterations().len())
+            .min()
+            .unwrap_or(0)
     }
 
     /// Brings each project to as many iterations as are wanted of it, and the base to the most of those. All go a few at a
@@ -141,8 +197,9 @@ impl<'a> Cases<'a> {
     }
 
     fn iterate(&mut self, runner: &mut ChainRunner, wanted: &[usize]) -> Result<()> {
-        let of_base = wanted.iter().copied().max().unwrap_or(0);
-        let cases = [(&mut self.base, &of_base)].into_iter().chain(self.projects.iter_mut().zip(wanted));
+        let mut of_bases = vec![0; self.bases.len()];
+        self.base_of.iter().zip(wanted).for_each(|(&base, &goal)| of_bases[base] = of_bases[base].max(goal));
+        let cases = self.bases.iter_mut().zip(&of_bases).chain(self.projects.iter_mut().zip(wanted));
         let branches = cases.flat_map(|(case, &goal)| case.iter_mut().map(move |branch| (branch, goal)));
         let mut behind = Vec::from_iter(branches.filter(|(branch, goal)| branch.iterations().len() < *goal));
         let done = behind.iter().map(|(branch, _)| branch.iterations().len()).sum();
@@ -155,16 +212,27 @@ impl<'a> Cases<'a> {
         Ok(())
     }
 
-    /// Finds whether the base, where it stands, is on a knife's edge; and the projects too, if `all`. A verdict allows for
-    /// that only if both its cases were tipped after its last iteration.
-    pub fn tip(&mut self, runner: &mut ChainRunner, all: bool) -> Result<()> {
-        let (projects, expansion) = (self.projects.iter_mut().flatten().filter(|_| all), self.expansion);
-        let mut branches = Vec::from_iter(self.base.iter_mut().chain(projects));
+    /// Finds whether each case, where it stands, is on a knife's edge. A verdict allows for that only if both its cases were
+    /// tipped after its last iteration.
+    pub fn tip(&mut self, runner: &mut ChainRunner) -> Result<()> {
+        let mut branches = Vec::from_iter(self.bases.iter_mut().chain(&mut self.projects).flatten());
+        let expansion = self.expansion;
         runner.side_by_side(&mut branches, |runner, branch| branch.tip(runner, expansion)).map(drop)
     }
 }
 
+/// Says which project it is that strands trips.
+pub fn naming(title: &str) -> impl FnOnce(anyhow::Error) -> anyhow::Error {
+    move |error| if error.is::<CutOff>() { error.context(format!("`{title}`")) } else { error }
+}
+
 impl Branch {
+    /// For one in a region: all trips with its last routes among them, driven once.
+    pub fn put_back(&self, runner: &mut SideRunner, whole: &Equilibrium) -> Result<Self> {
+        let equilibrium = self.equilibrium.put_back(runner, whole)?;
+        Ok(Self { label: self.label.clone(), equilibrium, tippings: BTreeMap::new() })
+    }
+
     pub fn iterations(&self) -> &[Iteration] {
         self.equilibrium.own_iterations()
     }

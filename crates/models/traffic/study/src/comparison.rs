@@ -2,18 +2,16 @@
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tidewarp::{Chain, EarlierRun, Folder, Scenario, Time, note};
-use tidewarp_assign::{FinishedRun, Runner};
-use tidewarp_traffic::link_stats_table;
+use tidewarp::{Chain, Folder, Time, note};
 
-use crate::cases::{BASE, Branch, Cases, Terms};
+use crate::cases::{BASE, Cases, Terms};
 use crate::changed_links::{ChangedLink, listing};
 use crate::project::Project;
 use crate::runner::ChainRunner;
 use crate::study::State;
 use crate::verdict::{PROJECT, Seed, Verdict};
 use crate::verdict_words::{CLONES, closing_report};
-use crate::{earlier_comparison, outputs, page};
+use crate::{earlier_comparison, last_loadings, outputs, page};
 
 /// What the user asked for.
 #[derive(Serialize, Deserialize)]
@@ -83,15 +81,9 @@ impl Comparison {
                 Verdict::of(cases, 0).map_or(Ok(()), |it| self.save(runner, it.cut_short(), state).map(drop))
             })?;
         }
-        cases.tip(runner, true)?;
+        cases.tip(runner)?;
         let mut verdict = Verdict::of(cases, 0).context("a comparison needs one iteration at least")?;
-        for (seed, Seed { base, project, .. }) in verdict.seeds.iter_mut().enumerate() {
-            for (name, case, branches) in [(PROJECT, project, &cases.projects[0]), (BASE, base, &cases.base)]
-            {
-                let volumes = self.drive_last(runner, name, seed, &branches[seed])?.into_iter();
-                case.volumes = volumes.map(|it| (cases.expansion * f64::from(it)).round() as u32).collect();
-            }
-        }
+        last_loadings::drive(runner, cases, &mut verdict, self.skim_period_ms)?;
         runner.chain.save_runs()?;
         let series = (1..).zip(&verdict.seeds).flat_map(|(seed, Seed { base, project, .. })| {
             [(BASE, base), (PROJECT, project)].map(|(name, case)| (Some((name, seed)), &case.iterations[..]))
@@ -99,26 +91,6 @@ impl Comparison {
         outputs::write_iterations(runner.chain.folder(), &Vec::from_iter(series))?;
         outputs::write_link_volumes(runner.chain.folder(), runner.chain.models(), &verdict.seeds)?;
         self.save(runner, verdict, State::Finished)
-    }
-
-    /// Gives the volumes of a case's last loading. Under the first seed, that also fills a results folder of the case's name.
-    fn drive_last(
-        &self,
-        runner: &mut ChainRunner,
-        name: &str,
-        seed: usize,
-        branch: &Branch,
-    ) -> Result<Vec<u32>> {
-        let last = branch.iterations().last().context("there is no iteration to drive")?;
-        let last_run = format!("seed-{}-{name}-volumes", seed + 1);
-        let loading = runner.as_driven(&branch.equilibrium, last, &last_run)?;
-        if seed == 0 {
-            runner.run_into(name, loading.clone(), &last.plans)?;
-            outputs::write_case(&mut runner.chain, name, &loading, last, self.skim_period_ms)?;
-        }
-        let volumes = volumes(runner, &last_run, branch.equilibrium.in_overtime(loading), &last.plans)?;
-        // `resume` writes the first seed's routes and skims again.
-        branch.discard(runner, seed == 0).map(|()| volumes)
     }
 
     fn save(&self, runner: &mut ChainRunner, verdict: Verdict, state: State) -> Result<ComparisonRecord> {
@@ -139,23 +111,6 @@ impl Comparison {
         runner.chain.folder().write_json(ComparisonRecord::NAME, &record)?;
         Ok(record)
     }
-}
-
-/// Drives a loading again with one bin for the whole run.
-fn volumes(
-    runner: &mut ChainRunner,
-    name: &str,
-    mut loading: Scenario,
-    plans: &FinishedRun,
-) -> Result<Vec<u32>> {
-    loading.overrides.extend(["output.tables=[link_stats]", "output.bin=24000h"].map(String::from));
-    let (run, mut volumes) = (runner.run(name, loading, &[plans])?, Vec::new());
-    runner.chain.fetch(&run.id)?.read(&link_stats_table(), EarlierRun::ALL_ROWS, |row| {
-        let &[_, _, link, volume, ..] = row else { unreachable!() };
-        volumes.resize(volumes.len().max(link as usize + 1), 0);
-        volumes[link as usize] += volume as u32;
-    });
-    Ok(volumes)
 }
 
 fn finish(chain: Chain, record: &ComparisonRecord) -> Result<()> {

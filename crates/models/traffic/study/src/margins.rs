@@ -8,6 +8,8 @@ use crate::interval::{Confidence, Interval, mean};
 pub const CONFIDENCE: f64 = 0.95;
 /// An effect often moves as much in each doubling of the iterations as in the last. It is taken to do so up to here.
 const LONG_RUN: f64 = 320.0;
+/// In so many iterations drivers are still finding a project, which says nothing of its drift.
+const FIRST_SWINGS: usize = 4;
 /// An effect has settled if the margin for its drift is under this share of it.
 const SETTLED_SHARE: f64 = 0.05;
 /// A sample errs by chance, in which vehicles it holds; and by bias, in how they queue.
@@ -30,11 +32,14 @@ pub struct Margins {
     /// For the model's whole vehicles, places and milliseconds, which are the same under every seed.
     #[serde(default)]
     pub rounding: f64,
+    /// For what the trips of a region do to others beyond it.
+    #[serde(default)]
+    pub border: f64,
 }
 
 impl Margins {
     pub fn sum(self) -> f64 {
-        self.seeds + self.drift + self.sample + self.edge + self.rounding
+        self.seeds + self.drift + self.sample + self.edge + self.rounding + self.border
     }
 
     pub fn around(self, mean: f64) -> Interval {
@@ -67,7 +72,7 @@ pub struct Estimate {
     /// How much that has changed since there were half as many.
     drift: Interval,
     /// The same for the doubling before. An effect that is turning round hardly changes for a while.
-    earlier_drift: f64,
+    earlier_drift: Option<Interval>,
     /// Drivers are so slow to take up a small gain that the drift can show only a part of it.
     unclaimed: Interval,
     iterations: usize,
@@ -88,7 +93,7 @@ impl Estimate {
         Self {
             saving: confidence.interval(seeds.iter().map(|seed| saved(seed))),
             drift: drift_until(iterations),
-            earlier_drift: drift_until(iterations / 2).mean,
+            earlier_drift: (iterations / 4 >= FIRST_SWINGS).then(|| drift_until(iterations / 2)),
             unclaimed: confidence.interval(seeds.iter().map(|seed| unclaimed(seed))),
             iterations,
         }
@@ -109,6 +114,7 @@ impl Estimate {
             drift: self.drift_margin(),
             sample,
             edge: 0.0,
+            border: 0.0,
             rounding: ROUNDING_SHARE * effect,
         }
     }
@@ -125,8 +131,10 @@ impl Estimate {
 
     fn drift_margin(&self) -> f64 {
         let doublings = (LONG_RUN / self.iterations as f64).log2().max(1.0);
-        let in_a_doubling = self.drift.mean.abs().max(self.earlier_drift.abs() / 2.0);
-        (doublings * in_a_doubling).max(self.unclaimed.mean.abs())
+        // What may be noise does not go on from one doubling to the next.
+        let beyond_noise = |drift: Interval| drift.mean.abs() - drift.margin() / 2.0;
+        let in_a_doubling = beyond_noise(self.drift).max(self.earlier_drift.map_or(0.0, beyond_noise) / 2.0);
+        (doublings * in_a_doubling).max(self.drift.mean.abs()).max(self.unclaimed.mean.abs())
     }
 }
 

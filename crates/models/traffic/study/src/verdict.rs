@@ -8,11 +8,16 @@ use crate::cases::{BASE, Branch, Cases};
 use crate::interval::{Interval, mean};
 use crate::margins::{CONFIDENCE, Difference, Estimate, Margins, later_half};
 use crate::standing::{Cause, Doubt, doubt_of};
-use crate::verdict_words::{drift_warning, edge_warning, sample_warning};
+use crate::study::expanded;
+use crate::verdict_words::{border_warning, drift_warning, edge_warning, sample_warning};
 
 pub const PROJECT: &str = "project";
 /// An effect is on a knife's edge if the margin for that is over this share of it, and over the noise.
 const EDGE_SHARE: f64 = 0.1;
+/// Where iterations are dear, they end once the whole margin is under this share of the effect.
+const CLOSE_ENOUGH: f64 = 0.2;
+/// Whoever meets more delay beyond a region, or less, may change that of others by so many times as much.
+const BORDER_FACTOR: f64 = 2.0;
 
 #[derive(Serialize, Deserialize)]
 pub struct Verdict {
@@ -30,6 +35,8 @@ pub struct Verdict {
     pub project_vehicle_hours: f64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub appraisal: Option<Appraisal>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub region: Option<Region>,
     pub iterations: usize,
     pub seeds: Vec<Seed>,
     /// Whether more iterations would do little for it.
@@ -66,6 +73,23 @@ impl Seed {
     pub fn edge(seeds: &[Self]) -> f64 {
         mean(seeds.iter().map(|seed| seed.tipping)).abs()
     }
+
+    /// [`Margins::border`].
+    pub fn border(seeds: &[Self], expansion: f64) -> f64 {
+        let hours = |case: &Case| mean(later_half(&case.iterations).iter().map(Iteration::replayed_hours));
+        BORDER_FACTOR
+            * expansion
+            * mean(seeds.iter().map(|seed| hours(&seed.base) - hours(&seed.project))).abs()
+    }
+}
+
+/// What was iterated of a large network.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Region {
+    pub minutes: u32,
+    pub trips: u64,
+    /// Those of all other trips, which both totals include and the seeds do not.
+    pub other_vehicle_hours: f64,
 }
 
 /// The base or the project under one seed. If the trips are a sample, its hours and volumes are scaled up.
@@ -109,7 +133,7 @@ impl Verdict {
                 [base, project].map(|it| Case::of(&it.iterations()[..iterations], expansion));
             Seed { vehicle_hours_saved: base.vehicle_hours - project.vehicle_hours, tipping, base, project }
         };
-        let seeds = Vec::from_iter(cases.base.iter().zip(&cases.projects[project]).map(seed));
+        let seeds = Vec::from_iter(cases.base(project).iter().zip(&cases.projects[project]).map(seed));
         let differences = |seed: &Seed| {
             Difference::by_iteration(&seed.base.iterations, &seed.project.iterations, expansion)
         };
@@ -120,11 +144,13 @@ impl Verdict {
         };
         let doubts = [doubt(BASE, |seed| &seed.base), doubt(PROJECT, |seed| &seed.project)];
         let mut doubts = Vec::from_iter(doubts.into_iter().flatten());
-        let has_settled = doubts.is_empty() && estimate.has_settled();
         let margins = Margins {
             edge: Seed::edge(&seeds),
+            border: Seed::border(&seeds, expansion),
             ..estimate.margins(expansion, study.vehicle_hours / study.trips.max(1) as f64)
         };
+        let is_close_enough = cases.are_dear() && margins.sum() <= CLOSE_ENOUGH * estimate.mean().abs();
+        let has_settled = doubts.is_empty() && (estimate.has_settled() || is_close_enough);
         doubts.extend((expansion > 1.0).then(|| Doubt {
             cause: Cause::SampleOnly,
             case: None,
@@ -134,7 +160,16 @@ impl Verdict {
         let remarks = [
             estimate.is_moving().then(|| drift_warning(margins, iterations)),
             (margins.edge > margins.seeds.max(EDGE_SHARE * saved.mean.abs())).then(|| edge_warning(margins)),
+            (margins.border > margins.seeds.max(EDGE_SHARE * saved.mean.abs()))
+                .then(|| border_warning(margins)),
         ];
+        let first = &cases.base(project)[0].equilibrium;
+        let region = first.cordon().and(cases.terms.reach_minutes(cases.whole.trips())).map(|minutes| {
+            let own_hours = mean(seeds.iter().map(|seed| seed.base.vehicle_hours_by_iteration[0]));
+            let other_vehicle_hours = (study.vehicle_hours - own_hours).max(0.0);
+            Region { minutes, trips: expanded(first.trips(), expansion), other_vehicle_hours }
+        });
+        let elsewhere = region.map_or(0.0, |region| region.other_vehicle_hours);
         Some(Self {
             effect: match saved {
                 _ if !doubts.is_empty() => Effect::Unknown,
@@ -146,8 +181,9 @@ impl Verdict {
             vehicle_hours_saved: saved,
             confidence: CONFIDENCE,
             margins,
-            base_vehicle_hours: mean(seeds.iter().map(|seed| seed.base.vehicle_hours)),
-            project_vehicle_hours: mean(seeds.iter().map(|seed| seed.project.vehicle_hours)),
+            region,
+            base_vehicle_hours: elsewhere + mean(seeds.iter().map(|seed| seed.base.vehicle_hours)),
+            project_vehicle_hours: elsewhere + mean(seeds.iter().map(|seed| seed.project.vehicle_hours)),
             appraisal: Appraisal::of(&seeds, &cases.classes, expansion),
             iterations,
             seeds,

@@ -20,6 +20,13 @@ pub fn edge_warning(Margins { edge, .. }: Margins) -> String {
     )
 }
 
+pub fn border_warning(Margins { border, .. }: Margins) -> String {
+    format!(
+        "The project moves traffic on congested roads beyond the region that was simulated. The interval has been widened by \
+         {border:.1} vehicle-hours either way. A larger --region may narrow it."
+    )
+}
+
 pub fn sample_warning(margins: Margins) -> String {
     format!(
         "This is an estimate on a sample, and no verdict. A sample can misjudge a project. With every trip simulated, the effect could be anywhere in the interval, \
@@ -47,7 +54,7 @@ pub fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
     let ComparisonRecord { project, changes, digest, wall_s, verdict: record, .. } = record;
     let Verdict { base_vehicle_hours, project_vehicle_hours, iterations, .. } = record;
     let Interval { mean, low, high } = record.vehicle_hours_saved;
-    let Margins { seeds: noise, drift, sample, edge, rounding } = record.margins;
+    let Margins { seeds: noise, drift, sample, edge, rounding, border } = record.margins;
     let (verdict, range) = match record.effect {
         Effect::Unknown => {
             let why = match record.doubts.first().map(|doubt| doubt.cause) {
@@ -78,9 +85,14 @@ pub fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
             format!("lies between a cost of {:.1} and a saving of {high:.1}", low.abs()),
         ),
     };
-    let others = [(rounding, "rounding"), (edge, "ties at forks"), (sample, "the sample")]
-        .into_iter()
-        .filter(|&(margin, _)| margin >= 0.05);
+    let others = [
+        (rounding, "rounding"),
+        (edge, "ties at forks"),
+        (border, "the region's border"),
+        (sample, "the sample"),
+    ]
+    .into_iter()
+    .filter(|&(margin, _)| margin >= 0.05);
     let others = String::from_iter(others.map(|(margin, cause)| format!(", {margin:.1} for {cause}")));
     let confidence = match record.effect {
         Effect::Unknown => "which is not to be relied on".into(),

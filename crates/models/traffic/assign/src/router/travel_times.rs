@@ -7,6 +7,7 @@ use tidewarp_model::{Array, EarlierRun, LpId, Table, Time};
 use tidewarp_traffic::delay_tables;
 
 use super::{ArcId, Graph, NEVER};
+use crate::region::Region;
 use crate::shut_link::ShutLink;
 
 /// The bins in which loadings report delays. At 15 minutes the gap stalls twice as high.
@@ -48,7 +49,8 @@ impl TravelTimes {
         shut.retain(|&arc| graph.arc(arc).empty_ms != NEVER);
         shut.sort_unstable();
         let make = || (read_profiles(loading, graph, &shut), read_waits(loading, graph));
-        let ((profiles, marks_ms), (origin_waits, wait_starts)) = graph.shelf.get("times", &[loading], make);
+        let ((profiles, marks_ms), (origin_waits, wait_starts)) =
+            graph.shelf.get("times", &Region::sources(graph.region.as_deref(), loading), make);
         let times = Self { profiles, marks_ms, shut_links: Vec::new(), origin_waits, wait_starts };
         let shut_link = |arc: ArcId| {
             let open_ms =
@@ -114,23 +116,54 @@ impl TravelTimes {
 
 /// With their marks. `shut` has the open links that incidents shut, in order.
 fn read_profiles(loading: &EarlierRun, graph: &Graph, shut: &[ArcId]) -> (Array<Profile>, Array<u32>) {
-    let ([link_delays, _], mut delays) = (delay_tables(), Vec::new());
-    read_any(loading, &link_delays, |row| {
-        let &[_, _, from, exit, entered, travel_ms] = row else { unreachable!() };
-        let arc = graph.arc_id(from as LpId, exit as u16);
-        // The loading may be from before a project made the link slower than its traffic was.
-        if travel_ms as u32 > graph.arc(arc).empty_ms {
-            delays.push((arc, Passage { entered, travel_ms: travel_ms as u32 }));
-        }
-    });
-    let (passages, starts) = by_arc(delays, graph);
     let (mut profiles, mut marks_ms) = (vec![Profile::default(); graph.arcs()], Vec::new());
-    for (arc, ends) in (0..).zip(starts.windows(2)).filter(|(_, ends)| ends[0] < ends[1]) {
-        let delayed = &passages[ends[0] as usize..ends[1] as usize];
-        profiles[arc as usize] = add_profile(&mut marks_ms, delayed, graph.arc(arc).empty_ms);
+    let background = graph.region.as_ref().map(|region| &region.background);
+    let replayed = background.filter(|&run| run != loading);
+    for (run, is_replayed) in [(loading, false)].into_iter().chain(replayed.map(|run| (run, true))) {
+        let ([link_delays, _], mut delays) = (delay_tables(), Vec::new());
+        if run.has(&link_delays) {
+            run.read(&link_delays, EarlierRun::ALL_ROWS, |row| {
+                let &[_, to, from, exit, entered, travel_ms] = row else { unreachable!() };
+                let arc = graph.arc_id(from as LpId, exit as u16);
+                // The loading may be from before a project made the link slower than its traffic was.
+                if travel_ms as u32 > graph.arc(arc).empty_ms && (!is_replayed || graph.excludes(to as LpId))
+                {
+                    delays.push((arc, Passage { entered, travel_ms: travel_ms as u32 }));
+                }
+            });
+        }
+        let (passages, starts) = by_arc(delays, graph);
+        for (arc, ends) in (0..).zip(starts.windows(2)).filter(|(_, ends)| ends[0] < ends[1]) {
+            let (delayed, empty_ms) =
+                (&passages[ends[0] as usize..ends[1] as usize], graph.arc(arc).empty_ms);
+            let both = [profiles[arc as usize], add_profile(&mut marks_ms, delayed, empty_ms)];
+            profiles[arc as usize] = add_sum(&mut marks_ms, both, empty_ms);
+        }
     }
     shut.iter().zip(1..).for_each(|(&arc, place)| profiles[arc as usize].shut = place);
     (profiles.into(), marks_ms.into())
+}
+
+/// The profile that has the delays of both.
+fn add_sum(marks_ms: &mut Vec<u32>, both @ [one, other]: [Profile; 2], empty_ms: u32) -> Profile {
+    if one.spans == 0 || other.spans == 0 {
+        return if one.spans == 0 { other } else { one };
+    }
+    let (first_mark, position, mut travel_ms) =
+        (one.first_mark.min(other.first_mark), marks_ms.len(), empty_ms);
+    for mark in first_mark.. {
+        let delay_ms = |it: Profile| match mark.wrapping_sub(it.first_mark) {
+            span if span < it.spans => marks_ms[(it.position + span) as usize].saturating_sub(empty_ms),
+            _ => 0,
+        };
+        let sum_ms = both.map(delay_ms).into_iter().fold(empty_ms, u32::saturating_add);
+        travel_ms = sum_ms.max(travel_ms.saturating_sub(BIN_MS as u32)).min(NEVER - 1);
+        marks_ms.push(travel_ms);
+        if travel_ms == empty_ms && both.iter().all(|it| mark >= it.first_mark + it.spans) {
+            break;
+        }
+    }
+    Profile { first_mark, spans: (marks_ms.len() - position - 1) as u32, position: position as u32, shut: 0 }
 }
 
 fn read_waits(loading: &EarlierRun, graph: &Graph) -> (Array<[Time; 2]>, Array<u32>) {

@@ -57,10 +57,11 @@ impl Ranking {
                 true => outputs::note_state(&runner.chain, state),
                 false => outputs::save(self, runner, cases, state).map(drop),
             })?;
-            cases.tip(&mut runner, true)?;
+            cases.tip(&mut runner)?;
         }
-        let mut branches = cases.base.iter().chain(cases.projects.iter().flatten());
+        let mut branches = cases.bases.iter().chain(&cases.projects).flatten();
         branches.try_for_each(|branch| branch.discard(&mut runner, false))?;
+        cases.discard_regions(&mut runner)?;
         outputs::save(self, &mut runner, &cases, State::Finished)?.finish(runner.chain)
     }
 

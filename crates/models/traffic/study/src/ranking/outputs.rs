@@ -112,9 +112,16 @@ pub(super) fn save(
     };
     runner.chain.save_runs()?;
     let named = asked.projects.iter().map(|project| &*project.name).zip(&cases.projects);
-    let series = [(BASE, &cases.base)].into_iter().chain(named).flat_map(|(name, case)| {
-        (1..).zip(case).map(move |(seed, branch)| (Some((name, seed)), branch.iterations()))
-    });
+    let named = named.map(|(name, case)| (name, &case[..]));
+    let own_bases = (0..)
+        .zip(&asked.projects)
+        .map(|(it, project)| (format!("{BASE} of {}", project.name), cases.base(it)));
+    let own_bases = Vec::from_iter(own_bases.filter(|(_, base)| base[0].equilibrium.cordon().is_some()));
+    let bases = own_bases.iter().map(|(name, base)| (&**name, *base));
+    let series =
+        [(BASE, &cases.bases[0][..])].into_iter().chain(bases).chain(named).flat_map(|(name, case)| {
+            (1..).zip(case).map(move |(seed, branch)| (Some((name, seed)), branch.iterations()))
+        });
     let folder = runner.chain.folder();
     write_iterations(folder, &Vec::from_iter(series))?;
     record.write_table(folder)?;

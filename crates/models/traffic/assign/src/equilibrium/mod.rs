@@ -1,5 +1,7 @@
 //! The loop of a study: load, replan, admit, and again.
 
+mod within;
+
 use anyhow::{Context, Result};
 use tidewarp_import::Provenance;
 use tidewarp_model::{Scenario, Time, format_clock};
@@ -44,6 +46,15 @@ pub trait Runner {
 #[error("the project leaves {0} trips with no way to their destinations")]
 pub struct CutOff(pub u64);
 
+#[derive(Clone, Copy, PartialEq)]
+enum Outset {
+    /// From routes that no study had chosen.
+    Cold,
+    Warm,
+    /// As a case of a comparison.
+    Branch,
+}
+
 /// A search for equilibrium, as far as it has come. What it does next follows from that alone.
 #[derive(Clone)]
 pub struct Equilibrium {
@@ -60,17 +71,17 @@ pub struct Equilibrium {
     /// What the next loading will drive.
     plans: FinishedRun,
     trips: u64,
-    /// Whether it began with routes that no study had chosen.
-    is_cold: bool,
+    outset: Outset,
     /// When iterations end, if that is after the scenario does. No trip departs in between.
     later_end: Option<Time>,
+    region: Option<within::RegionRuns>,
 }
 
 impl Equilibrium {
     /// Starts from the routes that the scenario's network gives.
     pub fn start(runner: &mut dyn Runner, scenario: &Scenario, rule: Rule) -> Result<Self> {
         let plans = runner.run("first-plans", first_plans(scenario), &[])?;
-        Ok(Self { is_cold: true, ..Self::of_plans(scenario, rule, plans)? })
+        Ok(Self { outset: Outset::Cold, ..Self::of_plans(scenario, rule, plans)? })
     }
 
     /// Starts from the routes of another study of the same roads. If its trips are others, each borrows the route of one like it.
@@ -98,7 +109,8 @@ impl Equilibrium {
             plans,
             trips,
             later_end: None,
-            is_cold: false,
+            region: None,
+            outset: Outset::Warm,
         })
     }
 
@@ -132,7 +144,8 @@ impl Equilibrium {
             trips: plans.total("trips")?,
             plans,
             later_end: None,
-            is_cold: false,
+            region: None,
+            outset: Outset::Warm,
         })
     }
 
@@ -151,7 +164,8 @@ impl Equilibrium {
     /// routes the changes close are moved.
     pub fn branch(&self, runner: &mut dyn Runner, name: &str, changes: &Changes) -> Result<Self> {
         let last = self.iterations.last().context("there is no iteration to branch from")?;
-        let branch = Self { prefix: format!("{}{name}-", self.prefix), ..self.clone() };
+        let branch =
+            Self { prefix: format!("{}{name}-", self.prefix), outset: Outset::Branch, ..self.clone() };
         branch.divert(runner, &format!("{}{name}-diversions", self.prefix), changes, &last.loading)
     }
 
@@ -168,9 +182,7 @@ impl Equilibrium {
         changes: &Changes,
         loading: &FinishedRun,
     ) -> Result<Self> {
-        self.scenario
-            .overrides
-            .push(format!("project={}", serde_json::to_string(&serde_json::to_string(changes)?)?));
+        self.scenario.overrides.push(project_key(changes)?);
         self.plans = self.replan(runner, name, loading, 0)?;
         match self.plans.total("cut_off")? {
             0 => Ok(self),
@@ -195,7 +207,8 @@ impl Equilibrium {
         let mut tip = |percent: u32| {
             let keys = format!("choice={{yesterday='{}',perceived_percent={percent}}}", last.loading.id);
             let scenario = with(&self.judged_loading(&last.plans, last.storage_percent), [keys]);
-            runner.run(
+            self.run(
+                runner,
                 &format!("{}{:03}-tipped-{percent}", self.prefix, self.iterations.len()),
                 scenario,
                 &[&last.loading, &last.plans],
@@ -208,10 +221,14 @@ impl Equilibrium {
     pub fn damping(&self, left: usize) -> Damping {
         let storage_percent =
             if left == 0 { TRUE_STORAGE } else { schedule::storage_percent(self.own_iterations()) };
-        // Every trip searches in the first iteration, and what it then passes up it would have to search for again.
-        let is_thorough =
-            self.is_large() && self.is_cold && self.iterations.is_empty() && self.rule == Rule::Saving;
-        let step = if is_thorough { GREATEST_STEP } else { schedule::step(self.rule, self.own_iterations()) };
+        let step = match (self.rule, self.outset, self.iterations.last()) {
+            // Every trip searches in the first iteration, and what it then passes up it would have to search for again.
+            (Rule::Saving, Outset::Cold, None) if self.is_large() => GREATEST_STEP,
+            (Rule::Saving, Outset::Branch, Some(last)) => {
+                schedule::annealing_step(self.own_iterations().len(), last)
+            }
+            _ => schedule::step(self.rule, self.own_iterations()),
+        };
         Damping { step, storage_percent }
     }
 
@@ -234,7 +251,7 @@ impl Equilibrium {
         let replanning = self.replan(runner, &replanning, &loading, step)?;
         let admit = |_| {
             let scenario = self.switching("admission", &replanning, &loading, step);
-            runner.run(&admission, scenario, &[&replanning, &loading])
+            self.run(runner, &admission, scenario, &[&replanning, &loading])
         };
         let admission = replanning.totals.get("proposed").map(admit).transpose()?;
         let (own_ms, best_ms) = (replanning.total("own_ms")?, replanning.total("best_ms")?);
@@ -327,7 +344,7 @@ impl Equilibrium {
             .into_iter()
             .chain(stuck_ms.map(|ms| format!("queues.stuck={ms}ms")));
         let scenario = with(&self.judged_loading(&self.plans, storage_percent), overrides);
-        runner.run(name, scenario, &Vec::from_iter(yesterday.into_iter().chain([&self.plans])))
+        self.run(runner, name, scenario, &Vec::from_iter(yesterday.into_iter().chain([&self.plans])))
     }
 
     fn replan(
@@ -340,12 +357,12 @@ impl Equilibrium {
         let sample = format!("replanning.sample_one_in={}", (self.trips / SAMPLED_TRIPS).max(1));
         let fans = format!("replanning.has_fans={}", self.is_large());
         let scenario = with(&self.switching("replanning", &self.plans, loading, step), [sample, fans]);
-        runner.run(name, scenario, &[&self.plans, loading])
+        self.run(runner, name, scenario, &[&self.plans, loading])
     }
 
-    /// Whether it has so many trips that no one fork can decide their hours, and that searches are most of its cost.
+    /// Whether its network has so many trips that no one fork can decide their hours, and that searches are most of its cost.
     pub fn is_large(&self) -> bool {
-        self.trips > LARGE
+        self.region.as_ref().map_or(self.trips, |region| region.all_trips) > LARGE
     }
 
     /// The scenario with a table of the keys that a replanning and an admission share.
@@ -388,6 +405,10 @@ fn loading(scenario: &Scenario, plans: &FinishedRun, storage_percent: u32) -> Sc
 /// In a sample, one vehicle that moves from a bin to the next would make a forecast see a queue.
 fn is_sample(scenario: &Scenario) -> bool {
     Provenance::of(scenario).is_ok_and(|provenance| provenance.sample < 1.0)
+}
+
+fn project_key(changes: &Changes) -> Result<String> {
+    Ok(format!("project={}", serde_json::to_string(&serde_json::to_string(changes)?)?))
 }
 
 fn with(scenario: &Scenario, overrides: impl IntoIterator<Item = String>) -> Scenario {
