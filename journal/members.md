@@ -37,3 +37,18 @@ A run that has started but is not yet placed counts on every machine. That let o
 - **Runs that end coordinators.** A loss during two suspects' turns is blamed on the second, perhaps wrongly. I built the alternative, in which it convicts neither and the next turns are four times as long.
   That never blames the wrong run, but a deadly one then ends more than the four coordinators that are promised, and it was taken out. The record is the same whether the first was slow to kill
   or the second quick. So no design has all three of a bounded turn, four losses and the right verdict.
+
+## At scale
+
+Two questions need many machines. Do 600 agents run the main job within 1.3 times the time of 100, even while they are joining? Does a day of 10M intersections finish, with one digest on two sizes of cluster?
+
+The day does: rows `cd40d4fdfad1c618` and events `ad5d590b2c5a2351`, on 100 machines and on 40. The 600 agents do not. The client's figures were lost with the machines, so this is from the agents' logs of four runs in four minutes:
+
+- The coordinator changed twelve times, mostly within a second of an epoch's end. It shared two cores with five other agents and six workers, and its followers gave it 0.55 s.
+  A member's timeout, and so theirs, now grows by 3 ms for each machine. That has not been run at this size.
+- Seven epochs or pairs of epochs ended because one agent's trial worker got under a tenth of a core. An agent knows only of its own workers, so it takes its five neighbours for starvation.
+- Even an undisturbed epoch simulated only 05:00 to 07:16 in 20 s. Every worker then has a relay and channels of its own. I did not profile it, and it is the larger gap.
+- A new coordinator began its first recovery before the guests had found it, and so lost a second to missing pieces.
+
+With 10,000 runs kept, about half of the coordinating agent's time goes on forking the builder, which copies its page tables. That will grow with the catalog. `posix_spawn` would cure it,
+but cannot arm the signal that ends a paused child with its parent.

@@ -45,7 +45,9 @@ pub const REGISTER_RETRY: Duration = ms(100);
 pub const MEMBER_SILENCE: Duration = ms(400);
 /// The same for any other machine, and for an answer to a probe.
 pub const MACHINE_SILENCE: Duration = ms(1500);
-/// A slow network or a series of failures with no machine lost lengthens both, up to this.
+/// An epoch begins with a burst of messages at the coordinator, so in a large cluster a member has at least this much for each machine.
+pub const SILENCE_FOR_EACH_MACHINE: Duration = ms(3);
+/// A slow network or a series of failures with no machine lost lengthens them, up to this.
 pub const LONGEST_MACHINE_SILENCE: Duration = ms(6000);
 /// A silence that proved harmless lengthens the timeout for between this long and twice as long.
 pub const SILENCE_MEMORY: Duration = ms(20_000);

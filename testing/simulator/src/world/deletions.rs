@@ -129,8 +129,12 @@ impl World<'_> {
             // One that an unheard disk has just brought may spread before the record has it.
             let had_it =
                 holder.disk.catalog_before(self.checker.epochs_before(record.lineage())).is_deleted(run);
+            let has_one_returned = self
+                .machines
+                .iter()
+                .any(|it| it.agent.is_some() && !self.is_sound(it) && list.unheard.contains(&it.address));
             let is_witness = holder.disk.tombstones().contains(run)
-                && (had_it || list.unheard.is_empty() || record.runs.is_deleted(run))
+                && (had_it || !has_one_returned || record.runs.is_deleted(run))
                 && self.owed_a_hearing(record).any(|machine| machine.address == holder.address);
             assert!(
                 !is_witness || list.unheard.contains(&holder.address),

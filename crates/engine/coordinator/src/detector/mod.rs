@@ -34,6 +34,7 @@ pub struct Detector {
     /// Of the heartbeats of the median machine, which tells of the network, and of the worst.
     usual_lateness: Duration,
     worst_lateness: Duration,
+    machines_up: u32,
 }
 
 /// What is wrong with a machine that is up. By default, nothing is.
@@ -53,7 +54,7 @@ struct Machine {
     heard_at: Duration,
     lateness: Lateness,
     is_alive: bool,
-    /// When its agent was last seen to restart, and when before that.
+    /// When its agent was last seen to restart without a drain, and when before that.
     restarts: [Option<Duration>; 2],
     /// When it last fell silent or restarted.
     lost_at: Option<Duration>,
@@ -81,6 +82,7 @@ impl Detector {
             own_lateness: Lateness::default(),
             usual_lateness: Duration::ZERO,
             worst_lateness: Duration::ZERO,
+            machines_up: 0,
         }
     }
 
@@ -100,7 +102,7 @@ impl Detector {
         let old = self.machines.remove(from);
         self.note_lapse(now, from, old.as_ref(), incarnation);
         let mut restarts = old.as_ref().map_or([None; 2], |old| old.restarts);
-        if old.as_ref().is_some_and(|old| old.incarnation != incarnation) {
+        if old.as_ref().is_some_and(|old| old.incarnation != incarnation && !old.condition.is_draining) {
             restarts = [Some(now), restarts[0]];
         }
         if let [Some(last), Some(earlier)] = restarts
@@ -180,6 +182,7 @@ impl Detector {
         let living = || self.machines.values().filter(|machine| machine.is_alive);
         let mut latenesses: Vec<_> = living().map(|machine| machine.lateness.worst()).collect();
         latenesses.sort_unstable();
+        self.machines_up = latenesses.len() as u32;
         self.usual_lateness =
             latenesses.get(latenesses.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         self.worst_lateness = latenesses.last().copied().unwrap_or_default();
@@ -228,7 +231,8 @@ impl Detector {
             if self.usual_lateness < timing::LOST_PACKET { Duration::ZERO } else { self.usual_lateness };
         let false_alarm = self.false_alarms.worst() + self.false_alarms.worst().min(MACHINE_SILENCE / 2);
         let learnt = timing::HURRIED_HEARTBEAT + (2 * pause).max(4 * loss).max(false_alarm);
-        let timeout = self.after_failures(learnt.max(self.machine_timeout)).min(self.timeout());
+        let least = self.machine_timeout.max(timing::SILENCE_FOR_EACH_MACHINE * self.machines_up);
+        let timeout = self.after_failures(learnt.max(least)).min(self.timeout());
         machine.is_hurried.then_some(timeout)
     }
 

@@ -50,3 +50,31 @@ fn a_false_alarm_lengthens_every_machines_timeout_for_a_time() {
     (0..2 * timing::SILENCE_MEMORY.as_secs()).for_each(|_| rig.hear_for_a_second("abcde"));
     assert_eq!(rig.patience(), timing::MEMBER_SILENCE);
 }
+
+#[test]
+fn a_restart_after_a_drain_is_no_sign_of_sickness() {
+    let ailment = |draining: Option<tidewarp_messages::Draining>| {
+        let Rig(mut detector, now) = Rig::new();
+        for incarnation in 10..14 {
+            detector.hear(
+                now,
+                &"f".into(),
+                &AgentHeartbeat { incarnation, draining: draining.clone(), ..heartbeat() },
+            );
+        }
+        detector.assess(&"f".into()).unwrap().ailment
+    };
+    let drain = tidewarp_messages::Draining { voters: Vec::new(), is_released: true };
+    assert_eq!([None, Some(drain)].map(ailment), [Some(Ailment::Restarts), None]);
+}
+
+#[test]
+fn six_hundred_machines_are_given_longer_than_a_hundred() {
+    let mut rig = Rig::new();
+    let patience = [5..100, 100..600].map(|machines| {
+        machines.for_each(|it| rig.0.hear(rig.1, &it.to_string().into(), &heartbeat()));
+        rig.0.tick(rig.1);
+        rig.patience().as_millis()
+    });
+    assert_eq!(patience, [400, 1500]);
+}
