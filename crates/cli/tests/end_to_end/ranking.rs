@@ -56,6 +56,7 @@ fn a_ranking_is_the_same_on_workers_after_a_cancel_and_a_kill() {
     command.exits_with(3);
     let status = rig.status("rough");
     assert!(status["state"] == "stopped" && status["settled"] == false, "{status}");
+    assert!(rig.ok("status rough").contains("widen (no verdict)"));
     rig.ok("report rough");
     assert_eq!(rig.page("rough")["ranking"]["projects"][0]["doubts"][0]["cause"], "cut_short");
 

@@ -43,11 +43,12 @@ impl Purpose {
             let [low, high] = ["/vehicle_hours_saved/low", "/vehicle_hours_saved/high"].map(number);
             Some(format!("{}; {:.1} to {:.1} vehicle-hours saved", record["effect"].as_str()?, low?, high?))
         };
+        let ranking = if matches!(self, Self::Ranking(_)) { RankingRecord::of(folder)? } else { None };
         let figures = [
             ("iterations", number("/iterations").map(|count| count.to_string())),
             ("gap", gap()),
             ("effect", effect()),
-            ("best", record["projects"][0]["project"].as_str().map(String::from)),
+            ("projects", ranking.map(|it| format!("{}\n  {}", it.projects.len(), it.table()))),
             ("rounds", number("/rounds").map(|count| count.to_string())),
         ];
         let warnings = record["warnings"].as_array().into_iter().flatten();

@@ -189,7 +189,8 @@ impl RankingRecord {
         chain.finish(|_| write_page(&folder), &self.closing_report(&folder), &self.warnings)
     }
 
-    fn closing_report(&self, folder: &Folder) -> String {
+    /// For the terminal. Its later lines are indented.
+    pub fn table(&self) -> String {
         let line = |Ranked { project, rank, settled, hours_per_cost, verdict, .. }: &Ranked| {
             let Verdict { vehicle_hours_saved: Interval { mean, low, high }, effect, iterations, .. } =
                 verdict.as_ref()?;
@@ -208,14 +209,16 @@ impl RankingRecord {
                 "\n  {rank:4} {mean:12.1} {low:10.1} {high:10.1} {per_cost:>10} {iterations:10}  {project}{remark}"
             ))
         };
+        let lines = String::from_iter(self.projects.iter().filter_map(line));
+        format!("rank  hours saved        low       high   per cost iterations  project{lines}")
+    }
+
+    fn closing_report(&self, folder: &Folder) -> String {
         format!(
-            "Ranked {} projects in {:.1} s\n  \
-             rank  hours saved        low       high   per cost iterations  project{}\n  \
-             digest   {}\n  \
-             table    {}",
+            "Ranked {} projects in {:.1} s\n  {}\n  digest   {}\n  table    {}",
             self.projects.len(),
             self.wall_s,
-            String::from_iter(self.projects.iter().filter_map(line)),
+            self.table(),
             self.digest,
             folder.path().join(TABLE).display()
         )
