@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewarp_model::{LpId, LpSet, Scenario, ScenarioError, Setting, Tiling, Time};
+use tidewarp_model::{LpId, LpSet, Prefetcher, Scenario, ScenarioError, Setting, Tiling, Time};
 use tidewarp_traffic::rules::{ClassId, Rulebook, Rules};
 use tidewarp_traffic::{Departure, Edition, Incident, Link, Network, RoadClass, Sample, Settings, Traffic};
 
@@ -155,6 +155,11 @@ impl Network for Imported {
 
     fn departure(&self, guide: &Timetable, origin: LpId, index: u32) -> Option<Departure<Route>> {
         guide.departures[guide.lps.index(origin)].get(index as usize).copied()
+    }
+
+    #[inline(always)]
+    fn prefetch_route(&self, route: Route, lines: &mut Prefetcher) {
+        lines.add(self.file.next_step(route));
     }
 
     #[inline]

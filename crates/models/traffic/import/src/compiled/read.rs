@@ -188,10 +188,17 @@ impl Compiled {
     pub fn next_exit(&self, at: LpId, [position, _]: &mut Route) -> Option<u16> {
         let exits = self.intersection(at + 1).first_exit - self.intersection(at).first_exit;
         let rest = self.section(Section::Routes).get(*position as usize / 8..)?;
-        let word = rest.iter().take(3).rev().fold(0, |word, &byte| word << 8 | u32::from(byte));
+        let last_bytes = || rest.iter().rev().fold(0, |word, &byte| word << 8 | u32::from(byte));
+        let word = rest.first_chunk().map_or_else(last_bytes, |&bytes| u32::from_le_bytes(bytes));
         let step = (word >> (*position % 8)) % (1 << step_bits(exits));
         *position = position.checked_add(step_bits(exits))?;
         (1..=exits).contains(&step).then(|| step as u16 - 1)
+    }
+
+    /// The address that [`Self::next_exit`] will read.
+    #[inline(always)]
+    pub fn next_step(&self, [position, _]: Route) -> *const u8 {
+        self.section(Section::Routes).as_ptr().wrapping_add(position as usize / 8)
     }
 
     pub fn rules(&self) -> Result<Rules, &'static str> {
