@@ -209,6 +209,17 @@ pub struct ParcelReader {
     fetched: Option<(Arc<dyn Stowed>, Bytes)>,
 }
 
+impl ParcelReader {
+    /// Takes exactly so many. They are copied only if they do not lie together.
+    pub fn take_bytes(&mut self, length: usize) -> io::Result<Bytes> {
+        if self.fill_buf()?.len() >= length {
+            return Ok(self.current.split_to(length));
+        }
+        let mut bytes = vec![0; length];
+        self.read_exact(&mut bytes).map(|()| bytes.into())
+    }
+}
+
 impl BufRead for ParcelReader {
     fn fill_buf(&mut self) -> io::Result<&[u8]> {
         while let Some(stretch) = self.rest.0.front().filter(|_| self.current.is_empty()) {

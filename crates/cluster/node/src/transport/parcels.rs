@@ -1,8 +1,9 @@
 //! A value with parcels on a stream: a frame that has it without them, and their lengths, and then their bytes.
 
-use std::io::{self, Read};
+use std::io;
 use std::pin::pin;
 
+use bytes::{BufMut, Bytes};
 use futures_util::{Stream, StreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -45,15 +46,14 @@ pub(crate) async fn pour(stream: &mut (impl AsyncWrite + Unpin), parcel: Parcel)
 }
 
 /// No thread is held between one and the next.
-pub(crate) fn portions(parcel: Parcel) -> impl Stream<Item = io::Result<Vec<u8>>> {
+pub(crate) fn portions(parcel: Parcel) -> impl Stream<Item = io::Result<Bytes>> {
     let (length, is_in_memory) = (parcel.len(), parcel.is_in_memory());
     stream::try_unfold((parcel.into_reader(), length), move |(mut reader, left)| async move {
         if left == 0 {
             return Ok(None);
         }
         let read = move || {
-            let mut portion = vec![0; PORTION_BYTES.min(left)];
-            reader.read_exact(&mut portion)?;
+            let portion = reader.take_bytes(PORTION_BYTES.min(left))?;
             Ok(Some((portion, (reader, left.saturating_sub(PORTION_BYTES)))))
         };
         if is_in_memory { read() } else { tokio::task::spawn_blocking(read).await? }
@@ -68,9 +68,14 @@ pub(crate) async fn receive<T: Cargo + DeserializeOwned + Send + 'static>(
     let length = lengths.iter().copied().fold(0, usize::saturating_add);
     let mut bytes = Parcel::default();
     for start in (0..length).step_by(PORTION_BYTES) {
-        let mut portion = vec![0; PORTION_BYTES.min(length - start)];
-        stream.read_exact(&mut portion).await?;
-        bytes.append(spool.hold_without_blocking(portion).await?);
+        let mut portion =
+            Vec::with_capacity(PORTION_BYTES.min(length - start)).limit(PORTION_BYTES.min(length - start));
+        while portion.has_remaining_mut() {
+            if stream.read_buf(&mut portion).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        bytes.append(spool.hold_without_blocking(portion.into_inner()).await?);
     }
     value.parcels().into_iter().zip(lengths).for_each(|(parcel, length)| *parcel = bytes.split_to(length));
     Ok(value)
