@@ -29,8 +29,9 @@ impl<M: Model> Tile<M> {
     /// Its `events` are all the pending ones.
     pub fn footprint(&self) -> Footprint {
         let faults = self.faults.capacity() * 2 * size_of::<Fault>();
-        let [rows, room_for_rows] = [Vec::len, Vec::capacity]
-            .map(|words| faults + self.rows.iter().map(words).sum::<usize>() * size_of::<u64>());
+        let words =
+            [self.rows.iter().map(Vec::len).sum::<usize>(), self.rows.iter().map(Vec::capacity).sum()];
+        let [rows, room_for_rows] = words.map(|words| faults + words * size_of::<u64>());
         let events = self.pending.bytes();
         Footprint { total: self.settled_bytes + events + room_for_rows, rows, events, ..Footprint::default() }
     }
