@@ -20,6 +20,7 @@ The open ones are listed under the [known issues](../docs/known-issues.md). [lea
 | [cache-misses](cache-misses.md) | Where does the inner loop's time go? |
 | [event-cost](event-cost.md) | What does an event cost, and what made it cheaper? |
 | [batched-kernel](batched-kernel.md) | Which design makes an event much cheaper than tuning could? |
+| [inner-loop](inner-loop.md) | Is the batched kernel bound by memory or by instructions, and what trims it? |
 | [one-machine](one-machine.md) | What do 32 busy cores wait for? |
 | [gvt](gvt.md) | How is GVT found without stopping anyone? |
 | [pacing](pacing.md) | How far may a worker run ahead? |

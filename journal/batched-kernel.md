@@ -62,7 +62,8 @@ The controller allowed 5% of events to be undone whenever frames were many, whic
 
 Lowering only the least waste, from 2% to 0.5%, was the wrong guess: those "old rule" runs had it, and the term for frames outweighed it. A step with many events may now waste only
 about as many as a longer one would save. Steps with few, as on a large cluster, keep the old rule.
-The main job then undid 0.8%, and took [0.72 of the time](../docs/evidence/performance.md#one-machine) of `ca1633c`.
+The main job then undid 0.8%, and took 0.72 of the time of `ca1633c`: 24.5, 24.9 and 24.3 s against 40.0, 33.8 and 33.9, and 675, 671 and 651 core-seconds against 1,017, 894 and 874.
+On four cores of a busy machine, in two runs each, its core-seconds over those of `ca1633c` were 0.73 for a jammed city and 0.87 for Chicago Sketch. For PHOLD they were 0.75 when dense, 0.68 with no locality, 0.75 with no lookahead and 0.57 when sparse.
 
 ## What is left
 
