@@ -95,3 +95,20 @@ Wrong guesses:
   take alone, in the simulator. With a hundred undone events added to those seen, it is 1.27.
 - **A machine is up until it is given up.** Once the timeout covered a pause, a paused machine went on gaining uptime, outlived its lapses, and was invited in while it
   was frozen. That cost 0.85 against 0.70 in the simulator, with one such machine.
+
+These are one or two runs each of the rig above, five rigs at a time on an idle 32-core machine, as shares of one calm run of 754 thousand events a second. That run began
+slowly, on memory that the machine had never touched, so the shares may be a tenth too high. No digest was checked. The build lacked the floor of 0.1 ms, the quicker
+return of a machine after a false alarm, and the mended uptime. The changes were not timed one by one.
+
+| fault | goodput | target |
+|---|---|---|
+| A loss and a join every 10 s | 0.69, 0.91 | 0.8 |
+| Every 5 s | 0.61, 0.70 | 0.65 |
+| Every 2 s | 0.36, 0.54 | 0.45 |
+| Every second | 0.48 | 0.45 |
+| A pause of 0.6 s every 3 s | 0.79 | 0.75 |
+| Of 1 s | 0.73 | 0.65 |
+| Of 2 s | 0.51, 0.66 | 0.55 |
+| 16M LPs with no busy work, and a loss every 20 s | 0.71, of a calm run that had a false alarm itself | 0.6 |
+
+In the worse run of each pair, the coordinator was on a rented machine and was hit within six seconds. Its successor knew nothing of the churn. That is the largest loss left.
