@@ -58,3 +58,19 @@ Its cores were under half busy in loadings, which are now most of an iteration.
 The gap follows the forced releases: parts of the city lock up in some loadings and not in others. **A wrong guess** was that the step alone does that. It was set to 5 by hand for the last two, and the gap still rose,
 so the schedule is as it was. A queue for each turn has not been tried. The command was killed in iteration 9, and three machines lost power a minute apart after that, at the cost of one recovery each.
 The eleven iterations took 909 s and 53,600 core-seconds.
+
+## Chicago Regional has an equilibrium
+
+Over two hours, its default study locks up four times and is then given extra storage. It was at 3.5% after 16 iterations, with the earlier desks, when it was stopped.
+One run with a schedule that was set by hand **converged in 61 iterations, at 0.98% and 454,443 vehicle-hours**, with every trip finished.
+
+| iterations | storage | step | last gap | turns at forks |
+|---|---|---|---|---|
+| 1 to 10 | 800% from the start | The usual, which rose to 20 | 1.15% | 8,900 |
+| 11 to 26 | 800% | 4 | 0.56% | 6,200 |
+| 27 to 35 | From 250% down to 110% | 4 | 1.97% | 38,700 |
+| 36 to 55 | True | 4 | 1.30%, from 5.37% | 44,300 |
+| 56 to 61 | True | 2 | 0.98% | 33,700 |
+
+The default schedule does not do this yet. Two things seem to matter, and they were not tried apart. Locked loadings give choice to forks for good: the default had 84,000 turns at 800%.
+And the step is cut only when the gap rises, where here each cut on a level stretch took a fifth off the gap.
