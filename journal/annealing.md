@@ -29,3 +29,15 @@ It is still capped by the gap, for projects that jam the network.
 ## What did not work
 
 A study gains nothing from it. Chicago Sketch with 30 / (1 + 0.7 *n*) had a gap of 1.2% to 1.4% after 20 iterations, as without.
+
+Nor did these get it to 1% in 22 iterations. Each is one run, and the gap wanders by 0.2%. In all of them only a major fork lets the overflow of a very long link go far out of sight, which was kept on that weak evidence.
+
+| Chicago Sketch | gap after 22 |
+|---|---|
+| That alone | 1.23% |
+| With the shrinking steps | 1.08% |
+| A forecast's gain of 1.1, and half the gain for chance | 1.38% |
+| A gain of 2.1 | 1.38% |
+| A gain for chance of 1.5 | 1.33% |
+
+Their hours ran from 373,000 to 382,000, so such a gap does not pin them to 1%.

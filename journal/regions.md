@@ -23,3 +23,20 @@ Giving far links only the capacity that the others leave was considered. It coun
 
 **A mistake** was to give choice only at forks inside the region. A full link that enters it blocks the fork outside, so every loading found newly blocked forks, and no case settled.
 Another was to ignore changes of under 3% of a link's traffic. Twenty trips that joined a queue of 2,400 then cost 3.9 ± 2.6 hours, where the figure on paper is 19.
+
+## What was measured
+
+Five random projects in Winnipeg, with 3 seeds and 10 iterations. These are the hours saved, and the seeds' margin. The whole network still had a study's steps.
+
+| project | whole network | within 2 minutes | trips, of 65,000 |
+|---|---|---|---|
+| Widen | 1.0 ± 21.7 | −0.9 ± 3.2 | 8,556 |
+| Close | −3.0 ± 32.6 | −2.3 ± 0.9 | 5,468 |
+| Narrow | 0 | 0 | 25,671 |
+| Slow | −7.4 ± 39.1 | −5.5 ± 6.2 | 15,942 |
+| Bypass | −1.2 ± 25.2 | 3.5 ± 2.8 | 9,894 |
+
+So the noise is far less, but the whole is too noisy to show whether a region has a bias. The default of four minutes is a guess.
+
+In a city of a tenth the size, closing a busy link reached 108,281 of 4 million trips, before there was a pilot. Three quarters of the time went in searches, so a region of a large study now searches as sparingly as the study.
+Chicago Regional's regions ran one after another on workers, and kept 7 of 32 cores busy. Running them side by side in one process has not been timed.
