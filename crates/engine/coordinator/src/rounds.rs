@@ -298,7 +298,9 @@ impl Rounds {
 
     fn is_worth_draining(&self, moves: &[Move]) -> bool {
         let share = moves.len() as f64 / self.owners.len() as f64;
-        share > SHARE_WORTH_DRAINING && self.settings.pacing != Pacing::Off
+        // A spare takes all of a machine's tiles, over one link.
+        let is_for_a_spare = moves.first().is_some_and(|shift| !self.owners.contains(&shift.to));
+        (share > SHARE_WORTH_DRAINING || is_for_a_spare) && self.settings.pacing != Pacing::Off
     }
 
     /// Moves a run of tiles, chosen at random, each to a worker some way along from its owner.

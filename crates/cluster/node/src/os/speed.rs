@@ -21,6 +21,8 @@ const MOST_CORES_TIMED: u32 = 8;
 const CROWDING: [f64; 2] = [0.4, 0.85];
 /// What a crowded machine is thought to keep of its speed, until a run has shown more.
 const LEFT_WHEN_CROWDED: f32 = 0.35;
+/// A greater loss is not put down to crowding.
+const LEAST_LEFT: f32 = 0.125;
 const SECONDS_OF_CROWDING: f32 = 4.0;
 
 /// The file is only a hint, so it is not synced, and one that cannot be read or written is passed over.
@@ -37,7 +39,6 @@ pub(crate) async fn remember(agent: Handle, data: PathBuf, cores: u32) -> Option
         if let Some(speed) = crowding.observe(speed, share) {
             agent.tell(AgentInput::Speed(speed)).await;
         }
-        let speed = if crowding.is_crowded { crowding.calm } else { speed };
         if saved.replace(speed) != Some(speed) {
             let (file, bytes) = (file.clone(), serde_json::to_vec(&speed).ok()?);
             spawn_blocking(move || fs::write(file, bytes)).await.ok();
@@ -61,6 +62,8 @@ impl Crowding {
 
     /// Takes the share of the cores that other programs had, if the machine was idle. Gives a new speed if that calls for one.
     fn observe(&mut self, speed: Speed, share: Option<f64>) -> Option<Speed> {
+        // What runs have found meanwhile stands, as far as other programs cannot explain it.
+        self.calm.of_a_core = self.calm.of_a_core.max(speed.of_a_core).min(speed.of_a_core / LEAST_LEFT);
         let seems_crowded = share.map(|share| share > CROWDING[usize::from(!self.is_crowded)]);
         let differs = seems_crowded == Some(!self.is_crowded);
         if !(std::mem::replace(&mut self.is_in_doubt, differs) && differs) {
@@ -106,5 +109,6 @@ mod tests {
         assert_eq!(speeds([full, full, full, calm, calm]), [100.0, 35.0, 35.0, 35.0, 100.0]);
         assert_eq!(speeds([run, run, full, full, calm, calm]), [50.0, 25.0, 25.0, 25.0, 25.0, 100.0]);
         assert_eq!(speeds([run, calm, full, full, calm, calm])[5], 50.0);
+        assert_eq!(speeds([run, run, run, run, full, full, calm, calm])[7], 50.0);
     }
 }
