@@ -62,3 +62,11 @@ Moving 1.5% of the tiles put 0.3 s on the path and took off no waiting, so a lat
 
 It was not built. With each machine's share of the whole night's events known exactly, the busiest still has 1.12 times its share at any time, and that is all that walls which move ahead of the rush could gain.
 At 0.2 s a move, five moves would spend it.
+
+## What failed, and what is left
+
+- In [the ten calm nights](../docs/evidence/balancing.md) that followed, GVT nearly stood still for 3 to 4 s in two that moved under 3% of the tiles. We think that stand-ins took tiles with all their history, over one link.
+  Such a move now waits for GVT first. That has not been timed, and nor has the tolerance of 25%.
+- A machine that was always crowded never saved what runs had found of it, since only its calm speed was written.
+- A slow machine came back from being a spare, and held 5 s of one night.
+- Loops from 4 s on, on another ten machines each night, gave 15.2 and 15.1 s against 16.9, before the planner went by the busiest machine.
