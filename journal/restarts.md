@@ -35,6 +35,10 @@ but only as a check.
   those, for a second at most. The first version held back the scenario too, and with no limit. A newcomer kept its tiles until it had the scenario, and the simulator found the deadlock.
 - **Steps are short against the interval between cuts:** see [churn](churn.md).
 
+Together with the balancer's new rule for dealing afresh, ten losses then cost [1.6 s each on the mean](../docs/evidence/performance.md#failures), on other machines than the trace's.
+The old build was not run beside it. The next epoch began 0.16 to 0.27 s after a night's first kill, but 0.33 to 0.46 s after later ones.
+Three of those later epochs left out at least two to six healthy machines. The cause has not been found.
+
 ## Drains
 
 Switching off six machines of nine, 3 s apart, left 70 of 150 finished runs out of reach.
