@@ -19,6 +19,7 @@ The builds were development builds, on nine shared cores of a machine whose load
 | `42fa4b66` | The example town's ranking, with deadlines, a killed command and workers | One digest, and the figure of `compare` |
 | `01e24dec` | [The guide to a region](../docs/guide/region.md), as typed, from a wheel | Every step ran. Its text promised a clearer ranking than the deadline left |
 | `a69762f3` | 12 stories, a storm, the main job and 2,000 fresh seeds; `ranking-811`, unchanged | Held |
+| `660bcfdc` | 10 stories, a storm and the main job | Held |
 
 No row was wrong, no GVT went back, and nothing saved was lost.
 
