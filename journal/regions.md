@@ -36,7 +36,7 @@ Five random projects in Winnipeg, with 3 seeds and 10 iterations. These are the 
 | Slow | −7.4 ± 39.1 | −5.5 ± 6.2 | 15,942 |
 | Bypass | −1.2 ± 25.2 | 3.5 ± 2.8 | 9,894 |
 
-So the noise is far less, but the whole is too noisy to show whether a region has a bias. The default of four minutes is a guess.
+So the noise is far less, but the whole is too noisy to show whether a region has a bias. So regions are off by default. For half an hour, studies of over 500,000 trips had regions of four minutes, which was a guess.
 
 In a city of a tenth the size, closing a busy link reached 108,281 of 4 million trips, before there was a pilot. Three quarters of the time went in searches, so a region of a large study now searches as sparingly as the study.
 Chicago Regional's regions ran one after another on workers, and kept 7 of 32 cores busy. Running them side by side in one process has not been timed.

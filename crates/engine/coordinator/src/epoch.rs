@@ -263,7 +263,7 @@ impl Epoch {
         self.members.broadcast(&Broadcast::Saved(manifest.id, completeness), context);
         if manifest.outcome != Outcome::Running || matches!(self.phase, Phase::RepairOnly) {
             self.members.broadcast(&Broadcast::Dismiss, context);
-        } else if matches!(&self.phase, Phase::Running(rounds) if rounds.ends_at(manifest.gvt))
+        } else if matches!(&self.phase, Phase::Running(rounds) if rounds.ends_at(manifest.gvt) || (self.members.lacks_a_zone && manifest.id.sequence > 0))
             && let Some(change) = self.members.change.take()
         {
             self.phase = Phase::Changing(change);
@@ -289,7 +289,10 @@ impl Epoch {
         }
         context.outlook.note_progress(now, manifest.spec.end.saturating_sub(gvt));
         let is_scheduled = self.schedule.is_due(now, manifest.spec.end.saturating_sub(gvt));
-        let is_wanted = gvt == fixed_cut || is_scheduled || rounds.wants_cut();
+        let is_wanted = gvt == fixed_cut
+            || is_scheduled
+            || rounds.wants_cut()
+            || (self.members.lacks_a_zone && self.members.change.is_some());
         let is_due = is_wanted && matches!(self.saving, Saving::Idle) && gvt > manifest.gvt;
         let cut = (is_due && rounds.is_everyone_home()).then_some(manifest.id.sequence + 1);
         if let Some(sequence) = cut {

@@ -45,6 +45,8 @@ pub struct Members {
     pub standbys: BTreeMap<Address, u64>,
     /// The machines that are being probed because the run would restart to take them in.
     wanted: BTreeSet<Address>,
+    /// Whether the copies need the zone of one of those. That change does not wait for the furthest worker.
+    pub lacks_a_zone: bool,
     probes: u64,
     /// How many of them in a row have found the members stalled.
     probes_in_stall: u32,
@@ -73,6 +75,7 @@ impl Members {
             witnesses,
             standbys,
             wanted: BTreeSet::new(),
+            lacks_a_zone: false,
             probes: 0,
             probes_in_stall: 0,
             next_probe,
@@ -229,8 +232,10 @@ impl Members {
         for (machine, heartbeat) in context.roster.alive() {
             let (rank, is_member) = (self.tree.rank(machine), self.tree.rank(machine).is_some());
             let is_new = saved.is_some() && !is_member && !self.is_standby(machine, context);
+            let adds_a_zone = is_new && context.adds_a_zone(machine, &self.tree.members, self.tree.copies());
+            self.lacks_a_zone |= adds_a_zone;
             if is_new
-                && (context.adds_a_zone(machine, &self.tree.members, self.tree.copies())
+                && (adds_a_zone
                     || heartbeat.is_fit() && saved.is_some_and(|it| context.roster.is_ahead_of(machine, it)))
             {
                 self.wanted.insert(machine.clone());

@@ -15,9 +15,3 @@ fn a_coordinator_that_hears_few_hosts_keeps_to_its_patience_while_the_register_f
         assert!(needed_an_operator(&story), "it waited for a minute in seed {seed}");
     }
 }
-
-#[test]
-#[should_panic(expected = "scenario was saved in too few zones")]
-fn a_scenario_is_in_enough_zones_after_an_outage_and_a_drain() {
-    tidewarp_simulator::Case::parse(include_str!("too-few-zones.ron")).unwrap().attempt(0, false);
-}

@@ -152,6 +152,13 @@ fn spares_stand_in_for_machines_that_turn_slow() {
 }
 
 #[test]
+fn a_prime_number_of_machines_leaves_only_one_over() {
+    let hosts = known((0..11).map(|machine| 1.0 + machine as f32 / 20.0));
+    let held = tiles_of_machines(&first_deal(89, &hosts, &Settings::default()), 11);
+    assert!(held.iter().filter(|&&tiles| tiles == 0).count() <= 1, "{held:?}");
+}
+
+#[test]
 fn ten_good_machines_of_eleven_all_get_work() {
     let hosts = known((0..11).map(|machine| if machine == 0 { 0.4 } else { 1.0 }));
     let held = tiles_of_machines(&first_deal(89, &hosts, &Settings::default()), 11);

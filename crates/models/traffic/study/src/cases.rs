@@ -24,9 +24,7 @@ use crate::time_left::Countdown;
 pub const BASE: &str = "base";
 /// Unless the user gives their number, a project has as many iterations as one of these.
 const STAGES: [usize; 4] = [10, 20, 40, 80];
-/// A smaller study is cheap and quiet enough to be iterated whole.
-const FEWEST_TRIPS_FOR_REGIONS: u64 = 500_000;
-const REGION_MINUTES: u32 = 4;
+const MOST_TRIPS_OF_A_CHEAP_STUDY: u64 = 500_000;
 const FIRST_STEP: usize = 2;
 const STEP: usize = 5;
 /// How long loadings go on after the scenario's `end`. A trip that was counted only so far would hide a project's cost.
@@ -56,11 +54,11 @@ impl Terms {
         stages.iter().copied().find(|&stage| stage > done)
     }
 
-    /// `None` if projects are judged on the whole network.
-    pub(crate) fn reach_minutes(&self, trips: u64) -> Option<u32> {
-        self.region_minutes
-            .or((trips > FEWEST_TRIPS_FOR_REGIONS).then_some(REGION_MINUTES))
-            .filter(|&it| it > 0)
+    /// `None` if projects are judged on the whole network, which is the default. Regions drive far fewer trips and have a
+    /// tenth of the noise, but nothing yet shows that they are unbiased on a large network. Give them to large studies once
+    /// something does. See `journal/regions.md`.
+    pub(crate) fn reach_minutes(&self) -> Option<u32> {
+        self.region_minutes.filter(|&it| it > 0)
     }
 
     fn most_iterations(&self) -> usize {
@@ -148,7 +146,7 @@ impl<'a> Cases<'a> {
     }
 
     pub fn are_dear(&self) -> bool {
-        self.whole.trips() > FEWEST_TRIPS_FOR_REGIONS
+        self.whole.trips() > MOST_TRIPS_OF_A_CHEAP_STUDY
     }
 
     pub fn base(&self, project: usize) -> &[Branch] {

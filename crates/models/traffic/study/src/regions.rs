@@ -19,38 +19,31 @@ pub fn starts(
     projects: &[(String, &Project)],
 ) -> Result<Vec<Vec<Equilibrium>>> {
     let (all_trips, mut regions) = (whole[0].trips(), vec![Vec::new(); projects.len()]);
-    let Some(reach_ms) = terms.reach_minutes(all_trips).map(|minutes| minutes * 60_000) else {
+    let Some(reach_ms) = terms.reach_minutes().map(|minutes| minutes * 60_000) else {
         return Ok(regions);
     };
-    let pays = |region: &Equilibrium| terms.region_minutes.is_some() || 2 * region.trips() <= all_trips;
     let firsts = runner.side_by_side(&mut Vec::from_iter(projects), |runner, (name, project)| {
         whole[0].within(runner, &format!("{name}-pilot"), &project.changes, reach_ms, &[])
     })?;
-    let small = Vec::from_iter((0..projects.len()).filter(|&project| pays(&firsts[project])));
     let nothing = Changes::new();
-    let cases = |&it: &usize| [(it, BASE, &nothing), (it, PROJECT, &projects[it].1.changes)];
+    let cases = |it: usize| [(it, BASE, &nothing), (it, PROJECT, &projects[it].1.changes)];
     let pilots = runner.side_by_side(
-        &mut Vec::from_iter(small.iter().flat_map(cases)),
+        &mut Vec::from_iter((0..projects.len()).flat_map(cases)),
         |runner, (it, case, changes)| {
             let branch = firsts[*it].branch(runner, case, changes).map_err(naming(&projects[*it].1.name))?;
             pilot(runner, branch)
         },
     )?;
-    let by_seed =
-        small.iter().zip(pilots.chunks(2)).flat_map(|it| whole.iter().map(move |start| (it, start)));
+    let by_seed = pilots.chunks(2).enumerate().flat_map(|it| whole.iter().map(move |start| (it, start)));
     let drawn = runner.side_by_side(&mut Vec::from_iter(by_seed), |runner, ((it, pilot), start)| {
-        let (name, project) = &projects[**it];
+        let (name, project) = &projects[*it];
         start.within(runner, name, &project.changes, reach_ms, pilot)
     })?;
     runner.discard(firsts.iter().filter_map(Equilibrium::cordon).chain(&pilots))?;
-    for (&project, region) in small.iter().zip(drawn.chunks(whole.len())) {
+    for (project, region) in drawn.chunks(whole.len()).enumerate() {
         let (trips, title) = (region[0].trips(), &projects[project].1.name);
-        if pays(&region[0]) {
-            note(format_args!("`{title}` is judged on the {trips} of {all_trips} trips that it can reach"));
-            regions[project] = region.into();
-        } else {
-            runner.discard(region.iter().filter_map(Equilibrium::cordon))?;
-        }
+        note(format_args!("`{title}` is judged on the {trips} of {all_trips} trips that it can reach"));
+        regions[project] = region.into();
     }
     Ok(regions)
 }

@@ -164,7 +164,7 @@ impl Verdict {
                 .then(|| border_warning(margins)),
         ];
         let first = &cases.base(project)[0].equilibrium;
-        let region = first.cordon().and(cases.terms.reach_minutes(cases.whole.trips())).map(|minutes| {
+        let region = first.cordon().and(cases.terms.reach_minutes()).map(|minutes| {
             let own_hours = mean(seeds.iter().map(|seed| seed.base.vehicle_hours_by_iteration[0]));
             let other_vehicle_hours = (study.vehicle_hours - own_hours).max(0.0);
             Region { minutes, trips: expanded(first.trips(), expansion), other_vehicle_hours }
