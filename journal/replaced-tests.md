@@ -687,10 +687,10 @@ A model that made none of these changes read them.
 | The checker, on a list with a deleted run (`b9400596`) | **Looser, and by more than it need be.** A tombstone that has just come from a late disk is excused while the list says that it is incomplete, with no limit of time |
 | The same (`febd1b31`) | Now excused only while an unheard machine has just returned, which is as strict as it rightly can be |
 | `and_one_whose_record_ends_there` (`fa8d3e3d`) | Yes. The record still ends with one case an iteration ahead of the other. It is now the base, which goes first |
-| `a_prime_number_of_machines_leaves_only_one_over`, replaced (`18bcaaef`) | **Looser.** Its eleven machines differed by up to half, and now ten are equal and one is very slow. Nothing tests the old case |
+| `a_prime_number_of_machines_leaves_only_one_over`, replaced (`18bcaaef`) | **Looser.** Its eleven machines differed by up to half, and now ten are equal and one is very slow. The old test has been put back beside it |
 | The planted bug `admit-a-restarting-agent` (`e420529b`) | **Looser.** Its simulation passes with the bug, so a unit test now catches it. Nothing shows that a run still needs the rule |
 | The planted bugs `shun-no-machine` and `take-a-run-without-a-host` | Both fail their checks in other words, which the reader has put in. The test of a relay that cannot be reached now passes with the first |
-| The story `ranking`, changed by the reader | Its last wait spanned a hundred runs, and ran out twice on starved machines while runs were still finishing. Each run now has the three minutes of a hang. Other stories are unchanged |
+| The story `ranking`, changed by the reader | Its last wait spanned a hundred runs, and ran out twice on starved machines while runs were still finishing. Each run now has the three minutes of a hang. Other stories are unchanged. Read by another: it finds a hang as before, but is **looser** about the whole ranking's time |
 
 ### Three kept cases that had lost their situations
 
