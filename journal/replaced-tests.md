@@ -704,3 +704,17 @@ None of 400 attempts at each took its old path. All three situations still exist
 
 The planted bug `forget-a-cancel-at-the-finish` was caught only as a cluster that never rests: the check of cancels asked the members' disks, and the bug takes the cancel from those.
 `check_cancels_stay` now demands that no record drop a cancel, and fails 20 of the first 89 seeds with the bug.
+
+## Changes that had had no second reader
+
+A model that made none of them read them at `6798991c`.
+
+| test | is the new one as strict? |
+|---|---|
+| `limits/rig.rs`, since `ca1633c` | Yes. No assertion or budget changed. Its host stows bytes free of charge, as the real one does by writing them out before it returns. It never refuses to, so it says nothing of a full disk, where the real one keeps them in memory |
+| `end_to_end/releases.rs` (`0dc957e3`, `fa2b00a1`) | Stricter, but for one thing: `verify` of `final`, `base` and `project` had made way for `verify` of the whole folder. Both are now demanded |
+| The case `cancel-after-a-finish-that-was-undone` | Stricter. The faults are the same, and the path demands a found finish and a confirmed cancel, not only that the cancel struck |
+| The case `found-finish-is-cut-off-2` | It replaces nothing |
+| The case `half-saved-run-loses-every-host-at-once` | Yes, about its situation: the old path is part of the new one. Its 16 faults became 6, so it tries less else |
+| `rig/comparison.py` (`d52665d3`, `63151717`) | Stricter. The faults, sizes and order of draws are the same. It also compares CSV files and `network.bin`, and leaves out only `cpu_s` besides |
+| The story `ranking` (`9f633ebd`) | No: it allowed a ranking ten hours. The change is undone, so all that follows the last fault has three minutes again. That took 78 s with a development build at a load of 100 on 32 cores |

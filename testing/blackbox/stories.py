@@ -176,7 +176,8 @@ SHORT = [
 def long(seeds):
     tight = [*IMPATIENT, "--memory", "64MiB", "--step", "1000"]
     memory = Story("memory", BULKY, 5, [stops.shrink_until_the_state_cannot_fit], operators_etcd=True, options=tight)
-    random_stories = (draw(seed) for seed in seeds for draw in (drawn, drawn_with_a_lost_record, drawn_with_rules, drawn_chain, drawn_ranking, drawn_with_neighbours))
+    kinds = [drawn, drawn_with_a_lost_record, drawn_with_rules, drawn_chain, drawn_ranking, drawn_with_neighbours]
+    random_stories = (draw(seed) for seed in seeds for draw in [*kinds, drawn_with_drains])
     # With the usual timeout, a machine that is short of a core may be taken for lost, and that must cost only time.
     crowd = Story("crowd", PHOLD, 25, [episodes.kill_agent, episodes.kill_coordinator], options=SLOWER)
     return [memory, crowd, stutter("many-relays", 25, runs=50), *random_stories]
@@ -204,6 +205,10 @@ def drawn_chain(seed):
 
 def drawn_ranking(seed):
     return Story(f"ranking-{seed}", PHOLD, 5, [], options=AT_ONCE, afterwards=[planning.rank_in_a_storm])
+
+
+def drawn_with_drains(seed):
+    return Story(f"drains-{seed}", PHOLD, 7, [], options=AT_ONCE, afterwards=[planning.plan_among_drains])
 
 
 def drawn_with_neighbours(seed):

@@ -23,6 +23,7 @@ from record.owner import SEEDS, Client, Onlooker, Owner, scenario
 from record.run import wait_for
 from rig.cluster import Cluster
 from rig.disk_storm import DiskStorm
+from rig.drain_storm import DrainStorm
 from rig.store import StoreStorm
 from rig.storm import Storm
 from rig.trial import ALARMS
@@ -81,7 +82,8 @@ def play(options, seed, folder):
     draws, history, seeds = random.Random(seed), History(folder), {}
     cluster = Cluster(options.earlier or options.binary, folder, draws.choice([3, 3, 5]), draws.random() < 0.25, has_store=options.store)
     cluster.on_record_lost = lambda began: history.add("record lost", began)
-    cluster.api.agents += [cluster.add_machine().url for _ in range(draws.choice([0, 2, 3]))]
+    cluster.api.agents += [cluster.add_machine().url for _ in range(draws.choice([2, 3] if options.drains else [0, 2, 3]))]
+    storm = DiskStorm if options.disks else StoreStorm if options.store else DrainStorm if options.drains else Storm
     clients = [kind(cluster.api, history, seeds) for kind in [Owner] * 4 + [Onlooker] * 3]
     inspector = Client(cluster.api, history, seeds)
     try:
@@ -89,7 +91,7 @@ def play(options, seed, folder):
             is_over = threading.Event()
             threads = [keep_stepping(client, is_over) for client in clients]
             wait_for("the cluster", inspector.list_runs)
-            (DiskStorm if options.disks else StoreStorm if options.store else Storm)(cluster, history, draws).blow(50)
+            storm(cluster, history, draws).blow(50)
             if options.earlier and number == 0:
                 # The owners go on, and the last of their commands are cut short.
                 with cluster.down(*cluster.machines):
@@ -152,6 +154,7 @@ def main():
     storage = parser.add_mutually_exclusive_group()
     storage.add_argument("--store", action="store_true", help="runs are kept in an imitation of S3, which fails too")
     storage.add_argument("--disks", action="store_true", help="in each storm one disk comes back old or empty")
+    storage.add_argument("--drains", action="store_true", help="pairs of machines are drained and erased meanwhile")
     parser.add_argument("--earlier", type=Path, help="this build has the first storm, and the cluster is then upgraded")
     parser.add_argument("--out", type=Path, help="keep histories and logs here; those that are there are judged again")
     parser.add_argument("--inside", type=int, help=argparse.SUPPRESS)

@@ -14,7 +14,6 @@ from .storm import Storm
 from .study import Study
 
 INCIDENTAL = ("id", "wall_s", "cpu_s", "recoveries")
-MOST_RUNS = 200
 SUMMARIES = ("study.json", "comparison.json", "calibration.json", "ranking.json")
 
 
@@ -34,15 +33,7 @@ def outputs(folder):
     return found
 
 
-def await_each_run(study):
-    """A ranking has too many for one wait. One that goes on making runs must still be taken for hung."""
-    while study.thread.is_alive() and (done := len(study.finished_runs())) < MOST_RUNS:
-        wait_for("a ranking's next run", lambda: len(study.finished_runs()) > done or not study.thread.is_alive())
-
-
 def record(study, kind, name):
-    if name == "ranking":
-        await_each_run(study)
     wait_for("a study's command to end", lambda: not study.thread.is_alive())
     facts = {"exit_code": study.command.exit_code, "said": study.command.said, "runs": study.finished_runs()}
     study.run.history.add(kind, study.began, name=name, outputs=outputs(study.folder), **facts)
@@ -107,10 +98,10 @@ def through_faults(trial, name, command, faults):
     record(right, "sequential outputs", name)
 
 
-def through_a_storm(trial, name, command):
+def through_a_storm(trial, name, command, kind=Storm):
     """The same, but faults overlap and wait for nothing. Now and then the command is killed too."""
     run = trial.run
-    storm, options = Storm(trial.cluster, run.history, trial.draws), ["--no-report", "--patience", "120s"]
+    storm, options = kind(trial.cluster, run.history, trial.draws), ["--no-report", "--patience", "120s"]
     right, study = Study(run, f"sequential-{name}"), Study(run, name)
     right.start(*command, "--no-report", "--out", right.folder, "--sequential")
     study.start(*command, *options, "--out", study.folder, *run.cluster, "--wait", "120s")

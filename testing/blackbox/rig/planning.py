@@ -6,7 +6,8 @@ from record import commands
 from record.run import wait_for
 
 from . import comparison
-from .study import Study
+from .drain_storm import DrainStorm
+from .study import SCENARIO, Study
 
 EXACT = ("state", "digest", "event_digest", "events_committed", "model")
 
@@ -84,3 +85,10 @@ def rank_through_faults(trial):
 
 def rank_in_a_storm(trial):
     comparison.through_a_storm(trial, "ranking", ranking(trial, side=16, trips=40_000, hours=2))
+
+
+def plan_among_drains(trial):
+    """A study of a generated city, and a ranking."""
+    size = ["--set", "city.intersections=2500", "--set", "demand.trips=20_000"]
+    comparison.through_a_storm(trial, "city", ["assign", SCENARIO, *size, "--gap", 0, "--iterations", 16], DrainStorm)
+    comparison.through_a_storm(trial, "ranking", ranking(trial, side=8, trips=12_000, hours=1), DrainStorm)

@@ -154,6 +154,7 @@ fn unfinished_ones_are_carried_on(release: &str) {
         rig.start(&format!("resume {out}")).exits_with(0).says("by the present method");
         assert!(ids().starts_with(&done[..5]), "{out} began again");
         assert!((hours(out) / hours("study") - 1.0).abs() < 0.1, "{} against {}", hours(out), hours("study"));
+        rig.ok(&format!("verify {out}/final"));
         assert!(rig.ok(&format!("verify {out}")).contains("runs have the digests"));
         let record = format!("{out}/chain-record.json");
         let runs = rig.json(&record)["runs"].as_array().unwrap().clone();
@@ -171,6 +172,7 @@ fn unfinished_ones_are_carried_on(release: &str) {
         assert!(
             rig.json(&format!("{out}/comparison.json"))["vehicle_hours_saved"]["mean"].as_f64() > Some(0.0)
         );
+        ["base", "project"].iter().for_each(|run| drop(rig.ok(&format!("verify {out}/{run}"))));
         assert!(rig.ok(&format!("verify {out}")).contains("runs have the digests"));
     }
 }

@@ -26,7 +26,10 @@ fn check(file: &Path) -> Result<(), String> {
 #[test]
 fn every_kept_case_takes_its_path_and_keeps_the_promises() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("cases");
-    let files: Vec<_> = folder.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
+    let files: Vec<_> = match std::env::var("TIDEWARP_CASE") {
+        Ok(only) => vec![folder.join(only + ".ron")],
+        Err(_) => folder.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect(),
+    };
     let (unchecked, failures) = (Mutex::new(files.iter()), Mutex::new(Vec::new()));
     let take = || unchecked.lock().unwrap().next();
     let work = || {
