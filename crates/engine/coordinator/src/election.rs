@@ -217,7 +217,8 @@ impl Election {
                 outbox.send(heir, Message::TakeOver { term: self.term });
             }
             // The record still names this agent, which must not claim it again before the others can.
-            (self.has_had_turn, self.next_request) = (true, now + timing::SUCCESSION);
+            self.next_request = now + timing::SUCCESSION;
+            self.has_had_turn |= !self.is_draining;
             return self.resign(outbox);
         }
         if self.request.is_some() || now < self.next_request {
@@ -226,7 +227,9 @@ impl Election {
         if *tenure != Tenure::Held {
             *tenure = Tenure::BeingChecked;
             self.read(outbox);
-        } else if coordinator.record().revision != recorded.revision {
+        } else if coordinator.record().revision != recorded.revision
+            && !coordinator.succession.holds_back_writes
+        {
             let record = coordinator.record().clone();
             outbox.push(Effect::SwapRegister { expected: Some(recorded.encode()), new: record.encode() });
             self.request = Some(Request::Write(record));

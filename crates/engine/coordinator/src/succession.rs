@@ -25,6 +25,8 @@ const MOST_FAILURES: u32 = 7;
 pub struct Succession {
     /// Until then it answers no challenge.
     abdicating_until: Option<Duration>,
+    /// Any write would answer it, so clients that keep asking could keep it in office.
+    pub holds_back_writes: bool,
     /// Whether the last challenger reached no more machines than it hears.
     pub is_tied: bool,
     /// Whether a job has lacked machines, pieces or room since one last got going or gave up.
@@ -113,19 +115,20 @@ impl Coordinator {
             let hosts_to_match = self.roster.reach(&self.record.coordinator) + usize::from(has_had_turn);
             reach > self.roster.alive().len() || (is_stuck && reach >= hosts_to_match)
         });
-        // It counts as a contest even if a write that is due anyway will answer it.
         if may_do_better {
             self.roster.note_contest(now);
         }
-        if recorded.challenge.is_none() || self.record.revision != recorded.revision {
-            self.succession.abdicating_until = None;
+        if recorded.challenge.is_none() {
+            (self.succession.abdicating_until, self.succession.holds_back_writes) = (None, false);
             return;
         }
         self.succession.is_tied = recorded.challenge <= Some(self.roster.alive().len() as u32);
         let gives_way = may_do_better
             && self.roster.is_complete(now, timing::BRIEF_GRACE)
             && !self.jobs.values().any(|job| !job.is_repair() && job.stage.members().is_some());
-        if !gives_way || now >= *self.succession.abdicating_until.get_or_insert(now + timing::ABDICATION) {
+        self.succession.holds_back_writes =
+            gives_way && now < *self.succession.abdicating_until.get_or_insert(now + timing::ABDICATION);
+        if !self.succession.holds_back_writes && self.record.revision == recorded.revision {
             self.record.change();
         }
     }

@@ -151,7 +151,14 @@ impl World<'_> {
             assert!(!is_lone, "a lone run was not given {spare:?}");
             // A run that is cancelled and resumed is given a new allotment, perhaps before the record has shown the stop.
             let may_be_new = self.checker.cancelled.contains(&run);
-            if let Some(&before) = recorded.get(&(run, epoch.lineage)).filter(|_| !may_be_new) {
+            // A coordinator that is itself disturbed takes sound machines for lost, and then keeps them on probation.
+            let were_left_out = latest
+                .get(&run)
+                .is_some_and(|last| spare.iter().all(|it| !self.checker.members[&last.epoch].contains(it)));
+            let are_on_probation = were_left_out && !self.is_sound(&self.machines[coordinator.machine]);
+            if let Some(&before) =
+                recorded.get(&(run, epoch.lineage)).filter(|_| !may_be_new && !are_on_probation)
+            {
                 assert!(
                     machines.len() >= before,
                     "run {run} had {before} machines, and now has {machines:?}"
