@@ -251,6 +251,13 @@ impl Agent {
     }
 
     pub fn handle(&mut self, now: Duration, input: AgentInput) {
+        self.take_note(now, input);
+        self.settle(now);
+    }
+
+    /// For a message that another follows at once. A coordinator may look at every machine each time that it acts, so if it did
+    /// that for each message of a burst it would fall ever further behind.
+    pub fn take_note(&mut self, now: Duration, input: AgentInput) {
         let outbox = &mut self.outbox;
         match input {
             AgentInput::Message { from, message } => match validation::check(&message) {
@@ -311,7 +318,6 @@ impl Agent {
                 busy.into_iter().for_each(|member| member.cpu_ns += share);
             }
         }
-        self.settle(now);
     }
 
     /// The agent that this one takes to be the coordinator, which may be itself.

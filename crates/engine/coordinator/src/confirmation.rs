@@ -80,6 +80,7 @@ impl Coordinator {
                     self.confirmations.push(confirmation);
                     continue;
                 }
+                Err(Refusal::NotYet(lack)) => Err(Refusal::NotYet(format!("{lack}{}", self.roster.absent()))),
                 result => result,
             };
             self.answers.push((if result.is_ok() { 0 } else { self.record.revision }, request, result));
@@ -97,7 +98,7 @@ impl Coordinator {
     fn check_disks(&self, &Confirmation { run, kind, revision, .. }: &Confirmation) -> Result<(), Refusal> {
         let (lineage, copies) = (self.record.lineage(), self.copies_of(run));
         let has_written = |it: &AgentHeartbeat| it.catalog.has_written(run, lineage, revision);
-        let mut disks = self.roster.holdings(run).filter(|(_, it, _)| has_written(it)).count();
+        let mut disks = self.roster.holdings(run).filter(|(_, it, _)| has_written(it)).take(copies).count();
         // The scenario cannot be computed again, and goes wherever a manifest does.
         if matches!(kind, Kind::Submission | Kind::Resumption) {
             let entry = self.known(run)?;
@@ -109,7 +110,7 @@ impl Coordinator {
                 .roster
                 .holdings(run)
                 .filter(|(_, it, held)| is_fresh(it) && held.is_some_and(has_manifest));
-            disks = disks.min(holders.count());
+            disks = holders.take(disks).count();
             if let Outcome::Stopped { reason } = &entry.outcome
                 && disks < copies
             {
@@ -136,6 +137,6 @@ impl Coordinator {
         } else {
             return Ok(());
         };
-        Err(Refusal::NotYet(format!("{what} {lack}{}", self.roster.absent())))
+        Err(Refusal::NotYet(format!("{what} {lack}")))
     }
 }

@@ -491,7 +491,10 @@ impl Job {
 
     /// Gives up only for failures that may be the run's own, or that a machine which it needs keeps causing.
     fn rest_after_failure(&mut self, last: String, context: &mut JobContext) -> Result<Duration, StopReason> {
-        context.events.push(JobEvent::Failed);
+        // A sick member says nothing of the timeouts or the links.
+        if self.stage.members().is_none_or(|it| it.sickness(context).is_none()) {
+            context.events.push(JobEvent::Failed);
+        }
         let (now, patience, roster) = (context.now, self.patience(), context.roster);
         let mut troubles = Vec::new();
         for (machine, trouble) in self.stage.epoch().into_iter().flat_map(|epoch| roster.troubles_in(epoch)) {

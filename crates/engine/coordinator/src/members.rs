@@ -164,7 +164,7 @@ impl Members {
         }
     }
 
-    fn sickness(&self, context: &JobContext) -> Option<String> {
+    pub fn sickness(&self, context: &JobContext) -> Option<String> {
         let (working, keepers) = context.is_review_due.then(|| self.tree.members.split_at(self.working))?;
         let standbys = self.standbys.keys().filter(|it| self.is_standby(it, context));
         let unwanted = context.unwanted(working.iter().chain(standbys), self.needs.least_members);
@@ -246,7 +246,7 @@ impl Members {
             let may_stand_by = is_new && heartbeat.is_fit() && self.working >= self.needs.most_working;
             if if is_member { is_stalled } else { may_stand_by || self.wanted.contains(machine) } {
                 let probe = probe_number(self.epoch, self.probes);
-                let machines = neighbours(&self.tree.members, rank.unwrap_or(0), 2 * self.probes_in_stall);
+                let machines = neighbours(&self.tree.members, rank.unwrap_or(0), self.probes_in_stall);
                 context.outbox.send(machine, Message::Probe { probe, timeout, machines });
                 self.next_probe = context.now + timeout + timing::PROBE_GAP;
                 self.silent.extend(is_member.then(|| machine.clone()));

@@ -8,7 +8,7 @@ use tidewarp_agent::{Agent, AgentInput, AgentOutput, BlockingTask, TaskResult};
 use tidewarp_checkpoint::{Address, EpochId, Manifest};
 use tidewarp_coordinator::Swapped;
 use tidewarp_kernel::Catalog;
-use tidewarp_messages::Refusal;
+use tidewarp_messages::{Message, Refusal};
 use tidewarp_register::{Register, Swap};
 use tokio::runtime::Handle as Runtime;
 use tokio::sync::{mpsc, oneshot};
@@ -71,7 +71,7 @@ impl Driver {
         loop {
             tokio::select! {
                 biased;
-                _ = inbox.recv_many(&mut events, MOST_EVENTS) => events.drain(..).for_each(|event| self.take(event)),
+                _ = inbox.recv_many(&mut events, MOST_EVENTS) => self.take_all(events.drain(..)),
                 () = &mut timer => {}
             }
             let now = self.began.elapsed();
@@ -100,6 +100,17 @@ impl Driver {
             if self.agent.coordinator() != self.coordinator.as_ref() {
                 self.coordinator = self.agent.coordinator().cloned();
                 tracing::info!(coordinator = self.coordinator.as_deref(), "coordinator changed");
+            }
+        }
+    }
+
+    fn take_all(&mut self, events: impl Iterator<Item = Event>) {
+        let mut events = events.peekable();
+        while let Some(event) = events.next() {
+            let is_in_a_burst = is_for_coordinator(&event) && events.peek().is_some_and(is_for_coordinator);
+            match event {
+                Event::Input(input) if is_in_a_burst => self.agent.take_note(self.began.elapsed(), input),
+                event => self.take(event),
             }
         }
     }
@@ -180,6 +191,11 @@ impl Driver {
             }
         }
     }
+}
+
+fn is_for_coordinator(event: &Event) -> bool {
+    let Event::Input(AgentInput::Message { message, .. }) = event else { return false };
+    matches!(message, Message::AgentHeartbeat(..) | Message::Probed { .. } | Message::ToCoordinator { .. })
 }
 
 impl Io {

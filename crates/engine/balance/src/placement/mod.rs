@@ -20,8 +20,10 @@ use crate::planner::draft::{Draft, Limits};
 use crate::planner::links::Links;
 use crate::planner::{diffusion, workers};
 
-/// With fewer tiles than this for each machine, every placement is scattered, and a cut is the more even.
+/// With fewer tiles than this for each machine, a cut is the more even.
 const FEWEST_TILES_TO_SCATTER: usize = 16;
+/// But on a map of this many tiles a cut would give some machines nothing but a hot spot, so there a quarter of that will do.
+const LARGE_MAP: usize = 2048;
 /// How uneven the numbers of LPs may be at the start.
 const TOLERANCE: f64 = 0.08;
 const MOST_TOLERANCE: f64 = 0.12;
@@ -35,8 +37,8 @@ pub fn place(map: &TileGeometry, workers_per_machine: &[u32], settings: &Setting
         Placement::Compact => false,
         Placement::Scatter => true,
     };
-    let has_enough =
-        graph.tiles() >= topology.workers().max(FEWEST_TILES_TO_SCATTER * topology.machines.len());
+    let fewest = FEWEST_TILES_TO_SCATTER * topology.machines.len();
+    let has_enough = graph.tiles() >= topology.workers().max(LARGE_MAP.clamp(fewest / 4, fewest));
     let is_spread_out = 4 * graph.size[0] as usize * graph.size[1] as usize >= graph.tiles();
     let owners = if is_wanted && has_enough && is_spread_out {
         let torus = Torus::new(&graph, &topology, settings.cell);

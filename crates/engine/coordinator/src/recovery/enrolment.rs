@@ -63,7 +63,7 @@ impl Enrolment {
     fn probe(&self, context: &mut JobContext) {
         let (probe, timeout) = (probe_number(self.epoch, 0), self.probe_timeout);
         let machines: Vec<_> = self.candidates.iter().map(|candidate| candidate.address.clone()).collect();
-        let doublings = 3 * context.roster.detector.unexplained_failures();
+        let doublings = context.roster.detector.unexplained_failures();
         for (position, candidate) in
             self.candidates.iter().enumerate().filter(|(_, it)| it.unreachable.is_none())
         {

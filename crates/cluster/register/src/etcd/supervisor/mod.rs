@@ -41,6 +41,8 @@ pub const TICK: Duration = Duration::from_millis(100);
 const FRESH: Duration = Duration::from_millis(1500);
 /// How often one host, in rotation, is asked whether there has been a declaration.
 const GOSSIP: Duration = Duration::from_secs(1);
+/// Each question costs the host a handshake, and a few hosts may have hundreds of guests.
+const GUEST_GOSSIP: Duration = Duration::from_secs(5);
 /// How long a voter that has just started waits to hear from every host. It may have been declared
 /// dead while it was away.
 const INTRODUCTION: Duration = Duration::from_secs(2);
@@ -202,7 +204,7 @@ impl Supervisor {
             if self.voter_set.voters().contains(&self.me) {
                 self.canvass();
             }
-            self.next_gossip = now + GOSSIP;
+            self.next_gossip = now + if self.me < self.hosts { GOSSIP } else { GUEST_GOSSIP };
             self.gossip_turn = (self.gossip_turn + 1) % self.hosts;
             let undecided = !self.voter_set.awaited().is_empty();
             self.ask(if undecided { self.voter_set.voters().clone() } else { [self.gossip_turn].into() });
