@@ -30,6 +30,10 @@ pub struct Health {
     /// The share of a core that the trial under way must get.
     trial: Option<f32>,
     next_examination: Duration,
+    /// Among hundreds of machines some one is always swamped for a moment, and to leave costs them all an epoch.
+    pub wants_two_trials: bool,
+    /// Until then, another trial that is starved confirms the last.
+    in_doubt_until: Duration,
     own_pauses: Debt,
     pub speed: Speed,
     /// Since when runs have found that it holds them back, and how often it has sat out for that.
@@ -117,7 +121,11 @@ impl Health {
     /// Takes the share of a core that the trial got, or why it died.
     pub fn take_trial(&mut self, now: Duration, result: Result<f32, String>) {
         let Some(least_share) = self.trial.take() else { return };
+        let is_first = now >= std::mem::take(&mut self.in_doubt_until) && self.sickness.is_none();
         match result {
+            Ok(share) if share < least_share && is_first && self.wants_two_trials => {
+                self.in_doubt_until = now + 2 * timing::EXAMINATION_GAP
+            }
             Err(reason) => {
                 tracing::debug!(reason, "a trial worker died");
                 self.next_examination = now + timing::EXAMINATION_GAP;
@@ -204,6 +212,19 @@ mod tests {
             now += term;
             health.test_if_due(now, &mut outbox);
         }
+    }
+
+    #[test]
+    fn in_a_large_cluster_only_two_starved_trials_in_a_row_make_a_machine_sick() {
+        let mut health = Health { wants_two_trials: true, ..Health::default() };
+        let (mut now, mut outbox) = (Duration::ZERO, Outbox::new("a".into()));
+        let ailments = [0.02, 0.5, 0.02, 0.02].map(|share| {
+            now += timing::EXAMINATION_GAP;
+            health.examine(now, 1.0, &mut outbox);
+            health.take_trial(now, Ok(share));
+            health.ailment()
+        });
+        assert_eq!(ailments, [None, None, None, Some(Ailment::Starved)]);
     }
 
     #[test]

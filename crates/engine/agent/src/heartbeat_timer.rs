@@ -6,12 +6,13 @@
 use std::time::Duration;
 
 use tidewarp_messages::AgentHeartbeat;
-use tidewarp_messages::timing::{HEARTBEAT, HURRIED_HEARTBEAT};
+use tidewarp_messages::timing::HeartbeatInterval;
 
 #[derive(Default)]
 pub struct HeartbeatTimer {
     usual: Duration,
     hurried: Option<Duration>,
+    interval: HeartbeatInterval,
 }
 
 impl HeartbeatTimer {
@@ -23,15 +24,16 @@ impl HeartbeatTimer {
         self.usual = now;
     }
 
-    pub fn note_sent(&mut self, now: Duration, heartbeat: &AgentHeartbeat) {
+    pub fn note_sent(&mut self, now: Duration, heartbeat: &AgentHeartbeat, interval: HeartbeatInterval) {
+        self.interval = interval;
         (self.usual, self.hurried) =
-            (now + HEARTBEAT, heartbeat.is_hurried().then_some(now + HURRIED_HEARTBEAT));
+            (now + interval.usual(), heartbeat.is_hurried().then_some(now + interval.hurried()));
     }
 
     /// A heartbeat that is already late still goes, so that the coordinator learns of the pause.
     pub fn note_poll(&mut self, now: Duration) {
         if let Some(hurried) = self.hurried.as_mut().filter(|hurried| now < **hurried) {
-            *hurried = now + HURRIED_HEARTBEAT;
+            *hurried = now + self.interval.hurried();
         }
     }
 }

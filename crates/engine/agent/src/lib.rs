@@ -387,6 +387,10 @@ impl Agent {
         Some(self.election.coordinator()?.runs_in_breach(asked))
     }
 
+    pub fn heartbeat_interval(&self) -> Duration {
+        self.election.interval.usual()
+    }
+
     /// No earlier than the time on its clock.
     pub fn time(&self) -> Duration {
         self.next_tick
@@ -445,7 +449,7 @@ impl Agent {
             has_foreign_runs: self.provenance.has_foreign_runs,
             catalog: self.catalog.report(),
         };
-        self.heartbeat.note_sent(now, &heartbeat);
+        self.heartbeat.note_sent(now, &heartbeat, self.election.interval);
         let coming = self.outbox.writes.manifests.iter().chain(&self.provenance.undecided);
         let writing = coming.copied().filter(|&run| !self.catalog.is_deleted(run));
         let holdings = self.holdings.since(self.holdings_told, writing.collect());

@@ -26,6 +26,7 @@ impl Agent {
 
     /// For a tick that has come this late.
     pub(super) fn look_after_itself(&mut self, now: Duration, late_by: Duration) {
+        self.health.wants_two_trials = self.election.interval.is_of_a_large_cluster();
         // A pause may have begun at any time since the last tick.
         let pause = if late_by < timing::LEAST_HOLD_UP { Duration::ZERO } else { late_by + timing::TICK };
         if self.health.note_pause(now, pause) {

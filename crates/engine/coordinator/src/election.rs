@@ -41,6 +41,7 @@ pub struct Election {
     pub parent: Option<ClusterId>,
     /// The coordinator's patience with this agent, while there is an epoch and no challenge has been answered.
     patience: Option<Duration>,
+    pub interval: timing::HeartbeatInterval,
     /// Whether its machine is too sick to coordinate well.
     is_feeble: bool,
     pub is_draining: bool,
@@ -111,6 +112,7 @@ impl Election {
             next_hail: None,
             parent: None,
             patience: None,
+            interval: Default::default(),
             is_feeble: false,
             is_draining: false,
             has_had_turn: false,
@@ -247,6 +249,7 @@ impl Election {
         outbox: &mut Outbox,
     ) -> bool {
         let term = heartbeat.term;
+        self.interval = heartbeat.interval;
         if *from == self.config.address {
             return self.coordinator().is_some() && term == self.term;
         }
@@ -310,9 +313,9 @@ impl Election {
 
     fn is_suspicious(&self, now: Duration) -> bool {
         match self.role {
-            Role::Follower { heard_at } => {
-                heard_at.is_none_or(|then| now >= then + timing::leader_silence(self.patience))
-            }
+            Role::Follower { heard_at } => heard_at.is_none_or(|then| {
+                now >= then + self.interval.stretch(timing::leader_silence(self.patience))
+            }),
             Role::Challenger { .. } | Role::Barred(_) => true,
             Role::Leader(_) => false,
         }
@@ -387,7 +390,8 @@ impl Election {
         }
         let reach = Some(self.reach.machines(now));
         // Whoever reaches the most has the first chance to take over.
-        let wait = timing::challenge(self.patience) * if reach < record.challenge { 2 } else { 1 };
+        let wait = self.interval.stretch(timing::challenge(self.patience))
+            * if reach < record.challenge { 2 } else { 1 };
         match &self.role {
             Role::Challenger { record: watched, since } if *watched == bytes && now < *since + wait => {}
             Role::Challenger { record: watched, .. } if *watched == bytes => {

@@ -353,6 +353,7 @@ impl Coordinator {
             live_epochs: self.jobs.values().filter_map(|job| job.stage.epoch()).collect(),
             holdings: self.roster.holdings_version(to),
             patience: self.roster.detector.patience_with(to),
+            interval: self.roster.detector.heartbeat_interval(),
             drain,
             catalog: self.news_for(to, buckets),
         };

@@ -6,6 +6,8 @@ use tidewarp_rows::{BlockIndex, PartSizes, Slice};
 
 /// One machine in this many makes no parts.
 const SPARED: usize = 4;
+/// Every machine needs a connection to every maker, so in a larger run the same ones take turns.
+const MOST_MAKERS: usize = 128;
 
 /// The orders that save each table's new rows, in the order of the rows. Fails if no member holds a tail.
 ///
@@ -18,7 +20,10 @@ pub fn plan(
     tree: &Tree,
     by_promptness: &[usize],
 ) -> Result<Vec<PartOrder>, String> {
-    let makers = &by_promptness[..by_promptness.len() - by_promptness.len() / SPARED];
+    let stride = by_promptness.len().div_ceil(MOST_MAKERS);
+    let is_maker = |&rank: &usize| rank % stride == last.run().0 as usize % stride;
+    let mut makers = Vec::from_iter(by_promptness.iter().copied().filter(is_maker));
+    makers.truncate(makers.len() - makers.len() / SPARED);
     let tails =
         last.tails.iter().map(|tail| tail.as_ref().map(|tail| holder(tail, tree, by_promptness)).transpose());
     let holders = tails.collect::<Result<Vec<_>, _>>()?;

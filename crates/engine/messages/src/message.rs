@@ -202,6 +202,7 @@ pub struct LeaderHeartbeat {
     pub holdings: Option<(u64, u64)>,
     /// How long a silence the coordinator would bear from the receiver, if that is in an epoch.
     pub patience: Option<Duration>,
+    pub interval: crate::timing::HeartbeatInterval,
     /// If the heartbeat that this answers told of a drain.
     pub drain: Option<crate::DrainVerdict>,
     pub catalog: catalog::News,

@@ -15,6 +15,9 @@ pub const TICK: Duration = ms(50);
 pub const HEARTBEAT: Duration = ms(250);
 /// The same during an epoch, except that polls stand in for the extra heartbeats as long as they keep coming.
 pub const HURRIED_HEARTBEAT: Duration = ms(100);
+/// In a large cluster they come less often and are never hurried, so that the coordinator gets no more than this many a second.
+const MOST_HEARTBEATS_A_SECOND: u32 = 800;
+const SLOWEST_HEARTBEAT: Duration = ms(1000);
 
 // Elections.
 
@@ -46,7 +49,7 @@ pub const MEMBER_SILENCE: Duration = ms(400);
 /// The same for any other machine, and for an answer to a probe.
 pub const MACHINE_SILENCE: Duration = ms(1500);
 /// An epoch begins with a burst of messages at the coordinator, so in a large cluster a member has at least this much for each machine.
-pub const SILENCE_FOR_EACH_MACHINE: Duration = ms(3);
+pub const SILENCE_FOR_EACH_MACHINE: Duration = ms(4);
 /// A slow network or a series of failures with no machine lost lengthens them, up to this.
 pub const LONGEST_MACHINE_SILENCE: Duration = ms(6000);
 /// A silence that proved harmless lengthens the timeout for between this long and twice as long.
@@ -164,6 +167,39 @@ pub const FIRST_CUT_AFTER_FAILURE: Duration = ms(1000);
 pub const TIMEOUTS_IN_ENDLESS_STALL: u32 = 4;
 /// Loading may take this many worker timeouts.
 pub const TIMEOUTS_FOR_LOADING: u32 = 3;
+
+/// The time from one of an agent's usual heartbeats to the next.
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct HeartbeatInterval(Duration);
+
+impl Default for HeartbeatInterval {
+    fn default() -> Self {
+        Self(HEARTBEAT)
+    }
+}
+
+impl HeartbeatInterval {
+    pub fn among(machines: u32) -> Self {
+        Self(Duration::from_secs(1) * machines / MOST_HEARTBEATS_A_SECOND)
+    }
+
+    pub fn usual(self) -> Duration {
+        self.0.clamp(HEARTBEAT, SLOWEST_HEARTBEAT)
+    }
+
+    pub fn hurried(self) -> Duration {
+        if self.is_of_a_large_cluster() { self.usual() } else { HURRIED_HEARTBEAT }
+    }
+
+    pub fn is_of_a_large_cluster(self) -> bool {
+        self.0 > HEARTBEAT
+    }
+
+    /// Lengthens a timeout as much as the interval has been.
+    pub fn stretch(self, timeout: Duration) -> Duration {
+        timeout * self.usual().as_millis() as u32 / HEARTBEAT.as_millis() as u32
+    }
+}
 
 /// A challenge harms nobody, so it is made well before the coordinator's patience would have run out.
 pub fn leader_silence(patience: Option<Duration>) -> Duration {

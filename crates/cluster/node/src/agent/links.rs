@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::{Arc, Mutex, Once};
+use std::sync::{Arc, Mutex, MutexGuard, Once};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -122,9 +122,10 @@ impl Links {
         self.with_peer(peer, |peer| peer.heard_from.send_replace(None));
     }
 
-    /// Dials ahead of need, so that a run does not begin with handshakes. The peer dials back.
+    /// Dials ahead of need, so that a run does not begin with handshakes. To any other peer a lane waits for its first
+    /// message, since among hundreds of machines most would never carry one.
     pub(crate) fn introduce(self: &Arc<Self>, address: &Address) {
-        self.with_peer(address, |_| ());
+        self.peers().entry(address.clone()).or_insert_with(|| self.open(address, true));
     }
 
     /// Returns false if the message had to be dropped at once.
@@ -135,23 +136,23 @@ impl Links {
     }
 
     fn with_peer<T>(self: &Arc<Self>, address: &Address, act: impl FnOnce(&Peer) -> T) -> T {
-        let mut peers = self.peers.lock().expect("nothing panics while holding the lock");
-        act(peers.entry(address.clone()).or_insert_with(|| {
-            let heard_from = watch::Sender::new(None);
-            let [control, bulk] = Lane::BOTH.map(|lane| {
-                let (sender, queue) = mpsc::channel(MOST_QUEUED);
-                let outbound = Outbound {
-                    links: self.clone(),
-                    peer: address.clone(),
-                    lane,
-                    queue,
-                    heard_from: heard_from.subscribe(),
-                };
-                self.runtime(lane).spawn(outbound.run());
-                sender
-            });
-            Peer { control, bulk, heard_from }
-        }))
+        act(self.peers().entry(address.clone()).or_insert_with(|| self.open(address, false)))
+    }
+
+    fn peers(&self) -> MutexGuard<'_, HashMap<Address, Peer>> {
+        self.peers.lock().expect("nothing panics while holding the lock")
+    }
+
+    fn open(self: &Arc<Self>, address: &Address, dials_ahead: bool) -> Peer {
+        let heard_from = watch::Sender::new(None);
+        let [control, bulk] = Lane::BOTH.map(|lane| {
+            let (sender, queue) = mpsc::channel(MOST_QUEUED);
+            let (links, peer) = (self.clone(), address.clone());
+            let outbound = Outbound { links, peer, lane, queue, heard_from: heard_from.subscribe() };
+            self.runtime(lane).spawn(outbound.run(dials_ahead));
+            sender
+        });
+        Peer { control, bulk, heard_from }
     }
 
     fn runtime(&self, lane: Lane) -> &Runtime {
@@ -242,8 +243,12 @@ struct Outbound {
 }
 
 impl Outbound {
-    async fn run(mut self) {
+    async fn run(mut self, dials_ahead: bool) {
         let (mut first, mut back_off, mut last_reached) = (None, FIRST_BACK_OFF, None);
+        if !dials_ahead {
+            first = self.queue.recv().await;
+            self.heard_from.mark_unchanged();
+        }
         loop {
             let dialled = self.dial().await;
             let is_refused =

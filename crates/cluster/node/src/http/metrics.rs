@@ -11,7 +11,7 @@ use tidewarp_telemetry::Overview;
 
 use super::{Failure, Shared};
 use crate::agent::Handle;
-use tidewarp_messages::timing::{HEARTBEAT, TICK};
+use tidewarp_messages::timing::TICK;
 use tokio::time::{Instant, sleep};
 
 pub(super) async fn scrape(State(api): Shared) -> Result<impl IntoResponse, Failure> {
@@ -92,7 +92,8 @@ fn describe_copies(registry: &mut Registry, status: CopyStatus) {
 
 /// Only the coordinator knows. It waits to hear from every machine, so that one which has just gone does not pass for a holder.
 async fn count_runs_to_repair(agent: &Handle) -> Option<usize> {
-    let (asked, deadline) = (agent.inspect(Agent::time).await, Instant::now() + 2 * HEARTBEAT);
+    let (asked, interval) = agent.inspect(|it| (it.time(), it.heartbeat_interval())).await;
+    let deadline = Instant::now() + 2 * interval;
     loop {
         let (runs, is_in_doubt) = agent.inspect(move |agent| agent.runs_in_breach(asked)).await?;
         if !is_in_doubt || Instant::now() >= deadline {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use lapses::Lapses;
 use lateness::Lateness;
 use tidewarp_checkpoint::Address;
-use tidewarp_messages::timing::{self, MACHINE_SILENCE};
+use tidewarp_messages::timing::{self, HeartbeatInterval, MACHINE_SILENCE};
 use tidewarp_messages::{AgentConfig, AgentHeartbeat, Ailment};
 
 pub struct Detector {
@@ -50,6 +50,7 @@ struct Machine {
     condition: Condition,
     /// See [`AgentHeartbeat::is_hurried`].
     is_hurried: bool,
+    interval: HeartbeatInterval,
     /// Its last sign of life: a heartbeat, or its part in a round of GVT.
     heard_at: Duration,
     lateness: Lateness,
@@ -62,7 +63,7 @@ struct Machine {
 
 impl Machine {
     fn late_by(&self, now: Duration) -> Duration {
-        let interval = if self.is_hurried { timing::HURRIED_HEARTBEAT } else { timing::HEARTBEAT };
+        let interval = if self.is_hurried { self.interval.hurried() } else { self.interval.usual() };
         now.saturating_sub(self.heard_at + interval)
     }
 }
@@ -127,6 +128,7 @@ impl Detector {
             incarnation,
             condition,
             is_hurried,
+            interval: self.heartbeat_interval(),
             heard_at,
             lateness,
             is_alive: true,
@@ -206,9 +208,14 @@ impl Detector {
         self.lapses.overdue = living.map(|(address, it)| (address.clone(), it.late_by(now))).collect();
     }
 
+    pub fn heartbeat_interval(&self) -> HeartbeatInterval {
+        HeartbeatInterval::among(self.machines_up)
+    }
+
     /// How long a silence is borne between any two machines: longer if one has lately been slow.
     pub fn timeout(&self) -> Duration {
-        let learnt = (timing::HEARTBEAT + self.worst_lateness) * 3 / 2;
+        let interval = self.heartbeat_interval().usual();
+        let learnt = ((interval + self.worst_lateness) * 3 / 2).max(4 * interval);
         self.after_failures(learnt.max(MACHINE_SILENCE).max(self.machine_timeout))
     }
 
@@ -230,7 +237,7 @@ impl Detector {
         let loss =
             if self.usual_lateness < timing::LOST_PACKET { Duration::ZERO } else { self.usual_lateness };
         let false_alarm = self.false_alarms.worst() + self.false_alarms.worst().min(MACHINE_SILENCE / 2);
-        let learnt = timing::HURRIED_HEARTBEAT + (2 * pause).max(4 * loss).max(false_alarm);
+        let learnt = machine.interval.hurried() + (2 * pause).max(4 * loss).max(false_alarm);
         let least = self.machine_timeout.max(timing::SILENCE_FOR_EACH_MACHINE * self.machines_up);
         let timeout = self.after_failures(learnt.max(least)).min(self.timeout());
         machine.is_hurried.then_some(timeout)
