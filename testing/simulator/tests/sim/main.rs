@@ -10,6 +10,7 @@ mod costs;
 mod drains;
 mod known_bugs;
 mod large;
+mod many_machines;
 mod members;
 mod migration;
 mod orders;

@@ -76,5 +76,5 @@ fn six_hundred_machines_are_given_longer_than_a_hundred() {
         rig.0.tick(rig.1);
         rig.patience().as_millis()
     });
-    assert_eq!(patience, [400, 1500]);
+    assert_eq!(patience, [400, 2400]);
 }

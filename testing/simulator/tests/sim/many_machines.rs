@@ -1,0 +1,69 @@
+//! A cluster so large that its heartbeats are spaced out, and only some machines make parts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewarp_checkpoint::EpochId;
+use tidewarp_messages::{Broadcast, Message, ToAgent};
+use tidewarp_phold::Phold;
+use tidewarp_simulator::{Aim, Fault, Plan, PlannedFault, Script, Subject};
+
+use crate::wire::{finish, quiet_plan};
+
+const MACHINES: usize = 300;
+
+#[derive(Default)]
+struct Watcher {
+    faults: usize,
+    heartbeats: u32,
+    members: BTreeMap<EpochId, usize>,
+    makers: BTreeSet<u32>,
+}
+
+impl Script for Watcher {
+    /// First the coordinator, and then a machine far from it.
+    fn aim(&mut self, drawn: Aim, coordinator: Option<usize>) -> Aim {
+        let victim = coordinator.map(|it| (it + self.faults * MACHINES / 2) % MACHINES);
+        self.faults += 1;
+        Aim { victim, length: Duration::from_secs(10), ..drawn }
+    }
+
+    fn slowness(&self, _drawn: u32) -> u32 {
+        1
+    }
+
+    fn told(&mut self, message: &Message) {
+        self.heartbeats += u32::from(matches!(message, Message::AgentHeartbeat(..)));
+        let Message::ToAgent { epoch, body: ToAgent::Broadcast(broadcast) } = message else { return };
+        match broadcast {
+            Broadcast::Begin { members, work: Some(_), .. } => _ = self.members.insert(*epoch, members.len()),
+            Broadcast::Assemble { orders, .. } => {
+                self.makers.extend(orders.iter().filter(|it| it.tail.is_none()).map(|it| it.maker))
+            }
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn three_hundred_machines_survive_losses_with_few_heartbeats_and_makers() {
+    let cut = |ms| PlannedFault {
+        after: None,
+        delay: Duration::from_millis(ms),
+        fault: Fault::PowerCut,
+        may_follow_finish: false,
+    };
+    let subject = Subject::of::<Phold>(
+        "seed = 1\noutput.tables = ['events']\nphold = { lps = 300, start_events = 1, remote_ppm = 100_000, \
+         reach = 2, lookahead = 1000, mean_delay = 2000, end = 300_000 }",
+    );
+    let mut plan = Plan { subject, faults: [2000, 6000].map(cut).into(), ..quiet_plan(1) };
+    (plan.settings.checkpoint_interval, plan.settings.step, plan.settings.workers) = (None, None, None);
+    (plan.cluster.machines, plan.cluster.cores) = (MACHINES, 1);
+    plan.cluster.work_time = Duration::from_millis(100);
+    let mut watcher = Watcher::default();
+    let rate = 1.0 / finish(plan, &mut watcher).lasted.as_secs_f64() * f64::from(watcher.heartbeats);
+    assert!(rate < 1000.0, "{rate} heartbeats a second");
+    assert_eq!(Vec::from_iter(watcher.members.into_values().take(3)), [300, 299, 298]);
+    assert_eq!(BTreeSet::from_iter(watcher.makers.iter().map(|rank| rank % 3)).len(), 1);
+}
