@@ -3,7 +3,7 @@
 //!
 //! The result is the plain length, then a tag of two bits for each word, and then the words' bytes.
 
-use streamvbyte64::{Coder, Coder0124};
+use svb::u32::U32Variant0124;
 
 use crate::Garbled;
 
@@ -44,10 +44,9 @@ impl Compressor {
         let (filled, padding) = bytemuck::cast_slice_mut(&mut self.words).split_at_mut(plain.len());
         filled.copy_from_slice(plain);
         padding.fill(0);
-        self.output.resize(self.output.len().max(groups + groups * GROUP_BYTES), 0);
-        let (tags, data) = self.output.split_at_mut(groups);
-        let used = Coder0124::new().encode(&self.words, tags, data);
-        (tags, &data[..used])
+        self.output.clear();
+        U32Variant0124.encode_into(&self.words, &mut self.output);
+        self.output.split_at(groups)
     }
 }
 
@@ -55,13 +54,22 @@ pub fn decompress(bytes: &[u8]) -> Result<Vec<u8>, Garbled> {
     let (&length, rest) = bytes.split_first_chunk::<LENGTH_BYTES>().ok_or(Garbled)?;
     let length = usize::try_from(u64::from_le_bytes(length)).map_err(|_| Garbled)?;
     let (tags, data) = rest.split_at_checked(length.div_ceil(GROUP_BYTES)).ok_or(Garbled)?;
-    let coder = Coder0124::new();
-    if coder.data_len(tags) != data.len() {
+    if data_bytes(tags) != data.len() {
         return Err(Garbled);
     }
-    let mut words = vec![0; 4 * tags.len()];
-    coder.decode(tags, data, &mut words);
+    let words = U32Variant0124.decode(rest, 4 * tags.len()).map_err(|_| Garbled)?;
     Ok(bytemuck::cast_slice(&words)[..length].to_vec())
+}
+
+/// A tag is its word's number of bytes, but that 3 stands for 4.
+fn data_bytes(tags: &[u8]) -> usize {
+    const LOW_BITS: u64 = u64::MAX / 3;
+    let bytes = |tags: u64| {
+        let (low, high) = (tags & LOW_BITS, tags >> 1 & LOW_BITS);
+        ((low | (low & high) << 1).count_ones() + 2 * high.count_ones()) as usize
+    };
+    let (eights, rest) = tags.as_chunks();
+    eights.iter().copied().map(u64::from_le_bytes).chain(rest.iter().copied().map(u64::from)).map(bytes).sum()
 }
 
 #[cfg(test)]
@@ -69,6 +77,14 @@ mod tests {
     use tidewarp_model::hash::mix;
 
     use super::*;
+
+    #[test]
+    fn it_is_the_format_that_earlier_builds_saved() {
+        let plain = [0, 0, 0, 0, 1, 0, 0, 0, 2, 3, 0, 0, 4, 5, 6, 0, 7];
+        let saved = [17, 0, 0, 0, 0, 0, 0, 0, 0b1110_0100, 1, 1, 2, 3, 4, 5, 6, 0, 7];
+        assert_eq!(Compressor::default().compress(&plain), saved);
+        assert_eq!(decompress(&saved).unwrap(), plain);
+    }
 
     #[test]
     fn pieces_make_one_whole() {
