@@ -6,10 +6,13 @@
 //! part has, and the rows that do not yet fill one wait in a [`Tail`]. A later run reads a part as a [`Sheaf`].
 
 mod attached;
+mod bits;
 mod block;
 mod digest;
+mod merge;
 mod order;
 mod packing;
+mod pages;
 mod part;
 mod part_sizes;
 mod read;
@@ -22,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use tidewarp_model::{LpId, Time};
 
 pub use attached::{AttachedRuns, attachment_key};
-pub use block::{Block, BlockSpan, encode_blocks};
+pub use block::{Block, BlockSpan, encode_blocks, encode_lists};
 pub use digest::{RowDigest, digest_without_asides, run_digest};
 pub use part::{Part, assemble, encode_part, schema};
 pub use part_sizes::{PartSizes, most_rows};
@@ -61,6 +64,12 @@ pub enum RowsError {
     Parquet(String),
     #[error("{0}")]
     UnknownVersion(String),
+}
+
+impl From<parquet::errors::ParquetError> for RowsError {
+    fn from(error: parquet::errors::ParquetError) -> Self {
+        Self::parquet(error)
+    }
 }
 
 impl RowsError {

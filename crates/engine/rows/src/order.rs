@@ -1,59 +1,74 @@
-//! A stable sort by key that moves only one integer for each row.
+//! A stable radix sort by key, which moves only one integer for each row.
 
-use std::ops::{BitOr, Range, Shl};
+use crate::bits::width_of;
 
-use crate::Key;
+/// More buckets than this would not stay in the cache.
+const DIGIT_BITS: usize = 11;
+/// Fewer are sorted by comparison.
+const FEWEST_FOR_RADIX: usize = 1024;
 
-/// Where the keys are that would fill the `wanted` places if all were sorted, with equal keys kept in their
-/// given order.
-pub fn stable_selection(keys: impl ExactSizeIterator<Item = Key> + Clone, wanted: Range<usize>) -> Vec<u32> {
-    let count = u32::try_from(keys.len()).expect("under 2^32 rows are sorted at once");
-    let (earliest, latest, any_lp) =
-        keys.clone().fold((u64::MAX, 0, 0), |(earliest, latest, any_lp), key| {
-            (key.time.min(earliest), key.time.max(latest), key.lp | any_lp)
-        });
-    let (lp_bits, position_bits) = (bits(any_lp.into()), bits(count.into()));
-    let position_mask = ((1_u64 << position_bits) - 1) as u32;
-    let keys = keys.map(|key| Key { time: key.time - earliest, ..key });
-    if bits(latest.saturating_sub(earliest)) + lp_bits + position_bits <= 64 {
-        sorted::<u64>(keys, lp_bits, position_bits, wanted)
+/// Rows' keys, each with a position. Positions must rise.
+pub struct Keys {
+    times: Vec<u64>,
+    /// The LP, above the position.
+    rests: Vec<u64>,
+}
+
+impl Keys {
+    pub fn with_capacity(rows: usize) -> Self {
+        Self { times: Vec::with_capacity(rows), rests: Vec::with_capacity(rows) }
+    }
+
+    #[inline]
+    pub fn push(&mut self, time: u64, lp: u64, position: u32) {
+        self.times.push(time);
+        self.rests.push(lp << 32 | u64::from(position));
+    }
+
+    /// The positions in the order of their keys.
+    pub fn sort(self) -> Vec<u32> {
+        let Self { times: mut words, rests: mut spare } = self;
+        let (earliest, latest) = words
             .iter()
-            .map(|&word| word as u32 & position_mask)
-            .collect()
-    } else {
-        sorted::<u128>(keys, lp_bits, position_bits, wanted)
-            .iter()
-            .map(|&word| word as u32 & position_mask)
-            .collect()
+            .fold((u64::MAX, 0), |(earliest, latest), &time| (time.min(earliest), time.max(latest)));
+        let any = spare.iter().fold(0, |any, rest| any | rest);
+        let (lp_bits, position_bits) = (width_of(any >> 32), width_of(u64::from(any as u32)));
+        if width_of(latest.saturating_sub(earliest)) + lp_bits + position_bits > 64 {
+            let wide =
+                words.into_iter().zip(spare).map(|(time, rest)| u128::from(time) << 64 | u128::from(rest));
+            let mut wide = Vec::from_iter(wide);
+            wide.sort_unstable();
+            return wide.iter().map(|&word| word as u32).collect();
+        }
+        for (word, &rest) in words.iter_mut().zip(&spare) {
+            *word = ((*word - earliest) << lp_bits | rest >> 32) << position_bits | u64::from(rest as u32);
+        }
+        if words.len() < FEWEST_FOR_RADIX {
+            words.sort_unstable();
+        } else if !words.is_sorted() {
+            sort_from_bit(position_bits, &mut words, &mut spare);
+        }
+        drop(spare);
+        words.iter().map(|word| (word & ((1 << position_bits) - 1)) as u32).collect()
     }
 }
 
-fn sorted<Word>(
-    keys: impl Iterator<Item = Key>,
-    lp_bits: u32,
-    position_bits: u32,
-    wanted: Range<usize>,
-) -> Vec<Word>
-where
-    Word: From<u64> + From<u32> + Shl<u32, Output = Word> + BitOr<Output = Word> + Ord,
-{
-    let pack = |(key, position): (Key, u32)| {
-        (Word::from(key.time) << lp_bits | key.lp.into()) << position_bits | position.into()
-    };
-    let mut words: Vec<Word> = keys.zip(0..).map(pack).collect();
-    if wanted.end < words.len() {
-        words.select_nth_unstable(wanted.end);
-        words.truncate(wanted.end);
+/// Passes over the bits in which all the words agree.
+fn sort_from_bit(lowest: usize, words: &mut Vec<u64>, spare: &mut Vec<u64>) {
+    const BUCKETS: usize = 1 << DIGIT_BITS;
+    let mut varying = words.iter().fold(0, |any, word| any | word ^ words[0]) >> lowest << lowest;
+    while varying != 0 {
+        let shift = varying.trailing_zeros();
+        let (digit, mut places) = (|word: u64| (word >> shift) as usize % BUCKETS, [0_u32; BUCKETS]);
+        words.iter().for_each(|&word| places[digit(word)] += 1);
+        places.iter_mut().fold(0, |start, place| start + std::mem::replace(place, start));
+        let sorted = &mut spare[..];
+        for &word in words.iter() {
+            let place = &mut places[digit(word)];
+            sorted[*place as usize] = word;
+            *place += 1;
+        }
+        std::mem::swap(words, spare);
+        varying &= !((BUCKETS as u64 - 1) << shift);
     }
-    if wanted.start > 0 {
-        words.select_nth_unstable(wanted.start - 1);
-        words.drain(..wanted.start);
-    }
-    words.sort_unstable();
-    words
-}
-
-/// How many bits it takes to write a value.
-pub fn bits(value: u64) -> u32 {
-    u64::BITS - value.leading_zeros()
 }

@@ -6,17 +6,20 @@ use std::sync::Arc;
 use arrow_array::{ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, UInt32Array, UInt64Array};
 use arrow_schema::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
-use parquet::arrow::ArrowWriter;
-use parquet::arrow::arrow_writer::ArrowWriterOptions;
-use parquet::basic::{Compression, Encoding, ZstdLevel};
+use parquet::arrow::ArrowSchemaConverter;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::statistics::ValueStatistics;
+use parquet::file::writer::SerializedFileWriter;
 use serde::{Deserialize, Serialize};
 use tidewarp_model::{ColumnKind, Table};
 
+use crate::merge::Merge;
+use crate::pages::{Pages, ROWS_IN_A_PAGE};
 use crate::{Block, RowDigest, RowsError, Slice, Tail};
 
 /// Few enough to stay in the cache between gathering, hashing and encoding.
-const ROWS_AT_ONCE: usize = 8192;
+const ROWS_AT_ONCE: usize = 1024;
+const ROWS_IN_A_GROUP: usize = 1 << 20;
 
 /// Consecutive rows of a table. The same rows always give the same bytes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,14 +35,8 @@ pub fn assemble(
     sources: &[Vec<Block>],
     slice: &Slice,
 ) -> Result<Part, RowsError> {
-    let (saved, new) = (tail.columns(table, 0)?, slice.select(sources, table.width())?);
-    let border = saved[0].len();
-    write(table, border + new.rows(), |rows, columns| {
-        for (column, saved) in columns.iter_mut().zip(&saved) {
-            column.extend(&saved[rows.start.min(border)..rows.end.min(border)]);
-        }
-        new.append_to(rows.start.saturating_sub(border)..rows.end.saturating_sub(border), columns);
-    })
+    let mut merge = Merge::new(table.width(), &tail.blocks, sources, slice)?;
+    write(table, merge.rows_left(), |rows, columns| merge.take(rows.len(), columns))
 }
 
 /// Makes a part of whole rows that are already in order. With none, it is a file with only a schema.
@@ -50,6 +47,7 @@ pub fn encode_part(table: &Table, rows: &[u64]) -> Result<Part, RowsError> {
         for (field, column) in columns.iter_mut().enumerate() {
             column.extend(rows.clone().map(|row| row[field]));
         }
+        Ok(())
     })
 }
 
@@ -78,23 +76,51 @@ pub(crate) fn batch(table: &Table, columns: &[Vec<u64>]) -> Result<RecordBatch, 
     RecordBatch::try_new(schema(table), arrays.collect()).map_err(RowsError::parquet)
 }
 
-/// `fill` appends the rows at some positions to empty columns.
+/// `fill` appends the next rows, whose positions it is told, to empty columns.
 fn write(
     table: &Table,
     rows: usize,
-    fill: impl Fn(Range<usize>, &mut [Vec<u64>]),
+    mut fill: impl FnMut(Range<usize>, &mut [Vec<u64>]) -> Result<(), RowsError>,
 ) -> Result<Part, RowsError> {
-    let options = ArrowWriterOptions::new().with_properties(properties(table)).with_skip_arrow_metadata(true);
-    let mut writer =
-        ArrowWriter::try_new_with_options(Vec::new(), schema(table), options).map_err(RowsError::parquet)?;
+    let descriptor = ArrowSchemaConverter::new().convert(&schema(table))?;
+    let properties = WriterProperties::builder()
+        .set_created_by("tidewarp".into())
+        .set_key_value_metadata(Some(vec![crate::version_metadata()]))
+        .set_statistics_enabled(EnabledStatistics::None);
+    let mut file =
+        SerializedFileWriter::new(Vec::new(), descriptor.root_schema_ptr(), properties.build().into())?;
     let (mut columns, mut digest) = (vec![Vec::new(); table.width()], RowDigest::default());
-    for start in (0..rows).step_by(ROWS_AT_ONCE) {
-        columns.iter_mut().for_each(Vec::clear);
-        fill(start..rows.min(start + ROWS_AT_ONCE), &mut columns);
-        digest = digest.then(RowDigest::of_columns(&columns));
-        writer.write(&batch(table, &columns)?).map_err(RowsError::parquet)?;
+    let mut compressor = Pages::compressor()?;
+    for group in divide(0..rows, ROWS_IN_A_GROUP) {
+        let mut chunks = Vec::from_iter(all_columns(table).map(|(_, kind)| Pages::new(kind)));
+        let (mut earliest, mut latest) = (i64::MAX, i64::MIN);
+        for page in divide(group, ROWS_IN_A_PAGE) {
+            for rows in divide(page.clone(), ROWS_AT_ONCE) {
+                columns.iter_mut().for_each(Vec::clear);
+                fill(rows, &mut columns)?;
+                digest = digest.then(RowDigest::of_columns(&columns));
+                for &time in &columns[0] {
+                    (earliest, latest) = (earliest.min(time as i64), latest.max(time as i64));
+                }
+                chunks.iter_mut().zip(&columns).for_each(|(pages, values)| pages.add(values, page.len()));
+            }
+            chunks.iter_mut().try_for_each(|pages| pages.end_page(page.len(), &mut compressor))?;
+        }
+        // Statistics cost time for every value, and readers skip only by time.
+        let times = ValueStatistics::new(Some(earliest), Some(latest), None, Some(0), false);
+        let mut statistics = Some(times.with_backwards_compatible_min_max(true).into());
+        let mut writer = file.next_row_group()?;
+        for (pages, column) in chunks.into_iter().zip(descriptor.columns()) {
+            let (bytes, closed) = pages.close(column.clone(), statistics.take())?;
+            writer.append_column(&bytes, closed)?;
+        }
+        writer.close()?;
     }
-    Ok(Part { parquet: writer.into_inner().map_err(RowsError::parquet)?.into(), digest })
+    Ok(Part { parquet: file.into_inner()?.into(), digest })
+}
+
+fn divide(rows: Range<usize>, most: usize) -> impl Iterator<Item = Range<usize>> {
+    rows.clone().step_by(most).map(move |start| start..rows.end.min(start + most))
 }
 
 fn array(kind: ColumnKind, values: &[u64]) -> ArrayRef {
@@ -106,23 +132,4 @@ fn array(kind: ColumnKind, values: &[u64]) -> ArrayRef {
         ColumnKind::I64 => Arc::new(Int64Array::from_iter_values(words.map(|word| word as i64))),
         ColumnKind::F64 => Arc::new(Float64Array::from_iter_values(words.map(f64::from_bits))),
     }
-}
-
-fn properties(table: &Table) -> WriterProperties {
-    let mut builder = WriterProperties::builder()
-        .set_created_by("tidewarp".into())
-        .set_key_value_metadata(Some(vec![crate::version_metadata()]))
-        .set_compression(Compression::ZSTD(ZstdLevel::default()))
-        .set_dictionary_enabled(false)
-        .set_write_batch_size(ROWS_AT_ONCE)
-        .set_data_page_row_count_limit(65_536)
-        // Statistics cost time for every value, and readers skip only by time.
-        .set_statistics_enabled(EnabledStatistics::None)
-        .set_column_statistics_enabled("time".into(), EnabledStatistics::Chunk);
-    for (name, kind) in all_columns(table) {
-        if !matches!(kind, ColumnKind::Bool | ColumnKind::F64) {
-            builder = builder.set_column_encoding(name.into(), Encoding::DELTA_BINARY_PACKED);
-        }
-    }
-    builder.build()
 }

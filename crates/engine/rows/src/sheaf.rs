@@ -111,7 +111,7 @@ impl Sheaf {
     }
 
     pub fn open(table: &Table, mut blocks: Bytes) -> Result<Self, RowsError> {
-        let mut take_last = |length: usize| {
+        let mut take_last = |length: usize| -> Result<_, RowsError> {
             Ok(blocks.split_off(blocks.len().checked_sub(length).ok_or(RowsError::DamagedBlock)?))
         };
         let trailer: Trailer = pod_read_unaligned(&take_last(size_of::<Trailer>())?);
@@ -163,9 +163,9 @@ impl Sheaf {
             for entry in sheaf.entries.iter().filter(|entry| may_be_in(entry.extent)) {
                 let (mut bytes, rows) =
                     (sheaf.blocks.get(entry.start as usize..).unwrap_or_default(), usize::from(entry.rows));
-                values.clear();
-                for _ in 0..sheaf.trailer.width {
-                    unpack(&mut bytes, rows, &mut values).ok_or(RowsError::DamagedBlock)?;
+                values.resize(rows * sheaf.trailer.width as usize, 0);
+                for column in values.chunks_exact_mut(rows.max(1)) {
+                    unpack(&mut bytes, column).ok_or(RowsError::DamagedBlock)?;
                 }
                 for place in 0..rows {
                     let key = [values[place], values[rows + place]];

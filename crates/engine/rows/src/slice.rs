@@ -9,9 +9,7 @@ use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::block::MOST_ROWS_IN_A_BLOCK;
-use crate::order::stable_selection;
-use crate::{Block, BlockSpan, Key, RowsError};
+use crate::{Block, BlockSpan, Key};
 
 /// Consecutive rows, as found among the blocks that overlap `keys`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,41 +121,5 @@ impl Slice {
         let start = places().take_while(|&(_, last, _)| last < low).count();
         let end = places().take_while(|&(first, ..)| first <= high).count();
         passed + start.min(end)..passed + end
-    }
-
-    /// Finds its rows in the blocks. Rows with equal keys keep the order of their source.
-    pub(crate) fn select(&self, sources: &[Vec<Block>], width: usize) -> Result<Selection, RowsError> {
-        let blocks = || sources.iter().flat_map(|source| self.blocks_of(source));
-        let rows = blocks().map(|block| MOST_ROWS_IN_A_BLOCK.min(block.span.rows as usize)).sum();
-        let mut columns: Vec<_> = (0..width).map(|_| Vec::with_capacity(rows)).collect();
-        let mut too_early = 0;
-        for block in blocks() {
-            too_early += block.decode(&self.keys, &mut columns)?;
-        }
-        let start = (self.skip as usize).checked_sub(too_early).ok_or(RowsError::MissingRows)?;
-        let wanted = start..start + self.rows as usize;
-        if wanted.end > columns[0].len() {
-            return Err(RowsError::MissingRows);
-        }
-        let keys = columns[0].iter().zip(&columns[1]).map(|(&time, &lp)| Key::of_words(time, lp));
-        Ok(Selection { order: stable_selection(keys, wanted), columns })
-    }
-}
-
-/// A slice's rows, which are put in order a few at a time, so that they stay in the cache for their next use.
-pub(crate) struct Selection {
-    columns: Vec<Vec<u64>>,
-    order: Vec<u32>,
-}
-
-impl Selection {
-    pub fn rows(&self) -> usize {
-        self.order.len()
-    }
-
-    pub fn append_to(&self, rows: Range<usize>, merged: &mut [Vec<u64>]) {
-        for (merged, column) in merged.iter_mut().zip(&self.columns) {
-            merged.extend(self.order[rows.clone()].iter().map(|&position| column[position as usize]));
-        }
     }
 }

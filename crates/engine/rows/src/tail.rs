@@ -6,14 +6,15 @@ use serde::{Deserialize, Serialize};
 use tidewarp_format::TAIL;
 use tidewarp_model::Table;
 
-use crate::block::pack_columns;
+use crate::block::MOST_ROWS_IN_A_BLOCK;
+use crate::merge::Merge;
 use crate::part::batch;
-use crate::{Block, Key, Part, RowDigest, RowsError, Slice, assemble};
+use crate::{Block, Part, RowDigest, RowsError, Slice, assemble};
 
 /// Blocks in order. Later rows are added as further blocks, so the rows that it has are never packed again.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tail {
-    blocks: Vec<Block>,
+    pub(crate) blocks: Vec<Block>,
     digest: RowDigest,
 }
 
@@ -32,11 +33,14 @@ impl Tail {
 
     /// Adds rows that come after all that it has.
     pub fn extend(&mut self, table: &Table, sources: &[Vec<Block>], slice: &Slice) -> Result<(), RowsError> {
-        let mut columns = vec![Vec::new(); table.width()];
-        let selection = slice.select(sources, table.width())?;
-        selection.append_to(0..selection.rows(), &mut columns);
-        self.digest = self.digest.then(RowDigest::of_columns(&columns));
-        self.blocks.extend(pack_columns(&columns));
+        let mut merge = Merge::new(table.width(), &[], sources, slice)?;
+        let (mut columns, mut buffer) = (vec![Vec::new(); table.width()], Vec::new());
+        while merge.rows_left() > 0 {
+            columns.iter_mut().for_each(Vec::clear);
+            merge.take(MOST_ROWS_IN_A_BLOCK, &mut columns)?;
+            self.digest = self.digest.then(RowDigest::of_columns(&columns));
+            self.blocks.push(Block::pack(&columns, &mut buffer));
+        }
         Ok(())
     }
 
@@ -46,20 +50,19 @@ impl Tail {
     }
 
     /// Its rows from this position on.
-    pub fn to_batch(&self, table: &Table, skip: u64) -> Result<RecordBatch, RowsError> {
-        batch(table, &self.columns(table, skip)?)
-    }
-
-    pub(crate) fn columns(&self, table: &Table, mut skip: u64) -> Result<Vec<Vec<u64>>, RowsError> {
+    pub fn to_batch(&self, table: &Table, mut skip: u64) -> Result<RecordBatch, RowsError> {
         let mut columns = vec![Vec::new(); table.width()];
+        let mut values = vec![[0; MOST_ROWS_IN_A_BLOCK]; table.width()];
         for block in &self.blocks {
-            let rows = u64::from(block.span.rows);
-            if skip < rows {
-                block.decode(&(Key::MIN..=Key::MAX), &mut columns)?;
-                columns.iter_mut().for_each(|column| drop(column.drain(..skip as usize)));
+            let rows = block.rows()?;
+            if skip < rows as u64 {
+                block.decode(values.iter_mut().map(|column| &mut column[..]))?;
+                for (column, values) in columns.iter_mut().zip(&values) {
+                    column.extend_from_slice(&values[skip as usize..rows]);
+                }
             }
-            skip = skip.saturating_sub(rows);
+            skip = skip.saturating_sub(rows as u64);
         }
-        Ok(columns)
+        batch(table, &columns)
     }
 }
