@@ -22,6 +22,11 @@ pub trait Clock {
     /// come first in the table's next portion, and last in this one.
     fn take_rows(&mut self, _: &mut [Vec<u64>]) {}
 
+    /// It may copy a table's rows for the cut in hand from where they lie. If it says so, the cut leaves them out.
+    fn copy_rows(&mut self, _table: usize, _lists: &[&[u64]]) -> bool {
+        false
+    }
+
     /// Puts bytes out of the worker's memory, if there is anywhere else.
     fn stow(&mut self, bytes: Vec<u8>) -> Stowed {
         Box::new(|| bytes)

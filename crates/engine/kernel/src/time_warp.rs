@@ -420,15 +420,14 @@ impl<M: Model> Kernel for TimeWarp<M> {
 
     fn cut(&mut self, time: Time, clock: &mut dyn Clock) -> Cut {
         assert!(time >= self.gvt, "the history for a cut at {time} is gone");
-        let room = |table| Vec::with_capacity(self.tiles.iter().map(|tile| tile.row_words(table)).sum());
-        let rows = (0..self.scratch.spec.tables.len()).map(room).collect();
-        let mut cut = Cut { tiles: Vec::new(), rows, sums: CutSums::default() };
+        let mut cut = Cut { tiles: Vec::new(), rows: Vec::new(), sums: CutSums::default() };
         if time > self.scratch.spec.end {
             Tile::close_all(&mut self.tiles, &mut self.scratch, &mut cut, clock);
         } else {
             let Scratch { history, spec, writer, .. } = &mut self.scratch;
             let late = history.work_from(time);
             self.tiles.iter_mut().for_each(|tile| tile.cut(&late, spec, writer, &mut cut));
+            cut.rows = Tile::cut_rows(&mut self.tiles, time, spec, clock);
         }
         let tables = 0..self.scratch.spec.tables.len();
         let later = tables.flat_map(|table| self.tiles.iter().map(move |tile| tile.row_words(table)));

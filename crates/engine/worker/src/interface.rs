@@ -152,8 +152,17 @@ impl<H: Host> Clock for HostClock<'_, H> {
 
 /// The same for work that is done for good, whose rows it sends ahead of the cut.
 pub(super) struct RowClock<'a, H: Host> {
-    pub host: HostClock<'a, H>,
-    pub tables: &'a [Table],
+    host: HostClock<'a, H>,
+    tables: &'a [Table],
+    /// Each table's rows, if a cut has had them copied, and the time that it took.
+    pub copied: Vec<Blocks>,
+    pub copying_took: Duration,
+}
+
+impl<'a, H: Host> RowClock<'a, H> {
+    pub fn new(host: &'a mut H, tables: &'a [Table]) -> Self {
+        Self { host: HostClock(host), tables, copied: Vec::new(), copying_took: Duration::ZERO }
+    }
 }
 
 impl<H: Host> Clock for RowClock<'_, H> {
@@ -172,6 +181,13 @@ impl<H: Host> Clock for RowClock<'_, H> {
     fn stow(&mut self, bytes: Vec<u8>) -> Stowed {
         let parcel = self.host.0.stow(bytes);
         Box::new(|| parcel.into_bytes().expect("the disk has lost a large call's messages").into())
+    }
+
+    fn copy_rows(&mut self, table: usize, lists: &[&[u64]]) -> bool {
+        let began = self.now();
+        self.copied.push(tidewarp_rows::encode_lists(self.tables[table].width(), lists).into());
+        self.copying_took += self.host.now() - began;
+        true
     }
 
     fn take_rows(&mut self, rows: &mut [Vec<u64>]) {

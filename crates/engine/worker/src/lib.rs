@@ -23,7 +23,7 @@ pub use relay::{
 };
 use tidewarp_balance::{HostSample, WorkerLoad};
 use tidewarp_checkpoint::{Address, Counters};
-use tidewarp_kernel::{Catalog, Kernel, Sweep};
+use tidewarp_kernel::{Catalog, Clock, Kernel, Sweep};
 use tidewarp_messages::{Measurement, Poll, nanoseconds};
 use tidewarp_model::{ModelSpec, TileId, Time, WorkerId};
 use tidewarp_telemetry::Activity;
@@ -179,7 +179,7 @@ impl Worker {
         let is_correction = self.is_watchful && self.pacer.is_correction(self.kernel.next_time(), sweep);
         let finished = if is_for_good {
             let allowance = self.budget.allowance(&*self.kernel, began + SLICE);
-            let clock = &mut RowClock { host: HostClock(host), tables: &self.spec.tables };
+            let clock = &mut RowClock::new(host, &self.spec.tables);
             self.kernel.run_for_good(sweep.step, allowance, clock)
         } else if is_correction {
             self.kernel.correct(
@@ -255,7 +255,7 @@ impl Worker {
         self.budget.review(&mut *self.kernel, poll.gvt, host, &mut self.counters);
         if is_moving {
             self.budget.make_room_for_moves(&mut *self.kernel, poll.gvt, host, &mut self.counters);
-            let clock = &mut RowClock { host: HostClock(host), tables: &self.spec.tables };
+            let clock = &mut RowClock::new(host, &self.spec.tables);
             self.budget.unload(&mut *self.kernel, &poll.moves, &self.late_tiles, clock, &mut self.counters);
         }
 
@@ -285,12 +285,16 @@ impl Worker {
 
     fn cut(&mut self, time: Time, host: &mut impl Host) {
         let began = host.now();
-        let cut = self.kernel.cut(time, &mut RowClock { host: HostClock(host), tables: &self.spec.tables });
-        let took = host.now() - began;
+        let (cut, copied, took) = {
+            let mut clock = RowClock::new(host, &self.spec.tables);
+            let cut = self.kernel.cut(time, &mut clock);
+            let took = clock.now() - began - clock.copying_took;
+            (cut, clock.copied, took)
+        };
         self.budget.note_cut(time);
         self.outputs.push_back(WorkerOutput::Notice(Notice::Cut(WorkerCut {
             tiles: cut.tiles.into_iter().map(|(tile, bytes)| (tile, bytes.into())).collect(),
-            rows: pack(cut.rows, &self.spec.tables),
+            rows: if copied.is_empty() { pack(cut.rows, &self.spec.tables) } else { copied },
             sums: cut.sums,
             took,
         })));

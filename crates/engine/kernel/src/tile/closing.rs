@@ -15,6 +15,8 @@ use crate::pending::annihilate;
 impl<M: Model> Tile<M> {
     /// Takes the LPs in order, whatever their tiles, so that their rows come sorted and can leave as they come.
     pub fn close_all(tiles: &mut [Self], scratch: &mut Scratch<M>, cut: &mut Cut, clock: &mut dyn Clock) {
+        let room = |table| Vec::with_capacity(tiles.iter().map(|tile| tile.row_words(table)).sum());
+        cut.rows = (0..scratch.spec.tables.len()).map(room).collect();
         let mut unhandled: Vec<_> = tiles.iter_mut().map(|tile| tile.end(scratch, cut)).collect();
         let mut lps: Vec<_> = tiles.iter().map(|tile| tile.lps.ids.iter()).collect();
         let firsts = lps.iter_mut().enumerate().filter_map(|(slot, lps)| Some(Reverse((lps.next()?, slot))));
@@ -42,6 +44,7 @@ impl<M: Model> Tile<M> {
         annihilate(&mut events);
         events.sort_unstable_by_key(|&event| Reverse((event.lp, event)));
         self.hand_over(scratch.spec.end + 1, self.sums, &events, &scratch.spec, cut);
+        self.take_rows(scratch.spec.end + 1, &scratch.spec, &mut cut.rows);
         self.rows.fill(Vec::new());
         cut.tiles.push((self.id, scratch.writer.finish()));
         events

@@ -4,6 +4,7 @@ use tidewarp_model::hash::mix;
 use tidewarp_model::{Envelope, Model, ModelSpec, TileId, Time};
 
 use super::{Scratch, Sums, Tile};
+use crate::Clock;
 use crate::codec::{Garbled, Reader, Writer};
 use crate::cut::{Cut, CutSums, Fault};
 use crate::history::LateWork;
@@ -27,7 +28,7 @@ impl<M: Model> Tile<M> {
         self.rows[table].len()
     }
 
-    /// Adds the tile to a cut as it was before the late work, and runs on undisturbed.
+    /// Adds all but the tile's rows to a cut, as it was before the late work, and runs on undisturbed.
     pub fn cut(&mut self, late: &LateWork<M>, spec: &ModelSpec, writer: &mut Writer, cut: &mut Cut) {
         let Past { lps, events, sums } = self.look_back(late);
         encode_core(self.id, &sums, lps, &events, writer);
@@ -37,7 +38,7 @@ impl<M: Model> Tile<M> {
         cut.tiles.push((self.id, writer.finish()));
     }
 
-    /// Adds to a cut all but the state. The sums and the pending events are as of its time.
+    /// Adds the sums to a cut. They and the pending events are as of its time.
     pub(super) fn hand_over(
         &mut self,
         time: Time,
@@ -66,14 +67,35 @@ impl<M: Model> Tile<M> {
                 .min_by_key(|fault| fault.place())
                 .cloned(),
         };
-        self.take_rows(time, spec, &mut cut.rows);
     }
 
     /// Moves the rows before a time to the end of each table's list.
     pub fn take_rows(&mut self, time: Time, spec: &ModelSpec, taken: &mut [Vec<u64>]) {
         for ((rows, taken), table) in self.rows.iter_mut().zip(taken).zip(&spec.tables) {
-            take_rows_before(time, table.width(), rows, taken);
+            let early = bring_forward(time, table.width(), rows);
+            taken.extend_from_slice(&rows[..early]);
+            drop_first(early, rows);
         }
+    }
+
+    /// Takes the rows before a time out of all the tiles, and gives those that the clock does not copy.
+    pub fn cut_rows(
+        tiles: &mut [Self],
+        time: Time,
+        spec: &ModelSpec,
+        clock: &mut dyn Clock,
+    ) -> Vec<Vec<u64>> {
+        let of_table = |table: usize| {
+            let lists = tiles.iter_mut().map(|tile| &mut tile.rows[table]);
+            let lists = Vec::from_iter(
+                lists.map(|rows| (bring_forward(time, spec.tables[table].width(), rows), rows)),
+            );
+            let early = Vec::from_iter(lists.iter().map(|(early, rows)| &rows[..*early]));
+            let left = if clock.copy_rows(table, &early) { Vec::new() } else { early.concat() };
+            lists.into_iter().for_each(|(early, rows)| drop_first(early, rows));
+            left
+        };
+        (0..spec.tables.len()).map(of_table).collect()
     }
 
     fn look_back(&self, late: &LateWork<M>) -> Past<'_, M> {
@@ -146,21 +168,27 @@ impl<M: Model> Tile<M> {
     }
 }
 
-/// Leaves room for as many rows again, so that a tile does not grow its memory afresh after every cut.
-fn take_rows_before(time: Time, width: usize, rows: &mut Vec<u64>, taken: &mut Vec<u64>) {
-    let length = rows.len();
-    let early = width * rows.chunks_exact(width).take_while(|row| row[0] < time).count();
-    taken.extend_from_slice(&rows[..early]);
-    let mut kept = 0;
-    for start in (early..length).step_by(width) {
+/// Puts the rows before a time first, keeping the order on both sides, and gives their number of words.
+fn bring_forward(time: Time, width: usize, rows: &mut [u64]) -> usize {
+    let mut early = width * rows.chunks_exact(width).take_while(|row| row[0] < time).count();
+    let in_place = width * rows[early..].rchunks_exact(width).take_while(|row| row[0] >= time).count();
+    let mut late = Vec::new();
+    for start in (early..rows.len() - in_place).step_by(width) {
         if rows[start] < time {
-            taken.extend_from_slice(&rows[start..start + width]);
+            rows.copy_within(start..start + width, early);
+            early += width;
         } else {
-            rows.copy_within(start..start + width, kept);
-            kept += width;
+            late.extend_from_slice(&rows[start..start + width]);
         }
     }
-    rows.truncate(kept);
+    rows[early..][..late.len()].copy_from_slice(&late);
+    early
+}
+
+/// Leaves room for as many rows again, so that a tile does not grow its memory afresh after every cut.
+fn drop_first(words: usize, rows: &mut Vec<u64>) {
+    let length = rows.len();
+    rows.drain(..words);
     if rows.capacity() > 2 * length {
         rows.shrink_to(length);
     }
