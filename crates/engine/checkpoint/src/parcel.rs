@@ -215,8 +215,14 @@ impl ParcelReader {
         if self.fill_buf()?.len() >= length {
             return Ok(self.current.split_to(length));
         }
-        let mut bytes = vec![0; length];
-        self.read_exact(&mut bytes).map(|()| bytes.into())
+        let mut bytes = Vec::with_capacity(length);
+        while bytes.len() < length {
+            match self.fill_buf()?.len().min(length - bytes.len()) {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                count => bytes.extend_from_slice(&self.current.split_to(count)),
+            }
+        }
+        Ok(bytes.into())
     }
 }
 
