@@ -12,6 +12,9 @@ use super::pace::Headroom;
 
 /// Workers spend at most one part in this many on copying out their state, unless the run keeps failing.
 const INTERVAL_PER_COST: u32 = 30;
+/// Fewer machines than this fail less often, so by Young's rule a calm run cuts less often on them, up to an interval.
+const FEW_MACHINES: usize = 18;
+const LONGEST_STRETCHED_INTERVAL: Duration = Duration::from_secs(4);
 /// What failures were seen to cost counts for at most this many times what they should, since a run may have waited.
 const GREATEST_SURPRISE: u32 = 4;
 /// A failure loses a few steps besides what came after the last cut, so at least this many fit between two cuts.
@@ -99,6 +102,9 @@ impl Outlook {
         if let Some(mtbf) = self.time_between_failures(now) {
             let young = Duration::from_secs_f64((4.0 * cost.as_secs_f64() * mtbf.as_secs_f64()).sqrt());
             interval = interval.min(young).min(mtbf.saturating_sub(self.cost_of_change()) / 2);
+        } else if (1..FEW_MACHINES).contains(&self.crew.len()) && interval < LONGEST_STRETCHED_INTERVAL {
+            let stretch = (FEW_MACHINES as f64 / self.crew.len() as f64).sqrt();
+            interval = interval.mul_f64(stretch).min(LONGEST_STRETCHED_INTERVAL);
         }
         interval.clamp(SHORTEST_CUT_INTERVAL, LONGEST_CUT_INTERVAL)
     }
@@ -160,6 +166,19 @@ mod tests {
         outlook.note_cut_cost(seconds(1));
         failures.iter().for_each(|&at| _ = outlook.note_epoch(seconds(at), true, &[]));
         outlook.cut_interval(seconds(now)).as_secs()
+    }
+
+    #[test]
+    fn a_calm_run_on_few_machines_cuts_less_often() {
+        let ms = Duration::from_millis;
+        for (machines, cost, expected) in
+            [(100, 40, 1200), (8, 40, 1800), (2, 40, 3600), (2, 5, 1000), (2, 99, 4000), (2, 300, 9000)]
+        {
+            let mut outlook = Outlook::default();
+            outlook.note_epoch(ms(0), false, &Vec::from_iter((0..machines).map(|it| it.to_string().into())));
+            outlook.note_cut_cost(ms(cost));
+            assert_eq!(outlook.cut_interval(ms(2000)), ms(expected));
+        }
     }
 
     #[test]
