@@ -151,6 +151,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         coordination,
         credentials: credentials.clone(),
         local: options.local.is_some(),
+        cores: config.cores,
         budget_bytes: options.memory.as_u64(),
         foreground: transfer.handle().clone(),
         background: background.handle().clone(),

@@ -4,6 +4,7 @@ mod adoption;
 mod answering;
 mod budget;
 mod commands;
+mod courtesy;
 mod drain;
 mod failure;
 mod ipc;
@@ -60,6 +61,7 @@ pub(crate) struct Context {
     pub credentials: Credentials,
     /// Whether the whole cluster is on this machine's loopback, where the API has no TLS.
     pub local: bool,
+    pub cores: u32,
     pub budget_bytes: u64,
     pub foreground: Runtime,
     /// For the work of streaming rows, which gives way to the run.
@@ -72,6 +74,7 @@ struct Api {
     pools: peers::Pools,
     published: published::Memory,
     encoded_parts: stream::Cache,
+    courtesy: Arc<courtesy::Courtesy>,
     open_streams: Gauge,
     input_bytes: Counter,
 }
@@ -81,7 +84,10 @@ type Shared = State<Arc<Api>>;
 impl Api {
     fn new(context: Context) -> anyhow::Result<Self> {
         let budget = budget::Budget::new(context.budget_bytes);
+        let agents_here = if context.local { context.identity.hosts.len() } else { 1 };
+        let cores = f64::from(context.cores) / agents_here as f64;
         Ok(Self {
+            courtesy: courtesy::Courtesy::new(cores, context.agent.worker_pids.clone()),
             pools: peers::Pools::new(&context.credentials)?,
             published: published::Memory::new(&context),
             encoded_parts: stream::cache(budget.cache_bytes),

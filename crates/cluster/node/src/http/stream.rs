@@ -21,17 +21,22 @@ use tidewarp_checkpoint::{Outcome, PieceId, PieceKind, StopReason};
 use tidewarp_model::Table;
 use tidewarp_rows::{ROWS_IN_A_BATCH, Tail};
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
 
 use super::budget::{Size, Source};
 use super::published::Published;
 use super::results::table_number;
 use super::server::ConnectionHandle;
 use super::{Api, Failure, Run, Shared, ipc};
-use crate::os::courtesy;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const LONGEST_RETRY: Duration = Duration::from_secs(10);
+/// What one value costs the cluster, roughly: to send it, and first to fetch and encode it.
+const SENDING: Duration = Duration::from_nanos(10);
+const ENCODING: Duration = Duration::from_nanos(40);
+/// A run's own readers gain if it ends sooner. Those of a run that has ended do not, and so get a larger share.
+const FAVOUR_AFTER_THE_END: u32 = 4;
 
 /// A part's batches from some row of it on, as IPC messages.
 pub(super) type Cache = moka::future::Cache<(PieceId, u64), Arc<[Bytes]>>;
@@ -68,9 +73,13 @@ pub(super) async fn rows(
     let schema = tidewarp_rows::schema(&published.manifest.spec.tables[table]);
     let ready = [ipc::schema(&schema).map_err(Failure::unsure)?].into();
     let (position, heartbeat) = (start.from, start.heartbeat);
-    let mut reader = Reader { api, table, schema, published, news, position, heartbeat, ready, ending: None };
+    // The first rows wait for no allowance.
+    let admission = JoinSet::from_iter([async {}]);
+    let mut reader =
+        Reader { api, table, schema, published, news, position, heartbeat, ready, admission, ending: None };
     // What can be foreseen is better said by a status than by a cut connection.
     reader.take_saved().await?;
+    reader.admission = JoinSet::new();
     handle.demote();
     let messages =
         futures_util::stream::unfold(reader, async |mut reader| Some((reader.next().await?, reader)));
@@ -136,6 +145,8 @@ struct Reader {
     position: u64,
     heartbeat: bool,
     ready: VecDeque<Bytes>,
+    /// Its place in the line for its next rows, which it keeps through heartbeats.
+    admission: JoinSet<()>,
     /// What follows once nothing is ready.
     ending: Option<Ending>,
 }
@@ -185,7 +196,7 @@ impl Reader {
         }
     }
 
-    /// Makes ready the rest of the part or tail at this position, or the table's end, if either is published.
+    /// Makes ready the rest of the part or tail at this position, or the table's end, if either is published and its turn has come.
     async fn take_saved(&mut self) -> Result<(), Halt> {
         loop {
             let Err(failure) = self.take_from_manifest().await else { return Ok(()) };
@@ -203,7 +214,16 @@ impl Reader {
         match (manifest.locate_row(self.table, self.position), &entry.outcome) {
             (Some((first, part)), outcome) => {
                 let table = &manifest.spec.tables[self.table];
-                let messages = self.api.encoded(table, part.piece.id, self.position - first, outcome).await?;
+                let (piece, skip) = (part.piece.id, self.position - first);
+                if self.admission.is_empty() {
+                    let is_encoded = self.api.encoded_parts.contains_key(&(piece, skip));
+                    let cost = cost((part.digest.rows - skip) * table.width() as u64, is_encoded, outcome);
+                    self.admission.spawn(self.api.courtesy.clone().admit(cost));
+                }
+                if timeout(HEARTBEAT_INTERVAL / 4, self.admission.join_next()).await.is_err() {
+                    return Ok(());
+                }
+                let messages = self.api.encoded(table, piece, skip, outcome).await?;
                 self.ready.extend(messages.iter().cloned());
                 self.position = first + part.digest.rows;
             }
@@ -235,7 +255,7 @@ impl Api {
                     PieceKind::Part => transcode_part(bytes, skip as usize),
                     _ => transcode_tail(&table, &bytes, skip),
                 };
-                turn.during(|| courtesy::give_way_after(transcode))
+                turn.during(transcode)
             });
             let messages = messages.await.map_err(Failure::unsure)?.map_err(Failure::unsure)?;
             Ok(messages.iter().map(|message| self.budget.answers.count(message.clone())).collect())
@@ -245,6 +265,11 @@ impl Api {
         self.encoded_parts.run_pending_tasks().await;
         messages.map_err(Arc::unwrap_or_clone)
     }
+}
+
+fn cost(values: u64, is_encoded: bool, outcome: &Outcome) -> Duration {
+    let cost = if is_encoded { SENDING } else { SENDING + ENCODING }.mul_f64(values as f64);
+    if *outcome == Outcome::Running { cost } else { cost / FAVOUR_AFTER_THE_END }
 }
 
 /// A stop tells a reader that it has every row that there is to be had. So it is told of one short of the last saved row
