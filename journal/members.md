@@ -34,6 +34,8 @@ A run that has started but is not yet placed counts on every machine. That let o
   every other write. The coordinator now asks a few machines, by an ordinary probe, whether they reach it as soon as they reach each other. A network that is slow everywhere raises no complaint.
   Asking one at a time and waiting for the answer was too slow: 11 attempts of 400 still stopped the run. It now asks at a fixed rate.
 - **An heir.** A coordinator that steps down names its successor, as Raft's transfer of leadership does, so nobody waits out a silence and a challenge.
+- **Two ways to keep office wrongly**, from 60,000 seeds. Any write answers a challenge, so a client that kept repeating a command kept a cut-off coordinator in office. One that gives way now holds its writes back.
+  And stepping down to drain counted as its one turn at giving way.
 - **Runs that end coordinators.** A loss during two suspects' turns is blamed on the second, perhaps wrongly. I built the alternative, in which it convicts neither and the next turns are four times as long.
   That never blames the wrong run, but a deadly one then ends more than the four coordinators that are promised, and it was taken out. The record is the same whether the first was slow to kill
   or the second quick. So no design has all three of a bounded turn, four losses and the right verdict.
@@ -42,13 +44,26 @@ A run that has started but is not yet placed counts on every machine. That let o
 
 Two questions need many machines. Do 600 agents run the main job within 1.3 times the time of 100, even while they are joining? Does a day of 10M intersections finish, with one digest on two sizes of cluster?
 
-The day does: rows `cd40d4fdfad1c618` and events `ad5d590b2c5a2351`, on 100 machines and on 40. The 600 agents do not. The client's figures were lost with the machines, so this is from the agents' logs of four runs in four minutes:
+The day does: rows `cd40d4fdfad1c618` and events `ad5d590b2c5a2351`, on 100 machines and on 40. The 600 agents did not: none of four runs finished in a minute.
 
-- The coordinator changed twelve times, mostly within a second of an epoch's end. It shared two cores with five other agents and six workers, and its followers gave it 0.55 s.
-  A member's timeout, and so theirs, now grows by 3 ms for each machine. That has not been run at this size.
-- Seven epochs or pairs of epochs ended because one agent's trial worker got under a tenth of a core. An agent knows only of its own workers, so it takes its five neighbours for starvation.
-- Even an undisturbed epoch simulated only 05:00 to 07:16 in 20 s. Every worker then has a relay and channels of its own. I did not profile it, and it is the larger gap.
-- A new coordinator began its first recovery before the guests had found it, and so lost a second to missing pieces.
+From their logs I guessed at two causes, a timeout that was too short and agents that took their neighbours for starvation. Both were symptoms. Three more clusters, two of them with `perf` on the machines, found these:
+
+| cause | how it showed | cure |
+|---|---|---|
+| The coordinator acted after every message, and while a submission waited it then wrote out which machines were absent | A third to a half of its time in `Roster::absent` and comparing names; eight coordinators in 51 s | It takes a burst of messages and then acts once. The words are made only for an answer |
+| A sick member counted as an unexplained failure, and each of those had every machine probe eight times as many others | 185 agents failed their trials in one second, during a recovery | Sickness explains a failure, and probes only double |
+| A slow round brought on hurried heartbeats, which made rounds slower | 5,500 messages a second; the coordinator's machine 82% busy and the others 25%; rounds of 210 ms | Above 200 machines, 800 heartbeats a second in all, and none hurried |
+| Each checkpoint had new makers of parts, and each pair of machines that met opened four connections | 10,000 connections on a machine; 3 s to exchange rows | At most 128 makers, and a lane to an unlisted peer is dialled at its first message |
+| Among 600, some machine is always swamped for a quarter of a second | Every epoch ended with one starved machine | There it takes two failed trials in a row |
+| The tree's parents were 37 consecutive ranks, so six shared each of a few machines | By reading | They are spread evenly, in two levels |
+| With 13 tiles a machine, the placement fell back from scatter to a compact cut | By reading | A large map is scattered down to four tiles a machine |
+
+The first, second and last two together kept the coordinator from being challenged, but finished no run. With all seven, nights took 25.6 and 20.1 s with no recovery, against 13.3 and 14.6 s on 100 agents. They were not timed one by one.
+What is left is the agents' own work, 490 to 690 core-seconds against 146: every worker has a relay, so frames share no packet. Giving one agent on each host all its workers would remove that, but would
+say nothing of 600 machines, which is what the case stands for.
+
+One run with `--step 24000 --lead 4` fell to 400 events a second and stayed there. I take the cause to be the throttle on fixed paces: it blames each round for the work undone in it, though that was
+executed long before, and so halves its reach down to one tick. It now has a floor while such work remains. That run was not repeated.
 
 With 10,000 runs kept, about half of the coordinating agent's time goes on forking the builder, which copies its page tables. That will grow with the catalog. `posix_spawn` would cure it,
 but cannot arm the signal that ends a paused child with its parent.

@@ -13,6 +13,9 @@ const TOO_MUCH_WASTE_PERCENT: u64 = 50;
 const LITTLE_WASTE_PERCENT: u64 = 25;
 /// Fewer undone events than this in a round are no sign of anything.
 const LEAST_EVIDENCE: u64 = 32;
+/// Work from before a cut goes on being undone after it. Until GVT has passed that work the reach is cut no more than this
+/// many times over, or GVT would crawl through it tick by tick.
+const GREATEST_CUT: Time = 8;
 
 #[derive(Clone, Copy)]
 enum State {
@@ -22,20 +25,24 @@ enum State {
     Steady(Time),
 }
 
-pub struct Throttle(State);
+pub struct Throttle {
+    state: State,
+    typical_delay: Time,
+}
 
 impl Throttle {
     pub fn new(settings: &Settings, spec: &ModelSpec) -> Self {
         let is_fixed = settings.step.is_some() || settings.lead.is_some();
-        Self(if is_fixed && settings.pacing != Pacing::Off {
+        let state = if is_fixed && settings.pacing != Pacing::Off {
             State::Starting(spec.typical_delay.max(1))
         } else {
             State::Off
-        })
+        };
+        Self { state, typical_delay: spec.typical_delay }
     }
 
     pub fn limit(&self, pace: Pace) -> Pace {
-        let (State::Starting(reach) | State::Steady(reach)) = self.0 else { return pace };
+        let (State::Starting(reach) | State::Steady(reach)) = self.state else { return pace };
         let step = pace.step.min(reach);
         Pace { step, window: (reach / step).min(pace.window.into()) as u32, ..pace }
     }
@@ -43,10 +50,11 @@ impl Throttle {
     /// Takes the counts of a round, and how far past GVT any worker has run.
     pub fn observe(&mut self, executed: u64, undone: u64, ahead: Time) {
         let exceeds = |percent: u64| undone >= LEAST_EVIDENCE && 100 * undone > percent * executed;
-        self.0 = match self.0 {
+        self.state = match self.state {
             State::Off => State::Off,
             State::Starting(reach) | State::Steady(reach) if exceeds(TOO_MUCH_WASTE_PERCENT) => {
-                State::Steady((reach.min(ahead) / 2).max(1))
+                let least = (ahead.min(self.typical_delay) / GREATEST_CUT).clamp(1, reach);
+                State::Steady((reach.min(ahead) / 2).max(least))
             }
             state if exceeds(LITTLE_WASTE_PERCENT) => state,
             State::Starting(reach) => State::Starting(reach.saturating_mul(2)),
@@ -61,14 +69,18 @@ mod tests {
 
     #[test]
     fn the_pace_is_cut_while_most_work_is_undone_and_then_comes_back() {
-        let (given, mut throttle) =
-            (Pace { step: 1000, window: 8, slack: 0 }, Throttle(State::Starting(100)));
+        let (given, mut throttle) = (
+            Pace { step: 1000, window: 8, slack: 0 },
+            Throttle { state: State::Starting(100), typical_delay: 100 },
+        );
         assert_eq!(throttle.limit(given), Pace { step: 100, window: 1, slack: 0 });
         (0..100).for_each(|_| throttle.observe(1000, 100, 8000));
         assert_eq!(throttle.limit(given), given);
         throttle.observe(1000, 600, 8000);
         assert_eq!(throttle.limit(given), Pace { step: 1000, window: 4, slack: 0 });
         (0..100).for_each(|_| throttle.observe(1000, 600, 8000));
+        assert_eq!(throttle.limit(given), Pace { step: 12, window: 1, slack: 0 });
+        (0..100).for_each(|_| throttle.observe(1000, 600, throttle.limit(given).step));
         assert_eq!(throttle.limit(given), Pace { step: 1, window: 1, slack: 0 });
         (0..100).for_each(|_| throttle.observe(1000, 100, 1));
         assert_eq!(throttle.limit(given), given);
