@@ -1,11 +1,12 @@
-//! Paces the pieces that a machine sends to others to restore their copies.
+//! Paces what a machine sends to others: the tiles that they load, and the pieces that restore their copies.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Weak;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, Parcel, PieceId, PieceKind};
 use tidewarp_messages::timing::TICK;
+use tidewarp_model::TileId;
 
 use crate::task::Task;
 
@@ -28,6 +29,8 @@ pub struct Copier {
     unsent: Vec<(Weak<[u8]>, usize)>,
     /// The whole run waits for the tiles that other machines have asked for, so those go first.
     tile_reads: u32,
+    /// Every machine may ask for a few tiles of one piece. It is read whole, so one read serves all that are waiting.
+    tile_orders: BTreeMap<PieceId, BTreeMap<TileId, Address>>,
     unsent_tiles: Vec<Weak<[u8]>>,
     loading_since: Option<Duration>,
 }
@@ -52,13 +55,14 @@ impl Copier {
         self.loading_since = Some(now);
     }
 
-    pub fn begin_tile_read(&mut self) {
-        self.tile_reads += 1;
+    pub fn order_tiles(&mut self, piece: PieceId, tiles: Vec<TileId>, to: &Address) {
+        self.tile_orders.entry(piece).or_default().extend(tiles.into_iter().map(|tile| (tile, to.clone())));
     }
 
-    pub fn note_tiles_read(&mut self, last_tile: Option<&mut Parcel>) {
+    /// Takes the last tile for each of the other machines.
+    pub fn note_tiles_read<'a>(&mut self, last_tiles: impl IntoIterator<Item = &'a mut Parcel>) {
         self.tile_reads = self.tile_reads.saturating_sub(1);
-        self.unsent_tiles.extend(last_tile.map(Parcel::watch));
+        self.unsent_tiles.extend(last_tiles.into_iter().map(Parcel::watch));
     }
 
     pub fn has_orders(&self) -> bool {
@@ -74,6 +78,12 @@ impl Copier {
 
     /// The machine's limits are shared among all that are `copying` there.
     pub fn next(&mut self, now: Duration, is_beside_another_run: bool, copying: usize) -> Option<Task> {
+        if self.tile_reads < MOST_READS
+            && let Some((piece, tiles)) = self.tile_orders.pop_first()
+        {
+            self.tile_reads += 1;
+            return Some(Task::ReadTiles { piece, tiles });
+        }
         let rate = if is_beside_another_run { BYTES_PER_SECOND_BESIDE_ANOTHER_RUN } else { BYTES_PER_SECOND };
         let cost =
             Duration::from_secs_f64(std::mem::take(&mut self.bytes) as f64 * copying.max(1) as f64 / rate);
@@ -104,12 +114,26 @@ mod tests {
         copier.order(manifest(1, 10).scenario.id, "b".into());
         assert!(copier.next(Duration::ZERO, false, 1).is_some());
         assert!(copier.next(Duration::ZERO, false, 1).is_none());
-        copier.begin_tile_read();
+        copier.order_tiles(manifest(1, 10).state[0].piece.id, vec![0], &"c".into());
+        assert!(matches!(copier.next(TICK, false, 1), Some(Task::ReadTiles { .. })));
         assert!(copier.next(TICK, false, 1).is_none());
         copier.note_tiles_read(Some(&mut tile));
         assert!(copier.next(TICK, false, 1).is_none());
         drop(tile);
         assert!(copier.next(TICK, false, 1).is_some());
+    }
+
+    #[test]
+    fn a_piece_is_not_read_once_for_each_machine_that_wants_its_tiles() {
+        let (mut copier, mut reads) = (Copier::default(), Vec::new());
+        for tile in 0..100 {
+            copier.order_tiles(manifest(1, 10).state[0].piece.id, vec![tile], &tile.to_string().into());
+            reads.extend(copier.next(TICK, false, 1));
+        }
+        copier.note_tiles_read(None);
+        reads.extend(copier.next(TICK, false, 1));
+        let tiles = |task| if let Task::ReadTiles { tiles, .. } = task { tiles.len() } else { 0 };
+        assert_eq!(Vec::from_iter(reads.into_iter().map(tiles)), [1, 1, 1, 1, 96]);
     }
 
     #[test]

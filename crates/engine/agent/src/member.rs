@@ -152,10 +152,7 @@ impl Member {
             ToAgent::KeepManifest(manifest) => start(Task::KeepManifest(manifest)),
             ToAgent::SendScenario(piece) => start(Task::ReadScenario(piece)),
             ToAgent::Copy { piece, to } => self.copier.order(piece, to),
-            ToAgent::SendTiles { piece, tiles } => {
-                self.copier.begin_tile_read();
-                start(Task::ReadTiles { piece, tiles, to: from.clone() });
-            }
+            ToAgent::SendTiles { piece, tiles } => self.copier.order_tiles(piece, tiles, from),
             ToAgent::Keep { piece, bytes } => start(Task::Keep { piece, bytes }),
             ToAgent::Spread { piece, bytes, onward } => {
                 start(Task::Keep { piece, bytes: bytes.clone() });
@@ -240,15 +237,17 @@ impl Member {
             }
             TaskOutput::ForCoordinator(news) => self.tell_coordinator(news, outbox),
             TaskOutput::ForAgent(to, mut body) => {
-                match &mut body {
-                    ToAgent::Keep { bytes, .. } => self.copier.note_read(bytes),
-                    ToAgent::Tiles(_) if to == outbox.address => self.copier.note_tiles_read(None),
-                    ToAgent::Tiles(tiles) => {
-                        self.copier.note_tiles_read(tiles.last_mut().map(|it| &mut it.1))
-                    }
-                    _ => {}
+                if let ToAgent::Keep { bytes, .. } = &mut body {
+                    self.copier.note_read(bytes);
                 }
                 outbox.tell(&to, self.epoch, body);
+            }
+            TaskOutput::Tiles(mut by_machine) => {
+                let leaving = by_machine.iter_mut().filter(|(to, _)| **to != outbox.address);
+                self.copier.note_tiles_read(leaving.filter_map(|(_, tiles)| Some(&mut tiles.last_mut()?.1)));
+                for (to, tiles) in by_machine {
+                    outbox.tell(&to, self.epoch, ToAgent::Tiles(tiles));
+                }
             }
             TaskOutput::Made { piece, bytes, news } => {
                 for holder in self.place.iter().flat_map(|(tree, rank)| tree.copyset(*rank)) {

@@ -1,6 +1,6 @@
 //! Work that would block an agent: reading, writing, merging rows, building a model and planning moves.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -63,8 +63,8 @@ pub(crate) enum Task {
     },
     ReadTiles {
         piece: PieceId,
-        tiles: Vec<TileId>,
-        to: Address,
+        /// The machine that has asked for each.
+        tiles: BTreeMap<TileId, Address>,
     },
     MakeState {
         history: HistoryId,
@@ -115,6 +115,7 @@ pub(crate) enum TaskOutput {
     Scenario(Parcel),
     ForCoordinator(ToCoordinator),
     ForAgent(Address, ToAgent),
+    Tiles(BTreeMap<Address, Vec<(TileId, Parcel)>>),
     /// A new piece for the copyset to keep, and the news of it for the coordinator.
     Made {
         piece: PieceId,
@@ -251,11 +252,14 @@ fn perform(
         Task::ReadPiece { piece, to } => {
             TaskOutput::ForAgent(to, ToAgent::Keep { piece, bytes: read(piece)? })
         }
-        Task::ReadTiles { piece, mut tiles, to } => {
-            tiles.sort_unstable();
-            let is_wanted = |tile| tiles.binary_search(&tile).is_ok();
+        Task::ReadTiles { piece, tiles } => {
+            let is_wanted = |tile| tiles.contains_key(&tile);
             let picked = store.read_through(piece, |bytes| state_piece::pick(bytes, is_wanted, spool))?;
-            TaskOutput::ForAgent(to, ToAgent::Tiles(picked.map_err(|error| format!("{piece}: {error}"))?))
+            let mut by_machine = BTreeMap::<_, Vec<_>>::new();
+            for (tile, state) in picked.map_err(|error| format!("{piece}: {error}"))? {
+                by_machine.entry(tiles[&tile].clone()).or_default().push((tile, state));
+            }
+            TaskOutput::Tiles(by_machine)
         }
         Task::MakeState { history, cut, tiles } => {
             let bytes = state_piece::pack(tiles);
