@@ -8,6 +8,7 @@ mod churn;
 mod copies;
 mod costs;
 mod drains;
+mod kills;
 mod known_bugs;
 mod large;
 mod many_machines;

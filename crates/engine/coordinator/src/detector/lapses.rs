@@ -13,6 +13,8 @@ use tidewarp_messages::timing::{LONGEST_HARMLESS_LATENESS, ONE_CAUSE};
 const MOST_KEPT: usize = 64;
 /// A lapse says nothing of a machine that has been up so many times as long as the one that lapsed.
 const OUTLIVING: f64 = 1.5;
+/// Fewer losses than this may fall close together by chance.
+const LOSSES_IN_A_TREND: usize = 6;
 
 #[derive(Default)]
 pub struct Lapses {
@@ -29,6 +31,8 @@ struct Lapse {
     /// The last sign of life before it.
     at: Duration,
     uptime: Duration,
+    /// How many machines were then as likely to lapse.
+    peers: usize,
     /// `None` unless the same process has been heard from since.
     length: Option<Duration>,
 }
@@ -42,8 +46,11 @@ impl Lapses {
     pub fn note_lapse(&mut self, heard_at: Duration, machine: &Address) {
         let Some(since) = self.up.remove(machine) else { return };
         let uptime = heard_at.saturating_sub(since);
+        let is_peer = |since: &&Duration| heard_at.saturating_sub(**since) <= uptime.mul_f64(OUTLIVING);
+        let peers = 1 + self.up.values().filter(|&&since| since <= heard_at).filter(is_peer).count();
         let place = self.recent.partition_point(|other| other.at <= heard_at);
-        self.recent.insert(place, Lapse { machine: machine.clone(), at: heard_at, uptime, length: None });
+        self.recent
+            .insert(place, Lapse { machine: machine.clone(), at: heard_at, uptime, peers, length: None });
         if self.recent.len() > MOST_KEPT {
             self.recent.pop_front();
         }
@@ -66,6 +73,16 @@ impl Lapses {
         self.recent.iter().filter(|it| it.at >= then && it.length.is_none()).count() as u32
     }
 
+    /// Losses in a second, over the last few, or over the longest uptime if there have been fewer.
+    pub fn lasting_rate(&self, now: Duration) -> f64 {
+        let is_loss = |it: &&Lapse| it.length.is_none_or(|length| length >= LONGEST_HARMLESS_LATENESS);
+        let mut ages = Vec::from_iter(self.recent.iter().rev().filter(is_loss).map(|it| now - it.at));
+        ages.dedup_by(|earlier, later| *earlier < *later + ONE_CAUSE);
+        let watched = self.up.values().map(|&since| now - since).chain(ages.last().copied()).max();
+        let span = ages.get(LOSSES_IN_A_TREND).copied().or(watched).unwrap_or_default();
+        ages.len().min(LOSSES_IN_A_TREND) as f64 / span.max(ONE_CAUSE).as_secs_f64()
+    }
+
     /// The share of a run's time that each machine can be expected to waste. `cost` takes the length of a pause that is
     /// waited out, or `None` for a failure.
     pub fn risks(
@@ -77,7 +94,7 @@ impl Lapses {
         let mut uptimes = Vec::from_iter(self.up.keys().map(|machine| self.uptime(now, machine)));
         uptimes.sort_unstable();
         let peers = |it: &Lapse| uptimes.partition_point(|&uptime| uptime <= it.uptime.mul_f64(OUTLIVING));
-        let lapses = Vec::from_iter(self.recent.iter().rev().map(|it| (it, peers(it))));
+        let lapses = Vec::from_iter(self.recent.iter().rev().map(|it| (it, peers(it).max(it.peers))));
         let risk = |machine: &&Address| {
             let uptime = self.uptime(now, machine);
             let telling = lapses.iter().filter(|(it, _)| uptime <= it.uptime.mul_f64(OUTLIVING));

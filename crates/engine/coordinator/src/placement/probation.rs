@@ -15,6 +15,13 @@ use crate::context::JobContext;
 const LEAST_USEFUL_SHARE: f64 = 0.05;
 /// A veteran has been up for this share of the time that any machine has.
 const VETERAN: f64 = 0.9;
+/// To leave out machines that are no worse than the rest gains something once failures waste half of the time, but only if
+/// fewer machines then fail less often. From this share, that gain is more than the loss if they do not.
+const WASTE_OF_A_STORM: f64 = 2.0 / 3.0;
+/// Nor is a storm calmed by leaving out fewer than one machine in this many.
+const MACHINES_FOR_A_NEWCOMER: usize = 6;
+/// A few lapses cannot tell apart two risks that differ by less than this factor.
+const LIKE_RISKS: f64 = 2.0;
 
 pub struct Choice {
     pub on_probation: BTreeSet<Address>,
@@ -83,6 +90,11 @@ pub fn choose(machines: &[&Address], used: RangeInclusive<usize>, context: &JobC
             .then((its.waste() / its.cores).total_cmp(&(others.waste() / others.cores)))
             .then(outlook.crew.contains(other).cmp(&outlook.crew.contains(one)))
     });
+    let is_storm = roster.detector.lapses.lasting_rate(now) * failure.as_secs_f64() > WASTE_OF_A_STORM;
+    let newcomers = machines.iter().filter(|it| !is_veteran(it)).count();
+    let may_shrink = is_storm && MACHINES_FOR_A_NEWCOMER * newcomers >= machines.len();
+    let veterans = best_first.iter().filter(|(it, _)| is_veteran(it) && !may_shrink);
+    let usual_waste = LIKE_RISKS * veterans.map(|(_, it)| it.waste()).fold(0.0, f64::max);
     // Machines that pause may be worth having together, though none is by itself.
     let totals = best_first.iter().take(*used.end()).scan(Worth::default(), |total, &(_, worth)| {
         *total = total.with(worth);
@@ -94,7 +106,8 @@ pub fn choose(machines: &[&Address], used: RangeInclusive<usize>, context: &JobC
         if outlook.crew.contains(machine) {
             crew = crew.with(worth);
         }
-        if place < best_number.max(*used.start()) || is_veteran(machine) || chosen.gains_by(worth) {
+        let is_usual = is_veteran(machine) || worth.waste() <= usual_waste;
+        if place < best_number.max(*used.start()) || is_usual || chosen.gains_by(worth) {
             chosen = if place < *used.end() { chosen.with(worth) } else { chosen };
         } else {
             on_probation.insert(machine.clone());
