@@ -53,7 +53,9 @@ class Machine:
 
     def serve(self) -> None:
         """Until the agent ends."""
-        agent = subprocess.Popen(self.options.agent, stderr=subprocess.PIPE, text=True, start_new_session=True)
+        agent = subprocess.Popen(
+            self.options.agent, stderr=subprocess.PIPE, text=True, start_new_session=True
+        )
         self.agent = agent
         try:
             for line in agent.stderr or []:
@@ -95,12 +97,22 @@ class Machine:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--number", type=int, required=True, help="this machine's place among --hosts, from 0")
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument(
+        "--number", type=int, required=True, help="this machine's place among --hosts, from 0"
+    )
     parser.add_argument("--machines", type=int, required=True)
-    parser.add_argument("--faults", type=lambda it: it.split(","), required=True, help=f"of {', '.join(FAULTS)}")
-    parser.add_argument("--every", type=float, default=4, help="seconds before a fault, and between two kills")
-    parser.add_argument("--skip", type=int, default=0, help="how many runs come before the first of the nights")
+    parser.add_argument(
+        "--faults", type=lambda it: it.split(","), required=True, help=f"of {', '.join(FAULTS)}"
+    )
+    parser.add_argument(
+        "--every", type=float, default=4, help="seconds before a fault, and between two kills"
+    )
+    parser.add_argument(
+        "--skip", type=int, default=0, help="how many runs come before the first of the nights"
+    )
     parser.add_argument("agent", nargs="+", help="the agent's command. The fault `disk` erases its --data")
     machine = Machine(parser.parse_args())
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
