@@ -98,20 +98,21 @@ impl Outlook {
     /// as much again as copying it out. Failures may be regular, so two cuts must also fit between them.
     pub fn cut_interval(&self, now: Duration) -> Duration {
         let cost = self.cut_cost();
-        let mut interval = cost.saturating_mul(INTERVAL_PER_COST);
+        let (mut interval, mut shortest) = (cost.saturating_mul(INTERVAL_PER_COST), SHORTEST_CUT_INTERVAL);
         if let Some(mtbf) = self.time_between_failures(now) {
             let young = Duration::from_secs_f64((4.0 * cost.as_secs_f64() * mtbf.as_secs_f64()).sqrt());
+            shortest = young.clamp(shortest / 2, shortest);
             interval = interval.min(young).min(mtbf.saturating_sub(self.cost_of_change()) / 2);
         } else if (1..FEW_MACHINES).contains(&self.crew.len()) && interval < LONGEST_STRETCHED_INTERVAL {
             let stretch = (FEW_MACHINES as f64 / self.crew.len() as f64).sqrt();
             interval = interval.mul_f64(stretch).min(LONGEST_STRETCHED_INTERVAL);
         }
-        interval.clamp(SHORTEST_CUT_INTERVAL, LONGEST_CUT_INTERVAL)
+        interval.clamp(shortest, LONGEST_CUT_INTERVAL)
     }
 
     /// GVT moves by whole steps, and so does what a run can save.
     pub fn longest_step(&self, now: Duration) -> Duration {
-        let step = self.cut_interval(now) / STEPS_IN_AN_INTERVAL;
+        let step = self.cut_interval(now).max(SHORTEST_CUT_INTERVAL) / STEPS_IN_AN_INTERVAL;
         if self.milestones.len() > 1 { step } else { step.max(LONGEST_CALM_STEP) }
     }
 
@@ -187,6 +188,14 @@ mod tests {
         assert_eq!(interval_at(100, &[20, 40, 60, 80, 100]), 9);
         assert_eq!(interval_at(1000, &[20, 40, 60, 80, 100]), 29);
         assert_eq!(interval_at(36_060, &[36_000, 36_020, 36_040, 36_060]), 9);
+    }
+
+    #[test]
+    fn cheap_cuts_come_twice_a_second_only_while_a_run_keeps_failing() {
+        let mut outlook = Outlook::default();
+        outlook.note_cut_cost(Duration::from_millis(10));
+        (0..4).for_each(|turn| _ = outlook.note_epoch(seconds(4 * turn), turn > 0, &[]));
+        assert_eq!([12, 200].map(|at| outlook.cut_interval(seconds(at)).as_millis()), [500, 1000]);
     }
 
     #[test]

@@ -159,6 +159,7 @@ pub const SUSPICIOUS_STALL: Duration = ms(2000);
 /// From the end of one probe to the start of the next, which makes its answers worthless.
 pub const PROBE_GAP: Duration = ms(500);
 /// Unless the user fixes it, the time from one cut to the next lies between these, and follows costs and failures.
+/// While a run keeps failing, cheap cuts may come twice as often.
 pub const SHORTEST_CUT_INTERVAL: Duration = ms(1000);
 pub const LONGEST_CUT_INTERVAL: Duration = ms(60_000);
 /// After a failure the first of fixed cuts comes this soon, so that a run under repeated failures still advances.
