@@ -41,6 +41,8 @@ impl Agent {
         self.health.sit_out_if_due(now, self.has_workers());
 
         self.election.is_draining = self.is_draining();
+        self.election.has_empty_disk =
+            self.epoch == EpochId::default() && self.catalog.replica.catalog.is_empty();
         let ailment = self.health.ailment();
         self.election
             .set_feeble(matches!(ailment, Some(Ailment::Drags | Ailment::Starved | Ailment::DiskHangs)));

@@ -45,6 +45,8 @@ pub struct Election {
     /// Whether its machine is too sick to coordinate well.
     is_feeble: bool,
     pub is_draining: bool,
+    /// Whether its disk shows no run, so that a new record has nothing to learn from it.
+    pub has_empty_disk: bool,
     /// Whether it has abdicated since it last took a census, or learnt that a checkpoint was saved.
     has_had_turn: bool,
     /// The manifests of the runs that had started when it last left office.
@@ -115,6 +117,7 @@ impl Election {
             interval: Default::default(),
             is_feeble: false,
             is_draining: false,
+            has_empty_disk: false,
             has_had_turn: false,
             left_behind: Vec::new(),
             deferring_since: None,
@@ -430,7 +433,8 @@ impl Election {
         let is_second_loss = old.attempts.windows(2).any(|pair| pair[0].incarnation != pair[1].incarnation);
         // A guest is less likely to last than a host, and what a coordinator has learnt ends with it.
         // But a new record learns of a guest that is cut off from the hosts only if the guest takes it.
-        let is_guest = expected.is_some() && !self.config.hosts.contains(&self.config.address);
+        let is_guest =
+            (expected.is_some() || self.has_empty_disk) && !self.config.hosts.contains(&self.config.address);
         let deference = match () {
             () if self.is_feeble || self.is_draining || (is_second_loss && now < timing::BRIEF_LIFE) => {
                 timing::ABDICATION
@@ -526,6 +530,17 @@ mod tests {
 
     use super::*;
     use crate::fixtures::Recorder;
+
+    #[test]
+    fn a_guest_with_an_empty_disk_leaves_a_new_record_to_the_hosts_at_first() {
+        let mut election = Election::new(AgentConfig { address: "guest".into(), ..config() });
+        election.has_empty_disk = true;
+        let claims_at = |now| {
+            election.take_read(now, Ok(None), &mut Recorder::new("guest".into()));
+            matches!(election.request, Some(Request::Claim(_)))
+        };
+        assert_eq!([Duration::ZERO, 2 * timing::DEFERENCE].map(claims_at), [false, true]);
+    }
 
     #[test]
     fn a_guest_hails_the_hosts_while_its_claim_goes_unanswered() {
