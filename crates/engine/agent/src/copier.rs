@@ -91,7 +91,9 @@ impl Copier {
         self.unsent.retain(|(piece, _)| piece.strong_count() > 0);
         let unsent_bytes: usize = self.unsent.iter().map(|(_, bytes)| bytes).sum();
         let is_held = now < self.free_at || self.gives_way_to_tiles(now);
-        if is_held || self.reads == MOST_READS || unsent_bytes * copying > MOST_UNSENT_BYTES {
+        // A read is paid for only afterwards.
+        let most_reads = if is_beside_another_run { 1 } else { MOST_READS };
+        if is_held || self.reads >= most_reads || unsent_bytes * copying > MOST_UNSENT_BYTES {
             return None;
         }
         let (piece, to) = self.orders.pop_front()?;

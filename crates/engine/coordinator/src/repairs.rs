@@ -22,6 +22,8 @@ use crate::{Entry, Record};
 /// A repair that keeps failing waits at most this many times as long as after its first failure.
 const GREATEST_BACKOFF: u32 = 30;
 const MOST_AT_ONCE: usize = 8;
+/// Every machine in a repair syncs its disk twice, and a run at work waits for each. So the next then begins this much later.
+const GAP_FOR_EACH_MACHINE: Duration = Duration::from_millis(5);
 /// Each repair writes to the register, which others need too.
 const MOST_IN_A_LOOK: usize = 128;
 /// A sweep holds up the coordinator for no longer than it takes to look at a run on a machine this many times.
@@ -39,6 +41,7 @@ pub struct Repairs {
     sweep: Option<Option<Place>>,
     sweeps_again: bool,
     next_wide: Duration,
+    next_beside_work: Duration,
     /// What was due at the last look, with the most urgent last.
     due: Vec<RunId>,
 }
@@ -149,7 +152,8 @@ impl Repairs {
         // One that takes an epoch on every machine must not trouble a run at work too often.
         let may_be_wide = repairs().all(|job| job.invited().is_some())
             && (now >= self.next_wide || record.at_work().next().is_none());
-        while repairs().count() < MOST_AT_ONCE {
+        let may_begin = now >= self.next_beside_work || record.at_work().next().is_none();
+        while may_begin && repairs().count() < MOST_AT_ONCE {
             let run = self.due.pop()?;
             let found = (!jobs.contains_key(&run)).then(|| self.look_at(now, run, record, roster)).flatten();
             let Some(((entry, breach), case)) =
@@ -167,6 +171,8 @@ impl Repairs {
                 }
                 self.next_wide = now + REPAIR_GAP;
             }
+            self.next_beside_work =
+                now + GAP_FOR_EACH_MACHINE * invited.as_ref().map_or(0, BTreeSet::len) as u32;
             case.needs_all = invited.is_some();
             (case.tries, case.tried_with, case.is_worth_retrying) =
                 (case.tries + 1, Some(breach.facts), invited.is_some());

@@ -34,7 +34,7 @@ pub use message::{
     MachineCut, Message, PartOrder, Product, RunHoldings, Source, ToAgent, ToCoordinator, Trouble,
     TroubleSource, Work,
 };
-pub use neighbours::neighbours;
+pub use neighbours::{nearest, neighbours};
 pub use post::Post;
 pub use provenance::Provenance;
 pub use rating::{Fitness, Rating, Speed};

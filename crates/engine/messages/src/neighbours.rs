@@ -13,7 +13,18 @@ pub fn neighbours(machines: &[Address], position: usize, doublings: u32) -> Vec<
     if machines.len() <= MOST_FOR_ALL_PAIRS {
         return machines.to_vec();
     }
-    let count = (FEWEST_NEIGHBOURS << doublings.min(16)).min(machines.len() / 2);
+    following(machines, position, (FEWEST_NEIGHBOURS << doublings.min(16)).min(machines.len() / 2))
+}
+
+/// The same where no fault is expected between any two machines.
+pub fn nearest(machines: &[Address], position: usize) -> Vec<Address> {
+    if machines.len() <= 2 * FEWEST_NEIGHBOURS {
+        return machines.to_vec();
+    }
+    following(machines, position, FEWEST_NEIGHBOURS)
+}
+
+fn following(machines: &[Address], position: usize, count: usize) -> Vec<Address> {
     (1..=count).map(|step| machines[(position + step) % machines.len()].clone()).collect()
 }
 

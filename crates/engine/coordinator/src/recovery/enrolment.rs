@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, EpochId, HistoryId};
-use tidewarp_messages::{Inventory, Message, neighbours, timing};
+use tidewarp_messages::{Inventory, Message, nearest, neighbours, timing};
 
 use super::findings::Machine;
 use super::probe_number;
@@ -64,10 +64,14 @@ impl Enrolment {
         let (probe, timeout) = (probe_number(self.epoch, 0), self.probe_timeout);
         let machines: Vec<_> = self.candidates.iter().map(|candidate| candidate.address.clone()).collect();
         let doublings = context.roster.detector.unexplained_failures();
+        let are_proven = context.proven_links();
         for (position, candidate) in
             self.candidates.iter().enumerate().filter(|(_, it)| it.unreachable.is_none())
         {
-            let machines = neighbours(&machines, position, doublings);
+            let machines = match are_proven(&candidate.address) {
+                true => nearest(&machines, position),
+                false => neighbours(&machines, position, doublings),
+            };
             context.outbox.send(&candidate.address, Message::Probe { probe, timeout, machines });
         }
     }
