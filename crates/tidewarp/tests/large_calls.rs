@@ -1,0 +1,111 @@
+//! Real workers keep to a small budget while single calls send, emit or change far more than it holds.
+//!
+//! The test needs a program with a model of its own, so it is that program too.
+
+use std::process::{Command, ExitCode};
+
+use tidewarp::hash::mix;
+use tidewarp::{ColumnKind, Context, Model, ModelSpec, Scenario, ScenarioError, Table};
+
+const IS_THE_PROGRAM: &str = "LARGE_CALLS_PROGRAM";
+const LPS: u32 = 4096;
+const BUDGET_MIB: u64 = 16;
+const INBOX_BYTES: u64 = 256 << 10;
+/// What an idle worker has of its own. The rest is the program, whose pages all workers share.
+const IDLE_MIB: u64 = 2;
+
+/// The first LP's one event does all of this.
+struct LargeCall {
+    messages: u64,
+    rows: u64,
+    passing_items: u64,
+}
+
+impl Model for LargeCall {
+    const NAME: &'static str = "large-call";
+    type State = u64;
+    type Event = u64;
+    type Cell = ();
+    type Item = ();
+    type TileConstants = ();
+
+    fn from_scenario(scenario: &Scenario) -> Result<Self, ScenarioError> {
+        scenario.read(|root| {
+            let count = |key| root.get(key).integer(0..=u64::MAX);
+            Ok(Self {
+                messages: count("messages")?,
+                rows: count("rows")?,
+                passing_items: count("passing_items")?,
+            })
+        })
+    }
+
+    fn spec(&self) -> ModelSpec {
+        let tables = vec![Table::new("rows", &[("value", ColumnKind::U64)])];
+        ModelSpec { tables, ..ModelSpec::new(LPS, 0..1000, 100) }
+    }
+
+    fn start(&self, lp: &mut Context<Self>) {
+        if lp.id() == 0 {
+            lp.send(0, 1, 0);
+        }
+    }
+
+    fn handle(&self, lp: &mut Context<Self>, &event: &u64) {
+        *lp.state = mix(*lp.state ^ event);
+        if event == 0 {
+            (0..self.messages).map(mix).for_each(|it| lp.send(it as u32 % LPS, 1 + (it >> 32) % 100, it | 1));
+            (0..self.rows).for_each(|row| lp.emit(0, &[mix(row)]));
+            for _ in 0..self.passing_items {
+                lp.push_back(0, ());
+                lp.pop_front(0);
+            }
+        }
+    }
+}
+
+fn summary_of(scenario: &str, options: &str) -> serde_json::Value {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("s.toml"), scenario).unwrap();
+    let output = Command::new(std::env::current_exe().unwrap())
+        .args(format!("run s.toml --out out --no-report {options}").split(' '))
+        .env(IS_THE_PROGRAM, "1")
+        .current_dir(&folder)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&std::fs::read(folder.path().join("out/summary.json")).unwrap()).unwrap()
+}
+
+/// Without the other workers' inboxes, which are resident in any worker that writes to them.
+fn peak_mib([workers, messages, rows, items]: [u64; 4]) -> u64 {
+    let scenario =
+        format!("model = 'large-call'\nmessages = {messages}\nrows = {rows}\npassing_items = {items}");
+    let summary = summary_of(&scenario, &format!("--workers {workers} --memory {BUDGET_MIB}MiB"));
+    let expected = summary_of(&scenario, "--sequential");
+    assert!(["digest", "event_digest"].iter().all(|&key| summary[key].as_str().unwrap() == expected[key]));
+    (summary["peak_worker_rss_bytes"].as_u64().unwrap() - workers * INBOX_BYTES) >> 20
+}
+
+fn main() -> ExitCode {
+    let has = |option| std::env::args().any(|it| it == option);
+    if std::env::var_os(IS_THE_PROGRAM).is_some() {
+        return tidewarp::main::<LargeCall>();
+    } else if has("--list") && !has("--ignored") {
+        println!("large_calls_keep_real_workers_to_their_budget: test");
+    } else if !has("--ignored") {
+        let cases = [
+            [2, 0, 0, 0],
+            [2, 0, 3_000_000, 0],
+            [2, 0, 0, 6_000_000],
+            [8, 400_000, 50_000, 0],
+            [24, 1_500_000, 0, 0],
+        ];
+        let peaks = cases.map(peak_mib);
+        assert!(
+            peaks.iter().all(|&it| it + IDLE_MIB <= peaks[0] + BUDGET_MIB),
+            "workers reached {peaks:?} MiB"
+        );
+    }
+    ExitCode::SUCCESS
+}
