@@ -53,24 +53,21 @@ impl<M: Model> Context<'_, M> {
     /// Sends an event that is due `delay` ticks from now, which must be at least one.
     #[inline(always)]
     pub fn send(&mut self, to: LpId, delay: Time, event: M::Event) {
-        let is_usual = self.phase == Phase::Event && delay > 0 && to < self.effects.lps;
-        if is_usual || self.aside(move |it| it.may_send(to, delay)) {
-            self.effects.send(self.now, self.now.saturating_add(delay), to, event);
-            self.count(size_of::<Envelope<M::Event>>());
+        let is_allowed = match self.phase {
+            Phase::Start => to == self.id,
+            Phase::Event => delay > 0 && to < self.effects.lps,
+            Phase::Close => false,
+        };
+        if !is_allowed {
+            return self.fail(match self.phase {
+                Phase::Start => "a first event was sent to another LP",
+                Phase::Event if delay == 0 => "an event was sent with no delay",
+                Phase::Event => "an event was sent to an LP that does not exist",
+                Phase::Close => "an event was sent after the end",
+            });
         }
-    }
-
-    #[cold]
-    #[inline(never)]
-    fn may_send(&mut self, to: LpId, delay: Time) -> bool {
-        self.fail(match self.phase {
-            Phase::Start if to == self.id => return true,
-            Phase::Start => "a first event was sent to another LP",
-            Phase::Event if delay == 0 => "an event was sent with no delay",
-            Phase::Event => "an event was sent to an LP that does not exist",
-            Phase::Close => "an event was sent after the end",
-        });
-        false
+        self.effects.send(self.now, self.now.saturating_add(delay), to, event);
+        self.count(size_of::<Envelope<M::Event>>());
     }
 
     /// Adds a row to a table of the spec. The engine supplies `time` and `lp`.
@@ -340,6 +337,7 @@ impl<M: Model> Effects<M> {
     }
 
     #[cold]
+    #[inline(never)]
     fn fail(&mut self, reason: &str) {
         self.fault.get_or_insert_with(|| reason.into());
         self.clear_until = 0;
