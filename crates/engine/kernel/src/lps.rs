@@ -14,8 +14,8 @@ const CACHE_LINE: usize = 64;
 
 pub struct Lps<M: Model> {
     records: Vec<Record<M::State>>,
-    /// Where each LP's cells lie. It is empty if there are none.
-    spans: Vec<Range<u32>>,
+    /// Where each LP's cells lie. It is empty if the model has none.
+    spans: Vec<Span>,
     cells: Vec<M::Cell>,
     queues: Vec<Vec<VecDeque<M::Item>>>,
     pub ids: LpSet,
@@ -29,9 +29,37 @@ struct Record<State> {
     chain: Chain,
 }
 
+#[derive(Clone, Copy)]
+struct Span {
+    first: u32,
+    count: u32,
+}
+
 #[inline(always)]
-fn cells_of(spans: &[Range<u32>], index: usize) -> Range<usize> {
-    spans.get(index).map_or(0..0, |span| span.start as usize..span.end as usize)
+fn cells_of(spans: &[Span], index: usize) -> Range<usize> {
+    spans.get(index).map_or(0..0, |span| span.first as usize..span.first as usize + span.count as usize)
+}
+
+/// The LPs, lent to a loop. Its lists are known to be as long as each other, so an index is checked only once.
+pub struct OpenLps<'a, M: Model> {
+    records: &'a mut [Record<M::State>],
+    spans: &'a [Span],
+    cells: &'a mut [M::Cell],
+    queues: &'a mut [Vec<VecDeque<M::Item>>],
+}
+
+impl<'a, M: Model> OpenLps<'a, M> {
+    #[inline(always)]
+    pub fn lend(&mut self) -> OpenLps<'_, M> {
+        OpenLps { records: self.records, spans: self.spans, cells: self.cells, queues: self.queues }
+    }
+
+    #[inline(always)]
+    pub fn get(self, index: usize, id: LpId, constants: &'a M::TileConstants) -> (&'a mut Chain, Memory<'a, M>) {
+        let Record { state, chain } = &mut self.records[index];
+        let (cells, queues) = (&mut self.cells[cells_of(self.spans, index)], &mut self.queues[index]);
+        (chain, Memory { id, index, constants, state, cells, queues })
+    }
 }
 
 impl<M: Model> Lps<M> {
@@ -42,9 +70,9 @@ impl<M: Model> Lps<M> {
         let counts = Vec::from_iter(ids.iter().map(|lp| model.cells(constants, lp)));
         let total: usize = counts.iter().map(|&count| room(count)).sum();
         let cells = aligned_vec(M::Cell::zeroed(), total);
-        let spans = counts.iter().filter(|_| total > 0).scan(cells.len() - total, |next, &count| {
+        let spans = counts.iter().filter(|_| total > 0 || size_of::<M::Cell>() > 0).scan(cells.len() - total, |next, &count| {
             let first = std::mem::replace(next, *next + room(count));
-            Some(first as u32..(first + count) as u32)
+            Some(Span { first: first as u32, count: count as u32 })
         });
         let mut spans = Vec::from_iter(spans);
         spans.shrink_to_fit();
@@ -68,19 +96,15 @@ impl<M: Model> Lps<M> {
 
     #[inline(always)]
     pub fn memory<'a>(&'a mut self, id: LpId, constants: &'a M::TileConstants) -> Memory<'a, M> {
-        self.open(self.index(id), id, constants).1
+        let index = self.index(id);
+        self.open().get(index, id, constants).1
     }
 
     #[inline(always)]
-    pub fn open<'a>(
-        &'a mut self,
-        index: usize,
-        id: LpId,
-        constants: &'a M::TileConstants,
-    ) -> (&'a mut Chain, Memory<'a, M>) {
-        let Record { state, chain } = &mut self.records[index];
-        let (cells, queues) = (&mut self.cells[cells_of(&self.spans, index)], &mut self.queues[index]);
-        (chain, Memory { id, index, constants, state, cells, queues })
+    pub fn open(&mut self) -> OpenLps<'_, M> {
+        let count = self.records.len();
+        let spans = if size_of::<M::Cell>() > 0 { &self.spans[..count] } else { &self.spans };
+        OpenLps { records: &mut self.records, spans, cells: &mut self.cells, queues: &mut self.queues[..count] }
     }
 
     /// Asks for what it takes to find any LP.
@@ -154,7 +178,7 @@ impl<M: Model> Lps<M> {
     }
 
     fn first_cell(&self) -> usize {
-        self.spans.first().map_or(self.cells.len(), |span| span.start as usize)
+        self.spans.first().map_or(self.cells.len(), |span| span.first as usize)
     }
 }
 

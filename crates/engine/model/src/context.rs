@@ -7,6 +7,9 @@ use crate::hash::event_fingerprint;
 use crate::large_call::{LargeCall, STRETCH_BYTES, StateLimits, make_room};
 use crate::{Envelope, Journal, LpId, Model, ModelSpec, QueueChange, Time, prefetch};
 
+/// A store that misses the cache holds up those behind it, so the lines this far past the end of a list are sent for early.
+const WRITE_AHEAD_BYTES: usize = 512;
+
 /// One LP at one moment: all that a handler may read or change.
 pub struct Context<'a, M: Model> {
     /// The LP's own state, to read and change.
@@ -359,5 +362,6 @@ fn push_with<T>(values: &mut Vec<T>, make: impl FnOnce() -> T) {
         std::hint::cold_path();
         values.reserve(1);
     }
+    prefetch(values.as_ptr_range().end.wrapping_byte_add(WRITE_AHEAD_BYTES));
     values.push(make());
 }

@@ -51,7 +51,6 @@ impl<E: Pod, S: Pod> Done<E, S> {
         for line in 0..size_of::<Self>().div_ceil(64).min(4) {
             prefetch(std::ptr::from_ref(self).wrapping_byte_add(LOOK_AHEAD_BYTES + 64 * line));
         }
-        prefetch(journal.cells.as_ptr_range().end.wrapping_byte_add(LOOK_AHEAD_BYTES / 2));
         let head = Chain { newest: position, safe_from: event.time + 1 };
         (self.previous, self.changes_from) = (std::mem::replace(chain, head).newest, journal.mark());
     }

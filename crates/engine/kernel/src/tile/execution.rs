@@ -235,17 +235,17 @@ impl Sums {
         journal: &mut Journal<M>,
         effects: &mut Effects<M>,
     ) -> usize {
+        let (mut lps, mut position) = (lps.open(), first);
         let count = places.len().min(entries.len());
-        let (places, entries) = (&places[places.len() - count..], &mut entries[..count]);
-        for executed in 0..count {
-            let (place, entry) = (places[count - 1 - executed], &mut entries[executed]);
+        for (place, entry) in places[places.len() - count..].iter().rev().zip(entries) {
             let event = &effects.sent[place.position as usize];
-            let (time, (chain, memory)) = (event.time, lps.open(place.index as usize, event.lp, constants));
+            let (time, (chain, memory)) = (event.time, lps.lend().get(place.index as usize, event.lp, constants));
             if time >= effects.clear_until || chain.may_be_straggler(time) || event.is_anti() {
-                return executed;
+                break;
             }
             self.event_fingerprints = self.event_fingerprints.wrapping_add(event.fingerprint());
-            entry.begin(event, chain, first + executed as u64, journal);
+            entry.begin(event, chain, position, journal);
+ position += 1;
             entry.state_before = *memory.state;
             entry.event().with_payload(|payload| {
                 memory.run(Phase::Event, time, journal, effects, |context| model.handle(context, payload))
@@ -253,6 +253,6 @@ impl Sums {
             entry.sent_sum = std::mem::take(&mut effects.sent_sum);
             self.sent_fingerprints = self.sent_fingerprints.wrapping_add(entry.sent_sum);
         }
-        count
+        (position - first) as usize
     }
 }
