@@ -14,8 +14,7 @@ const CACHE_LINE: usize = 64;
 
 pub struct Lps<M: Model> {
     records: Vec<Record<M::State>>,
-    /// Where each LP's cells lie. It is empty if the model has none.
-    spans: Vec<Span>,
+    layout: Layout,
     cells: Vec<M::Cell>,
     queues: Vec<Vec<VecDeque<M::Item>>>,
     pub ids: LpSet,
@@ -29,21 +28,29 @@ struct Record<State> {
     chain: Chain,
 }
 
-#[derive(Clone, Copy)]
-struct Span {
+/// Where each LP's cells lie.
+struct Layout {
+    /// Those before it only bring it to the start of a cache line.
     first: u32,
+    /// Each LP's first cell and their number, unless all have as many.
+    uneven: Vec<[u32; 2]>,
     count: u32,
+    stride: u32,
 }
 
-#[inline(always)]
-fn cells_of(spans: &[Span], index: usize) -> Range<usize> {
-    spans.get(index).map_or(0..0, |span| span.first as usize..span.first as usize + span.count as usize)
+impl Layout {
+    #[inline(always)]
+    fn cells_of(&self, index: usize) -> Range<usize> {
+        let even = [self.first.wrapping_add(self.stride.wrapping_mul(index as u32)), self.count];
+        let (first, count) = self.uneven.get(index).map_or((even[0], even[1]), |it| (it[0], it[1]));
+        first as usize..first as usize + count as usize
+    }
 }
 
 /// The LPs, lent to a loop. Its lists are known to be as long as each other, so an index is checked only once.
 pub struct OpenLps<'a, M: Model> {
     records: &'a mut [Record<M::State>],
-    spans: &'a [Span],
+    layout: &'a Layout,
     cells: &'a mut [M::Cell],
     queues: &'a mut [Vec<VecDeque<M::Item>>],
 }
@@ -51,13 +58,13 @@ pub struct OpenLps<'a, M: Model> {
 impl<'a, M: Model> OpenLps<'a, M> {
     #[inline(always)]
     pub fn lend(&mut self) -> OpenLps<'_, M> {
-        OpenLps { records: self.records, spans: self.spans, cells: self.cells, queues: self.queues }
+        OpenLps { records: self.records, layout: self.layout, cells: self.cells, queues: self.queues }
     }
 
     #[inline(always)]
     pub fn get(self, index: usize, id: LpId, constants: &'a M::TileConstants) -> (&'a mut Chain, Memory<'a, M>) {
         let Record { state, chain } = &mut self.records[index];
-        let (cells, queues) = (&mut self.cells[cells_of(self.spans, index)], &mut self.queues[index]);
+        let (cells, queues) = (&mut self.cells[self.layout.cells_of(index)], &mut self.queues[index]);
         (chain, Memory { id, index, constants, state, cells, queues })
     }
 }
@@ -70,14 +77,16 @@ impl<M: Model> Lps<M> {
         let counts = Vec::from_iter(ids.iter().map(|lp| model.cells(constants, lp)));
         let total: usize = counts.iter().map(|&count| room(count)).sum();
         let cells = aligned_vec(M::Cell::zeroed(), total);
-        let spans = counts.iter().filter(|_| total > 0 || size_of::<M::Cell>() > 0).scan(cells.len() - total, |next, &count| {
-            let first = std::mem::replace(next, *next + room(count));
-            Some(Span { first: first as u32, count: count as u32 })
+        let (first, count) = (cells.len() - total, counts.first().copied().unwrap_or(0));
+        let is_even = counts.iter().all(|&other| other == count);
+        let spans = counts.iter().filter(|_| !is_even).scan(first, |next, &count| {
+            Some([std::mem::replace(next, *next + room(count)) as u32, count as u32])
         });
-        let mut spans = Vec::from_iter(spans);
-        spans.shrink_to_fit();
+        let mut uneven = Vec::from_iter(spans);
+        uneven.shrink_to_fit();
+        let layout = Layout { first: first as u32, uneven, count: count as u32, stride: room(count) as u32 };
         let records = vec![Record { state: M::State::zeroed(), chain: Chain::default() }; ids.len()];
-        Self { records, spans, cells, queues: vec![Vec::new(); ids.len()], ids }
+        Self { records, layout, cells, queues: vec![Vec::new(); ids.len()], ids }
     }
 
     #[inline(always)]
@@ -103,21 +112,20 @@ impl<M: Model> Lps<M> {
     #[inline(always)]
     pub fn open(&mut self) -> OpenLps<'_, M> {
         let count = self.records.len();
-        let spans = if size_of::<M::Cell>() > 0 { &self.spans[..count] } else { &self.spans };
-        OpenLps { records: &mut self.records, spans, cells: &mut self.cells, queues: &mut self.queues[..count] }
+        OpenLps { records: &mut self.records, layout: &self.layout, cells: &mut self.cells, queues: &mut self.queues[..count] }
     }
 
     /// Asks for what it takes to find any LP.
     pub fn prefetch_tables(&self) {
         self.ids.prefetch(&mut Prefetcher::default());
-        Prefetcher::default().add_all(&self.spans);
+        Prefetcher::default().add_all(&self.layout.uneven);
     }
 
     /// Starts loading what an event will read.
     #[inline(always)]
     pub fn prefetch(&self, model: &M, constants: &M::TileConstants, index: usize, event: &M::Event) {
         prefetch(self.records.as_ptr().wrapping_add(index));
-        let cells = self.cells.as_ptr().wrapping_add(cells_of(&self.spans, index).start);
+        let cells = self.cells.as_ptr().wrapping_add(self.layout.cells_of(index).start);
         model.prefetch(
             constants,
             index,
@@ -131,14 +139,14 @@ impl<M: Model> Lps<M> {
     pub fn restore(&mut self, lp: LpId, state: M::State, changes: Changes<M>) {
         let index = self.index(lp);
         self.records[index].state = state;
-        changes.undo(&mut self.cells[cells_of(&self.spans, index)], &mut self.queues[index]);
+        changes.undo(&mut self.cells[self.layout.cells_of(index)], &mut self.queues[index]);
     }
 
     /// Returns the memory of queues that have drained, and gives the bytes still in use.
     pub fn shrink(&mut self) -> usize {
         let cells = self.cells.capacity() * size_of::<M::Cell>();
         let mut bytes =
-            size_of_val(&*self.records) + size_of_val(&*self.spans) + cells + size_of_val(&*self.queues);
+            size_of_val(&*self.records) + size_of_val(&*self.layout.uneven) + cells + size_of_val(&*self.queues);
         for queues in self.queues.iter_mut().filter(|queues| !queues.is_empty()) {
             if queues.iter().all(VecDeque::is_empty) {
                 *queues = Vec::new();
@@ -169,16 +177,12 @@ impl<M: Model> Lps<M> {
         for record in &mut self.records {
             record.state = reader.value()?;
         }
-        let first = self.first_cell();
+        let first = self.layout.first as usize;
         reader.fill(&mut self.cells[first..])?;
         for queues in &mut self.queues {
             *queues = (0..reader.count()?).map(|_| reader.list()).collect::<Result<_, _>>()?;
         }
         Ok(())
-    }
-
-    fn first_cell(&self) -> usize {
-        self.spans.first().map_or(self.cells.len(), |span| span.first as usize)
     }
 }
 
@@ -199,12 +203,12 @@ impl<M: Model> Snapshot<'_, M> {
             _ => self.queues.entry(index).or_insert_with(|| self.lps.queues[index].clone()),
         };
         self.states[index] = state;
-        changes.undo(&mut self.cells.to_mut()[cells_of(&self.lps.spans, index)], queues);
+        changes.undo(&mut self.cells.to_mut()[self.lps.layout.cells_of(index)], queues);
     }
 
     pub fn encode(self, writer: &mut Writer) {
         self.states.iter().for_each(|state| writer.value(state));
-        writer.slice(&self.cells[self.lps.first_cell()..]);
+        writer.slice(&self.cells[self.lps.layout.first as usize..]);
         let mut changed = self.queues.iter().peekable();
         for (index, queues) in self.lps.queues.iter().enumerate() {
             let queues = changed.next_if(|it| *it.0 == index).map_or(queues, |it| it.1);

@@ -153,8 +153,8 @@ impl<N: Network> Intersection<'_, '_, N> {
     /// They follow the backlogs.
     #[inline(always)]
     fn class_cell(&self, class: ClassId) -> usize {
-        3 * usize::from(self.span.approaches)
-            + usize::from(self.span.exits)
+        3 * usize::from(self.layout.approaches)
+            + usize::from(self.layout.exits)
             + CELLS_FOR_A_CLASS * usize::from(class)
     }
 }
