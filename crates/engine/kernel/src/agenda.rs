@@ -3,7 +3,6 @@
 //! The events lie in one list, in the order in which they came or were sent, and never move. The visit's span of time is
 //! cut into windows of a few dozen events, and each window is sorted into a *batch* when its turn comes.
 
-use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
@@ -11,11 +10,13 @@ use tidewarp_model::{Envelope, LpId, LpSet, Time};
 
 const EVENTS_IN_A_WINDOW: usize = 22;
 const WINDOW_ROOM: usize = 48;
+/// The LPs of more events than this would leave the cache before their turn.
+const MOST_FORESEEN: usize = 512;
 const MOST_WINDOWS: usize = 255;
 /// A batch is broken off by a message that lands inside it, so a small visit has more windows than it needs.
 const SMALL_VISITS_WINDOWS: usize = 8;
 /// Events at or past the horizon are written to this window and not counted, which saves a branch that is a coin toss.
-const NO_WINDOW: usize = 0;
+const NO_WINDOW: usize = MOST_WINDOWS;
 /// The bits of a [`Scale`] under those of the window.
 const FRACTION_BITS: u32 = 56;
 
@@ -32,6 +33,8 @@ pub struct Place {
 struct Window {
     keys: [i16; WINDOW_ROOM],
     places: [Place; WINDOW_ROOM],
+    /// With an odd number of cache lines, the windows do not all fall into the same few sets of the cache.
+    _padding: [u8; 64],
 }
 
 /// Spreads times and LPs evenly over the windows, in fixed point. The first bits of the fraction are an event's key within its
@@ -50,10 +53,10 @@ pub struct Agenda {
     counts: [u8; MOST_WINDOWS + 1],
     /// What has no room in each window.
     spills: Vec<Vec<Place>>,
-    /// The window of the batch, the last that has been foreseen, and the last of all.
+    /// The window of the batch, how many have been foreseen, and how many there are.
     open: usize,
     foreseen: usize,
-    last: usize,
+    used: usize,
     /// The next event is last.
     pub batch: Vec<Place>,
     /// The positions of the tile's events that are not due. The rest of the list means nothing.
@@ -75,7 +78,7 @@ impl Agenda {
             spills,
             open: 0,
             foreseen: 0,
-            last: 0,
+            used: 0,
             batch,
             later,
             later_count: 0,
@@ -86,11 +89,11 @@ impl Agenda {
     /// Begins a visit that is likely to have this many events.
     pub fn start(&mut self, times: Range<Time>, events: usize, lps: usize) {
         let windows = (events / EVENTS_IN_A_WINDOW).max((events / 8).min(SMALL_VISITS_WINDOWS));
-        self.last = windows.clamp(1, MOST_WINDOWS);
+        self.used = windows.clamp(1, MOST_WINDOWS);
         let span = times.end - times.start;
-        let for_a_tick = ((self.last as u64) << FRACTION_BITS) / span;
+        let for_a_tick = ((self.used as u64) << FRACTION_BITS) / span;
         self.scale = Scale { earliest: times.start, span, for_a_tick, for_an_lp: for_a_tick / lps as u64 };
-        (self.open, self.foreseen) = (NO_WINDOW, NO_WINDOW);
+        (self.open, self.foreseen) = (0, 0);
     }
 
     /// Takes in what has been added to the list. Events for other tiles are copied out.
@@ -99,9 +102,12 @@ impl Agenda {
         if self.later.len() < events.len() {
             self.later.resize(events.len(), 0);
         }
-        match lps.paged_finder() {
-            Some(find) => self.file_by(events, find, outgoing),
-            None => self.file_by(events, |lp| lps.find(lp), outgoing),
+        if let Some(find) = lps.paged_finder() {
+            self.file_by(events, find, outgoing);
+        } else if let Some(find) = lps.range_finder() {
+            self.file_by(events, find, outgoing);
+        } else {
+            self.file_by(events, |lp| lps.find(lp), outgoing);
         }
     }
 
@@ -121,19 +127,19 @@ impl Agenda {
             };
             let offset = event.time - scale.earliest;
             let point = offset.wrapping_mul(scale.for_a_tick).wrapping_add(index as u64 * scale.for_an_lp);
-            let is_due = offset < scale.span;
+            let is_later = usize::from(offset >= scale.span);
             later[later_count] = position as u32;
-            later_count += usize::from(!is_due);
-            let window = ((point >> FRACTION_BITS) as u8).wrapping_add(1);
-            let window = usize::from(select_unpredictable(is_due, window, NO_WINDOW as u8));
-            let (count, place) =
-                (usize::from(self.counts[window]), Place { position: position as u32, index: index as u32 });
+            later_count += is_later;
+            let window = usize::from((point >> FRACTION_BITS) as u8 | is_later.wrapping_neg() as u8);
+            let count = usize::from(self.counts[window]);
+            let place = Place { position: position as u32, index: index as u32 };
             if count >= WINDOW_ROOM {
                 push_apart(&mut self.spills[window], &{ place });
                 continue;
             }
-            self.counts[window] = count as u8 + u8::from(is_due);
-            let Window { keys, places } = &mut windows[window];
+            self.counts[window] = count as u8 + 1;
+            self.counts[NO_WINDOW] = 0;
+            let Window { keys, places, .. } = &mut windows[window];
             (keys[count], places[count]) = ((point >> (FRACTION_BITS - i16::BITS)) as i16 ^ i16::MIN, place);
         }
         (self.filed, self.later_count) = (events.len(), later_count);
@@ -148,12 +154,15 @@ impl Agenda {
         mut foresee: impl FnMut(&[Place]),
     ) -> Option<Place> {
         if self.batch.is_empty() && self.counts[self.open] == 0 {
-            self.open = (self.open + 1..=self.last).find(|&window| self.counts[window] > 0)?;
-            while self.foreseen < self.last && (self.foreseen <= self.open || self.counts[self.foreseen] == 0)
-            {
-                self.foreseen += 1;
-                foresee(&self.windows[self.foreseen].places[..self.counts[self.foreseen].into()]);
+            self.open = (self.open..self.used).find(|&window| self.counts[window] > 0)?;
+        }
+        while self.foreseen < self.used && (self.foreseen <= self.open + 1 || self.counts[self.foreseen - 1] == 0) {
+            let count = self.counts[self.foreseen].into();
+            foresee(&self.windows[self.foreseen].places[..count]);
+            if count == WINDOW_ROOM {
+                foresee(&self.spills[self.foreseen][..self.spills[self.foreseen].len().min(MOST_FORESEEN)]);
             }
+            self.foreseen += 1;
         }
         if self.counts[self.open] > 0 {
             self.sort(events);
@@ -164,7 +173,7 @@ impl Agenda {
     /// Ends a visit, and gives the positions of the tile's events that have not been taken.
     pub fn finish(&mut self, mut take: impl FnMut(usize)) {
         self.later[..self.later_count].iter().for_each(|&position| take(position as usize));
-        for window in self.open..=self.last {
+        for window in self.open..self.used {
             let count = std::mem::take(&mut self.counts[window]).into();
             self.windows[window].places[..count].iter().for_each(|place| take(place.position as usize));
             if count == WINDOW_ROOM {
@@ -220,14 +229,23 @@ fn push_apart<T: Copy>(list: &mut Vec<T>, value: &T) {
 /// An event's place is the number of greater keys. Counting them takes no branch, and the compiler does several at once.
 #[inline(always)]
 fn place_by_rank<const LANES: usize, E: Pod + Ord>(
-    Window { keys, places }: &Window,
+    Window { keys, places, .. }: &Window,
     count: usize,
     events: &[Envelope<E>],
     batch: &mut Vec<Place>,
 ) {
     let ranks = count_greater::<LANES>(keys, count);
+    batch.extend_from_slice(&places[..LANES]);
+    let (lanes, mut sum) = (&mut batch[..LANES], 0);
+    for (&rank, &place) in ranks.iter().zip(places).take(count) {
+        (lanes[usize::from(rank)], sum) = (place, sum + usize::from(rank));
+    }
+    batch.truncate(count);
+    if sum == count * (count - 1) / 2 {
+        return;
+    }
+    // Some keys are equal.
     let (event, mut taken) = (|place: Place| &events[place.position as usize], 0_u64);
-    batch.extend_from_slice(&places[..count]);
     for (rank, &place) in ranks.iter().map(|&rank| rank as usize).zip(&places[..count]) {
         let mut at = rank;
         if taken >> rank & 1 == 1 {

@@ -87,15 +87,20 @@ impl LpSet {
     #[inline(always)]
     pub fn find(&self, lp: LpId) -> Option<usize> {
         match &self.lookup {
-            Lookup::Range { first } => {
-                Some(lp.wrapping_sub(*first) as usize).filter(|&index| index < self.len())
-            }
+            Lookup::Range { .. } => self.range_finder()?(lp),
             Lookup::Paged { .. } => self.paged_finder()?(lp),
             Lookup::Hashed(table) => search(table, &self.by_index, lp),
         }
     }
 
-    /// For engines: [`LpSet::find`] for a loop, if the LPs lie in a few runs.
+    /// For engines: [`LpSet::find`] for a loop, if the LPs follow each other.
+    #[inline(always)]
+    pub fn range_finder(&self) -> Option<impl Fn(LpId) -> Option<usize>> {
+        let (&Lookup::Range { first }, count) = (&self.lookup, self.len()) else { return None };
+        Some(move |lp: LpId| Some(lp.wrapping_sub(first) as usize).filter(|&index| index < count))
+    }
+
+    /// The same, if they lie in a few runs.
     #[inline(always)]
     pub fn paged_finder(&self) -> Option<impl Fn(LpId) -> Option<usize>> {
         let Lookup::Paged { first, pages, indices } = &self.lookup else { return None };
