@@ -116,9 +116,9 @@ impl<M: Model> Lps<M> {
     }
 
     /// Asks for what it takes to find any LP.
-    pub fn prefetch_tables(&self) {
-        self.ids.prefetch(&mut Prefetcher::default());
-        Prefetcher::default().add_all(&self.layout.uneven);
+    pub fn prefetch_tables(&self, lines: &mut Prefetcher) {
+        self.ids.prefetch(lines);
+        lines.add_all(&self.layout.uneven);
     }
 
     /// Starts loading what an event will read.

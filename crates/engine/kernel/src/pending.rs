@@ -70,10 +70,10 @@ impl<E: Pod + Ord> Pending<E> {
         self.limits[0]
     }
 
-    /// Asks for the first lines that [`Pending::take_due`] reads. The processor follows a long list by itself.
-    pub fn prefetch(&self, horizon: Time) {
+    /// Asks for what [`Pending::take_due`] reads.
+    pub fn prefetch(&self, horizon: Time, lines: &mut Prefetcher) {
         for rung in self.rungs.iter().filter(|rung| rung.earliest < horizon) {
-            Prefetcher::default().add_all(&rung.events[..rung.events.len().min(SPARE_EVENTS)]);
+            lines.add_all(&rung.events);
         }
     }
 

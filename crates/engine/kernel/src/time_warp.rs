@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_model::{Envelope, Model, Prefetcher, StateLimits, TileId, Time};
+use tidewarp_model::{Envelope, Model, StateLimits, TileId, Time};
 use tidewarp_model::{TileLoad, WorkerId};
 
 use crate::batch::unpack;
@@ -95,12 +95,13 @@ impl<M: Model> TimeWarp<M> {
     }
 
     /// Asks for what the visit after this one reads first, and for the head of the tile after that.
-    fn prefetch(&self, slot: usize, sweep: Sweep) {
+    fn prefetch(&mut self, slot: usize, sweep: Sweep) {
+        self.scratch.coming.release(usize::MAX);
         let mut coming = (slot + 1..self.tiles.len())
             .take(FORESEEN_TILES)
             .filter(|&slot| self.next_times[slot] < sweep.horizon);
-        coming.next().inspect(|&slot| self.tiles[slot].prefetch(sweep, &self.scratch.model));
-        coming.next().inspect(|&slot| Prefetcher::default().add_all(&self.tiles[slot..=slot]));
+        coming.next().inspect(|&slot| self.tiles[slot].prefetch(sweep, &mut self.scratch));
+        coming.next().inspect(|&slot| self.scratch.coming.add_all(&self.tiles[slot..=slot]));
     }
 
     /// Runs one tile, and says when that ended.

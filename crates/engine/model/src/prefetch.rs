@@ -1,16 +1,32 @@
 //! Working with the processor's cache. Nothing here changes a result.
 
-const CACHE_LINE: usize = 64;
+use std::ops::Range;
 
-/// Starts loading the cache line at an address, which need not hold anything yet. It changes no result.
+const CACHE_LINE: usize = 64;
+const LONGEST_RUN: usize = 512 * CACHE_LINE;
+
+/// Starts loading the cache line at an address, which need not hold anything yet. It changes no result, but is slow if the address
+/// is not mapped, as that of an empty list is not.
 #[inline(always)]
 pub fn prefetch<T>(address: *const T) {
+    hint::<true>(address.cast());
+}
+
+/// For engines: the same for a line that is wanted only once, and should not push others out of the cache.
+#[inline(always)]
+pub fn prefetch_briefly<T>(address: *const T) {
+    hint::<false>(address.cast());
+}
+
+#[inline(always)]
+fn hint<const IS_KEPT: bool>(address: *const i8) {
     #[cfg(target_arch = "x86_64")]
     #[expect(unsafe_code, reason = "measured in journal/cache-misses.md")]
     // SAFETY: the instruction reads nothing and cannot fault, whatever the address, and it needs only SSE,
     // which every x86-64 processor has.
     unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
+        use std::arch::x86_64::{_MM_HINT_NTA, _MM_HINT_T0, _mm_prefetch};
+        if IS_KEPT { _mm_prefetch::<_MM_HINT_T0>(address) } else { _mm_prefetch::<_MM_HINT_NTA>(address) }
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
@@ -21,13 +37,15 @@ pub fn prefetch<T>(address: *const T) {
 pub struct Prefetcher {
     /// The address of the LP's list of queues.
     queues: usize,
+    /// The addresses from [`Prefetcher::add_all`] that have yet to be asked for.
+    runs: Vec<Range<usize>>,
 }
 
 impl Prefetcher {
     /// For engines.
     #[inline(always)]
     pub fn with_queues<T>(queues: *const T) -> Self {
-        Self { queues: queues.addr() }
+        Self { queues: queues.addr(), runs: Vec::new() }
     }
 
     /// For an event that will look at its LP's queues.
@@ -45,8 +63,21 @@ impl Prefetcher {
     /// Adds the lines of some values, or of the first of them if they are many. The processor follows a long run by itself.
     #[inline(always)]
     pub fn add_all<T>(&mut self, values: &[T]) {
-        for offset in (0..size_of_val(values).min(128 * CACHE_LINE)).step_by(CACHE_LINE) {
-            prefetch(values.as_ptr().wrapping_byte_add(offset));
+        let start = values.as_ptr().addr();
+        if size_of_val(values) > 0 {
+            self.runs.push(start - start % CACHE_LINE..start + size_of_val(values).min(LONGEST_RUN));
+        }
+    }
+
+    /// For engines: asks for up to so many of those lines. The processor would stand still if it were asked for all at once.
+    #[inline]
+    pub fn release(&mut self, mut lines: usize) {
+        while let Some(run) = self.runs.last_mut().filter(|_| lines > 0) {
+            prefetch(std::ptr::without_provenance::<u8>(run.start));
+            (run.start, lines) = (run.start + CACHE_LINE, lines - 1);
+            if run.start >= run.end {
+                self.runs.pop();
+            }
         }
     }
 }

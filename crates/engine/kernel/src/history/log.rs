@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytemuck::{Pod, Zeroable};
-use tidewarp_model::{Changes, Envelope, Journal, JournalMark, Model, prefetch};
+use tidewarp_model::{Changes, Envelope, Journal, JournalMark, Model, prefetch, prefetch_briefly};
 
 use super::Chain;
 
@@ -49,7 +49,7 @@ impl<E: Pod, S: Pod> Done<E, S> {
         self.event = *event;
         // A store that misses the cache holds up the loads behind it, so the next lines are sent for early.
         for line in 0..size_of::<Self>().div_ceil(64).min(4) {
-            prefetch(std::ptr::from_ref(self).wrapping_byte_add(LOOK_AHEAD_BYTES + 64 * line));
+            prefetch_briefly(std::ptr::from_ref(self).wrapping_byte_add(LOOK_AHEAD_BYTES + 64 * line));
         }
         let head = Chain { newest: position, safe_from: event.time + 1 };
         (self.previous, self.changes_from) = (std::mem::replace(chain, head).newest, journal.mark());
@@ -164,6 +164,15 @@ impl<M: Model> Log<M> {
         self.open.journal.clear();
         self.bytes += full.bytes();
         self.full.push_back(full);
+        if let [.., next] = &self.spare[..] {
+            prefetch(std::ptr::from_ref(next).wrapping_sub(2));
+            for offset in (0..LOOK_AHEAD_BYTES).step_by(64) {
+                prefetch_briefly(next.entries.as_ptr().wrapping_byte_add(offset));
+                if !next.journal.cells.is_empty() {
+                    prefetch_briefly(next.journal.cells.as_ptr().wrapping_byte_add(offset / 2));
+                }
+            }
+        }
     }
 
     fn new_chunk() -> Chunk<M> {

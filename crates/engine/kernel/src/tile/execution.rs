@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_model::{Effects, Envelope, Journal, Model, Phase, Prefetcher, STRETCH_BYTES, Time};
+use tidewarp_model::{Effects, Envelope, Journal, Model, Phase, STRETCH_BYTES, Time};
 
 use super::{Scratch, Sums, Tile};
 use crate::Sweep;
@@ -15,6 +15,8 @@ use crate::stint::Stint;
 
 /// With more LPs than this for each due event, too little of the tile's tables is read for all to be worth loading.
 const LPS_FOR_EACH_EVENT: usize = 8;
+/// How much of the next tile is prefetched between batches.
+const LINES_FOR_A_BATCH: usize = 20;
 /// A visit that has only caught up says little of the density of events, unless it had this many.
 const TELLING_EVENTS: u64 = 256;
 /// A visit ends after this long, so that the worker can answer its polls.
@@ -42,13 +44,14 @@ impl<M: Model> Tile<M> {
     const MOST_DUE: usize = Pending::<M::Event>::MOST_DUE;
 
     /// Asks for what the next visit reads first.
-    pub fn prefetch(&self, sweep: Sweep, model: &M) {
-        self.pending.prefetch(sweep.horizon);
+    pub fn prefetch(&self, sweep: Sweep, Scratch { model, coming, .. }: &mut Scratch<M>) {
+        self.pending.prefetch(self.reach(sweep, self.pending.earliest()).0, coming);
+        coming.add_all(&self.rows);
         if self.pending.horizon() < sweep.horizon
             && self.density * sweep.step as f64 * LPS_FOR_EACH_EVENT as f64 >= self.lps.ids.len() as f64
         {
-            self.lps.prefetch_tables();
-            model.prefetch_tile(&self.constants, &mut Prefetcher::default());
+            self.lps.prefetch_tables(coming);
+            model.prefetch_tile(&self.constants, coming);
         }
     }
 
@@ -130,7 +133,8 @@ impl<M: Model> Tile<M> {
     /// Files what has been sent, and finds the next event.
     #[inline(always)]
     fn next_place(&self, scratch: &mut Scratch<M>) -> Option<Place> {
-        let Scratch { model, agenda, effects, outgoing, .. } = scratch;
+        let Scratch { model, agenda, effects, outgoing, coming, .. } = scratch;
+        coming.release(LINES_FOR_A_BATCH);
         agenda.file(&effects.sent, &self.lps.ids, outgoing);
         agenda.advance(&effects.sent, |places| self.foresee(model, places, &effects.sent))
     }

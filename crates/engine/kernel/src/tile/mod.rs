@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 use tidewarp_model::TileLoad;
 use tidewarp_model::{
-    Effects, Envelope, Journal, Model, ModelSpec, Phase, StateLimits, TileId, Tiling, Time,
+    Effects, Envelope, Journal, Model, ModelSpec, Phase, Prefetcher, StateLimits, TileId, Tiling, Time,
 };
 
 use self::for_good::Backlog;
@@ -99,6 +99,8 @@ pub struct Scratch<M: Model> {
     pub turns: Turns,
     /// Of the rows that have been emitted here, and neither revoked here nor counted in a cut.
     pub row_bytes: i64,
+    /// Has what the next visit reads first.
+    pub coming: Prefetcher,
     agenda: Agenda,
     /// In a visit, its list of what has been sent is also the agenda's, and begins with the events that were due.
     effects: Effects<M>,
@@ -127,6 +129,7 @@ impl<M: Model> Scratch<M> {
             activity: Activity::default(),
             writer: Writer::default(),
             history: History::new(),
+            coming: Prefetcher::default(),
             agenda: Agenda::new(),
             spare_journal: Journal::default(),
         }
