@@ -2,7 +2,7 @@
 
 use bytemuck::Pod;
 use tidewarp_model::WorkerId;
-use tidewarp_model::{Envelope, TileId, Time};
+use tidewarp_model::{Envelope, TileId, Time, prefetch};
 
 use crate::batch::{Batch, pack};
 use crate::compression::Compressor;
@@ -68,6 +68,7 @@ impl<E: Pod + Ord> Outboxes<E> {
             self.addressees.push(owner);
         }
         outbox.push(event);
+        prefetch(outbox.as_ptr_range().end.wrapping_add(4));
         self.earliest_unsent = self.earliest_unsent.min(event.sent);
         self.waiting += 1;
         self.outstanding.count(owner, event.is_anti());

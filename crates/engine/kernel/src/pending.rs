@@ -61,6 +61,12 @@ impl<E: Pod + Ord> Pending<E> {
         grows
     }
 
+    /// Asks for what [`Pending::push`] reads.
+    #[inline(always)]
+    pub fn prefetch_rungs(&self) {
+        [0, 64, 128].into_iter().for_each(|offset| prefetch(std::ptr::from_ref(self).wrapping_byte_add(offset)));
+    }
+
     pub fn earliest(&self) -> Time {
         self.rungs.iter().map(|rung| rung.earliest).fold(Time::MAX, Time::min)
     }

@@ -15,6 +15,8 @@ use crate::tile::{KEPT_BYTES, Scratch, Tile, Turns, offer_rows};
 use crate::{Activity, Allowance, Batch, Clock, Cut, CutSums, Footprint, Garbled, Kernel, Released, Sweep};
 
 const FORESEEN_TILES: usize = 8;
+/// Their tiles have gone cold, and are prefetched together.
+const DELIVERIES_AT_A_TIME: usize = 32;
 const ABSENT: u32 = u32::MAX;
 /// How many times what it needs the history may keep allocated: in the ordinary way, and when short.
 const EASY_SLACK: usize = 8;
@@ -75,10 +77,24 @@ impl<M: Model> TimeWarp<M> {
         tile
     }
 
+    /// Gives the number that are for other workers.
+    fn deliver_all(&mut self, events: &[Envelope<M::Event>]) -> u64 {
+        let (mut tiles, mut remote) = ([0; DELIVERIES_AT_A_TIME], 0);
+        for events in events.chunks(DELIVERIES_AT_A_TIME) {
+            for (event, tile) in events.iter().zip(&mut tiles) {
+                *tile = self.scratch.spec.tile_of(&*self.scratch.model, event.lp);
+                if let Some(here) = self.tiles.get(self.slots[*tile as usize] as usize).or(self.tiles.first()) {
+                    here.pending.prefetch_rungs();
+                }
+            }
+            remote += events.iter().zip(tiles).filter(|&(event, tile)| self.deliver(event, tile)).count();
+        }
+        remote as u64
+    }
+
     /// Says whether the event is for another worker.
     #[inline(always)]
-    fn deliver(&mut self, event: &Envelope<M::Event>) -> bool {
-        let tile = self.scratch.spec.tile_of(&*self.scratch.model, event.lp);
+    fn deliver(&mut self, event: &Envelope<M::Event>, tile: TileId) -> bool {
         let slot = self.slots[tile as usize] as usize;
         let Some(here) = self.tiles.get_mut(slot) else { return self.outboxes.put(tile, *event) };
         self.next_times[slot] = self.next_times[slot].min(event.time);
@@ -89,9 +105,8 @@ impl<M: Model> TimeWarp<M> {
     }
 
     fn deliver_held(&mut self) {
-        for event in self.outboxes.take_held() {
-            self.deliver(&event);
-        }
+        let held = self.outboxes.take_held();
+        self.deliver_all(&held);
     }
 
     /// Asks for what the visit after this one reads first, and for the head of the tile after that.
@@ -201,7 +216,7 @@ impl<M: Model> TimeWarp<M> {
     fn settle(&mut self, slot: usize) {
         self.scratch.shrink();
         let mut outgoing = std::mem::take(&mut self.scratch.outgoing);
-        let remote: u64 = outgoing.iter().map(|event| u64::from(self.deliver(event))).sum();
+        let remote = self.deliver_all(&outgoing);
         outgoing.clear();
         outgoing.shrink_to(KEPT_BYTES / size_of::<Envelope<M::Event>>());
         self.scratch.outgoing = outgoing;
@@ -338,12 +353,11 @@ impl<M: Model> Kernel for TimeWarp<M> {
 
     fn receive(&mut self, events: &[u8]) -> Result<(), Garbled> {
         let events = unpack(events, size_of::<Envelope<M::Event>>())?;
-        for event in bytemuck::try_cast_slice::<u8, Envelope<M::Event>>(&events).map_err(|_| Garbled)? {
-            if event.lp >= self.scratch.spec.lps {
-                return Err(Garbled);
-            }
-            self.scratch.activity.forwarded_messages += u64::from(self.deliver(event));
+        let events = bytemuck::try_cast_slice::<u8, Envelope<M::Event>>(&events).map_err(|_| Garbled)?;
+        if events.iter().any(|event| event.lp >= self.scratch.spec.lps) {
+            return Err(Garbled);
         }
+        self.scratch.activity.forwarded_messages += self.deliver_all(events);
         Ok(())
     }
 

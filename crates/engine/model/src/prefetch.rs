@@ -72,12 +72,14 @@ impl Prefetcher {
     /// For engines: asks for up to so many of those lines. The processor would stand still if it were asked for all at once.
     #[inline]
     pub fn release(&mut self, mut lines: usize) {
-        while let Some(run) = self.runs.last_mut().filter(|_| lines > 0) {
-            prefetch(std::ptr::without_provenance::<u8>(run.start));
-            (run.start, lines) = (run.start + CACHE_LINE, lines - 1);
-            if run.start >= run.end {
-                self.runs.pop();
+        while let Some(run) = self.runs.last_mut() {
+            let count = run.len().div_ceil(CACHE_LINE).min(lines);
+            (0..count).for_each(|line| prefetch(std::ptr::without_provenance::<u8>(run.start + line * CACHE_LINE)));
+            (run.start, lines) = (run.start + count * CACHE_LINE, lines - count);
+            if run.start < run.end {
+                return;
             }
+            self.runs.pop();
         }
     }
 }
