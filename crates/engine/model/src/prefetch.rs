@@ -37,15 +37,21 @@ fn hint<const IS_KEPT: bool>(address: *const i8) {
 pub struct Prefetcher {
     /// The address of the LP's list of queues.
     queues: usize,
-    /// The addresses from [`Prefetcher::add_all`] that have yet to be asked for.
-    runs: Vec<Range<usize>>,
+    /// If it is paced, the addresses from [`Prefetcher::add_all`] that have yet to be asked for.
+    runs: Option<Vec<Range<usize>>>,
 }
 
 impl Prefetcher {
     /// For engines.
     #[inline(always)]
     pub fn with_queues<T>(queues: *const T) -> Self {
-        Self { queues: queues.addr(), runs: Vec::new() }
+        Self { queues: queues.addr(), runs: None }
+    }
+
+    /// For engines: one that holds runs of lines back for [`Prefetcher::release`]. The processor stands still if it is asked for
+    /// many at once.
+    pub fn paced() -> Self {
+        Self { queues: 0, runs: Some(Vec::new()) }
     }
 
     /// For an event that will look at its LP's queues.
@@ -64,24 +70,32 @@ impl Prefetcher {
     #[inline(always)]
     pub fn add_all<T>(&mut self, values: &[T]) {
         let start = values.as_ptr().addr();
-        if size_of_val(values) > 0 {
-            self.runs.push(start - start % CACHE_LINE..start + size_of_val(values).min(LONGEST_RUN));
+        let run = start - start % CACHE_LINE..start + size_of_val(values).min(LONGEST_RUN);
+        match &mut self.runs {
+            _ if size_of_val(values) == 0 => {}
+            Some(runs) => runs.push(run),
+            None => prefetch_lines(run.start, run.len().div_ceil(CACHE_LINE)),
         }
     }
 
-    /// For engines: asks for up to so many of those lines. The processor would stand still if it were asked for all at once.
+    /// For engines: asks for up to so many of the lines that were held back.
     #[inline]
     pub fn release(&mut self, mut lines: usize) {
-        while let Some(run) = self.runs.last_mut() {
+        while let Some(runs) = &mut self.runs && let Some(run) = runs.last_mut() {
             let count = run.len().div_ceil(CACHE_LINE).min(lines);
-            (0..count).for_each(|line| prefetch(std::ptr::without_provenance::<u8>(run.start + line * CACHE_LINE)));
+            prefetch_lines(run.start, count);
             (run.start, lines) = (run.start + count * CACHE_LINE, lines - count);
             if run.start < run.end {
                 return;
             }
-            self.runs.pop();
+            runs.pop();
         }
     }
+}
+
+#[inline(always)]
+fn prefetch_lines(start: usize, count: usize) {
+    (0..count).for_each(|line| prefetch(std::ptr::without_provenance::<u8>(start + line * CACHE_LINE)));
 }
 
 /// `count` values that begin a cache line, if their size allows it, after as many more as it takes to get there.
