@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use crate::hash::event_fingerprint;
 use crate::large_call::{LargeCall, STRETCH_BYTES, StateLimits, make_room};
-use crate::{Envelope, Journal, LpId, Model, ModelSpec, QueueChange, Time, prefetch, prefetch_briefly};
+use crate::{Envelope, Journal, LpId, Model, ModelSpec, QueueChange, Time, prefetch};
 
 /// A store that misses the cache holds up those behind it, so the lines this far past the end of a list are sent for early.
 const WRITE_AHEAD_BYTES: usize = 512;
@@ -133,10 +133,7 @@ impl<M: Model> Context<'_, M> {
     pub fn cell_mut(&mut self, index: usize) -> &mut M::Cell {
         self.count(size_of::<(u32, M::Cell)>());
         let cell = &mut self.cells[index];
-        push_with(&mut self.journal.cells, |end| {
-            prefetch_briefly(end.wrapping_byte_add(WRITE_AHEAD_BYTES));
-            (index as u32, *cell)
-        });
+        push_with(&mut self.journal.cells, || (index as u32, *cell));
         cell
     }
 
@@ -354,19 +351,17 @@ impl<M: Model> Effects<M> {
         let fingerprint = event_fingerprint(time, now, to, &event);
         self.clear_until = self.clear_until.min(time);
         self.sent_sum = self.sent_sum.wrapping_add(fingerprint);
-        push_with(&mut self.sent, |end| {
-            prefetch(end.wrapping_byte_add(WRITE_AHEAD_BYTES));
-            Envelope::new(time, now, to, event)
-        });
+        push_with(&mut self.sent, || Envelope::new(time, now, to, event));
+        prefetch(self.sent.as_ptr_range().end.wrapping_byte_add(WRITE_AHEAD_BYTES));
     }
 }
 
 /// Makes room before it makes the value, which then goes straight into place and not by way of the stack.
 #[inline(always)]
-fn push_with<T>(values: &mut Vec<T>, make: impl FnOnce(*const T) -> T) {
+fn push_with<T>(values: &mut Vec<T>, make: impl FnOnce() -> T) {
     while values.len() == values.capacity() {
         std::hint::cold_path();
         values.reserve(1);
     }
-    values.push(make(values.as_ptr_range().end));
+    values.push(make());
 }

@@ -9,24 +9,12 @@ const LONGEST_RUN: usize = 512 * CACHE_LINE;
 /// is not mapped, as that of an empty list is not.
 #[inline(always)]
 pub fn prefetch<T>(address: *const T) {
-    hint::<true>(address.cast());
-}
-
-/// For engines: the same for a line that is wanted only once, and should not push others out of the cache.
-#[inline(always)]
-pub fn prefetch_briefly<T>(address: *const T) {
-    hint::<false>(address.cast());
-}
-
-#[inline(always)]
-fn hint<const IS_KEPT: bool>(address: *const i8) {
     #[cfg(target_arch = "x86_64")]
     #[expect(unsafe_code, reason = "measured in journal/cache-misses.md")]
     // SAFETY: the instruction reads nothing and cannot fault, whatever the address, and it needs only SSE,
     // which every x86-64 processor has.
     unsafe {
-        use std::arch::x86_64::{_MM_HINT_NTA, _MM_HINT_T0, _mm_prefetch};
-        if IS_KEPT { _mm_prefetch::<_MM_HINT_T0>(address) } else { _mm_prefetch::<_MM_HINT_NTA>(address) }
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
@@ -96,6 +84,42 @@ impl Prefetcher {
 #[inline(always)]
 fn prefetch_lines(start: usize, count: usize) {
     (0..count).for_each(|line| prefetch(std::ptr::without_provenance::<u8>(start + line * CACHE_LINE)));
+}
+
+/// For engines: makes a list a copy of values that will hardly be read again. The copy passes by the caches, so its lines are
+/// not loaded first, and push nothing out.
+pub fn copy_past_the_cache<T: Copy>(values: &[T], list: &mut Vec<T>) {
+    list.clear();
+    if list.capacity() < values.len() {
+        *list = Vec::with_capacity(values.len().next_multiple_of(values.len().next_power_of_two().div_ceil(8)));
+    }
+    #[cfg(target_arch = "x86_64")]
+    if size_of_val(values) >= CACHE_LINE && list.as_ptr().addr().is_multiple_of(16) {
+        let (from, to) = (values.as_ptr().cast::<u8>(), list.as_mut_ptr().cast::<u8>());
+        let whole = size_of_val(values) / CACHE_LINE * CACHE_LINE;
+        [whole, size_of_val(values)].into_iter().for_each(|offset| prefetch(to.wrapping_add(offset)));
+        #[expect(unsafe_code, reason = "measured in journal/memory-traffic.md")]
+        // SAFETY: the list has room for the values, and cannot overlap them. The two copies cover their bytes exactly, so the
+        // list is then initialised. The first is of 64 bytes or more to an aligned address, and the fence orders its stores.
+        unsafe {
+            std::arch::asm!(
+                "2:",
+                ".irp at, 0, 16, 32, 48",
+                "movups {word}, [{from} + {next} + \\at]",
+                "movntps [{to} + {next} + \\at], {word}",
+                ".endr",
+                "add {next}, 64",
+                "cmp {next}, {whole}",
+                "jb 2b",
+                "sfence",
+                from = in(reg) from, to = in(reg) to, next = inout(reg) 0_usize => _, whole = in(reg) whole,
+                word = out(xmm_reg) _, options(nostack),
+            );
+            to.add(whole).copy_from_nonoverlapping(from.add(whole), size_of_val(values) - whole);
+            return list.set_len(values.len());
+        }
+    }
+    list.extend_from_slice(values);
 }
 
 /// `count` values that begin a cache line, if their size allows it, after as many more as it takes to get there.

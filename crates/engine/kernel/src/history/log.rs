@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytemuck::{Pod, Zeroable};
-use tidewarp_model::{Changes, Envelope, Journal, JournalMark, Model, prefetch, prefetch_briefly};
+use tidewarp_model::{Changes, Envelope, Journal, JournalMark, Model, copy_past_the_cache, prefetch};
 
 use super::Chain;
 
@@ -12,8 +12,8 @@ const MOST_CHUNK_ENTRIES: usize = 256;
 const MOST_CHUNK_BYTES: usize = 128 << 10;
 /// A chunk whose journal has outgrown this is closed early, and is not used again.
 const MOST_JOURNAL_BYTES: usize = 256 << 10;
-/// How far ahead of the writes the log is brought into the cache.
-const LOOK_AHEAD_BYTES: usize = 1024;
+/// A larger log than this cannot stay in the cache, so it is kept out of it altogether.
+const MOST_CACHED_BYTES: usize = 2 << 20;
 
 /// An executed event, with all that it takes to undo it. Once undone, the event is marked as an anti-message.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -47,10 +47,6 @@ impl<E: Pod, S: Pod> Done<E, S> {
         journal: &Journal<M>,
     ) {
         self.event = *event;
-        // A store that misses the cache holds up the loads behind it, so the next lines are sent for early.
-        for line in 0..size_of::<Self>().div_ceil(64).min(4) {
-            prefetch_briefly(std::ptr::from_ref(self).wrapping_byte_add(LOOK_AHEAD_BYTES + 64 * line));
-        }
         let head = Chain { newest: position, safe_from: event.time + 1 };
         (self.previous, self.changes_from) = (std::mem::replace(chain, head).newest, journal.mark());
     }
@@ -62,7 +58,7 @@ pub type Entry<M> = Done<<M as Model>::Event, <M as Model>::State>;
 pub type Position = u64;
 
 struct Chunk<M: Model> {
-    entries: Box<[Entry<M>]>,
+    entries: Vec<Entry<M>>,
     journal: Journal<M>,
 }
 
@@ -160,23 +156,22 @@ impl<M: Model> Log<M> {
     #[cold]
     fn open_chunk(&mut self) {
         let spare = self.spare.pop().inspect(|chunk| self.bytes -= chunk.bytes());
-        let full = std::mem::replace(&mut self.open, spare.unwrap_or_else(Self::new_chunk));
-        self.open.journal.clear();
+        self.spare.last().inspect(|&next| prefetch(next));
+        let (open, mut full) = (&mut self.open, spare.unwrap_or_else(Self::new_chunk));
+        if open.is_swollen() || self.full.len() * size_of_val(&*open.entries) < MOST_CACHED_BYTES {
+            std::mem::swap(open, &mut full);
+        } else {
+            copy_past_the_cache(&open.entries, &mut full.entries);
+            copy_past_the_cache(&open.journal.cells, &mut full.journal.cells);
+            copy_past_the_cache(&open.journal.queues, &mut full.journal.queues);
+        }
+        open.journal.clear();
         self.bytes += full.bytes();
         self.full.push_back(full);
-        if let [.., next] = &self.spare[..] {
-            prefetch(std::ptr::from_ref(next).wrapping_sub(2));
-            for offset in (0..LOOK_AHEAD_BYTES).step_by(64) {
-                prefetch_briefly(next.entries.as_ptr().wrapping_byte_add(offset));
-                if !next.journal.cells.is_empty() {
-                    prefetch_briefly(next.journal.cells.as_ptr().wrapping_byte_add(offset / 2));
-                }
-            }
-        }
     }
 
     fn new_chunk() -> Chunk<M> {
-        Chunk { entries: bytemuck::zeroed_slice_box(Self::CHUNK_ENTRIES), journal: Journal::default() }
+        Chunk { entries: bytemuck::zeroed_vec(Self::CHUNK_ENTRIES), journal: Journal::default() }
     }
 
     /// Its place among the full chunks, or their number if it is in the open one.

@@ -129,7 +129,7 @@ impl<M: Model> Scratch<M> {
             activity: Activity::default(),
             writer: Writer::default(),
             history: History::new(),
-            coming: Prefetcher::default(),
+            coming: Prefetcher::paced(),
             agenda: Agenda::new(),
             spare_journal: Journal::default(),
         }
