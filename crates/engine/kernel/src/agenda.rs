@@ -53,9 +53,10 @@ pub struct Agenda {
     counts: [u8; MOST_WINDOWS + 1],
     /// What has no room in each window.
     spills: Vec<Vec<Place>>,
-    /// The window of the batch, how many have been foreseen, and how many there are.
+    /// How many of each window's events have been prefetched for.
+    foreseen: [u8; MOST_WINDOWS + 1],
+    /// The window of the batch, and how many there are.
     open: usize,
-    foreseen: usize,
     used: usize,
     /// The next event is last.
     pub batch: Vec<Place>,
@@ -77,7 +78,7 @@ impl Agenda {
             counts,
             spills,
             open: 0,
-            foreseen: 0,
+            foreseen: counts,
             used: 0,
             batch,
             later,
@@ -93,7 +94,8 @@ impl Agenda {
         let span = times.end - times.start;
         let for_a_tick = ((self.used as u64) << FRACTION_BITS) / span;
         self.scale = Scale { earliest: times.start, span, for_a_tick, for_an_lp: for_a_tick / lps as u64 };
-        (self.open, self.foreseen) = (0, 0);
+        self.open = 0;
+        self.foreseen[..self.used].fill(0);
     }
 
     /// Takes in what has been added to the list. Events for other tiles are copied out.
@@ -156,14 +158,16 @@ impl Agenda {
         if self.batch.is_empty() && self.counts[self.open] == 0 {
             self.open = (self.open..self.used).find(|&window| self.counts[window] > 0)?;
         }
-        while self.foreseen < self.used && (self.foreseen <= self.open + 1 || self.counts[self.foreseen - 1] == 0) {
-            let count = self.counts[self.foreseen].into();
-            foresee(&self.windows[self.foreseen].places[..count]);
-            if count == WINDOW_ROOM {
-                foresee(&self.spills[self.foreseen][..self.spills[self.foreseen].len().min(MOST_FORESEEN)]);
+        let next = (self.open + 1..self.used).find(|&window| self.counts[window] > 0);
+        for window in [self.open].into_iter().chain(next) {
+            let count = self.counts[window];
+            let foreseen = std::mem::replace(&mut self.foreseen[window], count);
+            foresee(&self.windows[window].places[foreseen.into()..count.into()]);
+            if foreseen < count && usize::from(count) == WINDOW_ROOM {
+                foresee(&self.spills[window][..self.spills[window].len().min(MOST_FORESEEN)]);
             }
-            self.foreseen += 1;
         }
+        self.foreseen[self.open] = 0;
         if self.counts[self.open] > 0 {
             self.sort(events);
         }
