@@ -106,7 +106,7 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     /// `None` unless an approach's link has several lane groups.
     #[inline(always)]
     pub fn split(&self, approach: u16) -> Option<&'b Split> {
-        self.model.network.rulebook().and_then(|_| self.lp.constants.split(self.span, approach))
+        self.model.network.rulebook().and_then(|_| self.lp.constants.split::<N>(self.span, approach))
     }
 
     /// Its link's place among the approaches.

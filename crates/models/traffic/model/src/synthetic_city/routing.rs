@@ -28,6 +28,12 @@ pub fn destination([point, _]: Route) -> Point {
     [point & 0xffff, point >> 16]
 }
 
+/// There is none at the end of a leg.
+#[inline(always)]
+pub fn planned_heading([_, leg]: Route) -> Option<Heading> {
+    (leg != Path::EMPTY.0).then_some(Path(leg).split_first().0)
+}
+
 #[inline(always)]
 pub fn next_heading(streets: &Streets, at: LpId, route: &mut Route) -> Option<Heading> {
     let mut leg = route[1];
