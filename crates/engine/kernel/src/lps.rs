@@ -62,7 +62,12 @@ impl<'a, M: Model> OpenLps<'a, M> {
     }
 
     #[inline(always)]
-    pub fn get(self, index: usize, id: LpId, constants: &'a M::TileConstants) -> (&'a mut Chain, Memory<'a, M>) {
+    pub fn get(
+        self,
+        index: usize,
+        id: LpId,
+        constants: &'a M::TileConstants,
+    ) -> (&'a mut Chain, Memory<'a, M>) {
         let Record { state, chain } = &mut self.records[index];
         let (cells, queues) = (&mut self.cells[self.layout.cells_of(index)], &mut self.queues[index]);
         (chain, Memory { id, index, constants, state, cells, queues })
@@ -112,7 +117,12 @@ impl<M: Model> Lps<M> {
     #[inline(always)]
     pub fn open(&mut self) -> OpenLps<'_, M> {
         let count = self.records.len();
-        OpenLps { records: &mut self.records, layout: &self.layout, cells: &mut self.cells, queues: &mut self.queues[..count] }
+        OpenLps {
+            records: &mut self.records,
+            layout: &self.layout,
+            cells: &mut self.cells,
+            queues: &mut self.queues[..count],
+        }
     }
 
     /// Asks for what it takes to find any LP.
@@ -145,8 +155,10 @@ impl<M: Model> Lps<M> {
     /// Returns the memory of queues that have drained, and gives the bytes still in use.
     pub fn shrink(&mut self) -> usize {
         let cells = self.cells.capacity() * size_of::<M::Cell>();
-        let mut bytes =
-            size_of_val(&*self.records) + size_of_val(&*self.layout.uneven) + cells + size_of_val(&*self.queues);
+        let mut bytes = size_of_val(&*self.records)
+            + size_of_val(&*self.layout.uneven)
+            + cells
+            + size_of_val(&*self.queues);
         for queues in self.queues.iter_mut().filter(|queues| !queues.is_empty()) {
             if queues.iter().all(VecDeque::is_empty) {
                 *queues = Vec::new();

@@ -64,7 +64,9 @@ impl<E: Pod + Ord> Pending<E> {
     /// Asks for what [`Pending::push`] reads.
     #[inline(always)]
     pub fn prefetch_rungs(&self) {
-        [0, 64, 128].into_iter().for_each(|offset| prefetch(std::ptr::from_ref(self).wrapping_byte_add(offset)));
+        [0, 64, 128]
+            .into_iter()
+            .for_each(|offset| prefetch(std::ptr::from_ref(self).wrapping_byte_add(offset)));
     }
 
     pub fn earliest(&self) -> Time {

@@ -83,7 +83,8 @@ impl<M: Model> TimeWarp<M> {
         for events in events.chunks(DELIVERIES_AT_A_TIME) {
             for (event, tile) in events.iter().zip(&mut tiles) {
                 *tile = self.scratch.spec.tile_of(&*self.scratch.model, event.lp);
-                if let Some(here) = self.tiles.get(self.slots[*tile as usize] as usize).or(self.tiles.first()) {
+                if let Some(here) = self.tiles.get(self.slots[*tile as usize] as usize).or(self.tiles.first())
+                {
                     here.pending.prefetch_rungs();
                 }
             }

@@ -69,7 +69,9 @@ impl Prefetcher {
     /// For engines: asks for up to so many of the lines that were held back.
     #[inline]
     pub fn release(&mut self, mut lines: usize) {
-        while let Some(runs) = &mut self.runs && let Some(run) = runs.last_mut() {
+        while let Some(runs) = &mut self.runs
+            && let Some(run) = runs.last_mut()
+        {
             let count = run.len().div_ceil(CACHE_LINE).min(lines);
             prefetch_lines(run.start, count);
             (run.start, lines) = (run.start + count * CACHE_LINE, lines - count);
@@ -91,7 +93,8 @@ fn prefetch_lines(start: usize, count: usize) {
 pub fn copy_past_the_cache<T: Copy>(values: &[T], list: &mut Vec<T>) {
     list.clear();
     if list.capacity() < values.len() {
-        *list = Vec::with_capacity(values.len().next_multiple_of(values.len().next_power_of_two().div_ceil(8)));
+        *list =
+            Vec::with_capacity(values.len().next_multiple_of(values.len().next_power_of_two().div_ceil(8)));
     }
     #[cfg(target_arch = "x86_64")]
     if size_of_val(values) >= CACHE_LINE && list.as_ptr().addr().is_multiple_of(16) {

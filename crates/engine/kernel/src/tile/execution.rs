@@ -243,13 +243,14 @@ impl Sums {
         let count = places.len().min(entries.len());
         for (place, entry) in places[places.len() - count..].iter().rev().zip(entries) {
             let event = &effects.sent[place.position as usize];
-            let (time, (chain, memory)) = (event.time, lps.lend().get(place.index as usize, event.lp, constants));
+            let (time, (chain, memory)) =
+                (event.time, lps.lend().get(place.index as usize, event.lp, constants));
             if time >= effects.clear_until || chain.may_be_straggler(time) || event.is_anti() {
                 break;
             }
             self.event_fingerprints = self.event_fingerprints.wrapping_add(event.fingerprint());
             entry.begin(event, chain, position, journal);
- position += 1;
+            position += 1;
             entry.state_before = *memory.state;
             entry.event().with_payload(|payload| {
                 memory.run(Phase::Event, time, journal, effects, |context| model.handle(context, payload))
