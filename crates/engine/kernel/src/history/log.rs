@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytemuck::{Pod, Zeroable};
-use tidewarp_model::{Changes, Envelope, Journal, JournalMark, Model, copy_past_the_cache, prefetch};
+use tidewarp_model::{Changes, Envelope, Journal, JournalMark, Model, Prefetcher, copy_past_the_cache};
 
 use super::Chain;
 
@@ -156,7 +156,7 @@ impl<M: Model> Log<M> {
     #[cold]
     fn open_chunk(&mut self) {
         let spare = self.spare.pop().inspect(|chunk| self.bytes -= chunk.bytes());
-        self.spare.last().inspect(|&next| prefetch(next));
+        Prefetcher::default().add_all(self.spare.last_chunk::<1>().map_or(&[], |next| next));
         let (open, mut full) = (&mut self.open, spare.unwrap_or_else(Self::new_chunk));
         if open.is_swollen() || self.full.len() * size_of_val(&*open.entries) < MOST_CACHED_BYTES {
             std::mem::swap(open, &mut full);

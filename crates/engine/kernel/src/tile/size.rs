@@ -8,12 +8,16 @@ use crate::cut::Fault;
 use crate::history::LateWork;
 use crate::pending::Pending;
 
+/// Queues may add this part to a tile before they are measured. Each time, those that have drained lose their memory.
+const UNSEEN_DIVISOR: usize = 4;
+
 impl<M: Model> Tile<M> {
     /// Returns spare memory, if there is much. Measuring the queues takes a pass over the LPs, so unless it must be exact, it
     /// waits until they have changed enough to repay that.
     pub fn shrink(&mut self, is_exact: bool) {
         self.pending.shrink();
-        if self.queue_changes > if is_exact { 0 } else { self.lps.ids.len() } {
+        let unseen = self.settled_bytes / UNSEEN_DIVISOR / size_of::<QueueChange<M::Item>>();
+        if self.queue_changes > if is_exact { 0 } else { self.lps.ids.len().max(unseen) } {
             self.settled_bytes = size_of::<Self>() + self.lps.shrink() + M::constants_bytes(&self.constants);
             self.queue_changes = 0;
         }

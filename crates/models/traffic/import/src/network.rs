@@ -158,6 +158,13 @@ impl Network for Imported {
     }
 
     #[inline(always)]
+    fn prefetch_departure(guide: &Timetable, which: Option<(usize, u32)>, lines: &mut Prefetcher) {
+        if let Some((origin, index)) = which {
+            lines.add(guide.departures[origin].as_ptr().wrapping_add(index as usize));
+        }
+    }
+
+    #[inline(always)]
     fn prefetch_route(&self, route: Route, lines: &mut Prefetcher) {
         lines.add(self.file.next_step(route));
     }
