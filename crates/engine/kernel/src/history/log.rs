@@ -13,7 +13,7 @@ const MOST_CHUNK_BYTES: usize = 128 << 10;
 /// A chunk whose journal has outgrown this is closed early, and is not used again.
 const MOST_JOURNAL_BYTES: usize = 256 << 10;
 /// A larger log than this cannot stay in the cache, so it is kept out of it altogether.
-const MOST_CACHED_BYTES: usize = 2 << 20;
+const MOST_CACHED_BYTES: usize = 6 << 20;
 
 /// An executed event, with all that it takes to undo it. Once undone, the event is marked as an anti-message.
 #[derive(Clone, Copy, Pod, Zeroable)]
