@@ -134,3 +134,17 @@ pub fn aligned_vec<T: Clone>(value: T, count: usize) -> Vec<T> {
     values.resize(count + if padding <= most_padding { padding } else { 0 }, value);
     values
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_past_the_cache_is_exact_at_every_length() {
+        let (values, mut list) = (Vec::from_iter((0..400_u16).map(|at| [at, !at, 7 * at])), Vec::new());
+        for length in (0..200).chain((0..200).rev()) {
+            copy_past_the_cache(&values[length..2 * length], &mut list);
+            assert_eq!(list, values[length..2 * length]);
+        }
+    }
+}
