@@ -24,6 +24,7 @@ mod election;
 mod epoch;
 #[cfg(test)]
 mod fixtures;
+mod foresight;
 mod gvt;
 mod holdups;
 mod incumbent;
@@ -93,6 +94,7 @@ pub struct Coordinator {
     roster: Roster,
     queue: Queue,
     telemetry: BTreeMap<RunId, Telemetry>,
+    foresight: foresight::Foresight,
     /// Those of its runs whose jobs have ended, in that order.
     ended: VecDeque<RunId>,
     /// Why the last few submissions were given up, so that one which is repeated does not report the same faults again.
@@ -147,6 +149,7 @@ impl Coordinator {
             roster,
             queue: Queue::default(),
             telemetry: BTreeMap::new(),
+            foresight: Default::default(),
             ended: VecDeque::new(),
             refused: Vec::new(),
             jobs: BTreeMap::new(),
@@ -303,8 +306,8 @@ impl Coordinator {
     }
 
     pub fn take_model_info(&mut self, now: Duration, epoch: EpochId, info: Result<ModelInfo, StopReason>) {
-        if let Some(job) = self.job_in(epoch) {
-            job.take_model_info(info);
+        if let Some(job) = self.jobs.values_mut().find(|job| job.stage.epoch() == Some(epoch)) {
+            job.take_model_info(info.map(|it| it.foretold_by(&mut self.foresight, job.run())));
             self.make_room_for_submission(now, None);
         }
     }
@@ -445,6 +448,7 @@ impl Coordinator {
         self.repairs.note_change(run);
         if let Some(job) = job.as_ref().filter(|job| !job.is_repair()) {
             self.queue.end(run);
+            self.foresight.note_end(run, self.telemetry.get(&run).map_or(&[], Telemetry::work));
             attempts::forget(&mut self.record, run);
             match self.record.entry(run) {
                 None if job.may_be_saved => attempts::note(&mut self.record, run),

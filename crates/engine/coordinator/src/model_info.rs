@@ -4,10 +4,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewarp_checkpoint::{Absent, HistoryId, Manifest, Parcel, PieceId, PieceKind, StopReason};
+use tidewarp_checkpoint::{Absent, HistoryId, Manifest, Parcel, PieceId, PieceKind, RunId, StopReason};
 use tidewarp_format::{SCENARIO, Unreadable};
 use tidewarp_kernel::Catalog;
 use tidewarp_model::{ModelSpec, ModelVersion, Scenario, TileGeometry};
+
+use crate::foresight::{ChainDetector, Foresight, Kinship};
 
 /// What a tile costs the coordinator: its geometry, its owner, its load, and its place in the manifest.
 const BYTES_FOR_A_TILE: u64 = 256;
@@ -68,12 +70,18 @@ pub struct ModelInfo {
     pub state_version: Option<u64>,
     pub map: TileGeometry,
     pub least_bytes_of_an_lp: u64,
+    /// If the run is in a chain.
+    kinship: Option<Kinship>,
+    /// The work of each tile in an earlier run like it.
+    #[serde(skip)]
+    pub(crate) foretold: Option<Vec<f32>>,
 }
 
 impl ModelInfo {
     pub fn build(scenario: &Scenario, catalog: &Catalog, budget_bytes: u64) -> Result<Self, StopReason> {
         let build = || {
-            let simulation = catalog(scenario)
+            let detector = Arc::<ChainDetector>::default();
+            let simulation = catalog(&detector.watch(scenario))
                 .map_err(|error| StopReason::BadScenario(format!("{:.LONGEST_REASON$}", error.0)))?;
             let spec = simulation.spec();
             let needed = u64::from(spec.tiles()) * BYTES_FOR_A_TILE;
@@ -87,11 +95,14 @@ impl ModelInfo {
                     budget_bytes >> 20
                 )));
             }
+            let map = simulation.map();
             Ok(Self {
+                kinship: detector.is_in_a_chain().then(|| Kinship::of(scenario, &spec, &map)),
+                foretold: None,
                 spec,
                 model_version: scenario.model_version,
                 state_version: simulation.state_version(),
-                map: simulation.map(),
+                map,
                 least_bytes_of_an_lp: simulation.least_bytes_of_an_lp(),
             })
         };
@@ -102,6 +113,10 @@ impl ModelInfo {
             let text: String = text.unwrap_or("no message").chars().take(500).collect();
             Err(StopReason::BadScenario(format!("the model panicked as it was built: {text}")))
         })
+    }
+
+    pub(crate) fn foretold_by(self, foresight: &mut Foresight, run: RunId) -> Self {
+        Self { foretold: foresight.foretell(run, self.kinship.as_ref()), ..self }
     }
 
     pub(crate) fn bytes(&self) -> u64 {

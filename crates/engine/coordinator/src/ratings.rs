@@ -50,6 +50,18 @@ impl Ratings {
         working.zip(speeds).for_each(|(host, speed)| host.speed = speed);
     }
 
+    /// That of each one's core, over the mean.
+    pub fn speeds_of_workers(&self) -> impl Iterator<Item = f32> {
+        let known = || self.hosts.iter().map(|host| host.speed).filter(|it| it.is_known());
+        let mean = known().map(|it| it.of_a_core).sum::<f32>() / known().count() as f32;
+        self.hosts.iter().flat_map(move |Host { speed, workers, .. }| {
+            std::iter::repeat_n(
+                if speed.is_known() { speed.of_a_core / mean } else { 1.0 },
+                *workers as usize,
+            )
+        })
+    }
+
     pub fn tell_if_due(&mut self, epoch: EpochId, is_last: bool, context: &mut JobContext) {
         let due = if is_last { self.began + LEAST_EPOCH } else { self.told_at + INTERVAL };
         if context.now < due {

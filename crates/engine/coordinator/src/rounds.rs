@@ -229,6 +229,7 @@ impl Rounds {
         if !report.measurements.is_empty() {
             tracing::debug!(%epoch, gvt = self.gvt(), ?pace, "progress");
             context.telemetry.note_measurements(context.now, &report.measurements, &self.owners);
+            context.telemetry.note_work(&report.measurements, self.ratings.speeds_of_workers());
             self.ask_for_plan(report.measurements, epoch, context);
             self.ratings.tell_if_due(epoch, self.is_closed, context);
         }

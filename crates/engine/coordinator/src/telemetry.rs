@@ -15,8 +15,8 @@ const MOST_TIMELINE_ROWS: usize = 2_000_000;
 const MOST_INCIDENTS: usize = 1000;
 /// For a client to fetch the trace of a run that has ended.
 const TIME_TO_COLLECT: Duration = Duration::from_secs(10);
-/// Its position, owner, load and size.
-const BYTES_FOR_A_TILE: usize = 20;
+/// Its position, owner, load, work and size.
+const BYTES_FOR_A_TILE: usize = 24;
 /// These go into every manifest.
 const MOST_SAVES: usize = 16;
 
@@ -76,6 +76,8 @@ struct Notes {
     overview: Overview,
     lps_of_tile: Vec<u32>,
     tiles: TileMap,
+    /// What each tile has committed, in nanoseconds of a usual core.
+    work: Vec<f32>,
     timeline: Vec<TimelineRow>,
     holdups: HoldupMeter,
     is_traced: bool,
@@ -93,6 +95,18 @@ impl Telemetry {
 
     pub fn tile_map(&self) -> Option<TileMap> {
         Some(self.notes.as_ref()?.tiles.clone())
+    }
+
+    pub fn work(&self) -> &[f32] {
+        self.notes.as_ref().map_or(&[], |notes| &notes.work)
+    }
+
+    /// `speeds` are by worker.
+    pub fn note_work(&mut self, measurements: &[Measurement], speeds: impl Iterator<Item = f32>) {
+        let Some(Notes { work, .. }) = &mut self.notes else { return };
+        for (Measurement { load, .. }, speed) in measurements.iter().zip(speeds) {
+            load.tiles.iter().for_each(|it| work[it.tile as usize] += it.committed_ns as f32 * speed);
+        }
     }
 
     pub fn timeline(&self, from_row: usize) -> &[TimelineRow] {
@@ -161,6 +175,8 @@ impl Telemetry {
         is_recovery: bool,
     ) {
         // This coordinator's own notes go further than the manifest's: they include work that was lost.
+        let mut tile_work = self.work().to_vec();
+        tile_work.resize(map.tiles(), 0.0);
         let earlier = self.notes.take();
         let (mut statistics, incidents, timeline, mut holdups, clock) = match earlier {
             Some(Notes { overview, timeline, holdups, clock, .. }) => {
@@ -217,6 +233,7 @@ impl Telemetry {
             overview,
             lps_of_tile,
             tiles,
+            work: tile_work,
             timeline,
             holdups,
             is_traced,

@@ -15,10 +15,15 @@ use crate::planner::grid::GridPlanner;
 
 /// What a recovery takes longer if every machine must fetch tiles from every other.
 const FETCHING: Duration = Duration::from_millis(200);
+/// How uneven the foretold work may be, and how much more is expected, evenly over the tiles.
+const FORETOLD_TOLERANCE: f64 = 0.04;
+const UNFORETOLD_SHARE: f64 = 0.05;
 
+/// `foretold` has each tile's work in an earlier run like this one.
 /// `previous` has each tile's worker in the last epoch, if that is still there, and `left` is how long this one may last.
 pub fn deal(
     map: &TileGeometry,
+    foretold: Option<&[f32]>,
     hosts: &[Host],
     settings: &Settings,
     previous: &[Option<WorkerId>],
@@ -30,13 +35,24 @@ pub fn deal(
         return inherit(map, &counts, settings, previous);
     }
     let capacities = Speeds::new(hosts).capacities();
+    let foretold = foretold.and_then(|it| believed(&graph, it));
     let Some(planner) = GridPlanner::new(&graph, &topology, settings.cell) else {
         let owners = inherit(map, &counts, settings, previous);
+        let share = |&machine: &usize| capacities[machine] / topology.machines[machine].len() as f64;
+        let shares = Vec::from_iter(topology.machine_of.iter().map(share));
         let is_informed = is_first && hosts.iter().any(|host| host.speed.is_known());
-        return if is_informed { weigh(&graph, &topology, owners, &capacities) } else { owners };
+        return match foretold.filter(|_| is_first) {
+            Some(work) => even_out(&graph, &topology, owners, &work, &shares, [FORETOLD_TOLERANCE; 2]),
+            None if is_informed => {
+                even_out(&graph, &topology, owners, &graph.sizes, &shares, [TOLERANCE, 2.0 * TOLERANCE])
+            }
+            None => owners,
+        };
     };
-    let fresh =
-        || planner.deal(&graph, &topology, &capacities).unwrap_or_else(|| by_zone(map, hosts, settings));
+    let work = foretold.unwrap_or_else(|| graph.likely_work());
+    let fresh = || {
+        planner.deal(&graph, &topology, &work, &capacities).unwrap_or_else(|| by_zone(map, hosts, settings))
+    };
     if is_first {
         return fresh();
     }
@@ -44,7 +60,6 @@ pub fn deal(
     let whole = Option::<Vec<_>>::from_iter(previous.iter().copied());
     let kept = whole.filter(|owners| planner.recognise(&graph, &topology, owners).is_some());
     let (kept, fresh) = (kept.unwrap_or_else(|| inherit(map, &counts, settings, previous)), fresh());
-    let work = graph.likely_work();
     let fixed = FIXED_COST * work.iter().sum::<f64>() / capacities.len() as f64;
     // A lost machine's neighbours would be the slowest in every step, so here only the slowest counts.
     let time = |owners| {
@@ -74,8 +89,9 @@ fn by_zone(map: &TileGeometry, hosts: &[Host], settings: &Settings) -> Vec<Worke
     place(map, &workers_of(&hosts), settings).into_iter().map(|owner| numbers[owner as usize]).collect()
 }
 
-/// Brings each machine's number of LPs near to its share of the capacity.
-fn weigh(graph: &TileGraph, topology: &Topology, owners: Vec<WorkerId>, capacities: &[f64]) -> Vec<WorkerId> {
-    let share = |&machine: &usize| capacities[machine] / topology.machines[machine].len() as f64;
-    even_out(graph, topology, owners, &Vec::from_iter(topology.machine_of.iter().map(share)), 2.0 * TOLERANCE)
+/// Any tile may have a little work, whatever it had before.
+fn believed(graph: &TileGraph, foretold: &[f32]) -> Option<Vec<f64>> {
+    let mean = foretold.iter().map(|&it| f64::from(it)).sum::<f64>() / foretold.len() as f64;
+    let work = foretold.iter().map(|&it| f64::from(it) / mean + UNFORETOLD_SHARE);
+    (mean.is_normal() && foretold.len() == graph.tiles()).then(|| work.collect())
 }

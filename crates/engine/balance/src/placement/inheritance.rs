@@ -7,7 +7,7 @@ use tidewarp_settings::Settings;
 
 use super::graph::{TileGraph, along_curve};
 use super::topology::Topology;
-use super::{even_out, place};
+use super::{TOLERANCE, even_out, place};
 
 /// A newcomer takes tiles in runs of this many, which are about square.
 const RUN: usize = 16;
@@ -39,7 +39,7 @@ pub fn inherit(
 
     let mut owners = flood(&graph, previous);
     employ_new_machines(&graph, &topology, &mut owners);
-    let owners = even_out(&graph, &topology, owners, &shares, WORKER_TOLERANCE);
+    let owners = even_out(&graph, &topology, owners, &graph.sizes, &shares, [TOLERANCE, WORKER_TOLERANCE]);
     owners.into_iter().map(|owner| numbers[owner as usize]).collect()
 }
 

@@ -46,25 +46,33 @@ pub fn place(map: &TileGeometry, workers_per_machine: &[u32], settings: &Setting
         let spare_tiles = 2 * torus.whole_cell().unwrap_or(0);
         let spare_share = f64::from(spare_tiles) * topology.workers() as f64 / graph.tiles() as f64;
         let (owners, shares) = (torus.deal(&graph, &topology), vec![1.0; topology.workers()]);
-        even_out(&graph, &topology, owners, &shares, spare_share.clamp(TOLERANCE, MOST_TOLERANCE))
+        even_out(
+            &graph,
+            &topology,
+            owners,
+            &graph.sizes,
+            &shares,
+            [TOLERANCE, spare_share.clamp(TOLERANCE, MOST_TOLERANCE)],
+        )
     } else {
         bisection::cut(&graph, &topology)
     };
     owners.into_iter().map(|owner| numbers[owner as usize]).collect()
 }
 
-/// Brings each worker's number of LPs near to its share, and adds no link between machines.
+/// Brings each worker's work near to its share, and adds no link between machines.
 fn even_out(
     graph: &TileGraph,
     topology: &Topology,
     owners: Vec<WorkerId>,
+    work: &[f64],
     shares: &[f64],
-    worker_tolerance: f64,
+    [machine_tolerance, worker_tolerance]: [f64; 2],
 ) -> Vec<WorkerId> {
     let (capacity, limits) = (Capacity::of_workers(topology, shares), Limits::none(topology));
     let mut links = Links::between(graph, topology, &owners);
-    let mut draft = Draft::new(graph, topology, owners, &graph.sizes, &capacity, limits);
-    diffusion::spread(&mut draft, &mut links, TOLERANCE, f64::INFINITY);
+    let mut draft = Draft::new(graph, topology, owners, work, &capacity, limits);
+    diffusion::spread(&mut draft, &mut links, machine_tolerance, f64::INFINITY);
     workers::even_out(&mut draft, worker_tolerance);
     workers::employ_the_idle(&mut draft);
     draft.owners

@@ -18,7 +18,7 @@ fn known(speeds: impl Iterator<Item = f32>) -> Vec<Host> {
 }
 
 fn first_deal(side: usize, hosts: &[Host], settings: &Settings) -> Vec<WorkerId> {
-    deal(&square_map(side), hosts, settings, &vec![None; side * side], Duration::ZERO)
+    deal(&square_map(side), None, hosts, settings, &vec![None; side * side], Duration::ZERO)
 }
 
 fn tiles_of_machines(owners: &[WorkerId], machines: usize) -> Vec<usize> {
@@ -109,7 +109,8 @@ fn after_a_loss_all_share_its_tiles_if_enough_of_the_run_is_left() {
     let (map, settings) = (square_map(178), Settings::default());
     let previous = Vec::from_iter(place(&map, &[6; 100], &settings).iter().map(|it| it.checked_sub(6)));
     let fullest = |seconds| {
-        let owners = deal(&map, &[Host::with(6); 99], &settings, &previous, Duration::from_secs(seconds));
+        let owners =
+            deal(&map, None, &[Host::with(6); 99], &settings, &previous, Duration::from_secs(seconds));
         tiles_of_machines(&owners, 99).into_iter().max().unwrap() * 99 * 100 / owners.len()
     };
     assert!(fullest(1) > 110 && fullest(60) < 105, "{} {}", fullest(1), fullest(60));
@@ -121,7 +122,10 @@ fn a_grid_outlasts_an_epoch_with_its_spares() {
     let owners = first_deal(89, &hosts, &Settings::default());
     let previous = Vec::from_iter(owners.iter().copied().map(Some));
     assert_eq!(tiles_of_machines(&owners, 100)[7], 0);
-    assert!(deal(&square_map(89), &hosts, &Settings::default(), &previous, Duration::from_secs(1)) == owners);
+    assert!(
+        deal(&square_map(89), None, &hosts, &Settings::default(), &previous, Duration::from_secs(1))
+            == owners
+    );
 }
 
 #[test]
@@ -135,7 +139,7 @@ fn busy_roads_that_recur_in_step_with_the_grid_overload_nobody() {
     }
     let speed = |machine: usize| 0.7 + 0.006 * machine as f32;
     let owners =
-        deal(&map, &known((0..100).map(speed)), &Settings::default(), &[None; 90 * 90], Duration::ZERO);
+        deal(&map, None, &known((0..100).map(speed)), &Settings::default(), &[None; 90 * 90], Duration::ZERO);
     let (mut loads, mean) = ([0.0; 100], work.iter().sum::<f32>() / 100.0);
     owners.iter().zip(work).for_each(|(&owner, work)| loads[owner as usize / 6] += work / mean);
     let slowest = (0..100).map(|it| (0.4 + loads[it]) / 1.4 / speed(it)).fold(0.0, f32::max);

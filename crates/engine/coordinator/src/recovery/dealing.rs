@@ -10,6 +10,7 @@ use super::findings::Machine;
 
 pub fn owners(
     map: &TileGeometry,
+    foretold: Option<&[f32]>,
     manifest: &Manifest,
     members: &[&Machine],
     hosts: &[Host],
@@ -33,7 +34,7 @@ pub fn owners(
             tiles.iter().for_each(|&tile| previous[tile as usize] = Some(worker));
         }
     }
-    tidewarp_balance::deal(map, hosts, settings, &previous, likely_length(manifest))
+    tidewarp_balance::deal(map, foretold, hosts, settings, &previous, likely_length(manifest))
 }
 
 /// Until the run ends or fails again, if it goes on as it has. Its first failure does not show that there will be more.
@@ -69,7 +70,7 @@ mod tests {
             role: Role::Works,
         });
         let map = TileGeometry { sizes: vec![1; 30], positions: None, borders: Vec::new() };
-        let owners = owners(&map, &saved, &members.each_ref(), &[Host::with(1); 3], &saved.settings);
+        let owners = owners(&map, None, &saved, &members.each_ref(), &[Host::with(1); 3], &saved.settings);
         assert_eq!(owners, [[0; 10], [2; 10], [1; 10]].concat());
     }
 }

@@ -261,7 +261,11 @@ fn share_out(
     context: &JobContext,
 ) -> Start {
     let Launch {
-        info: ModelInfo { map: geometry, .. }, mut settings, follows_failure, slow_failures, ..
+        info: ModelInfo { map: geometry, foretold, .. },
+        mut settings,
+        follows_failure,
+        slow_failures,
+        ..
     } = launch;
     let source = |state: &StatePiece| {
         let piece = state.piece.id;
@@ -270,7 +274,8 @@ fn share_out(
     let sources = manifest.state.iter().map(source).collect();
     let machines = members.iter().map(|member| member.address.clone()).collect();
     let ratings = Ratings::new(context.now, machines, &workers_per_machine, context.roster);
-    let owners = dealing::owners(&geometry, manifest, members, &ratings.hosts, &settings);
+    let owners =
+        dealing::owners(&geometry, foretold.as_deref(), manifest, members, &ratings.hosts, &settings);
     let workers = workers_per_machine.iter().sum::<u32>().max(1);
     let most_bundles =
         (context.budget_bytes / INDEXES_IN_THE_BUDGET / BYTES_FOR_A_BUNDLE / u64::from(workers)) as usize;

@@ -118,9 +118,15 @@ impl GridPlanner {
     }
 
     /// `None` if these capacities are so alike that equal shares would do as well.
-    pub fn deal(&self, graph: &TileGraph, topology: &Topology, capacities: &[f64]) -> Option<Vec<WorkerId>> {
+    pub fn deal(
+        &self,
+        graph: &TileGraph,
+        topology: &Topology,
+        work: &[f64],
+        capacities: &[f64],
+    ) -> Option<Vec<WorkerId>> {
         let share = 1.0 / capacities.len() as f64;
-        let (grid, time) = sorting::best(self, graph, &graph.likely_work(), capacities, FIXED_COST * share)?;
+        let (grid, time) = sorting::best(self, graph, work, capacities, FIXED_COST * share)?;
         let weights = capacities.iter().map(|capacity| weight_of((1.0 + FIXED_COST) * share / capacity));
         let gain = 1.0 - time / step_time(weights.sum(), capacities.len());
         (gain > LEAST_GAIN_OF_A_DEAL).then(|| grid.owners(graph, topology, self.workers_each))

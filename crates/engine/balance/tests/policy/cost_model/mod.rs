@@ -133,7 +133,7 @@ impl CostModel {
 
     pub fn run_on(&self, hosts: Vec<Host>, settings: &Settings) -> Outcome {
         let none = vec![None; self.side * self.side];
-        self.go(deal(&square_map(self.side), &hosts, settings, &none, Duration::ZERO), hosts, settings)
+        self.go(deal(&square_map(self.side), None, &hosts, settings, &none, Duration::ZERO), hosts, settings)
     }
 
     #[allow(dead_code, reason = "the example shares this file, and has no use for it")]
