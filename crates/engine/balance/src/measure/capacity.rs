@@ -19,6 +19,9 @@ const TELLING_LOAD: f64 = 0.25;
 const BORROWING: f64 = 3.0;
 /// A machine that is busy for this part of the time may be what the run waits for.
 const SATURATION: f64 = 0.85;
+/// A tile whose events take this many times as long as its machine's median tile's has dearer ones, such as searches for a
+/// way round a jam. It says nothing of the machine's speed.
+const DEAR_FOR_USUAL: f64 = 2.0;
 
 /// What a machine spends on frames, packets and polls whatever it holds, over the mean machine's demand.
 pub const FIXED_COST: f64 = 0.4;
@@ -161,13 +164,14 @@ impl CapacityMeter {
 
     fn speed_of(&self, loads: &[WorkerLoad]) -> Option<f64> {
         let mut speed = Ratio::default();
-        for load in loads {
-            match self.speed_test {
-                SpeedTest::TimedLoop => speed.add(load.host.speed.into(), 1.0),
-                SpeedTest::Events => load
-                    .tiles
-                    .iter()
-                    .for_each(|tile| speed.add(tile.committed_events as f64, tile.committed_ns as f64)),
+        match self.speed_test {
+            SpeedTest::TimedLoop => loads.iter().for_each(|load| speed.add(load.host.speed.into(), 1.0)),
+            SpeedTest::Events => {
+                let tiles = loads.iter().flat_map(|load| &load.tiles).filter(|it| it.committed_events > 0);
+                let tiles = tiles.map(|tile| (tile.committed_events as f64, tile.committed_ns as f64));
+                let usual_ns = median(tiles.clone().map(|(events, ns)| ns / events).collect())?;
+                let usual = tiles.filter(|&(events, ns)| ns <= DEAR_FOR_USUAL * usual_ns * events);
+                usual.for_each(|(events, ns)| speed.add(events, ns));
             }
         }
         speed.value().filter(|speed| speed.is_normal())
