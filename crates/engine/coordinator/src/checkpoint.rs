@@ -11,6 +11,7 @@ use tidewarp_rows::{BlockIndex, RowDigest};
 
 use super::context::{EpochEnd, JobContext};
 use super::part_orders;
+use super::ratings::spare_slow_disks;
 use super::telemetry::SaveStep;
 
 pub struct Checkpoint {
@@ -68,6 +69,7 @@ impl Checkpoint {
         if self.plan.is_none() && self.cuts.len() == machines {
             let sums = self.audit(last)?;
             let new_rows: Vec<_> = (0..last.spec.tables.len()).map(|table| self.index(table)).collect();
+            spare_slow_disks(&mut self.by_promptness, tree, context.roster);
             let orders =
                 part_orders::plan(last, &new_rows, self.time > last.spec.end, tree, &self.by_promptness)
                     .map_err(EpochEnd::Failure)?;

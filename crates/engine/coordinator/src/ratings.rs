@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidewarp_balance::{Host, Speed};
 use tidewarp_checkpoint::{Address, EpochId};
-use tidewarp_messages::{Ailment, Rating, ToAgent};
+use tidewarp_messages::{Ailment, Rating, ToAgent, Tree};
 
 use super::context::JobContext;
 use super::roster::Roster;
@@ -19,6 +19,8 @@ const MACHINES_FOR_A_DRAG: usize = 20;
 /// A disk drags if a write takes this long, and this many times as long as on the median machine.
 const SLOW_WRITE: Duration = Duration::from_millis(250);
 const WRITE_FOR_USUAL: u32 = 5;
+/// It is spared the output from this on, since a mistake then costs nothing.
+const SLUGGISH_WRITE: Duration = Duration::from_millis(40);
 /// A link drags if its long delays hold this share of the critical path, besides this many times its machine's own share.
 const DELAY_SHARE: f64 = 0.1;
 const DELAY_FOR_SHARE: f64 = 3.0;
@@ -80,16 +82,25 @@ impl Ratings {
 
 /// The machines that hold the run back by their disks or their links, which fewer tiles would not mend.
 fn drags<'a>(machines: &'a [Address], roster: &Roster, delays: impl Fn(&Address) -> f64) -> Vec<&'a Address> {
-    let write_time = |machine| roster.heartbeat(machine).map_or(Duration::ZERO, |it| it.fitness.write_time);
-    let mut times = Vec::from_iter(machines.iter().map(write_time));
-    times.sort_unstable();
-    let slow_write = SLOW_WRITE
-        .max(times.get(times.len() / 2).map_or(SLOW_WRITE, |&it| it.saturating_mul(WRITE_FOR_USUAL)));
+    let has_slow_disk = slow_disks(machines, roster, SLOW_WRITE);
     let slow_link = DELAY_SHARE + DELAY_FOR_SHARE / machines.len() as f64;
     let out = roster.alive().iter().filter(|(_, it)| it.ailment == Some(Ailment::Drags)).count();
-    let drags =
-        Vec::from_iter(machines.iter().filter(|it| write_time(it) > slow_write || delays(it) > slow_link));
+    let drags = Vec::from_iter(machines.iter().filter(|it| has_slow_disk(it) || delays(it) > slow_link));
     if (out + drags.len()) * MACHINES_FOR_A_DRAG <= out + machines.len() { drags } else { Vec::new() }
+}
+
+/// Puts last the ranks whose parts would go to a slow disk, so that they make none.
+pub fn spare_slow_disks(ranks: &mut [usize], tree: &Tree, roster: &Roster) {
+    let has_slow_disk = slow_disks(&tree.members, roster, SLUGGISH_WRITE);
+    ranks.sort_by_cached_key(|&rank| tree.copyset(rank).any(&has_slow_disk));
+}
+
+fn slow_disks(machines: &[Address], roster: &Roster, least: Duration) -> impl Fn(&Address) -> bool {
+    let write_time = |it: &Address| roster.heartbeat(it).map_or(Duration::ZERO, |it| it.fitness.write_time);
+    let mut times = Vec::from_iter(machines.iter().map(write_time));
+    times.sort_unstable();
+    let usual = times.get(times.len() / 2).copied().unwrap_or_default();
+    move |machine| write_time(machine) > least.max(usual.saturating_mul(WRITE_FOR_USUAL))
 }
 
 #[cfg(test)]
@@ -98,8 +109,7 @@ mod tests {
 
     use super::*;
 
-    /// The first machine's link holds this share of the path.
-    fn found(write_ms: &[u64], delays: f64) -> Vec<String> {
+    fn cluster(write_ms: &[u64]) -> (Vec<Address>, Roster) {
         let machines = Vec::from_iter((0..write_ms.len()).map(|it| Address::from(it.to_string())));
         let mut roster = Roster::new(Duration::ZERO, &config(), None);
         for (machine, &ms) in machines.iter().zip(write_ms) {
@@ -107,8 +117,22 @@ mod tests {
             heartbeat.fitness.write_time = Duration::from_millis(ms);
             roster.hear(Duration::ZERO, machine, heartbeat, None);
         }
+        (machines, roster)
+    }
+
+    /// The first machine's link holds this share of the path.
+    fn found(write_ms: &[u64], delays: f64) -> Vec<String> {
+        let (machines, roster) = cluster(write_ms);
         let drags = drags(&machines, &roster, |it| if *it == machines[0] { delays } else { 0.0 });
         drags.iter().map(ToString::to_string).collect()
+    }
+
+    #[test]
+    fn a_slow_disk_and_its_partner_are_the_last_to_make_parts() {
+        let ((machines, roster), mut ranks) = (cluster(&[5, 5, 90, 5, 30, 5]), [3, 4, 2, 1, 0, 5]);
+        let tree = Tree::new(machines.into(), (0..6).map(|rank| vec![rank, rank ^ 1]).collect());
+        spare_slow_disks(&mut ranks, &tree, &roster);
+        assert_eq!(ranks, [4, 1, 0, 5, 3, 2]);
     }
 
     #[test]
