@@ -49,9 +49,11 @@ pub fn deal(
             None => owners,
         };
     };
+    let in_a_grid = if foretold.is_some() { GridPlanner::deal_foretold } else { GridPlanner::deal };
     let work = foretold.unwrap_or_else(|| graph.likely_work());
     let fresh = || {
-        planner.deal(&graph, &topology, &work, &capacities).unwrap_or_else(|| by_zone(map, hosts, settings))
+        in_a_grid(&planner, &graph, &topology, &work, &capacities)
+            .unwrap_or_else(|| by_zone(map, hosts, settings))
     };
     if is_first {
         return fresh();

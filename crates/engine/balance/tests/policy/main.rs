@@ -2,6 +2,7 @@
 
 mod balancing;
 mod cost_model;
+mod foresight;
 mod memory;
 mod placement;
 mod remembering;

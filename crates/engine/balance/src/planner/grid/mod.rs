@@ -132,6 +132,23 @@ impl GridPlanner {
         (gain > LEAST_GAIN_OF_A_DEAL).then(|| grid.owners(graph, topology, self.workers_each))
     }
 
+    /// For work that is known tile by tile. A few tiles may have much of it, so the fastest machines get their places.
+    pub fn deal_foretold(
+        &self,
+        graph: &TileGraph,
+        topology: &Topology,
+        work: &[f64],
+        capacities: &[f64],
+    ) -> Option<Vec<WorkerId>> {
+        let (mut grid, _) =
+            sorting::best(self, graph, work, capacities, FIXED_COST / capacities.len() as f64)?;
+        let loads =
+            topology.by_machine(&topology.by_worker(&grid.owners(graph, topology, self.workers_each), work));
+        let by_place = Vec::from_iter(grid.machines.iter().map(|&machine| loads[machine]));
+        sorting::match_places(&mut grid.machines, &by_place, capacities, &self.zones);
+        Some(grid.owners(graph, topology, self.workers_each))
+    }
+
     /// The grid in which these owners lie, if they do.
     pub fn recognise(&self, graph: &TileGraph, topology: &Topology, owners: &[WorkerId]) -> Option<Grid> {
         let grid = Grid::suggested_by(graph, |tile| topology.machine_of[owners[tile] as usize])?;

@@ -72,7 +72,7 @@ fn arrange(fastest_first: &[usize], [columns, _]: [usize; 2], zones: &[usize]) -
 }
 
 /// Gives the largest of each zone's places to the fastest of its machines, and so on down.
-fn match_places(machines: &mut [usize], shares: &[f64], capacities: &[f64], zones: &[usize]) {
+pub fn match_places(machines: &mut [usize], shares: &[f64], capacities: &[f64], zones: &[usize]) {
     let ranked = |size: &dyn Fn(usize) -> f64| {
         let (mut places, zone) = (Vec::from_iter(0..machines.len()), |place: usize| zones[machines[place]]);
         places.sort_by(|&one, &other| zone(one).cmp(&zone(other)).then(size(one).total_cmp(&size(other))));
