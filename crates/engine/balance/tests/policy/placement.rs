@@ -180,3 +180,10 @@ fn workers_that_hold_whole_cells_have_few_neighbours_too() {
         }
     }
 }
+
+#[test]
+fn the_workers_of_two_large_machines_have_four_neighbours() {
+    let owners = place(&square_map(89), &[16; 2], &Settings::default());
+    let pairs = links(89, |tile| owners[tile] as usize).len();
+    assert!(pairs <= 4 * 32, "{pairs}");
+}
