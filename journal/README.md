@@ -37,6 +37,8 @@ The open ones are listed under the [known issues](../docs/known-issues.md). [lea
 | [grid](grid.md) | How are a hundred machines balanced without giving any a new neighbour? |
 | [remembered-speeds](remembered-speeds.md) | How is a run dealt rightly from its start? |
 | [busiest-machine](busiest-machine.md) | What holds a dealt night back, and do coarse cells pay? |
+| [trading-cores](trading-cores.md) | Why do 32 workers on 32 cores wait for a fifth of the time? |
+| [foresight](foresight.md) | What does a study's last loading foretell of the next? |
 | [night-time](night-time.md) | Which of a dozen ways to shorten the night gained anything? |
 | [worker-life](worker-life.md) | How can a worker's process serve again, with nothing of its past? |
 | [layout](layout.md) | Which crate may depend on which, and how does a model add to the program? |
