@@ -21,7 +21,7 @@ The open ones are listed under the [known issues](../docs/known-issues.md). [lea
 | [event-cost](event-cost.md) | What does an event cost, and what made it cheaper? |
 | [batched-kernel](batched-kernel.md) | Which design makes an event much cheaper than tuning could? |
 | [inner-loop](inner-loop.md) | Is the batched kernel bound by memory or by instructions, and what trims it? |
-- [With every core busy, the limit is memory](memory-traffic.md)
+| [memory-traffic](memory-traffic.md) | Why does an event cost twice as much with every core busy, and what moves fewer bytes? |
 | [one-machine](one-machine.md) | What do 32 busy cores wait for? |
 | [gvt](gvt.md) | How is GVT found without stopping anyone? |
 | [pacing](pacing.md) | How far may a worker run ahead? |
