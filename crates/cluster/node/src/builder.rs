@@ -34,6 +34,7 @@ pub(crate) struct Limits {
 /// The first frame from the agent. The scenario's text follows, and then each file, so that the agent need copy neither.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Order {
+    pub agent_pid: u32,
     pub limits: Limits,
     pub budget_bytes: u64,
     /// With its text and its files emptied. If there is none, the saved piece follows instead.
@@ -50,8 +51,9 @@ pub fn run_builder(
     let mut agent = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     agent.peer_addr().map_err(|_| anyhow!("only an agent can start a builder"))?;
     rustix::thread::set_name(c"tidewarp-build").ok();
-    let Order { limits, budget_bytes, outline, precedent } =
+    let Order { agent_pid, limits, budget_bytes, outline, precedent } =
         framing::decode(&framing::wait_for(&mut agent)?)?;
+    tidewarp_process::die_with_parent(agent_pid)?;
     let mut scenario = match outline {
         Some(outline) => fill_in(outline, &mut agent)?,
         None => SCENARIO.decode_from(BufReader::new(&agent))?,

@@ -195,13 +195,16 @@ fn spawn() -> io::Result<(tokio::process::Child, UnixStream)> {
     let mut command = Command::new(EXECUTABLE);
     command.arg0(std::env::args_os().next().unwrap_or_default()).arg("builder").env("RUST_BACKTRACE", "0");
     command.stdin(OwnedFd::from(theirs)).stderr(Stdio::piped()).kill_on_drop(true);
-    tidewarp_process::die_with_this_thread(command.as_std_mut());
+    // Arming the death signal from here would take a fork, whose cost grows with the catalog, so the builder arms it. If it is
+    // paused before that, the system hangs up on it when its group is orphaned.
+    command.process_group(0);
     Ok((command.spawn()?, UnixStream::from_std(ours)?))
 }
 
 async fn converse(socket: &mut UnixStream, order: &ModelOrder, limits: Limits) -> io::Result<Built> {
     let start = |outline| {
         framing::encode(&Order {
+            agent_pid: std::process::id(),
             limits,
             budget_bytes: order.budget_bytes,
             outline,
