@@ -6,7 +6,7 @@
 use tidewarp_model::{Envelope, Time, WorkerId};
 
 use crate::Garbled;
-use crate::compression::{Compressor, decompress};
+use crate::compression::{Compressor, decompress_into};
 
 /// All but the payload.
 type Header = [u8; size_of::<Envelope<()>>()];
@@ -29,9 +29,17 @@ pub fn pack(events: &mut [u8], event_bytes: usize, compressor: &mut Compressor) 
 }
 
 pub fn unpack(packed: &[u8], event_bytes: usize) -> Result<Vec<u8>, Garbled> {
-    let mut events = if packed.is_empty() { Vec::new() } else { decompress(packed)? };
+    Ok(unpack_into(packed, event_bytes, &mut Vec::new())?.to_vec())
+}
+
+pub fn unpack_into<'a>(
+    packed: &[u8],
+    event_bytes: usize,
+    buffer: &'a mut Vec<u32>,
+) -> Result<&'a [u8], Garbled> {
+    let events = if packed.is_empty() { &mut [] } else { decompress_into(packed, buffer)? };
     let mut previous = Header::default();
-    for header in headers(&mut events, event_bytes) {
+    for header in headers(events, event_bytes) {
         previous = difference(*header, previous);
         *header = previous;
     }

@@ -51,14 +51,19 @@ impl Compressor {
 }
 
 pub fn decompress(bytes: &[u8]) -> Result<Vec<u8>, Garbled> {
+    Ok(decompress_into(bytes, &mut Vec::new())?.to_vec())
+}
+
+pub fn decompress_into<'a>(bytes: &[u8], words: &'a mut Vec<u32>) -> Result<&'a mut [u8], Garbled> {
     let (&length, rest) = bytes.split_first_chunk::<LENGTH_BYTES>().ok_or(Garbled)?;
     let length = usize::try_from(u64::from_le_bytes(length)).map_err(|_| Garbled)?;
     let (tags, data) = rest.split_at_checked(length.div_ceil(GROUP_BYTES)).ok_or(Garbled)?;
     if data_bytes(tags) != data.len() {
         return Err(Garbled);
     }
-    let words = U32Variant0124.decode(rest, 4 * tags.len()).map_err(|_| Garbled)?;
-    Ok(bytemuck::cast_slice(&words)[..length].to_vec())
+    words.clear();
+    U32Variant0124.decode_into(rest, 4 * tags.len(), words).map_err(|_| Garbled)?;
+    Ok(&mut bytemuck::cast_slice_mut(words)[..length])
 }
 
 /// A tag is its word's number of bytes, but that 3 stands for 4.

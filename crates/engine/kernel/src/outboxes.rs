@@ -8,6 +8,7 @@ use crate::batch::{Batch, pack};
 use crate::compression::Compressor;
 use crate::outstanding::Outstanding;
 use crate::pending::annihilate;
+use crate::tile::KEPT_BYTES;
 
 /// A fuller outbox makes several batches, so that the receiver's buffer stays small.
 const BATCH_BYTES: usize = 1 << 20;
@@ -79,6 +80,7 @@ impl<E: Pod + Ord> Outboxes<E> {
     pub fn take_batches(&mut self) -> Vec<Batch> {
         (self.earliest_unsent, self.waiting) = (Time::MAX, 0);
         let (mut batches, event_bytes) = (Vec::new(), size_of::<Envelope<E>>());
+        let kept = KEPT_BYTES / event_bytes / self.outboxes.len().max(1);
         for to in self.addressees.drain(..) {
             let outbox = &mut self.outboxes[to as usize];
             // An event that was undone and sent again unchanged cancels its own anti-message here.
@@ -90,7 +92,7 @@ impl<E: Pod + Ord> Outboxes<E> {
                 let events = pack(bytemuck::cast_slice_mut(events), event_bytes, &mut self.compressor);
                 batches.push(Batch { to, earliest_sent, events });
             }
-            if outbox.capacity() > 8 * (outbox.len() + 2) {
+            if outbox.capacity() > kept.max(8 * (outbox.len() + 2)) {
                 outbox.shrink_to(2 * outbox.len());
             }
             outbox.clear();

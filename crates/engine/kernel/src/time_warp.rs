@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewarp_model::{Envelope, Model, StateLimits, TileId, Time};
 use tidewarp_model::{TileLoad, WorkerId};
 
-use crate::batch::unpack;
+use crate::batch::unpack_into;
 use crate::next_times::NextTimes;
 use crate::outboxes::Outboxes;
 use crate::pending::Pending;
@@ -31,6 +31,8 @@ pub struct TimeWarp<M: Model> {
     /// For every tile of the model, its position in `tiles`.
     slots: Vec<u32>,
     outboxes: Outboxes<M::Event>,
+    /// Where a batch is unpacked. Fresh memory would not be in the cache.
+    inbox: Vec<u32>,
     scratch: Scratch<M>,
     gvt: Time,
     /// Where the sweep under way has got to.
@@ -48,6 +50,7 @@ impl<M: Model> TimeWarp<M> {
             footprint: Footprint::default(),
             slots: vec![ABSENT; owners.len()],
             outboxes: Outboxes::new(worker, owners),
+            inbox: Vec::new(),
             scratch: Scratch::new(model),
             gvt: 0,
             cursor: 0,
@@ -353,12 +356,16 @@ impl<M: Model> Kernel for TimeWarp<M> {
     }
 
     fn receive(&mut self, events: &[u8]) -> Result<(), Garbled> {
-        let events = unpack(events, size_of::<Envelope<M::Event>>())?;
-        let events = bytemuck::try_cast_slice::<u8, Envelope<M::Event>>(&events).map_err(|_| Garbled)?;
+        let mut buffer = std::mem::take(&mut self.inbox);
+        let events = unpack_into(events, size_of::<Envelope<M::Event>>(), &mut buffer)?;
+        let events = bytemuck::try_cast_slice::<u8, Envelope<M::Event>>(events).map_err(|_| Garbled)?;
         if events.iter().any(|event| event.lp >= self.scratch.spec.lps) {
             return Err(Garbled);
         }
         self.scratch.activity.forwarded_messages += self.deliver_all(events);
+        if buffer.capacity() * size_of::<u32>() <= KEPT_BYTES {
+            self.inbox = buffer;
+        }
         Ok(())
     }
 

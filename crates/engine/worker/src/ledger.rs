@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::Pacing;
 use tidewarp_kernel::{Batch, Released, Sweep};
-use tidewarp_messages::{Report, encode};
+use tidewarp_messages::Report;
 use tidewarp_model::{Time, WorkerId};
 
 use super::WorkerOutput;
@@ -19,6 +19,8 @@ const MOST_NEIGHBOURS: usize = 16;
 const URGENT_STEPS: Time = 4;
 /// More tiles than this go in further frames, so that the receiver's buffer stays small.
 const FRAME_BYTES: usize = 1 << 20;
+/// No fewer than a frame has besides its events and tiles.
+const HEADER_BYTES: usize = 64;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Frame<'a> {
@@ -220,7 +222,10 @@ impl FrameLedger {
         if let Some(clock) = clock {
             enlist(&mut self.told, to, std::mem::replace(&mut channel.clock_told, clock), clock);
         }
-        let bytes = encode(&Frame {
+        let room = HEADER_BYTES
+            + events.len()
+            + tiles.iter().map(|tile| size_of::<u64>() + tile.len()).sum::<usize>();
+        let frame = Frame {
             epoch: self.epoch,
             sequence: channel.frames_sent,
             colour,
@@ -228,7 +233,8 @@ impl FrameLedger {
             sent_us: self.now_us,
             events,
             tiles,
-        });
+        };
+        let bytes = postcard::to_io(&frame, Vec::with_capacity(room)).expect("a list takes any bytes");
         channel.frames_sent += 1;
         self.account.sent += 1;
         self.account.counters.frames += 1;
