@@ -12,6 +12,7 @@ use tidewarp_results::{Folder, Summary};
 use tidewarp_sequential::{Fault, Oracle, Sequential};
 use tidewarp_web::report::Run;
 
+use crate::chain::lock_step::LockStep;
 use crate::commands::CommandLine;
 use crate::earlier_runs::{OnlyRuns, with_attached_runs};
 use crate::exit::{self, Exit};
@@ -236,6 +237,7 @@ pub(crate) trait AnyModel {
     fn spec(&self) -> ModelSpec;
     fn expected_events(&self) -> Option<u64>;
     fn start_sequential(&self) -> Result<Box<dyn Sequential + '_>, Fault>;
+    fn start_lock_step(&self) -> Result<Box<dyn Sequential + '_>, Fault>;
     fn into_simulation(self: Box<Self>) -> Arc<dyn Simulation>;
 }
 
@@ -250,6 +252,10 @@ impl<M: Model> AnyModel for M {
 
     fn start_sequential(&self) -> Result<Box<dyn Sequential + '_>, Fault> {
         Ok(Box::new(Oracle::new(self)?))
+    }
+
+    fn start_lock_step(&self) -> Result<Box<dyn Sequential + '_>, Fault> {
+        Ok(Box::new(LockStep::new(self)?))
     }
 
     fn into_simulation(self: Box<Self>) -> Arc<dyn Simulation> {

@@ -1,9 +1,11 @@
-//! A run by the sequential engine whose rows are only for later runs to read.
+//! A run in this process whose rows are only for later runs to read.
 
 use tidewarp_results::{State, Summary, named_totals};
 use tidewarp_rows::{RowDigest, attachment_key, encode_part};
 
+use super::lock_step;
 use super::record::Attachments;
+use super::spare_cores::{Core, share_out};
 use crate::exit::Exit;
 use crate::interrupt::{self, Interrupt};
 use crate::models::AnyModel;
@@ -12,15 +14,18 @@ use crate::sequential::EVENTS_IN_A_STEP;
 
 const ROWS_IN_A_PART: usize = 1 << 18;
 
-/// Gives the tables too, as those of a run with this id.
+/// Gives the tables too, as those of a run with this id. Unless it `may_spread` over spare cores, the sequential engine runs it.
 pub fn simulate(
     model: &dyn AnyModel,
     id: &str,
     interrupt: &Interrupt,
+    may_spread: bool,
 ) -> anyhow::Result<(Summary, Attachments)> {
-    let spec = model.spec();
+    let (spec, _core) = (model.spec(), Core::take());
+    let started =
+        if may_spread && lock_step::suits(&spec) { model.start_lock_step() } else { model.start_sequential() };
     let (mut oracle, mut progress) =
-        (model.start_sequential().map_err(Exit::Stopped.mark())?, Progress::brief(&spec));
+        (started.map_err(Exit::Stopped.mark())?, Progress::brief(&spec));
     while oracle.advance(EVENTS_IN_A_STEP).map_err(Exit::Stopped.mark())? {
         if interrupt.is_raised() {
             return Err(Exit::Stopped.because(interrupt::REASON));
@@ -35,8 +40,8 @@ pub fn simulate(
     for (table, words) in spec.tables.iter().zip(oracle.rows()) {
         let mut digest = RowDigest::default();
         let parts = words.chunks(ROWS_IN_A_PART * table.width()).chain(words.is_empty().then_some(&[][..]));
-        for (index, words) in parts.enumerate() {
-            let part = encode_part(table, words)?;
+        for (index, part) in share_out(parts, |words| encode_part(table, words)).into_iter().enumerate() {
+            let part = part?;
             tables.insert(attachment_key(id, &table.name, index), part.parquet);
             digest = digest.then(part.digest);
         }

@@ -4,12 +4,14 @@ mod cancelling;
 mod going_on;
 mod in_process;
 mod lending;
+pub(crate) mod lock_step;
 mod record;
 mod repeating;
 mod results_folder;
 mod running;
 mod saving;
 mod side_by_side;
+mod spare_cores;
 mod standing;
 mod unattended;
 

@@ -47,7 +47,7 @@ pub(super) struct Done {
 }
 
 impl Errand<'_> {
-    pub(super) fn carry_out(self, may_have_begun: bool) -> anyhow::Result<Done> {
+    pub(super) fn carry_out(self, may_have_begun: bool, may_spread: bool) -> anyhow::Result<Done> {
         let Self { name, id, scenario, model, agents, models, interrupt } = self;
         let (spec, stopwatch) = (model.spec(), Stopwatch::start());
         let (summary, files) = match agents {
@@ -62,7 +62,7 @@ impl Errand<'_> {
                 (unless_stopped(cluster.attend(id, order)?)?, None)
             }
             None => {
-                in_process::simulate(&*model, &id.to_string(), &interrupt).map(|it| (it.0, Some(it.1)))?
+                in_process::simulate(&*model, &id.to_string(), &interrupt, may_spread).map(|it| (it.0, Some(it.1)))?
             }
         };
         Ok(Done { name, run: ChainedRun::of(id.to_string(), summary), tables: spec.tables, files, stopwatch })
@@ -79,7 +79,7 @@ impl<'a> Chain<'a> {
     pub fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&str]) -> anyhow::Result<ChainedRun> {
         match self.prepare(name, scenario, inputs)? {
             Next::Finished(run) => Ok(run),
-            Next::Errand(errand) => self.take_in(errand.carry_out(false)?, false),
+            Next::Errand(errand) => self.take_in(errand.carry_out(false, false)?, false),
         }
     }
 

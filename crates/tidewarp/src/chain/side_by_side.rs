@@ -6,6 +6,7 @@ use tidewarp_model::Scenario;
 use tidewarp_results::Writer;
 
 use super::running::Next;
+use super::spare_cores::CORES;
 use super::{Chain, ChainedRun};
 use crate::models::AnyModel;
 use crate::request::Engine;
@@ -33,22 +34,18 @@ fn is_small(model: &dyn AnyModel) -> bool {
     model.expected_events().is_some_and(|events| events < FEWEST_EVENTS_FOR_WORKERS)
 }
 
-fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
-}
-
 /// How many runs of such a model this process carries out at once.
 fn threads_for(model: &dyn AnyModel) -> usize {
     let in_memory = |events: u64| tidewarp_process::machine_bytes() / 2 / (BYTES_FOR_AN_EVENT * events);
     match is_small(model) {
-        true => THREADS_FOR_A_CORE * cores(),
-        false => model.expected_events().map_or(1, |events| (in_memory(events) as usize).clamp(1, cores())),
+        true => THREADS_FOR_A_CORE * *CORES,
+        false => model.expected_events().map_or(1, |events| (in_memory(events) as usize).clamp(1, *CORES)),
     }
 }
 
 /// Whether a chain of so many parts ends sooner in this process than on workers, which lose half their time to each other.
 pub(crate) fn needs_no_workers(model: &dyn AnyModel, parts: usize) -> bool {
-    is_small(model) || parts > 1 && 2 * threads_for(model).min(parts) >= cores()
+    is_small(model) || parts > 1 && 2 * threads_for(model).min(parts) >= *CORES
 }
 
 impl<'c, 'a> Side<'_, 'c, 'a> {
@@ -59,7 +56,9 @@ impl<'c, 'a> Side<'_, 'c, 'a> {
         let run = match next {
             Next::Finished(run) => run,
             Next::Errand(errand) => {
-                let done = errand.carry_out(self.is_resumed)?;
+                // `verify` keeps to the sequential engine.
+                let may_spread = self.chain().expected.is_none();
+                let done = errand.carry_out(self.is_resumed, may_spread)?;
                 self.chain().take_in(done, true)?
             }
         };
