@@ -7,7 +7,7 @@ import time
 
 import pytest
 from playwright.sync_api import expect
-from rig import BRIDGE, PROGRAM, figure, number, rows, tidewarp
+from rig import BRIDGE, PROGRAM, card, figure, number, rows, tidewarp
 
 
 @pytest.fixture(scope="module")
@@ -31,6 +31,23 @@ def test_a_ranking_shows_its_table_and_the_project_that_is_chosen(page, town):
     page.get_by_text(BRIDGE).click()
     expect(page.locator("#chosen")).to_have_text(BRIDGE)
     assert "D2-E2" in rows(page, "What the project changes")[0][0][0]
+    km = number(rows(page, "What the project changes")[0][1][0])
+    page.get_by_text("Show in miles").click()
+    expect(page.get_by_text("Show in km")).to_be_visible()
+    page.get_by_text(BRIDGE).click()
+    assert rows(page, "What the project changes")[0][1] == [f"{km / 1.609344:.2f} miles"]
+
+
+def test_only_zones_whose_change_is_beyond_chance_win_or_lose(page, town):
+    tidewarp("compare", town / "study", "--project", town / "project.toml", "--iterations", "4", "--out", town / "bridge")
+    tidewarp("measure", town / "bridge", "--out", town / "measured")
+    page.goto((town / "measured/report.html").as_uri())
+    zones = list(csv.DictReader((town / "measured/zones.csv").read_text().splitlines()))
+    changes = [(float(zone["minutes_a_trip_change"]), float(zone["minutes_a_trip_margin"])) for zone in zones]
+    assert any(0 < abs(change) <= margin for change, margin in changes)
+    for title, sign in [("Zones that gain most", -1), ("Zones that lose most", 1)]:
+        clear = sum(sign * change > margin for change, margin in changes)
+        expect(card(page, title).locator(".note")).to_have_text(f"{clear} of {len(zones)} do, with 99% confidence")
 
 
 @pytest.mark.parametrize(

@@ -3,8 +3,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewarp::{Chain, Exit, Folder, Models, note, say};
-use tidewarp_report::measures::{Case, Wishes};
-use tidewarp_study::{Purpose, StudyRecord};
+use tidewarp_report::measures::{Case, Seeds, Wishes};
+use tidewarp_study::{ComparisonRecord, Purpose, StudyRecord};
 
 const ONE_DRAW: &str = "These are the last loadings under the comparison's first seed, so a small change may be chance. \
                         The comparison's own report has the verdict, with its interval.";
@@ -60,23 +60,28 @@ fn cases_in(dir: &Path, models: &Models, warnings: &mut Vec<String>) -> Result<V
     let (folder, mut said) = (Folder::at(dir), Vec::new());
     let loadings =
         match folder.place(Folder::CHAIN).exists().then(|| Chain::purpose_in(&folder)).transpose()? {
-            None => vec![(folder.clone(), folder)],
+            None => vec![(folder.clone(), folder, None)],
             Some(Purpose::Study(_)) => {
                 said = StudyRecord::of_finished(&folder)?.warnings;
-                vec![(folder.within("final"), folder)]
+                vec![(folder.within("final"), folder, None)]
             }
             Some(Purpose::Comparison(_)) => {
-                said.push(ONE_DRAW.into());
-                ["project", "base"].map(|case| (folder.within(case), folder.within(case))).into()
+                said = ComparisonRecord::of_finished(&folder)?.warnings;
+                let case = |name| {
+                    anyhow::Ok((folder.within(name), folder.within(name), Seeds::read(&folder, name)?))
+                };
+                let (project, base) = (case("project")?, case("base")?);
+                said.extend(base.2.is_none().then(|| ONE_DRAW.into()));
+                vec![project, base]
             }
             Some(_) => bail!("{} holds no run, study or comparison", dir.display()),
         };
-    let case = |(results, skims_in): (Folder, Folder)| {
+    let case = |(results, skims_in, seeds): (Folder, Folder, _)| {
         let (run, path) = (models.open_run(&results)?, results.path().display());
         let summary = results.summary()?.filter(|summary| summary.is_complete(&run.spec));
         said.extend(summary.with_context(|| format!("the run in {path} has not finished"))?.warnings);
         results.check_digest(&run.spec)?;
-        Ok(Case { run, skims_in })
+        Ok(Case { run, skims_in, seeds })
     };
     let cases = loadings.into_iter().map(case).collect();
     for warning in said {

@@ -10,7 +10,7 @@ use crate::rig::Rig;
 fn studied() -> Rig {
     let rig = Rig::new();
     fs::create_dir(rig.path("files")).unwrap();
-    rig.write("files/config.csv", "long_length,speed\nmeter,kph\n");
+    rig.write("files/config.csv", "long_length,speed,crs\nmeter,kph,3857\n");
     rig.write(
         "files/node.csv",
         "node_id,x_coord,y_coord\n1,0,0\n2,1000,0\n3,1500,0\n4,2000,0\n5,2000,6000\n",
@@ -76,9 +76,18 @@ fn trips_are_summed_by_class_zone_and_district() {
         rig.has_figures("metric/zones.csv", zone, &[("jobs_within_10", jobs)]);
     }
 
-    let square = "[[[1200,-9],[2200,-9],[2200,9],[1200,9],[1200,-9]]]";
-    rig.write("districts.geojson", &format!(r#"{{"features":[{{"properties":{{"NAME":"Centre"}},"geometry":{{"type":"Polygon","coordinates":{square}}}}}]}}"#));
-    rig.ok("measure study/final --districts districts.geojson --units us --out us");
+    // A degree is 111,319 of the network's metres.
+    for (out, square) in [
+        ("us", "[[[1200,-9],[2200,-9],[2200,9],[1200,9],[1200,-9]]]"),
+        ("degrees", "[[[0.0134,-1e-4],[0.018,-1e-4],[0.018,1e-4],[0.0134,1e-4],[0.0134,-1e-4]]]"),
+    ] {
+        rig.write("districts.geojson", &format!(r#"{{"features":[{{"properties":{{"NAME":"Centre"}},"geometry":{{"type":"Polygon","coordinates":{square}}}}}]}}"#));
+        rig.ok(&format!("measure study/final --districts districts.geojson --units us --out {out}"));
+    }
+    assert_eq!(
+        rig.measured("degrees/districts.csv", "Centre,all,"),
+        rig.measured("us/districts.csv", "Centre,all,")
+    );
     rig.has_figures("us/classes.csv", "truck,", &[("vehicle_miles", 372.8), ("speed_mph", 37.3)]);
     rig.has_figures(
         "us/districts.csv",
@@ -119,9 +128,8 @@ fn a_comparison_shows_who_wins() {
     let rig = studied();
     rig.saving("[[change]]\nlinks = ['neck']\ncapacity_factor = 3\n[[change]]\nlinks = ['side']\nspeed_factor = 0.5\n", 2);
     rig.write("zones.csv", "zone_id,jobs\n4,1000\n");
-    rig.start("measure project --zone-data zones.csv --within 10 --out measures")
-        .exits_with(0)
-        .says("may be chance");
+    rig.write("rates.csv", "speed_kph,co2_g_per_km\n20,1000\n60,600\n");
+    rig.ok("measure project --zone-data zones.csv --rates rates.csv --within 10 --out measures");
     rig.has_figures(
         "measures/zones.csv",
         "1,all,",
@@ -130,7 +138,11 @@ fn a_comparison_shows_who_wins() {
     rig.has_figures(
         "measures/zones.csv",
         "5,truck,",
-        &[("vehicle_hours_change", 10.0), ("jobs_within_10_change", -1000.0)],
+        &[
+            ("vehicle_hours_change", 10.0),
+            ("co2_kg_change", 600.0 * (0.9 - 0.6)),
+            ("jobs_within_10_change", -1000.0),
+        ],
     );
     rig.has_figures(
         "measures/links.csv",
@@ -138,6 +150,30 @@ fn a_comparison_shows_who_wins() {
         &[("peak_hour_volume_change", 560.0), ("volume_change", 0.0)],
     );
     assert!(fs::read(rig.path("measures/links.fgb")).unwrap().windows(13).any(|it| it == b"volume_change"));
+}
+
+/// With two iterations, the verdict is of the same loadings.
+#[test]
+fn a_comparisons_changes_are_means_over_its_seeds_with_their_margins_and_its_warnings() {
+    let rig = Rig::new();
+    rig.ok("example town");
+    rig.ok("assign town/scenario.toml --out study");
+    rig.ok("compare study --project town/project.toml --iterations 2 --out bridge");
+    let verdict = rig.json("bridge/comparison.json");
+    rig.start("measure bridge --out measures")
+        .exits_with(0)
+        .says(verdict["warnings"].as_array().unwrap().last().unwrap().as_str().unwrap());
+    let [saved, margin] = ["/vehicle_hours_saved/mean", "/margins/seeds"]
+        .map(|it| verdict.pointer(it).unwrap().as_f64().unwrap());
+    let all = rig.measured("measures/classes.csv", "all,");
+    assert!((all["vehicle_hours_change"] + saved).abs() < 0.05, "{all:?} for {saved}");
+    assert!(margin > 1.0 && (all["vehicle_hours_margin"] - margin).abs() < 0.05, "{all:?} for {margin}");
+    assert!(rig.measured("measures/zones.csv", "1,all,")["minutes_a_trip_margin"] > 0.0);
+    assert!(rig.measured("measures/links.csv", ",D2-E2,").contains_key("volume_margin"));
+
+    // An earlier release kept no such sums.
+    fs::remove_file(rig.path("bridge/trip_sums.parquet")).unwrap();
+    rig.start("measure bridge --out first").exits_with(0).says("may be chance");
 }
 
 #[test]
@@ -150,6 +186,7 @@ fn files_that_leave_a_doubt_are_refused() {
         ("rates", "speed,co2_g_per_km\n10,1\n", "`speed` has no known unit"),
         ("rates", "speed_mph,co2\n10,1\n", "`co2` has no known unit"),
         ("rates", "class,speed_mph,co2_g_per_km\ncar,10,1\n", "no row is for the class `truck`"),
+        ("rates", "class,speed_mph,co2_g_per_km\nall,10,1\ntrucks,10,9\n", "no class `trucks`"),
         ("districts", far, "no node is in any district"),
     ] {
         rig.write("file", text);

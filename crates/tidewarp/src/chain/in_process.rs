@@ -22,10 +22,12 @@ pub fn simulate(
     may_spread: bool,
 ) -> anyhow::Result<(Summary, Attachments)> {
     let (spec, _core) = (model.spec(), Core::take());
-    let started =
-        if may_spread && lock_step::suits(&spec) { model.start_lock_step() } else { model.start_sequential() };
-    let (mut oracle, mut progress) =
-        (started.map_err(Exit::Stopped.mark())?, Progress::brief(&spec));
+    let started = if may_spread && lock_step::suits(&spec) {
+        model.start_lock_step()
+    } else {
+        model.start_sequential()
+    };
+    let (mut oracle, mut progress) = (started.map_err(Exit::Stopped.mark())?, Progress::brief(&spec));
     while oracle.advance(EVENTS_IN_A_STEP).map_err(Exit::Stopped.mark())? {
         if interrupt.is_raised() {
             return Err(Exit::Stopped.because(interrupt::REASON));

@@ -68,7 +68,8 @@ impl<M: Model> Sequential for LockStep<'_, M> {
             }
         } else {
             tiles.iter_mut().try_for_each(|tile| tile.close(model, now))?;
-            let sum = |total: usize| tiles.iter().map(|it| it.effects.totals[total]).fold(0, u64::wrapping_add);
+            let sum =
+                |total: usize| tiles.iter().map(|it| it.effects.totals[total]).fold(0, u64::wrapping_add);
             outcome.totals = (0..spec.totals.len()).map(sum).collect();
         }
         for tile in 0..tiles.len() {
@@ -172,7 +173,11 @@ mod tests {
 
         fn spec(&self) -> ModelSpec {
             let tables = vec![Table::new("heard", &[("word", ColumnKind::U64)])];
-            ModelSpec { tables, totals: vec![Total::new("sum", TotalFormat::Hex)], ..ModelSpec::new(1500, 2..30, 1) }
+            ModelSpec {
+                tables,
+                totals: vec![Total::new("sum", TotalFormat::Hex)],
+                ..ModelSpec::new(1500, 2..30, 1)
+            }
         }
 
         fn cells(&self, _: &(), _: LpId) -> usize {

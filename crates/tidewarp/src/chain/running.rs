@@ -61,9 +61,8 @@ impl Errand<'_> {
                 let order = Order { scenario, spec, models, folder, start, tables, stopwatch, interrupt };
                 (unless_stopped(cluster.attend(id, order)?)?, None)
             }
-            None => {
-                in_process::simulate(&*model, &id.to_string(), &interrupt, may_spread).map(|it| (it.0, Some(it.1)))?
-            }
+            None => in_process::simulate(&*model, &id.to_string(), &interrupt, may_spread)
+                .map(|it| (it.0, Some(it.1)))?,
         };
         Ok(Done { name, run: ChainedRun::of(id.to_string(), summary), tables: spec.tables, files, stopwatch })
     }

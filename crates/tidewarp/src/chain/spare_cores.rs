@@ -57,7 +57,9 @@ fn serve<'s, I: ExactSizeIterator + Send>(
         drop(items);
         if let Some(core) = (left > 0).then(Core::spare).flatten() {
             // The work gets done without it.
-            std::thread::Builder::new().spawn_scoped(scope, move || serve(scope, queue, work, Some(core))).ok();
+            std::thread::Builder::new()
+                .spawn_scoped(scope, move || serve(scope, queue, work, Some(core)))
+                .ok();
         }
         work(item);
     }

@@ -1,6 +1,6 @@
 // A run's results for each class of vehicles.
 "use strict";
-/* global byId, card, element, format, table */
+/* global DISTANCE, byId, card, element, format, table */
 /* exported showClasses */
 
 /** A sample's figures are scaled up. */
@@ -11,7 +11,7 @@ function figuresByClass({ classes, expansion, model }) {
       trips: expansion * trips,
       unfinished: expansion * (trips - total("trips_finished")),
       travelMs: expansion * total("travel_ms"),
-      km: (expansion * total("distance_m")) / 1000,
+      distance: (expansion * total("distance_m")) / DISTANCE.metres,
       meanTripMs: total("travel_ms") / trips,
       meanDelayMs: delayMs / trips,
       tolls: (expansion * total("toll_cents")) / 100,
@@ -33,7 +33,7 @@ function showClasses(mornings) {
     ["Trips", cell("trips", format.count)],
     ["Unfinished", cell("unfinished", format.count)],
     ["Vehicle-hours", cell("travelMs", format.hours)],
-    ["Vehicle-km", cell("km", format.count)],
+    [`Vehicle-${DISTANCE.name}`, cell("distance", format.count)],
     ["Mean trip", cell("meanTripMs", format.duration)],
     ["Mean delay", cell("meanDelayMs", format.duration)],
     ["Tolls paid", cell("tolls", format.count)],

@@ -299,11 +299,13 @@ class CongestionMap {
     bar.className = `scale ${kind}`;
     if (kind === "diagram") return bar.replaceChildren("A diagram, not a map: the network has no coordinates.");
     const pixelsInAMetre = (this.camera.scale * this.map.steps_in_a_unit) / metres;
-    const power = 10 ** Math.floor(Math.log10(LONGEST_SCALE_BAR / pixelsInAMetre));
-    const length = power * ([5, 2].find((step) => step * power * pixelsInAMetre <= LONGEST_SCALE_BAR) ?? 1);
-    const text = length >= 1000 ? `${format.count(length / 1000)} km` : `${Number(length.toPrecision(1))} m`;
+    const whole = pixelsInAMetre * DISTANCE.metres;
+    const [unit, pixels] = whole <= LONGEST_SCALE_BAR ? [DISTANCE.name, whole] : [DISTANCE.part, whole / DISTANCE.parts];
+    const power = 10 ** Math.floor(Math.log10(LONGEST_SCALE_BAR / pixels));
+    const length = power * ([5, 2].find((step) => step * power * pixels <= LONGEST_SCALE_BAR) ?? 1);
+    const text = `${length.toLocaleString("en-US")} ${length === 1 ? unit.replace(/s$/, "") : unit}`;
     bar.replaceChildren(kind === "estimated" ? `about ${text}` : text);
-    bar.style.width = `${length * pixelsInAMetre}px`;
+    bar.style.width = `${length * pixels}px`;
   }
 
   /** A number stands beside its place. One that would cover a worse one is left out. */

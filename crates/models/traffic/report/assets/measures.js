@@ -16,9 +16,14 @@ const LABELS = {
   ...Object.fromEntries(EXTRAS.map((key) => [key, key.endsWith("_kg") ? `${key.slice(0, -3).toUpperCase()}, kg` : `Jobs within ${key.slice(12)} min`])),
 };
 const amount = (number) => (number == null ? "" : number.toLocaleString("en-US", { maximumFractionDigits: Math.abs(number) < 10 ? 2 : Math.abs(number) < 1000 ? 1 : 0 }));
-const changeOf = (row, key) => (row[`${key}_change`] == null ? "" : format.signed(row[`${key}_change`], amount));
+const marginOf = (row, key) => (row[`${key}_margin`] ? ` ± ${amount(row[`${key}_margin`])}` : "");
+const changeOf = (row, key) => (row[`${key}_change`] == null ? "" : format.signed(row[`${key}_change`], amount) + marginOf(row, key));
+const unlessChance = (change, margin) => (Math.abs(change) > (margin ?? 0) ? change : 0);
+const clearMinutes = (zone) => unlessChance(zone.minutes_a_trip_change, zone.minutes_a_trip_margin);
+const BY_CHANCE = measures.seeds > 1 ? ". Grey is a change that may be chance" : "";
+const FIRST_SEED = measures.seeds > 1 ? ", under the first seed" : "";
 const withChange = (key) => (row) => (hasBase ? withRemark(amount(row[key]), changeOf(row, key)) : amount(row[key]));
-const hoursSaved = (zone) => (-zone.minutes_a_trip_change * zone.trips) / 60;
+const hoursSaved = (zone) => (-clearMinutes(zone) * zone.trips) / 60;
 const LOADS = new Ramp("#c9d3df", "#7fb2d8", "#f2c14e", "#c93a3a");
 const CHANGES = new Ramp(COLOURS.blue, "#d9dee5", COLOURS.red);
 
@@ -54,13 +59,14 @@ function drawLines(context, place, looks) {
 
 function showLinkMaps() {
   const widest = lines.length > 5000 ? 2 : 4;
-  showMap("Volume over capacity", "In each link's busiest hour", [LOADS, "0", "1"], (context, place) =>
+  showMap("Volume over capacity", `In each link's busiest hour${FIRST_SEED}`, [LOADS, "0", "1"], (context, place) =>
     drawLines(context, place, ([, , , , load]) => [LOADS.at(load), 0.6 + widest * Math.min(load, 1) ** 2]),
   );
   if (!hasBase) return;
-  const most = lines.reduce((most, line) => Math.max(most, Math.abs(line[5])), 1);
-  const strength = (line) => Math.sqrt(Math.abs(line[5]) / most);
-  showMap("Change in volume", "Vehicles over the whole run", [CHANGES, format.signed(-most, amount), format.signed(most, amount)], (context, place) =>
+  const change = (line) => unlessChance(line[5], line[6]);
+  const most = lines.reduce((most, line) => Math.max(most, Math.abs(change(line))), 1);
+  const strength = (line) => Math.sqrt(Math.abs(change(line)) / most);
+  showMap("Change in volume", `Vehicles over the whole run${BY_CHANCE}`, [CHANGES, format.signed(-most, amount), format.signed(most, amount)], (context, place) =>
     drawLines(context, place, (line) => [CHANGES.at(0.5 + (Math.sign(line[5]) * strength(line)) / 2), 0.6 + widest * strength(line)]),
   );
 }
@@ -68,11 +74,11 @@ function showLinkMaps() {
 function showWinners() {
   const zones = measures.zones.filter(([at, zone]) => at && zone.minutes_a_trip_change != null);
   if (!zones.length) return;
-  const [most, busiest] = [(zone) => Math.abs(zone.minutes_a_trip_change), (zone) => zone.trips].map((size) => Math.max(0.01, ...zones.map(([, zone]) => size(zone))));
-  showMap("Who wins and who loses", "Minutes a trip, by the zone that it starts in. Larger dots have more trips", [CHANGES, format.signed(-most, amount), format.signed(most, amount)], (context, place) => {
+  const [most, busiest] = [(zone) => Math.abs(clearMinutes(zone)), (zone) => zone.trips].map((size) => Math.max(0.01, ...zones.map(([, zone]) => size(zone))));
+  showMap("Who wins and who loses", `Minutes a trip, by the zone that it starts in. Larger dots have more trips${BY_CHANCE}`, [CHANGES, format.signed(-most, amount), format.signed(most, amount)], (context, place) => {
     drawLines(context, place, () => [[228, 232, 238], 0.6]);
-    for (const [at, zone] of zones) {
-      context.fillStyle = `rgb(${CHANGES.at(0.5 + zone.minutes_a_trip_change / most / 2)})`;
+    for (const [at, zone] of zones.toSorted(([, one], [, other]) => Math.abs(clearMinutes(one)) - Math.abs(clearMinutes(other)))) {
+      context.fillStyle = `rgb(${CHANGES.at(0.5 + clearMinutes(zone) / most / 2)})`;
       context.beginPath();
       context.arc(...place(...at), 2 + Math.min(14, 110 / Math.sqrt(zones.length)) * Math.sqrt(zone.trips / busiest), 0, 2 * Math.PI);
       context.fill();
@@ -87,7 +93,7 @@ function showWinners() {
   for (const [title, sign] of [["Zones that gain most", 1], ["Zones that lose most", -1]]) {
     const own = zones.map(([, zone]) => zone).filter((zone) => sign * hoursSaved(zone) > 0);
     const listed = own.toSorted((one, other) => sign * (hoursSaved(other) - hoursSaved(one))).slice(0, LISTED_ZONES);
-    table(card(byId("zones"), title, `${own.length} of ${zones.length} do`), listed, columns, { visit() {}, otherwise: "None" });
+    table(card(byId("zones"), title, `${own.length} of ${zones.length} do${measures.seeds > 1 ? ", with 99% confidence" : ""}`), listed, columns, { visit() {}, otherwise: "None" });
   }
 }
 
@@ -97,7 +103,7 @@ function showAreas(title, note, key, rows) {
 }
 
 function showWorst(title, note, key) {
-  table(card(byId("links"), title, note), measures[key], [
+  table(card(byId("links"), title, note + FIRST_SEED), measures[key], [
     ["Link", (row) => withRemark(row.street ? `${row.link_id}, ${row.street}` : row.link_id, `${row.from_node_id} → ${row.to_node_id}`)],
     ["V/C", (row) => row.volume_over_capacity?.toFixed(2) ?? ""],
     ["Hours caused", withChange("delay_hours_caused")],
@@ -105,7 +111,7 @@ function showWorst(title, note, key) {
   ], { visit() {}, otherwise: "Nobody was delayed" });
 }
 
-showHeader(measures.name, hasBase ? "Measures, and their changes from the base" : "Measures", measures.warnings);
+showHeader(measures.name, hasBase ? `Measures, and their changes from the base${measures.seeds > 1 ? ` · means over ${measures.seeds} seeds, ± what chance allows` : ""}` : "Measures", measures.warnings);
 byId("figures").append(...Object.entries(LABELS).map(([key, label]) => figure(label, amount(totals[key]), changeOf(totals, key))));
 showLinkMaps();
 showWinners();

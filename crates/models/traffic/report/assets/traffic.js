@@ -337,5 +337,6 @@ class TrafficReport {
 
 /** The page calls this. */
 function showSection({ traffic, runs }) {
+  offerOtherUnits();
   return new TrafficReport(traffic, runs);
 }

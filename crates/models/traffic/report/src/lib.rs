@@ -6,6 +6,7 @@
 mod bottlenecks;
 mod class_tally;
 mod geometry;
+pub mod interval;
 mod label_files;
 mod link_tally;
 mod map;
@@ -25,6 +26,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 pub use label_files::label_files;
 use origin_waits::OriginWaits;
+pub use parts::{batches, numbers};
 pub use replay::asides;
 pub use roads::{LinkName, Roads};
 use tallies::{Tallies, cores};
@@ -33,7 +35,8 @@ use tidewarp_traffic::Link;
 use tidewarp_web::report::{ModelReport, Options, Run, Section, replace};
 
 pub const LAYER: &str = "links.fgb";
-pub const SCRIPTS: [&str; 4] = [
+pub const SCRIPTS: [&str; 5] = [
+    include_str!("../assets/units.js"),
     include_str!("../assets/marks.js"),
     include_str!("../assets/map.js"),
     include_str!("../assets/classes.js"),

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use arrow_array::cast::AsArray;
+use arrow_array::types::{Int64Type, UInt32Type};
 use arrow_array::{ArrowPrimitiveType, RecordBatch};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -74,4 +75,19 @@ impl Parts {
 pub fn column<'a, T: ArrowPrimitiveType>(batch: &'a RecordBatch, name: &str) -> Result<&'a [T::Native]> {
     let array = batch.column_by_name(name).and_then(|array| array.as_primitive_opt::<T>());
     Ok(array.with_context(|| format!("no column `{name}` of type {}", T::DATA_TYPE))?.values())
+}
+
+/// Of a file that a study or a comparison wrote.
+pub fn batches(folder: &Folder, name: &str) -> Result<Vec<RecordBatch>> {
+    let bytes = folder.read(name)?.with_context(|| format!("{} has no {name}", folder.path().display()))?;
+    folder.check_as_written(name.as_ref(), &bytes)?;
+    tidewarp_rows::read_batches(bytes.into()).and_then(Iterator::collect).context(name.to_owned())
+}
+
+/// Stored studies may have unsigned columns.
+pub fn numbers(batch: &RecordBatch, name: &str) -> Result<Vec<i64>> {
+    let array = batch.column_by_name(name);
+    let signed = array.and_then(|array| array.as_primitive_opt::<Int64Type>().cloned());
+    let signed = signed.or_else(|| Some(array?.as_primitive_opt::<UInt32Type>()?.unary(i64::from)));
+    Ok(signed.with_context(|| format!("there is no column `{name}`"))?.values().to_vec())
 }

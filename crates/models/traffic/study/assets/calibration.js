@@ -36,20 +36,21 @@ function showRows(title, note, rows) {
 
 function showLengths() {
   const bands = calibration.before.lengths.map((band, index) => [...band, calibration.after.lengths[index][1]]).filter((band) => band[1] > 0);
-  const x = AXES.named((index) => (bands[index] ? (bands[index][0] / 1000).toFixed(bands[index][0] < 10_000 ? 1 : 0) : null));
+  const x = AXES.named((index) => (bands[index] ? (bands[index][0] / DISTANCE.metres).toFixed(bands[index][0] < 10_000 ? 1 : 0) : null));
   const series = [{ label: "after", colour: COLOURS.blue }, { label: "before", colour: COLOURS.grey, dashed: true }];
-  chart(card(byId("details"), "Trip lengths", "The share of the trips in each band, by its upper end in km"), { x, y: AXES.share, series, bars: true }).setData([
+  chart(card(byId("details"), "Trip lengths", `The share of the trips in each band, by its upper end in ${DISTANCE.name}`), { x, y: AXES.share, series, bars: true }).setData([
     [...bands.keys()],
     ...[2, 1].map((column) => bands.map((band) => band[column])),
   ]);
 }
 
 showHeader(name, `A demand adjusted to counts, before → after · digest ${calibration.digest}`, calibration.warnings);
+offerOtherUnits();
 showFit("Held out", "held_out");
 showFit("Fitted", "fitted");
 byId("figures").append(
   figure("Trips", change(format.short, (it) => it.trips), `no pair of zones changes by over ${format.percent(calibration.max_change)}`),
-  figure("Mean length", change((metres) => (metres / 1000).toFixed(2), (it) => it.mean_length_m), "km, on the study's routes"),
+  figure("Mean length", change((metres) => (metres / DISTANCE.metres).toFixed(2), (it) => it.mean_length_m), `${DISTANCE.name}, on the study's routes`),
 );
 const ofLinks = calibration.counts.filter((row) => row.link_id);
 showScatter("All counts, before", ofLinks, "before");

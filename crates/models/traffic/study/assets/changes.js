@@ -3,6 +3,6 @@
 
 const CHANGE_COLUMNS = [
   ["Link", (row) => withRemark(row.street ? `${row.link_id}, ${row.street}` : row.link_id, `${row.from} → ${row.to}`)],
-  ["Length", (row) => `${(row.length_m / 1000).toFixed(2)} km`],
+  ["Length", (row) => `${(row.length_m / DISTANCE.metres).toFixed(2)} ${DISTANCE.name}`],
   ["Change", (row) => row.change],
 ];

@@ -86,5 +86,6 @@ byId("figures").append(
   figure("Outcome", element(ranking.settled ? "span.good" : "span.bad", outcome), `${howMany((row) => row.best_rank === row.worst_rank)} of ${projects.length} have a place that no other interval reaches`),
   ...Object.values(EFFECTS).map((effect) => figure(effect[0], String(howMany((row) => effectOf(row) === effect)))),
 );
+offerOtherUnits();
 showTable();
 showProject(projects[0]);

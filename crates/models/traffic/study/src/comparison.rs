@@ -7,7 +7,7 @@ use tidewarp::{Chain, Folder, Time, note};
 use crate::cases::{BASE, Cases, Terms};
 use crate::changed_links::{ChangedLink, listing};
 use crate::project::Project;
-use crate::runner::ChainRunner;
+use crate::runner::{ChainRunner, check_own};
 use crate::study::State;
 use crate::verdict::{PROJECT, Seed, Verdict};
 use crate::verdict_words::{CLONES, closing_report};
@@ -45,6 +45,14 @@ pub struct ComparisonRecord {
 
 impl ComparisonRecord {
     pub const NAME: &str = "comparison.json";
+
+    pub fn of_finished(folder: &Folder) -> Result<Self> {
+        let (record, path) = (folder.read_json::<Self>(Self::NAME)?, folder.path().display());
+        let record = record.filter(|record| record.state == State::Finished).with_context(|| {
+            format!("the comparison in {path} has not finished; `tidewarp resume {path}` carries it on")
+        })?;
+        check_own(folder, Self::NAME, &record.digest).map(|()| record)
+    }
 }
 
 impl Comparison {
@@ -90,6 +98,7 @@ impl Comparison {
         });
         outputs::write_iterations(runner.chain.folder(), &Vec::from_iter(series))?;
         outputs::write_link_volumes(runner.chain.folder(), runner.chain.models(), &verdict.seeds)?;
+        outputs::write_trip_sums(runner.chain.folder(), &verdict.seeds)?;
         self.save(runner, verdict, State::Finished)
     }
 

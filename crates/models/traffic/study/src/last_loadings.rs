@@ -1,11 +1,16 @@
 //! How a comparison ends: with every case's volumes, and a results folder for each under the first seed.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result};
 use tidewarp::{EarlierRun, Scenario, Time};
 use tidewarp_assign::Iteration;
-use tidewarp_traffic::link_stats_table;
+use tidewarp_model::Table;
+use tidewarp_report::measures::TripGroup;
+use tidewarp_traffic::{link_stats_table, trips_table};
 
 use crate::cases::{BASE, Branch, Cases};
+use crate::names::roads_of;
 use crate::outputs::write_case;
 use crate::runner::{ChainRunner, SideRunner};
 use crate::standing::{Cause, Doubt};
@@ -51,9 +56,13 @@ pub fn drive(
         runner.run_into(case, loading.clone(), &last(branch)?.plans)?;
         write_case(&mut runner.chain, case, loading, last(branch)?, skim_period_ms)?;
     }
-    let mut counted = runner.side_by_side(&mut loadings, |runner, (name, branch, loading)| {
-        volumes(runner, name, branch, loading.clone())
+    // A generated city has no zones, and too many origins.
+    let sums_trips = wholes.is_empty() && roads_of(runner.chain.scenario())?.is_imported();
+    let trips = sums_trips.then(|| trips_table(cases.classes.len()));
+    let counted = runner.side_by_side(&mut loadings, |runner, (name, branch, loading)| {
+        count(runner, name, branch, loading.clone(), trips.as_ref())
     })?;
+    let (mut counted, trips): (Vec<_>, Vec<_>) = counted.into_iter().unzip();
     for (place, (_, branch, _)) in loadings.iter().enumerate() {
         // `resume` writes the routes and skims of the results folders again.
         branch.discard(runner, place < 2)?;
@@ -64,9 +73,9 @@ pub fn drive(
     counted.iter_mut().for_each(|volumes| volumes.resize(links, 0));
     let (whole_base, by_seed) = (&counted[1], &counted[wholes.len()..]);
     let of_others = || whole_base.iter().zip(&by_seed[1]).map(|(all, own)| all.saturating_sub(*own));
-    for (case, own) in
-        verdict.seeds.iter_mut().flat_map(|seed| [&mut seed.project, &mut seed.base]).zip(by_seed)
-    {
+    let of_seeds = verdict.seeds.iter_mut().flat_map(|seed| [&mut seed.project, &mut seed.base]);
+    for ((case, own), trips) in of_seeds.zip(by_seed).zip(trips) {
+        case.trips = trips;
         let all = own.iter().zip(of_others()).map(|(own, others)| f64::from(own + others));
         case.volumes = all.map(|vehicles| (cases.expansion * vehicles).round() as u32).collect();
     }
@@ -77,10 +86,18 @@ fn last(branch: &Branch) -> Result<&Iteration> {
     branch.iterations().last().context("there is no iteration to drive")
 }
 
-/// Drives a loading again with one bin for the whole run.
-fn volumes(runner: &mut SideRunner, name: &str, branch: &Branch, loading: Scenario) -> Result<Vec<u32>> {
+/// Drives a loading again with one bin for the whole run. Gives its volumes, and its trips if their table is given.
+fn count(
+    runner: &mut SideRunner,
+    name: &str,
+    branch: &Branch,
+    loading: Scenario,
+    trips: Option<&Table>,
+) -> Result<(Vec<u32>, Vec<TripGroup>)> {
     let mut loading = branch.equilibrium.in_overtime(loading);
-    loading.overrides.extend(["output.tables=[link_stats]", "output.bin=24000h"].map(String::from));
+    let tables =
+        if trips.is_some() { "output.tables=[link_stats,trips]" } else { "output.tables=[link_stats]" };
+    loading.overrides.extend([tables, "output.bin=24000h"].map(String::from));
     let run = branch.equilibrium.run(runner, name, loading, &[&last(branch)?.plans])?;
     let (tables, mut volumes) = (runner.side.chain().fetch(&run.id)?, Vec::new());
     tables.read(&link_stats_table(), EarlierRun::ALL_ROWS, |row| {
@@ -88,5 +105,13 @@ fn volumes(runner: &mut SideRunner, name: &str, branch: &Branch, loading: Scenar
         volumes.resize(volumes.len().max(link as usize + 1), 0);
         volumes[link as usize] += volume as u32;
     });
-    Ok(volumes)
+    let mut groups = BTreeMap::<_, TripGroup>::new();
+    if let Some(trips) = trips {
+        tables.read(trips, EarlierRun::ALL_ROWS, |row| {
+            let (trip, _) = TripGroup::of_trip(row);
+            let group = groups.entry(trip.key()).or_insert(TripGroup { sums: [0; _], ..trip });
+            group.sums.iter_mut().zip(trip.sums).for_each(|(sum, own)| *sum += own);
+        });
+    }
+    Ok((volumes, groups.into_values().collect()))
 }

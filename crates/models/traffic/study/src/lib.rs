@@ -15,7 +15,6 @@ mod day;
 mod earlier_comparison;
 mod extension;
 mod guessed_units;
-mod interval;
 mod last_loadings;
 mod lender;
 mod margins;
@@ -39,8 +38,7 @@ use anyhow::Result;
 pub use calibration::Calibration;
 use cases::BASE;
 pub use cases::Terms;
-pub use comparison::Comparison;
-use comparison::ComparisonRecord;
+pub use comparison::{Comparison, ComparisonRecord};
 pub use counts::Counts;
 pub use day::Day;
 pub use lender::Lender;
@@ -51,6 +49,7 @@ use serde::{Deserialize, Serialize};
 pub use study::{Study, StudyRecord};
 use tidewarp::{Chain, Exit, Folder, Models};
 use tidewarp_assign::seed_draws_only_departures;
+use tidewarp_report::interval;
 use verdict::PROJECT;
 
 /// The results folders that a study or a comparison holds.

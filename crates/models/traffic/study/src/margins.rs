@@ -3,9 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tidewarp_assign::Iteration;
 
-use crate::interval::{Confidence, Interval, mean};
+use crate::interval::{CONFIDENCE, Confidence, Interval, mean};
 
-pub const CONFIDENCE: f64 = 0.95;
 /// An effect often moves as much in each doubling of the iterations as in the last. It is taken to do so up to here.
 const LONG_RUN: f64 = 320.0;
 /// In so many iterations drivers are still finding a project, which says nothing of its drift.

@@ -5,19 +5,18 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use arrow_array::RecordBatch;
-use arrow_array::cast::AsArray;
-use arrow_array::types::{Int64Type, UInt32Type};
 use serde_json::{Value, json};
 use tidewarp::report::{Run, replace};
 use tidewarp::{Chain, Exit, Folder, Models};
-use tidewarp_report::Summed;
+use tidewarp_report::measures::LINK_VOLUMES;
+use tidewarp_report::{Summed, batches, numbers};
 
 use crate::cases::BASE;
 use crate::changed_links::ChangedLink;
 use crate::comparison::ComparisonRecord;
 use crate::counts::Counts;
-use crate::outputs::{GAP_SAMPLE, LINK_VOLUMES, ORIGIN_WAITS, link_confidence};
+use crate::interval::Confidence;
+use crate::outputs::{GAP_SAMPLE, ORIGIN_WAITS};
 use crate::runner::check_own;
 use crate::study::{FINAL, State, StudyRecord};
 use crate::verdict::PROJECT;
@@ -151,23 +150,10 @@ fn effects(folder: &Folder, traffic: &Summed, seeds: usize) -> Result<Value> {
                 project[row] as f64 - base[row] as f64;
         }
     }
-    let (confidence, to_tenths) = (link_confidence(seeds), |number: f64| (10.0 * number).round() / 10.0);
+    let (confidence, to_tenths) =
+        (Confidence::for_links(seeds), |number: f64| (10.0 * number).round() / 10.0);
     let intervals = changes.iter().map(|changes| confidence.interval(changes.iter().copied()));
     let (changes, margins): (Vec<f64>, Vec<f64>) =
         intervals.map(|change| (to_tenths(change.mean), to_tenths(change.margin()))).unzip();
     Ok(json!({ "changes": changes, "margins": margins }))
-}
-
-fn batches(folder: &Folder, name: &str) -> Result<Vec<RecordBatch>> {
-    let bytes = folder.read(name)?.with_context(|| format!("{} has no {name}", folder.path().display()))?;
-    folder.check_as_written(name.as_ref(), &bytes)?;
-    tidewarp_rows::read_batches(bytes.into()).and_then(Iterator::collect).context(name.to_owned())
-}
-
-/// Stored studies may have unsigned columns.
-fn numbers(batch: &RecordBatch, name: &str) -> Result<Vec<i64>> {
-    let array = batch.column_by_name(name);
-    let signed = array.and_then(|array| array.as_primitive_opt::<Int64Type>().cloned());
-    let signed = signed.or_else(|| Some(array?.as_primitive_opt::<UInt32Type>()?.unary(i64::from)));
-    Ok(signed.with_context(|| format!("there is no column `{name}`"))?.values().to_vec())
 }

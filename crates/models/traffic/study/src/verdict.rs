@@ -2,11 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use tidewarp_assign::Iteration;
+use tidewarp_report::measures::TripGroup;
 
 use crate::appraisal::Appraisal;
 use crate::cases::{BASE, Branch, Cases};
-use crate::interval::{Interval, mean};
-use crate::margins::{CONFIDENCE, Difference, Estimate, Margins, later_half};
+use crate::interval::{CONFIDENCE, Interval, mean};
+use crate::margins::{Difference, Estimate, Margins, later_half};
 use crate::standing::{Cause, Doubt, doubt_of};
 use crate::study::expanded;
 use crate::verdict_words::{border_warning, drift_warning, edge_warning, sample_warning};
@@ -104,6 +105,9 @@ pub struct Case {
     /// The vehicles that left each link in the last loading, by the link's number. Only a finished comparison has them.
     #[serde(skip)]
     pub volumes: Vec<u32>,
+    /// Its trips likewise, if the network is imported and was judged whole.
+    #[serde(skip)]
+    pub trips: Vec<TripGroup>,
 }
 
 impl Case {
@@ -115,6 +119,7 @@ impl Case {
             vehicle_hours_by_iteration: hours,
             iterations: iterations.into(),
             volumes: Vec::new(),
+            trips: Vec::new(),
         }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use proj4rs::Proj;
 use rayon::prelude::*;
 use serde_json::Value;
 use tidewarp_import::{Errors, Located, Outline, Place, Table};
@@ -105,6 +106,18 @@ impl Districts {
     }
 }
 
+/// The network's projection, if it has a known one, and the longitudes and latitudes that GeoJSON usually has.
+fn systems_of(roads: &Roads) -> Option<[Proj; 2]> {
+    let own = Proj::from_epsg_code(roads.coordinate_system()?.strip_prefix("EPSG:")?.parse().ok()?).ok()?;
+    (!own.is_latlong()).then_some([own, Proj::from_epsg_code(4326).ok()?])
+}
+
+fn in_degrees([own, globe]: &[Proj; 2], [x, y]: Point) -> Option<Point> {
+    let mut point = (x, y, 0.0);
+    proj4rs::transform::transform(own, globe, &mut point).ok()?;
+    Some([point.0, point.1].map(f64::to_degrees))
+}
+
 impl Areas {
     pub fn new(roads: &Roads, data: Option<&ZoneData>, outlines: Option<&Districts>) -> Result<Self> {
         let zones = roads.labels().map_or(&[][..], |labels| &labels.zoning.zones);
@@ -133,8 +146,12 @@ impl Areas {
                 bail!("both --districts and --zone-data give districts; give them once")
             }
             Some(Districts(file, outlines)) => {
+                let are_degrees = |[x, y]: Point| x.abs() <= 180.0 && y.abs() <= 90.0;
+                let systems =
+                    systems_of(roads).filter(|_| outlines.iter().flat_map(|it| it.1.bounds).all(are_degrees));
                 let name = |lp| {
                     let at = if roads.is_imported() { roads.position(lp)? } else { roads.location(lp) };
+                    let at = systems.as_ref().map_or(Some(at), |systems| in_degrees(systems, at))?;
                     outlines.iter().find(|(_, outline)| outline.encloses(at)).map(|(name, _)| name.as_str())
                 };
                 let names: Vec<_> = (0..roads.intersections).into_par_iter().map(name).collect();

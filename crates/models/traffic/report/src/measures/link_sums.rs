@@ -11,6 +11,7 @@ use super::areas::Areas;
 use super::causes::{Causes, Passing};
 use super::sheet::{Figures, Sheet};
 use super::{Case, Measured, Units};
+use crate::interval::Confidence;
 use crate::origin_waits::OriginWaits;
 use crate::roads::{LinkName, Roads};
 
@@ -40,6 +41,8 @@ pub struct LinkSums {
     sums: Vec<Sums>,
     /// The whole bins that are nearest to an hour.
     peak_ms: Time,
+    /// Those of [`super::Seeds`], if it has any.
+    volumes: Option<Vec<Vec<f64>>>,
 }
 
 pub struct LinkSheet {
@@ -112,7 +115,7 @@ impl LinkSums {
         })?;
         close_bin(open, &rows);
         close_bin(Time::MAX, &[]);
-        Ok(Self { links, sums, peak_ms })
+        Ok(Self { links, sums, peak_ms, volumes: case.seeds.as_ref().map(|seeds| seeds.volumes.clone()) })
     }
 
     /// What is driven on the links that end in a district.
@@ -124,8 +127,8 @@ impl LinkSums {
             (metres + sums.volume as f64 * f64::from(link.length_m), ms + sums.travel_ms)
         });
         vec![
-            (format!("vehicle_{}_on_its_roads", units.names()[0]), expansion * units.distance(metres)),
-            ("vehicle_hours_on_its_roads".into(), expansion * travel_ms as f64 / HOUR_MS as f64),
+            (format!("vehicle_{}_on_its_roads", units.names()[0]), vec![expansion * units.distance(metres)]),
+            ("vehicle_hours_on_its_roads".into(), vec![expansion * travel_ms as f64 / HOUR_MS as f64]),
         ]
     }
 }
@@ -133,7 +136,7 @@ impl LinkSums {
 impl Measured {
     /// A link that it lacks had no traffic.
     fn link_figures(&self, number: Option<u32>, units: Units) -> Figures {
-        let LinkSums { links, sums, peak_ms } = &self.links;
+        let LinkSums { links, sums, peak_ms, volumes } = &self.links;
         let link = number.and_then(|number| links.get(number as usize)?.as_ref());
         let (sums, expansion) =
             (link.map_or(Sums::default(), |link| sums[link.id as usize]), self.roads.expansion());
@@ -144,14 +147,22 @@ impl Measured {
         let load = link
             .filter(|_| sums.peak > 0)
             .map_or(0.0, |link| f64::from(sums.peak) / self.roads.capacity_in(link, peak));
-        vec![
-            ("volume".into(), expansion * sums.volume as f64),
+        let of_seed =
+            |volumes: &Vec<f64>| number.and_then(|it| volumes.get(it as usize).copied()).unwrap_or(0.0);
+        let volumes = volumes
+            .as_ref()
+            .map_or(vec![expansion * sums.volume as f64], |it| it.iter().map(of_seed).collect());
+        let of_run = [
             ("peak_hour_volume".into(), expansion * f64::from(sums.peak) * HOUR_MS as f64 / *peak_ms as f64),
             ("volume_over_capacity".into(), load),
             (format!("speed_{}", units.names()[1]), distance / hours(sums.travel_ms)),
             ("delay_hours".into(), hours(sums.delay_ms)),
             ("delay_hours_caused".into(), hours(sums.caused_ms)),
-        ]
+        ];
+        [("volume".into(), volumes)]
+            .into_iter()
+            .chain(of_run.map(|(heading, figure)| (heading, vec![figure])))
+            .collect()
     }
 }
 
@@ -166,7 +177,10 @@ pub fn sheet(own: &Measured, base: Option<&Measured>, units: Units) -> LinkSheet
         links.sort_unstable_by_key(|link| link.id);
     }
     let base = base.map(|base| (base, own.roads.numbers_in(&base.roads)));
-    let mut sheet = Sheet::new(&["link", "link_id", "from_node_id", "to_node_id", "street"]);
+    let mut sheet = Sheet::new(
+        &["link", "link_id", "from_node_id", "to_node_id", "street"],
+        Confidence::for_links(own.travel.seeds()),
+    );
     for link in &links {
         let LinkName { id, from, to } = own.roads.link_name(link);
         let keys = vec![json!(link.id), id.into(), from.into(), to.into(), own.roads.street(link.id).into()];

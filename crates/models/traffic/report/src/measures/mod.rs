@@ -6,6 +6,7 @@ mod causes;
 mod link_sums;
 mod page;
 mod rates;
+mod seeds;
 mod sheet;
 mod travel;
 
@@ -15,6 +16,7 @@ use anyhow::{Context, Result};
 use areas::{Areas, Districts, ZoneData};
 use link_sums::LinkSums;
 use rates::Rates;
+pub use seeds::{LINK_VOLUMES, Seeds, TRIP_SUMS, TripGroup};
 use serde_json::json;
 use tidewarp_results::Folder;
 use tidewarp_web::report::Run;
@@ -73,6 +75,8 @@ impl Units {
 pub struct Case {
     pub run: Run,
     pub skims_in: Folder,
+    /// If it is a comparison's. The run is then that of the first.
+    pub seeds: Option<Seeds>,
 }
 
 /// All that is summed from a case.
@@ -120,6 +124,7 @@ pub fn measure(
     let rates = wishes.rates.as_deref().map(Rates::read).transpose()?.unwrap_or_default();
     let measured = |case: &Case| {
         let roads = Roads::of(&case.run.scenario)?.context("it is not a run of road traffic")?;
+        rates.check_names(&roads.rules.classes)?;
         let areas = Areas::new(&roads, zone_data.as_ref(), districts.as_ref())?;
         let (travel, links) =
             rayon::join(|| Travel::read(case, &roads, &areas, &rates), || LinkSums::read(case, &roads));
@@ -134,7 +139,7 @@ pub fn measure(
     }
     let [classes, zones, districts] = travel::sheets(&own, base.as_ref(), &rates, wishes);
     let links = link_sums::sheet(&own, base.as_ref(), wishes.units);
-    let record = json!({ "name": name, "units": wishes.units.names(), "totals": classes.record(0), "warnings": warnings });
+    let record = json!({ "name": name, "units": wishes.units.names(), "seeds": own.travel.seeds(), "totals": classes.record(0), "warnings": warnings });
     let mut layer = Vec::new();
     write_sheet(&own.roads, links.sheet.headings(), &links.links, links.sheet.rows(), &mut layer)?;
     let page = page::html(record.clone(), &own, [&classes, &zones, &districts], &links);

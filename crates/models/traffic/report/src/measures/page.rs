@@ -38,7 +38,8 @@ pub fn html(
             to_x,
             to_y,
             sheet.number(row, "volume_over_capacity"),
-            sheet.number(row, "volume_change")
+            sheet.number(row, "volume_change"),
+            sheet.number(row, "volume_margin")
         ])
     };
     data["lines"] = greatest("volume", MOST_DRAWN).map(line).collect();

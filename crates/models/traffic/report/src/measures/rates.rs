@@ -70,11 +70,7 @@ impl Rates {
 
     /// That under its own name, or its kind's, or that for all. `None` if no rates were given.
     pub fn of(&self, class: &Class) -> Result<Option<&Curve>> {
-        let kind = match class.kind {
-            VehicleKind::Car => "car",
-            VehicleKind::Truck => "truck",
-            VehicleKind::Bus => "bus",
-        };
+        let kind = kind_of(class);
         let curve = [&class.name.to_lowercase(), kind, ""].into_iter().find_map(|name| self.curves.get(name));
         let (file, name) = (self.file.display(), &class.name);
         anyhow::ensure!(
@@ -82,6 +78,37 @@ impl Rates {
             "{file}: no row is for the class `{name}`, or for `{kind}` or `all`"
         );
         Ok(curve)
+    }
+
+    /// Rows for another class may be meant for one that would otherwise take those for all.
+    pub fn check_names(&self, classes: &[Class]) -> Result<()> {
+        let has_own = |class: &&Class| {
+            [&class.name.to_lowercase(), kind_of(class)].iter().any(|it| self.curves.contains_key(*it))
+        };
+        let is_known = |name: &&String| {
+            ["", "car", "truck", "bus"].contains(&name.as_str())
+                || classes.iter().any(|it| it.name.to_lowercase() == **name)
+        };
+        match self
+            .curves
+            .keys()
+            .find(|name| !is_known(name))
+            .zip(classes.iter().find(|class| !has_own(class)))
+        {
+            Some((unknown, Class { name, .. })) => anyhow::bail!(
+                "{}: the demand has no class `{unknown}`, and `{name}` has no rows of its own; rename those rows, or delete them",
+                self.file.display()
+            ),
+            None => Ok(()),
+        }
+    }
+}
+
+fn kind_of(class: &Class) -> &'static str {
+    match class.kind {
+        VehicleKind::Car => "car",
+        VehicleKind::Truck => "truck",
+        VehicleKind::Bus => "bus",
     }
 }
 

@@ -3,31 +3,44 @@
 use serde_json::{Map, Value};
 use tidewarp_import::csv_table;
 
-/// A row's figures, with their headings. One that is not known is NaN.
-pub type Figures = Vec<(String, f64)>;
+use crate::interval::{Confidence, mean};
+
+/// A row's figures, with their headings. Each has one value, or one for each seed. One that is not known is NaN.
+pub type Figures = Vec<(String, Vec<f64>)>;
 
 pub struct Sheet {
     headings: Vec<String>,
     /// How many of the columns say what a row is about.
     keys: usize,
     rows: Vec<Vec<Value>>,
+    confidence: Confidence,
 }
 
 impl Sheet {
-    pub fn new(keys: &[&str]) -> Self {
-        Self { headings: keys.iter().map(|&key| key.into()).collect(), keys: keys.len(), rows: Vec::new() }
+    pub fn new(keys: &[&str], confidence: Confidence) -> Self {
+        Self {
+            headings: keys.iter().map(|&key| key.into()).collect(),
+            keys: keys.len(),
+            rows: Vec::new(),
+            confidence,
+        }
     }
 
-    /// Every row has the same figures. Each that the base has too is followed by its change from there.
+    /// Every row has the same figures. Each that the base has too is followed by its change from there, and with seeds by the
+    /// margin of that.
     pub fn push(&mut self, mut row: Vec<Value>, own: Figures, base: Option<Figures>) {
         let rounded = |figure: f64| Value::from((figure * 1e4).round() / 1e4 + 0.0);
-        for (heading, figure) in own {
-            let change =
-                base.iter().flatten().find(|(other, _)| *other == heading).map(|(_, before)| figure - before);
-            row.extend([figure].into_iter().chain(change).map(rounded));
+        for (heading, values) in own {
+            let before = base.iter().flatten().find(|(other, _)| *other == heading);
+            let changes =
+                before.map(|(_, before)| values.iter().zip(before).map(|(own, before)| own - before));
+            let change = changes.map(|changes| self.confidence.interval(changes));
+            let margin = change.filter(|_| values.len() > 1).map(|change| change.margin());
+            let figures = [Some(mean(values.iter().copied())), change.map(|change| change.mean), margin];
+            row.extend(figures.into_iter().flatten().map(rounded));
             if self.rows.is_empty() {
-                let of_change = change.map(|_| format!("{heading}_change"));
-                self.headings.extend([heading].into_iter().chain(of_change));
+                let endings = ["", "_change", "_margin"].into_iter().zip(figures.into_iter().flatten());
+                self.headings.extend(endings.map(|(ending, _)| format!("{heading}{ending}")));
             }
         }
         self.rows.push(row);
@@ -58,9 +71,14 @@ impl Sheet {
         let line = |heading: &String| {
             let change =
                 self.number(row, &format!("{heading}_change")).map(|change| format!("  {change:+14.2}"));
-            Some(format!("  {heading:24}{:16.2}{}", self.number(row, heading)?, change.unwrap_or_default()))
+            let margin =
+                self.number(row, &format!("{heading}_margin")).map(|margin| format!(" ± {margin:.2}"));
+            let after = String::from_iter(change.into_iter().chain(margin));
+            Some(format!("  {heading:24}{:16.2}{after}", self.number(row, heading)?))
         };
-        let own = self.headings[self.keys..].iter().filter(|heading| !heading.ends_with("_change"));
+        let own = self.headings[self.keys..]
+            .iter()
+            .filter(|heading| !heading.ends_with("_change") && !heading.ends_with("_margin"));
         Vec::from_iter(own.filter_map(line)).join("\n")
     }
 }

@@ -8,8 +8,10 @@ use tidewarp_model::Time;
 
 use super::areas::Areas;
 use super::rates::Rates;
+use super::seeds::TripGroup;
 use super::sheet::{Figures, Sheet};
 use super::{Case, Measured, Wishes};
+use crate::interval::{CONFIDENCE, Confidence};
 use crate::roads::Roads;
 
 const HOUR_MS: f64 = 3_600_000.0;
@@ -28,9 +30,12 @@ struct Sums {
     jobs: f64,
 }
 
+/// By zone, district and class.
+type ByOrigin = BTreeMap<(Option<u32>, Option<u32>, usize), Sums>;
+
 pub struct Travel {
-    /// By zone, district and class.
-    sums: BTreeMap<(Option<u32>, Option<u32>, usize), Sums>,
+    /// Under each seed.
+    sums: Vec<ByOrigin>,
     /// By minute.
     pub departures: Vec<u64>,
 }
@@ -52,26 +57,39 @@ impl Travel {
     pub fn read(case: &Case, roads: &Roads, areas: &Areas, rates: &Rates) -> Result<Self> {
         let curves = roads.rules.classes.iter().map(|class| rates.of(class)).collect::<Result<Vec<_>>>()?;
         let none = Sums { grams: vec![0.0; rates.pollutants.len()], ..Sums::default() };
-        let (mut sums, mut departures) = (BTreeMap::new(), Vec::new());
-        case.read("trips", |row| {
-            let &[time, _, _, origin, _, depart, _, metres, delay_ms, finished, ref class @ ..] = row else {
-                unreachable!()
-            };
-            let (origin, class) = (origin as usize, class.first().map_or(0, |&class| class as usize));
+        let add = |sums: &mut ByOrigin, &TripGroup { origin, class, sums: more }: &TripGroup| {
+            let (origin, class) = (origin as usize, class as usize);
             let key =
                 (areas.zone_at.get(origin).copied().flatten(), areas.district_at.get(origin).copied(), class);
-            let (own, travel_ms) = (sums.entry(key).or_insert_with(|| none.clone()), (time - depart) as f64);
-            own.trips += 1.0;
-            own.unfinished += f64::from(finished == 0);
-            own.metres += metres as f64;
+            let (own, [trips, unfinished, metres, travel_ms, delay_ms]) =
+                (sums.entry(key).or_insert_with(|| none.clone()), more.map(|sum| sum as f64));
+            own.trips += trips;
+            own.unfinished += unfinished;
+            own.metres += metres;
             own.travel_ms += travel_ms;
-            own.delay_ms += delay_ms as f64;
-            curves[class].inspect(|curve| curve.add(metres as f64, travel_ms / 1000.0, &mut own.grams));
+            own.delay_ms += delay_ms;
+            curves[class].inspect(|curve| curve.add(metres, travel_ms / 1000.0, &mut own.grams));
+        };
+        let (mut of_run, mut departures) = (ByOrigin::new(), Vec::new());
+        case.read("trips", |row| {
+            let (trip, depart) = TripGroup::of_trip(row);
+            add(&mut of_run, &trip);
             let minute = (depart / 60_000) as usize;
             departures.resize(departures.len().max(minute + 1), 0);
             departures[minute] += 1;
         })?;
+        let of_seed = |groups: &Vec<TripGroup>| {
+            let mut sums = ByOrigin::new();
+            groups.iter().for_each(|group| add(&mut sums, group));
+            sums
+        };
+        let sums =
+            case.seeds.as_ref().map_or(vec![of_run], |seeds| seeds.trips.iter().map(of_seed).collect());
         Ok(Self { sums, departures })
+    }
+
+    pub fn seeds(&self) -> usize {
+        self.sums.len()
     }
 
     pub fn departures_in(&self, [from, to]: [Time; 2]) -> u64 {
@@ -88,9 +106,9 @@ enum Level {
 
 impl Measured {
     /// By the names of an area and of a class.
-    fn sums_by(&self, level: Level) -> HashMap<(&str, &str), Sums> {
+    fn sums_by(&self, level: Level, of_seed: &ByOrigin) -> HashMap<(&str, &str), Sums> {
         let mut all = HashMap::<_, Sums>::new();
-        for (&(zone, district, class), sums) in &self.travel.sums {
+        for (&(zone, district, class), sums) in of_seed {
             let area = match level {
                 Level::Region => Some(""),
                 Level::Zone => zone.map(|zone| self.areas.zones[zone as usize].0.as_str()),
@@ -107,31 +125,31 @@ impl Measured {
         all
     }
 
-    fn figures(
-        &self,
-        sums: Option<&Sums>,
-        jobs_of_zone: Option<f64>,
-        rates: &Rates,
-        wishes: &Wishes,
-    ) -> Figures {
-        let (sums, expansion, [length, speed]) =
-            (sums.cloned().unwrap_or_default(), self.roads.expansion(), wishes.units.names());
-        let (distance, hours) = (wishes.units.distance(sums.metres), sums.travel_ms / HOUR_MS);
+    /// From an area's sums under each seed.
+    fn figures(&self, sums: &[Sums], jobs_of_zone: Option<f64>, rates: &Rates, wishes: &Wishes) -> Figures {
+        let (expansion, [length, speed]) = (self.roads.expansion(), wishes.units.names());
+        let each = |heading: &str, figure: &dyn Fn(&Sums) -> f64| {
+            (heading.into(), sums.iter().map(figure).collect())
+        };
+        let (distance, hours) =
+            (|it: &Sums| wishes.units.distance(it.metres), |it: &Sums| it.travel_ms / HOUR_MS);
         let mut figures = vec![
-            ("trips".into(), expansion * sums.trips),
-            ("unfinished".into(), expansion * sums.unfinished),
-            (format!("vehicle_{length}"), expansion * distance),
-            ("vehicle_hours".into(), expansion * hours),
-            ("delay_hours".into(), expansion * sums.delay_ms / HOUR_MS),
-            (format!("speed_{speed}"), distance / hours),
-            ("minutes_a_trip".into(), 60.0 * hours / sums.trips),
+            each("trips", &|it| expansion * it.trips),
+            each("unfinished", &|it| expansion * it.unfinished),
+            each(&format!("vehicle_{length}"), &|it| expansion * distance(it)),
+            each("vehicle_hours", &|it| expansion * hours(it)),
+            each("delay_hours", &|it| expansion * it.delay_ms / HOUR_MS),
+            each(&format!("speed_{speed}"), &|it| distance(it) / hours(it)),
+            each("minutes_a_trip", &|it| 60.0 * hours(it) / it.trips),
         ];
-        let kilograms = |place: usize| expansion * sums.grams.get(place).unwrap_or(&0.0) / 1000.0;
+        figures.extend(rates.pollutants.iter().enumerate().map(|(place, name)| {
+            each(&format!("{name}_kg"), &|it| expansion * it.grams.get(place).unwrap_or(&0.0) / 1000.0)
+        }));
+        // Only the first seed has skims.
+        let jobs = jobs_of_zone.filter(|_| sums[0].trips == 0.0).unwrap_or(sums[0].jobs / sums[0].trips);
         figures.extend(
-            rates.pollutants.iter().zip(0..).map(|(name, place)| (format!("{name}_kg"), kilograms(place))),
+            self.jobs_in_reach.as_ref().map(|_| (format!("jobs_within_{}", wishes.within), vec![jobs])),
         );
-        let jobs = jobs_of_zone.filter(|_| sums.trips == 0.0).unwrap_or(sums.jobs / sums.trips);
-        figures.extend(self.jobs_in_reach.as_ref().map(|_| (format!("jobs_within_{}", wishes.within), jobs)));
         figures
     }
 
@@ -146,23 +164,31 @@ impl Measured {
 /// Those of the classes, the zones and the districts. An area's row for all classes comes first.
 pub fn sheets(own: &Measured, base: Option<&Measured>, rates: &Rates, wishes: &Wishes) -> [Sheet; 3] {
     let sheet = |level: Level, keys: &[&str], areas: Vec<&str>| {
-        let (mut sheet, classes) = (Sheet::new(keys), &own.roads.rules.classes);
-        let [own_sums, base_sums] =
-            [Some(own), base].map(|case| case.map(|case| case.sums_by(level)).unwrap_or_default());
+        let confidence = match level {
+            Level::Zone => Confidence::for_places(own.travel.seeds()),
+            _ => Confidence::new(CONFIDENCE, own.travel.seeds()),
+        };
+        let (mut sheet, classes) = (Sheet::new(keys, confidence), &own.roads.rules.classes);
+        let [own_sums, base_sums] = [Some(own), base].map(|case| {
+            case.map(|case| Vec::from_iter(case.travel.sums.iter().map(|it| case.sums_by(level, it))))
+                .unwrap_or_default()
+        });
         let singly = classes.iter().filter(|_| classes.len() > 1).map(|class| class.name.as_str());
         for (area, class) in areas
             .iter()
             .flat_map(|&area| [ALL].into_iter().chain(singly.clone()).map(move |class| (area, class)))
         {
-            let figures = |case: &Measured, sums: &HashMap<_, Sums>| {
+            let figures = |case: &Measured, sums: &[HashMap<_, Sums>]| {
+                let sums =
+                    Vec::from_iter(sums.iter().map(|it| it.get(&(area, class)).cloned().unwrap_or_default()));
                 let jobs = matches!(level, Level::Zone).then(|| case.jobs_of(area, class)).flatten();
-                let mut figures = case.figures(sums.get(&(area, class)), jobs, rates, wishes);
+                let mut figures = case.figures(&sums, jobs, rates, wishes);
                 if matches!(level, Level::District) && case.areas.are_outlined && own.areas.are_outlined {
                     let on_roads = case.links.within(&case.areas, area, case.roads.expansion(), wishes.units);
                     figures.extend(
                         on_roads
                             .into_iter()
-                            .map(|(name, figure)| (name, if class == ALL { figure } else { f64::NAN })),
+                            .map(|(name, figure)| (name, if class == ALL { figure } else { vec![f64::NAN] })),
                     );
                 }
                 figures

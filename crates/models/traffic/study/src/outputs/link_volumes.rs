@@ -2,19 +2,13 @@
 
 use anyhow::Result;
 use tidewarp::Models;
+use tidewarp_report::measures::LINK_VOLUMES;
 use tidewarp_results::Writer;
 
 use super::parquet_file::{column, write, write_batches};
 use crate::interval::{Confidence, mean};
 use crate::names::roads_of;
 use crate::verdict::{Case, PROJECT, Seed};
-
-pub const LINK_VOLUMES: &str = "link_volumes.parquet";
-
-/// Higher than for the total, since among thousands of links many would pass a lower one by chance.
-pub fn link_confidence(seeds: usize) -> Confidence {
-    Confidence::new(0.99, seeds).for_whole_numbers()
-}
 
 pub fn write_link_volumes(folder: &Writer, models: &Models, seeds: &[Seed]) -> Result<()> {
     let roads = roads_of(&models.open_run(&folder.within(PROJECT))?.scenario)?;
@@ -32,7 +26,7 @@ pub fn write_link_volumes(folder: &Writer, models: &Models, seeds: &[Seed]) -> R
     };
     write_batches(folder, LINK_VOLUMES, (1..).zip(seeds).map(batch))?;
 
-    let confidence = link_confidence(seeds.len());
+    let confidence = Confidence::for_links(seeds.len());
     let change =
         |seed: &Seed, link| f64::from(volume(&seed.project, link)) - f64::from(volume(&seed.base, link));
     let changes: Vec<_> =

@@ -3,6 +3,9 @@
 use distrs::StudentsT;
 use serde::{Deserialize, Serialize};
 
+/// That of a total.
+pub const CONFIDENCE: f64 = 0.95;
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Interval {
     pub mean: f64,
@@ -23,9 +26,18 @@ impl Confidence {
         Self { deviations, least_variance: 0.0 }
     }
 
+    /// Higher than for a total, since among thousands of places many would pass a lower one by chance.
+    pub fn for_places(seeds: usize) -> Self {
+        Self::new(0.99, seeds)
+    }
+
+    pub fn for_links(seeds: usize) -> Self {
+        Self::for_places(seeds).for_whole_numbers()
+    }
+
     /// Small whole numbers are often the same under every seed, which is no proof that they are exact. So they
     /// are allowed at least the variance of rounding.
-    pub fn for_whole_numbers(self) -> Self {
+    fn for_whole_numbers(self) -> Self {
         Self { least_variance: 1.0 / 12.0, ..self }
     }
 
