@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::fmt::Display;
 use std::io::{IsTerminal, Write, stderr};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
@@ -20,8 +20,9 @@ const BRIEF_LINE_INTERVAL: Duration = Duration::from_secs(15);
 const RATE_SPAN: Duration = Duration::from_secs(5);
 const BAR_STEPS: u64 = 1000;
 
-/// Of runs that go on side by side, one has the bar.
-static HAS_BAR: AtomicBool = AtomicBool::new(false);
+/// Of runs that go on side by side, one speaks for all.
+static HAS_SPEAKER: AtomicBool = AtomicBool::new(false);
+static RUNS: AtomicUsize = AtomicUsize::new(0);
 
 #[derive(Clone, Copy)]
 pub struct Sample {
@@ -44,17 +45,21 @@ pub struct Progress {
     bar: Option<ProgressBar>,
     recent: VecDeque<(Instant, Sample)>,
     is_brief: bool,
+    speaks: bool,
     last_line: Instant,
 }
 
 impl Progress {
     pub fn new(spec: &ModelSpec) -> Self {
-        let bar = (stderr().is_terminal() && !HAS_BAR.swap(true, Ordering::Relaxed)).then(|| {
-            let style =
-                ProgressStyle::with_template("{wide_bar:.cyan/blue} {msg}").expect("the template is sound");
-            ProgressBar::new(BAR_STEPS).with_style(style)
-        });
-        Self { spec: spec.clone(), bar, recent: VecDeque::new(), is_brief: false, last_line: Instant::now() }
+        RUNS.fetch_add(1, Ordering::Relaxed);
+        Self {
+            spec: spec.clone(),
+            bar: None,
+            speaks: false,
+            recent: VecDeque::new(),
+            is_brief: false,
+            last_line: Instant::now(),
+        }
     }
 
     /// For a run of a chain, which shows the command's outlook in place of its own.
@@ -74,6 +79,15 @@ impl Progress {
         while self.recent.get(1).is_some_and(|(at, _)| now - *at > RATE_SPAN) {
             self.recent.pop_front();
         }
+        if !self.speaks {
+            if HAS_SPEAKER.swap(true, Ordering::Relaxed) {
+                return;
+            }
+            let style =
+                ProgressStyle::with_template("{wide_bar:.cyan/blue} {msg}").expect("the template is sound");
+            self.bar = stderr().is_terminal().then(|| ProgressBar::new(BAR_STEPS).with_style(style));
+            self.speaks = true;
+        }
         let (share, line) = (share_done(&self.spec, sample.gvt), self.line(now, sample));
         if let Some(bar) = &self.bar {
             bar.set_message(line);
@@ -88,6 +102,9 @@ impl Progress {
         if self.is_brief
             && let Shown { outlook: Some(outlook), run: Some([name, _]) } = &*shown()
         {
+            if RUNS.load(Ordering::Relaxed) > 1 {
+                return outlook.to_string();
+            }
             return format!("{outlook}; {name} is at {:.0}%", 100.0 * share_done(&self.spec, sample.gvt));
         }
         let (then, earlier) = self.recent[0];
@@ -110,8 +127,9 @@ impl Drop for Progress {
     fn drop(&mut self) {
         if let Some(bar) = &self.bar {
             bar.finish_and_clear();
-            HAS_BAR.store(false, Ordering::Relaxed);
         }
+        HAS_SPEAKER.fetch_and(!self.speaks, Ordering::Relaxed);
+        RUNS.fetch_sub(1, Ordering::Relaxed);
     }
 }
 

@@ -47,15 +47,11 @@ pub(super) struct Done {
 }
 
 impl Errand<'_> {
-    pub(super) fn carry_out(self, may_have_begun: bool, may_spread: bool) -> anyhow::Result<Done> {
+    pub(super) fn carry_out(self, may_spread: bool) -> anyhow::Result<Done> {
         let Self { name, id, scenario, model, agents, models, interrupt } = self;
         let (spec, stopwatch) = (model.spec(), Stopwatch::start());
         let (summary, files) = match agents {
             Some((cluster, folder, start)) => {
-                let start = match start {
-                    Start::Submit if may_have_begun => resuming(Vec::new(), false),
-                    start => start,
-                };
                 let (scenario, spec, folder, interrupt) = (&scenario, &spec, &folder, &*interrupt);
                 let (tables, stopwatch) = (Tables::LeftWithAgents, &stopwatch);
                 let order = Order { scenario, spec, models, folder, start, tables, stopwatch, interrupt };
@@ -76,9 +72,9 @@ impl<'a> Chain<'a> {
     /// Runs a scenario to its end, unless a run of this name has finished already. `inputs` are the ids of the runs
     /// whose tables it reads.
     pub fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&str]) -> anyhow::Result<ChainedRun> {
-        match self.prepare(name, scenario, inputs)? {
+        match self.prepare(name, scenario, inputs, false)? {
             Next::Finished(run) => Ok(run),
-            Next::Errand(errand) => self.take_in(errand.carry_out(false, false)?, false),
+            Next::Errand(errand) => self.take_in(errand.carry_out(false)?, false),
         }
     }
 
@@ -87,6 +83,7 @@ impl<'a> Chain<'a> {
         name: &str,
         scenario: Scenario,
         inputs: &[&str],
+        may_have_begun: bool,
     ) -> anyhow::Result<Next<'a>> {
         check_name(name)?;
         let id = self.id(name);
@@ -105,7 +102,7 @@ impl<'a> Chain<'a> {
         let agents = match self.request.engine.job() {
             Some(_) => {
                 let folder = self.folder.scratch_within(&copy_path(name), &model.spec().tables)?.into();
-                Some((self.cluster()?.clone(), folder, self.start()))
+                Some((self.cluster()?.clone(), folder, self.start(may_have_begun)))
             }
             None => None,
         };
@@ -246,9 +243,13 @@ impl<'a> Chain<'a> {
         Ok(self.cluster.get_or_init(|| cluster.into()))
     }
 
-    /// Only the first run after a stop can have been submitted before.
-    pub(super) fn start(&mut self) -> Start {
+    /// Only the first run after a stop can have been submitted before, unless others went on beside it.
+    pub(super) fn start(&mut self, may_have_begun: bool) -> Start {
         let is_replacement = !self.record.forgotten.is_empty();
-        self.resumption.take().map_or(Start::Submit, |resumption| resuming(resumption.dead, is_replacement))
+        match self.resumption.take() {
+            Some(resumption) => resuming(resumption.dead, is_replacement),
+            None if may_have_begun => resuming(Vec::new(), false),
+            None => Start::Submit,
+        }
     }
 }

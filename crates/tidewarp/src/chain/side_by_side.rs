@@ -5,6 +5,7 @@ use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use tidewarp_model::Scenario;
 use tidewarp_results::Writer;
 
+use super::results_folder::run_into;
 use super::running::Next;
 use super::spare_cores::CORES;
 use super::{Chain, ChainedRun};
@@ -15,6 +16,8 @@ use crate::request::Engine;
 const FEWEST_EVENTS_FOR_WORKERS: u64 = 6_000_000;
 /// With more threads than cores, the last few parts do not leave cores idle.
 const THREADS_FOR_A_CORE: usize = 2;
+/// With more, workers would gain more on the loadings than they lose to each other.
+const CORES_FOR_A_PART: usize = 8;
 /// The memory that a run in this process is allowed for, with its inputs and its tables.
 const BYTES_FOR_AN_EVENT: u64 = 30;
 /// A cluster's queue gives each of the runs that wait a few machines of its own.
@@ -43,25 +46,39 @@ fn threads_for(model: &dyn AnyModel) -> usize {
     }
 }
 
-/// Whether a chain of so many parts ends sooner in this process than on workers, which lose half their time to each other.
+/// Whether a chain of so many parts ends sooner in this process, where searches use the spare cores, than on workers.
 pub(crate) fn needs_no_workers(model: &dyn AnyModel, parts: usize) -> bool {
-    is_small(model) || parts > 1 && 2 * threads_for(model).min(parts) >= *CORES
+    let threads = threads_for(model);
+    is_small(model)
+        || parts > 1 && *CORES <= if threads < parts { 2 * threads } else { CORES_FOR_A_PART * parts }
 }
 
 impl<'c, 'a> Side<'_, 'c, 'a> {
     /// As [`Chain::run`].
     pub fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&str]) -> anyhow::Result<ChainedRun> {
         anyhow::ensure!(self.error.get().is_none(), "another part of the chain has stopped");
-        let next = self.chain().prepare(name, scenario, inputs)?;
+        let next = self.chain().prepare(name, scenario, inputs, self.is_resumed)?;
         let run = match next {
             Next::Finished(run) => run,
             Next::Errand(errand) => {
                 // `verify` keeps to the sequential engine.
                 let may_spread = self.chain().expected.is_none();
-                let done = errand.carry_out(self.is_resumed, may_spread)?;
+                let done = errand.carry_out(may_spread)?;
                 self.chain().take_in(done, true)?
             }
         };
+        self.ids.push(run.id.clone());
+        Ok(run)
+    }
+
+    /// As [`Chain::run_into`].
+    pub fn run_into(
+        &mut self,
+        name: &str,
+        scenario: Scenario,
+        inputs: &[&str],
+    ) -> anyhow::Result<ChainedRun> {
+        let run = run_into(self.chain, self.is_resumed, name, scenario, inputs)?;
         self.ids.push(run.id.clone());
         Ok(run)
     }

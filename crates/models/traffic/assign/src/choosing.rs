@@ -20,13 +20,22 @@ pub struct Choosing<N> {
     /// The loading before, which names the forks and has the times that drivers remember.
     yesterday: Option<EarlierRun>,
     perceived_percent: u32,
+    /// Whether the forks that had no full exit then lose their choice.
+    forgets: bool,
     forks: OnceLock<Option<Forks>>,
 }
 
 impl<N: BaseNetwork> Choosing<N> {
     fn forks(&self) -> Option<&Forks> {
         self.forks
-            .get_or_init(|| Forks::read(&self.routed.roads, self.yesterday.as_ref()?, self.perceived_percent))
+            .get_or_init(|| {
+                Forks::read(
+                    &self.routed.roads,
+                    self.yesterday.as_ref()?,
+                    self.perceived_percent,
+                    self.forgets,
+                )
+            })
             .as_ref()
     }
 }
@@ -48,6 +57,7 @@ impl<N: BaseNetwork> Network for Choosing<N> {
             routed: Routed::read(root, settings)?,
             yesterday: yesterday.transpose()?,
             perceived_percent: root.get("choice").get("perceived_percent").or(100).integer(0..=1000)?,
+            forgets: root.get("choice").get("forgets").or(false).flag()?,
             forks: OnceLock::new(),
         })
     }

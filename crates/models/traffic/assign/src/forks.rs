@@ -12,6 +12,7 @@ use tidewarp_model::{EarlierRun, LpId, Time};
 use tidewarp_traffic::rules::ClassId;
 use tidewarp_traffic::{Sight, Turn, WayLink};
 
+use crate::hidden_queues::FullExits;
 use crate::roads::{BaseNetwork, Roads};
 use crate::route::OpenRoute;
 use crate::router::{ArcId, Graph, Journey, Landmarks, NEVER, Router, Search, Start, TravelTimes};
@@ -71,11 +72,15 @@ impl Forks {
         roads: &Roads<N>,
         yesterday: &EarlierRun,
         perceived_percent: u32,
+        forgets: bool,
     ) -> Option<Self> {
         let graph = Graph::new(roads);
-        let ways = Ways::new(roads, &graph, ("ways of the next day", yesterday), || {
+        let name = if forgets { "ways of full forks" } else { "ways of the next day" };
+        let ways = Ways::new(roads, &graph, (name, yesterday), || {
             let mut forks = Ways::forks_of_twins(&graph);
-            forks.extend(Ways::forks_of(yesterday).into_iter().map(|(fork, _)| fork));
+            let full_exits = forgets.then(|| FullExits::read(yesterday, &graph));
+            let is_kept = |fork: &LpId| full_exits.as_ref().is_none_or(|exits| exits.has_any_at(*fork));
+            forks.extend(Ways::forks_of(yesterday).into_iter().map(|(fork, _)| fork).filter(is_kept));
             forks.sort_unstable();
             forks.dedup();
             forks

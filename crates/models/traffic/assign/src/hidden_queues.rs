@@ -90,6 +90,10 @@ impl FullExits {
         Self { starts, bins }
     }
 
+    pub fn has_any_at(&self, fork: LpId) -> bool {
+        !self.of(fork).is_empty()
+    }
+
     fn of(&self, fork: LpId) -> &[FullBin] {
         &self.bins[self.starts[fork as usize] as usize..self.starts[fork as usize + 1] as usize]
     }

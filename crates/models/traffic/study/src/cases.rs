@@ -213,9 +213,23 @@ impl<'a> Cases<'a> {
     /// Finds whether each case, where it stands, is on a knife's edge. A verdict allows for that only if both its cases were
     /// tipped after its last iteration.
     pub fn tip(&mut self, runner: &mut ChainRunner) -> Result<()> {
-        let mut branches = Vec::from_iter(self.bases.iter_mut().chain(&mut self.projects).flatten());
-        let expansion = self.expansion;
-        runner.side_by_side(&mut branches, |runner, branch| branch.tip(runner, expansion)).map(drop)
+        let branches = self.bases.iter_mut().chain(&mut self.projects).flatten();
+        let branches =
+            Vec::from_iter(branches.filter(|it| it.tipping_after(it.iterations().len()).is_none()));
+        let mut ways =
+            Vec::from_iter(branches.iter().flat_map(|branch| [(&**branch, false), (branch, true)]));
+        let hours = runner.side_by_side(&mut ways, |runner, &mut (branch, seem_longer)| {
+            if !branch.iterations().last().is_some_and(Iteration::has_forks) {
+                return Ok(0.0);
+            }
+            let tipped = branch.equilibrium.tip(runner, seem_longer)?;
+            runner.discard([&tipped])?;
+            Ok(tipped.total("travel_ms")? as f64 / 3.6e6)
+        })?;
+        for (branch, both) in branches.into_iter().zip(hours.chunks(2)) {
+            branch.tippings.insert(branch.iterations().len(), self.expansion * (both[1] - both[0]));
+        }
+        Ok(())
     }
 }
 
@@ -264,19 +278,5 @@ impl Branch {
             [.., previous, last] => runner.discard_iteration(previous, last),
             _ => Ok(()),
         }
-    }
-
-    fn tip(&mut self, runner: &mut SideRunner, expansion: f64) -> Result<()> {
-        let (iterations, mut hours) = (self.iterations().len(), 0.0);
-        if self.tippings.contains_key(&iterations) {
-            return Ok(());
-        }
-        if self.iterations().last().is_some_and(Iteration::has_forks) {
-            let [shorter, longer] = &self.equilibrium.tip_both_ways(runner)?;
-            runner.discard([shorter, longer])?;
-            hours = (longer.total("travel_ms")? as f64 - shorter.total("travel_ms")? as f64) / 3.6e6;
-        }
-        self.tippings.insert(iterations, expansion * hours);
-        Ok(())
     }
 }

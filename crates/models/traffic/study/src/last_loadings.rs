@@ -52,17 +52,23 @@ pub fn drive(
         let loading = runner.as_driven(&branch.equilibrium, last(branch)?, &name)?;
         loadings.push((name, branch, loading));
     }
-    for (case, (_, branch, loading)) in [PROJECT, BASE].into_iter().zip(&loadings) {
-        runner.run_into(case, loading.clone(), &last(branch)?.plans)?;
-        write_case(&mut runner.chain, case, loading, last(branch)?, skim_period_ms)?;
-    }
     // A generated city has no zones, and too many origins.
     let sums_trips = wholes.is_empty() && roads_of(runner.chain.scenario())?.is_imported();
     let trips = sums_trips.then(|| trips_table(cases.classes.len()));
-    let counted = runner.side_by_side(&mut loadings, |runner, (name, branch, loading)| {
-        count(runner, name, branch, loading.clone(), trips.as_ref())
-    })?;
-    let (mut counted, trips): (Vec<_>, Vec<_>) = counted.into_iter().unzip();
+    let with_folders = [PROJECT, BASE].into_iter().zip(&loadings);
+    let all =
+        with_folders.clone().map(|(case, it)| (Some(case), it)).chain(loadings.iter().map(|it| (None, it)));
+    let counted =
+        runner.side_by_side(&mut Vec::from_iter(all), |runner, (folder, (name, branch, loading))| {
+            match folder {
+                Some(case) => runner.run_into(case, loading.clone(), &last(branch)?.plans).map(|()| None),
+                None => count(runner, name, branch, loading.clone(), trips.as_ref()).map(Some),
+            }
+        })?;
+    for (case, (_, branch, loading)) in with_folders {
+        write_case(&mut runner.chain, case, loading, last(branch)?, skim_period_ms)?;
+    }
+    let (mut counted, trips): (Vec<_>, Vec<_>) = counted.into_iter().flatten().unzip();
     for (place, (_, branch, _)) in loadings.iter().enumerate() {
         // `resume` writes the routes and skims of the results folders again.
         branch.discard(runner, place < 2)?;

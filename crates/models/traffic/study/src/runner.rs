@@ -100,6 +100,12 @@ impl<'a> ChainRunner<'a> {
 }
 
 impl SideRunner<'_, '_, '_, '_> {
+    /// As [`ChainRunner::run_into`].
+    pub fn run_into(&mut self, name: &str, loading: Scenario, plans: &FinishedRun) -> Result<()> {
+        self.digests.push(self.side.run_into(name, loading, &[&plans.id])?.digest);
+        Ok(())
+    }
+
     /// As [`ChainRunner::discard`].
     pub fn discard<'r>(&mut self, runs: impl IntoIterator<Item = &'r FinishedRun>) -> Result<()> {
         runs.into_iter()

@@ -25,6 +25,8 @@ const WITNESSES: u64 = 500_000;
 const LARGE: u64 = 2_000_000;
 /// A queue of a minute is then misjudged by less than a vehicle's headway.
 const TIP_PERCENT: u32 = 1;
+/// Choice at so few costs little. See `journal/spare-cores.md`.
+const MOST_FORKS_KEPT: u64 = 500;
 /// A sample that has not converged in so many iterations is kept from it by its vehicles' own size.
 const SETTLING_AFTER: usize = 10;
 /// Forced releases do no harm if the hours change by no more than this share when vehicles wait so many times as long for them.
@@ -203,18 +205,17 @@ impl Equilibrium {
     /// Drives the last iteration twice more, with drivers at forks who think the queues there a little shorter than
     /// they are, and a little longer. The two are far apart if the equilibrium is on a knife's edge.
     pub fn tip_both_ways(&self, runner: &mut dyn Runner) -> Result<[FinishedRun; 2]> {
+        Ok([self.tip(runner, false)?, self.tip(runner, true)?])
+    }
+
+    /// One of those.
+    pub fn tip(&self, runner: &mut dyn Runner, seem_longer: bool) -> Result<FinishedRun> {
         let last = self.iterations.last().context("there is no iteration to tip")?;
-        let mut tip = |percent: u32| {
-            let keys = format!("choice={{yesterday='{}',perceived_percent={percent}}}", last.loading.id);
-            let scenario = with(&self.judged_loading(&last.plans, last.storage_percent), [keys]);
-            self.run(
-                runner,
-                &format!("{}{:03}-tipped-{percent}", self.prefix, self.iterations.len()),
-                scenario,
-                &[&last.loading, &last.plans],
-            )
-        };
-        Ok([tip(100 - TIP_PERCENT)?, tip(100 + TIP_PERCENT)?])
+        let percent = if seem_longer { 100 + TIP_PERCENT } else { 100 - TIP_PERCENT };
+        let keys = format!("choice={{yesterday='{}',perceived_percent={percent}}}", last.loading.id);
+        let scenario = with(&self.judged_loading(&last.plans, last.storage_percent), [keys]);
+        let name = format!("{}{:03}-tipped-{percent}", self.prefix, self.iterations.len());
+        self.run(runner, &name, scenario, &[&last.loading, &last.plans])
     }
 
     /// What suits the next iteration. `left` is how many may follow it, and the last has the true storage.
@@ -339,12 +340,24 @@ impl Equilibrium {
         stuck_ms: Option<Time>,
     ) -> Result<FinishedRun> {
         let yesterday = self.iterations.last().map(|last| &last.loading).filter(|run| run.had_choice());
-        let keys = yesterday.map(|run| format!("yesterday='{}'", run.id)).unwrap_or_default();
+        let forgets = if self.has_stale_forks() { ",forgets=true" } else { "" };
+        let keys = yesterday.map(|run| format!("yesterday='{}'{forgets}", run.id)).unwrap_or_default();
         let overrides = [format!("choice={{{keys}}}")]
             .into_iter()
             .chain(stuck_ms.map(|ms| format!("queues.stuck={ms}ms")));
         let scenario = with(&self.judged_loading(&self.plans, storage_percent), overrides);
         self.run(runner, name, scenario, &Vec::from_iter(yesterday.into_iter().chain([&self.plans])))
+    }
+
+    /// Whether it is a new case of a comparison, whose study came out of gridlock with many forks that only that had blocked.
+    fn has_stale_forks(&self) -> bool {
+        let is_calm_with_many = |last: &Iteration| {
+            !last.is_locked_up() && last.loading.total("forks").is_ok_and(|forks| forks > MOST_FORKS_KEPT)
+        };
+        self.outset == Outset::Branch
+            && self.own_iterations().is_empty()
+            && self.iterations.last().is_some_and(is_calm_with_many)
+            && self.iterations.iter().any(Iteration::is_locked_up)
     }
 
     fn replan(

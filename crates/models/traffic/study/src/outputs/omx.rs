@@ -3,11 +3,13 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use rust_hdf5::format::messages::filter::{FilterPipeline, apply_filters};
 use rust_hdf5::{DatatypeMessage, H5Dataset, H5File, H5Group};
 use tidewarp::Folder;
 use tidewarp_results::Writer;
 
 const VERSION: &[u8] = b"0.2";
+const DEFLATION: u32 = 1;
 const LOOKUP: &str = "zone";
 
 pub struct OmxFile<'a> {
@@ -38,8 +40,12 @@ impl<'a> OmxFile<'a> {
 
     /// Readers take only chunked datasets for matrices.
     pub fn add(&self, name: &str) -> Result<Matrix> {
-        let matrix =
-            self.data.new_dataset::<f32>().shape([self.zones; 2]).chunk(&[1, self.zones]).shuffle_deflate(1);
+        let matrix = self
+            .data
+            .new_dataset::<f32>()
+            .shape([self.zones; 2])
+            .chunk(&[1, self.zones])
+            .shuffle_deflate(DEFLATION);
         Ok(Matrix(matrix.create(name)?))
     }
 
@@ -53,7 +59,14 @@ impl<'a> OmxFile<'a> {
 pub struct Matrix(H5Dataset);
 
 impl Matrix {
-    pub fn write_row(&self, row: u64, values: impl Iterator<Item = f32>) -> Result<()> {
-        Ok(self.0.write_chunk_at(&[row, 0], &Vec::from_iter(values.flat_map(f32::to_le_bytes)))?)
+    /// Shuffles and deflates a row, which any thread may do.
+    pub fn pack_row(values: impl Iterator<Item = f32> + Clone) -> Result<Vec<u8>> {
+        let shuffled =
+            (0..size_of::<f32>()).flat_map(|byte| values.clone().map(move |it| it.to_le_bytes()[byte]));
+        Ok(apply_filters(&FilterPipeline::deflate(DEFLATION), &Vec::from_iter(shuffled))?)
+    }
+
+    pub fn write_row(&self, row: u64, packed: &[u8]) -> Result<()> {
+        Ok(self.0.write_chunk_raw_at(&[row, 0], packed, 0)?)
     }
 }

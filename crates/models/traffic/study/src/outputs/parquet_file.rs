@@ -1,5 +1,6 @@
 //! Writing Parquet files from columns.
 
+use std::fs::File;
 use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
@@ -7,8 +8,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use arrow_array::{ArrayRef, BooleanArray, Float32Array, Float64Array, Int64Array, RecordBatch, StringArray};
 use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
+use parquet::file::writer::SerializedFileWriter;
 use tidewarp_results::Writer;
 
 pub type Columns = Vec<(&'static str, ArrayRef)>;
@@ -55,12 +58,7 @@ pub fn write_batches(
     name: impl AsRef<Path>,
     batches: impl IntoIterator<Item = Columns>,
 ) -> Result<()> {
-    Ok(folder.write(name, &encode(Vec::new(), batches.into_iter().map(Ok))?)?)
-}
-
-/// The same, for a table that may be too large to hold even when it is compressed.
-pub fn encode<Out: Write + Send>(out: Out, batches: impl Iterator<Item = Result<Columns>>) -> Result<Out> {
-    encode_with(WriterProperties::builder(), out, batches)
+    Ok(folder.write(name, &encode_with(WriterProperties::builder(), batches.into_iter())?)?)
 }
 
 /// For a table of whole numbers that seldom repeat, of which a dictionary would be dear and useless.
@@ -69,24 +67,78 @@ pub fn encode_numbers(batches: impl Iterator<Item = Columns>) -> Result<Vec<u8>>
         .set_dictionary_enabled(false)
         .set_encoding(Encoding::DELTA_BINARY_PACKED)
         .set_statistics_enabled(EnabledStatistics::Chunk);
-    encode_with(by_differences, Vec::new(), batches.map(Ok))
+    encode_with(by_differences, batches)
 }
 
-fn encode_with<Out: Write + Send>(
+fn encode_with(
     properties: WriterPropertiesBuilder,
-    out: Out,
-    batches: impl Iterator<Item = Result<Columns>>,
-) -> Result<Out> {
-    let batch = |columns: Result<Columns>| {
-        let columns = columns?.into_iter().map(|(name, array)| (name, array, true));
-        anyhow::Ok(RecordBatch::try_from_iter_with_nullable(columns)?)
-    };
-    let mut batches = batches.map(batch);
+    batches: impl Iterator<Item = Columns>,
+) -> Result<Vec<u8>> {
+    let mut batches = batches.map(batch_of);
     let first = batches.next().context("a table needs its columns")??;
-    let properties = properties.set_compression(Compression::ZSTD(ZstdLevel::default())).build();
-    let mut writer = ArrowWriter::try_new(out, first.schema(), Some(properties))?;
+    let mut writer = writer_for(Vec::new(), &first, properties)?;
     for batch in std::iter::once(Ok(first)).chain(batches) {
         writer.write(&batch?)?;
     }
     Ok(writer.into_inner()?)
+}
+
+fn batch_of(columns: Columns) -> Result<RecordBatch> {
+    Ok(RecordBatch::try_from_iter_with_nullable(
+        columns.into_iter().map(|(name, array)| (name, array, true)),
+    )?)
+}
+
+fn writer_for<Out: Write + Send>(
+    out: Out,
+    like: &RecordBatch,
+    properties: WriterPropertiesBuilder,
+) -> Result<ArrowWriter<Out>> {
+    let properties = properties.set_compression(Compression::ZSTD(ZstdLevel::default())).build();
+    Ok(ArrowWriter::try_new(out, like.schema(), Some(properties))?)
+}
+
+/// A table that may be too large to hold, or for one thread to encode.
+pub struct LargeFile {
+    file: SerializedFileWriter<File>,
+    encoders: ArrowRowGroupWriterFactory,
+}
+
+pub struct RowGroup(Vec<ArrowColumnChunk>);
+
+impl LargeFile {
+    pub fn create(path: &Path, like: Columns) -> Result<Self> {
+        let fractions = like.iter().filter(|(_, array)| array.data_type().is_floating());
+        let properties = fractions.fold(WriterProperties::builder(), |properties, &(name, _)| {
+            properties.set_column_dictionary_enabled(name.into(), false)
+        });
+        let (file, encoders) =
+            writer_for(File::create(path)?, &batch_of(like)?, properties)?.into_serialized_writer()?;
+        Ok(Self { file, encoders })
+    }
+
+    /// Any thread may call it.
+    pub fn encoder(&self) -> impl Fn(Columns) -> Result<RowGroup> + Sync {
+        let encoders = &self.encoders;
+        |columns| {
+            // Only encryption needs a group's number.
+            let (batch, mut writers) = (batch_of(columns)?, encoders.create_column_writers(0)?);
+            for ((writer, field), array) in
+                writers.iter_mut().zip(batch.schema().fields()).zip(batch.columns())
+            {
+                compute_leaves(field, array)?.iter().try_for_each(|leaf| writer.write(leaf))?;
+            }
+            Ok(RowGroup(writers.into_iter().map(|writer| writer.close()).collect::<Result<_, _>>()?))
+        }
+    }
+
+    pub fn append(&mut self, RowGroup(chunks): RowGroup) -> Result<()> {
+        let mut group = self.file.next_row_group()?;
+        chunks.into_iter().try_for_each(|chunk| chunk.append_to_row_group(&mut group))?;
+        Ok(group.close().map(drop)?)
+    }
+
+    pub fn close(self) -> Result<()> {
+        Ok(self.file.close().map(drop)?)
+    }
 }

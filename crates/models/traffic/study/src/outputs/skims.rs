@@ -2,7 +2,6 @@
 //! Trips are spread evenly over the nodes of their zones, so these are means over the pairs of nodes that have a way.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 
 use anyhow::Result;
 use rayon::prelude::*;
@@ -12,12 +11,13 @@ use tidewarp_results::Writer;
 use tidewarp_traffic::rules::ClassId;
 
 use super::last_loading::LastLoading;
-use super::omx::OmxFile;
-use super::parquet_file::{column, encode, write};
+use super::omx::{Matrix, OmxFile};
+use super::parquet_file::{LargeFile, column, write};
 use super::zones::{Zone, zones};
 
 /// Only so many are held at once, since a table between nodes has billions.
-const CELLS_AT_A_TIME: usize = 1 << 20;
+const CELLS_IN_A_BLOCK: usize = 1 << 17;
+const BLOCKS_FOR_A_THREAD: usize = 4;
 
 /// The last two are written only if there are tolls.
 const MEASURES: [&str; 4] = ["time_s", "distance_m", "toll", "cost_s"];
@@ -72,32 +72,51 @@ pub fn write_skims(
         .into_iter()
         .flat_map(|period| (0..classes.len() as ClassId).map(move |class| (period, class)));
     let tables = tables.map(matrices).collect::<Result<Vec<_>>>()?;
-    let batches = tables.into_iter().flat_map(|(period, class, matrices)| {
-        let blocks = zones.chunks(CELLS_AT_A_TIME.div_ceil(zones.len()));
-        let rows =
-            blocks.flat_map(move |origins| skim(loading, origins, zones, class, period + period_ms / 2));
-        zones.iter().zip(rows).zip(0..).map(move |((origin, row), number)| {
-            for (measure, matrix) in matrices.iter().enumerate() {
-                matrix
-                    .write_row(number, row.iter().map(|cell| cell.map_or(f32::NAN, |cell| cell[measure])))?;
+    let columns_of = |period: Time, class: ClassId, origins: &[Zone], cells: &[Cell]| {
+        let pairs =
+            Vec::from_iter(origins.iter().flat_map(|origin| zones.iter().map(move |zone| [origin, zone])));
+        let mut columns = vec![
+            column("period_start", &pairs, |_| period as i64),
+            column("origin_zone", &pairs, |[origin, _]| origin.id.as_str()),
+            column("destination_zone", &pairs, |[_, zone]| zone.id.as_str()),
+        ];
+        let of_measure =
+            |(&name, place): (_, usize)| column(name, cells, |cell| cell.map(|cell| cell[place]));
+        columns.extend(measures.iter().zip(0..).map(of_measure));
+        columns.extend(class_name(class).map(|name| column("class_name", &pairs, |_| name)));
+        columns
+    };
+    let (draft, rows) =
+        (folder.place(format!("{}skims", Folder::DRAFT_PREFIX)), CELLS_IN_A_BLOCK.div_ceil(zones.len()));
+    let mut parquet = LargeFile::create(&draft, columns_of(0, 0, &[], &[]))?;
+    let blocks = tables
+        .iter()
+        .flat_map(|table| zones.chunks(rows).zip((0..).step_by(rows)).map(move |it| (table, it)));
+    for wave in Vec::from_iter(blocks).chunks(BLOCKS_FOR_A_THREAD * rayon::current_num_threads()) {
+        let encode = parquet.encoder();
+        let tasks =
+            Vec::from_iter(wave.iter().map(|&(&(period, class, _), (origins, _))| (period, class, origins)));
+        let encoded = tasks.into_par_iter().map(move |(period, class, origins)| {
+            let rows = skim(loading, origins, zones, class, period + period_ms / 2);
+            let packed = rows.iter().flat_map(|row| {
+                (0..measures.len())
+                    .map(|it| Matrix::pack_row(row.iter().map(|cell| cell.map_or(f32::NAN, |cell| cell[it]))))
+            });
+            Ok((
+                packed.collect::<Result<Vec<_>>>()?,
+                encode(columns_of(period, class, origins, &rows.concat()))?,
+            ))
+        });
+        for (&((.., matrices), (_, first)), (packed, group)) in
+            wave.iter().zip(encoded.collect::<Result<Vec<_>>>()?)
+        {
+            for (row, packed) in (first..).zip(packed.chunks(measures.len())) {
+                matrices.iter().zip(packed).try_for_each(|(matrix, packed)| matrix.write_row(row, packed))?;
             }
-            let mut columns = vec![
-                column("period_start", zones, |_| period as i64),
-                column("origin_zone", zones, |_| origin.id.as_str()),
-                column("destination_zone", zones, |zone| zone.id.as_str()),
-            ];
-            columns.extend(
-                measures
-                    .iter()
-                    .zip(0..)
-                    .map(|(name, place)| column(name, &row, |cell| cell.map(|cell| cell[place]))),
-            );
-            columns.extend(class_name(class).map(|name| column("class_name", zones, |_| name)));
-            Ok(columns)
-        })
-    });
-    let draft = folder.place(format!("{}skims", Folder::DRAFT_PREFIX));
-    encode(File::create(&draft)?, batches)?;
+            parquet.append(group)?;
+        }
+    }
+    parquet.close()?;
     folder.publish_draft(&draft, "skims.parquet")?;
     omx.publish("skims.omx")
 }
