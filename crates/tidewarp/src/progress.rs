@@ -86,7 +86,7 @@ impl Progress {
             let style =
                 ProgressStyle::with_template("{wide_bar:.cyan/blue} {msg}").expect("the template is sound");
             self.bar = stderr().is_terminal().then(|| ProgressBar::new(BAR_STEPS).with_style(style));
-            self.speaks = true;
+            (self.speaks, self.last_line) = (true, now);
         }
         let (share, line) = (share_done(&self.spec, sample.gvt), self.line(now, sample));
         if let Some(bar) = &self.bar {

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use tidewarp::{Chain, Exit, Folder, Launcher, Models, Needs, Unattended};
-use tidewarp_study::{Comparison, Project, Purpose};
+use tidewarp_study::{Comparison, Project, Purpose, roads_of};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -30,8 +30,9 @@ pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
         (minutes, _) => minutes.filter(|&minutes| minutes > 0).map(|minutes| u64::from(minutes) * 60_000),
     };
     let project = Project::read(&options.project, &scenario).map_err(Exit::BadInput.mark())?;
+    let sums_trips = roads_of(&scenario)?.is_imported();
     let launcher = options.launcher.for_parts(2 * terms.seeds as usize);
-    let purpose = Purpose::Comparison(Box::new(Comparison { project, skim_period_ms, terms }));
+    let purpose = Purpose::Comparison(Box::new(Comparison { project, skim_period_ms, sums_trips, terms }));
     let outputs = Needs { names: purpose.outputs(), ..Needs::default() };
     let chain = launcher.start_chain(scenario, &purpose, &options.out, outputs, models)?;
     options.unattended.see_through::<super::TrafficCommand>(chain)

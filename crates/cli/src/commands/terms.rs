@@ -18,8 +18,8 @@ pub struct Options {
     /// this there are 10, 20, 40 or 80, as the routes and the effect need to settle
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=999))]
     iterations: Option<u32>,
-    /// Iterates only the trips that come within so many minutes' drive of a project, or that it could attract
-    /// [default: all the trips]
+    /// Iterates only the trips that come within so many minutes' drive of a project, or that it could attract. 0 is all
+    /// the trips [default: 4 if they drive over 20 million links, and otherwise 0]
     #[arg(long, value_name = "MINUTES", value_parser = clap::value_parser!(u32).range(0..=1440))]
     region: Option<u32>,
     /// For the study of a sample: makes a quick estimate on the sample alone, and no verdict on all the trips

@@ -51,8 +51,8 @@ impl Rig {
 #[test]
 fn trips_are_summed_by_class_zone_and_district() {
     let rig = studied();
-    rig.write("zones.csv", "TAZ;District;Jobs\n1;West;10\n4;East;1000\n5;East;0\n");
-    rig.write("rates.csv", "class,speed_kph,CO2 (g/km),nox_g_per_mile\nall,40,100,0\ntruck,40,1000,1.609344\ntruck,80,600,1.609344\n");
+    rig.write("zones.csv", "TAZ;District;Jobs\n1;West;10\n4;East;1000\n5;EAST;0\n");
+    rig.write("rates.csv", "class,speed_kph,CO2 (g/km),nox_g_per_mile,source\nall,40,100,0,made up\ntruck,40,1000,1.609344,\ntruck,80,600,1.609344,\n");
     rig.ok("measure study --zone-data zones.csv --rates rates.csv --within 10 --out metric");
     let trucks = [
         ("trips", 100.0),
@@ -183,6 +183,7 @@ fn files_that_leave_a_doubt_are_refused() {
     for (option, text, says) in [
         ("zone-data", "zone_id,jobs\n9,1\n", "file:2: the network has no zone `9`"),
         ("zone-data", "zone_id,jobs\n1,1\n1,2\n", "file:3: zone `1` has another row"),
+        ("zone-data", "zone_id,jobs\n", "it has no rows"),
         ("rates", "speed,co2_g_per_km\n10,1\n", "`speed` has no known unit"),
         ("rates", "speed_mph,co2\n10,1\n", "`co2` has no known unit"),
         ("rates", "class,speed_mph,co2_g_per_km\ncar,10,1\n", "no row is for the class `truck`"),

@@ -57,6 +57,14 @@ fn a_region_gives_the_verdict_and_the_outputs_of_the_whole() {
             "{total}"
         );
     }
+    let [whole, region] = ["whole", "out"].map(|out| {
+        rig.ok(&format!("measure {out} --out {out}-measured"));
+        rig.json(&format!("{out}-measured/measures.json"))
+    });
+    for figure in ["trips", "vehicle_km", "vehicle_hours", "vehicle_hours_change", "vehicle_hours_margin"] {
+        let [whole, region] = [&whole, &region].map(|it| it["totals"][figure].as_f64().unwrap());
+        assert!((whole - region).abs() < 0.5, "{figure}: {region} for {whole}");
+    }
     let volumes = |out: &str| Vec::from_iter(rig.batches(&format!("{out}/link_volumes.parquet")));
     assert!(whole["region"].is_null() && volumes("whole") == volumes("out"));
     assert_eq!(rig.summary("out/project").digest, rig.summary("whole/project").digest);

@@ -25,65 +25,54 @@ const FIRST_SEED = measures.seeds > 1 ? ", under the first seed" : "";
 const withChange = (key) => (row) => (hasBase ? withRemark(amount(row[key]), changeOf(row, key)) : amount(row[key]));
 const hoursSaved = (zone) => (-clearMinutes(zone) * zone.trips) / 60;
 const LOADS = new Ramp("#c9d3df", "#7fb2d8", "#f2c14e", "#c93a3a");
+const JOBS = new Ramp("#f2e3b3", "#5fb5a0", "#1d3f7a");
 const CHANGES = new Ramp(COLOURS.blue, "#d9dee5", COLOURS.red);
 
-/** `draw` gets a context, and a function from the network's coordinates to its own. */
-function showMap(title, note, [ramp, low, high], draw) {
-  const parent = card(byId("maps"), title, note);
-  const canvas = parent.appendChild(element("canvas"));
-  Object.assign(canvas.style, { display: "block", width: "100%", height: "460px" });
-  const legend = parent.appendChild(element("div"));
-  ramp.showLegend(legend, low, high);
-  Object.assign(legend.style, { display: "flex", gap: "8px", alignItems: "center" });
-  Object.assign(legend.children[1].style, { width: "140px", height: "8px" });
-  const points = [...lines.flatMap((line) => [line.slice(0, 2), line.slice(2, 4)]), ...measures.zones.map(([at]) => at).filter(Boolean)];
-  const [[west, east], [south, north]] = [0, 1].map((axis) =>
-    points.reduce(([least, most], point) => [Math.min(least, point[axis]), Math.max(most, point[axis])], [Infinity, -Infinity]),
-  );
-  new ResizeObserver(() => {
-    const { clientWidth: width, clientHeight: height } = canvas;
-    const scale = Math.min((width - 30) / (east - west || 1), (height - 30) / (north - south || 1));
-    draw(freshContext(canvas), (x, y) => [width / 2 + (x - (west + east) / 2) * scale, height / 2 - (y - (south + north) / 2) * scale]);
-  }).observe(canvas);
-}
+const showMap = (title, note, legend, draw) => new PlainMap(card(byId("maps"), title, note), lines, legend, draw);
 
-/** `looks` gives a line's colour and width. Each is drawn a little to its right, so that both directions show. */
-function drawLines(context, place, looks) {
-  for (const [line, [colour, width]] of lines.map((line) => [line, looks(line)]).sort((one, other) => one[1][1] - other[1][1])) {
-    const [[x, y], [toX, toY]] = [place(line[0], line[1]), place(line[2], line[3])];
-    const aside = width / 2 / (Math.hypot(toX - x, toY - y) || 1);
-    Object.assign(context, { strokeStyle: `rgb(${colour})`, lineWidth: width });
-    context.stroke(new Path2D(`M${x - (toY - y) * aside} ${y + (toX - x) * aside} l${toX - x} ${toY - y}`));
-  }
-}
-
+/** Gives the first. */
 function showLinkMaps() {
   const widest = lines.length > 5000 ? 2 : 4;
-  showMap("Volume over capacity", `In each link's busiest hour${FIRST_SEED}`, [LOADS, "0", "1"], (context, place) =>
-    drawLines(context, place, ([, , , , load]) => [LOADS.at(load), 0.6 + widest * Math.min(load, 1) ** 2]),
+  const loads = showMap("Volume over capacity", `In each link's busiest hour${FIRST_SEED}`, [LOADS, "0", "1"], (map) =>
+    map.drawLines(([, , , , load]) => [LOADS.at(load), 0.6 + widest * Math.min(load, 1) ** 2]),
   );
-  if (!hasBase) return;
+  if (!hasBase) return loads;
   const change = (line) => unlessChance(line[5], line[6]);
   const most = lines.reduce((most, line) => Math.max(most, Math.abs(change(line))), 1);
   const strength = (line) => Math.sqrt(Math.abs(change(line)) / most);
-  showMap("Change in volume", `Vehicles over the whole run${BY_CHANCE}`, [CHANGES, format.signed(-most, amount), format.signed(most, amount)], (context, place) =>
-    drawLines(context, place, (line) => [CHANGES.at(0.5 + (Math.sign(line[5]) * strength(line)) / 2), 0.6 + widest * strength(line)]),
+  showMap("Change in volume", `Vehicles over the whole run${BY_CHANCE}`, [CHANGES, format.signed(-most, amount), format.signed(most, amount)], (map) =>
+    map.drawLines((line) => [CHANGES.at(0.5 + (Math.sign(line[5]) * strength(line)) / 2), 0.6 + widest * strength(line)]),
   );
+  return loads;
+}
+
+/** `along` gives a zone's place on the ramp. */
+function showZoneMap(title, note, legend, zones, along) {
+  const busiest = zones.reduce((most, [, zone]) => Math.max(most, zone.trips), 1);
+  return showMap(title, `${note}. Larger dots have more trips`, legend, (map) => {
+    map.drawLines(() => [[228, 232, 238], 0.6]);
+    for (const [at, zone] of zones) {
+      map.context.fillStyle = `rgb(${legend[0].at(along(zone))})`;
+      map.context.fill(map.circle(at, 2 + Math.min(14, (110 * map.zoom) / Math.sqrt(zones.length)) * Math.sqrt(zone.trips / busiest)));
+    }
+  });
+}
+
+function showAccess() {
+  const [key, zones] = [EXTRAS.find((key) => key.startsWith("jobs_within")), measures.zones.filter(([at]) => at)];
+  if (!key) return;
+  const most = zones.reduce((most, [, zone]) => Math.max(most, zone[key]), 1);
+  showZoneMap(LABELS[key], `From each zone${FIRST_SEED}`, [JOBS, "0", amount(most)], zones, (zone) => zone[key] / most);
 }
 
 function showWinners() {
-  const zones = measures.zones.filter(([at, zone]) => at && zone.minutes_a_trip_change != null);
+  const size = ([, zone]) => Math.abs(clearMinutes(zone));
+  const zones = measures.zones.filter(([at, zone]) => at && zone.minutes_a_trip_change != null).sort((one, other) => size(one) - size(other));
   if (!zones.length) return;
-  const [most, busiest] = [(zone) => Math.abs(clearMinutes(zone)), (zone) => zone.trips].map((size) => Math.max(0.01, ...zones.map(([, zone]) => size(zone))));
-  showMap("Who wins and who loses", `Minutes a trip, by the zone that it starts in. Larger dots have more trips${BY_CHANCE}`, [CHANGES, format.signed(-most, amount), format.signed(most, amount)], (context, place) => {
-    drawLines(context, place, () => [[228, 232, 238], 0.6]);
-    for (const [at, zone] of zones.toSorted(([, one], [, other]) => Math.abs(clearMinutes(one)) - Math.abs(clearMinutes(other)))) {
-      context.fillStyle = `rgb(${CHANGES.at(0.5 + clearMinutes(zone) / most / 2)})`;
-      context.beginPath();
-      context.arc(...place(...at), 2 + Math.min(14, 110 / Math.sqrt(zones.length)) * Math.sqrt(zone.trips / busiest), 0, 2 * Math.PI);
-      context.fill();
-    }
-  });
+  const [most, note] = [Math.max(0.01, size(zones.at(-1))), `Minutes a trip, by the zone that it starts in${BY_CHANCE}`];
+  const legend = [CHANGES, format.signed(-most, amount), format.signed(most, amount)];
+  const map = showZoneMap("Who wins and who loses", note, legend, zones, (zone) => 0.5 + clearMinutes(zone) / most / 2);
+  const visit = (row) => map.visit(zones.find(([, zone]) => zone === row)[0]);
   const columns = [
     ["Zone", (zone) => element("span.name", zone.zone_id)],
     ["Trips", (zone) => format.count(zone.trips)],
@@ -93,13 +82,13 @@ function showWinners() {
   for (const [title, sign] of [["Zones that gain most", 1], ["Zones that lose most", -1]]) {
     const own = zones.map(([, zone]) => zone).filter((zone) => sign * hoursSaved(zone) > 0);
     const listed = own.toSorted((one, other) => sign * (hoursSaved(other) - hoursSaved(one))).slice(0, LISTED_ZONES);
-    table(card(byId("zones"), title, `${own.length} of ${zones.length} do${measures.seeds > 1 ? ", with 99% confidence" : ""}`), listed, columns, { visit() {}, otherwise: "None" });
+    table(card(byId("zones"), title, `${own.length} of ${zones.length} do${measures.seeds > 1 ? ", with 99% confidence" : ""}`), listed, columns, { visit, otherwise: "None" });
   }
 }
 
 function showAreas(title, note, key, rows) {
   const columns = [[title, (row) => element("span.name", row[key])], ...Object.entries(LABELS).map(([key, label]) => [label, withChange(key)])];
-  if (rows.length) table(card(byId("areas").appendChild(element("div.grid")), `By ${title.toLowerCase()}`, note), rows, columns, { visit() {} });
+  if (rows.length) table(card(byId("areas").appendChild(element("div.grid")), `By ${title.toLowerCase()}`, note), rows, columns, {});
 }
 
 function showWorst(title, note, key) {
@@ -108,13 +97,14 @@ function showWorst(title, note, key) {
     ["V/C", (row) => row.volume_over_capacity?.toFixed(2) ?? ""],
     ["Hours caused", withChange("delay_hours_caused")],
     ["Hours held", withChange("delay_hours")],
-  ], { visit() {}, otherwise: "Nobody was delayed" });
+  ], { visit: (row) => loadMap.visit(row.at), otherwise: "Nobody was delayed" });
 }
 
 showHeader(measures.name, hasBase ? `Measures, and their changes from the base${measures.seeds > 1 ? ` · means over ${measures.seeds} seeds, ± what chance allows` : ""}` : "Measures", measures.warnings);
 byId("figures").append(...Object.entries(LABELS).map(([key, label]) => figure(label, amount(totals[key]), changeOf(totals, key))));
-showLinkMaps();
+const loadMap = showLinkMaps();
 showWinners();
+showAccess();
 showAreas("Class", "Whole trips", "class", measures.classes.slice(1));
 showAreas("District", "Whole trips, by where they start", "district", measures.districts.filter((row) => row.class === "all" && row.trips > 0));
 showWorst("Links that cause queues", "Each is charged with the delay on all the links that back up from it", "delay_hours_caused");

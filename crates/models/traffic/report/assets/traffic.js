@@ -174,7 +174,7 @@ class TrafficReport {
     ];
     const lost = this.morning.connector_delay_ms;
     const connectors = lost ? ` The connectors of zones are left out, with ${format.hours(lost)} vehicle-hours.` : "";
-    const note = `The links on which most time was lost. Choose one to see it at its worst. ${this.originWaits()}${connectors}`;
+    const note = `The links on which most time was lost. The cause may lie further on, which tidewarp measure finds. Choose one to see it at its worst. ${this.originWaits()}${connectors}`;
     table(card(byId("links"), "Worst bottlenecks", note), bottlenecks, columns, {
       visit,
       otherwise: "Nobody was delayed.",

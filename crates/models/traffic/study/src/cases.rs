@@ -18,13 +18,16 @@ use crate::names::roads_of;
 use crate::project::Project;
 use crate::regions;
 use crate::runner::{ChainRunner, SideRunner};
-use crate::study::{State, StudyRecord, describe, percent};
+use crate::study::{State, StudyRecord, describe, expanded, percent};
 use crate::time_left::Countdown;
 
 pub const BASE: &str = "base";
 /// Unless the user gives their number, a project has as many iterations as one of these.
 const STAGES: [usize; 4] = [10, 20, 40, 80];
 const MOST_TRIPS_OF_A_CHEAP_STUDY: u64 = 500_000;
+/// `journal/regions.md` sets regions against a whole network of about this size.
+const MOST_TRAVERSALS_JUDGED_WHOLE: u64 = 20_000_000;
+const USUAL_REACH_MINUTES: u32 = 4;
 const FIRST_STEP: usize = 2;
 const STEP: usize = 5;
 /// How long loadings go on after the scenario's `end`. A trip that was counted only so far would hide a project's cost.
@@ -54,11 +57,12 @@ impl Terms {
         stages.iter().copied().find(|&stage| stage > done)
     }
 
-    /// `None` if projects are judged on the whole network, which is the default. Regions drive far fewer trips and have a
-    /// tenth of the noise, but nothing yet shows that they are unbiased on a large network. Give them to large studies once
-    /// something does. See `journal/regions.md`.
+    /// `None` if projects are judged on the whole network.
     pub(crate) fn reach_minutes(&self) -> Option<u32> {
-        self.region_minutes.filter(|&it| it > 0)
+        let traversals =
+            self.study.history.last().map_or(0, |last| expanded(last.traversals, self.study.expansion));
+        let usual = (traversals > MOST_TRAVERSALS_JUDGED_WHOLE).then_some(USUAL_REACH_MINUTES);
+        self.region_minutes.or(usual).filter(|&it| it > 0)
     }
 
     fn most_iterations(&self) -> usize {

@@ -19,6 +19,9 @@ pub struct Comparison {
     pub project: Project,
     /// The length of the skims' periods, unless none are wanted.
     pub skim_period_ms: Option<Time>,
+    /// Whether it keeps sums of each seed's trips. A generated city has no zones, and too many origins for that.
+    #[serde(default)]
+    pub sums_trips: bool,
     #[serde(flatten)]
     pub terms: Terms,
 }
@@ -91,14 +94,16 @@ impl Comparison {
         }
         cases.tip(runner)?;
         let mut verdict = Verdict::of(cases, 0).context("a comparison needs one iteration at least")?;
-        last_loadings::drive(runner, cases, &mut verdict, self.skim_period_ms)?;
+        last_loadings::drive(runner, cases, &mut verdict, self)?;
         runner.chain.save_runs()?;
         let series = (1..).zip(&verdict.seeds).flat_map(|(seed, Seed { base, project, .. })| {
             [(BASE, base), (PROJECT, project)].map(|(name, case)| (Some((name, seed)), &case.iterations[..]))
         });
         outputs::write_iterations(runner.chain.folder(), &Vec::from_iter(series))?;
         outputs::write_link_volumes(runner.chain.folder(), runner.chain.models(), &verdict.seeds)?;
-        outputs::write_trip_sums(runner.chain.folder(), &verdict.seeds)?;
+        if self.sums_trips {
+            outputs::write_trip_sums(runner.chain.folder(), &verdict.seeds)?;
+        }
         self.save(runner, verdict, State::Finished)
     }
 

@@ -1,16 +1,17 @@
 //! How a comparison ends: with every case's volumes, and a results folder for each under the first seed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context, Result};
-use tidewarp::{EarlierRun, Scenario, Time};
+use rayon::prelude::*;
+use tidewarp::{EarlierRun, Scenario};
 use tidewarp_assign::Iteration;
 use tidewarp_model::Table;
 use tidewarp_report::measures::TripGroup;
 use tidewarp_traffic::{link_stats_table, trips_table};
 
 use crate::cases::{BASE, Branch, Cases};
-use crate::names::roads_of;
+use crate::comparison::Comparison;
 use crate::outputs::write_case;
 use crate::runner::{ChainRunner, SideRunner};
 use crate::standing::{Cause, Doubt};
@@ -23,7 +24,7 @@ pub fn drive(
     runner: &mut ChainRunner,
     cases: &Cases,
     verdict: &mut Verdict,
-    skim_period_ms: Option<Time>,
+    asked: &Comparison,
 ) -> Result<()> {
     let by_seed = cases.projects[0].iter().zip(cases.base(0)).zip(1..).flat_map(|((project, base), seed)| {
         [(PROJECT, project), (BASE, base)]
@@ -52,39 +53,41 @@ pub fn drive(
         let loading = runner.as_driven(&branch.equilibrium, last(branch)?, &name)?;
         loadings.push((name, branch, loading));
     }
-    // A generated city has no zones, and too many origins.
-    let sums_trips = wholes.is_empty() && roads_of(runner.chain.scenario())?.is_imported();
-    let trips = sums_trips.then(|| trips_table(cases.classes.len()));
+    let trips = asked.sums_trips.then(|| trips_table(cases.classes.len()));
     let with_folders = [PROJECT, BASE].into_iter().zip(&loadings);
-    let all =
-        with_folders.clone().map(|(case, it)| (Some(case), it)).chain(loadings.iter().map(|it| (None, it)));
+    // The whole base stands for the trips beyond a region in both cases.
+    let to_count = loadings.iter().skip(wholes.len() / 2).map(|it| (None, it));
+    let mut all = Vec::from_iter(with_folders.clone().map(|(case, it)| (Some(case), it)).chain(to_count));
     let counted =
-        runner.side_by_side(&mut Vec::from_iter(all), |runner, (folder, (name, branch, loading))| {
-            match folder {
-                Some(case) => runner.run_into(case, loading.clone(), &last(branch)?.plans).map(|()| None),
-                None => count(runner, name, branch, loading.clone(), trips.as_ref()).map(Some),
-            }
+        runner.side_by_side(&mut all, |runner, (folder, (name, branch, loading))| match folder {
+            Some(case) => runner.run_into(case, loading.clone(), &last(branch)?.plans).map(|()| None),
+            None => count(runner, name, branch, loading.clone(), asked.sums_trips).map(Some),
         })?;
     for (case, (_, branch, loading)) in with_folders {
-        write_case(&mut runner.chain, case, loading, last(branch)?, skim_period_ms)?;
+        write_case(&mut runner.chain, case, loading, last(branch)?, asked.skim_period_ms)?;
     }
-    let (mut counted, trips): (Vec<_>, Vec<_>) = counted.into_iter().flatten().unzip();
     for (place, (_, branch, _)) in loadings.iter().enumerate() {
         // `resume` writes the routes and skims of the results folders again.
         branch.discard(runner, place < 2)?;
     }
     cases.discard_regions(runner)?;
 
-    let links = counted.iter().map(Vec::len).max().unwrap_or(0);
-    counted.iter_mut().for_each(|volumes| volumes.resize(links, 0));
-    let (whole_base, by_seed) = (&counted[1], &counted[wholes.len()..]);
-    let of_others = || whole_base.iter().zip(&by_seed[1]).map(|(all, own)| all.saturating_sub(*own));
-    let of_seeds = verdict.seeds.iter_mut().flat_map(|seed| [&mut seed.project, &mut seed.base]);
-    for ((case, own), trips) in of_seeds.zip(by_seed).zip(trips) {
-        case.trips = trips;
-        let all = own.iter().zip(of_others()).map(|(own, others)| f64::from(own + others));
-        case.volumes = all.map(|vehicles| (cases.expansion * vehicles).round() as u32).collect();
-    }
+    let counted =
+        Vec::from_iter(counted.into_iter().flatten().map(|run| Counted { run, trips: trips.as_ref() }));
+    let (whole, by_seed) = counted.split_at(wholes.len() / 2);
+    let (other_volumes, other_trips) =
+        whole.first().map(|whole| whole.without(&by_seed[1])).unwrap_or_default();
+    let of_seeds =
+        Vec::from_iter(verdict.seeds.iter_mut().flat_map(|seed| [&mut seed.project, &mut seed.base]));
+    let expansion = cases.expansion;
+    of_seeds.into_par_iter().zip(by_seed).for_each(|(case, counted)| {
+        let mut volumes = counted.volumes();
+        volumes.resize(volumes.len().max(other_volumes.len()), 0);
+        volumes.iter_mut().zip(&other_volumes).for_each(|(own, others)| *own += others);
+        case.volumes =
+            volumes.into_iter().map(|vehicles| (expansion * f64::from(vehicles)).round() as u32).collect();
+        case.trips = [&counted.trip_groups(&HashSet::new())[..], &other_trips].concat();
+    });
     Ok(())
 }
 
@@ -92,32 +95,60 @@ fn last(branch: &Branch) -> Result<&Iteration> {
     branch.iterations().last().context("there is no iteration to drive")
 }
 
-/// Drives a loading again with one bin for the whole run. Gives its volumes, and its trips if their table is given.
+/// Drives a loading again with one bin for the whole run.
 fn count(
     runner: &mut SideRunner,
     name: &str,
     branch: &Branch,
     loading: Scenario,
-    trips: Option<&Table>,
-) -> Result<(Vec<u32>, Vec<TripGroup>)> {
+    has_trips: bool,
+) -> Result<EarlierRun> {
     let mut loading = branch.equilibrium.in_overtime(loading);
-    let tables =
-        if trips.is_some() { "output.tables=[link_stats,trips]" } else { "output.tables=[link_stats]" };
+    let tables = if has_trips { "output.tables=[link_stats,trips]" } else { "output.tables=[link_stats]" };
     loading.overrides.extend([tables, "output.bin=24000h"].map(String::from));
     let run = branch.equilibrium.run(runner, name, loading, &[&last(branch)?.plans])?;
-    let (tables, mut volumes) = (runner.side.chain().fetch(&run.id)?, Vec::new());
-    tables.read(&link_stats_table(), EarlierRun::ALL_ROWS, |row| {
-        let &[_, _, link, volume, ..] = row else { unreachable!() };
-        volumes.resize(volumes.len().max(link as usize + 1), 0);
-        volumes[link as usize] += volume as u32;
-    });
-    let mut groups = BTreeMap::<_, TripGroup>::new();
-    if let Some(trips) = trips {
-        tables.read(trips, EarlierRun::ALL_ROWS, |row| {
-            let (trip, _) = TripGroup::of_trip(row);
-            let group = groups.entry(trip.key()).or_insert(TripGroup { sums: [0; _], ..trip });
-            group.sums.iter_mut().zip(trip.sums).for_each(|(sum, own)| *sum += own);
+    runner.side.chain().fetch(&run.id)
+}
+
+/// The tables of such a run.
+struct Counted<'a> {
+    run: EarlierRun,
+    trips: Option<&'a Table>,
+}
+
+impl Counted<'_> {
+    fn volumes(&self) -> Vec<u32> {
+        let mut volumes = Vec::new();
+        self.run.read(&link_stats_table(), EarlierRun::ALL_ROWS, |row| {
+            let &[_, _, link, volume, ..] = row else { unreachable!() };
+            volumes.resize(volumes.len().max(link as usize + 1), 0);
+            volumes[link as usize] += volume as u32;
         });
+        volumes
     }
-    Ok((volumes, groups.into_values().collect()))
+
+    /// Visits each trip's number and row.
+    fn each_trip(&self, mut visit: impl FnMut(u64, &[u64])) {
+        self.trips.inspect(|table| self.run.read(table, EarlierRun::ALL_ROWS, |row| visit(row[2], row)));
+    }
+
+    fn trip_groups(&self, left_out: &HashSet<u64>) -> Vec<TripGroup> {
+        let mut groups = BTreeMap::<_, TripGroup>::new();
+        self.each_trip(|number, row| {
+            if !left_out.contains(&number) {
+                let (trip, _) = TripGroup::of_trip(row);
+                let group = groups.entry(trip.key()).or_insert(TripGroup { sums: [0; _], ..trip });
+                group.sums.iter_mut().zip(trip.sums).for_each(|(sum, own)| *sum += own);
+            }
+        });
+        groups.into_values().collect()
+    }
+
+    /// The volumes and the trips that are not those of a region.
+    fn without(&self, region: &Self) -> (Vec<u32>, Vec<TripGroup>) {
+        let (mut volumes, mut own) = (self.volumes(), HashSet::new());
+        volumes.iter_mut().zip(region.volumes()).for_each(|(all, own)| *all = all.saturating_sub(own));
+        region.each_trip(|number, _| own.extend([number]));
+        (volumes, self.trip_groups(&own))
+    }
 }

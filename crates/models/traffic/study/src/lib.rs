@@ -50,6 +50,7 @@ pub use study::{Study, StudyRecord};
 use tidewarp::{Chain, Exit, Folder, Models};
 use tidewarp_assign::seed_draws_only_departures;
 use tidewarp_report::interval;
+use tidewarp_report::measures::TRIP_SUMS;
 use verdict::PROJECT;
 
 /// The results folders that a study or a comparison holds.
@@ -73,8 +74,10 @@ impl Purpose {
                 let skims = if study.skim_period_ms.is_some() { &outputs::OF_SKIMS[..] } else { &[] };
                 [&[StudyRecord::NAME, study::FINAL], &outputs::OF_A_STUDY[..], skims].concat()
             }
-            Self::Comparison(_) => {
-                [&[ComparisonRecord::NAME, BASE, PROJECT], &outputs::OF_A_COMPARISON[..]].concat()
+            Self::Comparison(comparison) => {
+                let sums = comparison.sums_trips.then_some(TRIP_SUMS);
+                [&[ComparisonRecord::NAME, BASE, PROJECT], &outputs::OF_A_COMPARISON[..], sums.as_slice()]
+                    .concat()
             }
             Self::Calibration(_) => calibration::OUTPUTS.into(),
             Self::Ranking(_) => ranking::OUTPUTS.into(),

@@ -105,7 +105,7 @@ pub struct Case {
     /// The vehicles that left each link in the last loading, by the link's number. Only a finished comparison has them.
     #[serde(skip)]
     pub volumes: Vec<u32>,
-    /// Its trips likewise, if the network is imported and was judged whole.
+    /// Its trips likewise, if the network is imported.
     #[serde(skip)]
     pub trips: Vec<TripGroup>,
 }

@@ -72,7 +72,7 @@ impl Equilibrium {
         scenario.overrides.retain(|key| !key.starts_with("region="));
         let joining = with(&scenario, [format!("cordon={{plans='{}',put_back='{}'}}", all.id, own.id)]);
         let plans = runner.run(&format!("{prefix}plans"), joining, &[all, own])?;
-        let mut search = Self { scenario, prefix, plans, ..whole.clone() };
+        let mut search = Self { scenario, prefix, plans, outset: self.outset, ..whole.clone() };
         // The least step, since only the routes as driven are wanted.
         search.iterate(runner, Damping { step: 1, storage_percent: TRUE_STORAGE })?;
         Ok(search)

@@ -53,8 +53,14 @@ impl ZoneData {
                     .error("it has neither districts nor jobs", "head a column district, or jobs")
             );
         }
+        // Names that differ only in their capitals or spaces are one district's.
+        let mut spellings = HashMap::new();
+        let mut as_first_spelt = |name: &str| {
+            let name = Vec::from_iter(name.split_whitespace()).join(" ");
+            spellings.entry(name.to_lowercase()).or_insert(name).clone()
+        };
         table.each_row(|row| {
-            let (id, district) = (row.required_id(id)?.into(), row.id(district).map(String::from));
+            let (id, district) = (row.required_id(id)?.into(), row.id(district).map(&mut as_first_spelt));
             rows.push(ZoneRow {
                 place: row.place(),
                 id,
@@ -63,6 +69,7 @@ impl ZoneData {
             });
             Ok(())
         })?;
+        ensure!(!rows.is_empty(), "{}: it has no rows", file.display());
         Ok(Self(rows, [district, jobs].map(|column| column.is_some())))
     }
 }

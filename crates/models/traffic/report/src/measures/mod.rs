@@ -32,7 +32,7 @@ pub struct Wishes {
     /// A CSV file with zone_id, and a district or jobs for each
     #[arg(long, value_name = "FILE")]
     pub zone_data: Option<PathBuf>,
-    /// A GeoJSON file of named polygons, in the network's coordinates
+    /// A GeoJSON file of named polygons, in the network's coordinates, or in degrees if those have an EPSG code
     #[arg(long, value_name = "FILE")]
     pub districts: Option<PathBuf>,
     /// A CSV file of emissions by speed and class, with headings such as speed_mph and co2_g_per_mile

@@ -25,9 +25,12 @@ pub fn html(
         rows.sort_by(|one, other| other.0.total_cmp(&one.0));
         rows.into_iter().take(most)
     };
+    let place = |row: usize| ("at".into(), json!(own.roads.middle(&links[row])));
     for heading in ["delay_hours", "delay_hours_caused"] {
         let worst = greatest(heading, LISTED).filter(|&(hours, _)| hours > 0.0);
-        data[heading] = worst.map(|(_, row)| Value::from(sheet.record(row))).collect();
+        data[heading] = worst
+            .map(|(_, row)| Value::from_iter(sheet.record(row).into_iter().chain([place(row)])))
+            .collect();
     }
     let line = |(_, row): (f64, usize)| {
         let [[x, y], [to_x, to_y]] =
@@ -47,6 +50,10 @@ pub fn html(
     data["zones"] = of_all.map(|(zone, (_, at))| json!([at, zone])).collect();
     data["classes"] = records(classes).into();
     data["districts"] = records(districts).into();
-    let scripts = [&SCRIPTS[..], &[include_str!("../../assets/measures.js")]].concat();
+    let scripts = [
+        &SCRIPTS[..],
+        &[include_str!("../../assets/plain-map.js"), include_str!("../../assets/measures.js")],
+    ]
+    .concat();
     tidewarp_web::report_page(include_str!("../../assets/measures.html"), &data.to_string(), &scripts)
 }

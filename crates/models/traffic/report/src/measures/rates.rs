@@ -47,11 +47,22 @@ impl Rates {
         let rates = [("_g_km", 1e-3), ("_g_mile", mile), ("_g_mi", mile), ("_mg_km", 1e-6), ("_kg_km", 1.0)];
         let others = (0..table.headings().count())
             .filter(|&at| ![speed, class].contains(&Some(at)) && !table.label(at).is_empty());
-        let pollutant =
-            |at| split(&table, at, &rates).map(|(name, size)| (name, (at, size))).ok_or_else(|| unclear(at));
-        let (pollutants, columns): (Vec<_>, Vec<_>) = others.map(pollutant).collect::<Result<_, _>>()?;
+        let (mut pollutants, mut columns, mut remarks) = (Vec::new(), Vec::new(), Vec::new());
+        for at in others {
+            match split(&table, at, &rates) {
+                Some((name, size)) => {
+                    pollutants.push(name);
+                    columns.push((at, size));
+                }
+                None => remarks.push((at, unclear(at))),
+            }
+        }
         let mut curves = BTreeMap::<_, Curve>::new();
         table.each_row(|row| {
+            let has_number = |(at, _): &mut (usize, _)| row.number_in(Some(*at)).is_ok_and(|it| it.is_some());
+            if let Some((_, error)) = remarks.extract_if(.., has_number).next() {
+                return Err(error);
+            }
             let amount = |column| row.amount_in(column)?.ok_or_else(|| row.empty(column));
             let name = row.text(class).unwrap_or_default().to_lowercase();
             let Curve(curve) = curves.entry(if name == "all" { String::new() } else { name }).or_default();
@@ -64,13 +75,21 @@ impl Rates {
             curve.insert(place, (speed, grams.collect::<Result<_, _>>()?));
             Ok(())
         })?;
-        anyhow::ensure!(!pollutants.is_empty(), "{}: there are no rates in it; {UNITS_FIX}", file.display());
+        anyhow::ensure!(
+            !pollutants.is_empty() && !curves.is_empty(),
+            "{}: there are no rates in it; {UNITS_FIX}",
+            file.display()
+        );
         Ok(Self { file: file.into(), pollutants, curves })
     }
 
     /// That under its own name, or its kind's, or that for all. `None` if no rates were given.
     pub fn of(&self, class: &Class) -> Result<Option<&Curve>> {
-        let kind = kind_of(class);
+        let kind = match class.kind {
+            VehicleKind::Car => "car",
+            VehicleKind::Truck => "truck",
+            VehicleKind::Bus => "bus",
+        };
         let curve = [&class.name.to_lowercase(), kind, ""].into_iter().find_map(|name| self.curves.get(name));
         let (file, name) = (self.file.display(), &class.name);
         anyhow::ensure!(
@@ -80,35 +99,18 @@ impl Rates {
         Ok(curve)
     }
 
-    /// Rows for another class may be meant for one that would otherwise take those for all.
+    /// A row with a misspelt class would otherwise be passed over.
     pub fn check_names(&self, classes: &[Class]) -> Result<()> {
-        let has_own = |class: &&Class| {
-            [&class.name.to_lowercase(), kind_of(class)].iter().any(|it| self.curves.contains_key(*it))
-        };
-        let is_known = |name: &&String| {
-            ["", "car", "truck", "bus"].contains(&name.as_str())
-                || classes.iter().any(|it| it.name.to_lowercase() == **name)
-        };
-        match self
-            .curves
-            .keys()
-            .find(|name| !is_known(name))
-            .zip(classes.iter().find(|class| !has_own(class)))
-        {
-            Some((unknown, Class { name, .. })) => anyhow::bail!(
-                "{}: the demand has no class `{unknown}`, and `{name}` has no rows of its own; rename those rows, or delete them",
-                self.file.display()
-            ),
-            None => Ok(()),
+        let own = Vec::from_iter(classes.iter().map(|class| class.name.to_lowercase()));
+        for name in self.curves.keys() {
+            anyhow::ensure!(
+                ["", "car", "truck", "bus"].contains(&name.as_str()) || own.contains(name),
+                "{}: the demand has no class `{name}`, only {}; rename those rows, or delete them",
+                self.file.display(),
+                own.join(", ")
+            );
         }
-    }
-}
-
-fn kind_of(class: &Class) -> &'static str {
-    match class.kind {
-        VehicleKind::Car => "car",
-        VehicleKind::Truck => "truck",
-        VehicleKind::Bus => "bus",
+        Ok(())
     }
 }
 

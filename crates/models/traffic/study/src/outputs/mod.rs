@@ -13,12 +13,11 @@ mod zones;
 pub use iterations::write_iterations;
 pub use last_loading::{GAP_SAMPLE, prepare_last_iteration, write_case};
 pub use link_volumes::write_link_volumes;
-use tidewarp_report::measures::{LINK_VOLUMES, TRIP_SUMS};
+use tidewarp_report::measures::LINK_VOLUMES;
 pub use trip_sums::write_trip_sums;
 
 pub const ORIGIN_WAITS: &str = "origin_waits.parquet";
 pub const OF_A_STUDY: [&str; 6] =
     ["iterations.parquet", "links.parquet", "link_times.parquet", ORIGIN_WAITS, "routes", GAP_SAMPLE];
 pub const OF_SKIMS: [&str; 3] = ["zones.parquet", "skims.parquet", "skims.omx"];
-pub const OF_A_COMPARISON: [&str; 4] =
-    ["iterations.parquet", LINK_VOLUMES, TRIP_SUMS, "link_changes.parquet"];
+pub const OF_A_COMPARISON: [&str; 3] = ["iterations.parquet", LINK_VOLUMES, "link_changes.parquet"];

@@ -118,15 +118,18 @@ impl LargeFile {
     }
 
     /// Any thread may call it.
-    pub fn encoder(&self) -> impl Fn(Columns) -> Result<RowGroup> + Sync {
+    pub fn encoder(&self) -> impl Fn(&mut dyn Iterator<Item = Columns>) -> Result<RowGroup> + Sync {
         let encoders = &self.encoders;
-        |columns| {
+        |batches| {
             // Only encryption needs a group's number.
-            let (batch, mut writers) = (batch_of(columns)?, encoders.create_column_writers(0)?);
-            for ((writer, field), array) in
-                writers.iter_mut().zip(batch.schema().fields()).zip(batch.columns())
-            {
-                compute_leaves(field, array)?.iter().try_for_each(|leaf| writer.write(leaf))?;
+            let mut writers = encoders.create_column_writers(0)?;
+            for batch in batches.map(batch_of) {
+                let batch = batch?;
+                for ((writer, field), array) in
+                    writers.iter_mut().zip(batch.schema().fields()).zip(batch.columns())
+                {
+                    compute_leaves(field, array)?.iter().try_for_each(|leaf| writer.write(leaf))?;
+                }
             }
             Ok(RowGroup(writers.into_iter().map(|writer| writer.close()).collect::<Result<_, _>>()?))
         }

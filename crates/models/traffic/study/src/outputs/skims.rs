@@ -17,7 +17,7 @@ use super::zones::{Zone, zones};
 
 /// Only so many are held at once, since a table between nodes has billions.
 const CELLS_IN_A_BLOCK: usize = 1 << 17;
-const BLOCKS_FOR_A_THREAD: usize = 4;
+const BLOCKS_AT_A_TIME: usize = 8;
 
 /// The last two are written only if there are tolls.
 const MEASURES: [&str; 4] = ["time_s", "distance_m", "toll", "cost_s"];
@@ -72,27 +72,25 @@ pub fn write_skims(
         .into_iter()
         .flat_map(|period| (0..classes.len() as ClassId).map(move |class| (period, class)));
     let tables = tables.map(matrices).collect::<Result<Vec<_>>>()?;
-    let columns_of = |period: Time, class: ClassId, origins: &[Zone], cells: &[Cell]| {
-        let pairs =
-            Vec::from_iter(origins.iter().flat_map(|origin| zones.iter().map(move |zone| [origin, zone])));
+    let columns_of = |period: Time, class: ClassId, origin: &Zone, cells: &[Cell]| {
         let mut columns = vec![
-            column("period_start", &pairs, |_| period as i64),
-            column("origin_zone", &pairs, |[origin, _]| origin.id.as_str()),
-            column("destination_zone", &pairs, |[_, zone]| zone.id.as_str()),
+            column("period_start", zones, |_| period as i64),
+            column("origin_zone", zones, |_| origin.id.as_str()),
+            column("destination_zone", zones, |zone| zone.id.as_str()),
         ];
         let of_measure =
             |(&name, place): (_, usize)| column(name, cells, |cell| cell.map(|cell| cell[place]));
         columns.extend(measures.iter().zip(0..).map(of_measure));
-        columns.extend(class_name(class).map(|name| column("class_name", &pairs, |_| name)));
+        columns.extend(class_name(class).map(|name| column("class_name", zones, |_| name)));
         columns
     };
     let (draft, rows) =
         (folder.place(format!("{}skims", Folder::DRAFT_PREFIX)), CELLS_IN_A_BLOCK.div_ceil(zones.len()));
-    let mut parquet = LargeFile::create(&draft, columns_of(0, 0, &[], &[]))?;
+    let mut parquet = LargeFile::create(&draft, columns_of(0, 0, &zones[0], &vec![None; zones.len()]))?;
     let blocks = tables
         .iter()
         .flat_map(|table| zones.chunks(rows).zip((0..).step_by(rows)).map(move |it| (table, it)));
-    for wave in Vec::from_iter(blocks).chunks(BLOCKS_FOR_A_THREAD * rayon::current_num_threads()) {
+    for wave in Vec::from_iter(blocks).chunks(BLOCKS_AT_A_TIME) {
         let encode = parquet.encoder();
         let tasks =
             Vec::from_iter(wave.iter().map(|&(&(period, class, _), (origins, _))| (period, class, origins)));
@@ -104,7 +102,12 @@ pub fn write_skims(
             });
             Ok((
                 packed.collect::<Result<Vec<_>>>()?,
-                encode(columns_of(period, class, origins, &rows.concat()))?,
+                encode(
+                    &mut origins
+                        .iter()
+                        .zip(&rows)
+                        .map(|(origin, row)| columns_of(period, class, origin, row)),
+                )?,
             ))
         });
         for (&((.., matrices), (_, first)), (packed, group)) in

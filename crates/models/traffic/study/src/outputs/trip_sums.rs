@@ -8,11 +8,7 @@ use super::parquet_file::{column, write_batches};
 use crate::cases::BASE;
 use crate::verdict::{PROJECT, Seed};
 
-/// Writes nothing if none were kept.
 pub fn write_trip_sums(folder: &Writer, seeds: &[Seed]) -> Result<()> {
-    if seeds.iter().any(|seed| seed.base.trips.is_empty()) {
-        return Ok(());
-    }
     let batch = |number: u32, case: &'static str, groups: &[TripGroup]| {
         let keys = [
             column("seed", groups, |_| number),
