@@ -57,12 +57,12 @@ fn a_region_gives_the_verdict_and_the_outputs_of_the_whole() {
             "{total}"
         );
     }
-    let [whole, region] = ["whole", "out"].map(|out| {
+    let measured = ["whole", "out"].map(|out| {
         rig.ok(&format!("measure {out} --out {out}-measured"));
         rig.json(&format!("{out}-measured/measures.json"))
     });
     for figure in ["trips", "vehicle_km", "vehicle_hours", "vehicle_hours_change", "vehicle_hours_margin"] {
-        let [whole, region] = [&whole, &region].map(|it| it["totals"][figure].as_f64().unwrap());
+        let [whole, region] = measured.each_ref().map(|it| it["totals"][figure].as_f64().unwrap());
         assert!((whole - region).abs() < 0.5, "{figure}: {region} for {whole}");
     }
     let volumes = |out: &str| Vec::from_iter(rig.batches(&format!("{out}/link_volumes.parquet")));
