@@ -8,6 +8,7 @@ Six agents of one worker each run in network namespaces. Three are the listed ho
     pause:L:P   every P seconds one of the others, in turn, is frozen for L seconds
 
 Goodput is the events saved in a second, until the run ends or the faults do. It is given as a share of the calm runs'.
+It needs the packages in testing/requirements.txt.
 """
 
 import argparse
@@ -78,6 +79,7 @@ def play(options: argparse.Namespace) -> None:
     )
     time.sleep(1.5)
     where = ["--cluster", ",".join(cluster.api.agents), "--credentials", cluster.api.credentials]
+    where += ["--memory", options.memory]
     client = subprocess.Popen(
         run_command(options, options.inside, options.work_ns) + where, stderr=sys.stdout
     )
@@ -105,7 +107,10 @@ def play_isolated(case: str, is_verbose: bool) -> tuple[float, str]:
     """A cluster remembers its failures, so each case has its own."""
     with tempfile.TemporaryDirectory() as folder:
         inside = [*ISOLATED, sys.executable, *sys.argv, "--inside", folder, "--case", case]
-        *news, goodput = subprocess.check_output(inside, text=True).splitlines()
+        told = subprocess.run(inside, check=False, stdout=subprocess.PIPE, text=True)
+        if told.returncode:
+            sys.exit(told.stdout or f"{case} failed")
+        *news, goodput = told.stdout.splitlines()
         endings = [line for line in news if " ended: " in line]
         print(f"{case}: {float(goodput):.0f} events a second, and {len(endings)} epochs ended", flush=True)
         # In a calm run these are false alarms.
@@ -124,6 +129,7 @@ def main() -> None:
     parser.add_argument("--lps", type=int, default=4_000_000)
     parser.add_argument("--events", type=int, default=18_000_000)
     parser.add_argument("--work-ns", type=int, default=5000, help="for each event")
+    parser.add_argument("--memory", default="512MiB", help="for each worker")
     parser.add_argument("--window", type=float, default=40, help="seconds for which the faults last")
     parser.add_argument("--no-sequential", action="store_true", help="compare the runs only with each other")
     parser.add_argument("--verbose", action="store_true")
