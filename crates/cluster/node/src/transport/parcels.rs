@@ -68,6 +68,10 @@ pub(crate) async fn receive<T: Cargo + DeserializeOwned + Send + 'static>(
     let length = lengths.iter().copied().fold(0, usize::saturating_add);
     let mut bytes = Parcel::default();
     for start in (0..length).step_by(PORTION_BYTES) {
+        // A worker's state comes in on the thread that sends heartbeats, and fresh pages can be very slow.
+        if start > 0 {
+            tokio::task::yield_now().await;
+        }
         let mut portion =
             Vec::with_capacity(PORTION_BYTES.min(length - start)).limit(PORTION_BYTES.min(length - start));
         while portion.has_remaining_mut() {
@@ -85,6 +89,7 @@ pub(crate) async fn receive<T: Cargo + DeserializeOwned + Send + 'static>(
 mod tests {
     use futures_util::FutureExt;
     use tidewarp_checkpoint::Stowed;
+    use tidewarp_messages::{Message, ToAgent};
 
     use super::*;
 
@@ -94,6 +99,20 @@ mod tests {
         fn fetch(&self) -> io::Result<bytes::Bytes> {
             Err(io::ErrorKind::InvalidData.into())
         }
+    }
+
+    #[tokio::test]
+    async fn a_large_parcel_that_is_always_ready_holds_up_no_heartbeat() {
+        let tiles = ToAgent::Tiles(vec![(0, vec![0; 20 * PORTION_BYTES].into())]);
+        let (mut wire, mut turns) = (Vec::new(), 0);
+        send(&mut wire, Message::ToAgent { epoch: Default::default(), body: tiles }).await.unwrap();
+        let spool = RealSpool::new(&std::env::temp_dir(), 1 << 30).unwrap();
+        let mut stream = &wire[..];
+        let mut receiving = pin!(receive::<Message>(&mut stream, &spool));
+        while receiving.as_mut().now_or_never().map(Result::unwrap).is_none() {
+            turns += 1;
+        }
+        assert!(turns >= 19, "the thread's other tasks had {turns} turns");
     }
 
     #[tokio::test]
