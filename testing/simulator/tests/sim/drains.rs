@@ -73,6 +73,21 @@ fn machines_that_are_drained_together_share_a_cut() {
 }
 
 #[test]
+fn a_machine_that_joins_costs_one_cut() {
+    for seed in 0..20 {
+        assert_eq!(lose_no_work(seed, 3, &[(Fault::NewMachine, 0, 3000)]).1, 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_join_and_a_drain_share_a_cut() {
+    for seed in 0..20 {
+        let (story, epochs) = lose_no_work(seed, 4, &[(Fault::NewMachine, 0, 3000), (Fault::Drain, 1, 0)]);
+        assert_eq!((story.marks[&Mark::Drained], epochs), (1, 2), "seed {seed}");
+    }
+}
+
+#[test]
 fn the_coordinator_is_drained() {
     for seed in 0..20 {
         assert_eq!(lose_no_work(seed, 4, &[(Fault::Drain, 0, 3000)]).0.marks[&Mark::Drained], 1);

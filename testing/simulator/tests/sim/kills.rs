@@ -60,6 +60,9 @@ fn a_recovery_leaves_out_only_the_machine_that_is_down() {
         let mut killer = Killer::default();
         finish(plan, &mut killer);
         let lacking = Vec::from_iter(killer.sizes.values().map(|size| MACHINES - size));
-        assert!(lacking.len() > 6 && lacking.iter().all(|&it| it <= 1), "{lacking:?} in seed {seed}");
+        assert!(
+            lacking.len() > 6 && lacking.iter().all(|&it| it <= 1),
+            "epochs lacked {lacking:?} machines in seed {seed}"
+        );
     }
 }
