@@ -112,3 +112,21 @@ return of a machine after a false alarm, and the mended uptime. The changes were
 | 16M LPs with no busy work, and a loss every 20 s | 0.71, of a calm run that had a false alarm itself | 0.6 |
 
 In the worse run of each pair, the coordinator was on a rented machine and was hit within six seconds. Its successor knew nothing of the churn. That is the largest loss left.
+A guest with an empty disk now leaves a new cluster's record to the hosts too, which was how it had come by the office.
+
+## Healthy machines left out
+
+After repeated kills among 100 machines, two to six healthy ones had no work. We guessed that they were shunned for broken channels. They were those that had been
+restarted earlier, and so were no veterans. The rate of failures is that of the worst span, so two losses that fall close together seem to waste more than all the time, and every machine
+that could be put on probation was. Forty machines in the simulator show it (`kills::`): the epochs lacked 1, 1, 1, 4, 5 and 6.
+
+| rule for a machine that is no riskier than the veterans | outcome |
+|---|---|
+| Left out only if the last six losses waste two thirds of the time | None was left out in 23 nights on 100 machines. In the simulator, whose losses cost more, nothing changed |
+| And only if such machines are a sixth of all | Four were left out later. The veterans had outlived the lapses, which were then shared among the few young machines |
+| **And a lapse is shared among those that were at risk when it happened** | None. The six machines of the other tests fare as before |
+
+## A false alarm with 16M LPs
+
+It was seen once, on memory that the machine had never touched, and six more calm runs of 13M and 16M LPs did not show it. An agent reads its workers' state on the thread that sends its heartbeats,
+and took up to 32 MiB of fresh pages before any other task had a turn. It now yields after each 256 KiB. That this was the cause is a guess.

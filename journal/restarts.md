@@ -37,7 +37,40 @@ but only as a check.
 
 Together with the balancer's new rule for dealing afresh, ten losses then cost [1.6 s each on the mean](../docs/evidence/performance.md#failures), on other machines than the trace's.
 The old build was not run beside it. The next epoch began 0.16 to 0.27 s after a night's first kill, but 0.33 to 0.46 s after later ones.
-Three of those later epochs left out at least two to six healthy machines. The cause has not been found.
+Three of those later epochs left out at least two to six healthy machines. The cause was [probation](churn.md#healthy-machines-left-out).
+
+## A second trace
+
+The question was what is left of a loss, in many nights on one cluster that keeps its finished runs. Each night's GVT was set against the calm nights' at the same
+virtual time, which shows where the lag is gained. These are 23 nights on 100 machines, all with the pinned digests. Calm ones took 10.5 to 10.7 s, and none stalled.
+
+| step | seconds |
+|---|---|
+| To notice a killed agent, or a frozen machine | 0.03 to 0.06, or 0.42 to 0.44 |
+| The claim, inventories and probes | 0.09 to 0.23 |
+| Loading, mostly with all tiles dealt afresh | 0.13 to 0.34 |
+| Work since the last published cut | 0.4 to 1.6. A cut took about 0.5 to publish |
+| The second in which the finished runs' repairs began | Up to 0.8, and more as the runs piled up |
+
+| nights, in turn | calm | a kill | a pause | a kill | kills every 4 s |
+|---|---|---|---|---|---|
+| As it was, with 2 to 6 runs kept | 10.7 | 10.8 | 11.5 | 11.9 | 14.4 |
+| Nearly always dealing afresh | 10.7 | 12.0 | 14.3 | 15.1 | 19.5 |
+| A checkpoint every 0.5 s | 11.0 | 13.0 | 16.6 | 14.1 | 18.4 |
+| As it was, with 17 to 21 runs kept | 10.5 | 14.5 | 14.1 | 12.2 | 15.4 |
+
+The rows differ less by their settings than by the repairs and by chance, so neither setting was taken. In both of the middle pauses the coordinator's own machine stalled for over a second,
+just after a repair had enrolled every machine, and was replaced. Why it stalled was not found.
+
+What changed, none of it timed alone:
+
+- **One read for all who wait.** After a fresh deal each holder read and hashed its whole piece once for each of 100 machines. Such a load had taken 0.52 s. This was already in the build above.
+- **Repairs begin further apart beside a run,** by the number of their machines, and read one piece at a time. Their bytes were limited before, but not their syncs, probes or first four reads.
+  A machine that is back in two seconds now costs two or three repairs, and not one for each run.
+- **Fewer probes.** Every enrolment had all pairs ping each other. After one plain loss, and in a first repair, each machine now pings eight.
+- **Up to two cuts a second while a run keeps failing.** A cut takes a worker 13 ms, so the floor of a second had overruled Young's rule. In a calm run that many cost 3%, so there the floor stays.
+
+Not built: logging the events that cross machines, so that only the lost tiles go back. Nothing else can remove the lost work, but every calm run would pay for the log.
 
 ## Drains
 

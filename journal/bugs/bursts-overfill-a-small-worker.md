@@ -14,3 +14,7 @@ up to 2 MiB from some, and nothing from the worst, which stays at 16 MiB of heap
 **The fix** came with [the batched kernel](../batched-kernel.md), which holds such an event in 32 bytes where it took 96. The drawn runs on real workers were not repeated.
 
 **The test.** `bursts_of_messages_keep_a_very_small_worker_to_its_budget` in `testing/simulator/tests/limits`, with and without moves.
+
+**On real workers,** a debug build later showed 29 MiB or more on a budget of 16. With one call of three million messages to 48 workers, its 30 MiB were 13 of the program and 6 of the others'
+inboxes, which all are shared, and 11 of its own. No such call took a worker's own pages past 12.5 MiB. A figure of 44 MiB was reported too, and was not seen again. `crates/tidewarp/tests/large_calls.rs` holds real workers to the budget
+by that measure. It fails if the messages are kept in memory.
