@@ -27,6 +27,23 @@ fn a_run_that_is_cancelled_as_a_checkpoint_is_being_saved_gains_no_rows() {
 }
 
 #[test]
+fn a_run_that_was_cancelled_so_gains_none_by_a_repair_either() {
+    for seed in 0..10 {
+        let is_repaired = |&victim: &usize| {
+            let blows = [
+                (Fault::StolenTime, 0, 2000, 1),
+                (Fault::Cancel, 0, 0, 10_000),
+                (Fault::DestroyedMachine, victim, 5000, 1),
+                (Fault::StolenTime, 0, 20_000, 1),
+            ];
+            let story = finish_after(seed, 3, &blows, |plan| plan.faults[1].after = Some(Mark::ManifestSent));
+            story.marks.contains_key(&Mark::Repair)
+        };
+        assert_ne!((0..3).filter(is_repaired).count(), 0, "seed {seed} had no repair");
+    }
+}
+
+#[test]
 fn a_late_copy_of_a_resumption_undoes_no_later_settings() {
     let faults = [&[Fault::ResumeWithOtherCopies; 4][..], &[Fault::LateCommand; 4]].concat();
     let blows = Vec::from_iter(faults.into_iter().map(|fault| (fault, 0, 1500, 1)));

@@ -1,0 +1,81 @@
+"""A planner's commands on a cluster that is shut down, or loses more disks than it keeps copies."""
+
+import json
+import random
+import shutil
+import signal
+import time
+
+import pytest
+from conftest import until
+from test_slips import TOWN
+
+PROJECT, BRIEFLY = "town/project.toml", ["--seeds", 2, "--iterations", 3]
+COMMANDS = {
+    "assign": ["assign", *TOWN, "--gap", 0, "--iterations", 6],
+    "assign from": ["assign", "town/scenario.toml", "--from", "study", "--project", PROJECT, "--gap", 0, "--iterations", 9],
+    "compare": ["compare", "study", "--project", PROJECT, *BRIEFLY],
+    "compare in a region": ["compare", "study", "--project", PROJECT, "--region", 1, *BRIEFLY],
+    "rank": ["rank", "study", PROJECT, "lane.toml", *BRIEFLY],
+    "calibrate": ["calibrate", "study", "--counts", "town/counts.csv"],
+}
+
+
+def runs(folder):
+    record = folder / "chain-record.json"
+    return {run["name"]: run["digest"] for run in json.loads(record.read_text())["runs"]} if record.exists() else {}
+
+
+@pytest.fixture(params=COMMANDS)
+def work(request, site):
+    """A cluster, and a command that is under way on it. In the end its folder must be the sequential one."""
+    site.run("example", "town")
+    (site.folder / "lane.toml").write_text('[[widen]]\nlinks = ["D2-E2"]\n')
+    site.run("assign", "town/scenario.toml", "--sequential", "--no-report", "--out", "study")
+    site.run(*COMMANDS[request.param], "--sequential", "--out", "right")
+    cluster = site.cluster([0, 1, 2]).start()
+    command = site.spawn("command", *COMMANDS[request.param], "--cluster", cluster.url(), "--patience", "8s", "--out", "out")
+    until("some runs", lambda: len(runs(site.folder / "out")) >= 3)
+    return cluster, command
+
+
+def assert_right(site):
+    assert runs(site.folder / "out") == runs(site.folder / "right")
+    own, right = (json.loads(site.run("status", folder, "--json").stdout) for folder in ("out", "right"))
+    assert (own["state"], own["digest"]) == ("finished", right["digest"])
+    site.run("verify", "out")
+
+
+@pytest.mark.parametrize("disks", [2, 3])
+def test_work_whose_inputs_are_lost_stops_or_is_right_and_can_be_computed_again(site, work, disks):
+    cluster, command = work
+    cluster.kill()
+    assert command.poll() is None
+    for machine in random.sample(cluster.hosts, disks):
+        shutil.rmtree(site.folder / f"d{machine}")
+    cluster.start()
+    assert command.wait(180) in (0, 3), (site.folder / "command.log").read_text()[-1000:]
+    if command.returncode == 3:
+        site.run("resume", "out", "--recompute")
+    assert_right(site)
+
+
+def test_work_outlives_a_shutdown_of_every_agent_and_then_deadlines(site, work):
+    cluster, command = work
+    command.send_signal(signal.SIGINT)
+    for agent in cluster.agents.values():
+        agent.terminate()
+    for agent in cluster.agents.values():
+        agent.wait(30)
+    assert command.wait(30) == 3
+    # Workers and etcd end just after their agent.
+    time.sleep(0.5)
+    cluster.start()
+    for seconds in range(2, 20):
+        assert site.run("resume", "out", "--deadline", f"{seconds}s", code=None).returncode in (0, 3)
+        if json.loads(site.run("status", "out", "--json").stdout)["state"] == "finished":
+            break
+    # A study that its deadline has ended is taken further.
+    if (study := site.folder / "right/study.json").exists():
+        site.run("resume", "out", "--iterations", json.loads(study.read_text())["iterations"])
+    assert_right(site)
