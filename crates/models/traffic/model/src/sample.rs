@@ -79,11 +79,6 @@ impl Sample {
         (f64::from(real_ms) / self.share) as u32
     }
 
-    /// The reverse.
-    pub fn real_headway_ms(self, headway_ms: u32) -> u32 {
-        (f64::from(headway_ms) * self.share) as u32
-    }
-
     /// A queue that moves frees a place only once in a long headway, which must not be taken for gridlock.
     pub(crate) fn stuck_ms(self, real_ms: u32) -> u32 {
         (f64::from(real_ms) / self.share.sqrt()).min(LONGEST_MS) as u32
