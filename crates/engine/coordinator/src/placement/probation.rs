@@ -77,8 +77,11 @@ pub fn choose(machines: &[&Address], used: RangeInclusive<usize>, context: &JobC
     let cores = |machine| roster.heartbeat(machine).map_or(1, |it| it.cores.max(1)).into();
     let uptime = |machine| roster.detector.lapses.uptime(now, machine);
     let longest_uptime = machines.iter().copied().map(uptime).max().unwrap_or_default();
-    let is_veteran =
-        |machine| outlook.crew.contains(machine) && uptime(machine) >= longest_uptime.mul_f64(VETERAN);
+    // A run on part of the cluster keeps its size, so machines that have been up as long as its own count with those.
+    let is_on_a_part = *used.end() < roster.known().count();
+    let is_veteran = |machine| {
+        (is_on_a_part || outlook.crew.contains(machine)) && uptime(machine) >= longest_uptime.mul_f64(VETERAN)
+    };
     let worths = machines
         .iter()
         .zip(risks)
