@@ -8,6 +8,8 @@ use tidewarp_messages::timing::{DISK_HANG, LONGEST_SLOW_WRITE};
 /// A disk is allowed the time that its unfinished writes would take at this rate.
 const LEAST_BYTES_PER_SECOND: f64 = 10e6;
 const LEAST_RISE: Duration = Duration::from_millis(400);
+/// A disk that is always slow must not be taken to hang whenever one write is slower still.
+const USUAL_TIMES_IN_A_HANG: u32 = 6;
 
 #[derive(Default)]
 pub struct Writes {
@@ -55,7 +57,8 @@ impl Writes {
     /// For how much longer than it should the disk has stood still.
     pub fn overdue(&self, now: Duration) -> Option<Duration> {
         let for_size = Duration::from_secs_f64(self.bytes as f64 / LEAST_BYTES_PER_SECOND);
-        let due = self.moved_at + DISK_HANG.max(self.slowest * 3 / 2) + for_size;
+        let for_slowness = (self.usual_time * USUAL_TIMES_IN_A_HANG).min(LONGEST_SLOW_WRITE);
+        let due = self.moved_at + DISK_HANG.max(self.slowest * 3 / 2).max(for_slowness) + for_size;
         now.checked_sub(due).filter(|_| self.unfinished > 0)
     }
 }
