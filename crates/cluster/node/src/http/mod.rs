@@ -1,10 +1,10 @@
 //! The HTTP API, as `docs/reference/http.md` describes it.
 
 mod adoption;
+mod allowance;
 mod answering;
 mod budget;
 mod commands;
-mod courtesy;
 mod drain;
 mod failure;
 mod ipc;
@@ -74,7 +74,7 @@ struct Api {
     pools: peers::Pools,
     published: published::Memory,
     encoded_parts: stream::Cache,
-    courtesy: Arc<courtesy::Courtesy>,
+    allowance: allowance::Allowance,
     open_streams: Gauge,
     input_bytes: Counter,
 }
@@ -87,7 +87,7 @@ impl Api {
         let agents_here = if context.local { context.identity.hosts.len() } else { 1 };
         let cores = f64::from(context.cores) / agents_here as f64;
         Ok(Self {
-            courtesy: courtesy::Courtesy::new(cores, context.agent.worker_pids.clone()),
+            allowance: allowance::Allowance::new(cores, context.agent.worker_pids.clone()),
             pools: peers::Pools::new(&context.credentials)?,
             published: published::Memory::new(&context),
             encoded_parts: stream::cache(budget.cache_bytes),
@@ -120,6 +120,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/runs/{run}/timeline", get(watching::timeline))
         .route("/pieces/{name}", get(pieces::serve))
         .route("/pieces/{name}/rows", post(selections::serve))
+        .route("/allowance", post(allowance::grant))
         .route("/foreign", get(adoption::list))
         .route("/foreign/{from}/adopt", post(adoption::adopt))
         .route("/disk/origin", get(parentage::origin))

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 use tidewarp_agent::AgentInput;
 use tidewarp_api::PartsKept;
-use tidewarp_checkpoint::{Parcel, PieceId, PieceKind, PieceRef, PieceStore, Spool, StoreError};
+use tidewarp_checkpoint::{Address, Parcel, PieceId, PieceKind, PieceRef, PieceStore, Spool, StoreError};
 use tokio::time::timeout;
 
 use super::budget::{Size, Source, Turn};
@@ -33,7 +33,8 @@ pub(super) async fn serve(
     let turn =
         api.budget.answers.turn(if scope.local { Source::Here } else { Source::Elsewhere }, size).await?;
     if matches!(size, Size::Modest) {
-        let bytes = if scope.local { api.own_piece(id, &turn).await? } else { api.piece(id, &turn).await? };
+        let bytes =
+            if scope.local { api.own_piece(id, &turn).await? } else { api.piece(id, None, &turn).await? };
         return Ok((Extension(turn), bytes).into_response());
     }
     let spool = api.context.agent.spool.clone();
@@ -94,15 +95,21 @@ impl Api {
         self.piece_here(id, turn, whole).await?.map_err(not_here)
     }
 
-    pub(super) async fn piece(&self, id: PieceId, turn: &Turn) -> Result<Bytes, Failure> {
+    /// Of its holders, `first` is asked before the others.
+    pub(super) async fn piece(
+        &self,
+        id: PieceId,
+        first: Option<Address>,
+        turn: &Turn,
+    ) -> Result<Bytes, Failure> {
         let lack = match self.piece_here(id, turn, whole).await? {
             Ok(bytes) => return Ok(bytes),
             Err(lack) => lack,
         };
         let check = |bytes: Bytes| id.matches(&bytes).then_some(bytes);
-        self.fetch_from_any(lack.piece.holders.clone(), &local_path(id), check)
-            .await
-            .ok_or_else(|| no_copy(&lack))
+        let mut holders = lack.piece.holders.clone();
+        holders.sort_by_key(|holder| Some(holder) != first.as_ref());
+        self.fetch_from_any(holders, &local_path(id), check).await.ok_or_else(|| no_copy(&lack))
     }
 
     async fn piece_here<T: Send + 'static>(

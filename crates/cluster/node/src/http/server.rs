@@ -16,6 +16,7 @@ use tokio_rustls::TlsAcceptor;
 use super::budget::{Connection, Connections};
 use super::socket::Socket;
 use super::{Api, Context};
+use crate::os::courtesy;
 use crate::transport::unauthenticated::Admission;
 
 /// Bounds a request's head, and so what a client without the token can make us hold.
@@ -42,7 +43,7 @@ impl ConnectionHandle {
         self.admission.is_admitted()
     }
 
-    /// Moves the connection for good, with its copying and encryption, to threads that the run does not need.
+    /// Moves the connection for good, with its copying and encryption, to threads that give way to the run.
     pub(super) fn demote(&self) {
         self.demoted.notify_one();
     }
@@ -131,7 +132,7 @@ impl Server {
                 let open_streams = self.api.open_streams.clone();
                 open_streams.inc();
                 self.api.context.background.spawn(async move {
-                    connection.await.ok();
+                    courtesy::give_way_between_polls(connection).await.ok();
                     open_streams.dec();
                 });
             }

@@ -17,7 +17,7 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use serde::Deserialize;
-use tidewarp_checkpoint::{Outcome, PieceId, PieceKind, StopReason};
+use tidewarp_checkpoint::{Address, Outcome, PieceId, PieceKind, StopReason};
 use tidewarp_model::Table;
 use tidewarp_rows::{ROWS_IN_A_BATCH, Tail};
 use tokio::sync::watch;
@@ -29,14 +29,10 @@ use super::published::Published;
 use super::results::table_number;
 use super::server::ConnectionHandle;
 use super::{Api, Failure, Run, Shared, ipc};
+use crate::os::courtesy;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const LONGEST_RETRY: Duration = Duration::from_secs(10);
-/// What one value costs the cluster, roughly: to send it, and first to fetch and encode it.
-const SENDING: Duration = Duration::from_nanos(10);
-const ENCODING: Duration = Duration::from_nanos(40);
-/// A run's own readers gain if it ends sooner. Those of a run that has ended do not, and so get a larger share.
-const FAVOUR_AFTER_THE_END: u32 = 4;
 
 /// A part's batches from some row of it on, as IPC messages.
 pub(super) type Cache = moka::future::Cache<(PieceId, u64), Arc<[Bytes]>>;
@@ -74,7 +70,7 @@ pub(super) async fn rows(
     let ready = [ipc::schema(&schema).map_err(Failure::unsure)?].into();
     let (position, heartbeat) = (start.from, start.heartbeat);
     // The first rows wait for no allowance.
-    let admission = JoinSet::from_iter([async {}]);
+    let admission = JoinSet::from_iter([async { None }]);
     let mut reader =
         Reader { api, table, schema, published, news, position, heartbeat, ready, admission, ending: None };
     // What can be foreseen is better said by a status than by a cut connection.
@@ -146,7 +142,7 @@ struct Reader {
     heartbeat: bool,
     ready: VecDeque<Bytes>,
     /// Its place in the line for its next rows, which it keeps through heartbeats.
-    admission: JoinSet<()>,
+    admission: JoinSet<Option<Address>>,
     /// What follows once nothing is ready.
     ending: Option<Ending>,
 }
@@ -214,16 +210,17 @@ impl Reader {
         match (manifest.locate_row(self.table, self.position), &entry.outcome) {
             (Some((first, part)), outcome) => {
                 let table = &manifest.spec.tables[self.table];
-                let (piece, skip) = (part.piece.id, self.position - first);
-                if self.admission.is_empty() {
-                    let is_encoded = self.api.encoded_parts.contains_key(&(piece, skip));
-                    let cost = cost((part.digest.rows - skip) * table.width() as u64, is_encoded, outcome);
-                    self.admission.spawn(self.api.courtesy.clone().admit(cost));
+                let (skip, mut holder) = (self.position - first, None);
+                if *outcome == Outcome::Running {
+                    if self.admission.is_empty() {
+                        let values = (part.digest.rows - skip) * table.width() as u64;
+                        self.admission.spawn(self.api.clone().admit(part.piece.clone(), skip, values));
+                    }
+                    let admission = timeout(HEARTBEAT_INTERVAL / 4, self.admission.join_next());
+                    let Ok(admitted) = admission.await else { return Ok(()) };
+                    holder = admitted.and_then(Result::ok).flatten();
                 }
-                if timeout(HEARTBEAT_INTERVAL / 4, self.admission.join_next()).await.is_err() {
-                    return Ok(());
-                }
-                let messages = self.api.encoded(table, piece, skip, outcome).await?;
+                let messages = self.api.encoded(table, part.piece.id, holder, skip, outcome).await?;
                 self.ready.extend(messages.iter().cloned());
                 self.position = first + part.digest.rows;
             }
@@ -243,19 +240,21 @@ impl Api {
         &self,
         table: &Table,
         part: PieceId,
+        holder: Option<Address>,
         skip: u64,
         outcome: &Outcome,
     ) -> Result<Arc<[Bytes]>, Failure> {
         let encode = async {
             let turn = self.budget.answers.turn(Source::Elsewhere, Size::Modest).await?;
-            let bytes = self.piece(part, &turn).await.map_err(|failure| explain_gap(failure, outcome))?;
+            let bytes =
+                self.piece(part, holder, &turn).await.map_err(|failure| explain_gap(failure, outcome))?;
             let table = table.clone();
             let messages = self.context.background.spawn_blocking(move || {
                 let transcode = || match part.kind {
                     PieceKind::Part => transcode_part(bytes, skip as usize),
                     _ => transcode_tail(&table, &bytes, skip),
                 };
-                turn.during(transcode)
+                turn.during(|| courtesy::give_way_after(transcode))
             });
             let messages = messages.await.map_err(Failure::unsure)?.map_err(Failure::unsure)?;
             Ok(messages.iter().map(|message| self.budget.answers.count(message.clone())).collect())
@@ -265,11 +264,6 @@ impl Api {
         self.encoded_parts.run_pending_tasks().await;
         messages.map_err(Arc::unwrap_or_clone)
     }
-}
-
-fn cost(values: u64, is_encoded: bool, outcome: &Outcome) -> Duration {
-    let cost = if is_encoded { SENDING } else { SENDING + ENCODING }.mul_f64(values as f64);
-    if *outcome == Outcome::Running { cost } else { cost / FAVOUR_AFTER_THE_END }
 }
 
 /// A stop tells a reader that it has every row that there is to be had. So it is told of one short of the last saved row

@@ -3,6 +3,7 @@
 pub(crate) mod bucket;
 pub(crate) mod build;
 pub(crate) mod clocks;
+pub(crate) mod courtesy;
 pub(crate) mod data_folder;
 pub(crate) mod disk;
 pub(crate) mod host_sample;
