@@ -83,7 +83,8 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let settings = |end, has_all| scenario_settings([start, end], factors, &provenance, has_all, &example);
     // The trial needs the memory more.
     demand.trips = Vec::new();
-    std::mem::take(&mut demand.routes).into_par_iter().for_each(drop);
+    let routes = std::mem::take(&mut demand.routes);
+    rayon::spawn(|| routes.into_par_iter().for_each(drop));
     let trial = Trial::run(&settings(start + LATEST, false), compiled.clone(), load.traversals, progress)
         .map_err(|error| input.error(format!("a trial run failed: {error}"), "check the links' figures"))?;
     notes.extend(trial.warnings.iter().map(|warning| format!("a trial run warns: {warning}")));

@@ -180,8 +180,8 @@ fn moving_in(round: u64, origins: &[&[usize]]) -> Vec<usize> {
 /// Puts trips, which are sorted by journey, on new routes, and frees the routes that nobody is left on.
 fn reroute(roads: &Roads, demand: &mut Demand, trips: &[usize], method: &Method, seconds: &[f64]) {
     let errand = |trip: &usize| method.errand(&demand.trips[*trip], demand);
-    let alike: Vec<&[usize]> = trips.chunk_by(|a, b| errand(a) == errand(b)).collect();
-    let errands = Vec::from_iter(alike.iter().map(|trips| errand(&trips[0])));
+    let alike: Vec<&[usize]> = trips.par_chunk_by(|a, b| errand(a) == errand(b)).collect();
+    let errands = Vec::from_par_iter(alike.par_iter().map(|trips| errand(&trips[0])));
     for (trips, links) in alike.into_iter().zip(method.routes(roads, seconds, &errands)) {
         let route = links.map(|links| demand.add_route(links));
         trips.iter().for_each(|&trip| demand.trips[trip].route = route);
