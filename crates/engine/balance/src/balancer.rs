@@ -99,6 +99,13 @@ impl Balancer {
         }
     }
 
+    /// For a run whose tiles must fetch their inputs wherever they move.
+    pub fn expect_fetching(&mut self) {
+        if let Planner::Grid(planner) = &mut self.planner {
+            planner.expect_fetching();
+        }
+    }
+
     /// Takes a report from every worker, in order, and the virtual time that is left. Gives the moves worth making.
     pub fn plan(
         &mut self,

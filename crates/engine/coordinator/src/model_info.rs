@@ -71,7 +71,7 @@ pub struct ModelInfo {
     pub map: TileGeometry,
     pub least_bytes_of_an_lp: u64,
     /// If the run is in a chain.
-    kinship: Option<Kinship>,
+    pub(crate) kinship: Option<Kinship>,
     /// The work of each tile in an earlier run like it.
     #[serde(skip)]
     pub(crate) foretold: Option<Vec<f32>>,

@@ -18,6 +18,7 @@ pub enum Planner {
         map: TileGeometry,
         hosts: Vec<Host>,
         settings: Box<Settings>,
+        has_inputs: bool,
     },
     Built(Box<Balancer>),
 }
@@ -39,8 +40,12 @@ pub struct Plan {
 impl PlanRequest {
     pub fn perform(self) -> Plan {
         let mut balancer = match self.planner {
-            Planner::Unbuilt { map, hosts, settings } => {
-                Box::new(Balancer::new(&map, &hosts, &self.owners, &settings))
+            Planner::Unbuilt { map, hosts, settings, has_inputs } => {
+                let mut balancer = Box::new(Balancer::new(&map, &hosts, &self.owners, &settings));
+                if has_inputs {
+                    balancer.expect_fetching();
+                }
+                balancer
             }
             Planner::Built(balancer) => balancer,
         };

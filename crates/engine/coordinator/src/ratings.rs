@@ -30,6 +30,8 @@ pub struct Ratings {
     /// Both are by rank.
     machines: Vec<Address>,
     pub hosts: Vec<Host>,
+    /// Whether a machine needs the rows of earlier runs for each tile that it is given.
+    pub must_fetch_inputs: bool,
     began: Duration,
     told_at: Duration,
 }
@@ -43,7 +45,7 @@ impl Ratings {
             Host { workers, cores, speed, zone: zones.range(..roster.zone_of(machine)).count() }
         };
         let hosts = machines.iter().zip(workers).map(host).collect();
-        Self { machines, hosts, began: now, told_at: now }
+        Self { machines, hosts, must_fetch_inputs: false, began: now, told_at: now }
     }
 
     /// Takes those of the machines that have workers.

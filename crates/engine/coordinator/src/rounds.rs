@@ -90,6 +90,7 @@ impl Rounds {
                 map,
                 hosts: work.workers_per_machine.iter().copied().map(Host::with).collect(),
                 settings: Box::new(settings.clone()),
+                has_inputs: false,
             }),
             ratings: Ratings::default(),
             moving: Moving::Idle,
@@ -101,7 +102,8 @@ impl Rounds {
 
     /// Carries on with what earlier epochs and runs have learnt.
     pub fn knowing(mut self, ratings: Ratings, statistics: &Statistics, outlook: &Outlook) -> Self {
-        if let Planning::Idle(Planner::Unbuilt { hosts, .. }) = &mut self.planning {
+        if let Planning::Idle(Planner::Unbuilt { hosts, has_inputs, .. }) = &mut self.planning {
+            *has_inputs = ratings.must_fetch_inputs;
             hosts.iter_mut().zip(&ratings.hosts).for_each(|(host, known)| *host = *known);
         }
         self.pace.carry_on(statistics, outlook.headroom);

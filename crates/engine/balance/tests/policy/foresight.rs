@@ -7,7 +7,7 @@ use tidewarp_model::hash::mix;
 use tidewarp_model::{TileLoad, WorkerId};
 use tidewarp_settings::Settings;
 
-use crate::cost_model::square_map;
+use crate::cost_model::{CostModel, square_map};
 
 fn dealt(side: usize, foretold: Option<&[f32]>, hosts: &[Host]) -> Vec<WorkerId> {
     deal(&square_map(side), foretold, hosts, &Settings::default(), &vec![None; side * side], Duration::ZERO)
@@ -67,4 +67,15 @@ fn a_machine_is_not_thought_slow_for_one_tile_of_dear_events() {
     balancer.plan(&owners, &Vec::from_iter((0..96).map(load)), 1_000_000).unwrap();
     let speed = balancer.speeds().nth(owners[0] as usize / 6).unwrap();
     assert!(speed.is_known() && (0.95..1.05).contains(&speed.of_a_core), "{speed:?}");
+}
+
+#[test]
+fn tiles_that_must_fetch_inputs_are_all_moved_only_in_a_longer_run() {
+    let is_sorted_again = |work_s, has_inputs| {
+        let model = CostModel { side: 89, least_speed: 0.4, work_s, has_inputs, ..CostModel::cluster() };
+        model.run(&Settings::default()).most_moves > 89 * 89 / 2
+    };
+    assert!(
+        is_sorted_again(1000.0, false) && !is_sorted_again(1000.0, true) && is_sorted_again(8000.0, true)
+    );
 }

@@ -261,7 +261,7 @@ fn share_out(
     context: &JobContext,
 ) -> Start {
     let Launch {
-        info: ModelInfo { map: geometry, foretold, .. },
+        info: ModelInfo { map: geometry, kinship, foretold, .. },
         mut settings,
         follows_failure,
         slow_failures,
@@ -273,7 +273,8 @@ fn share_out(
     };
     let sources = manifest.state.iter().map(source).collect();
     let machines = members.iter().map(|member| member.address.clone()).collect();
-    let ratings = Ratings::new(context.now, machines, &workers_per_machine, context.roster);
+    let mut ratings = Ratings::new(context.now, machines, &workers_per_machine, context.roster);
+    ratings.must_fetch_inputs = kinship.is_some();
     let owners =
         dealing::owners(&geometry, foretold.as_deref(), manifest, members, &ratings.hosts, &settings);
     let workers = workers_per_machine.iter().sum::<u32>().max(1);

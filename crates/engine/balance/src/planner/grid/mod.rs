@@ -40,6 +40,8 @@ const SENDING_FOR_MOVING: u64 = 4;
 const NEAR_FUTURE_NS: f64 = 1.2e9;
 /// The part of the tiles that walls may pass in one plan.
 const MOST_MOVED_BY_WALLS: f64 = 0.06;
+/// A move stalls a run about this many times as long if tiles must fetch their inputs, such as a study's plans.
+const FETCHING_FOR_MOVING: f64 = 8.0;
 const MOST_LAPS_TRIED: usize = 5;
 /// A run starts with a grid only if that should save this part of its time. The torus shares hot spots out better.
 const LEAST_GAIN_OF_A_DEAL: f64 = 0.03;
@@ -157,6 +159,10 @@ impl GridPlanner {
 
     pub fn starting_from(self, graph: &TileGraph, topology: &Topology, owners: &[WorkerId]) -> Self {
         Self { grid: self.recognise(graph, topology, owners), ..self }
+    }
+
+    pub fn expect_fetching(&mut self) {
+        self.surprise = FETCHING_FOR_MOVING;
     }
 
     /// Takes the present owners under the last period's estimates and under this one's. Gives new owners if some would

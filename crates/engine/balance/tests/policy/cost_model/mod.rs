@@ -47,6 +47,8 @@ pub struct CostModel {
     pub slowed: bool,
     /// Whether workers with time to spare fill it with work that is undone.
     pub wasteful: bool,
+    /// Whether the balancer is told that tiles must fetch inputs when they move.
+    pub has_inputs: bool,
     /// Each report of a machine's costs, of a worker's and of a tile's is out by up to this part.
     pub noise: f64,
 }
@@ -119,6 +121,7 @@ impl CostModel {
             least_speed: 1.0,
             slowed: false,
             wasteful: false,
+            has_inputs: false,
             noise: 0.05,
         }
     }
@@ -143,6 +146,9 @@ impl CostModel {
 
     fn go(&self, mut owners: Vec<WorkerId>, mut hosts: Vec<Host>, settings: &Settings) -> Outcome {
         let mut balancer = Balancer::new(&square_map(self.side), &hosts, &owners, settings);
+        if self.has_inputs {
+            balancer.expect_fetching();
+        }
         let mut moved = vec![0.0; self.workers()];
         let (mut outcome, mut now) = (Outcome::default(), 0.0);
 
