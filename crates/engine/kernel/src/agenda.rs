@@ -95,7 +95,7 @@ impl Agenda {
         let for_a_tick = ((self.used as u64) << FRACTION_BITS) / span;
         self.scale = Scale { earliest: times.start, span, for_a_tick, for_an_lp: for_a_tick / lps as u64 };
         self.open = 0;
-        self.foreseen[..self.used].fill(0);
+        self.foreseen[..=self.used].fill(0);
     }
 
     /// Takes in what has been added to the list. Events for other tiles are copied out.
@@ -147,8 +147,8 @@ impl Agenda {
         (self.filed, self.later_count) = (events.len(), later_count);
     }
 
-    /// Sees that the batch ends with the next event that has been filed, and gives that. `foresee` is shown the events a
-    /// window ahead.
+    /// Sees that the batch ends with the next event that has been filed, and gives that. `foresee` is shown the events
+    /// that must be prefetched for now, if each one of the batch is to see to one that is [`Agenda::unforeseen`].
     #[inline(always)]
     pub fn advance<E: Pod + Ord>(
         &mut self,
@@ -158,20 +158,29 @@ impl Agenda {
         if self.batch.is_empty() && self.counts[self.open] == 0 {
             self.open = (self.open..self.used).find(|&window| self.counts[window] > 0)?;
         }
-        let next = (self.open + 1..self.used).find(|&window| self.counts[window] > 0);
-        for window in [self.open].into_iter().chain(next) {
-            let count = self.counts[window];
-            let foreseen = std::mem::replace(&mut self.foreseen[window], count);
-            foresee(&self.windows[window].places[foreseen.into()..count.into()]);
-            if foreseen < count && usize::from(count) == WINDOW_ROOM {
-                foresee(&self.spills[window][..self.spills[window].len().min(MOST_FORESEEN)]);
-            }
+        let (open, next) = (self.open, self.open + 1);
+        let count = self.counts[open];
+        foresee(&self.windows[open].places[std::mem::take(&mut self.foreseen[open]).into()..count.into()]);
+        if usize::from(count) == WINDOW_ROOM {
+            foresee(&self.spills[open][..self.spills[open].len().min(MOST_FORESEEN)]);
         }
-        self.foreseen[self.open] = 0;
+        let excess = (self.counts[next] - self.foreseen[next]).saturating_sub(count);
+        foresee(&self.unforeseen()[..excess.into()]);
+        self.foreseen[next] += excess;
         if self.counts[self.open] > 0 {
             self.sort(events);
         }
         self.batch.last().copied()
+    }
+
+    /// The next window's events that have not been prefetched for.
+    pub fn unforeseen(&self) -> &[Place] {
+        let next = self.open + 1;
+        &self.windows[next].places[self.foreseen[next].into()..self.counts[next].into()]
+    }
+
+    pub fn note_foreseen(&mut self, count: usize) {
+        self.foreseen[self.open + 1] += count.min(self.unforeseen().len()) as u8;
     }
 
     /// Ends a visit, and gives the positions of the tile's events that have not been taken.

@@ -56,6 +56,15 @@ pub struct OpenLps<'a, M: Model> {
 }
 
 impl<'a, M: Model> OpenLps<'a, M> {
+    /// Starts loading what an event will read.
+    #[inline(always)]
+    pub fn prefetch(&self, model: &M, constants: &M::TileConstants, index: usize, event: &M::Event) {
+        prefetch(self.records.as_ptr().wrapping_add(index));
+        let cells = self.cells.as_ptr().wrapping_add(self.layout.cells_of(index).start);
+        let lines = &mut Prefetcher::with_queues(self.queues.as_ptr().wrapping_add(index));
+        model.prefetch(constants, index, cells, event, lines);
+    }
+
     #[inline(always)]
     pub fn lend(&mut self) -> OpenLps<'_, M> {
         OpenLps { records: self.records, layout: self.layout, cells: self.cells, queues: self.queues }
@@ -129,20 +138,6 @@ impl<M: Model> Lps<M> {
     pub fn prefetch_tables(&self, lines: &mut Prefetcher) {
         self.ids.prefetch(lines);
         lines.add_all(&self.layout.uneven);
-    }
-
-    /// Starts loading what an event will read.
-    #[inline(always)]
-    pub fn prefetch(&self, model: &M, constants: &M::TileConstants, index: usize, event: &M::Event) {
-        prefetch(self.records.as_ptr().wrapping_add(index));
-        let cells = self.cells.as_ptr().wrapping_add(self.layout.cells_of(index).start);
-        model.prefetch(
-            constants,
-            index,
-            cells,
-            event,
-            &mut Prefetcher::with_queues(self.queues.as_ptr().wrapping_add(index)),
-        );
     }
 
     /// Takes an LP back to where it was before its newest event.

@@ -286,7 +286,10 @@ impl<'a, M: Model> Memory<'a, M> {
             is_large,
             take,
         };
-        if let Err(panic) = catch_unwind(AssertUnwindSafe(|| call(&mut context))) {
+        if let Err(panic) = catch_unwind(AssertUnwindSafe(
+            #[inline(always)]
+            || call(&mut context),
+        )) {
             let text = panic.downcast_ref::<String>().map(String::as_str);
             context.fail(text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("the model panicked"));
         }

@@ -132,7 +132,7 @@ impl<M: Model> Tile<M> {
 
     /// Files what has been sent, and finds the next event.
     #[inline(always)]
-    fn next_place(&self, scratch: &mut Scratch<M>) -> Option<Place> {
+    fn next_place(&mut self, scratch: &mut Scratch<M>) -> Option<Place> {
         let Scratch { model, agenda, effects, outgoing, coming, .. } = scratch;
         coming.release(LINES_FOR_A_BATCH);
         agenda.file(&effects.sent, &self.lps.ids, outgoing);
@@ -140,9 +140,10 @@ impl<M: Model> Tile<M> {
     }
 
     #[inline(never)]
-    fn foresee(&self, model: &M, places: &[Place], events: &[Envelope<M::Event>]) {
+    fn foresee(&mut self, model: &M, places: &[Place], events: &[Envelope<M::Event>]) {
+        let lps = self.lps.open();
         for &Place { position, index } in places {
-            self.lps.prefetch(model, &self.constants, index as usize, &{ events[position as usize].payload });
+            lps.prefetch(model, &self.constants, index as usize, &{ events[position as usize].payload });
         }
     }
 
@@ -178,11 +179,13 @@ impl<M: Model> Tile<M> {
             &self.constants,
             &mut self.lps,
             places,
+            agenda.unforeseen(),
             (position, entries),
             journal,
             effects,
         );
         self.sums.events += executed as u64;
+        agenda.note_foreseen(executed);
         let (Envelope { time, lp, .. }, sent) = (entries[executed - 1].event, effects.sent.len() - listed);
         let history_bytes = executed * size_of::<Entry<M>>() + journal.used_bytes() - journal_bytes;
         let row_bytes = std::mem::take(&mut effects.row_bytes);
@@ -235,6 +238,7 @@ impl Sums {
         constants: &M::TileConstants,
         lps: &mut Lps<M>,
         places: &[Place],
+        coming: &[Place],
         (first, entries): (Position, &mut [Entry<M>]),
         journal: &mut Journal<M>,
         effects: &mut Effects<M>,
@@ -250,13 +254,29 @@ impl Sums {
             }
             self.event_fingerprints = self.event_fingerprints.wrapping_add(event.fingerprint());
             entry.begin(event, chain, position, journal);
-            position += 1;
             entry.state_before = *memory.state;
-            entry.event().with_payload(|payload| {
-                memory.run(Phase::Event, time, journal, effects, |context| model.handle(context, payload))
-            });
+            entry.event().with_payload(
+                #[inline(always)]
+                |payload| {
+                    memory.run(
+                        Phase::Event,
+                        time,
+                        journal,
+                        effects,
+                        #[inline(always)]
+                        |context| model.handle(context, payload),
+                    )
+                },
+            );
             entry.sent_sum = std::mem::take(&mut effects.sent_sum);
             self.sent_fingerprints = self.sent_fingerprints.wrapping_add(entry.sent_sum);
+            // Asked for all at once, these lines would hold up the ones that are needed now.
+            if let Some(next) = coming.get((position - first) as usize) {
+                lps.prefetch(model, constants, next.index as usize, &{
+                    effects.sent[next.position as usize].payload
+                });
+            }
+            position += 1;
         }
         (position - first) as usize
     }

@@ -169,7 +169,7 @@ impl Network for Imported {
         lines.add(self.file.next_step(route));
     }
 
-    #[inline]
+    #[inline(always)]
     fn next_exit(&self, _: &Timetable, at: LpId, _: Option<u16>, route: &mut Route) -> Option<u16> {
         self.file.next_exit(at, route)
     }
