@@ -62,7 +62,7 @@ Agents no longer clear a portion before they read into it, nor copy a whole one 
 ## What is left
 
 On 32 cores all this took the main job only from 0.75 to [0.71 of the core-seconds](../docs/evidence/performance.md#one-machine). Executing is 500 of its 627, or 210 ns an event, where `one_core` takes 110 to 150
-on another machine. That gap is not explained. None of these was built:
+on another machine. That gap was [later explained](memory-traffic.md): with every core busy, the limit is memory after all. None of these was built:
 
 - An event is filed 1.55 times, since half of them wait for another visit. Each time its LP is looked up, which a tile and index in the event would spare.
 - One hash in place of two would save 40 instructions, but the audit would no longer see an event that is lost inside a worker.
