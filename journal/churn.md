@@ -130,3 +130,8 @@ that could be put on probation was. Forty machines in the simulator show it (`ki
 
 It was seen once, on memory that the machine had never touched, and six more calm runs of 13M and 16M LPs did not show it. An agent reads its workers' state on the thread that sends its heartbeats,
 and took up to 32 MiB of fresh pages before any other task had a turn. It now yields after each 256 KiB. That this was the cause is a guess.
+
+## At the end
+
+With all of this and the second trace's changes to [restarts](restarts.md#a-second-trace), six rows of eight [meet their targets](../docs/evidence/performance.md#churn) in every run. Losses every 10 and 5 s miss by 0.03 and 0.04
+at the median. The last row is `churn.py --lps 16000000 --events 700000000 --work-ns 0 --memory 4GiB --window 70 --no-sequential calm churn:20`. Its calm runs saved 29, 38 and 33 million events a second.

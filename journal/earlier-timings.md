@@ -435,3 +435,20 @@ tiles landed between them, took at most 0.40, 0.42 and 0.55 s, against a target 
 
 The fixed compact placement was not timed over the whole main job, and the idle figures were not taken again after the
 tolerance was raised.
+
+## Faults on one machine
+
+    benchmarks/failures/run.py
+
+The seconds of a whole run that met the fault, on one machine of 32 cores, at `31c5bff`.
+
+| fault | seconds |
+|---|---|
+| None | 4.3, 4.0, 3.9 |
+| A machine is destroyed | 5.8, 5.7, 6.0 |
+| The coordinator is | 5.9, 5.9, 5.9 |
+| A worker is killed | 5.0, 4.9, 5.0 |
+| A worker is frozen | 5.8, 5.7, 5.8 |
+| A machine's workers keep dying | 5.2, 5.2, 5.2 |
+| A disk hangs | 7.5, 7.7, 8.0 |
+| A machine joins | 4.0, 4.2, 4.0 |
