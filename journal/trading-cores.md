@@ -19,14 +19,16 @@ These are of the main job's peak (`--peak`) on 32 cores, in turn, with the right
 | | seconds | waiting for neighbours in the last four, s |
 |---|---|---|
 | As it was: blocks dealt along a curve, so that nearly all workers are neighbours | (8.77, 7.47), 7.50, 7.20, 7.31, 7.41 | 1.16 |
-| A torus of the workers, with a sixth of the frames and 1.10 times the mean's events | (7.92, 9.38), 7.51, 7.45, 7.17, 7.21 | 1.04 |
-| **And a worker that has not waited for 15 ms trades cores with one that is waiting** | (7.62, 8.08), 7.66, 7.08, 6.78, 7.21 | 0.82 |
+| **A torus of the workers**, with a sixth of the frames and 1.10 times the mean's events | (7.92, 9.38), 7.51, 7.45, 7.17, 7.21 | 1.04 |
+| And a worker that has not waited for 15 ms trades cores with one that is waiting | (7.62, 8.08), 7.66, 7.08, 6.78, 7.21 | 0.82 |
 | The same after 5 ms, with a lead of 3 | (8.26), 7.57, 6.92 | 0.70 |
 | The torus, counts of events evened out to 5%, and the agents' tasks at nice 6 | (8.43), 7.29, 7.35 | 0.99 |
 
 The torus alone gains nothing that these runs can show. Trading takes a fifth off the waiting and about 2% off the time, which is less than the spread of the runs. The work on the path fell from 5.0 s to 4.6,
-but its waiting for a core rose from 1.0 s to 1.3: the agents' threads settle on just the cores that waiting workers leave. So a worker now trades half as often after each hop that took over 1 ms. That was not timed by itself.
-[The evidence](../docs/evidence/balancing.md#on-one-machine) has the whole job.
+but its waiting for a core rose from 1.0 s to 1.3: the agents' threads settle on just the cores that waiting workers leave. So a worker was made to trade half as often after each hop that took over 1 ms.
+
+On [the whole job](../docs/evidence/balancing.md#on-one-machine) that took 0.7 s of work off the path and put 0.6 s of waiting for a core on it, and the times were level.
+**So trading was taken out.** It is in `3344cc0e`. It might pay if a worker could tell that a core is really idle. The torus stays, for its fewer frames.
 
 These were run once each, on another machine, where the default took 9.32 and 7.66 s.
 

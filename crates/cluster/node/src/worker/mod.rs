@@ -2,7 +2,6 @@
 
 mod agent_link;
 pub(crate) mod inputs;
-mod trading;
 mod turns;
 
 use std::ffi::OsString;
@@ -16,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use serde::{Deserialize, Serialize};
-use tidewarp_balance::{HostSample, Metric};
+use tidewarp_balance::HostSample;
 use tidewarp_checkpoint::{Parcel, Spool};
 use tidewarp_kernel::Catalog;
 use tidewarp_model::{EarlierRuns, LpId, Time, WorkerId};
@@ -24,7 +23,6 @@ use tidewarp_worker::{Assignment, Host, Notice, Origin, Packet, Rest, Stamp, Wor
 
 use self::agent_link::AgentLink;
 use self::inputs::Inputs;
-use self::trading::Trading;
 use self::turns::Turns;
 use crate::os::clocks::{machine_time, thread_cpu_time};
 use crate::os::host_sample::HostSampler;
@@ -116,7 +114,6 @@ struct Process {
     endpoint: Endpoint,
     host: Machine,
     inputs: Arc<Inputs>,
-    trading: Trading,
     local_workers: Range<WorkerId>,
 }
 
@@ -152,7 +149,6 @@ impl Process {
             slot,
         };
         Ok(Self {
-            trading: Trading::new(segment.clone(), slot, assignment.settings.balancer != Metric::None),
             worker: Worker::new(assignment, catalog, &mut host).map_err(|reason| anyhow!(reason))?,
             host,
             inputs,
@@ -190,7 +186,7 @@ impl Process {
             let rest = self.worker.work(&mut self.host);
             self.dispatch()?;
             match rest {
-                Rest::None => self.trading.trade_if_due(machine_time()),
+                Rest::None => {}
                 Rest::Until(time) => self.sleep(Some(time.saturating_sub(machine_time()))),
                 Rest::UntilInput => self.sleep(None),
                 // No frame comes from the worker itself.
@@ -219,10 +215,9 @@ impl Process {
         self.host.agent.flush()
     }
 
-    fn wait_for_signal(&mut self, timeout: Option<Duration>) {
+    fn wait_for_signal(&self, timeout: Option<Duration>) {
         let retry = (self.endpoint.is_blocked() || self.host.agent.is_blocked()).then_some(RETRY);
-        self.trading
-            .offer_core_during(|| self.segment.bell(self.slot).sleep(timeout.into_iter().chain(retry).min()));
+        self.segment.bell(self.slot).sleep(timeout.into_iter().chain(retry).min());
     }
 
     fn sleep(&mut self, timeout: Option<Duration>) {

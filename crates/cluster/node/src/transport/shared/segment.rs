@@ -145,16 +145,6 @@ impl Segment {
         &self.atomics().0[worker * BELL_WORDS + 6]
     }
 
-    /// The id of the thread that runs a worker.
-    pub(crate) fn thread(&self, worker: usize) -> &AtomicU32 {
-        &self.atomics().0[worker * BELL_WORDS + 7]
-    }
-
-    /// By which a worker that waits offers its core to the others.
-    pub(crate) fn core(&self, worker: usize) -> &AtomicU32 {
-        &self.atomics().0[worker * BELL_WORDS + 8]
-    }
-
     /// How far a worker has come in virtual time.
     pub(crate) fn position(&self, worker: usize) -> &AtomicU64 {
         &self.atomics().1[1 + worker]
