@@ -108,7 +108,7 @@ impl Inputs {
         let mut state = self.state();
         if !state.outlines.contains_key(run) {
             let Answer { tables, fingerprint, .. } =
-                state.ask(&Request::Outline { run: run.into() }).map_err(explain(run))?;
+                state.ask(&Request::Outline { run: run.into() }).unwrap_or_else(|lack| give_up(run, lack));
             state.outlines.insert(run.into(), (tables, fingerprint));
         }
         Ok(state.outlines[run].clone())
@@ -142,7 +142,7 @@ impl RowSource for Inputs {
             return self.attached.read_through(self, run, table, rows, visit);
         }
         let wanted = rows.into();
-        let view = self.state().view(run, table, &wanted).map_err(explain(run))?;
+        let view = self.state().view(run, table, &wanted).unwrap_or_else(|lack| give_up(run, lack));
         let sheaves = view.batches.iter().flat_map(|batch| &**batch);
         Sheaf::read(sheaves, table, &wanted, visit).map_err(|error| error.to_string())
     }
@@ -209,14 +209,12 @@ impl State {
     }
 }
 
-/// Ends a worker whose input is gone. Its run then stops, and does not try again.
-fn explain(run: &str) -> impl Fn(Lack) -> String {
-    const ADVICE: &str = "If it is lost, `resume --recompute` starts from the first run";
-    move |lack| match lack {
-        Lack::Other(reason) => format!("{reason}. {ADVICE}"),
-        Lack::Gone(reason) => {
-            eprintln!("its input, run {run}, is gone: {reason}. {ADVICE}");
-            std::process::exit(INPUT_GONE)
-        }
-    }
+/// Ends a worker that cannot have its input. If that is gone, its run then stops, and does not try again.
+fn give_up(run: &str, lack: Lack) -> ! {
+    let (words, code) = match lack {
+        Lack::Other(reason) => (format!("cannot read run {run}: {reason}"), 1),
+        Lack::Gone(reason) => (format!("its input, run {run}, is gone: {reason}"), INPUT_GONE),
+    };
+    eprintln!("{words}. If it is lost, `resume --recompute` starts from the first run");
+    std::process::exit(code)
 }
