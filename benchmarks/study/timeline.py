@@ -42,7 +42,7 @@ def main() -> int:
     while True:
         code = study.poll()
         for run in finished_runs(out)[seen:]:
-            figures = {**run["totals"], "recoveries": run["recoveries"]}
+            figures = {"cpu_s": run.get("cpu_s"), "recoveries": run["recoveries"], **run["totals"]}
             tell(run["name"], " ".join(f"{name}={value:.4g}" for name, value in figures.items() if value))
             seen += 1
         if code is not None:

@@ -37,12 +37,15 @@ pub struct ChainedRun {
     pub totals: BTreeMap<String, Value>,
     /// How often it went back to a checkpoint after a failure.
     pub recoveries: u64,
+    /// The summary's.
+    #[serde(default)]
+    cpu_s: f64,
 }
 
 impl ChainedRun {
     pub(super) fn of(id: String, summary: Summary) -> Self {
-        let Summary { digest, whole_digest, model, recoveries, .. } = summary;
-        Self { id, digest, whole_digest, totals: model, recoveries }
+        let Summary { digest, whole_digest, model, recoveries, cpu_s, .. } = summary;
+        Self { id, digest, whole_digest, totals: model, recoveries, cpu_s }
     }
 
     pub(super) fn digest_of_all(&self) -> &str {

@@ -7,8 +7,8 @@ use tidewarp_model::{EarlierRun, LpId, LpSet, Prefetcher, Scenario, ScenarioErro
 use tidewarp_traffic::rules::{ClassId, Rulebook};
 use tidewarp_traffic::{Departure, Incident, Link, Network, Sample, Settings, Sight, Traffic, Turn, WayLink};
 
-use crate::forks::Forks;
-use crate::loading::{Guide, Routed, is_study_run};
+use crate::forks::{Forks, Habits};
+use crate::loading::{Guide, Routed, as_routed, is_study_run};
 use crate::roads::BaseNetwork;
 use crate::route::OpenRoute;
 
@@ -19,23 +19,14 @@ pub struct Choosing<N> {
     routed: Routed<N>,
     /// The loading before, which names the forks and has the times that drivers remember.
     yesterday: Option<EarlierRun>,
-    perceived_percent: u32,
-    /// Whether the forks that had no full exit then lose their choice.
-    forgets: bool,
+    habits: Habits,
     forks: OnceLock<Option<Forks>>,
 }
 
 impl<N: BaseNetwork> Choosing<N> {
     fn forks(&self) -> Option<&Forks> {
         self.forks
-            .get_or_init(|| {
-                Forks::read(
-                    &self.routed.roads,
-                    self.yesterday.as_ref()?,
-                    self.perceived_percent,
-                    self.forgets,
-                )
-            })
+            .get_or_init(|| Forks::read(&self.routed.roads, self.yesterday.as_ref()?, self.habits))
             .as_ref()
     }
 }
@@ -47,23 +38,29 @@ impl<N: BaseNetwork> Network for Choosing<N> {
     const PARKS_ON_LAST_LINK: bool = N::PARKS_ON_LAST_LINK;
     const CHOOSES: bool = true;
 
+    as_routed!();
+
     fn accepts(scenario: &Scenario) -> bool {
         is_study_run::<N>(scenario, "choice")
     }
 
     fn read(root: &Setting, settings: &Settings) -> Result<Self, ScenarioError> {
-        let yesterday = root.get("choice").get("yesterday").optional().map(|name| name.earlier_run());
+        let keys = root.get("choice");
+        let yesterday = keys.get("yesterday").optional().map(|name| name.earlier_run());
         Ok(Self {
             routed: Routed::read(root, settings)?,
             yesterday: yesterday.transpose()?,
-            perceived_percent: root.get("choice").get("perceived_percent").or(100).integer(0..=1000)?,
-            forgets: root.get("choice").get("forgets").or(false).flag()?,
+            habits: Habits {
+                perceived_percent: keys.get("perceived_percent").or(100).integer(0..=1000)?,
+                forgets: keys.get("forgets").or(false).flag()?,
+                is_sparing: keys.get("sparing").or(false).flag()?,
+            },
             forks: OnceLock::new(),
         })
     }
 
     fn ways(&self, lps: &LpSet) -> Vec<WayLink> {
-        self.forks().map_or_else(Vec::new, |forks| forks.ways.of_tile(&self.routed.roads, lps))
+        self.forks().map_or_else(Vec::new, |forks| forks.ways_of_tile(&self.routed.roads, lps))
     }
 
     fn links_along(&self, entered: &WayLink, route: OpenRoute) -> u16 {
@@ -77,11 +74,6 @@ impl<N: BaseNetwork> Network for Choosing<N> {
     fn departure(&self, guide: &Guide, origin: LpId, index: u32) -> Option<Departure<OpenRoute>> {
         let Departure { time, trip, route } = self.routed.departure(guide, origin, index)?;
         Some(Departure { time, trip, route: route.into() })
-    }
-
-    #[inline(always)]
-    fn prefetch_departure(guide: &Guide, which: Option<(usize, u32)>, lines: &mut Prefetcher) {
-        Routed::<N>::prefetch_departure(guide, which, lines);
     }
 
     #[inline(always)]
@@ -99,57 +91,13 @@ impl<N: BaseNetwork> Network for Choosing<N> {
         self.routed.destination(route.plan)
     }
 
-    fn intersections(&self) -> u32 {
-        self.routed.intersections()
-    }
-
-    #[inline(always)]
-    fn sample(&self) -> Option<Sample> {
-        self.routed.sample()
-    }
-
-    #[inline(always)]
-    fn rulebook(&self) -> Option<&Arc<Rulebook>> {
-        self.routed.rulebook()
-    }
-
-    #[inline(always)]
-    fn class_of(&self, trip: u32) -> ClassId {
-        self.routed.class_of(trip)
-    }
-
-    fn location(&self, intersection: LpId) -> [f64; 2] {
-        self.routed.location(intersection)
-    }
-
-    fn is_centroid(&self, intersection: LpId) -> bool {
-        self.routed.is_centroid(intersection)
-    }
-
-    #[inline(always)]
-    fn tiling(&self) -> Option<(&impl Tiling, u32)> {
-        self.routed.tiling()
-    }
-
-    fn tile_position(&self, lps: Range<LpId>) -> Option<[f32; 2]> {
-        self.routed.tile_position(lps)
-    }
-
     fn least_delay_ms(&self) -> Time {
         self.routed.least_delay_ms()
-    }
-
-    fn links(&self, lps: &LpSet) -> Vec<Link> {
-        self.routed.links(lps)
     }
 
     #[inline(always)]
     fn replayed_delay_ms(&self, from: LpId, exit: u16, entered: Time) -> u32 {
         self.routed.replayed_delay_ms(from, exit, entered)
-    }
-
-    fn headway_before_project(&self, link: u32) -> Option<u32> {
-        self.routed.headway_before_project(link)
     }
 
     fn incidents(&self, link: &Link) -> Vec<Incident> {
@@ -158,9 +106,5 @@ impl<N: BaseNetwork> Network for Choosing<N> {
 
     fn guide(&self, lps: &LpSet) -> Guide {
         self.routed.guide(lps)
-    }
-
-    fn guide_bytes(guide: &Guide) -> usize {
-        Routed::<N>::guide_bytes(guide)
     }
 }

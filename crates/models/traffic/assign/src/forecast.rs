@@ -117,7 +117,7 @@ impl Forecast {
 
     /// How many switches can join a link in a bin before it is forecast at all.
     fn unnoticed(&self, loaded: &Loaded, arc: ArcId) -> u8 {
-        if loaded.router.times.marks(arc).next().is_some() {
+        if loaded.router.times.is_ever_delayed(arc) {
             return 0;
         }
         let capacity = BIN / loaded.router.graph.headway_ms(arc) as f32;

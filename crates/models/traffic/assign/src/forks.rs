@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::sync::{Mutex, OnceLock, PoisonError};
 
 use tidewarp_model::hash::mix;
-use tidewarp_model::{EarlierRun, LpId, Time};
+use tidewarp_model::{EarlierRun, LpId, LpSet, Time};
 use tidewarp_traffic::rules::ClassId;
 use tidewarp_traffic::{Sight, Turn, WayLink};
 
@@ -16,7 +16,7 @@ use crate::hidden_queues::FullExits;
 use crate::roads::{BaseNetwork, Roads};
 use crate::route::OpenRoute;
 use crate::router::{ArcId, Graph, Journey, Landmarks, NEVER, Router, Search, Start, TravelTimes};
-use crate::ways::{Step, Ways};
+use crate::ways::{Step, Ways, open_exits};
 
 /// A driver looks for a way back to the route before it has passed so many merges, or so many links.
 const MERGES_IN_REACH: usize = 6;
@@ -37,16 +37,37 @@ const FEW_PLACES: Time = 100;
 const MOST_PLACES: Time = 300;
 /// Until their way is filling, drivers go no further than this out of sight.
 const CALM_VENTURE_MS: u32 = 60_000;
+/// Sparing choice is given wherever an exit had such a delay, since a block can lock in the first loading that fills it.
+const FOREWARNING_MS: u32 = 10_000;
+/// A locked link sends no news, and looks empty. So a driver who has stood for longer than this expects so many times the excess again.
+const PATIENCE_MS: u32 = 60_000;
+const IMPATIENCE: u32 = 2;
+const MOST_IMPATIENT_TURNS: u8 = 4;
+/// A road with many places has none to spare at capacity, and is then full although it flows. Its drivers stay until they have stood so long.
+const STANDING_MS: u32 = 30_000;
+
+/// How the drivers of a loading choose.
+#[derive(Clone, Copy)]
+pub struct Habits {
+    /// What they take the delays in sight to be, in percent of the truth.
+    pub perceived_percent: u32,
+    /// Whether the forks that had no full exit yesterday lose their choice.
+    pub forgets: bool,
+    /// In a jammed mesh, drivers who dodge every queue go round blocks and fill them, until these lock. With sparing choice they
+    /// leave only an exit that is full, and only for one that is not. `journal/sparing-choice.md` has the trials.
+    pub is_sparing: bool,
+}
 
 pub struct Forks {
     /// With yesterday's times.
     router: Router,
     landmarks: Landmarks,
-    pub ways: Ways,
+    ways: Ways,
+    /// The forks with two ways to one node, in order.
+    twins: Vec<LpId>,
     /// By the place of a fork's first step, and then by position. A worker fills in only its own forks.
     in_sight: Vec<OnceLock<Box<[InSight]>>>,
-    /// What drivers take the delays in sight to be, in percent of the truth.
-    perceived_percent: u32,
+    habits: Habits,
     search: Mutex<Search>,
 }
 
@@ -64,20 +85,28 @@ struct InSight {
     way: u16,
     end: LpId,
     is_short: bool,
+    /// That of its fork.
+    only_overflows: bool,
 }
 
 impl Forks {
     /// Those that were blocked in that loading, and those with two ways to one node, whose choice is exact. `None` if there are none.
-    pub fn read<N: BaseNetwork>(
-        roads: &Roads<N>,
-        yesterday: &EarlierRun,
-        perceived_percent: u32,
-        forgets: bool,
-    ) -> Option<Self> {
+    pub fn read<N: BaseNetwork>(roads: &Roads<N>, yesterday: &EarlierRun, habits: Habits) -> Option<Self> {
         let graph = Graph::new(roads);
-        let name = if forgets { "ways of full forks" } else { "ways of the next day" };
-        let ways = Ways::new(roads, &graph, (name, yesterday), || {
-            let mut forks = Ways::forks_of_twins(&graph);
+        let (times, twins) = (TravelTimes::read(yesterday, &graph), Ways::forks_of_twins(&graph));
+        let Habits { forgets, is_sparing, .. } = habits;
+        let name = format!("ways of the next day, {forgets} {is_sparing}");
+        let ways = Ways::new(roads, &graph, (&name, yesterday), || {
+            let had_queue = |arc: ArcId| {
+                times.is_ever_delayed(arc)
+                    && times
+                        .marks(arc)
+                        .any(|(_, ms)| ms.saturating_sub(graph.arc(arc).empty_ms) > FOREWARNING_MS)
+            };
+            let mut forks = twins.clone();
+            forks.extend(
+                (0..graph.intersections()).filter(|&at| is_sparing && graph.leaving(at).any(had_queue)),
+            );
             let full_exits = forgets.then(|| FullExits::read(yesterday, &graph));
             let is_kept = |fork: &LpId| full_exits.as_ref().is_none_or(|exits| exits.has_any_at(*fork));
             forks.extend(Ways::forks_of(yesterday).into_iter().map(|(fork, _)| fork).filter(is_kept));
@@ -86,15 +115,24 @@ impl Forks {
             forks
         });
         ways.steps.first()?;
-        let (landmarks, times) = (graph.landmarks(), TravelTimes::read(yesterday, &graph));
         Some(Self {
+            landmarks: graph.landmarks(),
             router: Router { graph, times },
-            landmarks,
             in_sight: ways.steps.iter().map(|_| OnceLock::new()).collect(),
             ways,
-            perceived_percent,
+            twins,
+            habits,
             search: Mutex::default(),
         })
+    }
+
+    /// As [`tidewarp_traffic::Network::ways`].
+    pub fn ways_of_tile<N: BaseNetwork>(&self, roads: &Roads<N>, lps: &LpSet) -> Vec<WayLink> {
+        self.ways.of_tile(roads, lps, |step| self.only_overflows(step))
+    }
+
+    fn only_overflows(&self, step: &Step) -> bool {
+        self.habits.is_sparing && step.is_major == 0 && self.twins.binary_search(&step.fork).is_err()
     }
 
     fn in_sight(&self, fork: LpId) -> &[InSight] {
@@ -121,6 +159,7 @@ impl Forks {
                         way: way[0].way,
                         end: way[way.len() - 1].to,
                         is_short: places <= FEW_PLACES,
+                        only_overflows: self.only_overflows(step),
                     });
                 }
             }
@@ -147,17 +186,28 @@ impl Forks {
         route: OpenRoute,
         long_routes: &[u64],
     ) -> Option<Turn<OpenRoute>> {
-        if route.turns_in_a_row() >= MOST_TURNS_IN_A_ROW {
-            return None;
-        }
         let (graph, &Sight { fork, came_by, ready, leaves, .. }) = (&self.router.graph, sight);
         let in_sight = self.in_sight(fork);
         let own_way = in_sight.iter().find(|link| link.way == sight.exit)?;
+        let impatience_ms = match (own_way.only_overflows, own_way.is_short) {
+            (true, true) => sight.waited_ms.saturating_sub(PATIENCE_MS).saturating_mul(IMPATIENCE),
+            (true, false) if sight.waited_ms < STANDING_MS => return None,
+            _ => 0,
+        };
+        let most_turns = if impatience_ms > 0 { MOST_IMPATIENT_TURNS } else { MOST_TURNS_IN_A_ROW };
+        let is_shut_out = |arc: ArcId| {
+            let has_room =
+                || graph.arc(arc).empty_ms != NEVER && (sight.has_room)((arc - graph.arc_id(fork, 0)) as u16);
+            arc == own_way.arc || graph.arc(arc).to == came_by.0 || (own_way.only_overflows && !has_room())
+        };
+        if route.turns_in_a_row() >= most_turns || open_exits(graph, fork).all(is_shut_out) {
+            return None;
+        }
         let filling = in_sight
             .iter()
             .zip(leaves)
             .filter(|(link, left)| *left - ready >= link.empty_ms + link.filling_ms);
-        let is_filling = (sight.is_full && own_way.overflows)
+        let is_filling = (!(sight.has_room)(sight.exit) && own_way.overflows)
             || filling.clone().any(|(link, _)| link.way == sight.exit && link.is_escaped);
         // Those bound for the other ways choose too. Otherwise every chance peak would take drivers off a way for good.
         let is_twin = |link: &InSight| link.way != own_way.way && link.end == own_way.end;
@@ -186,12 +236,11 @@ impl Forks {
             if looks.replace(looks.get() + 1) >= MOST_LOOKS {
                 return NEVER;
             }
-            let turns_back = graph.leaving(fork).contains(&arc) && graph.arc(arc).to == came_by.0;
-            let is_barred =
-                arc == own[0] || turns_back || (graph.arc(arc).empty_ms > venture_ms && is_venture(&arc));
+            let is_barred = (graph.leaving(fork).contains(&arc) && is_shut_out(arc))
+                || (graph.arc(arc).empty_ms > venture_ms && is_venture(&arc));
             if is_barred { NEVER } else { clock(arc, elapsed_ms) }
         };
-        let own_ms = graph.cost_of(start, own.iter().copied(), clock)?.cost_ms;
+        let own_ms = graph.cost_of(start, own.iter().copied(), clock)?.cost_ms.saturating_add(impatience_ms);
         // Each search starts afresh, so one that a panic cut short does no harm.
         let mut search = self.search.lock().unwrap_or_else(PoisonError::into_inner);
         graph.cheapest(&mut search, &self.landmarks, journey, own_ms, elsewhere)?;
@@ -205,7 +254,8 @@ impl Forks {
     /// the fork sees moves anybody, and the moves stop when it is gone. A driver whose exit has no room needs less caution,
     /// since only the overflow turns off.
     fn clock(&self, sight: &Sight, in_sight: &[InSight], own: &[ArcId]) -> impl Fn(ArcId, u32) -> u32 + Copy {
-        let (Router { graph, times }, &Sight { ready, leaves, trip, is_full, .. }) = (&self.router, sight);
+        let (Router { graph, times }, &Sight { ready, leaves, trip, .. }) = (&self.router, sight);
+        let is_full = !(sight.has_room)(sight.exit);
         let doubt = if is_full { 0 } else { (mix(mix(ready) ^ u64::from(trip)) >> u32::BITS) / DOUBTED_PART };
         let jammed = if is_full {
             1 + own.iter().take_while(|&&arc| times.delayed_ms(arc, ready).is_some()).count()
@@ -221,7 +271,8 @@ impl Forks {
             let seen_ms = |place: usize| {
                 let empty_ms = in_sight[place].empty_ms;
                 let delay_ms = (leaves[place] - ready).saturating_sub(empty_ms);
-                (empty_ms + delay_ms * Time::from(self.perceived_percent) / 100).min(NEVER.into()) as u32
+                (empty_ms + delay_ms * Time::from(self.habits.perceived_percent) / 100).min(NEVER.into())
+                    as u32
             };
             match in_sight.iter().position(|link| link.arc == arc) {
                 Some(place) => {

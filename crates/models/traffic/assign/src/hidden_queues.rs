@@ -119,8 +119,7 @@ impl<'a> Course<'a> {
             step
         };
         let may_wait = |arc: &ArcId| {
-            router.times.marks(*arc).next().is_some()
-                && !loaded.full_exits.of(router.graph.arc(*arc).to).is_empty()
+            router.times.is_ever_delayed(*arc) && !loaded.full_exits.of(router.graph.arc(*arc).to).is_empty()
         };
         Self {
             loaded,

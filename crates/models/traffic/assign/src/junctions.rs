@@ -3,8 +3,8 @@
 use std::iter::successors;
 
 use tidewarp_model::{EarlierRun, LpId};
-use tidewarp_traffic::choice_tables;
 
+use crate::loaded::Volumes;
 use crate::router::{ArcId, Graph};
 use crate::ways::{LONGEST_WAY, open_exits};
 
@@ -41,15 +41,11 @@ struct Stretch {
 
 impl<'a> Junctions<'a> {
     pub fn read(graph: &'a Graph, loading: &EarlierRun) -> Self {
-        let [busy_links, ..] = choice_tables();
-        let (mut on_arcs, mut entering) = (vec![0; graph.arcs()], vec![0; graph.intersections() as usize]);
-        if loading.has(&busy_links) {
-            loading.read(&busy_links, EarlierRun::ALL_ROWS, |row| {
-                let &[_, _, from, exit, vehicles] = row else { unreachable!() };
-                let arc = graph.arc_id(from as LpId, exit as u16);
-                on_arcs[arc as usize] += vehicles as u32;
-                entering[graph.arc(arc).to as usize] += vehicles as u32;
-            });
+        let (volumes, arcs) = (Volumes::read(loading, graph), 0..graph.arcs() as ArcId);
+        let on_arcs = Vec::from_iter(arcs.clone().map(|arc| volumes.of(arc).total()));
+        let mut entering = vec![0; graph.intersections() as usize];
+        for (arc, &vehicles) in arcs.zip(&on_arcs).filter(|(_, vehicles)| **vehicles > 0) {
+            entering[graph.arc(arc).to as usize] += vehicles;
         }
         Self { graph, all: entering.iter().copied().map(u64::from).sum(), on_arcs, entering }
     }

@@ -22,6 +22,8 @@ pub struct Volumes {
     /// By arc, where its bins begin, and then where the last one's end.
     starts: Array<u32>,
     bins: Array<Volume>,
+    /// Of the latest of them, or 0.
+    last_end: Time,
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -50,27 +52,14 @@ pub fn grouped<T: Pod>(keys: usize, items: &[(u32, T)]) -> (Vec<u32>, Vec<T>) {
 impl Loaded {
     pub fn read<N: BaseNetwork>(roads: &Roads<N>, loading: &EarlierRun) -> Self {
         let graph = Graph::new(roads);
-        let ((starts, bins), last): (_, Array<Time>) = graph.shelf.get("volumes", &[loading], || {
-            let ([busy_links, ..], mut volumes, mut last) = (choice_tables(), Vec::new(), roads.span.start);
-            // A loading from before choice at forks has none.
-            if loading.has(&busy_links) {
-                loading.read(&busy_links, EarlierRun::ALL_ROWS, |row| {
-                    let &[end, _, from, exit, vehicles] = row else { unreachable!() };
-                    let volume = Volume { end_s: (end / 1000) as u32, vehicles: vehicles as f32 };
-                    volumes.push((graph.arc_id(from as LpId, exit as u16), volume));
-                    last = end;
-                });
-            }
-            let (starts, bins) = grouped(graph.arcs(), &volumes);
-            ((starts.into(), bins.into()), vec![last].into())
-        });
+        let volumes = Volumes::read(loading, &graph);
         let (first_bin, times) = (roads.span.start / BIN_MS, TravelTimes::read(loading, &graph));
         Self {
             full_exits: FullExits::read(loading, &graph),
             router: Router { graph, times },
             first_bin,
-            bins: (last[0] / BIN_MS - first_bin) as usize + 2,
-            volumes: Volumes { starts, bins },
+            bins: (volumes.last_end.max(roads.span.start) / BIN_MS - first_bin) as usize + 2,
+            volumes,
         }
     }
 
@@ -95,6 +84,24 @@ impl Loaded {
 }
 
 impl Volumes {
+    pub fn read(loading: &EarlierRun, graph: &Graph) -> Self {
+        let (starts, bins, last_end): (_, _, Array<Time>) = graph.shelf.get("volumes", &[loading], || {
+            let ([busy_links, ..], mut volumes, mut last_end) = (choice_tables(), Vec::new(), 0);
+            // A loading from before choice at forks has none.
+            if loading.has(&busy_links) {
+                loading.read(&busy_links, EarlierRun::ALL_ROWS, |row| {
+                    let &[end, _, from, exit, vehicles] = row else { unreachable!() };
+                    let volume = Volume { end_s: (end / 1000) as u32, vehicles: vehicles as f32 };
+                    volumes.push((graph.arc_id(from as LpId, exit as u16), volume));
+                    last_end = end;
+                });
+            }
+            let (starts, bins) = grouped(graph.arcs(), &volumes);
+            (starts.into(), bins.into(), vec![last_end].into())
+        });
+        Self { starts, bins, last_end: last_end[0] }
+    }
+
     pub fn of(&self, arc: ArcId) -> LinkVolumes<'_> {
         LinkVolumes(&self.bins[self.starts[arc as usize] as usize..self.starts[arc as usize + 1] as usize])
     }
@@ -107,6 +114,10 @@ impl Volume {
 }
 
 impl LinkVolumes<'_> {
+    pub fn total(self) -> u32 {
+        self.0.iter().map(|bin| bin.vehicles as u32).sum()
+    }
+
     /// In any bin. `None` if it was never busy.
     pub fn most(self) -> Option<f32> {
         self.0.iter().map(|bin| bin.vehicles).reduce(f32::max)

@@ -1,5 +1,7 @@
 //! How far each iteration moves, and how a network that locks up is eased out of it. Both follow from the
-//! iterations before. `journal/forecast.md` and `journal/switching-rule.md` have the trials behind the figures.
+//! iterations before. `journal/forecast.md`, `journal/switching-rule.md` and `journal/sparing-choice.md` have the trials.
+
+use std::ops::Range;
 
 use crate::iteration::Iteration;
 use crate::switching::{Rule, WHOLE_STEP};
@@ -16,12 +18,21 @@ const MOST_SWITCHING: f64 = 0.8;
 const LEAST_EXPLORING: u64 = WHOLE_STEP as u64 / 32;
 /// A gap that grows by more than this factor shows an overshoot, and not just noise.
 const OVERSHOOT: f64 = 1.02;
+/// A gap in this range that two steps leave at such a share of itself is kept up by their own noise, unless the trips are too few to tell.
+const LEVEL_GAPS: Range<f64> = 0.01..0.03;
+const LEVEL_SHARE: f64 = 0.8;
+const LEAST_TELLING_TRIPS: u64 = 100_000;
 
-/// The storage of the links, in percent of the truth, on the way out of gridlock.
-const STORAGE_PERCENTS: [u32; 8] = [800, 400, 250, 180, 145, 125, 110, TRUE_STORAGE];
+/// The storage of the links, in percent of the truth, on the way out of gridlock. The last few places matter most, since a
+/// fast road has no others to spare at capacity.
+const STORAGE_PERCENTS: [u32; 8] = [800, 300, 170, 130, 112, 105, 102, TRUE_STORAGE];
+/// The greatest step at each of the first of those, and ever after.
+const EASED_STEPS: [u32; 3] = [GREATEST_STEP, 10 * WHOLE_STEP, 6 * WHOLE_STEP];
 pub const TRUE_STORAGE: u32 = 100;
 /// Many first loadings lock up, and replanning alone cures most of them.
 const LOCKED_ITERATIONS: usize = 4;
+/// So many forced releases show that a district is locked up, however little of a large network that is.
+const LOCKED_DISTRICT: u64 = 10_000;
 /// Storage is taken away once the gap is under this, or has had so many iterations to get there.
 const SETTLED_GAP: f64 = 0.05;
 const MOST_ITERATIONS_AT_A_LEVEL: usize = 8;
@@ -33,16 +44,37 @@ pub struct Damping {
     pub(crate) storage_percent: u32,
 }
 
-pub fn step(rule: Rule, earlier: &[Iteration]) -> u32 {
+impl Damping {
+    /// That which an iteration had.
+    pub fn of(&Iteration { step, storage_percent, .. }: &Iteration) -> Self {
+        Self { step, storage_percent }
+    }
+}
+
+/// For an iteration that is to have this storage.
+pub fn step(rule: Rule, earlier: &[Iteration], storage_percent: u32) -> u32 {
     let step = match (rule, earlier) {
         (Rule::Msa, _) => return WHOLE_STEP / (earlier.len() as u32 + 2),
         (Rule::Saving, [.., before, last]) if last.gap < before.gap / 2.0 => last.step * 2,
+        (Rule::Saving, [.., before, last]) if last.storage_percent < before.storage_percent => last.step,
+        (Rule::Saving, [.., first, _, last]) if is_level(first, last) => last.step / 2,
         (Rule::Saving, [.., before, last]) if last.gap < before.gap => last.step * 21 / 20,
         (Rule::Saving, [.., before, last]) if last.gap > before.gap * OVERSHOOT => last.step / 2,
         (Rule::Saving, [.., last]) => last.step,
         (Rule::Saving, []) => FIRST_STEP,
     };
-    step.clamp(LEAST_STEP, GREATEST_STEP)
+    let was_eased = earlier.iter().any(Iteration::has_extra_storage);
+    let levels_down =
+        STORAGE_PERCENTS.iter().filter(|&&percent| was_eased && percent > storage_percent).count();
+    step.clamp(LEAST_STEP, EASED_STEPS[levels_down.min(EASED_STEPS.len() - 1)])
+}
+
+fn is_level(first: &Iteration, last: &Iteration) -> bool {
+    last.trips >= LEAST_TELLING_TRIPS
+        && last.step >= first.step.max(FIRST_STEP)
+        && !first.has_extra_storage()
+        && LEVEL_GAPS.contains(&last.gap)
+        && last.gap > LEVEL_SHARE * first.gap
 }
 
 /// For a case of a comparison that has had so many iterations. Small savings are taken up at once, which a study's steps would
@@ -67,7 +99,7 @@ pub fn exploring(earlier: &[Iteration]) -> u32 {
 
 /// In gridlock every route is slow, so travel times no longer show a way out. Longer links let the queues stand
 /// without blocking each other, and they shrink back while the routes adapt. This is tried once.
-pub fn storage_percent(earlier: &[Iteration]) -> u32 {
+pub fn storage_percent(earlier: &[Iteration], is_large_study: bool) -> u32 {
     let Some(last) = earlier.last() else { return TRUE_STORAGE };
     let at_this_level =
         earlier.iter().rev().take_while(|iteration| iteration.storage_percent == last.storage_percent);
@@ -75,10 +107,56 @@ pub fn storage_percent(earlier: &[Iteration]) -> u32 {
         let was_tried = at_this_level.clone().count() < earlier.len();
         let is_stuck =
             at_this_level.take_while(|iteration| iteration.is_locked_up()).count() >= LOCKED_ITERATIONS;
-        return if is_stuck && !was_tried { STORAGE_PERCENTS[0] } else { TRUE_STORAGE };
+        // Earlier releases had neither choice nor this rule.
+        let has_locked_district =
+            is_large_study && last.had_choice() && last.forced_releases >= LOCKED_DISTRICT;
+        return if (is_stuck || has_locked_district) && !was_tried {
+            STORAGE_PERCENTS[0]
+        } else {
+            TRUE_STORAGE
+        };
     }
     let has_settled = last.gap < SETTLED_GAP && !last.is_locked_up();
     let goes_down = has_settled || at_this_level.count() >= MOST_ITERATIONS_AT_A_LEVEL;
     let lower = STORAGE_PERCENTS.into_iter().find(|&percent| percent < last.storage_percent);
     lower.filter(|_| goes_down).unwrap_or(last.storage_percent)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// The whole steps and the storage of a study whose iterations have these gaps and forced releases.
+    fn follow(trips: u64, outcomes: &[(f64, u64)]) -> (Vec<u32>, Vec<u32>) {
+        let (mut earlier, run) =
+            (Vec::<Iteration>::new(), json!({"id": "", "digest": "", "totals": {"turns": 0}}));
+        for (gap, forced) in outcomes {
+            let storage = storage_percent(&earlier, trips > 2_000_000);
+            let iteration = json!({
+                "plans": run, "loading": run, "replanning": run, "trips": trips, "unfinished": 0, "traversals": 50 * trips,
+                "forced_releases": forced, "travel_ms": 1, "expected_ms": 1, "gap": gap / 100.0, "storage_percent": storage,
+                "step": step(Rule::Saving, &earlier, storage), "switched": 0,
+            });
+            earlier.push(serde_json::from_value(iteration).unwrap());
+        }
+        earlier.iter().map(|it| (it.step / WHOLE_STEP, it.storage_percent)).unzip()
+    }
+
+    #[test]
+    fn one_locked_district_eases_a_large_study_once_and_its_step_stays_small() {
+        let gaps = [22.0, 9.0, 2.0, 1.0, 1.2, 1.4, 1.6, 1.8, 2.0, 6.0, 2.0, 1.0];
+        let (steps, storage) = follow(40_000_000, &gaps.map(|gap| (gap, 33_000)));
+        assert_eq!(storage, [100, 800, 800, 300, 170, 130, 112, 105, 102, 100, 100, 100]);
+        assert_eq!(steps, [5, 5, 10, 10, 6, 6, 6, 6, 6, 6, 6, 6]);
+        assert_eq!(follow(40_000_000, &gaps.map(|gap| (gap, 3000))).1, [100; 12]);
+    }
+
+    #[test]
+    fn a_level_gap_halves_the_step_unless_trips_are_few() {
+        let outcomes = [37.0, 15.0, 4.0, 1.4, 1.3, 1.25, 1.2, 1.15, 1.1, 1.05].map(|gap| (gap, 0));
+        assert_eq!(follow(180_000, &outcomes).0, [5, 5, 10, 20, 20, 20, 10, 10, 11, 5]);
+        assert_eq!(follow(2000, &outcomes).0[3..], [20; 7]);
+    }
 }

@@ -27,7 +27,7 @@ pub struct Ways {
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub struct Step {
-    fork: LpId,
+    pub fork: LpId,
     position: u16,
     pub way: u16,
     pub arc: ArcId,
@@ -171,7 +171,12 @@ impl Ways {
     }
 
     /// As [`tidewarp_traffic::Network::ways`].
-    pub fn of_tile<N: BaseNetwork>(&self, roads: &Roads<N>, lps: &LpSet) -> Vec<WayLink> {
+    pub fn of_tile<N: BaseNetwork>(
+        &self,
+        roads: &Roads<N>,
+        lps: &LpSet,
+        only_overflows: impl Fn(&Step) -> bool,
+    ) -> Vec<WayLink> {
         let ending_at = |lp| {
             let ends = self.ends[self.ends.partition_point(|end| end[0] < lp)..].iter();
             ends.take_while(move |end| end[0] == lp).map(|end| end[1] as usize)
@@ -183,6 +188,7 @@ impl Ways {
             places.into_iter().map(|place| &self.steps[place]).filter(|way| !lps.contains(way.fork));
         let in_full = |step @ &Step { fork, position, way, from, link, junction_after, .. }: &Step| WayLink {
             junction_after: step.follows_junction().then_some(junction_after),
+            only_overflows: only_overflows(step),
             fork,
             position,
             way,

@@ -15,6 +15,8 @@ pub struct WayLink {
     pub link: Link,
     /// The id of the link before it, if there is a junction between them, where vehicles can join the way and leave it.
     pub junction_after: Option<u32>,
+    /// Whether its fork's drivers choose only if their exit has no room.
+    pub only_overflows: bool,
 }
 
 /// What the driver at the head of a fork's approach knows.
@@ -26,10 +28,12 @@ pub struct Sight<'a> {
     pub origin: LpId,
     /// The exit that the route takes.
     pub exit: u16,
-    /// Whether that exit has no room now.
-    pub is_full: bool,
+    /// Whether an exit has any now.
+    pub has_room: &'a dyn Fn(u16) -> bool,
     /// When the vehicle could cross the stop line.
     pub ready: Time,
+    /// For how long it has stood in the approach's queue by then.
+    pub waited_ms: u32,
     /// When it would leave each link of the fork's ways, by [`WayLink::position`].
     pub leaves: &'a [Time],
 }

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tidewarp::{Chain, Exit, Folder, Outlook, Scenario, Time, note};
-use tidewarp_assign::{CutOff, Equilibrium, Iteration, Rule};
+use tidewarp_assign::{CutOff, Damping, Equilibrium, Iteration, Rule};
 use tidewarp_import::{Provenance, TripCounts};
 
 use crate::changed_links::listing;
@@ -89,9 +89,9 @@ pub struct StudyRecord {
 impl StudyRecord {
     pub const NAME: &str = "study.json";
 
-    /// The step that each of the chain's recorded iterations took. Another build may have chosen it.
-    fn steps_in(chain: &Chain) -> Vec<u32> {
-        Self::history_in(chain).into_iter().map(|it| it.step).collect()
+    /// The step and the storage that each of the chain's recorded iterations had. Another build may have chosen them.
+    fn steps_in(chain: &Chain) -> Vec<Damping> {
+        Self::history_in(chain).iter().map(Damping::of).collect()
     }
 
     /// Those of the recorded iterations that are the chain's.
@@ -159,7 +159,7 @@ impl Study {
         &self,
         runner: &mut ChainRunner,
         history: &mut Vec<Iteration>,
-        steps_taken: &[u32],
+        steps_taken: &[Damping],
     ) -> Result<()> {
         let scenario = runner.chain.scenario().clone();
         let expansion = Provenance::of(&scenario)?.expansion();
@@ -184,8 +184,8 @@ impl Study {
         let (mut pace, mut limit) = (Pace::start(), self.most_iterations);
         while let Some(left) = limit.checked_sub(history.len() + 1) {
             let was_last = self.earlier_limits.contains(&(history.len() + 1));
-            let mut damping = equilibrium.damping(if was_last { 0 } else { left });
-            damping.step = steps_taken.get(history.len()).copied().unwrap_or(damping.step);
+            let damping = equilibrium.damping(if was_last { 0 } else { left });
+            let damping = steps_taken.get(history.len()).copied().unwrap_or(damping);
             let is_own = !runner.chain.has_finished(&equilibrium.next_names()[0]);
             let iteration = equilibrium.iterate(runner, damping)?.clone();
             pace.end_iteration(is_own);

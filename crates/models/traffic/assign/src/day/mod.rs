@@ -18,7 +18,7 @@ use tidewarp_traffic::{
     Spot, Traffic,
 };
 
-use crate::loading::{Guide, Routed, is_study_run};
+use crate::loading::{Guide, Routed, as_routed, is_study_run};
 use crate::roads::BaseNetwork;
 
 /// An informed driver looks at the news on the first link that is long enough, and then this often.
@@ -135,6 +135,8 @@ impl<N: BaseNetwork> Network for Day<N> {
 
     const PARKS_ON_LAST_LINK: bool = N::PARKS_ON_LAST_LINK;
 
+    as_routed!();
+
     fn accepts(scenario: &Scenario) -> bool {
         is_study_run::<N>(scenario, "day")
     }
@@ -175,11 +177,6 @@ impl<N: BaseNetwork> Network for Day<N> {
     }
 
     #[inline(always)]
-    fn prefetch_departure(guide: &Guide, which: Option<(usize, u32)>, lines: &mut Prefetcher) {
-        Routed::<N>::prefetch_departure(guide, which, lines);
-    }
-
-    #[inline(always)]
     fn next_exit(&self, guide: &Guide, at: LpId, approach: Option<u16>, route: &mut DayRoute) -> Option<u16> {
         route.next_exit(guide.straight_on(at, approach), self.routed.long_routes())
     }
@@ -188,59 +185,11 @@ impl<N: BaseNetwork> Network for Day<N> {
         route.destination()
     }
 
-    fn intersections(&self) -> u32 {
-        self.routed.intersections()
-    }
-
     fn trip_count(&self) -> Option<u32> {
         self.routed.roads.base.trip_count()
     }
 
-    #[inline(always)]
-    fn sample(&self) -> Option<Sample> {
-        self.routed.sample()
-    }
-
-    #[inline(always)]
-    fn rulebook(&self) -> Option<&Arc<Rulebook>> {
-        self.routed.rulebook()
-    }
-
-    #[inline(always)]
-    fn class_of(&self, trip: u32) -> ClassId {
-        self.routed.class_of(trip)
-    }
-
-    fn location(&self, intersection: LpId) -> [f64; 2] {
-        self.routed.location(intersection)
-    }
-
-    fn is_centroid(&self, intersection: LpId) -> bool {
-        self.routed.is_centroid(intersection)
-    }
-
-    #[inline(always)]
-    fn tiling(&self) -> Option<(&impl Tiling, u32)> {
-        self.routed.tiling()
-    }
-
-    fn tile_position(&self, lps: Range<LpId>) -> Option<[f32; 2]> {
-        self.routed.tile_position(lps)
-    }
-
     fn least_delay_ms(&self) -> Time {
         self.least_delay_ms
-    }
-
-    fn links(&self, lps: &LpSet) -> Vec<Link> {
-        self.routed.links(lps)
-    }
-
-    fn headway_before_project(&self, link: u32) -> Option<u32> {
-        self.routed.headway_before_project(link)
-    }
-
-    fn guide_bytes(guide: &Guide) -> usize {
-        Routed::<N>::guide_bytes(guide)
     }
 }

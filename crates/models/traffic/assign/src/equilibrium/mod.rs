@@ -212,7 +212,8 @@ impl Equilibrium {
     pub fn tip(&self, runner: &mut dyn Runner, seem_longer: bool) -> Result<FinishedRun> {
         let last = self.iterations.last().context("there is no iteration to tip")?;
         let percent = if seem_longer { 100 + TIP_PERCENT } else { 100 - TIP_PERCENT };
-        let keys = format!("choice={{yesterday='{}',perceived_percent={percent}}}", last.loading.id);
+        let sparing = self.sparing_key(last.storage_percent);
+        let keys = format!("choice={{yesterday='{}',perceived_percent={percent}{sparing}}}", last.loading.id);
         let scenario = with(&self.judged_loading(&last.plans, last.storage_percent), [keys]);
         let name = format!("{}{:03}-tipped-{percent}", self.prefix, self.iterations.len());
         self.run(runner, &name, scenario, &[&last.loading, &last.plans])
@@ -220,15 +221,19 @@ impl Equilibrium {
 
     /// What suits the next iteration. `left` is how many may follow it, and the last has the true storage.
     pub fn damping(&self, left: usize) -> Damping {
-        let storage_percent =
-            if left == 0 { TRUE_STORAGE } else { schedule::storage_percent(self.own_iterations()) };
+        let is_large_study = self.is_large() && self.outset != Outset::Branch;
+        let storage_percent = if left == 0 {
+            TRUE_STORAGE
+        } else {
+            schedule::storage_percent(self.own_iterations(), is_large_study)
+        };
         let step = match (self.rule, self.outset, self.iterations.last()) {
             // Every trip searches in the first iteration, and what it then passes up it would have to search for again.
             (Rule::Saving, Outset::Cold, None) if self.is_large() => GREATEST_STEP,
             (Rule::Saving, Outset::Branch, Some(last)) => {
                 schedule::annealing_step(self.own_iterations().len(), last)
             }
-            _ => schedule::step(self.rule, self.own_iterations()),
+            _ => schedule::step(self.rule, self.own_iterations(), storage_percent),
         };
         Damping { step, storage_percent }
     }
@@ -341,12 +346,21 @@ impl Equilibrium {
     ) -> Result<FinishedRun> {
         let yesterday = self.iterations.last().map(|last| &last.loading).filter(|run| run.had_choice());
         let forgets = if self.has_stale_forks() { ",forgets=true" } else { "" };
-        let keys = yesterday.map(|run| format!("yesterday='{}'{forgets}", run.id)).unwrap_or_default();
+        let sparing = self.sparing_key(storage_percent);
+        let keys =
+            yesterday.map(|run| format!("yesterday='{}'{forgets}{sparing}", run.id)).unwrap_or_default();
         let overrides = [format!("choice={{{keys}}}")]
             .into_iter()
             .chain(stuck_ms.map(|ms| format!("queues.stuck={ms}ms")));
         let scenario = with(&self.judged_loading(&self.plans, storage_percent), overrides);
         self.run(runner, name, scenario, &Vec::from_iter(yesterday.into_iter().chain([&self.plans])))
+    }
+
+    /// Choice is sparing in a large network, and in any that has needed extra storage.
+    fn sparing_key(&self, storage_percent: u32) -> &'static str {
+        let was_eased =
+            storage_percent > TRUE_STORAGE || self.iterations.iter().any(Iteration::has_extra_storage);
+        if self.is_large() || was_eased { ",sparing=true" } else { "" }
     }
 
     /// Whether it is a new case of a comparison, whose study came out of gridlock with many forks that only that had blocked.

@@ -7,6 +7,7 @@ use tidewarp_model::{Array, EarlierRun, LpId, Table, Time};
 use tidewarp_traffic::delay_tables;
 
 use super::{ArcId, Graph, NEVER};
+use crate::loaded::grouped;
 use crate::region::Region;
 use crate::shut_link::ShutLink;
 
@@ -14,14 +15,13 @@ use crate::shut_link::ShutLink;
 pub const BIN_MS: Time = 300_000;
 
 pub struct TravelTimes {
-    /// By arc. Most links are never delayed, and have an empty one.
+    /// By arc, the place of its profile. Most links are never delayed, and share the first, which is empty.
+    places: Array<u32>,
     profiles: Array<Profile>,
     marks_ms: Array<u32>,
     shut_links: Vec<ShutLink>,
     /// For each first link, the departures that had to wait for it and when they got on, in order.
     origin_waits: Array<[Time; 2]>,
-    /// Where each arc's begin among those, and then where the last one's end.
-    wait_starts: Array<u32>,
 }
 
 /// A link's times at some consecutive multiples of [`BIN_MS`]. The first and the last are the empty link's.
@@ -34,6 +34,15 @@ struct Profile {
     position: u32,
     /// One more than its place among the shut links, or 0 if it is never shut. The marks leave out the time that it is.
     shut: u32,
+    /// Where its origin waits begin and end.
+    waits: [u32; 2],
+}
+
+/// The arrays of [`TravelTimes`] while they are being filled.
+struct Draft {
+    places: Vec<u32>,
+    profiles: Vec<Profile>,
+    marks_ms: Vec<u32>,
 }
 
 /// A moment of entering a link, and the time that it then took.
@@ -48,16 +57,37 @@ impl TravelTimes {
         let mut shut = Vec::from_iter(graph.closures.keys().copied());
         shut.retain(|&arc| graph.arc(arc).empty_ms != NEVER);
         shut.sort_unstable();
-        let make = || (read_profiles(loading, graph, &shut), read_waits(loading, graph));
-        let ((profiles, marks_ms), (origin_waits, wait_starts)) =
+        let make = || {
+            let mut draft = Draft {
+                places: vec![0; graph.arcs()],
+                profiles: vec![Profile::default()],
+                marks_ms: Vec::new(),
+            };
+            draft.read_delays(loading, graph);
+            shut.iter().zip(1..).for_each(|(&arc, place)| draft.profile_mut(arc).shut = place);
+            let origin_waits = draft.read_waits(loading, graph);
+            (draft.places.into(), draft.profiles.into(), draft.marks_ms.into(), origin_waits.into())
+        };
+        let (places, profiles, marks_ms, origin_waits) =
             graph.shelf.get("times", &Region::sources(graph.region.as_deref(), loading), make);
-        let times = Self { profiles, marks_ms, shut_links: Vec::new(), origin_waits, wait_starts };
+        let times = Self { places, profiles, marks_ms, shut_links: Vec::new(), origin_waits };
         let shut_link = |arc: ArcId| {
             let open_ms =
                 |entered| times.delayed_while_open_ms(arc, entered).unwrap_or(graph.arc(arc).empty_ms);
             ShutLink::new(&graph.closures[&arc], times.open_marks(arc).map(|(mark, _)| mark), open_ms)
         };
         Self { shut_links: shut.into_iter().map(shut_link).collect(), ..times }
+    }
+
+    #[inline]
+    fn profile(&self, arc: ArcId) -> &Profile {
+        &self.profiles[self.places[arc as usize] as usize]
+    }
+
+    /// Whether it has any [marks](Self::marks).
+    #[inline]
+    pub(crate) fn is_ever_delayed(&self, arc: ArcId) -> bool {
+        self.shut_link(arc).map_or(self.profile(arc).spans > 0, |link| !link.marks.is_empty())
     }
 
     /// `None` if it is as fast as the empty link.
@@ -71,13 +101,13 @@ impl TravelTimes {
 
     #[inline]
     pub(crate) fn shut_link(&self, arc: ArcId) -> Option<&ShutLink> {
-        Some(&self.shut_links[self.profiles[arc as usize].shut.checked_sub(1)? as usize])
+        Some(&self.shut_links[self.profile(arc).shut.checked_sub(1)? as usize])
     }
 
     /// The same, without any time for which it is shut.
     #[inline]
     pub(crate) fn delayed_while_open_ms(&self, arc: ArcId, entered: Time) -> Option<u32> {
-        let Profile { first_mark, spans, position, .. } = self.profiles[arc as usize];
+        let Profile { first_mark, spans, position, .. } = *self.profile(arc);
         let span = ((entered / BIN_MS) as u32).wrapping_sub(first_mark);
         (span < spans).then(|| {
             let (mark, past) = ((position + span) as usize, entered % BIN_MS);
@@ -94,8 +124,8 @@ impl TravelTimes {
     }
 
     pub fn origin_waits(&self, arc: ArcId) -> &[[Time; 2]] {
-        &self.origin_waits
-            [self.wait_starts[arc as usize] as usize..self.wait_starts[arc as usize + 1] as usize]
+        let [first, end] = self.profile(arc).waits;
+        &self.origin_waits[first as usize..end as usize]
     }
 
     /// The moments between which a delayed link's time runs straight, with its time at each.
@@ -107,41 +137,61 @@ impl TravelTimes {
     }
 
     fn open_marks(&self, arc: ArcId) -> impl Iterator<Item = (Time, u32)> {
-        let Profile { first_mark, spans, position, .. } = self.profiles[arc as usize];
+        let Profile { first_mark, spans, position, .. } = *self.profile(arc);
         (0..=spans).filter(move |_| spans > 0).map(move |mark| {
             (Time::from(first_mark + mark) * BIN_MS, self.marks_ms[(position + mark) as usize])
         })
     }
 }
 
-/// With their marks. `shut` has the open links that incidents shut, in order.
-fn read_profiles(loading: &EarlierRun, graph: &Graph, shut: &[ArcId]) -> (Array<Profile>, Array<u32>) {
-    let (mut profiles, mut marks_ms) = (vec![Profile::default(); graph.arcs()], Vec::new());
-    let background = graph.region.as_ref().map(|region| &region.background);
-    let replayed = background.filter(|&run| run != loading);
-    for (run, is_replayed) in [(loading, false)].into_iter().chain(replayed.map(|run| (run, true))) {
-        let ([link_delays, _], mut delays) = (delay_tables(), Vec::new());
-        if run.has(&link_delays) {
-            run.read(&link_delays, EarlierRun::ALL_ROWS, |row| {
+impl Draft {
+    fn profile_mut(&mut self, arc: ArcId) -> &mut Profile {
+        if self.places[arc as usize] == 0 {
+            self.places[arc as usize] = self.profiles.len() as u32;
+            self.profiles.push(Profile::default());
+        }
+        &mut self.profiles[self.places[arc as usize] as usize]
+    }
+
+    fn read_delays(&mut self, loading: &EarlierRun, graph: &Graph) {
+        let background = graph.region.as_ref().map(|region| &region.background);
+        let replayed = background.filter(|&run| run != loading);
+        for (run, is_replayed) in [(loading, false)].into_iter().chain(replayed.map(|run| (run, true))) {
+            let ([link_delays, _], mut delays) = (delay_tables(), Vec::new());
+            read_any(run, &link_delays, |row| {
                 let &[_, to, from, exit, entered, travel_ms] = row else { unreachable!() };
                 let arc = graph.arc_id(from as LpId, exit as u16);
+                if !is_replayed || graph.excludes(to as LpId) {
+                    delays.push((arc, [entered, travel_ms]));
+                }
+            });
+            let mut delayed = Vec::new();
+            each_arc(&delays, graph, |arc, rows| {
+                let empty_ms = graph.arc(arc).empty_ms;
+                let passages = rows.iter().map(|&[entered, ms]| Passage { entered, travel_ms: ms as u32 });
+                delayed.clear();
                 // The loading may be from before a project made the link slower than its traffic was.
-                if travel_ms as u32 > graph.arc(arc).empty_ms && (!is_replayed || graph.excludes(to as LpId))
-                {
-                    delays.push((arc, Passage { entered, travel_ms: travel_ms as u32 }));
+                delayed.extend(passages.filter(|it| it.travel_ms > empty_ms));
+                if !delayed.is_empty() {
+                    let both = [*self.profile_mut(arc), add_profile(&mut self.marks_ms, &delayed, empty_ms)];
+                    *self.profile_mut(arc) = add_sum(&mut self.marks_ms, both, empty_ms);
                 }
             });
         }
-        let (passages, starts) = by_arc(delays, graph);
-        for (arc, ends) in (0..).zip(starts.windows(2)).filter(|(_, ends)| ends[0] < ends[1]) {
-            let (delayed, empty_ms) =
-                (&passages[ends[0] as usize..ends[1] as usize], graph.arc(arc).empty_ms);
-            let both = [profiles[arc as usize], add_profile(&mut marks_ms, delayed, empty_ms)];
-            profiles[arc as usize] = add_sum(&mut marks_ms, both, empty_ms);
-        }
     }
-    shut.iter().zip(1..).for_each(|(&arc, place)| profiles[arc as usize].shut = place);
-    (profiles.into(), marks_ms.into())
+
+    fn read_waits(&mut self, loading: &EarlierRun, graph: &Graph) -> Vec<[Time; 2]> {
+        let ([_, origin_waits], mut waits, mut sorted) = (delay_tables(), Vec::new(), Vec::new());
+        read_any(loading, &origin_waits, |row| {
+            let &[got_on, origin, exit, wait_ms] = row else { unreachable!() };
+            waits.push((graph.arc_id(origin as LpId, exit as u16), [got_on - wait_ms, got_on]));
+        });
+        each_arc(&waits, graph, |arc, own| {
+            self.profile_mut(arc).waits = [sorted.len(), sorted.len() + own.len()].map(|it| it as u32);
+            sorted.extend_from_slice(own);
+        });
+        sorted
+    }
 }
 
 /// The profile that has the delays of both.
@@ -163,17 +213,7 @@ fn add_sum(marks_ms: &mut Vec<u32>, both @ [one, other]: [Profile; 2], empty_ms:
             break;
         }
     }
-    Profile { first_mark, spans: (marks_ms.len() - position - 1) as u32, position: position as u32, shut: 0 }
-}
-
-fn read_waits(loading: &EarlierRun, graph: &Graph) -> (Array<[Time; 2]>, Array<u32>) {
-    let ([_, origin_waits], mut waits) = (delay_tables(), Vec::new());
-    read_any(loading, &origin_waits, |row| {
-        let &[got_on, origin, exit, wait_ms] = row else { unreachable!() };
-        waits.push((graph.arc_id(origin as LpId, exit as u16), [got_on - wait_ms, got_on]));
-    });
-    let (waits, starts) = by_arc(waits, graph);
-    (waits.into(), starts.into())
+    Profile { first_mark, spans: (marks_ms.len() - position - 1) as u32, position: position as u32, ..one }
 }
 
 /// A run that is no loading stands for empty roads.
@@ -183,16 +223,12 @@ fn read_any(loading: &EarlierRun, table: &Table, visit: impl FnMut(&[u64])) {
     }
 }
 
-/// Sorts items stably by their arcs. Says where each arc's begin, and then where the last one's end.
-fn by_arc<T: Copy>(items: Vec<(ArcId, T)>, graph: &Graph) -> (Vec<T>, Vec<u32>) {
-    let (mut sorted, mut starts) = (Vec::from_iter(items.iter().map(|it| it.1)), vec![0; graph.arcs() + 1]);
-    items.iter().for_each(|&(arc, _)| starts[arc as usize] += 1);
-    (1..starts.len()).for_each(|index| starts[index] += starts[index - 1]);
-    for (arc, item) in items.into_iter().rev() {
-        starts[arc as usize] -= 1;
-        sorted[starts[arc as usize] as usize] = item;
+/// Hands over the items of each arc that has any, in their order.
+fn each_arc(items: &[(ArcId, [u64; 2])], graph: &Graph, mut visit: impl FnMut(ArcId, &[[u64; 2]])) {
+    let (starts, sorted) = grouped(graph.arcs(), items);
+    for (arc, ends) in (0..).zip(starts.windows(2)).filter(|(_, ends)| ends[0] < ends[1]) {
+        visit(arc, &sorted[ends[0] as usize..ends[1] as usize]);
     }
-    (sorted, starts)
 }
 
 fn add_profile(marks_ms: &mut Vec<u32>, delayed: &[Passage], empty_ms: u32) -> Profile {
@@ -218,7 +254,7 @@ fn add_profile(marks_ms: &mut Vec<u32>, delayed: &[Passage], empty_ms: u32) -> P
         first_mark: first_mark as u32,
         spans: (marks_ms.len() - position - 1) as u32,
         position: position as u32,
-        shut: 0,
+        ..Profile::default()
     }
 }
 
@@ -226,7 +262,7 @@ fn add_profile(marks_ms: &mut Vec<u32>, delayed: &[Passage], empty_ms: u32) -> P
 fn with_empty_bins(delayed: &[Passage], empty_ms: u32) -> Vec<Passage> {
     let left = |passage: &Passage| passage.entered + Time::from(passage.travel_ms);
     let empty = |entered| Passage { entered, travel_ms: empty_ms };
-    let mut curve: Vec<Passage> = Vec::new();
+    let mut curve: Vec<Passage> = Vec::with_capacity(3 * delayed.len());
     for stretch in delayed.chunk_by(|one, next| left(next) < left(one) + 2 * BIN_MS) {
         let before = empty(stretch[0].entered.saturating_sub(BIN_MS));
         let after = empty(left(&stretch[stretch.len() - 1]) + BIN_MS - Time::from(empty_ms));

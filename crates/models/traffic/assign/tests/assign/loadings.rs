@@ -105,6 +105,20 @@ fn the_routes_as_driven_give_the_same_traffic_without_choice() {
     }
 }
 
+#[test]
+fn sparing_choice_turns_fewer_drivers_at_more_forks() {
+    let (mut memory, scenario) = (Memory::default(), town(&[]));
+    let mut study = Equilibrium::start(&mut memory, &scenario, Rule::Saving).unwrap();
+    let first = study.iterate(&mut memory, study.damping(1)).unwrap().clone();
+    let [free, sparing] = [false, true].map(|is_sparing| {
+        let mut loading = study.judged_loading(&first.plans, 100);
+        loading.overrides.push(format!("choice={{yesterday='001-loading',sparing={is_sparing}}}"));
+        memory.run("again", loading, &[]).unwrap().totals
+    });
+    assert!((1..free["turns"]).contains(&sparing["turns"]), "{sparing:?} against {free:?}");
+    assert!(sparing["forks"] > free["forks"], "{sparing:?} against {free:?}");
+}
+
 /// They park beside it, and need none of its usual capacity.
 #[test]
 fn a_cut_in_capacity_holds_up_the_trips_that_end_on_the_link() {

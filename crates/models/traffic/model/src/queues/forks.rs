@@ -168,7 +168,9 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         vehicle: Vehicle<N::Route>,
     ) -> (u16, N::Route) {
         match self.fork() {
-            Some(post) if exit != TRIP_ENDS => self.offer_turn(post, approach, exit, vehicle),
+            Some(post) if exit != TRIP_ENDS && !(post.ways[0].0.only_overflows && self.has_room(exit)) => {
+                self.offer_turn(post, approach, exit, vehicle)
+            }
             _ => (exit, vehicle.route),
         }
     }
@@ -184,8 +186,19 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         let (road, Vehicle { trip, origin, links, route, .. }) = (self.approach(approach), vehicle);
         let ready = self.ready_time(approach, road, exit);
         let (fork, came_by, leaves) = (self.lp.id(), (road.from, road.exit), &self.foresee(post, ready));
+        let waited_ms = self.lp.front(approach.into()).map_or(0, |first| { first.since }.age_at(ready));
         let turn = self.model.network.turn(
-            &Sight { fork, came_by, trip, origin, exit, ready, leaves, is_full: !self.has_room(exit) },
+            &Sight {
+                fork,
+                came_by,
+                trip,
+                origin,
+                exit,
+                ready,
+                waited_ms,
+                leaves,
+                has_room: &|exit| self.has_room(exit),
+            },
             route,
         );
         let Some(turn) = turn.filter(|_| links < u16::MAX) else { return (exit, route) };
