@@ -60,12 +60,25 @@ Moving 1.5% of the tiles put 0.3 s on the path and took off no waiting, so a lat
 
 ## Foretelling a loading from the last
 
-It was not built. With each machine's share of the whole night's events known exactly, the busiest still has 1.12 times its share at any time, and that is all that walls which move ahead of the rush could gain.
+It was [built later](foresight.md), for another reason. With each machine's share of the whole night's events known exactly, the busiest still has 1.12 times its share at any time, and that is all that walls which move ahead of the rush could gain.
 At 0.2 s a move, five moves would spend it.
+
+## What it gained
+
+At about `9c9c772c`, on 100 machines.
+
+| case | balancer, s | none, s | gain by medians |
+|---|---|---|---|
+| The main job, calm, from fresh agents | 12.2, 15.6, 10.2, 14.4, 13.5, 11.3, 10.5, 11.9, 11.5, 10.5 | 13.3, 13.2, 13.7, 15.5, 13.8, 14.5, 15.5, 15.6, 14.6, 14.7 | **1.24x** |
+| Four busy loops on each of ten machines | 11.1, 9.3, 13.1, 12.0, 12.7 | 15.0, 14.9, 14.6, 17.1, 14.9 | 1.25x; **misses** 1.4x |
+| A narrow hot spot, `benchmarks/cluster/narrow.toml` | 6.6, 5.2, 5.2, 6.5 | 6.1, 6.0, 6.2, 6.3 | 1.05x; **misses** 1.2x |
+| One that jumps, `benchmarks/balancing/jumping.toml` | 7.4, 5.7, 6.7 | 7.1, 6.6, 6.8 | 1.02x; **misses** 1.2x |
+
+With a slow disk, a late link and a lossy one at once, nights took 19.4, 12.9, 11.0, 10.2, 12.2 and 11.5 s.
 
 ## What failed, and what is left
 
-- In [the ten calm nights](../docs/evidence/balancing.md) that followed, GVT nearly stood still for 3 to 4 s in two that moved under 3% of the tiles. We think that stand-ins took tiles with all their history, over one link.
+- In [the ten calm nights](#what-it-gained) that followed, GVT nearly stood still for 3 to 4 s in two that moved under 3% of the tiles. We think that stand-ins took tiles with all their history, over one link.
   Such a move now waits for GVT first. That has not been timed, and nor has the tolerance of 25%.
 - A machine that was always crowded never saved what runs had found of it, since only its calm speed was written.
 - A slow machine came back from being a spare, and held 5 s of one night.

@@ -39,4 +39,8 @@ Chicago Sketch on 32 cores is too small to gain much: a worker's share of a load
 | The balancer, with no foresight | 1.01, 1.14, 1.16; 1.09, 1.89, 1.44 |
 | **With foresight** | 1.39, 1.83, 2.00 while the host withheld time; 0.99, 1.13, 1.07 |
 
-[The evidence](../docs/evidence/balancing.md) has the larger cases.
+With 32 workers sharing four cores, the busiest worker's work in the whole of loadings 2 to 4 was 1.30, 1.23 and 1.10 times the mean, against 1.59, 1.55 and 1.46 with no balancer. Chicago Regional's study was not timed.
+
+[The evidence](../docs/evidence/balancing.md) has the main job's city on 100 machines, where foresight was not timed apart from the rest of the balancer. From its first event to its last, the loading that moved 0.3M LPs took 24.7 s.
+The two that moved 4.7M and 2.4M took 27.9 and 26.3 s, and those with no balancer 27.6, 34.7 and 31.8 s. In a real study without foresight, the second loading moved nearly nothing and took 17 s, while the next three moved every tile and took 25 to 28.
+The planner used to learn that price only by paying it, anew in each run. A study's moves are now charged eight times the usual from the start, which has not been timed.

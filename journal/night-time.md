@@ -66,6 +66,22 @@ could only wander about that point, and we did not build it. A longer step lengt
 A lead over 3, or a given step, turned on a limit in each worker, which halved its reach whenever half of its own round's work was undone. In a jam some worker always meets that, and then holds up all the rest. The coordinator
 now applies the same rule to the sum of all reports. With `--lead 3` and `--lead 5` a night took 11.45 and 11.37 s, like the default's. The move also [mended the benchmark of heavy rollback](unpaced-collapse.md).
 
+## Again, with cheaper events
+
+By `e04890f9` the machines were idle for nearly half of a night, so we expected shorter waits to pay. Each night drew a batch's wait, a lead, a cap on the waste and a rounds' interval. Every finished night had the pinned digests.
+The series was spoilt, since giving `--lead` turns the throttle on, and that had no floor yet. In the two slow nights that we looked into, GVT crept for seconds with nearly nothing being run or undone.
+
+| lead | waste | night time, s, with the wait in ms and * for rounds twice as often | those with over 3 s of GVT on the path |
+|---|---|---|---|
+| The default | 5% | 11.4, 8.2, 11.0 (4) | |
+| 3 | 5% | 10.9 (4) | 17.0 (1.5), 13.7 (1.5*) |
+| 3 | 7% | | 25.8 (1.5), 16.4 (4), 19.8 (4*), unfinished at 35 (1.5*) |
+| 5 | 4% | 11.0, 9.7 (2) | |
+| 5 | 5% | 8.5 (4), 8.7 (1.5*), 11.2, 10.0 (4*) | |
+| 5 | 7% | 9.7 (4), 9.6 (1.5), 10.5 (1.5*) | 24.9 (4*) |
+
+A lead of 5 took about a second of network off the path, and put as much waiting for a core on it, with half as many frames again. Nothing was changed.
+
 ## What is left
 
 With the balancer, work and waiting for a core on the path are about equal to the mean machine's processor time. So that part can shrink only if events get cheaper, and [that has proved hard](event-cost.md).

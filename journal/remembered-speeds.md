@@ -52,6 +52,9 @@ This has not been on a cluster.
 The first measure was the time from one write's end to the next. The slow disk sat out only after its third night, of 21.0, 17.6 and 18.8 s. Its first verdict was dropped, since the machine was then sick with a hung disk.
 We think that the second was missed because queued writes end close together. Now a write's wait counts, and a verdict waits for the cure. On the second cluster it sat out during its first night.
 
+Its first night still took 19 s, since it went on being given parts of the output. A disk that is five times as slow as the median, and its partners, are now the last to make any, and one such first night took 11.1 s.
+Leaving in mid-run was not built: by our reckoning the verdict would come after 3.5 s, with perhaps nothing saved.
+
 A link is judged by waits of over 10 ms alone, since a chain of corrections also runs through a few healthy machines. The machine that sent 20 ms late was found in its first night. No healthy machine sat out in 31 nights.
 
 ## What failed, and what is left
