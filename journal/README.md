@@ -50,6 +50,7 @@ The open ones are listed under the [known issues](../docs/known-issues.md). [lea
 | [checkpoints](checkpoints.md) | What is saved, and when? |
 | [cheap-checkpoints](cheap-checkpoints.md) | How can there be a checkpoint every second? |
 | [two-ends](two-ends.md) | What happens before the first event and after the last, and why was a small run slow? |
+| [readers](readers.md) | How can many readers be kept from slowing a run? |
 | [rows](rows.md) | How do the rows of hundreds of workers get into order? |
 | [part-boundaries](part-boundaries.md) | Where does a part end, so that it is the same in every history? |
 | [copies](copies.md) | Which machines keep a piece? |

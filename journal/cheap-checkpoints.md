@@ -72,3 +72,13 @@ On two cores, with no options and still with LZ4, it finished with the right dig
 the larger worker. Those cores were shared with builds, which lengthened the interval to its limit of a minute. Workers spent a tenth of
 their time in cuts and packing rows. Agents had an eighth of the core-seconds, but that includes carrying frames and polls. So saving took
 between 10% and 22%, and the aim of 15% is not shown. Most of the agents' share is for rows, which no interval changes.
+
+## Fewer machines, fewer cuts
+
+An interval of 30 times the cost spends the same share of a run on cuts however cheap they become, until it reaches a second. Sending and writing the state cost as much again. That suits 100 machines, but a local run
+has two agents on one. By Young's rule the best interval goes with the root of the time between failures, and that time falls with the number of machines. So below 18 machines a run that has not failed multiplies its
+interval by the root of 18 over their number, which is three for a local run. The 18 is a guess, chosen to leave large clusters alone. The stretch stops at 4 s, since the main job must save at least every 5.
+The price is that a first failure loses up to 4 s of work.
+
+[On five cores](../docs/evidence/performance.md#saving) a checkpoint costs 1.8 core-seconds, 0.7 of wall time in workers and most of the rest in agents. One every second for under 10% would allow 0.5. Reading 670 MB, encrypting 230 MB and
+writing that twice need about as much, so it cannot be had without saving less.
