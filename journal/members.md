@@ -65,5 +65,11 @@ say nothing of 600 machines, which is what the case stands for.
 One run with `--step 24000 --lead 4` fell to 400 events a second and stayed there. I take the cause to be the throttle on fixed paces: it blames each round for the work undone in it, though that was
 executed long before, and so halves its reach down to one tick. It now has a floor while such work remains. That run was not repeated.
 
-With 10,000 runs kept, about half of the coordinating agent's time goes on forking the builder, which copies its page tables. That will grow with the catalog. `posix_spawn` would cure it,
-but cannot arm the signal that ends a paused child with its parent.
+With 30,000 runs kept, over half of the agents' time went on forking the builder, which copies the coordinator's page tables, and a submission took 97 ms against 51. `posix_spawn` cannot arm the signal
+that ends a child with its parent, so the builder now arms it, and has a process group of its own in case it is paused sooner. With 100,000 runs a submission then took 26 ms, against 23 with 100.
+The machine's load moved these figures by a factor of three, so only those taken together can be compared. The agents held 540 to 830 MB. Workers are still forked.
+
+## Allotments that shrank
+
+Three of 90,000 seeds ended with a run on fewer machines than its allotment, beside a sound spare. After two losses in quick succession every machine looked too risky, and only the run's own were exempt from probation.
+A run on part of the cluster now exempts all that have been up as long. In the third seed the coordinator's own slow network had made the spare seem to lapse. It cannot know that, so there the check and the promise were narrowed.
