@@ -46,8 +46,8 @@ def test_only_zones_whose_change_is_beyond_chance_win_or_lose(page, town):
     changes = [(float(zone["minutes_a_trip_change"]), float(zone["minutes_a_trip_margin"])) for zone in zones]
     assert any(0 < abs(change) <= margin for change, margin in changes)
     for title, sign in [("Zones that gain most", -1), ("Zones that lose most", 1)]:
-        clear = sum(sign * change > margin for change, margin in changes)
-        expect(card(page, title).locator(".note")).to_have_text(f"{clear} of {len(zones)} do, with 99% confidence")
+        clear = sum(sign * change > max(margin, 1 / 60) for change, margin in changes)
+        expect(card(page, title).locator(".note")).to_have_text(f"{clear} of {len(zones)} do by over a second a trip, with 99% confidence")
 
 
 @pytest.mark.parametrize(

@@ -15,11 +15,12 @@ const LABELS = {
   minutes_a_trip: "Minutes a trip",
   ...Object.fromEntries(EXTRAS.map((key) => [key, key.endsWith("_kg") ? `${key.slice(0, -3).toUpperCase()}, kg` : `Jobs within ${key.slice(12)} min`])),
 };
-const amount = (number) => (number == null ? "" : number.toLocaleString("en-US", { maximumFractionDigits: Math.abs(number) < 10 ? 2 : Math.abs(number) < 1000 ? 1 : 0 }));
+const decimals = (size) => (size < 0.01 ? 4 : size < 10 ? 2 : size < 100 ? 1 : 0);
+const amount = (number) => (number == null ? "" : number.toLocaleString("en-US", { maximumFractionDigits: decimals(Math.abs(number)) }));
 const marginOf = (row, key) => (row[`${key}_margin`] ? ` ± ${amount(row[`${key}_margin`])}` : "");
 const changeOf = (row, key) => (row[`${key}_change`] == null ? "" : format.signed(row[`${key}_change`], amount) + marginOf(row, key));
 const unlessChance = (change, margin) => (Math.abs(change) > (margin ?? 0) ? change : 0);
-const clearMinutes = (zone) => unlessChance(zone.minutes_a_trip_change, zone.minutes_a_trip_margin);
+const clearMinutes = (zone) => unlessChance(zone.minutes_a_trip_change, Math.max(zone.minutes_a_trip_margin ?? 0, 1 / 60));
 const BY_CHANCE = measures.seeds > 1 ? ". Grey is a change that may be chance" : "";
 const FIRST_SEED = measures.seeds > 1 ? ", under the first seed" : "";
 const withChange = (key) => (row) => (hasBase ? withRemark(amount(row[key]), changeOf(row, key)) : amount(row[key]));
@@ -82,7 +83,7 @@ function showWinners() {
   for (const [title, sign] of [["Zones that gain most", 1], ["Zones that lose most", -1]]) {
     const own = zones.map(([, zone]) => zone).filter((zone) => sign * hoursSaved(zone) > 0);
     const listed = own.toSorted((one, other) => sign * (hoursSaved(other) - hoursSaved(one))).slice(0, LISTED_ZONES);
-    table(card(byId("zones"), title, `${own.length} of ${zones.length} do${measures.seeds > 1 ? ", with 99% confidence" : ""}`), listed, columns, { visit, otherwise: "None" });
+    table(card(byId("zones"), title, `${own.length} of ${zones.length} do by over a second a trip${measures.seeds > 1 ? ", with 99% confidence" : ""}`), listed, columns, { visit, otherwise: "None" });
   }
 }
 
@@ -102,6 +103,7 @@ function showWorst(title, note, key) {
 
 showHeader(measures.name, hasBase ? `Measures, and their changes from the base${measures.seeds > 1 ? ` · means over ${measures.seeds} seeds, ± what chance allows` : ""}` : "Measures", measures.warnings);
 byId("figures").append(...Object.entries(LABELS).map(([key, label]) => figure(label, amount(totals[key]), changeOf(totals, key))));
+byId("maps").style.gridTemplateColumns = "repeat(auto-fit, minmax(min(100%, 480px), 1fr))";
 const loadMap = showLinkMaps();
 showWinners();
 showAccess();
