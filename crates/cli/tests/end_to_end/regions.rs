@@ -51,6 +51,10 @@ fn a_region_gives_the_verdict_and_the_outputs_of_the_whole() {
     let (whole, region) =
         (compare(&rig, WIDEN, "", "whole"), compare(&rig, WIDEN, "--region 1 --iterations 2", "out"));
     assert_saves(&region, queue(1500.0, 900.0), 1500);
+    // Its trips take 19 minutes and the queue, and meet no delay beyond it.
+    let border = 0.0005 * (1500.0 * 19.0 / 60.0 + queue(1500.0, 900.0));
+    assert!((region["margins"]["border"].as_f64().unwrap() - border).abs() < 0.05, "{}", region["margins"]);
+    assert_eq!(whole["margins"]["border"], 0.0);
     for total in ["base_vehicle_hours", "project_vehicle_hours"] {
         assert!(
             (region[total].as_f64().unwrap() / whole[total].as_f64().unwrap() - 1.0).abs() < 0.01,

@@ -39,7 +39,7 @@ pub struct ClassFigures {
 
 impl Appraisal {
     /// `None` if there is one class and nobody pays, so that vehicle-hours say it all.
-    pub fn of(seeds: &[Seed], classes: &[Class], expansion: f64) -> Option<Self> {
+    pub fn of(seeds: &[Seed], classes: &[Class], expansion: f64, border: f64) -> Option<Self> {
         let effect = |class: &Class| {
             let figures = |iterations: fn(&Seed) -> &[Iteration]| {
                 let averaged = || seeds.iter().flat_map(|seed| later_half(iterations(seed)));
@@ -88,8 +88,7 @@ impl Appraisal {
         let estimate = Estimate::of(&Vec::from_iter(seeds.iter().map(differences)));
         let margins = estimate.margins(expansion, hours / sum(|it| it.base.trips).max(1.0));
         let Interval { mean, low, high } =
-            Margins { edge: Seed::edge(seeds), border: Seed::border(seeds, expansion), ..margins }
-                .around(estimate.mean());
+            Margins { edge: Seed::edge(seeds), border, ..margins }.around(estimate.mean());
         let net_benefit = Interval { mean: mean_vot * mean, low: mean_vot * low, high: mean_vot * high };
         let drivers_benefit = net_benefit.mean - (project_revenue - base_revenue);
         Some(Self { net_benefit, drivers_benefit, base_revenue, project_revenue, classes: effects })

@@ -19,6 +19,8 @@ const EDGE_SHARE: f64 = 0.1;
 const CLOSE_ENOUGH: f64 = 0.2;
 /// Whoever meets more delay beyond a region, or less, may change that of others by so many times as much.
 const BORDER_FACTOR: f64 = 2.0;
+/// A region has missed the whole network's figure by about this share of its hours. See `journal/regions.md`.
+const REGION_SHARE: f64 = 0.0005;
 
 #[derive(Serialize, Deserialize)]
 pub struct Verdict {
@@ -76,7 +78,13 @@ impl Seed {
     }
 
     /// [`Margins::border`].
-    pub fn border(seeds: &[Self], expansion: f64) -> f64 {
+    fn border(seeds: &[Self], expansion: f64, has_region: bool) -> f64 {
+        let share = if has_region { REGION_SHARE } else { 0.0 };
+        Self::strain(seeds, expansion) + share * mean(seeds.iter().map(|seed| seed.base.vehicle_hours))
+    }
+
+    /// The part of that which a larger region would end.
+    fn strain(seeds: &[Self], expansion: f64) -> f64 {
         let hours = |case: &Case| mean(later_half(&case.iterations).iter().map(Iteration::replayed_hours));
         BORDER_FACTOR
             * expansion
@@ -149,9 +157,10 @@ impl Verdict {
         };
         let doubts = [doubt(BASE, |seed| &seed.base), doubt(PROJECT, |seed| &seed.project)];
         let mut doubts = Vec::from_iter(doubts.into_iter().flatten());
+        let (first, strain) = (&cases.base(project)[0].equilibrium, Seed::strain(&seeds, expansion));
         let margins = Margins {
             edge: Seed::edge(&seeds),
-            border: Seed::border(&seeds, expansion),
+            border: Seed::border(&seeds, expansion, first.cordon().is_some()),
             ..estimate.margins(expansion, study.vehicle_hours / study.trips.max(1) as f64)
         };
         let is_close_enough = cases.are_dear() && margins.sum() <= CLOSE_ENOUGH * estimate.mean().abs();
@@ -165,10 +174,8 @@ impl Verdict {
         let remarks = [
             estimate.is_moving().then(|| drift_warning(margins, iterations)),
             (margins.edge > margins.seeds.max(EDGE_SHARE * saved.mean.abs())).then(|| edge_warning(margins)),
-            (margins.border > margins.seeds.max(EDGE_SHARE * saved.mean.abs()))
-                .then(|| border_warning(margins)),
+            (strain > margins.seeds.max(EDGE_SHARE * saved.mean.abs())).then(|| border_warning(margins)),
         ];
-        let first = &cases.base(project)[0].equilibrium;
         let region = first.cordon().and(cases.terms.reach_minutes()).map(|minutes| {
             let own_hours = mean(seeds.iter().map(|seed| seed.base.vehicle_hours_by_iteration[0]));
             let other_vehicle_hours = (study.vehicle_hours - own_hours).max(0.0);
@@ -189,7 +196,7 @@ impl Verdict {
             region,
             base_vehicle_hours: elsewhere + mean(seeds.iter().map(|seed| seed.base.vehicle_hours)),
             project_vehicle_hours: elsewhere + mean(seeds.iter().map(|seed| seed.project.vehicle_hours)),
-            appraisal: Appraisal::of(&seeds, &cases.classes, expansion),
+            appraisal: Appraisal::of(&seeds, &cases.classes, expansion, margins.border),
             iterations,
             seeds,
             has_settled,

@@ -119,6 +119,24 @@ fn sparing_choice_turns_fewer_drivers_at_more_forks() {
     assert!(sparing["forks"] > free["forks"], "{sparing:?} against {free:?}");
 }
 
+#[test]
+fn a_loading_that_forgets_keeps_choice_where_an_exit_was_full() {
+    let mut memory = Memory::default();
+    let mut study = Equilibrium::start(&mut memory, &town(&[]), Rule::Saving).unwrap();
+    for left in (0..4).rev() {
+        study.iterate(&mut memory, study.damping(left)).unwrap();
+    }
+    let yesterday = &study.iterations[3].loading.id;
+    let [all, kept] = [false, true].map(|forgets| {
+        let mut scenario = study.judged_loading(study.plans(), 100);
+        scenario.overrides.push(format!("choice={{yesterday='{yesterday}',forgets={forgets}}}"));
+        memory.run("today", scenario, &[]).unwrap();
+        memory.forks_in("today", 1)
+    });
+    let full = &all & &memory.forks_in(yesterday, 3);
+    assert!(!full.is_empty() && full.is_subset(&kept) && kept.len() < all.len(), "{kept:?} of {all:?}");
+}
+
 /// They park beside it, and need none of its usual capacity.
 #[test]
 fn a_cut_in_capacity_holds_up_the_trips_that_end_on_the_link() {

@@ -1,13 +1,13 @@
 //! Carries out a study's runs on a synthetic city.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewarp_assign::{Admission, ChoosingLoading, FinishedRun, FirstPlans, Loading, Replanning, Runner};
 use tidewarp_model::{EarlierRuns, Model, Scenario};
-use tidewarp_rows::{AttachedRuns, attachment_key, encode_part};
-use tidewarp_traffic::City;
+use tidewarp_rows::{AttachedRuns, attachment_key, encode_part, read_words};
+use tidewarp_traffic::{City, choice_tables};
 
 /// A congested town of 12,000 trips, with a closure.
 pub fn town(overrides: &[&str]) -> Scenario {
@@ -37,6 +37,13 @@ impl Memory {
 
     pub fn model<M: Model>(&self, scenario: &Scenario) -> M {
         M::from_scenario(&Scenario { earlier_runs: self.runs(), ..scenario.clone() }).unwrap()
+    }
+
+    /// The intersections that have a row in one of the tables of choice, whose last figure is not 0.
+    pub fn forks_in(&self, run: &str, table: usize) -> BTreeSet<u64> {
+        let table = &choice_tables()[table];
+        let words = read_words(table, self.0[&attachment_key(run, &table.name, 0)].clone()).unwrap();
+        words.chunks(table.width()).filter(|row| row.last() > Some(&0)).map(|row| row[1]).collect()
     }
 
     fn run_as<M: Model>(&mut self, name: &str, scenario: &Scenario) -> Option<FinishedRun> {
