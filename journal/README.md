@@ -128,6 +128,7 @@ The open ones are listed under the [known issues](../docs/known-issues.md). [lea
 | [samples](samples.md) | How is a tenth of the trips made to behave like all of them? |
 | [last-link](last-link.md) | Which effects of a project did the model hide, or make up? |
 | [sumo-comparison](sumo-comparison.md) | Does an independent simulator agree? |
+| [spare-cores](spare-cores.md) | How does one comparison use a whole machine? |
 | [ranking](ranking.md) | How do many projects share a base, and what does a deadline leave? |
 | [calibration](calibration.md) | How is a demand fitted to counts when queues move the routes? |
 | [diversion](diversion.md) | How can drivers act on live news, and the run stay exact? |

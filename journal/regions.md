@@ -36,7 +36,17 @@ Five random projects in Winnipeg, with 3 seeds and 10 iterations. These are the 
 | Slow | −7.4 ± 39.1 | −5.5 ± 6.2 | 15,942 |
 | Bypass | −1.2 ± 25.2 | 3.5 ± 2.8 | 9,894 |
 
-So the noise is far less, but the whole is too noisy to show whether a region has a bias. So regions are off by default. For half an hour, studies of over 500,000 trips had regions of four minutes, which was a guess.
+So the noise is far less, but the whole is too noisy to show whether a region has a bias. So regions were off by default. For half an hour, studies of over 500,000 trips had regions of four minutes, which was a guess.
 
 In a city of a tenth the size, closing a busy link reached 108,281 of 4 million trips, before there was a pilot. Three quarters of the time went in searches, so a region of a large study now searches as sparingly as the study.
-Chicago Regional's regions ran one after another on workers, and kept 7 of 32 cores busy. Running them side by side in one process has not been timed.
+Chicago Regional's regions ran one after another on workers, and kept 7 of 32 cores busy. They now go [side by side](spare-cores.md).
+
+## Against the whole
+
+[The evidence](../docs/evidence/verdicts.md#regions) has the figures. On Chicago Sketch all three regions came out low, in eight pairs of seeds of nine, by 0.05%, 0.02% and 0.08% of their hours. The margin for the border was 1 to 4 hours,
+for misses of 15 to 41. Only the margin for drift covered them, and that shrinks. So the border's now has 0.05% of the region's hours too. An untested guess at the cause is that trips from beyond never move into the room that a project makes.
+
+On Chicago Regional the whole network's saving swung by 100 to 600 hours from one iteration to the next, where the region's settled within about 20 of its mean. The whole cannot judge one lane there at any bearable cost, so networks of that size have regions by default.
+
+**Closures are dear.** Shutting a road of 2,767 vehicles cost 45,000 hours in the first loading, and about 100 by the tenth. Cutting a freeway's capacity by 30% cost 1.2 million, and then 350. The pilot sees that gridlock, so their regions had 424,382 and
+689,105 trips. A ranking of those two and the lane, under three seeds, had not finished ten iterations in 342 s on 32 cores. A longer pilot, or a gentler first loading, has not been tried.
