@@ -79,3 +79,18 @@ def test_work_outlives_a_shutdown_of_every_agent_and_then_deadlines(site, work):
     if (study := site.folder / "right/study.json").exists():
         site.run("resume", "out", "--iterations", json.loads(study.read_text())["iterations"])
     assert_right(site)
+
+
+def test_a_study_waits_out_its_patience_for_the_holders_of_its_input(site):
+    site.run(*COMMANDS["assign"], "--sequential", "--out", "right")
+    cluster, out = site.cluster(range(6)).start(), site.folder / "out"
+    command = site.spawn("command", *COMMANDS["assign"], "--cluster", cluster.url(), "--patience", "5m", "--out", out)
+    until("some runs", lambda: len(runs(out)) >= 4)
+    last = json.loads((out / "chain-record.json").read_text())["runs"][-1]["id"]
+    part = max(site.folder.glob(f"d?/saved/{last}*.parquet"), key=lambda path: path.stat().st_size)
+    holders = [machine for machine in cluster.hosts if (site.folder / f"d{machine}/saved" / part.name).exists()]
+    cluster.kill(*holders)
+    time.sleep(150)
+    cluster.start(*holders)
+    assert command.wait(180) == 0, (site.folder / "command.log").read_text()[-1000:]
+    assert_right(site)
