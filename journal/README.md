@@ -86,6 +86,7 @@ The open ones are listed under the [known issues](../docs/known-issues.md). [lea
 | [fault-campaigns](fault-campaigns.md) | What did each campaign of faults up to `ca1633c` try, and find? |
 | [promises-checked](promises-checked.md) | What exactly did `bd93a2d` promise, and which promises did each outside check see broken? |
 | [outside-check-of-adoption](outside-check-of-adoption.md) | Do the promises hold through upgrades, changed hosts and `adopt`, and which tests now ask less? |
+| [outside-check-of-drains](outside-check-of-drains.md) | Do they hold with drains in a storm and studies that lose their inputs, and is every planted bug still caught? |
 | [outside-check-of-members](outside-check-of-members.md) | Do they hold when each run has its own members, and through drains, rankings and calibrations? |
 | [outside-check-of-the-catalog](outside-check-of-the-catalog.md) | Do they hold with the catalog, the index and the batched kernel, and which tests now ask less? |
 | [replaced-tests](replaced-tests.md) | Are the tests that were replaced as strict as before? |

@@ -164,6 +164,8 @@ Every agent, worker and etcd member was a process of its own, all on one machine
 | H19 | `/health` gives 200 only when a coordinator is known and tells nothing more; the HTML of `/live` is fixed and holds no data | r/http | Held in the cases that had broken it | `dcf5206` |
 | H20 | On SIGTERM an agent gives open streams up to four seconds and ends; with `--parent` it ends with its parent | r/http | Held | `dcf5206` |
 | H21 | `--local` takes only loopback hosts; an agent whose hosts are all on loopback listens only on its own address | r/http | Held | `dcf5206` |
+| H22 | A stream that falls behind a run at work catches up when that ends; parts are not held back | r/http | [See the later check](outside-check-of-drains.md) | |
+| H23 | The readers' token changes nothing | g/cluster | [See the later check](outside-check-of-drains.md) | |
 
 ## C. The command line
 
@@ -231,6 +233,8 @@ Every agent, worker and etcd member was a process of its own, all on one machine
 | K26 | The systemd unit and the Slurm line work as given | g/cluster | Held in the cases that had broken it | `dcf5206` |
 | K27 | An agent's `--memory` bounds what clients can make it hold | README, r/http | Held in the cases that had broken it | `dcf5206` |
 | K28 | Once `drain` returns, the machine can be erased with nothing lost. It is refused only if too few machines or members of etcd would be left | g/cluster | Nothing was lost; one refusal was needless | `42fa4b66` |
+| K29 | Runs outlive a change of hosts, and another cluster's disks stay untouched until `adopt` | g/cluster | [See the later check](outside-check-of-drains.md) | |
+| K30 | On SIGTERM an agent ends within `--drain-timeout`, even if all the others get it too | g/cluster | [See the later check](outside-check-of-drains.md) | |
 
 ## E. The engine and the balancer
 
@@ -335,6 +339,8 @@ Every agent, worker and etcd member was a process of its own, all on one machine
 | S19 | A ranking, a calibration and a day with a surprise each have one digest, whatever fails | g/ranking, g/calibrating, g/surprises | Held | `42fa4b66` |
 | S20 | Work that goes on after a deadline gives the digest that it would have had without | g/nights | Held | `42fa4b66` |
 | S21 | A ranking's figure is exactly what `compare` gives with the same seeds and iterations | g/ranking | Held | `42fa4b66` |
+| S22 | A study that starts `--from` another, and a comparison in a region, each have one digest; one that is taken further has the digest of one that went so far at once | r/studies | [See the later check](outside-check-of-drains.md) | |
+| S23 | A study whose input is only out of reach waits for it for `--patience` | r/studies, r/command-line | [See the later check](outside-check-of-drains.md) | |
 
 ## R. Results
 
