@@ -43,7 +43,16 @@ again, and the whole was slower than before. A tile's first event now searches f
 
 ## At full size
 
-The question for 100 machines was whether the city converges, since smaller ones do so in three iterations. [The times are here](../docs/evidence/performance.md#a-study-of-the-main-jobs-city).
+The question for 100 machines was whether the city converges, since smaller ones do so in three iterations. It did not, [until choice was made sparing](sparing-choice.md).
+
+| iteration | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| gap | 22.5% | 6.0% | 11.0% | 8.5% | 3.6% | 1.7% | 1.5% | 4.0% |
+| loading, s | 21 | 43 | 41 | 46 | 49 | 39 | 50 | 58 |
+| replanning, s | 46 | 26 | 24 | 25 | 28 | 22 | 25 | 27 |
+| admission, s | 25 | 7 | 6 | 5 | 7 | 7 | 6 | 6 |
+| ends after, s | 99 | 175 | 246 | 323 | 406 | 475 | 555 | 647 |
+
 The first two replannings took 46 and 26 s, where other machines had taken 100 and 44, and the admissions 25 and 7 for 43 and 22. The changes were not timed apart there.
 On the one machine that was profiled, the first replanning's events took 25 core-seconds, which makes about 2,500 in all. That machine then waited 16 s for slower ones, and had waited 6 s for their landmarks.
 Its cores were under half busy in loadings, which are now most of an iteration.
@@ -72,5 +81,5 @@ One run with a schedule that was set by hand **converged in 61 iterations, at 0.
 | 36 to 55 | True | 4 | 1.30%, from 5.37% | 44,300 |
 | 56 to 61 | True | 2 | 0.98% | 33,700 |
 
-The default schedule does not do this yet. Two things seem to matter, and they were not tried apart. Locked loadings give choice to forks for good: the default had 84,000 turns at 800%.
+[The default schedule](sparing-choice.md#level-stretches) has since followed this. Two things seem to matter, and they were not tried apart. Locked loadings give choice to forks for good: the default had 84,000 turns at 800%.
 And the step is cut only when the gap rises, where here each cut on a level stretch took a fifth off the gap.

@@ -16,7 +16,7 @@ The first guess was an overshoot, since in a jam even a small step moves everyon
 | Steps of 20, 2, 1, 1, 1 | 16, 8.9, 7.6, 6.9, 6.7 |
 | No rule for hidden queues | 16, 7.4, 5.4, **19.1** |
 | One desk | 18, 7.3, 5.1, 4.2 |
-| Storage from 800% down, in ten variants with choice | Nine relapsed, to between 8 and 37% |
+| Storage from 800% down, in eleven variants with choice | Ten relapsed, to between 11 and 37% |
 | 800% throughout | Down to 1.8 in nine iterations |
 | **No choice at forks** | 22, 7.8, 5.6, 4.7, 4.3, 4.3 |
 
@@ -60,8 +60,21 @@ These trials drove one set of plans at 150%, in a cut-out of the downtown with 4
 Impatience alone took a loading of `bridges.toml` from 998 forced releases to 190. Asking 30 s of drivers on local streets too gave 1,475.
 The same plans of the cut-out still locked up at 100%, with 174,505. So a large study comes down from 800%, and has its last levels at 105 and 102%.
 
+## At full size
+
+With default options the city then [converged in ten iterations](../docs/evidence/performance.md#a-study-of-the-main-jobs-city), the last two at the true storage. After the first, no loading had over 80 forced releases.
+A queue for each turn was not needed for that, and was not tried.
+
+**It made iterations slower.** A delay of 10 s is often only luck at a signal, so 420,000 intersections got choice, where 25,000 had been blocked. With those few, an iteration took 50 to 65 s, against 70 to 90 before.
+With all of them it takes 85 to 115. Every machine walks all their ways on one core, twice in each iteration, and every vehicle winds their clocks. The profiled machine was idle for 64% of the time.
+Asking for the delay in several bins in a row should win that back. It would change the study, and there was no cluster left to show that it still converges.
+
+Link times now have a profile only for each delayed link, and volumes are decoded once in each iteration, where it was three times. Neither gain was measured.
+The fans' sweeps are about half of a later replanning, for the few trips that explore. Letting whole fans explore, or none of their trips, has not been tried.
+
 ## Level stretches
 
-Halving the step when the gap is level was what Chicago's schedule by hand did. A step of 20 throughout left Chicago Sketch at 1.5% after 16 iterations, as did one of 4.
-Its hours rise by 5% until about iteration 18 under any step, and its gap falls only then. Sioux Falls' hours rise from 39,000 to 43,000 between iterations 4 and 17, at a nearly level gap.
+Halving the step when the gap is level was what Chicago's schedule by hand did. A step of 20 throughout left Chicago Sketch at 1.5% after 16 iterations, as did one that fell to 4.
+One schedule by hand, which fell from 13 to 2, converged in 22, and sparing choice came under 1% in 25. The rule that was built still takes 31, and takes Sioux Falls from 17 to 9.
+Sketch's hours rise by 5% until about iteration 18 under any step, and its gap falls only then. Sioux Falls' hours rise from 39,000 to 43,000 between iterations 4 and 17, at a nearly level gap.
 So **a study that reaches 1% sooner also stops earlier in that drift.** The gap does not pin the hours.
