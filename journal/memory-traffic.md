@@ -94,3 +94,11 @@ By the same count about five lines still move for each event, which is 55 ns, be
 - A longer step moves fewer lines. One run with `--step 18000` undid 1.9% in place of 0.8%, and took 484 core-seconds after one of 524. That is within the noise, so the rule was not changed.
 - An entry of the log could lose 16 of its 96 bytes.
 - Only the plain synthetic city is laid out as a grid. A study's city is not, since a project may add roads to it.
+
+The other [misses](../docs/evidence/performance.md#one-machine):
+
+- **Eight cores** have bandwidth to spare, so these changes give 3% there. Executing takes 139 ns an event, and is 85% of the core-seconds. The rest of the prototype's gain is in its 570 instructions, against 830.
+- **Dense PHOLD** spends 32% in the batch's loop, 20% in filing, sorting and visits, 16% in moving events down the ladder, about 9% in spinning for a neighbour, and 5% in undoing. The ring was still not built.
+- **Chicago Regional** lasts 1.5 s, of which 0.5 s is outside the simulation, and its workers wait for longer than they execute. Its routes lie in a mapped file, and reading them takes 5%.
+  Its handler was found not to be inlined, and forcing that gained nothing that shows.
+- **The memory of smaller runs** was not profiled, nor were 192 workers with no locality.
