@@ -20,7 +20,7 @@ The first guess was an overshoot, since in a jam even a small step moves everyon
 | 800% throughout | Down to 1.8 in nine iterations |
 | **No choice at forks** | 22, 7.8, 5.6, 4.7, 4.3, 4.3 |
 
-Whatever came near 5% locked up, unless drivers had no choice. Choice cannot simply go: without it, Chicago Regional's first loading at the true storage had a gap of 29%, against 4.4%.
+Most that came near 5% locked up, but none did without choice. Choice cannot simply go: without it, Chicago Regional's first loading at the true storage had a gap of 29%, against 4.4%.
 
 ## Sparing choice
 
@@ -65,14 +65,23 @@ The same plans of the cut-out still locked up at 100%, with 174,505. So a large 
 With default options the city then [converged in ten iterations](../docs/evidence/performance.md#a-study-of-the-main-jobs-city), the last two at the true storage. After the first, no loading had over 80 forced releases.
 A queue for each turn was not needed for that, and was not tried.
 
-**It made iterations slower.** A delay of 10 s is often only luck at a signal, so 420,000 intersections got choice, where 25,000 had been blocked. With those few, an iteration took 50 to 65 s, against 70 to 90 before.
-With all of them it takes 85 to 115. Every machine walks all their ways on one core, twice in each iteration, and every vehicle winds their clocks. The profiled machine was idle for 64% of the time.
+**It made iterations slower.** A delay of 10 s is often only luck at a signal, so 420,000 intersections got choice, where 25,000 had been blocked. With those few, an iteration took 49 to 67 s, against 71 to 92 before.
+With all of them it takes 84 to 113. Every machine walks all their ways on one core, twice in each iteration, and every vehicle winds their clocks. The profiled machine was idle for 64% of the time.
 Asking for the delay in several bins in a row should win that back. It would change the study, and there was no cluster left to show that it still converges.
 
 Link times now have a profile only for each delayed link, and volumes are decoded once in each iteration, where it was three times. Neither gain was measured.
 The fans' sweeps are about half of a later replanning, for the few trips that explore. Letting whole fans explore, or none of their trips, has not been tried.
 
+A second set of agents on the same machines began the same study, with one agent killed each minute. Its first three runs had the calm digests, through two recoveries.
+It was then cancelled, since it slowed the first study too much for that to end in time.
+
+A ranking of `benchmarks/study/projects` followed, with `--region 4 --seeds 2 --iterations 2`, while a machine lost power each minute. **It did not finish** in the 280 s that were left.
+It made 66 runs with three recoveries, and drew regions of 42,000, 283,000 and 865,000 trips. An iteration of one case of its pilot took 0.1 core-hours, so five seeds of ten iterations
+would take about 10 for each verdict. That is extrapolated, and there was no calm ranking to compare digests with.
+
 ## Level stretches
+
+Chicago Regional over two hours now converges with default options, in 51 iterations and 5,500 core-seconds, at 453,595 vehicle-hours. The schedule by hand gave 454,443.
 
 Halving the step when the gap is level was what Chicago's schedule by hand did. A step of 20 throughout left Chicago Sketch at 1.5% after 16 iterations, as did one that fell to 4.
 One schedule by hand, which fell from 13 to 2, converged in 22, and sparing choice came under 1% in 25. The rule that was built still takes 31, and takes Sioux Falls from 17 to 9.
