@@ -63,7 +63,7 @@ What is left is the agents' own work, 490 to 690 core-seconds against 146: every
 say nothing of 600 machines, which is what the case stands for.
 
 One run with `--step 24000 --lead 4` fell to 400 events a second and stayed there. I take the cause to be the throttle on fixed paces: it blames each round for the work undone in it, though that was
-executed long before, and so halves its reach down to one tick. It now has a floor while such work remains. That run was not repeated.
+executed long before, and so halves its reach down to one tick. It now has a floor while such work remains. That run was not repeated, and the simulator still finds such a crawl with a lead of 50, so the bug stays open.
 
 With 30,000 runs kept, over half of the agents' time went on forking the builder, which copies the coordinator's page tables, and a submission took 97 ms against 51. `posix_spawn` cannot arm the signal
 that ends a child with its parent, so the builder now arms it, and has a process group of its own in case it is paused sooner. With 100,000 runs a submission then took 26 ms, against 23 with 100.
