@@ -720,3 +720,4 @@ A model that made none of them read them at `6798991c`.
 | The story `ranking` (`9f633ebd`) | No: it allowed a ranking ten hours. The change is undone, so all that follows the last fault has three minutes again. That took 78 s with a development build at a load of 100 on 32 cores |
 | The checker, on an allotment that shrinks (`c1fe4a67`) | **Looser**, and narrowly: only under a coordinator that is not sound, and only for machines that were no members of the run's last epoch |
 | `six_hundred_machines_are_given_longer_than_a_hundred` (`b0a0848f`) | As strict, about a longer time: it pins 2.4 s where it pinned 1.5 s, since so many machines now send fewer heartbeats |
+| `speeds::`, which now runs alone (`06ef5310`) | Its demands and limit are the same. It had failed once on crowded cores, and is **looser** in that nothing now shows two remembered speeds coming together there |

@@ -1,0 +1,39 @@
+# The promises, checked from outside with drains in a storm and studies that lose their inputs
+
+**The question.** The kernel, the path of rows and the handling of large clusters were all changed for speed. Do [the promises](../docs/evidence/promises.md) still hold, and can the checks still fail?
+A model that wrote none of that code made this check. [replaced-tests.md](replaced-tests.md) has its reading of the changed tests, and [fault-tests.md](../docs/evidence/fault-tests.md) the results on the last code.
+
+It aimed at what [the check before](outside-check-of-members.md) had left out. `storm.py --drains` and the stories `drains-N` drain two machines while another fault strikes, and erase both as soon as
+the command allows. One at a time would prove nothing, since the other copy hides a drain that returns too soon. `testing/operations/test_chains.py` takes away a study's inputs, for a while or for good.
+
+## The results on the way
+
+The builds were releases, on five shared cores of a machine whose load was between 60 and 145.
+
+| code | check | result |
+|---|---|---|
+| `6798991c` | 122 reproducers of the bugs of `bd93a2d` | 120 gone. Two looked for files that are no longer written; copies that look at the record and the API instead passed |
+| `6798991c` | Two storms with drains, and `drains-1` | Held |
+| `6798991c` | 18 cases of chains that lose disks or are shut down | Right, but for **the bug** below |
+| `326187bb` | The sweep, 120 scenarios against `6798991c`; three storms | Held |
+| `326187bb` | Five random stories, 52 faults | **The same bug** in `drains-2001`, where the holders were only off for 20 s |
+| `fae5bf22` | 78 operations; 54 reproducers of the bugs of `ca1633c` | All passed |
+| `fae5bf22` | [The guide to a region](../docs/guide/region.md), as typed, from a wheel | Every step ran, in 20 minutes. The deadline left the ranking with no verdict; the comparison saved 862 hours and the closure cost 7,290 |
+
+**The bug.** A worker that could not fetch a study's input told the planner that it had panicked, with a line of source. Results were right. It now gives only the reason (`c8925ae5`).
+
+## A planted bug that applies may plant nothing
+
+The tests demand only that each patch applies. Of 79 at `6798991c`, 71 were caught as written. None of the other eight hid a bug of the product.
+
+| planted bug | what had happened | now |
+|---|---|---|
+| `answer-without-etcd` | It did not compile | It remembers a whole entry, and names none of its fields |
+| `confirm-a-cancel-early` | Cancels had left the branch that it changed | It changes theirs |
+| `let-a-stopped-run-gain-rows` | A cancel had stopped causing a repair, so its test reached none | A new test destroys a machine after the cancel, and demands a repair |
+| `pass-on-before-the-ports` | Relays use the agent's port, so it was no bug | `lose-an-early-frame` drops those frames |
+| `hold-office-when-too-slow` | A second rule hands over first | It turns both off. Nothing shows that the first is still needed |
+| `wait-without-copying` | Its kept case had drifted, though it still took its path | The test of copies during a wait catches it |
+| `start-from-the-latest-epoch`, `take-a-missing-file-for-intact` | The first seed to fail did so in other words | The same words must come in five failures |
+
+`admit-a-restarting-agent` is still caught only by a unit test.
