@@ -67,7 +67,7 @@ functions that had not changed were 1.2 to 1.5 times slower in the later profile
 | Blocks are opened as their rows fall due | Page faults 85 samples to 19*; unpacking and gathering 200 to 184* |
 | A radix sort, and packing by those functions | In workers 300 samples to about 200*, but **nothing on 32 cores**. There the sort took 31 ns a row, against 10 on a core that has the cache to itself |
 | The bulk lanes read 32 KiB at a time | Nothing that shows: 107 samples in both* |
-| The sort divides its rows once, and makes the other passes in the cache | 16.3 ns a row to 12.2 for 524,000 rows, and nothing for half as many, with five copies at once |
+| The sort divides its rows once, and makes the other passes in the cache | 16.3 ns a row to 12.2 for 524,000 rows, and nothing for half as many, with five copies at once. In a later build on 32 cores, packing took 12.4 to 12.8 core-seconds, and cuts, rows and agents 61 |
 
 We had meant to leave pages to the library. But its delta encoder, with the Arrow arrays that it needs, was the largest single item, and other bytes would have meant a new format, since `verify` and `resume` encode a part's
 rows again. So `rows/src/pages.rs` gives the very bytes that the library does, and a test holds it to that. For the same reason zstd stays, though it saves only 1% of `trips`.
