@@ -452,3 +452,31 @@ The seconds of a whole run that met the fault, on one machine of 32 cores, at `3
 | A machine's workers keep dying | 5.2, 5.2, 5.2 |
 | A disk hangs | 7.5, 7.7, 8.0 |
 | A machine joins | 4.0, 4.2, 4.0 |
+
+## A hundred machines at `ca1633c`
+
+600 workers on 100 virtual machines of two cores and 8 GiB, in two zones, with TLS and two copies. The build was `ca1633c`. The hosts were busy: on quiet ones the bare loop takes 5 to 6 s.
+
+| | night time, s |
+|---|---|
+| The bare loop | 9.2, 9.0, 9.1 |
+| **Default**; the first is on fresh agents | **16.5, 14.4, 12.7, 12.7** |
+| `--balancer none` | 12.1, 13.1, 12.7, 13.6 |
+| Default, on 200 workers | 14.3, 13.8, 14.0 |
+| Default, on 25 machines | 32.5 |
+
+A night takes 1,115 to 1,321 core-seconds.
+
+| with something amiss, one run each | night time, s |
+|---|---|
+| One machine sends 20 ms late | 13.9 |
+| One loses 2% of its packets | 14.9 |
+| One has a disk of 30 operations and 3 MiB a second | 19.3 |
+| The zones are 10 ms apart | 16.5 |
+| An agent is killed every 4 or 5 s, and restarted 2 s later | 33.4, with 7 recoveries |
+
+| target | measured |
+|---|---|
+| 1.5 times as fast on 100 machines as on 50 | 1.2 times, at `c93a18a` |
+| Fifty readers of `trips` cost under 10% | They double the time: 25.1, 25.7 and 21.8 s against 12.9, 11.6 and 11.5 s, at `c93a18a` |
+| PHOLD with no locality in 7 s | 10.0 s, at `de10dfe` |
