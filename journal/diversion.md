@@ -63,4 +63,16 @@ They were not measured apart.
 | Half informed, with 8,260 diversions | 12.7, 12.6, 13.8 | 210, 210, 219 |
 | Ratio | **1.7x to 2.0x** | **1.9x to 2.0x** |
 
-At a fortieth, with 14,886 diversions, it is 2.2x. The whole city has not been run.
+At a fortieth, with 14,886 diversions, it is 2.2x.
+
+## The whole city
+
+The same script on all 40M trips, after one iteration of a study, at `b9162d4e` on 32 idle cores. Each day was run once, and its digest was not set against a sequential run's.
+
+| | Seconds | Core-seconds |
+|---|---|---|
+| Nobody informed | 115.5 | 1,568 |
+| Half informed, with 536,971 diversions | 155.3 | 3,079 |
+| Ratio | **1.34x** | **1.96x** |
+
+The ratio of seconds flatters it, since the first day kept only 14 cores busy. We have not found why. Both days have the closures, and a day without them was not timed.

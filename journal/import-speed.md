@@ -77,6 +77,6 @@ that the whole may, and gets 3.5 times its length. That costs a later `end`: 31:
 With that, and with TNTP's trips parsed on all cores, Chicago Regional took 17.2, 10.0 and 11.0 s in the tests' build. The release build of `ca1633c`
 took 41.0, 36.6 and 37.8 s, in turn with those, on the same eight cores of a busy machine. The parsing is about 1 s of the gain.
 
-A release build on eight idle cores took 6.3, 5.3 and 5.4 s, which **misses** the goal of 5 s. Grouping the trips and freeing the routes then left the first thread, which was not timed.
+A release build on eight idle cores took 6.3, 5.3 and 5.4 s, which **misses** the goal of 5 s. Grouping the trips and freeing the routes then left the first thread, to no gain that shows: on another such machine it took 5.8, 5.7 and 5.6 s.
 
 **Left undone.** Routing is about 13 of the 18 core-seconds, and the first thread works alone for over 2 s. The trial, CSV tables and MATSim's plans use one core each.
