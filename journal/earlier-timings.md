@@ -480,3 +480,15 @@ A night takes 1,115 to 1,321 core-seconds.
 | 1.5 times as fast on 100 machines as on 50 | 1.2 times, at `c93a18a` |
 | Fifty readers of `trips` cost under 10% | They double the time: 25.1, 25.7 and 21.8 s against 12.9, 11.6 and 11.5 s, at `c93a18a` |
 | PHOLD with no locality in 7 s | 10.0 s, at `de10dfe` |
+
+## Losses on 100 machines
+
+The main job on 100 machines of two cores, at `01e24dec`, in eleven nights on one cluster. All had the pinned digests. The first, a calm one of 15.6 s, is left out.
+
+| fault | seconds |
+|---|---|
+| None | 12.0, 12.6, 13.3 |
+| A machine is frozen after 4 s | 13.7, 14.6, 12.9 |
+| An agent is killed after 4 s | 15.2 |
+| Three agents are killed, 4 s apart | 18.6, 16.4 |
+| Ten machines are drained after 4 s. The command took 1.9 s, and the run executed no more events than a calm one | 13.2 |

@@ -35,7 +35,7 @@ but only as a check.
   those, for a second at most. The first version held back the scenario too, and with no limit. A newcomer kept its tiles until it had the scenario, and the simulator found the deadlock.
 - **Steps are short against the interval between cuts:** see [churn](churn.md).
 
-Together with the balancer's new rule for dealing afresh, ten losses then cost [1.6 s each on the mean](../docs/evidence/performance.md#failures), on other machines than the trace's.
+Together with the balancer's new rule for dealing afresh, ten losses then cost [1.6 s each on the mean](earlier-timings.md#losses-on-100-machines), on other machines than the trace's.
 The old build was not run beside it. The next epoch began 0.16 to 0.27 s after a night's first kill, but 0.33 to 0.46 s after later ones.
 Three of those later epochs left out at least two to six healthy machines. The cause was [probation](churn.md#healthy-machines-left-out).
 
@@ -69,6 +69,10 @@ What changed, none of it timed alone:
   A machine that is back in two seconds now costs two or three repairs, and not one for each run.
 - **Fewer probes.** Every enrolment had all pairs ping each other. After one plain loss, and in a first repair, each machine now pings eight.
 - **Up to two cuts a second while a run keeps failing.** A cut takes a worker 13 ms, so the floor of a second had overruled Young's rule. In a calm run that many cost 3%, so there the floor stays.
+
+**The outcome.** Sixteen losses then cost [1.6 s each](../docs/evidence/performance.md#failures), as before, though a calm night had fallen from 12.6 s to 9.9 on other machines. So these changes gained nothing that
+shows against the nights' own spread. The coordinator was never replaced in those 17 nights. One recovery of the sixteen lacked a second machine, for a reason that was not logged.
+`ca1633c` took 16.6, 15.0, 14.6 and 12.5 s for a calm night on 99 of the same machines.
 
 Not built: logging the events that cross machines, so that only the lost tiles go back. Nothing else can remove the lost work, but every calm run would pay for the log.
 
