@@ -62,6 +62,9 @@ The first, second and last two together kept the coordinator from being challeng
 What is left is the agents' own work, 490 to 690 core-seconds against 146: every worker has a relay, so frames share no packet. Giving one agent on each host all its workers would remove that, but would
 say nothing of 600 machines, which is what the case stands for.
 
+**That ratio did not hold.** At `32b02e5a`, on another cluster, two nights took 40.7 and 40.5 s against about 10, with the right digests and no recovery. The balancer moved 9M LPs in each, where it had moved 4M and 2M,
+and the agents took 1,000 core-seconds. Each new grid gives every relay new neighbours to dial, which the planner's estimate of a move ignores. I do not know whether the later build or the other machines made it re-sort so often. That is the next thing to try.
+
 One run with `--step 24000 --lead 4` fell to 400 events a second and stayed there. I take the cause to be the throttle on fixed paces: it blames each round for the work undone in it, though that was
 executed long before, and so halves its reach down to one tick. It now has a floor while such work remains. That run was not repeated, and the simulator still finds such a crawl with a lead of 50, so the bug stays open.
 
