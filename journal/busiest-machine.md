@@ -83,3 +83,19 @@ With a slow disk, a late link and a lossy one at once, nights took 19.4, 12.9, 1
 - A machine that was always crowded never saved what runs had found of it, since only its calm speed was written.
 - A slow machine came back from being a spare, and held 5 s of one night.
 - Loops from 4 s on, on another ten machines each night, gave 15.2 and 15.1 s against 16.9, before the planner went by the busiest machine.
+
+## The critical paths at `e04890f9`
+
+This is [the critical path](../docs/reference/critical-path.md) of [each row](../docs/evidence/balancing.md#on-a-cluster)'s median run with the balancer, or of the worse of two nights, in seconds.
+
+| case | work | waiting for a core | network | GVT | what holds it back |
+|---|---|---|---|---|---|
+| Calm | 2.0 | 3.5 | 3.1 | 1.1 | No machine has over 1.2 s of the path |
+| Ten slow machines | 1.5 | 5.0 | 3.1 | 0.8 | The first two nights each moved every tile. The third was dealt rightly, and gained 1.53x |
+| The same from 3 s on | 1.2 | 4.8 | 3.8 | 0.8 | The slow machines set the pace until a new grid repays its cost, and then every tile moves |
+| A narrow hot spot | 1.7 | 1.4 | 0.7 | 0.6 | The run uses a fifth of the cores' time, and no machine has over 0.9 s of the path |
+| One that jumps | 1.9 | 1.1 | 2.3 | 0.3 | Likewise, with none over 0.6 s. The fixed scatter has already shared both spots out |
+| The study's loading | 8.8 | 10.7 | 4.6 | 1.7 | Drivers' searches [gather in a few tiles](foresight.md), which cannot be divided. Moves took another 1.7 s |
+| A slow disk | 1.7 | 2.9 | 2.4 | 2.0 | The last checkpoint took 2.4 s, and not 0.4. The machine sits out only after that run |
+| A late machine | 1.0 | 1.7 | 7.2 | 0.6 | That machine has 6.1 s of the path, and likewise stays until the run ends |
+| Distant zones | 2.3 | 3.1 | 4.1 | 1.0 | Some neighbours are in the other zone, and every step waits for them. The calm nights beside it had 2.1 to 3.1 s of network |

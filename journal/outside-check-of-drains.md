@@ -37,3 +37,30 @@ The tests demand only that each patch applies. Of 79 at `6798991c`, 71 were caug
 | `start-from-the-latest-epoch`, `take-a-missing-file-for-intact` | The first seed to fail did so in other words | The same words must come in five failures |
 
 `admit-a-restarting-agent` is still caught only by a unit test.
+
+## The last code
+
+At `48a714f5` the 54 reproducers were gone, and so were 120 of the 122, with the same two untested. `scripts/main-job.sh` gave both digests in a fresh clone.
+
+Running everything at once, beside `scripts/test.sh`, was a mistake. The load reached 225, and four stories failed their wait of three minutes. No limit was changed, and they were not played again.
+Load is the likely cause, but that is not proved. The three chains never ended, so their outputs were not compared, and the judge took their runs for made up or left out.
+
+| story | when its time ran out |
+|---|---|
+| `ranking` | 114 of 124 runs, the last 1 s before |
+| `drains` | 80% of the run, and advancing |
+| `drains-2001` | 41 of the study's 50 runs, the last 2 s before |
+| `chain-3001` | 25 of the study's 26 runs, the last 3 s before |
+
+At that load the main job took ten minutes and over twenty epochs, most of them ended for a worker that was starved.
+
+| failing seed, at `06ef5310` | what happened |
+|---|---|
+| 950080021 | A run with `--step 2 --lead 50` crawls. It is a known issue |
+| 950063411 | Every disk but one guest's was restored from a backup, and a complete list showed a deleted run. The guarantees had promised that it would say that it was incomplete, which it cannot know. **They were narrowed** |
+| 950082684 | A machine deleted state that a later published checkpoint had replaced, while a new record that had taken no census still named the earlier one |
+| 950029344 | Every disk was erased, and five resumptions each waited out their patience. The checker allows three |
+
+The checker was not changed, and the last three have no test. The author of this check replayed the middle two.
+
+Not checked: real machines, wrong clocks, 600 agents, and studies large enough for sparing choice.

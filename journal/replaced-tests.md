@@ -721,3 +721,5 @@ A model that made none of them read them at `6798991c`.
 | The checker, on an allotment that shrinks (`c1fe4a67`) | **Looser**, and narrowly: only under a coordinator that is not sound, and only for machines that were no members of the run's last epoch |
 | `six_hundred_machines_are_given_longer_than_a_hundred` (`b0a0848f`) | As strict, about a longer time: it pins 2.4 s where it pinned 1.5 s, since so many machines now send fewer heartbeats |
 | `speeds::`, which now runs alone (`06ef5310`) | Its demands and limit are the same. It had failed once on crowded cores, and is **looser** in that nothing now shows two remembered speeds coming together there |
+| `sim kills::` and `large_calls`, both new | They replace nothing, and their drafts were not seen. The first allows no machine out but the dead one. The second allows the budget over an idle worker, without the program and the inboxes, as the reference says |
+| `measuring.rs` (`bfde0959`, `7b7751cf`) | Stricter. Every figure is still demanded. The warning about chance is now demanded where there are no margins |

@@ -59,3 +59,20 @@ flow was 1.2 of them. At 1% a red light cost next to no capacity. This is checke
 
 No scaling makes a sample exact, so a comparison's interval [is widened for it](../docs/reference/studies.md#the-interval-exactly). A fixed percentage
 would not do: effects of thousands of hours were within a tenth, and those of tens were often out by half. The error went with the root of the effect, as that of a count does.
+
+## The largest effects
+
+These are of [the test at `b3e414b`](../docs/evidence/verdicts.md#samples). Here are the vehicle-hours saved by every project that
+moved 40 or more. The one miss is the closure in Barcelona, whose effect on all the trips is itself unclear.
+
+| network | project | all the trips | 10% | 2% |
+|---|---|---|---|---|
+| Barcelona | widen | 43 ± 42 | 38 ± 34 | 22 ± 84 |
+| Barcelona | close | 45 ± 223 | −45 ± 44 | −24 ± 142 |
+| Winnipeg | narrow | −142 ± 162 | −120 ± 170 | −139 ± 442 |
+| Anaheim | close | −496 ± 713 | −222 ± 314 | −352 ± 599 |
+| Eastern Massachusetts | widen | 207 ± 5 | 188 ± 103 | 131 ± 211 |
+| Eastern Massachusetts | close | −322 ± 26 | −326 ± 133 | −356 ± 360 |
+| Town 11 | close | −97 ± 20 | −104 ± 91 | −90 ± 175 |
+| Town 13 | close | −143 ± 16 | −99 ± 102 | −50 ± 99 |
+| Town 14 | bypass | 62 ± 7 | 59 ± 62 | 46 ± 84 |
