@@ -63,4 +63,9 @@ At that load the main job took ten minutes and over twenty epochs, most of them 
 
 The checker was not changed, and the last three have no test. The author of this check replayed the middle two.
 
+Later, on a quiet machine, three fresh stories passed. So did all 97 operations tests and a study from `pip install` of a git URL, and all 82 planted bugs were caught.
+
+One fix came after all of this. `large_calls` failed because a summary gave a peak memory of 0: the last manifest could be signed before the closing round's reports had come, as in 31 of 300 tiny runs under load.
+It now waits for them.
+
 Not checked: real machines, wrong clocks, 600 agents, and studies large enough for sparing choice.

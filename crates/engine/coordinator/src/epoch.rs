@@ -242,6 +242,15 @@ impl Epoch {
             self.saving = Saving::Publishing(Publication::new(manifest));
         }
         let Saving::Publishing(publication) = &mut self.saving else { return Ok(None) };
+        // Reports come up the tree, so the news of the pieces can overtake them.
+        if let Phase::Running(rounds) = &mut self.phase
+            && rounds.is_closing()
+        {
+            rounds.conclude(self.members.epoch, context)?;
+            if rounds.is_closing() {
+                return Ok(None);
+            }
+        }
         let Some(manifest) = publication.advance(
             &self.members,
             &mut self.copies,

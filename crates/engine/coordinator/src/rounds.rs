@@ -132,6 +132,11 @@ impl Rounds {
         self.next_poll
     }
 
+    /// Whether the closing round is under way. Its reports complete the run's statistics.
+    pub fn is_closing(&self) -> bool {
+        self.is_closed && self.tally.is_some()
+    }
+
     pub fn wants_cut(&self) -> bool {
         self.wants_cut || self.ends_at(self.gvt())
     }
