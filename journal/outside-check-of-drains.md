@@ -65,7 +65,8 @@ The checker was not changed, and the last three have no test. The author of this
 
 Later, on a quiet machine, three fresh stories passed. So did all 97 operations tests and a study from `pip install` of a git URL, and all 82 planted bugs were caught.
 
-One fix came after all of this. `large_calls` failed because a summary gave a peak memory of 0: the last manifest could be signed before the closing round's reports had come, as in 31 of 300 tiny runs under load.
-It now waits for them.
+Two fixes came after all of this. `large_calls` failed because a summary gave a peak memory of 0: the last manifest could be signed before the closing round's reports had come, as in 31 of 300 tiny runs under load.
+It now waits for them. And a crowd of strangers grew an agent by 101 MiB, where 96 are allowed, since each bulk connection had gained 32 KiB of read-ahead before it showed a certificate.
+The read-ahead was taken out again, after the main job had been timed with it.
 
 Not checked: real machines, wrong clocks, 600 agents, and studies large enough for sparing choice.

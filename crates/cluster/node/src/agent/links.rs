@@ -14,7 +14,7 @@ use tidewarp_checkpoint::{Address, ClusterId};
 use tidewarp_credentials::Credentials;
 use tidewarp_format::{AGENT_GREETING, Unreadable};
 use tidewarp_messages::Message;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle as Runtime;
 use tokio::sync::{mpsc, watch};
@@ -29,8 +29,6 @@ use crate::transport::{net, parcels};
 const MOST_QUEUED: usize = 16_384;
 /// Small messages that are queued together share a write, up to about one TLS record.
 const BATCH_BYTES: usize = 16 << 10;
-/// By itself TLS asks the system for 4 KiB at a time.
-const READ_AHEAD_BYTES: usize = 32 << 10;
 const FIRST_BACK_OFF: Duration = Duration::from_millis(5);
 const LONGEST_BACK_OFF: Duration = Duration::from_millis(160);
 const LONGEST_HANDSHAKE: Duration = Duration::from_secs(5);
@@ -170,9 +168,7 @@ impl Links {
         // A socket belongs to the runtime that registered it. The set ends the task if the connection is not admitted.
         let (links, socket, mut task) = (self.clone(), socket.into_std()?, JoinSet::new());
         let welcome = async move {
-            let read_ahead = if lane == Lane::Bulk { READ_AHEAD_BYTES } else { 1 };
-            let socket = BufReader::with_capacity(read_ahead, TcpStream::from_std(socket)?);
-            let mut stream = links.acceptor.accept(socket).await?;
+            let mut stream = links.acceptor.accept(TcpStream::from_std(socket)?).await?;
             let greeting = match Greeting::receive(&mut stream).await? {
                 Ok(greeting) => greeting,
                 Err(unreadable) => {
@@ -220,7 +216,7 @@ impl Links {
     }
 
     /// A break is not reported from here: the sender learns of it, and so does our own link if the sender died.
-    async fn read(self: Arc<Self>, from: Address, mut stream: server::TlsStream<BufReader<TcpStream>>) {
+    async fn read(self: Arc<Self>, from: Address, mut stream: server::TlsStream<TcpStream>) {
         let Ok(()) = self.me.send(&mut stream).await else { return };
         let error = loop {
             let message = match parcels::receive(&mut stream, &self.agent.spool).await {
