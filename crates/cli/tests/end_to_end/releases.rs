@@ -10,7 +10,7 @@ use crate::rig::Rig;
 use crate::samples::{files, manifest_in, unpack};
 
 for_each_release!(
-    [of_49da2ab, of_d2a2f1a, of_bd93a2d, of_ca1633c],
+    [of_49da2ab, of_d2a2f1a, of_bd93a2d, of_ca1633c, of_9ef12375],
     [
         finished_runs_are_read_and_mended,
         unfinished_runs_are_carried_on,
@@ -19,7 +19,7 @@ for_each_release!(
     ]
 );
 for_each_release!(
-    [studies_of_d2a2f1a, studies_of_bd93a2d, studies_of_ca1633c],
+    [studies_of_d2a2f1a, studies_of_bd93a2d, studies_of_ca1633c, studies_of_9ef12375],
     [finished_ones_keep_their_figures, unfinished_ones_are_carried_on]
 );
 
