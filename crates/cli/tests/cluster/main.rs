@@ -18,6 +18,7 @@ mod late_answers;
 mod lineage;
 mod long_lists;
 mod moved_disks;
+mod new_settings;
 mod newest_run;
 mod object_store;
 mod passage;

@@ -1,6 +1,7 @@
 //! What a client sends.
 
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
 use tidewarp_checkpoint::Settings;
 use tidewarp_model::Scenario;
 
@@ -25,11 +26,37 @@ pub struct Cancellation {
 #[serde(default, deny_unknown_fields)]
 pub struct Resumption {
     /// `None` keeps those of the last checkpoint.
-    pub settings: Option<Settings>,
+    pub settings: Option<SettingsPatch>,
     /// Whether to compute again any pieces that have no copy left.
     pub recompute: bool,
     /// Hosts whose etcd members are gone for good.
     pub dead: Vec<String>,
+}
+
+/// Some keys of [`Settings`]. A run keeps its own values of the others.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SettingsPatch(Map<String, Value>);
+
+impl SettingsPatch {
+    pub fn of(settings: &Settings) -> Self {
+        serde_json::to_value(settings).and_then(serde_json::from_value).expect("settings are a JSON object")
+    }
+
+    /// Ends [`Settings::held`].
+    pub fn release() -> Self {
+        Self(Map::from_iter([("held".into(), false.into())]))
+    }
+
+    /// Whether it has every key that tunes the work.
+    pub fn is_whole(&self) -> bool {
+        Self::of(&Settings::default()).0.keys().all(|key| self.0.contains_key(key))
+    }
+
+    pub fn laid_over(&self, settings: &Settings) -> serde_json::Result<Settings> {
+        let Self(mut all) = Self::of(settings);
+        all.extend(self.0.clone());
+        serde_json::from_value(all.into())
+    }
 }
 
 /// `POST /dead`.

@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewarp_api::{
     AgentStatus, Cancellation, Declaration, ForeignRun, INCOMPLETE_HEADER, Overview, PartsKept, Resumption,
-    RunStatus, Submission, TimelineRow, Trace,
+    RunStatus, SettingsPatch, Submission, TimelineRow, Trace,
 };
 use tidewarp_checkpoint::{CheckpointId, Lineage, Manifest, PieceId, PieceRef, RunId, Settings};
 use tidewarp_format::{MANIFEST, SUBMISSION, TIMELINE, TRACE};
@@ -121,8 +121,20 @@ impl Run {
             };
             self.ask_if_known(&question).await?;
         }
-        self.post("/resume", &Resumption { settings: Some(settings.clone()), recompute, dead: dead.into() })
-            .await
+        self.post(
+            "/resume",
+            &Resumption { settings: Some(SettingsPatch::of(settings)), recompute, dead: dead.into() },
+        )
+        .await
+    }
+
+    /// Leaves a finished run that was [held](Settings::held) to the agents' `--keep`.
+    pub async fn release(&self) -> Result<(), Error> {
+        self.post(
+            "/resume",
+            &Resumption { settings: Some(SettingsPatch::release()), ..Resumption::default() },
+        )
+        .await
     }
 
     pub async fn cancel(&self, reason: &str) -> Result<(), Error> {

@@ -11,6 +11,7 @@ use tidewarp_coordinator::{Census, NoAnswer, Record, Swapped};
 use tidewarp_fixtures::{FINAL, Files, HISTORY, HOSTS, config, entry, manifest};
 use tidewarp_kernel::Catalog;
 use tidewarp_messages::{AgentConfig, Command, Refusal, timing};
+use tidewarp_model::hash::mix;
 
 use crate::{Agent, AgentInput, AgentOutput, Saved};
 
@@ -23,6 +24,8 @@ struct Cluster {
     agents: Vec<Agent>,
     answers: Vec<Result<(), Refusal>>,
     keep: Option<Duration>,
+    /// What the wall clocks show at time 0, as the agents read them when they start.
+    clock_origin: Duration,
 }
 
 impl Cluster {
@@ -58,6 +61,7 @@ impl Cluster {
                 address: host.into(),
                 incarnation: self.now.as_millis() as u64,
                 keep: self.keep,
+                clock_origin: self.clock_origin,
                 ..config()
             };
             Agent::new(config, Saved::recover(disk, &host.into()).unwrap(), self.now)
@@ -202,4 +206,56 @@ fn finished_runs_are_deleted_once_they_are_older_than_the_operator_keeps_them() 
         cluster.listed()
     });
     assert_eq!(later, [vec![1, 2], vec![2], vec![]]);
+}
+
+/// The ledger has each run's true time of finish. No coordinator lasts as long as a run is kept.
+#[test]
+fn no_clock_deletes_a_run_early_or_keeps_it_for_ever() {
+    const KEEP: Duration = Duration::from_secs(100);
+    for seed in 0..20 {
+        let (mut cluster, mut ledger) = (Cluster { keep: Some(KEEP), ..Cluster::default() }, Vec::new());
+        for life in 0..30 {
+            let draw = |what: u64, choices: u64| mix(seed << 16 | life << 8 | what) % choices;
+            cluster.clock_origin = Duration::from_secs(86_400 * [0, 1, 90, 20_000][draw(0, 4) as usize]);
+            cluster.register.take_if(|_| draw(1, 3) == 0);
+            cluster.restart(3);
+            if life < 5 {
+                ledger.push((life, cluster.now));
+                cluster.add_runs([RunId(life)].into_iter());
+            }
+            // The runs have no pieces, so a coordinator that outlived their patience would stop them.
+            for _ in 0..8 + draw(2, 15) {
+                cluster.wait(Duration::from_secs(1));
+                let catalog = files::read(&cluster.disks[0]).unwrap().catalog;
+                for &(run, finished) in ledger.iter().filter(|it| catalog.is_deleted(RunId(it.0))) {
+                    assert!(cluster.now >= finished + KEEP, "seed {seed}: run {run} is deleted early");
+                }
+            }
+        }
+        assert_eq!(cluster.listed(), [0; 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_finish_that_only_the_manifests_show_is_kept_from_then_on_and_for_ever_if_it_is_held() {
+    for held in [false, true] {
+        let mut cluster = Cluster { keep: Some(Duration::from_secs(60)), ..Cluster::default() };
+        let [mut first, mut last] = [manifest(1, 0), manifest(2, FINAL)];
+        (first.settings.held, last.settings.held) = (held, held);
+        let running = Entry { decided: 1, changed: 1, ..entry(&first, Standing::Current) };
+        for at in 0..3 {
+            cluster.put_back_old_disk(at, &last);
+            last.pieces().for_each(|piece| cluster.disks[at].put(&piece.id.to_string(), b"").unwrap());
+            let stored =
+                Stored { catalog: [running.clone().into()].into_iter().collect(), ..Stored::default() };
+            files::write(&cluster.disks[at], stored, [HISTORY.run].into()).unwrap();
+        }
+        cluster.now = Duration::from_secs(1000);
+        cluster.restart(3);
+        let deleted = [30, 40].map(|seconds| {
+            cluster.wait(Duration::from_secs(seconds));
+            cluster.tombstones(0)
+        });
+        assert_eq!(deleted, [0, usize::from(!held)]);
+    }
 }

@@ -1,6 +1,7 @@
 //! What the catalog says of a run that exists.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{
@@ -11,6 +12,7 @@ use tidewarp_format::tolerant;
 use tidewarp_model::Time;
 
 /// A reading of a hybrid logical clock: the Unix time in milliseconds, or more if a later stamp is known already.
+/// It orders changes, and never measures an age.
 pub type Stamp = u64;
 
 /// It is packed without the names of its fields, so any change to them needs new versions of the catalog and the record.
@@ -26,8 +28,7 @@ pub struct Entry {
     pub lineage: Lineage,
     pub outcome: Outcome,
     pub cancels: Cancels,
-    /// `None` leaves them to the run's manifests.
-    pub settings: Option<SavedSettings>,
+    pub detail: Detail,
     pub demand: Demand,
     /// It matters only while the outcome is [`Outcome::Running`].
     pub turn: Turn,
@@ -91,6 +92,29 @@ impl Cancels {
     }
 }
 
+/// Version 1 of the catalog and version 5 of the record had only the first two, and so are read as they are.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Detail {
+    None,
+    /// Of a run that has work left.
+    Settings(SavedSettings),
+    /// Of one that has finished.
+    Retention(Retention),
+}
+
+/// What `--keep` goes by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Retention {
+    /// Coordinators have seen the run finished for this long, by their monotonic clocks. So it is at least that old.
+    Aged(Duration),
+    /// See [`Settings::held`].
+    Held,
+}
+
+impl Retention {
+    const NEW: Self = Self::Aged(Duration::ZERO);
+}
+
 /// Kept as bytes, so that an entry stays the same whichever settings a build has.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SavedSettings(Arc<[u8]>);
@@ -119,7 +143,7 @@ impl Entry {
             lineage: Lineage::UNKNOWN,
             outcome: manifest.decision.clone(),
             cancels: Cancels::default(),
-            settings: None,
+            detail: if manifest.is_held { Detail::Retention(Retention::Held) } else { Detail::None },
             demand: manifest.demand,
             turn: Turn::Queued,
             standing: Standing::CatchingUp,
@@ -132,6 +156,20 @@ impl Entry {
 
     pub fn run(&self) -> RunId {
         self.history.run
+    }
+
+    /// `None` leaves them to the run's manifests.
+    pub fn settings(&self) -> Option<Settings> {
+        if let Detail::Settings(settings) = &self.detail { settings.open() } else { None }
+    }
+
+    /// `None` unless the run has finished.
+    pub fn retention(&self) -> Option<Retention> {
+        (self.outcome == Outcome::Finished).then(|| match self.detail {
+            Detail::Retention(retention) => retention,
+            _ if self.settings().is_some_and(|it| it.held) => Retention::Held,
+            _ => Retention::NEW,
+        })
     }
 
     pub fn latest_stamp(&self) -> Stamp {
@@ -208,9 +246,17 @@ impl Entry {
         };
         let (id, gvt) = kept.map_or((manifest.id, manifest.gvt), |old| (old.manifest, old.gvt));
         let summary = manifest.summary();
+        let detail = match old.and_then(Self::retention) {
+            _ if manifest.outcome != Outcome::Finished => {
+                Detail::Settings(SavedSettings::of(&manifest.settings))
+            }
+            _ if manifest.settings.held => Detail::Retention(Retention::Held),
+            Some(age @ Retention::Aged(_)) => Detail::Retention(age),
+            Some(Retention::Held) | None => Detail::Retention(Retention::NEW),
+        };
         Self {
             outcome: manifest.outcome.clone(),
-            settings: (manifest.outcome != Outcome::Finished).then(|| SavedSettings::of(&manifest.settings)),
+            detail,
             demand: summary.demand,
             standing: if has_caught_up && is_complete { Standing::Current } else { standing },
             manifest: id,

@@ -57,10 +57,19 @@ impl Item {
     }
 }
 
-/// Entries that were made from manifests have no stamps, and the furthest wins. The bytes make the order total.
+/// Entries that were made from manifests have no stamps, and the furthest wins. Ageing changes no stamp either, so that
+/// it never lifts an entry over a later one. The bytes make the order total.
 fn rank(entry: &Entry) -> impl Ord {
     let bytes = pack(&Entry { cancels: Cancels::default(), ..entry.clone() });
-    (entry.decided, entry.changed, entry.outcome == Outcome::Finished, entry.gvt, entry.manifest, bytes)
+    (
+        entry.decided,
+        entry.changed,
+        entry.outcome == Outcome::Finished,
+        entry.gvt,
+        entry.manifest,
+        entry.retention(),
+        bytes,
+    )
 }
 
 fn pack(value: &impl Serialize) -> Vec<u8> {

@@ -15,7 +15,7 @@ pub mod files;
 mod item;
 mod table;
 
-pub use entry::{Cancels, Entry, SavedSettings, Stamp, Standing, Turn};
+pub use entry::{Cancels, Detail, Entry, Retention, SavedSettings, Stamp, Standing, Turn};
 pub use exchange::{Comparison, News, Position, Replica, Report};
 pub use item::Item;
 pub use table::{Catalog, Place};

@@ -90,6 +90,7 @@ impl Manifest {
     pub fn summary(&self) -> ManifestSummary {
         ManifestSummary {
             has_moved: false,
+            is_held: self.settings.held,
             history: self.history(),
             id: self.id,
             submitted: if self.submitted_at > 0 {
@@ -184,6 +185,8 @@ pub struct ManifestSummary {
     pub demand: Demand,
     /// Whether the disk that has it served under another address then, and so perhaps in another cluster.
     pub has_moved: bool,
+    /// See [`Settings::held`].
+    pub is_held: bool,
 }
 
 /// What a run asks of the cluster, as far as the queue must know it.

@@ -22,6 +22,7 @@ mod detector;
 mod drain;
 mod election;
 mod epoch;
+mod expiry;
 #[cfg(test)]
 mod fixtures;
 mod foresight;
@@ -107,9 +108,7 @@ pub struct Coordinator {
     requests: Vec<(RunId, u64)>,
     confirmations: Vec<Confirmation>,
     replication: Replication,
-    /// See [`AgentConfig::keep`].
-    keep: Option<Duration>,
-    next_expiry: Duration,
+    expiry: expiry::Expiry,
     /// As of the last input.
     now: Duration,
     /// Answers that wait for the register to hold this revision.
@@ -141,8 +140,7 @@ impl Coordinator {
         }
         let mut coordinator = Self {
             replication: Replication::new(config, &record, own_copy),
-            keep: config.keep,
-            next_expiry: now,
+            expiry: expiry::Expiry::new(config.keep),
             now,
             record,
             budget_bytes: config.budget_bytes,

@@ -120,8 +120,8 @@ impl Record {
             return Ok(Self::new(lineage));
         }
         match RECORD.unpack::<Self>(bytes) {
-            // A swap names the old value by encoding it again.
-            Ok(record) if record.encode() == bytes => Ok(record),
+            // A coordinator's swap names the old value by encoding it again.
+            Ok(record) if RECORD.body(&record.encode()) == RECORD.body(bytes) => Ok(record),
             Ok(_) => Err(RECORD.undecodable("it has other fields").into()),
             Err(other) if other.is_version_0() => Err(RECORD.undecodable("it is not Tidewarp's").into()),
             Err(unreadable) => Err(unreadable.into()),

@@ -197,8 +197,8 @@ fn revise(own: &Entry, found: &Entry, present: Lineage) -> Option<Entry> {
         Entry { decided: found.decided, ..own.clone() }
     } else {
         let standing = if found.gvt > own.gvt { Standing::CatchingUp } else { own.standing };
-        let Entry { decided, outcome, settings, demand, .. } = found.clone();
-        Entry { decided, outcome, settings, demand, standing, ..own.clone() }
+        let Entry { decided, outcome, detail, demand, .. } = found.clone();
+        Entry { decided, outcome, detail, demand, standing, ..own.clone() }
     };
     revised.cancels.merge(&own.cancels);
     revised.cancels.merge(&found.cancels);

@@ -277,6 +277,7 @@ pub struct Work {
     /// Every member has it on its disk, or is being sent it.
     pub scenario: PieceId,
     pub model_version: tidewarp_model::ModelVersion,
+    #[serde(with = "tidewarp_format::tolerant")]
     pub settings: Settings,
     pub gvt: Time,
     pub workers_per_machine: Vec<u32>,

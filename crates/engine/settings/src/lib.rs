@@ -8,6 +8,7 @@ pub use balancing::{Metric, Placement};
 use serde::{Deserialize, Serialize};
 use tidewarp_model::Time;
 
+/// Within postcard it must be encoded by `tidewarp_format::tolerant`, since a field may be left out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -42,6 +43,9 @@ pub struct Settings {
     pub churn_interval: Duration,
     /// Whether the coordinator keeps every worker's spans.
     pub trace: bool,
+    /// Whether its client still needs the run, so that `--keep` spares it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub held: bool,
 }
 
 impl Default for Settings {
@@ -64,6 +68,7 @@ impl Default for Settings {
             churn: 0.0,
             churn_interval: Duration::from_secs(2),
             trace: false,
+            held: false,
         }
     }
 }

@@ -18,6 +18,7 @@ pub struct Assignment {
     /// Its position among its machine's workers.
     pub slot: u32,
     pub scenario: Scenario,
+    #[serde(with = "tidewarp_format::tolerant")]
     pub settings: Settings,
     pub gvt: Time,
     /// Each machine and its number of workers.

@@ -100,6 +100,7 @@ impl EngineOptions {
             churn: self.churn.unwrap_or(base.churn),
             churn_interval: self.churn_interval.unwrap_or(base.churn_interval),
             trace: self.trace || base.trace,
+            held: base.held,
         };
         settings.check().map_err(|rule| Exit::BadInput.because(rule))?;
         let lead_is_void = match settings.pacing {

@@ -7,15 +7,15 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tidewarp_api::{AgentStatus, Cancellation, Declaration, Resumption, Submission};
-use tidewarp_catalog::Stamp;
-use tidewarp_checkpoint::{Address, HistoryId};
+use tidewarp_api::{AgentStatus, Cancellation, Declaration, Resumption, SettingsPatch, Submission};
+use tidewarp_catalog::{Retention, Stamp};
+use tidewarp_checkpoint::{Address, HistoryId, RunId, Settings};
 use tidewarp_format::SUBMISSION;
 use tidewarp_messages::{Command, Refusal};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::peers::BufferedRequest;
-use super::published::retry_while_unsure;
+use super::published::{Absence, retry_while_unsure};
 use super::{Api, Failure, Run, Shared};
 
 /// Outlasts an election.
@@ -33,6 +33,13 @@ pub(super) struct FirstTry {
 #[derive(Deserialize)]
 pub(super) struct Seen {
     after: Option<String>,
+}
+
+/// A patch may take many times its size once it is decoded, so it is first held to the keys and types of the settings.
+#[derive(Deserialize)]
+struct PatchShape {
+    #[serde(rename = "settings")]
+    _settings: Option<Settings>,
 }
 
 pub(super) async fn submit(
@@ -95,13 +102,24 @@ pub(super) async fn resume(
     Query(seen): Query<Seen>,
     mut request: BufferedRequest,
 ) -> Result<Response, Failure> {
-    let Resumption { settings, recompute, dead } = json(&request.body)?;
+    json::<PatchShape>(&request.body)?;
+    let Resumption { settings: patch, recompute, dead } = json(&request.body)?;
     let dead = api.declare_dead(dead, &request).await?;
     if !dead.is_empty() {
         retry_while_unsure(|| api.record()).await?;
     }
     let after = api.date(seen, &mut request).await?;
-    api.command(Command::Resume { run, settings, recompute, dead, after }, &request).await
+    let attempt = || async {
+        if let Some(response) = api.pass_on(&request).await? {
+            return Ok(Some(response));
+        }
+        let settings = match &patch {
+            Some(patch) => api.settings_with(run, patch).await?,
+            None => None,
+        };
+        api.obey(Command::Resume { run, settings, recompute, dead: dead.clone(), after }).await.map(Some)
+    };
+    Ok(search(&request, attempt).await.expect("every attempt gives an answer"))
 }
 
 /// For a client that must bring etcd back before it can ask for a run's cancels.
@@ -210,6 +228,31 @@ impl Api {
         Ok(dead.into_iter().map(address).collect())
     }
 
+    /// The run's own, with the patch laid over them. A run that is not there has none, and the coordinator says why.
+    async fn settings_with(&self, run: RunId, patch: &SettingsPatch) -> Result<Option<Settings>, Failure> {
+        let own = match self.entry(run).await {
+            Ok(entry) => {
+                let settings = match entry.settings() {
+                    Some(settings) => settings,
+                    None if patch.is_whole() => Settings::default(),
+                    None => match self.manifest(run, entry.manifest).await {
+                        Ok(manifest) => manifest.settings.clone(),
+                        Err(Absence::Proved) => Settings::default(),
+                        Err(Absence::Unproved) => {
+                            return Err(Failure::unsure("no agent within reach has the run's settings"));
+                        }
+                    },
+                };
+                let held = entry.retention().map_or(settings.held, |it| it == Retention::Held);
+                Settings { copies: entry.demand.copies, held, ..settings }
+            }
+            Err(_) if patch.is_whole() => Settings::default(),
+            Err(failure) if failure.is_unsure() => return Err(failure),
+            Err(_) => return Ok(None),
+        };
+        patch.laid_over(&own).map(Some).map_err(Failure::bad_input)
+    }
+
     async fn command(&self, command: Command, request: &BufferedRequest) -> Result<Response, Failure> {
         let attempt = || async { self.try_command(&command, request).await.map(Some) };
         Ok(search(request, attempt).await.expect("every attempt gives an answer"))
@@ -219,7 +262,11 @@ impl Api {
         if let Some(response) = self.pass_on(request).await? {
             return Ok(response);
         }
-        let Err(refusal) = self.context.agent.command(command.clone()).await else {
+        self.obey(command.clone()).await
+    }
+
+    async fn obey(&self, command: Command) -> Result<Response, Failure> {
+        let Err(refusal) = self.context.agent.command(command).await else {
             return Ok(StatusCode::NO_CONTENT.into_response());
         };
         let status = match refusal {

@@ -283,7 +283,7 @@ impl Queue {
 
 /// Those of a run that only its manifests tell of are not known until it has had an epoch.
 pub fn settings_of(entry: &Entry) -> Settings {
-    entry.settings.as_ref().and_then(|it| it.open()).unwrap_or_default()
+    entry.settings().unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-use tidewarp_catalog::SavedSettings;
+use tidewarp_catalog::{Detail, SavedSettings};
 use tidewarp_checkpoint::{HistoryId, StatePiece};
 use tidewarp_fixtures::{entry, manifest};
 
@@ -153,7 +153,7 @@ fn runs_share_machines_only_as_far_as_their_budgets_fit() {
         let mut rig = Rig::new(4, &vec![at_once(9); gibibytes.len()]);
         for (run, each) in (0..).zip(gibibytes) {
             let settings = SavedSettings::of(&Settings { memory: each << 30, ..Settings::default() });
-            rig.alter(run, |it| it.settings = Some(settings));
+            rig.alter(run, |it| it.detail = Detail::Settings(settings));
         }
         rig.serve().len()
     };

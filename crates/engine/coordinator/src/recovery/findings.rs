@@ -87,7 +87,7 @@ impl Findings {
     }
 
     pub fn settings(&self, entry: Option<&Entry>) -> Option<Settings> {
-        let decided = entry.and_then(|it| it.settings.as_ref()?.open());
+        let decided = entry.and_then(Entry::settings);
         let settings = decided.or_else(|| Some(self.latest()?.settings.clone()))?;
         Some(Settings { copies: entry.map_or(settings.copies, |it| it.demand.copies), ..settings })
     }

@@ -122,7 +122,9 @@ pub fn plan_epoch(
     {
         match manifest.outcome {
             Outcome::Running | Outcome::Stopped { .. } => manifest.settings = settings,
-            Outcome::Finished => manifest.settings.copies = settings.copies,
+            Outcome::Finished => {
+                (manifest.settings.copies, manifest.settings.held) = (settings.copies, settings.held)
+            }
         }
     }
     let (present, copies) = (keepers.len() as u32, manifest.settings.copies);

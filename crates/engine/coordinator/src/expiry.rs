@@ -1,0 +1,74 @@
+//! Ages finished runs, and deletes those that are older than the operator keeps them.
+//!
+//! An age grows only by time for which a coordinator has itself seen the run finished. No wall clock has a part in it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewarp_catalog::{Detail, Entry, Item, Retention, Stamp};
+use tidewarp_checkpoint::RunId;
+
+use super::Coordinator;
+
+/// The runs are looked over, and their ages written down, about so often in the time for which they are kept.
+const LOOKS: u32 = 1024;
+const WRITES: u32 = 32;
+const LOOK_INTERVALS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
+const MOST_CHANGES_AT_ONCE: usize = 256;
+
+pub struct Expiry {
+    /// See [`tidewarp_messages::AgentConfig::keep`].
+    keep: Option<Duration>,
+    next_look: Duration,
+    /// A run that has been decided anew may have finished anew.
+    sightings: BTreeMap<(RunId, Stamp), Sighting>,
+}
+
+/// When this coordinator first saw a run finished, and the age that it had then.
+#[derive(Clone, Copy)]
+struct Sighting {
+    at: Duration,
+    age: Duration,
+}
+
+impl Expiry {
+    pub fn new(keep: Option<Duration>) -> Self {
+        Self { keep, next_look: Duration::ZERO, sightings: BTreeMap::new() }
+    }
+}
+
+impl Coordinator {
+    pub(super) fn expire(&mut self, now: Duration) {
+        let Some(keep) = self.expiry.keep.filter(|_| now >= self.expiry.next_look && self.record.has_room())
+        else {
+            return;
+        };
+        let (earlier, mut due) = (std::mem::take(&mut self.expiry.sightings), Vec::new());
+        for entry in self.record.runs.items().filter_map(Item::entry) {
+            let Some(Retention::Aged(written)) = entry.retention() else { continue };
+            let key = (entry.run(), entry.decided);
+            let first = earlier.get(&key).copied().unwrap_or(Sighting { at: now, age: written });
+            self.expiry.sightings.insert(key, first);
+            let watched = now.saturating_sub(first.at);
+            let age = first.age.saturating_add(watched);
+            // A coordinator that is lost, however soon, takes little more than half of what it has counted with it.
+            if age >= keep || age.saturating_sub(written) > (watched / 2).min(keep / WRITES) {
+                due.push((entry, age));
+            }
+        }
+        let [shortest, longest] = LOOK_INTERVALS;
+        let is_behind = due.len() > MOST_CHANGES_AT_ONCE;
+        self.expiry.next_look =
+            now + if is_behind { shortest } else { (keep / LOOKS).clamp(shortest, longest) };
+        due.sort_by_key(|&(_, age)| age < keep);
+        let due =
+            Vec::from_iter(due.into_iter().take(MOST_CHANGES_AT_ONCE).map(|(it, age)| (it.clone(), age)));
+        for (entry, age) in due {
+            if age < keep {
+                self.record.push(Entry { detail: Detail::Retention(Retention::Aged(age)), ..entry }.into());
+            } else if self.delete(entry.run()).is_ok() {
+                tracing::info!(run = %entry.run(), "deleting a finished run that is older than --keep");
+            }
+        }
+    }
+}
