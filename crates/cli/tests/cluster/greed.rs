@@ -145,6 +145,57 @@ fn long_lists_are_refused_before_they_are_decoded() {
     assert!(growth < 64, "{growth} MiB");
 }
 
+/// Every path that the agent serves, with the names of a finished run's things.
+fn all_paths(cluster: &Cluster) -> Vec<String> {
+    let manifest = Job::submit(cluster, &[], &settings()).finish(cluster);
+    let routes = include_str!("../../../cluster/node/src/http/mod.rs").split(".route(\"").skip(1);
+    let paths = Vec::from_iter(routes.map(|route| {
+        (route.split_once('"').unwrap().0)
+            .replace("{run}", &manifest.run().to_string())
+            .replace("{id}", &manifest.id.to_string())
+            .replace("{table}", &manifest.spec.tables[0].name)
+            .replace("{name}", &manifest.parts[0][0].piece.id.to_string())
+    }));
+    assert!(paths.len() > 25, "{paths:?}");
+    paths
+}
+
+#[test]
+fn no_question_takes_a_thread_for_each_client() {
+    let cluster = small_cluster();
+    let (paths, machine) = (all_paths(&cluster), cluster.coordinator());
+    for number in 0..3000 {
+        std::fs::write(cluster.data(machine).join(format!("saved/note-{number}")), "").unwrap();
+    }
+    let tasks = format!("/proc/{}/task", cluster.agent_pid(machine).as_raw_nonzero());
+    let threads = || std::fs::read_dir(&tasks).unwrap().count();
+    for path in paths {
+        let head = format!("GET {path} HTTP/1.1\r\nAuthorization: Bearer {}\r\n", cluster.api.token);
+        let (before, mut clients) =
+            (threads(), Vec::from_iter((0..100).map(|_| dial_api(&cluster, machine))));
+        for part in [&head, "\r\n"] {
+            clients.iter_mut().for_each(|client| client.write_all(part.as_bytes()).unwrap());
+        }
+        clients.into_iter().for_each(|mut client| _ = client.read(&mut [0; 12]));
+        assert!(threads() < before + 40, "{path} took it from {before} threads to {}", threads());
+    }
+}
+
+#[test]
+fn no_body_grows_past_the_budget_as_it_is_decoded() {
+    let cluster = small_cluster();
+    let (paths, before) = (all_paths(&cluster), peak_mib(&cluster));
+    // A name, and a list of 2^21 items that are as short as can be.
+    let body = [&b"\x01t\x80\x80\x80\x01"[..], &vec![0; 4 * MIB], b"\x01\x00\x01"].concat();
+    for path in paths.iter().filter(|path| *path != "/drain") {
+        let request = cluster.api.request(Method::POST, cluster.coordinator(), path);
+        let answer = request.timeout(Duration::from_secs(60)).body(body.clone()).send();
+        assert!(!path.ends_with("/rows") || answer.unwrap().status() == StatusCode::BAD_REQUEST);
+        let growth = peak_mib(&cluster).saturating_sub(before);
+        assert!(growth < 64, "{path} took {growth} MiB");
+    }
+}
+
 #[test]
 fn a_refusal_quotes_little() {
     let cluster = small_cluster();

@@ -1,9 +1,11 @@
 //! What other users of a machine, and those who are only to watch, can get at.
 
 use std::fs::{self, Permissions};
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use reqwest::Method;
 
@@ -64,6 +66,53 @@ fn only_the_agents_user_can_read_what_it_saves_even_in_a_folder_that_was_open() 
             assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
         }
     }
+}
+
+/// As `setfacl -d -m g:nogroup:rX` would.
+fn open_all_that_is_made_in(folder: &Path) {
+    let entries: [(u16, u16, u32); 5] = [(1, 7, !0), (4, 5, !0), (8, 5, 65534), (16, 5, !0), (32, 0, !0)];
+    let mut acl = 2u32.to_le_bytes().to_vec();
+    for (tag, rights, id) in entries {
+        acl.extend([&tag.to_le_bytes()[..], &rights.to_le_bytes(), &id.to_le_bytes()].concat());
+    }
+    rustix::fs::setxattr(folder, "system.posix_acl_default", &acl, rustix::fs::XattrFlags::empty()).unwrap();
+}
+
+#[test]
+fn a_default_acl_opens_nothing_that_an_agent_saves() {
+    for has_store in [false, true] {
+        let (rig, hosts) = (Rig::new(), Machines::new_hosts());
+        open_all_that_is_made_in(&rig.path("."));
+        let name_of = |host| if has_store { format!("store/{host}:7400") } else { format!("{host}/saved") };
+        let mut folders = Vec::from_iter(hosts[..2].iter().map(|host| rig.path(&name_of(host))));
+        let of_other_cluster = rig.path(&format!("{}-00000000000000aa", name_of(&hosts[2])));
+        fs::create_dir_all(&of_other_cluster).unwrap();
+        fs::write(of_other_cluster.join("cluster-00000000000000aa"), "").unwrap();
+        let store = format!("--store file://{}", rig.path("store").display());
+        let machines = Machines::start_on(&rig, hosts.clone(), if has_store { &store } else { "" });
+        rig.ok(&format!("run {PHOLD} --workers 3 --copies 3 {} --out out", machines.through(0)));
+        drop(machines);
+        folders.extend(folders.clone().iter().flat_map(|folder| files_under(folder)));
+        assert!(folders.len() > 6);
+        for path in folders.into_iter().chain([of_other_cluster]) {
+            // Under an ACL, the group's bits are the most that any of its entries grants.
+            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+        }
+    }
+}
+
+#[test]
+fn silent_strangers_do_not_shut_the_live_page() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    let watch = rig.start(&format!("watch {}", machines.through(1)));
+    let address =
+        poll(|| Some(watch.complaints().split_once("http://")?.1.split_once("/live")?.0.to_owned()));
+    let (address, limit) = (address.unwrap().parse().unwrap(), Duration::from_secs(15));
+    let _strangers = Vec::from_iter((0..150).map(|_| TcpStream::connect_timeout(&address, limit).unwrap()));
+    Arc::unwrap_or_clone(tidewarp_credentials::provider()).install_default().ok();
+    let http = reqwest::blocking::Client::builder().no_proxy().timeout(limit).build().unwrap();
+    assert_eq!(http.get(format!("http://{address}/live")).send().unwrap().status(), 200);
 }
 
 #[test]

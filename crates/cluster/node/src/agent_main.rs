@@ -202,16 +202,23 @@ fn open_disk(
     options: &AgentOptions,
     identity: &Identity,
 ) -> anyhow::Result<(SharedStorage, Option<Arc<Home>>)> {
-    let volume: Box<dyn Volume> = match &options.store {
+    let (volume, first_folder): (Box<dyn Volume>, _) = match &options.store {
         Some(url) => {
             let bucket = Bucket::open(url).context("--store")?;
-            if let Some(folder) = bucket.of_agent(&identity.address).mounted_folder() {
-                data_folder::make_private(&folder);
-            }
-            Box::new(AgentInBucket(bucket, identity.address.clone()))
+            let folder = bucket.of_agent(&identity.address).mounted_folder();
+            (Box::new(AgentInBucket(bucket, identity.address.clone())), folder)
         }
-        None => Box::new(DataFolder(options.data.clone())),
+        None => {
+            (Box::new(DataFolder(options.data.clone())), Some(options.data.join(crate::RealDisk::FOLDER)))
+        }
     };
+    if let Some(first_folder) = first_folder {
+        for suffix in volume.suffixes().unwrap_or_else(|_| vec![String::new()]) {
+            let mut folder = first_folder.clone();
+            folder.as_mut_os_string().push(suffix);
+            data_folder::make_private(&folder);
+        }
+    }
     // A local run's disks never leave it, and its ports differ at each launch.
     if options.local.is_some() {
         return Ok((volume.open(""), None));
@@ -246,7 +253,6 @@ fn take_data_folder(options: &AgentOptions, address: &str) -> anyhow::Result<Fil
     if is_on_cluster {
         data_folder::claim(&options.data, address)?;
     }
-    data_folder::make_private(&saved);
     Ok(lock)
 }
 

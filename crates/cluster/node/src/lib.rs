@@ -25,4 +25,5 @@ pub use os::bucket::Bucket;
 pub use os::build::identify as identify_build;
 pub use os::disk::RealDisk;
 pub use saved::{Owner, SavedFolder};
+pub use transport::unauthenticated::{Admission, Unauthenticated};
 pub use worker::run_worker;

@@ -92,9 +92,10 @@ impl Register {
         }
     }
 
-    /// Whether etcd is known to be at or near its quota. It then serves reads, but is given no writes.
-    pub async fn is_full(&self) -> bool {
-        matches!(&self.0.backend, Backend::Etcd(etcd) if etcd.is_full().await)
+    /// What etcd is known to lack. It then serves reads, but is given no writes.
+    pub async fn lack(&self) -> Option<crate::Lack> {
+        let Backend::Etcd(etcd) = &self.0.backend else { return None };
+        etcd.lack().await
     }
 }
 

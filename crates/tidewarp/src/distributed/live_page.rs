@@ -16,7 +16,7 @@ use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -24,6 +24,7 @@ use tidewarp_api::ErrorBody;
 use tidewarp_checkpoint::RunId;
 use tidewarp_client::{Agents, Error};
 use tidewarp_credentials::Token;
+use tidewarp_node::{Admission, Unauthenticated};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -33,6 +34,7 @@ use crate::progress::note;
 
 /// Other users of the machine must not be able to use up the command's files or memory.
 const MOST_CONNECTIONS: usize = 64;
+const MOST_STRANGERS: usize = 48;
 const LONGEST_CONNECTION: Duration = Duration::from_secs(20);
 const BUFFER_BYTES: usize = 32 << 10;
 
@@ -73,7 +75,7 @@ pub async fn open(
 }
 
 async fn serve(listener: TcpListener, router: Router) {
-    let mut connections = JoinSet::new();
+    let (mut connections, mut strangers) = (JoinSet::new(), Unauthenticated::with_places(MOST_STRANGERS));
     loop {
         if connections.len() >= MOST_CONNECTIONS {
             connections.join_next().await;
@@ -83,16 +85,20 @@ async fn serve(listener: TcpListener, router: Router) {
             continue;
         };
         let mut http = hyper::server::conn::http1::Builder::new();
-        let service = TowerToHyperService::new(router.clone());
+        let admission = strangers.enter();
+        let service = TowerToHyperService::new(router.clone().layer(Extension(admission.clone())));
         let answering =
             http.keep_alive(false).max_buf_size(BUFFER_BYTES).serve_connection(TokioIo::new(socket), service);
-        connections.spawn(timeout(LONGEST_CONNECTION, answering));
+        connections.spawn(async move { admission.supervise(timeout(LONGEST_CONNECTION, answering)).await });
     }
 }
 
 fn refuse_stranger(token: &Token, request: &Request) -> Option<Response> {
     let is_known =
         request.headers().get(header::AUTHORIZATION).is_some_and(|it| token.accepts_header(it.as_bytes()));
+    if is_known && let Some(admission) = request.extensions().get::<Arc<Admission>>() {
+        admission.admit();
+    }
     (!is_known).then(|| refusal(StatusCode::UNAUTHORIZED, "the token is missing or wrong"))
 }
 

@@ -33,7 +33,11 @@ impl Coordination {
                 &options.etcd,
                 &EtcdTls { authority, certificate, key },
                 &options.etcd_name,
-                if options.etcd_compact { History::Compact } else { History::Keep },
+                match options.etcd_quota {
+                    Some(quota) => History::KeepWithin { quota_bytes: quota.as_u64() },
+                    None if options.etcd_compact => History::Compact,
+                    None => History::Keep,
+                },
             )?);
         }
         let host = |address| {
@@ -76,8 +80,8 @@ impl Coordination {
     }
 
     /// A supervised etcd is compacted, and is never full.
-    pub(crate) async fn is_operators_etcd_full(&self) -> bool {
-        self.supervision.is_none() && self.register.is_full().await
+    pub(crate) async fn lack_in_operators_etcd(&self) -> Option<tidewarp_register::Lack> {
+        if self.supervision.is_none() { self.register.lack().await } else { None }
     }
 
     /// The operator's own etcd is the operator's to repair, so there this does nothing.

@@ -57,6 +57,9 @@ pub struct AgentOptions {
     /// Compact the operator's etcd, which discards the history of its other users too
     #[arg(long, requires = "etcd")]
     pub etcd_compact: bool,
+    /// The quota of the operator's etcd, if that does not tell it
+    #[arg(long, requires = "etcd", conflicts_with = "etcd_compact", value_name = "SIZE")]
+    pub etcd_quota: Option<bytesize::ByteSize>,
     /// How many workers to take when a run does not say [default: the cores]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub cores: Option<u32>,

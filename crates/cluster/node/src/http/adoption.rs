@@ -14,6 +14,7 @@ use tidewarp_catalog::files::Stored;
 use tidewarp_checkpoint::{Address, HistoryId, RunId};
 use tidewarp_coordinator::NoAnswer;
 
+use super::budget::{Size, Source};
 use super::peers::BufferedRequest;
 use super::{Api, Failure, Shared};
 use crate::saved::{Home, Owner};
@@ -57,7 +58,10 @@ fn describe(found: Vec<Found>) -> Response {
 pub(super) async fn list(State(api): Shared, request: BufferedRequest) -> Result<Response, Failure> {
     match api.pass_on(&request).await? {
         Some(response) => Ok(response),
-        None => api.find_foreign_runs().await.map(describe),
+        None => {
+            let _turn = api.budget.answers.turn(Source::Published, Size::Any).await?;
+            api.find_foreign_runs().await.map(describe)
+        }
     }
 }
 

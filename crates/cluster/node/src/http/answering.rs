@@ -65,11 +65,9 @@ pub(super) async fn count(
 pub(super) async fn blame_full_etcd(State(api): Shared, request: Request, next: Next) -> Response {
     let response = next.run(request).await;
     if response.status() == StatusCode::SERVICE_UNAVAILABLE
-        && api.context.coordination.is_operators_etcd_full().await
+        && let Some(lack) = api.context.coordination.lack_in_operators_etcd().await
     {
-        let cause = "etcd has filled its quota, or all but the fifth that is left to its other users. Run `etcdctl compact`, `etcdctl defrag` and \
-                     `etcdctl alarm disarm` (see docs/guide/cluster.md)";
-        return Failure::unsure(cause).into_response();
+        return Failure::unsure(lack).into_response();
     }
     response
 }

@@ -13,6 +13,7 @@ use tidewarp_checkpoint::{Address, ClusterId, Tombstone, Tombstones};
 use tidewarp_messages::Provenance;
 use tokio::time::{sleep, timeout};
 
+use super::budget::DiskJob;
 use super::{Api, Failure, Shared};
 use crate::saved::{Home, Origin, Parentage, Portion};
 
@@ -126,6 +127,6 @@ impl Api {
     ) -> io::Result<T> {
         let home = self.context.home.as_ref().map(Arc::clone);
         let home = home.ok_or_else(|| io::Error::other("a local run's disks serve no cluster"))?;
-        tokio::task::spawn_blocking(move || work(&home)).await?
+        self.budget.disk.run(DiskJob::Survey, move || work(&home)).await?
     }
 }

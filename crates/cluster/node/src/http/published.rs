@@ -13,6 +13,7 @@ use tidewarp_format::MANIFEST;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::budget::DiskJob;
 use super::{Api, Context, Failure};
 
 /// A disk is ahead of the record for a moment at every checkpoint, so an agent that is unsure first tries again.
@@ -162,7 +163,9 @@ impl Api {
             return Some(manifest);
         }
         let disk = self.context.disk.clone();
-        tokio::task::spawn_blocking(move || PieceStore(&*disk).manifest(run, id))
+        self.budget
+            .disk
+            .run(DiskJob::Manifest, move || PieceStore(&*disk).manifest(run, id))
             .await
             .ok()?
             .ok()

@@ -24,6 +24,8 @@ use crate::worker::inputs::Lack;
 
 /// It has room for any set of half a billion LPs.
 const LARGEST_REQUEST: usize = 64 << 20;
+/// A table's name and columns, which take up to a hundred times as much once they are a schema.
+const LARGEST_TABLE: usize = 64 << 10;
 /// What a part's sheaf has in the cache for its first row.
 const SHEAF: u64 = u64::MAX;
 /// A holder may have every machine asking it at once.
@@ -40,14 +42,26 @@ pub(super) async fn serve(
     let id = PieceId::parse(&name).filter(|id| id.kind == PieceKind::Part);
     let id = id.ok_or_else(|| Failure::not_found("that is not the name of a part"))?;
     let (body, _room) = api.budget.requests.read(body, LARGEST_REQUEST).await?;
-    let (table, wanted) = framing::decode(&body).map_err(Failure::bad_input)?;
-    let (turn, sheaf) = api.select_here(id, table, wanted).await?;
+    let (turn, sheaf) = api.select_here(id, || decode(body)).await?;
     Ok((Extension(turn), sheaf))
 }
 
+fn decode(body: Bytes) -> Result<(Table, Wanted), Failure> {
+    let start = &body[..body.len().min(LARGEST_TABLE)];
+    let (table, rest) = postcard::take_from_bytes(start)
+        .map_err(|_| Failure::bad_input(format!("the first {LARGEST_TABLE} bytes describe no table")))?;
+    Ok((table, framing::decode(&body[start.len() - rest.len()..]).map_err(Failure::bad_input)?))
+}
+
 impl Api {
-    async fn select_here(&self, id: PieceId, table: Table, wanted: Wanted) -> Result<(Turn, Bytes), Failure> {
+    /// The request is unpacked only in its turn, since it grows by that.
+    async fn select_here(
+        &self,
+        id: PieceId,
+        request: impl FnOnce() -> Result<(Table, Wanted), Failure>,
+    ) -> Result<(Turn, Bytes), Failure> {
         let turn = self.budget.answers.turn(Source::Here, Size::Modest).await?;
+        let (table, wanted) = request()?;
         let pack = async {
             let (parquet, table) = (self.own_piece(id, &turn).await?, table.clone());
             let sheaf =
@@ -78,7 +92,7 @@ impl Api {
         let (identity, asks_all) = (&self.context.identity, is_second_try || self.context.local);
         let mut agents = piece.holders.clone();
         if (asks_all || agents.contains(&identity.address))
-            && let Ok((_, sheaf)) = self.select_here(piece.id, table.clone(), wanted.clone()).await
+            && let Ok((_, sheaf)) = self.select_here(piece.id, || Ok((table.clone(), wanted.clone()))).await
         {
             return Some(sheaf);
         }

@@ -121,7 +121,16 @@ impl Bucket {
     pub(crate) fn copy_from(&self, source: &Self, names: &[String]) -> io::Result<()> {
         let present = std::collections::BTreeSet::from_iter(self.list()?);
         let mut missing = names.iter().filter(|&name| !present.contains(name));
-        missing.try_for_each(|name| self.wait(self.store.copy(&source.path(name), &self.path(name))))
+        missing
+            .try_for_each(|name| self.wait(self.store.copy(&source.path(name), &self.path_to_write(name)?)))
+    }
+
+    /// The library would make a missing folder with whatever access its parent hands down.
+    fn path_to_write(&self, name: &str) -> io::Result<Path> {
+        if let Some(folder) = self.mounted_folder().filter(|folder| !folder.is_dir()) {
+            super::data_folder::create_private(&folder)?;
+        }
+        Ok(self.path(name))
     }
 
     fn path(&self, name: &str) -> Path {
@@ -129,7 +138,7 @@ impl Bucket {
     }
 
     fn put_whole(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        let answer = self.upload(bytes.len(), self.uploader.put(&self.path(name), bytes.into()))?;
+        let answer = self.upload(bytes.len(), self.uploader.put(&self.path_to_write(name)?, bytes.into()))?;
         self.note_tag(self.path(name), answer.e_tag);
         Ok(())
     }
@@ -246,7 +255,7 @@ impl Storage for Bucket {
         if parcel.len() <= PART_BYTES {
             return self.put_whole(name, parcel.clone().into_bytes()?);
         }
-        let mut upload = self.upload(0, self.uploader.put_multipart(&self.path(name)))?;
+        let mut upload = self.upload(0, self.uploader.put_multipart(&self.path_to_write(name)?))?;
         let sent = self.send_parts(&mut *upload, parcel.clone());
         let answer = sent.inspect_err(|_| drop(self.upload(0, upload.abort())))?;
         self.note_tag(self.path(name), answer.e_tag);

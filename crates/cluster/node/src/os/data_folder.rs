@@ -5,9 +5,9 @@
 //! in a file. A newcomer who finds another name there writes a question in its place, and is refused if a live holder puts
 //! its name back. A holder that was too slow to do so finds the newcomer's name, and ends. No clock is compared.
 
-use std::fs::{self, File, Permissions, TryLockError};
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
@@ -55,9 +55,19 @@ pub(crate) fn lock(data: &Path, handover: Duration) -> anyhow::Result<File> {
     }
 }
 
-/// Closes a folder to other users, unless its disk is read-only. Earlier builds left theirs open.
+/// Makes a durable folder for saved files, which is never open to other users.
+pub(crate) fn create_private(folder: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    make_private(folder);
+    let mut parents = folder.ancestors().skip(1).take(2).filter(|parent| parent.is_dir());
+    parents.try_for_each(|parent| File::open(parent)?.sync_all())
+}
+
+/// Closes a folder, and the files yet to be made there, to other users, unless its disk is read-only.
 pub(crate) fn make_private(folder: &Path) {
     if let Ok(found) = folder.metadata() {
+        // A default ACL takes the place of the umask.
+        rustix::fs::removexattr(folder, "system.posix_acl_default").ok();
         fs::set_permissions(folder, Permissions::from_mode(found.permissions().mode() & !0o077)).ok();
     }
 }

@@ -64,10 +64,7 @@ impl RealDisk {
 
     fn create(&self) -> io::Result<()> {
         if !self.folder.is_dir() {
-            fs::create_dir_all(&self.folder)?;
-            for parent in self.folder.ancestors().skip(1).take(2).filter(|parent| parent.is_dir()) {
-                File::open(parent)?.sync_all()?;
-            }
+            super::data_folder::create_private(&self.folder)?;
         }
         Ok(())
     }

@@ -16,17 +16,22 @@ pub(crate) fn most_strangers(usual: usize) -> usize {
     usual.min((tidewarp_process::most_files() / 8) as usize)
 }
 
-pub(crate) struct Unauthenticated {
+/// The connections on one port that have shown no certificate or token.
+pub struct Unauthenticated {
     places: usize,
     waiting: VecDeque<Weak<Admission>>,
 }
 
 impl Unauthenticated {
     pub(crate) fn new() -> Self {
-        Self { places: most_strangers(MOST_UNAUTHENTICATED), waiting: VecDeque::new() }
+        Self::with_places(MOST_UNAUTHENTICATED)
     }
 
-    pub(crate) fn enter(&mut self) -> Arc<Admission> {
+    pub fn with_places(places: usize) -> Self {
+        Self { places: most_strangers(places), waiting: VecDeque::new() }
+    }
+
+    pub fn enter(&mut self) -> Arc<Admission> {
         if self.waiting.len() == self.places {
             self.waiting
                 .retain(|admission| admission.upgrade().is_some_and(|admission| !admission.is_admitted()));
@@ -44,13 +49,13 @@ impl Unauthenticated {
 
 /// Whether one connection has shown its certificate or token.
 #[derive(Default)]
-pub(crate) struct Admission {
+pub struct Admission {
     admitted: AtomicBool,
     evicted: Notify,
 }
 
 impl Admission {
-    pub(crate) fn admit(&self) {
+    pub fn admit(&self) {
         self.admitted.store(true, Ordering::Relaxed);
     }
 
@@ -59,7 +64,7 @@ impl Admission {
     }
 
     /// Runs a connection's work, but drops it if the connection is not admitted in time.
-    pub(crate) async fn supervise<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+    pub async fn supervise<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         let expired = async {
             tokio::time::timeout(TIME_TO_AUTHENTICATE, self.evicted.notified()).await.ok();
             if self.is_admitted() {

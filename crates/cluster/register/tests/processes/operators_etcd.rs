@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidewarp_credentials::Credentials;
-use tidewarp_register::{EtcdTls, History, Register, Swap, find_etcd};
+use tidewarp_register::{EtcdTls, History, Lack, Register, Swap, find_etcd};
 use tokio::process::{Child, Command};
 
 use crate::rig::loopback_subnet;
@@ -15,14 +15,10 @@ use crate::rig::loopback_subnet;
 fn etcd(folder: &Path, scheme: &str, address: &str, more: &[&str]) -> Child {
     let (peers, clients) = (format!("http://{address}:7402"), format!("{scheme}://{address}:7403"));
     let mut command = Command::new(find_etcd().unwrap());
-    command.current_dir(folder).args(more).args([
-        "--unsafe-no-fsync",
-        "--initial-cluster",
-        &format!("default={peers}"),
-    ]);
+    command.current_dir(folder).args(["--unsafe-no-fsync", "--initial-cluster", &format!("default={peers}")]);
     command.args(["--listen-peer-urls", &peers, "--initial-advertise-peer-urls", &peers]);
     command.args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients]);
-    command.stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap()
+    command.args(more).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap()
 }
 
 async fn until_true(mut condition: impl AsyncFnMut() -> bool) {
@@ -105,13 +101,66 @@ async fn an_etcd_that_nobody_compacts_is_never_filled() {
     for count in 0..600 {
         write(count).await.ok();
     }
-    assert!(write(0).await.unwrap_err().to_string().contains("quota") && register.is_full().await);
+    assert!(
+        write(0).await.unwrap_err().to_string().contains("quota")
+            && register.lack().await == Some(Lack::Room)
+    );
     let answer: serde_json::Value = serde_json::from_str(&put().await).unwrap();
     let revision = answer["header"]["revision"].as_str().expect("its other user can still write");
     assert!(ask(&url, "range", r#"{"key": "eA==", "revision": 602}"#).await.contains("b2xk"));
 
     ask(&url, "compaction", &format!(r#"{{"revision": {revision}}}"#)).await;
     until_true(async || write(0).await.is_ok()).await;
+}
+
+/// Gives the URL of a proxy that passes only gRPC.
+async fn grpc_proxy(host: &str, member: String) -> String {
+    let listener = tokio::net::TcpListener::bind((host, 0)).await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((mut caller, _)) = listener.accept().await {
+            let (member, mut start) = (member.clone(), [0]);
+            tokio::spawn(async move {
+                caller.peek(&mut start).await.ok().filter(|_| start == *b"P")?;
+                let mut member = tokio::net::TcpStream::connect(member).await.ok()?;
+                caller.set_nodelay(true).and(member.set_nodelay(true)).ok()?;
+                tokio::io::copy_bidirectional(&mut caller, &mut member).await.ok()
+            });
+        }
+    });
+    url
+}
+
+#[tokio::test]
+async fn an_etcd_is_never_filled_whether_its_quota_is_found_stated_or_unknown() {
+    for (advertises_itself, history, lack) in [
+        (true, History::Keep, Lack::Room),
+        (false, History::KeepWithin { quota_bytes: 8_000_000 }, Lack::Room),
+        (false, History::Keep, Lack::KnownQuota),
+    ] {
+        let (folder, address) = (tempfile::tempdir().unwrap(), format!("{}.1", loopback_subnet()));
+        let (url, proxy) =
+            (format!("http://{address}:7403"), grpc_proxy(&address, format!("{address}:7403")).await);
+        let advertised = format!("--advertise-client-urls={}", if advertises_itself { &url } else { &proxy });
+        let _etcd = etcd(folder.path(), "http", &address, &["--quota-backend-bytes=8000000", &advertised]);
+        let put = async || ask(&url, "put", r#"{"key": "eA==", "value": "b2xk"}"#).await.contains("revision");
+        until_true(put).await;
+        let register = Register::etcd(&[&proxy], &EtcdTls::default(), "ours", history).unwrap();
+        let (mut count, mut refusals) = (0u32, 0);
+        until_true(async || {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+            let Ok(old) = register.read().await else { return false };
+            match register.swap(old, count.to_le_bytes().repeat(5000).into()).await {
+                Ok(_) => count += 1,
+                Err(error) => refusals += usize::from(error.to_string().contains(&lack.to_string())),
+            }
+            refusals == 10
+        })
+        .await;
+        assert_eq!(count > 100, lack == Lack::Room, "{count} writes");
+        assert_eq!(register.lack().await, Some(lack));
+        assert!(put().await, "its other user can still write");
+    }
 }
 
 #[tokio::test]

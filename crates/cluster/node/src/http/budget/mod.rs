@@ -1,11 +1,12 @@
 //! Bounds what clients can make an agent hold: a quarter of its budget in [`requests`], half in [`answers`], and a number of
-//! [`connections`].
+//! [`connections`] and of jobs at the [`disk`].
 //!
 //! Whoever finds no room waits, and wins it back from those who hold it without using it. They lose nothing by that, since
 //! every request may be repeated, and a reader asks again from the row that it had reached.
 
 mod answers;
 mod connections;
+mod disk;
 mod requests;
 
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use bytes::Bytes;
 
 pub(super) use self::answers::{Answers, Size, Source, Turn};
 pub(super) use self::connections::{Connection, Connections};
+pub(super) use self::disk::{DiskJob, DiskJobs};
 pub(super) use self::requests::{Requests, Room};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
@@ -22,6 +24,7 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 pub(super) struct Budget {
     pub requests: Arc<Requests>,
     pub answers: Answers,
+    pub disk: DiskJobs,
     pub connections: Arc<Connections>,
     /// The cache's rows count as answers too, and take at most half their room.
     pub cache_bytes: u64,
@@ -33,6 +36,7 @@ impl Budget {
         Self {
             requests: Requests::new(bytes as usize / 4),
             answers: Answers::new(bytes as usize / 2, connections.clone()),
+            disk: DiskJobs::new(),
             connections,
             cache_bytes: bytes / 4,
         }

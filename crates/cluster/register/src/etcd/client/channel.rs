@@ -34,7 +34,7 @@ impl Endpoint {
         if let Some(channel) = open { Ok(channel) } else { self.connect().await }
     }
 
-    /// Only etcd's metrics tell it.
+    /// As the member's metrics tell it.
     pub async fn quota_bytes(&self) -> Option<f64> {
         let mut http = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
         match &self.tls {
@@ -47,7 +47,12 @@ impl Endpoint {
             http.tls_certs_only([]).build().ok()?.get(url).timeout(std::time::Duration::from_secs(10));
         let metrics = request.send().await.ok()?.text().await.ok()?;
         let quota = metrics.lines().find_map(|line| line.strip_prefix("etcd_server_quota_backend_bytes "))?;
-        quota.parse().ok().filter(|&bytes| bytes > 0.0)
+        // A negative quota turns the limit off.
+        quota
+            .parse()
+            .ok()
+            .filter(|&bytes| bytes != 0.0)
+            .map(|bytes| if bytes < 0.0 { f64::INFINITY } else { bytes })
     }
 
     pub async fn connect(&self) -> Result<Channel> {

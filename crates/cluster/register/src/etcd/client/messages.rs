@@ -119,11 +119,22 @@ pub struct Status {}
 
 #[derive(Message)]
 pub struct StatusResponse {
+    #[prost(message, tag = 1)]
+    pub origin: Option<Origin>,
     /// Among them are the alarms of all members.
     #[prost(string, repeated, tag = 8)]
     pub errors: Vec<String>,
     #[prost(int64, tag = 9)]
     pub bytes_in_use: i64,
+    /// Zero before etcd 3.6.
+    #[prost(int64, tag = 12)]
+    pub quota_bytes: i64,
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Origin {
+    #[prost(uint64, tag = 1)]
+    pub cluster: u64,
 }
 
 #[derive(Message)]

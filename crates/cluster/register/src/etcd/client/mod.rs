@@ -6,15 +6,18 @@
 
 mod channel;
 pub(crate) mod messages;
+mod quota;
 mod settings;
 
-use std::sync::atomic::{AtomicI64, Ordering};
-use std::sync::{Mutex, OnceLock};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 pub(crate) use channel::{Channel, Endpoint};
 use messages::{Compact, Entry, GrantLease, Put, Status, Transaction};
+pub use quota::Lack;
+use quota::Quota;
 pub use settings::EtcdTls;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -31,9 +34,6 @@ const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(25);
 const REVISIONS_KEPT: i64 = 256;
 /// What a write to a supervised etcd is to weigh, on average.
 const MEAN_WRITE_BYTES: usize = 8 << 10;
-/// Of an operator's etcd. The rest is left to its other users, since at the quota it refuses everybody's writes.
-const SHARE_OF_QUOTA: f64 = 0.8;
-const QUOTA_INTERVAL: Duration = Duration::from_secs(60);
 const FILLER_KEY: Bytes = Bytes::from_static(b"/tidewarp/filler");
 
 /// What becomes of old values. etcd compacts all keys or none, so this decides for its other users too.
@@ -41,9 +41,21 @@ const FILLER_KEY: Bytes = Bytes::from_static(b"/tidewarp/filler");
 pub enum History {
     /// Unless every write that the etcd has ever taken was to this record.
     Keep,
+    /// The same, for an etcd that does not tell its quota.
+    KeepWithin {
+        quota_bytes: u64,
+    },
     Compact,
     /// For an etcd with no other users: it is compacted, and its log is kept small too.
     Flush,
+}
+
+impl History {
+    fn may_compact(self, record: Option<&Entry>) -> bool {
+        // An etcd's first write is revision 2.
+        let is_only_writer = record.is_some_and(|entry| entry.modified == entry.version + 1);
+        matches!(self, Self::Compact | Self::Flush) || is_only_writer
+    }
 }
 
 pub(crate) struct EtcdRegister {
@@ -52,8 +64,10 @@ pub(crate) struct EtcdRegister {
     history: History,
     last_winner: Mutex<Option<(usize, Channel)>>,
     compacted_at: AtomicI64,
-    /// Kept current from the first need of it on.
-    quota_bytes: OnceLock<watch::Receiver<f64>>,
+    /// As of the last read.
+    may_compact: AtomicBool,
+    quota: Quota,
+    last_lack: Mutex<Option<Lack>>,
 }
 
 impl EtcdRegister {
@@ -78,7 +92,13 @@ impl EtcdRegister {
             history,
             last_winner: Mutex::new(None),
             compacted_at: AtomicI64::new(0),
-            quota_bytes: OnceLock::new(),
+            may_compact: AtomicBool::new(false),
+            quota: Quota::new(if let History::KeepWithin { quota_bytes } = history {
+                Some(quota_bytes)
+            } else {
+                None
+            }),
+            last_lack: Mutex::new(None),
         }
     }
 
@@ -89,19 +109,22 @@ impl EtcdRegister {
     pub async fn swap(&self, expected: Option<Bytes>, new: Bytes, deadline: Instant) -> Result<Swap> {
         loop {
             let (channel, entry) = self.race(deadline).await?;
-            // An etcd's first write is revision 2.
-            let is_only_writer = entry.as_ref().is_some_and(|entry| entry.modified == entry.version + 1);
-            let may_compact = self.history != History::Keep || is_only_writer;
+            let may_compact = self.history.may_compact(entry.as_ref());
             let (modified, value) = entry.map_or((0, None), |entry| (entry.modified, Some(entry.value)));
             if value != expected {
                 return Ok(Swap::Conflict(value));
             }
-            if self.history != History::Flush && self.lacks_room(&channel).await {
-                if !may_compact {
+            if !may_compact {
+                // Only a record, once it is there, can show that etcd has no other user.
+                let lack = by(deadline, self.find_lack(&channel)).await??;
+                if let Some(lack) = lack.filter(|&lack| lack == Lack::Room || value.is_some()) {
                     // etcd counts what a compaction freed only after further writes. A lease is one that leaves nothing.
                     by(deadline, channel.call(GrantLease { seconds: 1 })).await?.ok();
-                    return Err(Error::unreachable("etcd is near its quota, and must be compacted"));
+                    return Err(Error::Unreachable(lack.to_string()));
                 }
+            } else if self.history != History::Flush
+                && let Ok(Ok(Some(Lack::Room))) = timeout(HEAD_START, self.find_lack(&channel)).await
+            {
                 by(deadline, channel.call(Compact { revision: modified })).await?.ok();
             }
             let write = channel.call(Transaction::put_if_unchanged(self.key.clone(), modified, new.clone()));
@@ -117,17 +140,22 @@ impl EtcdRegister {
         }
     }
 
-    pub async fn is_full(&self) -> bool {
-        let Some((_, channel)) = self.last_winner.lock().unwrap().clone() else { return false };
-        self.lacks_room(&channel).await
+    /// If etcd is slow to say, this is what it last said.
+    pub async fn lack(&self) -> Option<Lack> {
+        let (_, channel) = self.last_winner.lock().unwrap().clone()?;
+        timeout(2 * HEAD_START, self.find_lack(&channel)).await.ok();
+        *self.last_lack.lock().unwrap()
     }
 
-    async fn lacks_room(&self, channel: &Channel) -> bool {
-        let quota_bytes =
-            *self.quota_bytes.get_or_init(|| watch_quota(self.endpoints.borrow().clone())).borrow();
-        let Ok(Ok(status)) = timeout(HEAD_START, channel.call(Status {})).await else { return false };
-        status.bytes_in_use as f64 > SHARE_OF_QUOTA * quota_bytes
-            || status.errors.iter().any(|error| error.contains("NOSPACE"))
+    async fn find_lack(&self, channel: &Channel) -> Result<Option<Lack>> {
+        let status = channel.call(Status {}).await?;
+        // What is compacted does not grow, whatever its quota.
+        let needs_quota = !self.may_compact.load(Ordering::Relaxed);
+        let patience = if needs_quota { HEAD_START } else { Duration::ZERO };
+        let lack = self.quota.judge(&status, &self.endpoints, patience).await;
+        let lack = lack.filter(|&lack| needs_quota || lack == Lack::Room);
+        *self.last_lack.lock().unwrap() = lack;
+        Ok(lack)
     }
 
     /// Reads from whichever member answers first, starting with the one that did last time.
@@ -145,19 +173,20 @@ impl EtcdRegister {
             attempts.spawn(async move { (turn, attempt(&endpoint, open, key).await) });
             turn += 1;
             tokio::select! {
-                Some(Ok((turn, outcome))) = attempts.join_next() => match outcome {
-                    Ok((channel, entry)) => {
-                        *self.last_winner.lock().unwrap() = Some((turn, channel.clone()));
-                        return Ok((channel, entry));
-                    }
-                    Err(refusal) => {
-                        complaint = refusal;
-                        sleep(PAUSE_AFTER_REFUSAL).await;
-                    }
-                },
-                () = sleep(HEAD_START) => {}
-                () = sleep_until(deadline) => {}
-            }
+                            Some(Ok((turn, outcome))) = attempts.join_next() => match outcome {
+                                Ok((channel, entry)) => {
+                                    *self.last_winner.lock().unwrap() = Some((turn, channel.clone()));
+            self.may_compact.store(self.history.may_compact(entry.as_ref()), Ordering::Relaxed);
+            return Ok((channel, entry));
+                                }
+                                Err(refusal) => {
+                                    complaint = refusal;
+                                    sleep(PAUSE_AFTER_REFUSAL).await;
+                                }
+                            },
+                            () = sleep(HEAD_START) => {}
+                            () = sleep_until(deadline) => {}
+                        }
             if Instant::now() >= deadline {
                 return Err(Error::Unreachable(complaint));
             }
@@ -177,23 +206,6 @@ impl EtcdRegister {
             });
         }
     }
-}
-
-/// It is infinite until some member has said.
-fn watch_quota(endpoints: Vec<Endpoint>) -> watch::Receiver<f64> {
-    let (sender, receiver) = watch::channel(f64::INFINITY);
-    tokio::spawn(async move {
-        while !sender.is_closed() {
-            for endpoint in &endpoints {
-                if let Some(bytes) = endpoint.quota_bytes().await {
-                    sender.send_replace(bytes);
-                    break;
-                }
-            }
-            sleep(QUOTA_INTERVAL).await;
-        }
-    });
-    receiver
 }
 
 /// Each member keeps the last 5,000 writes in memory, whatever their size, and no setting changes that. So a large write
