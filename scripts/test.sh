@@ -163,8 +163,11 @@ stage_python() (
         PATH="$venv/bin" pytest -q -p no:cacheprovider --numprocesses auto --maxprocesses 4 python/tests
 )
 
-# Each reproducer is expected to fail.
-stage_known_bugs() { testing/known-bugs/run.py --seconds 300 --jobs $((($(nproc) + 1) / 2)); }
+# Each reproducer is expected to fail. The groups that are left out compile models, or exhaust cores and memory.
+stage_known_bugs() {
+    testing/known-bugs/run.py --seconds 300 --jobs "$(nproc)" \
+        chains clients history imports operations saving seeds studies traffic verdicts
+}
 
 all=" ${groups[*]#* } "
 [ $# -gt 0 ] || set -- $all

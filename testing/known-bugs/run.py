@@ -40,6 +40,7 @@ def environment():
     paths = {name: os.path.abspath(os.environ.get(name, default)) for name, default in defaults.items()}
     if missing := [path for path in paths.values() if not os.path.exists(path)]:
         sys.exit(f"not found: {', '.join(missing)}")
+    paths["TIDEWARP_RELEASES"] = os.path.abspath(os.environ.get("TIDEWARP_RELEASES", PROJECT / ".tools/releases"))
     search = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"], "/usr/sbin", "/sbin"])
     return {**os.environ, **paths, "PATH": search, "PYTHONDONTWRITEBYTECODE": "1"}
 
@@ -81,6 +82,8 @@ def reproduce(bug, variables, deadline):
 
 def main():
     options, variables = parse_options(), environment()
+    # A shell's background job ignores SIGINT, and so would the commands that a reproducer interrupts.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     deadline = time.monotonic() + options.seconds
 
     def report(bug):

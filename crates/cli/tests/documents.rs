@@ -102,12 +102,12 @@ fn the_known_issues_are_the_bugs_that_have_a_reproducer() {
     let bugs = groups.flat_map(|group| entries(&group)).map(|bug| bug.join("repro"));
     let reproducers: BTreeSet<_> = bugs.filter(|repro| repro.exists()).collect();
 
-    let page = fs::read_to_string(root().join("docs/known-issues.md")).unwrap();
+    let page = fs::read_to_string(root().join("README.md")).unwrap();
     let (_, rest) = page.split_once("\n## Known issues\n").expect("the page has that heading");
     let mut listed = BTreeSet::new();
     for issue in rest.split("\n## ").next().unwrap().split("\n- ").skip(1) {
         let test = Parser::new(issue).find_map(|event| match event {
-            Event::Start(Tag::Link { dest_url, .. }) => Some(root().join(dest_url.trim_start_matches("../"))),
+            Event::Start(Tag::Link { dest_url, .. }) => Some(root().join(&*dest_url)),
             _ => None,
         });
         listed.insert(test.unwrap_or_else(|| panic!("this known issue does not link to its test: {issue}")));
