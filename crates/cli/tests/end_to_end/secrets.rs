@@ -84,8 +84,8 @@ fn a_default_acl_opens_nothing_that_an_agent_saves() {
         let (rig, hosts) = (Rig::new(), Machines::new_hosts());
         open_all_that_is_made_in(&rig.path("."));
         let name_of = |host| if has_store { format!("store/{host}:7400") } else { format!("{host}/saved") };
-        let mut folders = Vec::from_iter(hosts[..2].iter().map(|host| rig.path(&name_of(host))));
-        let of_other_cluster = rig.path(&format!("{}-00000000000000aa", name_of(&hosts[2])));
+        let mut folders = Vec::from_iter(hosts[..2].iter().map(|host| rig.path(name_of(host))));
+        let of_other_cluster = rig.path(format!("{}-00000000000000aa", name_of(&hosts[2])));
         fs::create_dir_all(&of_other_cluster).unwrap();
         fs::write(of_other_cluster.join("cluster-00000000000000aa"), "").unwrap();
         let store = format!("--store file://{}", rig.path("store").display());
