@@ -120,7 +120,7 @@ pub struct ForeignRun {
 pub enum Adoption {
     Waiting,
     Adopted,
-    /// By a run with another scenario.
+    /// By a run with another scenario, or other rows.
     IdTaken,
     DeletedHere,
 }

@@ -291,11 +291,17 @@ impl Agent {
             AgentInput::RegisterSwapped(result) => {
                 self.election.take_swap(now, result, &self.catalog.replica, outbox)
             }
+            AgentInput::Command { request, command: Command::Submit { history: HistoryId { run, .. }, .. } }
+                if self.provenance.retired.contains(&run) && self.catalog.replica.catalog.get(run).is_none() =>
+            {
+                outbox.push(AgentOutput::Answer { request, result: Err(Refusal::Deleted(run)) })
+            }
             AgentInput::Command { request, command } => match self.election.coordinator_mut() {
                 Some(coordinator) => coordinator.command(now, request, command, outbox),
                 None => outbox.push(AgentOutput::Answer { request, result: Err(Refusal::NotCoordinator) }),
             },
             AgentInput::Provenance(provenance) => {
+                self.election.may_have_been_away = provenance.may_have_been_away;
                 (self.election.parent, self.provenance) = (provenance.parent, provenance);
                 self.heartbeat.bring_forward(now);
             }
@@ -323,6 +329,10 @@ impl Agent {
     /// The agent that this one takes to be the coordinator, which may be itself.
     pub fn coordinator(&self) -> Option<&Address> {
         self.election.leader().map(|(leader, _)| leader)
+    }
+
+    pub fn is_coordinator(&self) -> bool {
+        self.election.coordinator().is_some()
     }
 
     /// Whether it is the coordinator, and one of its jobs is in this epoch.

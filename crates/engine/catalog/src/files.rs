@@ -52,11 +52,27 @@ pub fn is_catalogs(name: &str) -> bool {
 
 /// A file that is damaged counts as empty, since other disks will fill it again. One that cannot be read is an error.
 pub fn read(storage: &dyn Storage) -> io::Result<Stored> {
-    read_named(storage, storage.list()?.into_iter().filter(|name| is_catalogs(name)))
+    read_where(storage, is_catalogs)
 }
 
-/// The files may have been given other names.
-pub fn read_named(storage: &dyn Storage, names: impl Iterator<Item = String>) -> io::Result<Stored> {
+/// The files may have been given other names. If one is replaced while they are read, it begins again.
+pub fn read_where(storage: &dyn Storage, is_wanted: impl Fn(&str) -> bool) -> io::Result<Stored> {
+    let list = || io::Result::Ok(Vec::from_iter(storage.list()?.into_iter().filter(|name| is_wanted(name))));
+    let mut names = list()?;
+    loop {
+        let stored = read_named(storage, names)?;
+        let mut unread = stored.segments.iter().filter(|it| it.is_due && it.runs.is_empty()).peekable();
+        if unread.peek().is_none() {
+            return Ok(stored);
+        }
+        names = list()?;
+        if unread.all(|it| names.contains(&it.name)) {
+            return Ok(stored);
+        }
+    }
+}
+
+fn read_named(storage: &dyn Storage, names: Vec<String>) -> io::Result<Stored> {
     let (mut stored, mut positions) = (Stored::default(), Vec::new());
     for name in names {
         let (body, is_due) = match read_file(storage, &name) {

@@ -39,6 +39,8 @@ pub struct Election {
     next_hail: Option<Duration>,
     /// See [`tidewarp_messages::Provenance::parent`].
     pub parent: Option<ClusterId>,
+    /// See [`tidewarp_messages::Provenance::may_have_been_away`].
+    pub may_have_been_away: bool,
     /// The coordinator's patience with this agent, while there is an epoch and no challenge has been answered.
     patience: Option<Duration>,
     pub interval: timing::HeartbeatInterval,
@@ -113,6 +115,7 @@ impl Election {
             next_request: Duration::ZERO,
             next_hail: None,
             parent: None,
+            may_have_been_away: false,
             patience: None,
             interval: Default::default(),
             is_feeble: false,
@@ -134,6 +137,11 @@ impl Election {
         let has_heard =
             self.leader.is_some() && self.led_at.is_some_and(|then| now < then + timing::LEADERLESS);
         has_heard || self.coordinator().is_some()
+    }
+
+    /// Whether the record may be one that the cluster left behind, and no living coordinator answers for it.
+    pub fn doubts(&self, record: &Record) -> bool {
+        self.may_have_been_away && ![self.config.incarnation, self.incumbent.incarnation].contains(&record.incarnation)
     }
 
     pub fn coordinator(&self) -> Option<&Coordinator> {
@@ -445,7 +453,8 @@ impl Election {
         };
         if now >= *self.deferring_since.get_or_insert(now) + deference {
             // Only its own record is believed, since another's deletions would destroy runs here.
-            let mut old = if old.cluster == self.config.cluster { old } else { self.fresh_record(now) };
+            let is_believed = old.cluster == self.config.cluster && !self.doubts(&old);
+ let mut old = if is_believed { old } else { self.fresh_record(now) };
             old.clock = old.clock.max((self.config.clock_origin + now).as_millis() as u64);
             self.write_claim(expected, old, outbox);
         }

@@ -62,6 +62,10 @@ impl Coordination {
         Ok(Self { register: supervision.register(), is_one_of_few_voters, supervision: Some(supervision) })
     }
 
+    pub(crate) fn is_operators(&self) -> bool {
+        self.supervision.is_none()
+    }
+
     pub(crate) fn etcd_pid(&self) -> Option<u32> {
         self.supervision.as_ref()?.member_pid()
     }

@@ -17,7 +17,7 @@ use tidewarp_coordinator::NoAnswer;
 use super::budget::{Size, Source};
 use super::peers::BufferedRequest;
 use super::{Api, Failure, Shared};
-use crate::saved::{Home, Owner};
+use crate::saved::{ForeignCopy, Home, Kinship, Owner};
 
 const MOST_ASKED_AT_ONCE: usize = 32;
 /// So many ids fit the body of a request.
@@ -39,6 +39,8 @@ struct Found {
     machines: Vec<Address>,
     /// An error if the cluster cannot yet tell whether the id is taken.
     adoption: Result<Adoption, NoAnswer>,
+    /// If this cluster has a run with its id and its scenario.
+    kinship: Option<Kinship>,
 }
 
 fn name_of(owner: Owner) -> String {
@@ -46,7 +48,7 @@ fn name_of(owner: Owner) -> String {
 }
 
 fn describe(found: Vec<Found>) -> Response {
-    let describe = |Found { from, run, machines, adoption }| ForeignRun {
+    let describe = |Found { from, run, machines, adoption, .. }| ForeignRun {
         from: name_of(from),
         run: run.to_string(),
         adoption: adoption.unwrap_or(Adoption::Waiting),
@@ -82,15 +84,14 @@ pub(super) async fn adopt(
     if let Some(doubt) = found.iter().find_map(|it| it.adoption.as_ref().err()) {
         return Err(Failure::unsure(doubt));
     }
-    // A run that is here already may lack pieces that were on a machine which was down.
     let wanted = Vec::from_iter(
-        found.iter().filter(|it| matches!(it.adoption, Ok(Adoption::Waiting | Adoption::Adopted))),
+        found.iter().filter(|it| it.adoption == Ok(Adoption::Waiting) && it.kinship != Some(Kinship::Unknown)),
     );
     // A run is found by its manifests, so those come only once all its pieces have.
     for with_manifests in [false, true] {
         for some in wanted.chunks(MOST_RUNS_IN_AN_ORDER) {
             let new =
-                some.iter().filter(|it| it.adoption == Ok(Adoption::Waiting)).map(|it| it.run).collect();
+                some.iter().filter(|it| it.kinship.is_none()).map(|it| it.run).collect();
             let order = Order {
                 from: some[0].from,
                 runs: some.iter().map(|it| it.run).collect(),
@@ -102,6 +103,9 @@ pub(super) async fn adopt(
             stream::iter(holders).map(give).buffer_unordered(MOST_ASKED_AT_ONCE).try_collect::<()>().await?;
         }
     }
+    if let Some(Found { run, .. }) = found.iter().find(|it| it.kinship == Some(Kinship::Unknown)) {
+        return Err(Failure::unsure(format!("the manifests that would show whether run {run} is this cluster's run with that id are out of reach")));
+    }
     if found.iter().any(|it| it.adoption == Ok(Adoption::Waiting)) {
         return Err(Failure::unsure("the runs are being entered in the record"));
     }
@@ -111,6 +115,10 @@ pub(super) async fn adopt(
 pub(super) async fn obey(State(api): Shared, request: BufferedRequest) -> Result<StatusCode, Failure> {
     let order = serde_json::from_slice(&request.body).map_err(Failure::bad_input)?;
     api.give_order(api.context.identity.address.clone(), order).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+pub(super) async fn kinships(State(api): Shared) -> Result<Json<Vec<(Owner, RunId, Kinship)>>, Failure> {
+    api.own_kinships().await.map(Json)
 }
 
 impl Api {
@@ -159,11 +167,67 @@ impl Api {
                     Err(NoAnswer::Deleted) => Ok(Adoption::DeletedHere),
                     Err(doubt) => Err(doubt),
                 };
-                Found { from, run, machines, adoption }
+                Found { from, run, machines, adoption, kinship: None }
             };
             held.into_iter().map(judge).collect()
         };
-        Ok(self.context.agent.inspect(judge).await)
+        let mut found: Vec<Found> = self.context.agent.inspect(judge).await;
+        self.compare_files(found.iter_mut().filter(|it| it.adoption == Ok(Adoption::Adopted)).collect()).await?;
+        Ok(found)
+    }
+
+    /// An operator removes a folder whose runs are adopted, so that takes the word of each machine that holds one.
+    async fn compare_files(&self, namesakes: Vec<&mut Found>) -> Result<(), Failure> {
+        let holders = BTreeSet::from_iter(namesakes.iter().flat_map(|it| it.machines.clone()));
+        let ask = |machine: Address| async move {
+            let kinships = match machine == self.context.identity.address {
+                true => self.own_kinships().await?,
+                false => self.ask_peer(&machine, "/disk/kinship").await.unwrap_or_default(),
+            };
+            let by_run = kinships.into_iter().map(|(from, run, kinship)| ((from, run), kinship));
+            Ok::<_, Failure>((machine, BTreeMap::from_iter(by_run)))
+        };
+        let answers: BTreeMap<_, _> =
+            stream::iter(holders).map(ask).buffer_unordered(MOST_ASKED_AT_ONCE).try_collect().await?;
+        for found in namesakes {
+            let of = |machine| answers[machine].get(&(found.from, found.run)).copied().unwrap_or(Kinship::Unknown);
+            found.kinship = found.machines.iter().map(of).max();
+            found.adoption = Ok(match found.kinship {
+                Some(Kinship::Redundant) => Adoption::Adopted,
+                Some(Kinship::Rival) => Adoption::IdTaken,
+                _ => Adoption::Waiting,
+            });
+        }
+        Ok(())
+    }
+
+    /// For each run in this machine's other folders whose id the cluster has.
+    async fn own_kinships(&self) -> Result<Vec<(Owner, RunId, Kinship)>, Failure> {
+        let portions = self.at_home(Home::portions).await.map_err(Failure::unsure)?;
+        let record = self.record().await?;
+        let look_up = move |agent: &Agent| {
+            let runs = portions.into_iter().flat_map(|it| it.runs.into_keys());
+            BTreeMap::from_iter(runs.filter_map(|run| Some((run, agent.published(&record, run).ok()?))))
+        };
+        let entries = &self.context.agent.inspect(look_up).await;
+        let runs = BTreeSet::from_iter(entries.keys().copied());
+        let copies = self.at_home(move |home| home.foreign_copies(|run| runs.contains(&run)));
+        let judge = |copy: ForeignCopy| async move {
+            let entry = &entries[&copy.run];
+            let kinship = match copy.kinship_by(entry) {
+                Some(kinship) => kinship,
+                None => {
+                    let published = self.manifest(copy.run, entry.manifest).await;
+                    published.map_or(Kinship::Unknown, |it| copy.kinship_with(&it))
+                }
+            };
+            (copy.from, copy.run, kinship)
+        };
+        let copies = stream::iter(copies.await.map_err(Failure::unsure)?);
+        let mut kinships: Vec<_> = copies.map(judge).buffer_unordered(MOST_ASKED_AT_ONCE).collect().await;
+        // Two folders may have one owner, and the last word counts.
+        kinships.sort();
+        Ok(kinships)
     }
 
     async fn give_order(&self, machine: Address, order: Order) -> Result<(), Failure> {

@@ -125,6 +125,8 @@ fn router(api: Arc<Api>) -> Router {
         .route("/foreign/{from}/adopt", post(adoption::adopt))
         .route("/disk/origin", get(parentage::origin))
         .route("/disk/foreign", get(parentage::portions))
+        .route("/disk/ids", get(parentage::used_ids))
+        .route("/disk/kinship", get(adoption::kinships))
         .route("/disk/adopt", post(adoption::obey))
         .route("/drain", post(drain::begin).delete(drain::undo))
         .route("/agent", get(watching::agent))

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidewarp_catalog::files;
-use tidewarp_checkpoint::{ClusterId, Lineage, Tombstones, is_stores_name};
+use tidewarp_checkpoint::{ClusterId, Lineage, PieceStore, RunId, Tombstones, is_stores_name};
 use tidewarp_legacy::disk::{Translation, translate};
 
 use super::{DataFolder, Volume, half_moved};
@@ -69,13 +69,35 @@ impl SavedFolder {
 
     /// What the folder knows that cluster to have deleted.
     pub fn deleted_by(&self, cluster: Owner) -> io::Result<Tombstones> {
-        let shows_them = |name: &String| match former_owner(name) {
+        let is_retired = |name: &str| {
             // A folder loses its label for a moment while its tombstones are set aside.
-            Some(former) => cluster == Some(former) || cluster.or(self.owner).is_none(),
-            None => cluster == self.owner && files::is_catalogs(name),
+            former_owner(name).is_some_and(|former| cluster == Some(former) || cluster.or(self.owner).is_none())
         };
-        let names = self.storage.list()?.into_iter().filter(shows_them);
-        Ok(files::read_named(&*self.storage, names)?.catalog.tombstones())
+        let present = if cluster == self.owner { files::read(&*self.storage)? } else { Default::default() }.catalog;
+        // These are read last, since a relabelling moves tombstones there.
+        let retired = files::read_where(&*self.storage, is_retired)?.catalog.tombstones();
+        // If the hosts have been changed back, an id may have been used again meanwhile.
+        let standing = retired.iter().filter(|it| present.entry(it.run).is_none());
+        Ok(standing.chain(present.tombstones().iter()).collect())
+    }
+
+    /// Those with an entry or a manifest.
+    pub(super) fn living_runs(&self) -> io::Result<BTreeSet<RunId>> {
+        let (catalog, contents) = (files::read(&*self.storage)?.catalog, PieceStore(&*self.storage).contents()?);
+        let entered = catalog.items().filter_map(|it| Some(it.entry()?.run()));
+        Ok(entered.chain(contents.manifests.into_iter().map(|(run, _)| run)).collect())
+    }
+
+    /// The files that tell of the time when the folder was that cluster's.
+    pub(super) fn names_about(&self, former: ClusterId) -> impl Iterator<Item = &String> {
+        let mark = format!("{HEIR_OF}{former}");
+        self.names.iter().filter(move |&name| *name == mark || former_owner(name) == Some(former))
+    }
+
+    /// An object store renames a label in two steps.
+    pub(super) fn remove_parents_label(&self) -> io::Result<()> {
+        let mut stale = self.marks(LABEL).filter(|&it| Some(it) == self.parent());
+        stale.try_for_each(|parent| self.storage.delete(&format!("{LABEL}{parent}")))
     }
 
     /// Its owner, and the clusters whose deletions it has kept.
@@ -109,7 +131,7 @@ fn former_owner(name: &str) -> Option<ClusterId> {
     )
 }
 
-/// The cluster's own folder. If a relabelling was cut short it has two, and the relabelled one has all the files.
+/// The cluster's own folder. If a relabelling was cut short it has two, and the relabelled one counts.
 pub(super) fn folder_of(folders: &[SavedFolder], cluster: ClusterId) -> Option<&SavedFolder> {
     folders
         .iter()

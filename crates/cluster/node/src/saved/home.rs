@@ -11,11 +11,11 @@ use serde::{Deserialize, Serialize};
 use tidewarp_catalog::files::{self, Stored};
 use tidewarp_catalog::{Catalog, Item};
 use tidewarp_checkpoint::{
-    ClusterId, Parcel, PieceStore, RunId, Storage, Tombstone, Tombstones, is_stores_name, manifest_name,
+    ClusterId, FileId, Parcel, PieceStore, RunId, Storage, Tombstone, Tombstones, is_stores_name,
 };
 
 use super::folder::{DELETED_BY, HEIR_OF, LABEL, folder_of, suffix_for};
-use super::{Origin, Owner, SavedFolder, Volume, half_moved};
+use super::{ForeignCopy, Origin, Owner, SavedFolder, Volume, half_moved};
 use crate::os::SharedStorage;
 
 /// It takes no other file until it has its label. An agent must start on a disk that takes none even so, since that may
@@ -43,11 +43,27 @@ pub(crate) struct Portion {
     pub deleted: BTreeSet<RunId>,
 }
 
+/// The ids that one machine knows its cluster to have used, before and after the hosts were changed.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct UsedIds {
+    /// Those that were deleted under earlier hosts.
+    pub retired: BTreeSet<RunId>,
+    /// The runs of each other cluster. Those of a home that has been relabelled stand under its parent.
+    pub living: Vec<(ClusterId, BTreeSet<RunId>)>,
+}
+
 impl Home {
     pub(crate) fn open(volume: Box<dyn Volume>, cluster: ClusterId) -> io::Result<Self> {
         let folders = SavedFolder::all_on(&*volume)?;
         if let Some(own) = folder_of(&folders, cluster) {
             half_moved::separate(&*volume, own)?;
+            for other in folders.iter().filter(|it| it.owner == own.owner && it.suffix != own.suffix) {
+                match link_all(&*volume, &*other.storage, &other.suffix, &own.suffix) {
+                    Ok(names) => vacate(&*other.storage, &names, cluster),
+                    Err(error) => tracing::warn!(%error, "cannot unite this cluster's two folders"),
+                }
+            }
+            own.remove_parents_label().ok();
             if let Some(Err(error)) = own.translation.as_ref().map(|it| it.apply()) {
                 tracing::warn!(%error, "cannot convert the runs in format 0, and will try again at the next start");
             }
@@ -100,22 +116,50 @@ impl Home {
         Ok(portions.into_values().collect())
     }
 
-    /// Takes in the pieces of these runs, and perhaps their manifests, by which the cluster then finds them.
+    pub(crate) fn used_ids(&self) -> io::Result<UsedIds> {
+        let mut ids = UsedIds::default();
+        for folder in SavedFolder::all_on(&*self.volume)? {
+            let is_home = folder.owner == Some(self.cluster);
+            for former in folder.clusters_known().filter(|&it| is_home && it != folder.owner) {
+                ids.retired.extend(folder.deleted_by(former)?.iter().map(|it| it.run));
+            }
+            if let Some(cluster) = if is_home { folder.parent() } else { folder.owner } {
+                ids.living.push((cluster, folder.living_runs()?));
+            }
+        }
+        Ok(ids)
+    }
+
+    /// What the other folders have of these runs.
+    pub(crate) fn foreign_copies(&self, is_wanted: impl Fn(RunId) -> bool) -> io::Result<Vec<ForeignCopy>> {
+        let mut copies = Vec::new();
+        for folder in SavedFolder::all_on(&*self.volume)?.iter().filter(|it| it.owner != Some(self.cluster)) {
+            copies.extend(ForeignCopy::all_in(folder, self, &is_wanted)?);
+        }
+        Ok(copies)
+    }
+
+    /// Takes in the pieces of these runs, and perhaps their manifests, by which the cluster then finds them. A file of the
+    /// home is replaced only if it is damaged, and the other is not.
     pub(crate) fn adopt(&self, from: Owner, runs: &BTreeSet<RunId>, with_manifests: bool) -> io::Result<()> {
         for folder in SavedFolder::all_on(&*self.volume)?.into_iter().filter(|folder| folder.owner == from) {
-            let (contents, place) = (PieceStore(&*folder.storage).contents()?, self.labelled()?);
-            let link = |names: Vec<String>| match folder.translation {
-                Some(_) => {
-                    names.iter().try_for_each(|name| place.storage.put(name, &folder.storage.get(name)?))
-                }
-                None => self.volume.link(&folder.suffix, &place.suffix, &names),
+            let copies = ForeignCopy::all_in(&folder, self, |run| runs.contains(&run))?;
+            let (present, place) = (BTreeSet::from_iter(self.list()?), self.labelled()?);
+            let take = |files: Vec<FileId>| {
+                let (copied, linked): (Vec<_>, Vec<_>) = files
+                    .iter()
+                    .map(ToString::to_string)
+                    .partition(|name| folder.translation.is_some() || present.contains(name));
+                copied.iter().try_for_each(|name| place.storage.put(name, &folder.storage.get(name)?))?;
+                self.volume.link(&folder.suffix, &place.suffix, &linked)
             };
-            let pieces = contents.pieces.iter().filter(|piece| runs.contains(&piece.history.run));
-            link(pieces.map(ToString::to_string).collect())?;
-            let manifests = contents.manifests.iter().filter(|(run, _)| with_manifests && runs.contains(run));
-            if let Some(epoch) = manifests.clone().map(|(_, id)| id.epoch).max() {
+            let epoch_of = |file: &FileId| if let FileId::Manifest(_, id) = file { Some(id.epoch) } else { None };
+            let (manifests, pieces): (Vec<_>, _) =
+                copies.into_iter().flat_map(|it| it.lacking).partition(|it| epoch_of(it).is_some());
+            take(pieces)?;
+            if let Some(epoch) = manifests.iter().filter_map(epoch_of).max().filter(|_| with_manifests) {
                 PieceStore(&*place.storage).keep_epoch(epoch)?;
-                link(manifests.map(|&(run, id)| manifest_name(run, id)).collect())?;
+                take(manifests)?;
             }
         }
         Ok(())
@@ -133,36 +177,43 @@ impl Home {
 
     /// Makes the parent's folder the home, without the runs that the parent had `deleted`. It may be cut short at any
     /// point: until the label is renamed the folder is still the parent's, and from then on it has all the home's files.
-    pub(crate) fn inherit(&self, parent: ClusterId, deleted: &Tombstones) -> io::Result<()> {
-        let folders = SavedFolder::all_on(&*self.volume)?;
-        let Some(folder) = folder_of(&folders, parent) else { return Ok(()) };
-        let deleted = deleted.iter().chain(folder.deleted_by(Some(parent))?.iter()).collect();
-        self.volume.remove_half_written(&folder.suffix);
-        retire_deletions(folder, parent, &deleted)?;
-        self.recall_deletions(folder)?;
-        folder.storage.put(&format!("{HEIR_OF}{parent}"), &[])?;
+    /// `living` are the parent's other runs.
+    pub(crate) fn inherit(&self, parent: ClusterId, deleted: &Tombstones, living: &BTreeSet<RunId>) -> io::Result<()> {
+        let mut folders = SavedFolder::all_on(&*self.volume)?;
+        folders.retain(|it| it.suffix != self.place().suffix);
+        // A renaming that gave an error may have taken effect.
+        let relabelled = folder_of(&folders, self.cluster).filter(|it| it.marks(HEIR_OF).any(|it| it == parent));
+        let Some(folder) = folder_of(&folders, parent).or(relabelled) else { return Ok(()) };
+        if folder.owner == Some(parent) {
+            let deleted = deleted.iter().chain(folder.deleted_by(Some(parent))?.iter()).collect();
+            self.volume.remove_half_written(&folder.suffix);
+            retire_deletions(folder, parent, &deleted)?;
+            self.recall_deletions(folder, living)?;
+            folder.storage.put(&format!("{HEIR_OF}{parent}"), &[])?;
+            for earlier in folder.marks(HEIR_OF).filter(|&earlier| earlier != parent && earlier != self.cluster) {
+                folder.storage.delete(&format!("{HEIR_OF}{earlier}"))?;
+            }
+        }
 
         let mut place = self.place.write().expect("nothing panics while holding the lock");
-        let mut own = place.storage.list()?;
-        own.retain(|name| is_stores_name(name));
-        self.volume.link(&place.suffix, &folder.suffix, &own)?;
-        folder.storage.move_file(&format!("{LABEL}{parent}"), &self.label())?;
+        let own = link_all(&*self.volume, &*place.storage, &place.suffix, &folder.suffix)?;
+        if folder.marks(LABEL).any(|it| it == parent) {
+            folder.storage.move_file(&format!("{LABEL}{parent}"), &self.label())?;
+        }
         let home = Place { suffix: folder.suffix.clone(), storage: folder.storage.clone() };
         let left = std::mem::replace(&mut *place, home).storage;
         self.is_labelled.store(true, SeqCst);
         drop(place);
-        // A file that stays costs only space.
-        own.iter().chain([&self.label()]).for_each(|name| _ = left.delete(name));
-        for earlier in folder.marks(HEIR_OF).filter(|&earlier| earlier != parent) {
-            self.delete(&format!("{HEIR_OF}{earlier}"))?;
-        }
+        vacate(&*left, &own, self.cluster);
+        // What the folder kept of this cluster's earlier time has been recalled.
+        folder.names_about(self.cluster).for_each(|name| _ = self.delete(name));
         PieceStore(self).remove_runs(&files::read(self)?.catalog.tombstones())
     }
 
     /// If the folder was once this cluster's, what this cluster had deleted holds again, unless the id has been used since.
-    fn recall_deletions(&self, folder: &SavedFolder) -> io::Result<()> {
-        let manifests = PieceStore(&*folder.storage).contents()?.manifests;
-        let kept = BTreeSet::from_iter(manifests.into_iter().map(|(run, _)| run));
+    /// A tombstone spreads to every disk, so this one's own files cannot settle that.
+    fn recall_deletions(&self, folder: &SavedFolder, living: &BTreeSet<RunId>) -> io::Result<()> {
+        let kept = &folder.living_runs()? | living;
         let (earlier, own) = (folder.deleted_by(Some(self.cluster))?, files::read(self)?.catalog);
         let recalled = earlier.iter().filter(|it| !kept.contains(&it.run) && !own.is_deleted(it.run));
         add_segment(self, recalled.map(Item::Deleted).collect())
@@ -186,13 +237,28 @@ impl Home {
     }
 }
 
+/// Gives all of a cluster's files in one folder to another, and names them.
+fn link_all(volume: &dyn Volume, source: &dyn Storage, from: &str, to: &str) -> io::Result<Vec<String>> {
+    let mut names = source.list()?;
+    names.retain(|name| is_stores_name(name));
+    volume.link(from, to, &names).map(|()| names)
+}
+
+/// The label stays as long as any file does, so that the next start finishes this.
+fn vacate(folder: &dyn Storage, names: &[String], cluster: ClusterId) {
+    names.iter().chain([&format!("{LABEL}{cluster}")]).try_for_each(|name| folder.delete(name)).ok();
+}
+
 /// Carries out the parent's deletions in its own folder, and keeps them where they cannot spread. The rest of its
 /// catalog stays, if the disk has room to part the two.
 fn retire_deletions(folder: &SavedFolder, parent: ClusterId, deleted: &Tombstones) -> io::Result<()> {
     let (disk, aside) = (&*folder.storage, format!("{DELETED_BY}{parent}"));
     PieceStore(disk).remove_leftovers(deleted)?;
+    if let Some((run, _)) = PieceStore(disk).contents()?.manifests.iter().find(|it| deleted.contains(it.0)) {
+        return Err(io::Error::other(format!("the files of the deleted run {run} cannot be removed")));
+    }
     let Stored { catalog, mut segments, .. } = files::read(disk)?;
-    let is_aside = deleted.count() == 0 || PieceStore(disk).keep_tombstones_in(&aside, deleted).is_ok();
+    let is_aside = (deleted.count() == 0 && !folder.names.contains(&aside)) || PieceStore(disk).keep_tombstones_in(&aside, deleted).is_ok();
     let lives_on = |item: &&Item| !deleted.contains(item.run());
     segments.retain(|it| it.runs.is_empty() || it.runs.iter().any(|&run| deleted.contains(run)));
     if !segments.is_empty() {

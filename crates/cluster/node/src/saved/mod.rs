@@ -6,9 +6,11 @@
 //! - If that cluster was this one under other hosts, its *parent*, the folder is relabelled and becomes the home.
 //! - An operator adopts them. Their files are then linked or copied, and the other folder stays as it was.
 //!
-//! In neither case does the other cluster's deletion become this one's. It only keeps that cluster's own run out.
+//! In neither case does the other cluster's deletion become this one's. It only keeps that cluster's own run out,
+//! and a parent's keeps the id from being used again.
 
 mod folder;
+mod foreign;
 mod half_moved;
 mod home;
 mod parent;
@@ -18,6 +20,7 @@ pub(crate) mod unreadable_catalog;
 mod volume;
 
 pub use folder::{Owner, SavedFolder};
-pub(crate) use home::{Home, Portion};
+pub(crate) use foreign::{ForeignCopy, Kinship};
+pub(crate) use home::{Home, Portion, UsedIds};
 pub(crate) use parent::{Origin, Parentage};
 pub(crate) use volume::{AgentInBucket, DataFolder, Volume};

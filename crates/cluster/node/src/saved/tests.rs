@@ -136,10 +136,10 @@ fn an_inheritance_may_be_cut_short_anywhere_and_brings_no_deletion_even_on_a_ful
         [3, 4].into_iter().for_each(|run| keep_piece(&own, run));
         keep_deletions(&own, &[5]);
 
-        frail_home(data.path(), is_full, changes).inherit(THERE, &tombstones(&[2])).ok();
+        frail_home(data.path(), is_full, changes).inherit(THERE, &tombstones(&[2]), &BTreeSet::new()).ok();
         let again = frail_home(data.path(), is_full, usize::MAX);
         Saved::recover(&again, &"a".into()).unwrap();
-        again.inherit(THERE, &tombstones(&[2])).unwrap();
+        again.inherit(THERE, &tombstones(&[2]), &BTreeSet::new()).unwrap();
 
         let own = home(data.path(), HERE);
         assert_eq!(runs_on(&own), [1, 3, 4], "{is_full} {changes}");
@@ -160,7 +160,7 @@ fn a_folder_that_has_been_relabelled_is_not_taken_for_that_of_the_cluster_in_its
     let (data, third) = (tempfile::tempdir().unwrap(), ClusterId(0xc));
     keep_piece(&home(data.path(), third), 1);
     keep_piece(&home(data.path(), THERE), 2);
-    home(data.path(), HERE).inherit(THERE, &tombstones(&[])).unwrap();
+    home(data.path(), HERE).inherit(THERE, &tombstones(&[]), &BTreeSet::new()).unwrap();
     keep_piece(&home(data.path(), THERE), 3);
     assert_eq!([third, HERE, THERE].map(|cluster| runs_on(&home(data.path(), cluster))), [[1], [2], [3]]);
 }

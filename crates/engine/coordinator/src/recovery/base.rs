@@ -112,6 +112,9 @@ pub fn choose(
     loader: Loader,
 ) -> Result<Base, NoBase> {
     let offered = manifests.iter().find(|it| entry.is_some_and(|entry| entry.manifest == it.id));
+    // One id and one scenario may have been submitted twice, under different rules of the model.
+    let agrees = |it: &&Arc<Manifest>| offered.is_none_or(|offered| offered.agrees_with(it));
+    let manifests = &Vec::from_iter(manifests.iter().filter(agrees).cloned());
     let is_readable = |manifest: &Manifest| match goal {
         Goal::Repair => true,
         Goal::Hold if offered.is_some_and(|it| !it.state.is_empty() && it.build == manifest.build) => true,
