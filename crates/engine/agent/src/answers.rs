@@ -20,7 +20,9 @@ impl Agent {
         match held.as_ref().or(own) {
             _ if self.catalog.is_deleted(run) => Err(NoAnswer::Deleted),
             Some(Item::Deleted(_)) => Err(NoAnswer::Deleted),
-            _ if record.census == Census::NotTaken || self.election.doubts(record) => Err(NoAnswer::CensusUnderWay),
+            _ if record.census == Census::NotTaken || self.election.doubts(record) => {
+                Err(NoAnswer::CensusUnderWay)
+            }
             _ if held.is_none() && !self.has_the_rest(record, own.is_some()) => Err(NoAnswer::CopyBehind),
             Some(Item::Run(entry)) => self.vouch_for(record, entry),
             None if self.holdings.is_unentered(record, run) => Err(NoAnswer::CensusUnderWay),

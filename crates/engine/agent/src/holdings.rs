@@ -24,6 +24,8 @@ pub struct Holdings {
     changes: BTreeMap<u64, RunId>,
     /// The runs that may have files in doubt.
     doubtful: BTreeSet<RunId>,
+    /// See [`tidewarp_messages::DiskFault::voids_copies`].
+    is_void: bool,
 }
 
 #[derive(Default)]
@@ -64,11 +66,15 @@ impl Run {
         share.files.iter().copied().find(|file| self.bad.contains(file))
     }
 
-    fn describe(&self) -> RunHoldings {
+    fn describe(&self, is_void: bool) -> RunHoldings {
         let describe = |share: &Share| HeldManifest {
             summary: share.manifest.clone(),
             copysets: share.copysets,
-            own_copysets: self.bad_file_of(share).map_or(share.own_copysets.clone(), |_| BTreeSet::new()),
+            own_copysets: if is_void || self.bad_file_of(share).is_some() {
+                BTreeSet::new()
+            } else {
+                share.own_copysets.clone()
+            },
         };
         let &Self { losses, is_unreadable, .. } = self;
         let bytes = self.newest_share().map_or(0, |share| share.bytes);
@@ -89,6 +95,7 @@ impl Holdings {
             version: 0,
             changes: BTreeMap::new(),
             doubtful: BTreeSet::new(),
+            is_void: false,
         };
         holdings.take_in(disk);
         holdings
@@ -117,12 +124,20 @@ impl Holdings {
         self.doubtful.remove(&run);
     }
 
+    pub fn set_void(&mut self, is_void: bool) {
+        if std::mem::replace(&mut self.is_void, is_void) != is_void {
+            Vec::from_iter(self.runs.keys().copied())
+                .into_iter()
+                .for_each(|run| self.change(run).losses += 1);
+        }
+    }
+
     pub fn since(&self, since: u64, mut writing: Vec<RunId>) -> HoldingsUpdate {
         let mut changed = self.changes.range(since.saturating_add(1)..);
         let runs = changed
             .by_ref()
             .take(RUNS_IN_AN_UPDATE)
-            .map(|(_, run)| (*run, self.runs[run].describe()))
+            .map(|(_, run)| (*run, self.runs[run].describe(self.is_void)))
             .collect();
         let next = changed.next().map(|(version, _)| version);
         writing.extend(

@@ -81,6 +81,8 @@ pub enum AgentInput {
         from: Address,
         message: Message,
     },
+    /// More of a large message has come.
+    Arriving(EpochId),
     /// A link to the peer broke, or a message for it was dropped.
     LinkBroken {
         peer: Address,
@@ -176,7 +178,7 @@ impl Agent {
             config,
             prober: Prober::default(),
             members: BTreeMap::new(),
-            disk: DiskHealth::default(),
+            disk: DiskHealth::new(now),
             health: Health::default(),
             drain: drain::Drain::default(),
             ailment_told: None,
@@ -267,6 +269,9 @@ impl Agent {
                     self.miss_message(&from, &message);
                 }
             },
+            AgentInput::Arriving(epoch) => {
+                self.members.values().for_each(|it| it.note_arrival(epoch, outbox))
+            }
             AgentInput::LinkBroken { peer } => {
                 self.members.values_mut().for_each(|member| member.link_broke(&peer));
                 if let Some(coordinator) = self.election.coordinator_mut() {
@@ -291,8 +296,11 @@ impl Agent {
             AgentInput::RegisterSwapped(result) => {
                 self.election.take_swap(now, result, &self.catalog.replica, outbox)
             }
-            AgentInput::Command { request, command: Command::Submit { history: HistoryId { run, .. }, .. } }
-                if self.provenance.retired.contains(&run) && self.catalog.replica.catalog.get(run).is_none() =>
+            AgentInput::Command {
+                request,
+                command: Command::Submit { history: HistoryId { run, .. }, .. },
+            } if self.provenance.retired.contains(&run)
+                && self.catalog.replica.catalog.get(run).is_none() =>
             {
                 outbox.push(AgentOutput::Answer { request, result: Err(Refusal::Deleted(run)) })
             }
@@ -314,6 +322,7 @@ impl Agent {
                 // The reader's failure may have been a passing one, which the next scrub will show.
                 self.holdings.note_doubt(FileId::Piece(piece));
                 self.check_share(piece.history.run);
+                self.disk.suspect();
             }
             AgentInput::CpuUsed { ns, own_thread_ns } => {
                 if let Some(coordinator) = self.election.coordinator_mut() {
@@ -460,6 +469,7 @@ impl Agent {
             catalog: self.catalog.report(),
         };
         self.heartbeat.note_sent(now, &heartbeat, self.election.interval);
+        self.holdings.set_void(self.disk.voids_copies());
         let coming = self.outbox.writes.manifests.iter().chain(&self.provenance.undecided);
         let writing = coming.copied().filter(|&run| !self.catalog.is_deleted(run));
         let holdings = self.holdings.since(self.holdings_told, writing.collect());
@@ -620,6 +630,7 @@ impl Agent {
                 if let Some((member, (manifests, flaws))) =
                     member_in(&mut self.members, epoch).zip(reading.take())
                 {
+                    self.disk.note_reading(&flaws);
                     self.holdings.take_inventory(
                         member.history.run,
                         &manifests,
@@ -639,6 +650,7 @@ impl Agent {
             TaskOutput::Scrubbed { flaws, unread, pieces, manifests, bad_segments } => {
                 self.catalog.note_bad(now, bad_segments);
                 self.scrubber.note_done(std::mem::take(unread));
+                self.disk.note_reading(flaws);
                 self.holdings.take_scrub(flaws, pieces, manifests);
                 flaws.bad.iter().chain(&flaws.in_doubt).for_each(|file| self.check_share(file.run()));
             }
@@ -653,12 +665,10 @@ impl Agent {
                 }
                 self.take_inventory_when_tidy(*run);
             }
-            TaskOutput::DiskFault { reason, bytes } => {
-                self.disk.note_fault(now, DiskFault::Refused(reason.clone()), *bytes)
-            }
-            TaskOutput::SpaceFound => {
-                self.disk.note_recovery();
-                self.health.recover_from(|ailment| ailment == Ailment::DiskHangs);
+            TaskOutput::DiskFault { fault, bytes } => self.disk.note_fault(now, fault.clone(), *bytes),
+            TaskOutput::DiskTested(result) => {
+                self.disk.take_test(now, result.clone());
+                self.health.recover_from(|ailment| result.is_ok() && ailment == Ailment::DiskHangs);
             }
             TaskOutput::CatalogKept(written) => self.catalog.note_written(now, written.clone()),
             TaskOutput::DeletedRemoved { left } => {

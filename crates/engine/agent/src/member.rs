@@ -129,6 +129,13 @@ impl Member {
         }
     }
 
+    /// A large message for some epoch is coming in. A repair's own pieces may be waiting behind it.
+    pub fn note_arrival(&self, epoch: EpochId, outbox: &mut Outbox) {
+        if matches!(self.state, State::Active) && (self.epoch == epoch || !self.has_workers()) {
+            self.tell_coordinator(ToCoordinator::Headway, outbox);
+        }
+    }
+
     pub fn link_broke(&mut self, peer: &Address) {
         if *peer == self.coordinator || self.place.as_ref().is_some_and(|(tree, _)| tree.rank(peer).is_some())
         {
@@ -223,8 +230,7 @@ impl Member {
                     local_workers.take_scenario(now, scenario, outbox);
                 }
             }
-            TaskOutput::Nothing
-            | TaskOutput::SpaceFound
+            TaskOutput::DiskTested(_)
             | TaskOutput::Scrubbed { .. }
             | TaskOutput::CatalogKept(_)
             | TaskOutput::DeletedRemoved { .. }
@@ -262,8 +268,8 @@ impl Member {
             TaskOutput::ManifestKept(manifest) => {
                 self.tell_coordinator(ToCoordinator::ManifestKept(manifest.id), outbox)
             }
-            TaskOutput::DiskFault { reason, .. } => {
-                self.complain(format!("its disk refused a write: {reason}"))
+            TaskOutput::DiskFault { fault, .. } => {
+                self.complain(format!("its disk refused a write: {fault}"))
             }
             TaskOutput::Trouble(reason) => self.complain(reason),
         }

@@ -25,6 +25,8 @@ pub struct Scrubber {
     pass_began: Option<Duration>,
     /// How many manifests could not be read when the pass began. It leaves out their pieces.
     manifests_missed: usize,
+    /// Where every pass begins, so that the files keep their order as others come and go.
+    first: Option<FileId>,
     /// What is left of the pass, or `None` while a scrub has it.
     unread: Option<Vec<FileId>>,
 }
@@ -50,8 +52,10 @@ impl Scrubber {
             self.pass_began.is_none_or(|then| now >= then + SCRUB_PASS) || in_doubt < self.manifests_missed;
         if unread.is_empty() && is_due {
             (self.pass_began, self.manifests_missed, unread) = (Some(now), in_doubt, files.concat());
-            let first = incarnation as usize % unread.len().max(1);
-            unread.rotate_left(first);
+            self.first = self.first.or(unread.get(incarnation as usize % unread.len().max(1)).copied());
+            let place = |file: FileId| (file.run(), file);
+            let earlier = unread.partition_point(|&file| Some(place(file)) < self.first.map(place));
+            unread.rotate_left(earlier);
         }
         Some(Task::Scrub {
             files,
@@ -61,6 +65,11 @@ impl Scrubber {
             segments: catalog.file_names(),
             begins_a_pass: self.pass_began == Some(now),
         })
+    }
+
+    /// Whether a scrub is still under way when the next is due.
+    pub fn is_late(&self, now: Duration) -> bool {
+        self.unread.is_none() && self.scrub_began.is_some_and(|then| now >= then + SCRUB)
     }
 
     pub fn note_done(&mut self, unread: Vec<FileId>) {

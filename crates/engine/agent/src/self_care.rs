@@ -8,7 +8,6 @@ use tidewarp_messages::{Ailment, DiskFault, Fitness, Speed, ToCoordinator, Troub
 use tidewarp_model::WorkerId;
 
 use super::{Agent, Usage, member_in};
-use crate::task::Task;
 
 impl Agent {
     /// For its next life.
@@ -51,6 +50,9 @@ impl Agent {
     fn look_after_disk(&mut self, now: Duration, late_by: Duration) {
         self.outbox.writes.tick(now, late_by);
         let is_test_due = self.health.test_if_due(now, &mut self.outbox);
+        if self.scrubber.is_late(now) {
+            self.disk.suspect();
+        }
         match self.outbox.writes.overdue(now) {
             // Another write would only tie up another thread.
             Some(overdue) => {
@@ -64,9 +66,7 @@ impl Agent {
                 }
             }
             None => {
-                let for_hang =
-                    (is_test_due && self.disk.fault().is_none()).then_some(Task::TrySpace { bytes: 0 });
-                if let Some(test) = self.disk.test_due(now).or(for_hang) {
+                if let Some(test) = self.disk.test_due(now, is_test_due) {
                     self.outbox.push(test.for_epoch(self.epoch));
                 }
             }

@@ -82,8 +82,9 @@ pub(crate) enum Task {
         completeness: Completeness,
     },
     Discard(HistoryId),
-    TrySpace {
-        bytes: usize,
+    TestDisk {
+        /// The size of the write that it has refused, if it has a fault.
+        bytes: Option<usize>,
     },
     KeepCatalog {
         stored: Box<Stored>,
@@ -95,7 +96,6 @@ pub(crate) enum Task {
 
 #[derive(Clone)]
 pub(crate) enum TaskOutput {
-    Nothing,
     Scrubbed {
         flaws: Flaws,
         unread: Vec<FileId>,
@@ -128,10 +128,10 @@ pub(crate) enum TaskOutput {
         removed: Vec<CheckpointId>,
     },
     DiskFault {
-        reason: String,
+        fault: DiskFault,
         bytes: usize,
     },
-    SpaceFound,
+    DiskTested(Result<(), DiskFault>),
     CatalogKept(Written),
     DeletedRemoved {
         /// All of them, if their files could not be listed.
@@ -191,7 +191,7 @@ impl BlockingTask {
     pub fn bytes_to_write(&self) -> Option<usize> {
         match &self.task {
             Task::Keep { bytes, .. } => Some(bytes.len()),
-            Task::TrySpace { bytes } => Some(2 * bytes),
+            Task::TestDisk { bytes } => Some(2 * bytes.unwrap_or(0)),
             Task::KeepEpoch | Task::KeepManifest(_) | Task::KeepCatalog { .. } => Some(0),
             Task::Tidy { .. } | Task::Discard(_) => Some(0),
             _ => None,
@@ -273,14 +273,14 @@ fn perform(
         Task::Keep { piece, bytes } if PieceId::of_parcel(piece.history, piece.kind, &bytes)? != piece => {
             TaskOutput::Trouble(format!("{piece} came damaged"))
         }
-        Task::Keep { piece, bytes } => written(
-            store.keep_parcel(piece, &bytes),
-            bytes.len(),
-            TaskOutput::ForCoordinator(ToCoordinator::Kept(piece)),
-        ),
-        Task::KeepManifest(manifest) => {
-            written(store.keep_manifest(&manifest), 0, TaskOutput::ManifestKept(manifest.clone()))
-        }
+        Task::Keep { piece, bytes } => match keep(store, piece, &bytes) {
+            Ok(()) => TaskOutput::ForCoordinator(ToCoordinator::Kept(piece)),
+            Err(fault) => TaskOutput::DiskFault { fault, bytes: bytes.len() },
+        },
+        Task::KeepManifest(manifest) => match store.keep_manifest(&manifest) {
+            Ok(()) => TaskOutput::ManifestKept(manifest),
+            Err(error) => TaskOutput::DiskFault { fault: refused(error), bytes: 0 },
+        },
         Task::Tidy { manifest, completeness } => TaskOutput::Tidied {
             run: manifest.run(),
             removed: store.tidy(&manifest, completeness).unwrap_or_default(),
@@ -295,14 +295,28 @@ fn perform(
         Task::RemoveDeleted(runs) => TaskOutput::DeletedRemoved {
             left: store.remove_runs(&runs).map_or(runs, |()| Tombstones::default()),
         },
-        Task::TrySpace { bytes } => {
-            store.try_space(2 * bytes + SPARE_BYTES).map_or(TaskOutput::Nothing, |()| TaskOutput::SpaceFound)
-        }
+        Task::TestDisk { bytes } => TaskOutput::DiskTested(test_disk(store, bytes)),
     })
 }
 
-fn written(result: io::Result<()>, bytes: usize, success: TaskOutput) -> TaskOutput {
-    result.map_or_else(|error| TaskOutput::DiskFault { reason: error.to_string(), bytes }, |()| success)
+/// A piece that takes the place of a bad one is read back, since the disk may spoil it again.
+fn keep(store: PieceStore, piece: PieceId, bytes: &Parcel) -> Result<(), DiskFault> {
+    let was_bad = store.0.last_check(&piece.to_string()) == Some(false);
+    store.keep_parcel(piece, bytes).map_err(refused)?;
+    if was_bad { store.read_through(piece, |_| ()).map_err(unreadable) } else { Ok(()) }
+}
+
+fn test_disk(store: PieceStore, refused_bytes: Option<usize>) -> Result<(), DiskFault> {
+    store.try_round_trip().map_err(refused)?.map_err(unreadable)?;
+    refused_bytes.map_or(Ok(()), |bytes| store.try_space(2 * bytes + SPARE_BYTES).map_err(refused))
+}
+
+fn refused(error: io::Error) -> DiskFault {
+    DiskFault::Refused(error.to_string())
+}
+
+fn unreadable(error: StoreError) -> DiskFault {
+    DiskFault::Unreadable(format!("what was written cannot be read back: {error}"))
 }
 
 fn scrub(

@@ -17,6 +17,7 @@ use crate::{
 pub const TOMBSTONES_FILE: &str = "tombstones";
 /// Room that the catalog keeps for itself.
 pub const CATALOGS_ROOM: &str = "catalog-room";
+const TRIAL: &str = "tidewarp-trial";
 const SEGMENT: &str = "catalog-";
 const MANIFEST_SUFFIX: &str = ".manifest";
 const EPOCH: &str = ".epoch";
@@ -334,6 +335,14 @@ impl PieceStore<'_> {
         self.0.list().and_then(|_| self.0.try_space(bytes))
     }
 
+    /// Writes a small file, and reads it back. The inner error is the reading's. Only one such trial may be under way.
+    pub fn try_round_trip(self) -> io::Result<Result<(), StoreError>> {
+        self.keep_checked(TRIAL, Vec::from_iter(0..=u8::MAX))?;
+        let read = self.read_checked(TRIAL).map(drop);
+        self.0.delete(TRIAL).ok();
+        Ok(read)
+    }
+
     fn keep(self, name: &str, bytes: &[u8]) -> io::Result<()> {
         self.0.put(name, bytes).inspect(|()| self.0.note_check(name, true))
     }
@@ -392,6 +401,7 @@ pub fn is_stores_name(name: &str) -> bool {
     let spellings = [
         Some(TOMBSTONES_FILE.into()),
         Some(CATALOGS_ROOM.into()),
+        Some(TRIAL.into()),
         PieceId::parse(name).map(|id| id.to_string()),
         manifest_of(name).map(|(run, id)| manifest_name(run, id)),
         epoch_of(name).map(epoch_name),

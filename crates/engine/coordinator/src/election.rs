@@ -141,7 +141,8 @@ impl Election {
 
     /// Whether the record may be one that the cluster left behind, and no living coordinator answers for it.
     pub fn doubts(&self, record: &Record) -> bool {
-        self.may_have_been_away && ![self.config.incarnation, self.incumbent.incarnation].contains(&record.incarnation)
+        self.may_have_been_away
+            && ![self.config.incarnation, self.incumbent.incarnation].contains(&record.incarnation)
     }
 
     pub fn coordinator(&self) -> Option<&Coordinator> {
@@ -454,7 +455,7 @@ impl Election {
         if now >= *self.deferring_since.get_or_insert(now) + deference {
             // Only its own record is believed, since another's deletions would destroy runs here.
             let is_believed = old.cluster == self.config.cluster && !self.doubts(&old);
- let mut old = if is_believed { old } else { self.fresh_record(now) };
+            let mut old = if is_believed { old } else { self.fresh_record(now) };
             old.clock = old.clock.max((self.config.clock_origin + now).as_millis() as u64);
             self.write_claim(expected, old, outbox);
         }

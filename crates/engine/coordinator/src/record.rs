@@ -134,7 +134,10 @@ impl Record {
 
     /// Whether it neither tells of a run, nor says that there is none.
     pub fn is_blank(&self) -> bool {
-        self.census != Census::Complete && self.floor == 0 && self.recent.is_empty() && self.working.is_empty()
+        self.census != Census::Complete
+            && self.floor == 0
+            && self.recent.is_empty()
+            && self.working.is_empty()
     }
 
     pub fn lineage(&self) -> Lineage {

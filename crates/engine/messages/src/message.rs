@@ -88,7 +88,6 @@ pub struct AgentHeartbeat {
     /// The epochs that it is in, each with the reason why it cannot go on there, if it has one. Heartbeats repeat this,
     /// so it cannot be lost.
     pub epochs: Vec<(EpochId, Option<Trouble>)>,
-    /// Why its disk takes no writes.
     pub disk_fault: Option<DiskFault>,
     pub ailment: Option<Ailment>,
     pub draining: Option<crate::Draining>,
@@ -340,7 +339,7 @@ pub enum ToCoordinator {
     /// The piece is synced on the sender's disk.
     Kept(PieceId),
     ManifestKept(CheckpointId),
-    /// A worker that is silent has gone on from one LP to another.
+    /// A worker that is silent has gone on from one LP to another, or a large message is coming in.
     Headway,
 }
 
@@ -366,13 +365,22 @@ pub struct MachineCut {
 pub enum DiskFault {
     Refused(String),
     Unlistable(String),
+    /// It did not give back what had just been written.
+    Unreadable(String),
     Hung,
+}
+
+impl DiskFault {
+    /// Whether the copies that the disk has are of no use either. Those of a full disk are.
+    pub fn voids_copies(&self) -> bool {
+        matches!(self, Self::Unreadable(_) | Self::Hung)
+    }
 }
 
 impl std::fmt::Display for DiskFault {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         formatter.write_str(match self {
-            Self::Refused(reason) | Self::Unlistable(reason) => reason,
+            Self::Refused(reason) | Self::Unlistable(reason) | Self::Unreadable(reason) => reason,
             Self::Hung => "a write never finished",
         })
     }

@@ -156,6 +156,8 @@ pub const SCRUB_PASS: Duration = ms(100_000);
 
 /// After a stall this long, the members check that they can reach each other.
 pub const SUSPICIOUS_STALL: Duration = ms(2000);
+/// How often an agent tells the coordinator that a large message is still coming in.
+pub const ARRIVAL_NEWS: Duration = ms(1000);
 /// From the end of one probe to the start of the next, which makes its answers worthless.
 pub const PROBE_GAP: Duration = ms(500);
 /// Unless the user fixes it, the time from one cut to the next lies between these, and follows costs and failures.

@@ -271,7 +271,8 @@ impl Disks {
         let mut manifests: Vec<_> =
             listed.iter().filter(|(_, other)| Some(*other) == run).filter_map(read).collect();
         manifests.sort_by_key(|manifest| Reverse((manifest.gvt, manifest.id)));
-        let chosen = manifests.iter().min_by_key(|it| Reverse((self.folders_of_its_cluster(it), it.submitted_at)));
+        let chosen =
+            manifests.iter().min_by_key(|it| Reverse((self.folders_of_its_cluster(it), it.submitted_at)));
         let Some(chosen) = chosen.cloned() else {
             let none = "these folders hold no intact manifest of the run, so nothing can be salvaged";
             return Err(Exit::Stopped.because(doubts.beside(None).unwrap_or(none.into())));

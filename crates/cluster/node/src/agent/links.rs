@@ -6,14 +6,14 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, Once};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tidewarp_agent::AgentInput;
 use tidewarp_checkpoint::{Address, ClusterId};
 use tidewarp_credentials::Credentials;
 use tidewarp_format::{AGENT_GREETING, Unreadable};
-use tidewarp_messages::Message;
+use tidewarp_messages::{Message, timing};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle as Runtime;
@@ -219,7 +219,17 @@ impl Links {
     async fn read(self: Arc<Self>, from: Address, mut stream: server::TlsStream<TcpStream>) {
         let Ok(()) = self.me.send(&mut stream).await else { return };
         let error = loop {
-            let message = match parcels::receive(&mut stream, &self.agent.spool).await {
+            let mut told_at = None;
+            let note_bytes = |message: &Message| {
+                if let &Message::ToAgent { epoch, .. } = message
+                    && told_at.get_or_insert_with(Instant::now).elapsed() >= timing::ARRIVAL_NEWS
+                {
+                    told_at = Some(Instant::now());
+                    let agent = self.agent.clone();
+                    tokio::spawn(async move { agent.tell(AgentInput::Arriving(epoch)).await });
+                }
+            };
+            let message = match parcels::receive_watched(&mut stream, &self.agent.spool, note_bytes).await {
                 Ok(message) => message,
                 Err(error) => break error,
             };

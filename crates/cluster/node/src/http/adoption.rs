@@ -85,13 +85,14 @@ pub(super) async fn adopt(
         return Err(Failure::unsure(doubt));
     }
     let wanted = Vec::from_iter(
-        found.iter().filter(|it| it.adoption == Ok(Adoption::Waiting) && it.kinship != Some(Kinship::Unknown)),
+        found
+            .iter()
+            .filter(|it| it.adoption == Ok(Adoption::Waiting) && it.kinship != Some(Kinship::Unknown)),
     );
     // A run is found by its manifests, so those come only once all its pieces have.
     for with_manifests in [false, true] {
         for some in wanted.chunks(MOST_RUNS_IN_AN_ORDER) {
-            let new =
-                some.iter().filter(|it| it.kinship.is_none()).map(|it| it.run).collect();
+            let new = some.iter().filter(|it| it.kinship.is_none()).map(|it| it.run).collect();
             let order = Order {
                 from: some[0].from,
                 runs: some.iter().map(|it| it.run).collect(),
@@ -104,7 +105,9 @@ pub(super) async fn adopt(
         }
     }
     if let Some(Found { run, .. }) = found.iter().find(|it| it.kinship == Some(Kinship::Unknown)) {
-        return Err(Failure::unsure(format!("the manifests that would show whether run {run} is this cluster's run with that id are out of reach")));
+        return Err(Failure::unsure(format!(
+            "the manifests that would show whether run {run} is this cluster's run with that id are out of reach"
+        )));
     }
     if found.iter().any(|it| it.adoption == Ok(Adoption::Waiting)) {
         return Err(Failure::unsure("the runs are being entered in the record"));
@@ -172,7 +175,8 @@ impl Api {
             held.into_iter().map(judge).collect()
         };
         let mut found: Vec<Found> = self.context.agent.inspect(judge).await;
-        self.compare_files(found.iter_mut().filter(|it| it.adoption == Ok(Adoption::Adopted)).collect()).await?;
+        self.compare_files(found.iter_mut().filter(|it| it.adoption == Ok(Adoption::Adopted)).collect())
+            .await?;
         Ok(found)
     }
 
@@ -190,7 +194,8 @@ impl Api {
         let answers: BTreeMap<_, _> =
             stream::iter(holders).map(ask).buffer_unordered(MOST_ASKED_AT_ONCE).try_collect().await?;
         for found in namesakes {
-            let of = |machine| answers[machine].get(&(found.from, found.run)).copied().unwrap_or(Kinship::Unknown);
+            let of =
+                |machine| answers[machine].get(&(found.from, found.run)).copied().unwrap_or(Kinship::Unknown);
             found.kinship = found.machines.iter().map(of).max();
             found.adoption = Ok(match found.kinship {
                 Some(Kinship::Redundant) => Adoption::Adopted,

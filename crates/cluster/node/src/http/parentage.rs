@@ -12,8 +12,8 @@ use serde::de::DeserializeOwned;
 use tidewarp_agent::{Agent, AgentInput, Saved};
 use tidewarp_checkpoint::{Address, ClusterId, RunId, Tombstone, Tombstones};
 use tidewarp_coordinator::Record;
-use tidewarp_register::Swap;
 use tidewarp_messages::Provenance;
+use tidewarp_register::Swap;
 use tokio::time::{sleep, timeout};
 
 use super::budget::DiskJob;
@@ -126,8 +126,9 @@ impl Api {
         }
         let Estate { deleted, living, retired } = self.estate_of(parent, hosts, origins).await?;
         let address = self.context.identity.address.clone();
-        let inherit =
-            move |home: &Home| home.inherit(parent, &deleted, &living).and_then(|()| Saved::read(home, &address));
+        let inherit = move |home: &Home| {
+            home.inherit(parent, &deleted, &living).and_then(|()| Saved::read(home, &address))
+        };
         self.context.agent.tell(AgentInput::Gained(self.at_home(inherit).await?.into())).await;
         self.tell_provenance(retired).await
     }
@@ -160,14 +161,20 @@ impl Api {
         Ok(())
     }
 
-    async fn estate_of(&self, parent: ClusterId, hosts: &[Address], origins: &[Option<Origin>]) -> io::Result<Estate> {
+    async fn estate_of(
+        &self,
+        parent: ClusterId,
+        hosts: &[Address],
+        origins: &[Option<Origin>],
+    ) -> io::Result<Estate> {
         let (mut deleted, mut living, mut retired) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for (host, _) in hosts.iter().zip(origins).filter(|(_, origin)| origin.is_some()) {
             let portions = self.portions_of(host).await.map_err(io::Error::other)?;
             deleted
                 .extend(portions.into_iter().filter(|it| it.owner == Some(parent)).flat_map(|it| it.deleted));
             let ids = self.ask_disk(host, "/disk/ids", Home::used_ids).await;
-            let ids = ids.ok_or_else(|| io::Error::other(format!("{host} does not say which runs it knows")))?;
+            let ids =
+                ids.ok_or_else(|| io::Error::other(format!("{host} does not say which runs it knows")))?;
             living.extend(ids.living.into_iter().filter(|it| it.0 == parent).flat_map(|it| it.1));
             retired.extend(ids.retired);
         }
@@ -196,7 +203,11 @@ impl Api {
         self.ask_peer(machine, path).await
     }
 
-    pub(super) async fn ask_peer<T: DeserializeOwned + Send + 'static>(&self, machine: &Address, path: &str) -> Option<T> {
+    pub(super) async fn ask_peer<T: DeserializeOwned + Send + 'static>(
+        &self,
+        machine: &Address,
+        path: &str,
+    ) -> Option<T> {
         let fetch =
             self.fetch_from_any(vec![machine.clone()], path, |body| serde_json::from_slice(&body).ok());
         timeout(ANSWER_LIMIT, fetch).await.ok()?

@@ -71,9 +71,11 @@ impl SavedFolder {
     pub fn deleted_by(&self, cluster: Owner) -> io::Result<Tombstones> {
         let is_retired = |name: &str| {
             // A folder loses its label for a moment while its tombstones are set aside.
-            former_owner(name).is_some_and(|former| cluster == Some(former) || cluster.or(self.owner).is_none())
+            former_owner(name)
+                .is_some_and(|former| cluster == Some(former) || cluster.or(self.owner).is_none())
         };
-        let present = if cluster == self.owner { files::read(&*self.storage)? } else { Default::default() }.catalog;
+        let present =
+            if cluster == self.owner { files::read(&*self.storage)? } else { Default::default() }.catalog;
         // These are read last, since a relabelling moves tombstones there.
         let retired = files::read_where(&*self.storage, is_retired)?.catalog.tombstones();
         // If the hosts have been changed back, an id may have been used again meanwhile.
@@ -83,7 +85,8 @@ impl SavedFolder {
 
     /// Those with an entry or a manifest.
     pub(super) fn living_runs(&self) -> io::Result<BTreeSet<RunId>> {
-        let (catalog, contents) = (files::read(&*self.storage)?.catalog, PieceStore(&*self.storage).contents()?);
+        let (catalog, contents) =
+            (files::read(&*self.storage)?.catalog, PieceStore(&*self.storage).contents()?);
         let entered = catalog.items().filter_map(|it| Some(it.entry()?.run()));
         Ok(entered.chain(contents.manifests.into_iter().map(|(run, _)| run)).collect())
     }

@@ -153,7 +153,8 @@ impl Home {
                 copied.iter().try_for_each(|name| place.storage.put(name, &folder.storage.get(name)?))?;
                 self.volume.link(&folder.suffix, &place.suffix, &linked)
             };
-            let epoch_of = |file: &FileId| if let FileId::Manifest(_, id) = file { Some(id.epoch) } else { None };
+            let epoch_of =
+                |file: &FileId| if let FileId::Manifest(_, id) = file { Some(id.epoch) } else { None };
             let (manifests, pieces): (Vec<_>, _) =
                 copies.into_iter().flat_map(|it| it.lacking).partition(|it| epoch_of(it).is_some());
             take(pieces)?;
@@ -178,11 +179,17 @@ impl Home {
     /// Makes the parent's folder the home, without the runs that the parent had `deleted`. It may be cut short at any
     /// point: until the label is renamed the folder is still the parent's, and from then on it has all the home's files.
     /// `living` are the parent's other runs.
-    pub(crate) fn inherit(&self, parent: ClusterId, deleted: &Tombstones, living: &BTreeSet<RunId>) -> io::Result<()> {
+    pub(crate) fn inherit(
+        &self,
+        parent: ClusterId,
+        deleted: &Tombstones,
+        living: &BTreeSet<RunId>,
+    ) -> io::Result<()> {
         let mut folders = SavedFolder::all_on(&*self.volume)?;
         folders.retain(|it| it.suffix != self.place().suffix);
         // A renaming that gave an error may have taken effect.
-        let relabelled = folder_of(&folders, self.cluster).filter(|it| it.marks(HEIR_OF).any(|it| it == parent));
+        let relabelled =
+            folder_of(&folders, self.cluster).filter(|it| it.marks(HEIR_OF).any(|it| it == parent));
         let Some(folder) = folder_of(&folders, parent).or(relabelled) else { return Ok(()) };
         if folder.owner == Some(parent) {
             let deleted = deleted.iter().chain(folder.deleted_by(Some(parent))?.iter()).collect();
@@ -190,7 +197,9 @@ impl Home {
             retire_deletions(folder, parent, &deleted)?;
             self.recall_deletions(folder, living)?;
             folder.storage.put(&format!("{HEIR_OF}{parent}"), &[])?;
-            for earlier in folder.marks(HEIR_OF).filter(|&earlier| earlier != parent && earlier != self.cluster) {
+            for earlier in
+                folder.marks(HEIR_OF).filter(|&earlier| earlier != parent && earlier != self.cluster)
+            {
                 folder.storage.delete(&format!("{HEIR_OF}{earlier}"))?;
             }
         }
@@ -258,7 +267,8 @@ fn retire_deletions(folder: &SavedFolder, parent: ClusterId, deleted: &Tombstone
         return Err(io::Error::other(format!("the files of the deleted run {run} cannot be removed")));
     }
     let Stored { catalog, mut segments, .. } = files::read(disk)?;
-    let is_aside = (deleted.count() == 0 && !folder.names.contains(&aside)) || PieceStore(disk).keep_tombstones_in(&aside, deleted).is_ok();
+    let is_aside = (deleted.count() == 0 && !folder.names.contains(&aside))
+        || PieceStore(disk).keep_tombstones_in(&aside, deleted).is_ok();
     let lives_on = |item: &&Item| !deleted.contains(item.run());
     segments.retain(|it| it.runs.is_empty() || it.runs.iter().any(|&run| deleted.contains(run)));
     if !segments.is_empty() {

@@ -64,6 +64,15 @@ pub(crate) async fn receive<T: Cargo + DeserializeOwned + Send + 'static>(
     stream: &mut (impl AsyncRead + Unpin),
     spool: &RealSpool,
 ) -> io::Result<T> {
+    receive_watched(stream, spool, |_| {}).await
+}
+
+/// `note_bytes` is shown the value, without its parcels, whenever more of those has come.
+pub(crate) async fn receive_watched<T: Cargo + DeserializeOwned + Send + 'static>(
+    stream: &mut (impl AsyncRead + Unpin),
+    spool: &RealSpool,
+    mut note_bytes: impl FnMut(&T),
+) -> io::Result<T> {
     let (mut value, lengths): Waybill<T> = framing::receive(stream, LARGEST_FRAME).await?;
     let length = lengths.iter().copied().fold(0, usize::saturating_add);
     let mut bytes = Parcel::default();
@@ -78,6 +87,7 @@ pub(crate) async fn receive<T: Cargo + DeserializeOwned + Send + 'static>(
             if stream.read_buf(&mut portion).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
+            note_bytes(&value);
         }
         bytes.append(spool.hold_without_blocking(portion.into_inner()).await?);
     }
