@@ -1,10 +1,12 @@
 //! A cluster whose list of hosts changes, and which keeps its disks.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use reqwest::Method;
 use tidewarp_api::INCOMPLETE_HEADER;
 
+use crate::job::{settings, submission};
 use crate::moved_disks::*;
 use crate::rig::{Cluster, eventually};
 use crate::samples::copy;
@@ -169,4 +171,40 @@ fn a_deletion_holds_for_disks_that_have_each_served_alone_and_are_adopted_back()
     slips.iter().for_each(|id| adopt(&cluster, id));
     digest_of(&cluster, KEPT);
     assert_eq!(status_of(&cluster, RUN), 404);
+}
+
+#[test]
+fn the_id_of_a_deleted_run_stays_barred_under_other_hosts() {
+    let (mut cluster, _) = after_a_missed_deletion();
+    cluster.api.addresses.swap(0, 1);
+    let cluster = cluster.booted();
+    finish(&cluster, OTHER);
+    let submit =
+        || cluster.api.request(Method::PUT, 0, &format!("/runs/{RUN}")).body(submission(&[], &settings()));
+    let answer = eventually("an answer", || submit().send().ok().filter(|it| it.status() != 503));
+    assert_eq!(answer.status(), 409);
+}
+
+#[test]
+fn a_record_that_was_left_in_an_operators_etcd_is_not_believed_on_the_return() {
+    for stagger in [0, 4].map(Duration::from_secs) {
+        let mut cluster = Cluster::with_operators_etcd(3);
+        finish(&cluster, RUN);
+        switch_off(&mut cluster);
+        (0..3).for_each(|machine| cluster.boot_without_operators_etcd(machine));
+        digest_of(&cluster, RUN);
+        finish(&cluster, KEPT);
+        delete(&cluster, RUN);
+        switch_off(&mut cluster);
+
+        cluster.boot(0);
+        let began = Instant::now();
+        while began.elapsed() < stagger {
+            let answer = cluster.api.request(Method::GET, 0, &format!("/runs/{KEPT}")).send();
+            assert!(!answer.is_ok_and(|it| it.status() == 404));
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        (1..3).for_each(|machine| cluster.boot(machine));
+        assert_eq!([KEPT, RUN].map(|run| status_of(&cluster, run)), [200, 404]);
+    }
 }

@@ -7,6 +7,7 @@ use serde_json::Value;
 use tidewarp_checkpoint::RunId;
 
 use crate::for_each_release;
+use crate::moved_disks::adopt;
 use crate::rig::{Cluster, eventually};
 use crate::samples::{files, unpack};
 
@@ -95,4 +96,31 @@ fn runs_cancels_and_deletions_outlive_an_upgrade(release: &str) {
             assert_eq!(wait_until(name, "finished")["digest"], summary["digest"]);
         }
     }
+}
+
+#[test]
+fn disks_of_format_0_give_their_parts_though_their_manifests_or_scenarios_are_damaged() {
+    let cluster = Cluster::new(3);
+    unpack("49da2ab", &cluster.path("."));
+    (0..3).for_each(|it| fs::rename(cluster.path(&format!("cluster/data-{it}")), cluster.data(it)).unwrap());
+    let run = json(&cluster, "cluster/roads-finished/run.json")["engine"]["cluster"]["job"]["run"].take();
+    let run = serde_json::from_value::<RunId>(run).unwrap();
+    let wanted = Vec::from_iter(files(&cluster.path("cluster/roads-finished/trips")).into_values());
+    // Only the third disk can describe the run, and only the others have its parts.
+    for (machine, kind) in ["manifest", "scenario", "parquet"].into_iter().enumerate() {
+        let saved = cluster.data(machine).join("saved");
+        let names = files(&saved).into_keys().filter(|name| name.extension() == Some(kind.as_ref()));
+        names.for_each(|name| fs::write(saved.join(name), "decay").unwrap());
+    }
+    let disks = [0, 1, 2].map(|it| cluster.data(it).display().to_string()).join(" ");
+    ok(&cluster, "salvage", &format!("{disks} --run {run} --out salvaged"));
+
+    let cluster = cluster.booted();
+    adopt(&cluster, "unlabelled");
+    (0..3).for_each(|machine| fs::remove_dir_all(cluster.data(machine).join("saved")).unwrap());
+    let listing = eventually("the parts", || cluster.api.json(0, &format!("/runs/{run}/tables/trips/parts")));
+    let fetch = |part: &Value| {
+        eventually("a part", || cluster.api.get(0, &format!("/pieces/{}", part["piece"].as_str().unwrap())))
+    };
+    assert!(listing["parts"].as_array().unwrap().iter().map(fetch).eq(wanted));
 }

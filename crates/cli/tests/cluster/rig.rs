@@ -231,6 +231,13 @@ impl Cluster {
         self.operators_etcd.as_mut().unwrap().1 = usual;
     }
 
+    /// With an etcd of the agents' own, while the operator's goes on running.
+    pub fn boot_without_operators_etcd(&mut self, machine: usize) {
+        let operators = self.operators_etcd.take();
+        self.boot(machine);
+        self.operators_etcd = operators;
+    }
+
     pub fn boot_program(&mut self, machine: usize, program: &Path) {
         let log = File::options().create(true).append(true).open(self.path(&format!("{machine}.log")));
         let agent = self

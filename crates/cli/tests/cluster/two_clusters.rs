@@ -184,7 +184,7 @@ fn adoption_passes_over_a_run_whose_deletion_one_disk_missed_and_can_be_complete
     cluster.boot(3);
     let is_named =
         || cluster.api.json(0, "/foreign").filter(|it| it.to_string().contains(&cluster.api.addresses[3]));
-    eventually("the late machine", is_named);
+    assert_eq!(eventually("the late machine", is_named)[0]["adoption"], "waiting");
     adopt(&cluster, "unlabelled");
     digest_of(&cluster, KEPT);
     assert_serves_all_parts(&cluster, KEPT);

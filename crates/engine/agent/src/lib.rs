@@ -8,6 +8,8 @@ mod copier;
 #[cfg(test)]
 mod deletion_tests;
 mod disk_health;
+#[cfg(test)]
+mod disk_tests;
 mod drain;
 mod health;
 mod heartbeat_timer;
@@ -426,6 +428,7 @@ impl Agent {
     /// Acts on whatever an input or a tick has made possible, until nothing more follows.
     fn settle(&mut self, now: Duration) {
         let address = self.config.address.clone();
+        self.holdings.set_void(self.disk.voids_copies());
         loop {
             self.send_heartbeat_if_due(now);
             while let Some(task) = self.catalog.next_task(now) {
@@ -469,7 +472,6 @@ impl Agent {
             catalog: self.catalog.report(),
         };
         self.heartbeat.note_sent(now, &heartbeat, self.election.interval);
-        self.holdings.set_void(self.disk.voids_copies());
         let coming = self.outbox.writes.manifests.iter().chain(&self.provenance.undecided);
         let writing = coming.copied().filter(|&run| !self.catalog.is_deleted(run));
         let holdings = self.holdings.since(self.holdings_told, writing.collect());

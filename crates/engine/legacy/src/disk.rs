@@ -1,11 +1,14 @@
 //! Shows a data folder of format 0 as the present build would have written it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{Storage, has_checksum, is_stores_name, manifest_name, with_checksum};
+use tidewarp_checkpoint::{
+    HistoryId, PieceId, PieceKind, RunId, Storage, has_checksum, is_stores_name, manifest_name, run_of,
+    with_checksum,
+};
 use tidewarp_format::{MANIFEST, SCENARIO};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -18,7 +21,7 @@ pub struct Translation {
     disk: SharedStorage,
     /// By their present names.
     files: BTreeMap<String, File>,
-    old_manifests: Vec<String>,
+    pub old_manifests: Vec<String>,
     old_pieces: Vec<String>,
 }
 
@@ -58,6 +61,37 @@ pub fn translate(disk: &SharedStorage, names: &[String]) -> io::Result<Option<Tr
         old_manifests.push(name.clone());
     }
     Ok((!files.is_empty()).then(|| Translation { disk: disk.clone(), files, old_manifests, old_pieces }))
+}
+
+/// Shows the parts of runs whose scenarios are known from other disks, since this one may have lost their manifests or
+/// scenarios. `None` if there are no such parts.
+pub fn name_parts(
+    disk: &SharedStorage,
+    names: &[String],
+    scenarios: &BTreeMap<RunId, u64>,
+) -> Option<Translation> {
+    let rename = |name: &String| {
+        let (run, hash) = part_named(name)?;
+        let history = HistoryId { run, scenario: *scenarios.get(&run)? };
+        Some((PieceId { history, kind: PieceKind::Part, hash }.to_string(), File::Renamed(name.clone())))
+    };
+    let files = BTreeMap::from_iter(names.iter().filter_map(rename));
+    // A manifest that could not be translated would hide its run's files.
+    let runs = BTreeSet::from_iter(files.keys().map(|name| run_of(name)));
+    let is_old =
+        |name: &&String| name.ends_with(".manifest") && !is_stores_name(name) && runs.contains(&run_of(name));
+    let old_manifests = names.iter().filter(is_old).cloned().collect();
+    (!files.is_empty()).then(|| Translation {
+        disk: disk.clone(),
+        files,
+        old_manifests,
+        old_pieces: Vec::new(),
+    })
+}
+
+/// The run and the hash of a part of format 0.
+pub fn part_named(name: &str) -> Option<(RunId, u128)> {
+    run_of(name).zip(hash_in(name)).filter(|(_, hash)| name.ends_with(&format!("-{hash:032x}.parquet")))
 }
 
 impl Translation {

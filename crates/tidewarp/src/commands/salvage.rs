@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use tidewarp_checkpoint::{
-    CheckpointId, Contents, EpochId, FileId, Manifest, Part, PieceKind, PieceRef, PieceStore, RunId,
-    StoreError, positioned,
+    CheckpointId, Contents, EpochId, FileId, HistoryId, Manifest, Part, PieceKind, PieceRef, PieceStore,
+    RunId, StoreError, positioned,
 };
 use tidewarp_format::SCENARIO;
 use tidewarp_model::{Scenario, Table};
@@ -41,9 +41,10 @@ pub struct Options {
 
 pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     let (mut doubts, mut unread_folders) = (Doubts::default(), Doubts::default());
-    let disks = Disks::open(&options.data, &mut unread_folders)?;
+    let mut disks = Disks::open(&options.data, &mut unread_folders)?;
     let manifests = disks.manifests(options.run, &mut doubts)?;
     let manifest = &manifests[0];
+    disks.learn(manifest.history())?;
     let spec = &manifest.spec;
     let scenario = disks.scenario(&manifest.scenario, &mut doubts)?;
     let scenario = scenario.map(|it| Scenario { model_version: manifest.model_version, ..it });
@@ -213,6 +214,16 @@ impl Disks {
         Ok(disks)
     }
 
+    /// See [`SavedFolder::learn`].
+    fn learn(&mut self, history: HistoryId) -> io::Result<()> {
+        for (folder, contents) in &mut self.0 {
+            if folder.learn(&[(history.run, history.scenario)].into()) {
+                contents.pieces.extend(PieceStore(&*folder.storage).contents_of(history.run)?.pieces);
+            }
+        }
+        Ok(())
+    }
+
     /// A disk may have missed a deletion, so each holds for all the folders of its cluster. One with no label may be any's.
     fn pass_over_deleted_runs(&mut self) -> anyhow::Result<()> {
         let (mut owners, mut deleted) = (BTreeSet::new(), BTreeSet::new());
@@ -335,8 +346,14 @@ impl Disks {
 
     /// An earlier manifest of the same run must not pass for all that was saved.
     fn refuse_other_formats(&self, wanted: Option<RunId>) -> anyhow::Result<()> {
-        let unreadable: BTreeMap<_, _> =
-            self.0.iter().flat_map(|(_, contents)| &contents.unreadable).collect();
+        let is_read_elsewhere = |run: RunId, name: &String| {
+            let readable = self.0.iter().filter(|(_, contents)| !contents.unreadable.contains_key(&run));
+            readable.flat_map(|(folder, _)| folder.translated_manifests()).any(|it| it == name)
+        };
+        let unreadable = BTreeMap::from_iter(self.0.iter().flat_map(|(folder, contents)| {
+            let is_needed = move |run| !folder.manifest_names(run).all(|name| is_read_elsewhere(run, name));
+            contents.unreadable.iter().filter(move |&(&run, _)| is_needed(run))
+        }));
         for (&run, unreadable) in unreadable {
             if wanted.is_none_or(|wanted| wanted == run) {
                 let reader = unreadable.reader();

@@ -27,7 +27,8 @@ const MOST_RUNS_IN_AN_ORDER: usize = 10_000;
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Order {
     from: Owner,
-    runs: BTreeSet<RunId>,
+    /// Each with its scenario.
+    runs: BTreeMap<RunId, u64>,
     /// Those that the catalog lacks, and so takes from the other cluster's.
     new: BTreeSet<RunId>,
     with_manifests: bool,
@@ -36,6 +37,7 @@ pub(super) struct Order {
 struct Found {
     from: Owner,
     run: RunId,
+    scenario: u64,
     machines: Vec<Address>,
     /// An error if the cluster cannot yet tell whether the id is taken.
     adoption: Result<Adoption, NoAnswer>,
@@ -95,7 +97,7 @@ pub(super) async fn adopt(
             let new = some.iter().filter(|it| it.kinship.is_none()).map(|it| it.run).collect();
             let order = Order {
                 from: some[0].from,
-                runs: some.iter().map(|it| it.run).collect(),
+                runs: some.iter().map(|it| (it.run, it.scenario)).collect(),
                 new,
                 with_manifests,
             };
@@ -137,8 +139,8 @@ impl Api {
             self.portions_of(&machine).await.map(|portions| (machine, portions))
         };
         let answers = stream::iter(machines).map(ask).buffered(MOST_ASKED_AT_ONCE).try_collect::<Vec<_>>();
-        let (mut held, mut deleted) = (BTreeMap::<_, (BTreeSet<u64>, Vec<Address>)>::new(), BTreeSet::new());
-        let mut inherited = Vec::new();
+        let (mut held, mut deleted) = (BTreeMap::<_, BTreeSet<u64>>::new(), BTreeSet::new());
+        let (mut inherited, mut holders) = (Vec::new(), BTreeMap::<_, Vec<Address>>::new());
         for (machine, portions) in answers.await.map_err(Failure::unsure)? {
             // A run that lies beside its parent's tombstone is a later one with that id. Any other may have missed it.
             for (portion, parent) in portions.iter().filter_map(|it| Some((it, Some(it.parent?)))) {
@@ -149,10 +151,11 @@ impl Api {
             }
             for portion in portions {
                 deleted.extend(portion.deleted.into_iter().map(|run| (portion.owner, run)));
+                for &run in BTreeSet::from_iter(portion.runs.keys().chain(&portion.with_pieces)) {
+                    holders.entry((portion.owner, run)).or_default().push(machine.clone());
+                }
                 for (run, scenarios) in portion.runs {
-                    let (all, holders) = held.entry((portion.owner, run)).or_default();
-                    all.extend(scenarios);
-                    holders.push(machine.clone());
+                    held.entry((portion.owner, run)).or_default().extend(scenarios);
                 }
             }
         }
@@ -161,7 +164,9 @@ impl Api {
         held.retain(|key, _| !deleted.contains(key));
         let record = self.record().await?;
         let judge = move |agent: &Agent| {
-            let judge = |((from, run), (scenarios, machines)): (_, (BTreeSet<u64>, _))| {
+            let judge = |((from, run), scenarios): (_, BTreeSet<u64>)| {
+                let machines = holders.remove(&(from, run)).unwrap_or_default();
+                let scenario = scenarios.first().copied().unwrap_or_default();
                 let is_same = |own: HistoryId| scenarios.iter().all(|&scenario| scenario == own.scenario);
                 let adoption = match agent.published(&record, run) {
                     Ok(entry) if is_same(entry.history) => Ok(Adoption::Adopted),
@@ -170,7 +175,7 @@ impl Api {
                     Err(NoAnswer::Deleted) => Ok(Adoption::DeletedHere),
                     Err(doubt) => Err(doubt),
                 };
-                Found { from, run, machines, adoption, kinship: None }
+                Found { from, run, scenario, machines, adoption, kinship: None }
             };
             held.into_iter().map(judge).collect()
         };
@@ -215,8 +220,8 @@ impl Api {
             BTreeMap::from_iter(runs.filter_map(|run| Some((run, agent.published(&record, run).ok()?))))
         };
         let entries = &self.context.agent.inspect(look_up).await;
-        let runs = BTreeSet::from_iter(entries.keys().copied());
-        let copies = self.at_home(move |home| home.foreign_copies(|run| runs.contains(&run)));
+        let runs = BTreeMap::from_iter(entries.values().map(|it| (it.run(), it.history.scenario)));
+        let copies = self.at_home(move |home| home.foreign_copies(&runs));
         let judge = |copy: ForeignCopy| async move {
             let entry = &entries[&copy.run];
             let kinship = match copy.kinship_by(entry) {
@@ -245,7 +250,7 @@ impl Api {
                 return Ok(None);
             }
             let Saved { mut runs, .. } = Saved::read(home, &machine)?;
-            runs.shares.retain(|it| order.runs.contains(&it.manifest.history.run));
+            runs.shares.retain(|it| order.runs.contains_key(&it.manifest.history.run));
             let catalog = Stored { catalog: home.entries_of(order.from, &order.new)?, ..Stored::default() };
             Ok(Some(Saved { runs, catalog }))
         };

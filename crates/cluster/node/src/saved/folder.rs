@@ -1,13 +1,13 @@
 //! One folder of checkpoints, and the empty files that say whose it is.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use tidewarp_catalog::files;
-use tidewarp_checkpoint::{ClusterId, Lineage, PieceStore, RunId, Tombstones, is_stores_name};
-use tidewarp_legacy::disk::{Translation, translate};
+use tidewarp_checkpoint::{ClusterId, Lineage, PieceStore, RunId, Tombstones, is_stores_name, run_of};
+use tidewarp_legacy::disk::{Translation, name_parts, translate};
 
 use super::{DataFolder, Volume, half_moved};
 use crate::Bucket;
@@ -60,6 +60,25 @@ impl SavedFolder {
         let mut folder = Self { names, storage, owner: None, suffix, translation };
         folder.owner = folder.marks(LABEL).max();
         Ok(folder)
+    }
+
+    /// Tells it the scenarios of some runs, which it needs to show their parts of format 0. Says whether it has any.
+    pub fn learn(&mut self, scenarios: &BTreeMap<RunId, u64>) -> bool {
+        let Some(translation) = name_parts(&self.storage, &self.names, scenarios).map(Arc::new) else {
+            return false;
+        };
+        (self.storage, self.translation) = (translation.clone(), Some(translation));
+        true
+    }
+
+    /// As they are on the disk, in whatever format.
+    pub fn manifest_names(&self, run: RunId) -> impl Iterator<Item = &String> {
+        self.names.iter().filter(move |name| run_of(name) == Some(run) && name.ends_with(".manifest"))
+    }
+
+    /// Those of format 0 that it can read.
+    pub fn translated_manifests(&self) -> impl Iterator<Item = &String> {
+        self.translation.iter().flat_map(|it| &it.old_manifests)
     }
 
     /// Whose the manifests are that this record saved here.

@@ -33,15 +33,16 @@ pub(crate) struct ForeignCopy {
 
 impl ForeignCopy {
     pub(super) fn all_in(
-        folder: &SavedFolder,
+        folder: &mut SavedFolder,
         home: &dyn Storage,
-        is_wanted: impl Fn(RunId) -> bool,
+        runs: &BTreeMap<RunId, u64>,
     ) -> io::Result<Vec<Self>> {
+        folder.learn(runs);
         let (store, at_home) = (PieceStore(&*folder.storage), BTreeSet::from_iter(home.list()?));
         let (contents, mut copies) = (store.contents()?, BTreeMap::new());
         let manifests = contents.manifests.iter().map(|&(run, id)| FileId::Manifest(run, id));
         let files = manifests.chain(contents.pieces.iter().copied().map(FileId::Piece));
-        for file in files.filter(|file| is_wanted(file.run())) {
+        for file in files.filter(|file| runs.contains_key(&file.run())) {
             let copy = copies.entry(file.run()).or_insert_with(|| Self::new(folder.owner, file.run()));
             let name = file.to_string();
             let is_better = || {

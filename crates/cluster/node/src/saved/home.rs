@@ -13,6 +13,7 @@ use tidewarp_catalog::{Catalog, Item};
 use tidewarp_checkpoint::{
     ClusterId, FileId, Parcel, PieceStore, RunId, Storage, Tombstone, Tombstones, is_stores_name,
 };
+use tidewarp_legacy::disk::part_named;
 
 use super::folder::{DELETED_BY, HEIR_OF, LABEL, folder_of, suffix_for};
 use super::{ForeignCopy, Origin, Owner, SavedFolder, Volume, half_moved};
@@ -40,6 +41,8 @@ pub(crate) struct Portion {
     pub parent: Option<ClusterId>,
     /// Each with the scenarios that its pieces name.
     pub runs: BTreeMap<RunId, BTreeSet<u64>>,
+    /// Those of which it has pieces, with or without a manifest.
+    pub with_pieces: BTreeSet<RunId>,
     pub deleted: BTreeSet<RunId>,
 }
 
@@ -106,6 +109,8 @@ impl Home {
             portion.parent = portion.parent.or(folder.parent());
             let contents = PieceStore(&*folder.storage).contents()?;
             contents.manifests.iter().for_each(|&(run, _)| _ = portion.runs.entry(run).or_default());
+            let old_parts = folder.names.iter().filter_map(|name| Some(part_named(name)?.0));
+            portion.with_pieces.extend(contents.pieces.iter().map(|it| it.history.run).chain(old_parts));
             for history in contents.pieces.iter().map(|piece| piece.history) {
                 portion
                     .runs
@@ -130,20 +135,29 @@ impl Home {
         Ok(ids)
     }
 
-    /// What the other folders have of these runs.
-    pub(crate) fn foreign_copies(&self, is_wanted: impl Fn(RunId) -> bool) -> io::Result<Vec<ForeignCopy>> {
+    /// What the other folders have of these runs, each given with its scenario.
+    pub(crate) fn foreign_copies(&self, runs: &BTreeMap<RunId, u64>) -> io::Result<Vec<ForeignCopy>> {
         let mut copies = Vec::new();
-        for folder in SavedFolder::all_on(&*self.volume)?.iter().filter(|it| it.owner != Some(self.cluster)) {
-            copies.extend(ForeignCopy::all_in(folder, self, &is_wanted)?);
+        for mut folder in
+            SavedFolder::all_on(&*self.volume)?.into_iter().filter(|it| it.owner != Some(self.cluster))
+        {
+            copies.extend(ForeignCopy::all_in(&mut folder, self, runs)?);
         }
         Ok(copies)
     }
 
     /// Takes in the pieces of these runs, and perhaps their manifests, by which the cluster then finds them. A file of the
     /// home is replaced only if it is damaged, and the other is not.
-    pub(crate) fn adopt(&self, from: Owner, runs: &BTreeSet<RunId>, with_manifests: bool) -> io::Result<()> {
-        for folder in SavedFolder::all_on(&*self.volume)?.into_iter().filter(|folder| folder.owner == from) {
-            let copies = ForeignCopy::all_in(&folder, self, |run| runs.contains(&run))?;
+    pub(crate) fn adopt(
+        &self,
+        from: Owner,
+        runs: &BTreeMap<RunId, u64>,
+        with_manifests: bool,
+    ) -> io::Result<()> {
+        for mut folder in
+            SavedFolder::all_on(&*self.volume)?.into_iter().filter(|folder| folder.owner == from)
+        {
+            let copies = ForeignCopy::all_in(&mut folder, self, runs)?;
             let (present, place) = (BTreeSet::from_iter(self.list()?), self.labelled()?);
             let take = |files: Vec<FileId>| {
                 let (copied, linked): (Vec<_>, Vec<_>) = files

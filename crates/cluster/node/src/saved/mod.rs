@@ -9,6 +9,8 @@
 //! In neither case does the other cluster's deletion become this one's. It only keeps that cluster's own run out,
 //! and a parent's keeps the id from being used again.
 
+#[cfg(test)]
+mod adoption_tests;
 mod folder;
 mod foreign;
 mod half_moved;

@@ -17,8 +17,8 @@ use super::*;
 use crate::RealDisk;
 use crate::os::SharedStorage;
 
-const HERE: ClusterId = ClusterId(0xa);
-const THERE: ClusterId = ClusterId(0xb);
+pub(super) const HERE: ClusterId = ClusterId(0xa);
+pub(super) const THERE: ClusterId = ClusterId(0xb);
 
 /// It takes only so many more changes, and if it is full, only empty files.
 struct Frail<T> {
@@ -54,6 +54,10 @@ impl Storage for Frail<SharedStorage> {
         self.change()?.delete(name)
     }
     fn move_file(&self, from: &str, to: &str) -> io::Result<()> {
+        // An object store takes two steps, and is never full.
+        if !self.is_full {
+            self.put(to, &self.get(from)?)?;
+        }
         self.change()?.move_file(from, to)
     }
 }
@@ -71,7 +75,7 @@ impl Volume for Frail<DataFolder> {
     }
 }
 
-fn home(data: &Path, cluster: ClusterId) -> Home {
+pub(super) fn home(data: &Path, cluster: ClusterId) -> Home {
     Home::open(Box::new(DataFolder(data.into())), cluster).unwrap()
 }
 
@@ -153,6 +157,50 @@ fn an_inheritance_may_be_cut_short_anywhere_and_brings_no_deletion_even_on_a_ful
                 .any(|it| it.owner == Some(THERE) && it.deleted.contains(&RunId(3)))
         );
     }
+}
+
+#[test]
+fn an_inheritance_that_meets_an_error_is_finished_with_or_without_a_restart_and_hides_no_later_run() {
+    let cases = [ClusterId(1), THERE].into_iter().flat_map(|it| [(it, false), (it, true)]);
+    for ((parent, restarts), changes) in cases.flat_map(|it| (0..20).map(move |changes| (it, changes))) {
+        let data = tempfile::tempdir().unwrap();
+        keep_piece(&home(data.path(), parent), 1);
+        keep_piece(&home(data.path(), HERE), 2);
+        let changes_left = Arc::new(AtomicUsize::new(changes));
+        let volume = Frail {
+            real: DataFolder(data.path().into()),
+            is_full: false,
+            changes_left: changes_left.clone(),
+        };
+        let mut own = Home::open(Box::new(volume), HERE).unwrap();
+        own.inherit(parent, &tombstones(&[]), &BTreeSet::new()).ok();
+        changes_left.store(usize::MAX, Relaxed);
+        keep_piece(&own, 3);
+        if restarts {
+            own = home(data.path(), HERE);
+        }
+        own.inherit(parent, &tombstones(&[]), &BTreeSet::new()).unwrap();
+        assert_eq!(runs_on(&own), [1, 2, 3], "{parent} {restarts} {changes}");
+        assert!(!own.list().unwrap().contains(&format!("cluster-{parent}")));
+        assert_eq!(runs_on(&home(data.path(), HERE)), [1, 2, 3]);
+    }
+}
+
+#[test]
+fn an_id_that_an_earlier_release_let_be_used_again_is_not_deleted_by_changing_the_hosts_back() {
+    let (data, none) = (tempfile::tempdir().unwrap(), tombstones(&[]));
+    keep_deletions(&home(data.path(), HERE), &[1, 2]);
+    let between = home(data.path(), THERE);
+    between.inherit(HERE, &none, &BTreeSet::new()).unwrap();
+    assert_eq!(between.used_ids().unwrap().retired, [RunId(1), RunId(2)].into());
+    keep_piece(&between, 1);
+
+    let back = home(data.path(), HERE);
+    back.inherit(THERE, &none, &[RunId(1)].into()).unwrap();
+    assert_eq!((runs_on(&back), deleted(&back)), (vec![1], vec![2]));
+    let third = home(data.path(), ClusterId(0xc));
+    third.inherit(HERE, &none, &BTreeSet::new()).unwrap();
+    assert_eq!(runs_on(&third), [1]);
 }
 
 #[test]

@@ -108,3 +108,12 @@ fn a_copy_that_has_lost_any_file_claims_no_more_than_it_has_and_one_that_cannot_
         assert!(files::read(&disk).is_err());
     }
 }
+
+#[test]
+fn a_segment_that_is_replaced_while_it_is_read_hides_no_deletion() {
+    let (disk, run) = (Files::default(), RunId(1));
+    let catalog = [Item::Deleted(Tombstone { run, copies: 2 })].into_iter().collect();
+    files::write(&disk, Stored { catalog, ..Stored::default() }, [run].into()).unwrap();
+    let move_once_listed = |name: &str| name == "moved" || disk.move_file(name, "moved").is_ok();
+    assert!(files::read_where(&disk, move_once_listed).unwrap().catalog.is_deleted(run));
+}

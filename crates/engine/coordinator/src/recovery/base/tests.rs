@@ -155,3 +155,13 @@ fn a_submission_begins_at_the_start_with_the_standing_that_it_was_given() {
         );
     }
 }
+
+#[test]
+fn no_checkpoint_is_taken_that_contradicts_the_published_one() {
+    let (published, rival) = (manifest(1, FINAL), Manifest { event_digest: 1, ..manifest(9, FINAL) });
+    let (entry, manifests) = (entry(&published, Current), [published, rival].map(Arc::new));
+    for goal in [Repair, Resume, Recompute, GoOn, Hold] {
+        let base = choose(goal, Some(&entry), &manifests, |_| true, SAME).unwrap();
+        assert_eq!(base.manifest.as_ref(), Some(&manifests[0]));
+    }
+}

@@ -1,0 +1,55 @@
+use std::collections::BTreeMap;
+use std::fs;
+
+use tidewarp_checkpoint::{Manifest, PieceStore, RunId, Storage};
+use tidewarp_fixtures::{FINAL, HISTORY, epoch, manifest};
+
+use super::tests::{HERE, THERE, home};
+use super::{Home, Kinship};
+
+fn keep(disk: &Home, manifest: &Manifest) {
+    manifest.pieces().for_each(|piece| PieceStore(disk).keep_piece(piece.id, b"").unwrap());
+    PieceStore(disk).keep_manifest(manifest).unwrap();
+}
+
+fn runs() -> BTreeMap<RunId, u64> {
+    [(HISTORY.run, HISTORY.scenario)].into()
+}
+
+fn kinship(own: &Home, published: &Manifest) -> Kinship {
+    own.foreign_copies(&runs()).unwrap()[0].kinship_with(published)
+}
+
+#[test]
+fn a_folder_is_needed_while_the_home_lacks_a_piece_or_has_it_damaged() {
+    for published in [manifest(1, 50), manifest(1, FINAL)] {
+        let data = tempfile::tempdir().unwrap();
+        keep(&home(data.path(), THERE), &published);
+        let own = home(data.path(), HERE);
+        for (piece, is_damaged) in published.pieces().flat_map(|it| [(it.id, false), (it.id, true)]) {
+            own.delete(&piece.to_string()).ok();
+            if is_damaged {
+                fs::write(data.path().join(format!("saved-{HERE}/{piece}")), "decay").unwrap();
+                assert!(PieceStore(&own).piece(piece).is_err());
+            }
+            assert_eq!(kinship(&own, &published), Kinship::Needed, "{piece}");
+            own.adopt(Some(THERE), &runs(), true).unwrap();
+            assert_eq!(kinship(&own, &published), Kinship::Redundant, "{piece}");
+            PieceStore(&own).piece(piece).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_namesake_is_taken_in_only_if_its_rows_cannot_differ() {
+    let data = tempfile::tempdir().unwrap();
+    keep(&home(data.path(), THERE), &manifest(9, FINAL));
+    let own = home(data.path(), HERE);
+    let anew = |gvt| Manifest { submitted_in: epoch(2), model_version: Some(7).into(), ..manifest(2, gvt) };
+    assert_eq!(kinship(&own, &Manifest { event_digest: 1, ..anew(FINAL) }), Kinship::Rival);
+    assert_eq!(kinship(&own, &anew(50)), Kinship::Rival);
+    keep(&own, &manifest(1, 50));
+    assert_eq!(kinship(&own, &manifest(1, 50)), Kinship::Needed);
+    keep(&own, &anew(FINAL));
+    assert_eq!(kinship(&own, &anew(FINAL)), Kinship::Redundant);
+}

@@ -1,0 +1,112 @@
+//! An idle agent, and what it finds out about its disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewarp_checkpoint::{DiskSummary, FileId, Manifest, PieceStore, RunId};
+use tidewarp_fixtures::{FINAL, Files, HISTORY, config, epoch, manifest};
+use tidewarp_kernel::Catalog;
+use tidewarp_messages::timing::{DISK_DEATH, DISK_RETRY, SCRUB, SCRUB_PASS, TICK};
+use tidewarp_messages::{Message, ToCoordinator};
+
+use crate::catalog_keeper::CatalogKeeper;
+use crate::holdings::Holdings;
+use crate::scrubber::Scrubber;
+use crate::task::Task;
+use crate::{Agent, AgentInput, AgentOutput, BlockingTask, Saved};
+
+struct Machine {
+    agent: Agent,
+    disk: Files,
+    now: Duration,
+    hangs: bool,
+    tasks: Vec<BlockingTask>,
+}
+
+fn held_here(run: RunId) -> Manifest {
+    let mut manifest = manifest(1, FINAL);
+    manifest.pieces_mut().for_each(|it| (it.id.history.run, it.holders) = (run, vec!["a".into()]));
+    manifest
+}
+
+impl Machine {
+    fn new() -> Self {
+        let (disk, manifest) = (Files::default(), held_here(HISTORY.run));
+        manifest.pieces().for_each(|piece| PieceStore(&disk).keep_piece(piece.id, b"").unwrap());
+        PieceStore(&disk).keep_manifest(&manifest).unwrap();
+        let agent = Agent::new(config(), Saved::read(&disk, &"a".into()).unwrap(), Duration::ZERO);
+        Self { agent, disk, now: Duration::ZERO, hangs: false, tasks: Vec::new() }
+    }
+
+    /// Whether it then claims its copies, and whether it would take more.
+    fn claims_after(&mut self, time: Duration) -> (bool, bool) {
+        let (end, catalog): (_, Catalog) = (self.now + time, Arc::new(|_| unreachable!("no run has work")));
+        while self.now < end {
+            self.now += TICK;
+            self.agent.tick(self.now);
+            while let Some(output) = self.agent.poll_output() {
+                self.tasks.extend(if let AgentOutput::BlockingTask(task) = output {
+                    Some(task)
+                } else {
+                    None
+                });
+            }
+            for task in self.tasks.extract_if(.., |_| !self.hangs) {
+                self.agent.handle(self.now, AgentInput::TaskDone(task.run(&self.disk, &catalog)));
+            }
+        }
+        let runs = self.agent.holdings.since(0, Vec::new()).runs;
+        (runs[0].1.manifests.iter().any(|it| !it.own_copysets.is_empty()), self.agent.disk.fault().is_none())
+    }
+}
+
+#[test]
+fn a_disk_holds_no_copies_while_it_hangs() {
+    let mut machine = Machine::new();
+    assert_eq!(machine.claims_after(SCRUB), (true, true));
+    machine.hangs = true;
+    assert_eq!(machine.claims_after(3 * SCRUB + DISK_DEATH), (false, false));
+    machine.hangs = false;
+    assert_eq!(machine.claims_after(2 * DISK_RETRY), (true, true));
+}
+
+#[test]
+fn a_disk_that_takes_writes_gets_no_copies_while_it_fails_its_reads() {
+    let mut machine = Machine::new();
+    assert_eq!(machine.claims_after(SCRUB), (true, true));
+    machine.disk.failing.set(Some(""));
+    (0..3).for_each(|_| assert_eq!(machine.claims_after(SCRUB_PASS), (false, false)));
+    machine.disk.failing.set(None);
+    assert_eq!(machine.claims_after(2 * SCRUB), (true, true));
+}
+
+#[test]
+fn a_piece_that_is_still_coming_in_counts_as_headway() {
+    let mut agent = Machine::new().agent;
+    let message = Message::Enrol { epoch: epoch(2), history: HISTORY };
+    agent.handle(Duration::ZERO, AgentInput::Message { from: "b".into(), message });
+    agent.handle(Duration::ZERO, AgentInput::Arriving(epoch(2)));
+    let is_headway = |it| matches!(it, Message::ToCoordinator { body: ToCoordinator::Headway, .. });
+    let mut outputs = std::iter::from_fn(|| agent.poll_output());
+    assert!(outputs.any(|it| if let AgentOutput::Send { message, .. } = it {
+        is_headway(message)
+    } else {
+        false
+    }));
+}
+
+#[test]
+fn every_pass_reads_the_files_in_one_order_as_others_come() {
+    let (mut scrubber, mut holdings) = (Scrubber::new(), Holdings::new("a".into(), DiskSummary::default()));
+    let catalog = CatalogKeeper::new(Duration::ZERO, Default::default());
+    (0..10).for_each(|run| holdings.add_manifest(&held_here(RunId(2 * run))));
+    let order_of = |pass: u32| -> Vec<FileId> {
+        holdings.add_manifest(&held_here(RunId((2 * pass + 1).into())));
+        let task = scrubber.next_task(SCRUB_PASS * pass, &holdings, &catalog, 1000);
+        scrubber.note_done(Vec::new());
+        let Some(Task::Scrub { unread, .. }) = task else { panic!("a pass is due") };
+        unread.into_iter().filter(|file| file.run().0 % 2 == 0).collect()
+    };
+    let orders = Vec::from_iter((0..5).map(order_of));
+    assert!(orders.iter().all(|order| order.len() == 30 && *order == orders[0]));
+}
