@@ -216,7 +216,7 @@ impl Api {
         let portions = self.at_home(Home::portions).await.map_err(Failure::unsure)?;
         let record = self.record().await?;
         let look_up = move |agent: &Agent| {
-            let runs = portions.into_iter().flat_map(|it| it.runs.into_keys());
+            let runs = portions.into_iter().flat_map(|it| it.runs.into_keys().chain(it.with_pieces));
             BTreeMap::from_iter(runs.filter_map(|run| Some((run, agent.published(&record, run).ok()?))))
         };
         let entries = &self.context.agent.inspect(look_up).await;
