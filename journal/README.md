@@ -72,6 +72,8 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [ages](ages.md) | How does `--keep` know a run's age, if no clock can be trusted? |
 | [members](members.md) | Which machines can end a run's epoch, who may share one, and when does a coordinator step down? |
 | [disk-identity](disk-identity.md) | Whose is a disk, and whose is a record? |
+| [one-id-one-run](one-id-one-run.md) | How does a run's id keep its meaning through adoption and changes of hosts? |
+| [sound-disks](sound-disks.md) | When does a disk count as holding a copy? |
 | [deletion](deletion.md) | How is a run removed from disks that are not there? |
 | [bounds](bounds.md) | What can a client, a model or 600 machines make an agent hold or do? |
 | [security](security.md) | What must one folder of credentials do? |

@@ -53,3 +53,14 @@ fn a_namesake_is_taken_in_only_if_its_rows_cannot_differ() {
     keep(&own, &anew(FINAL));
     assert_eq!(kinship(&own, &anew(FINAL)), Kinship::Redundant);
 }
+
+#[test]
+fn a_repeated_adoption_replaces_no_good_piece() {
+    let (data, part) = (tempfile::tempdir().unwrap(), manifest(1, FINAL).parts[0][0].piece.id);
+    let (old, own) = (home(data.path(), THERE), home(data.path(), HERE));
+    for bytes in ["", "decay"] {
+        old.put(&format!("{}-1-1-{:032x}.parquet", HISTORY.run, part.hash), bytes.as_bytes()).unwrap();
+        own.adopt(Some(THERE), &runs(), true).unwrap();
+        PieceStore(&own).piece(part).unwrap();
+    }
+}

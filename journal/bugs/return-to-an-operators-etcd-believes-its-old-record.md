@@ -1,0 +1,15 @@
+# A cluster that returned to an operator's etcd believed its old record
+
+**Who found it.** Independent testing of the operator's tools.
+
+**How it showed.** After a spell on the agents' own etcd, a finished run was running again, another got 404, and a deleted one was listed.
+
+**The cause.** The old record bore the cluster's id. Its entries reached the disks, and so barred their relabelling.
+
+**The fix.** An agent whose disk may yet be relabelled neither answers from a record nor builds on it, unless it has heard that record's coordinator. Before the first disk is relabelled, such a record is emptied.
+
+**The test.** `a_record_that_was_left_in_an_operators_etcd_is_not_believed_on_the_return` in `crates/cli/tests/cluster/changed_hosts.rs`.
+
+**The cost.** A relabelling waits for the operator's etcd, and may cause one more election.
+
+**What is left.** By reading, an agent with an empty disk, or one that sat out the whole spell, still believes the old record if it is started first. Only an id that the cluster keeps for life can cure that.
