@@ -123,6 +123,20 @@ fn one_agents_unreadable_folder_in_a_store_hides_no_other_and_may_have_more() {
 }
 
 #[test]
+fn an_unreadable_folder_leaves_in_doubt_which_run_is_the_latest() {
+    let rig = Rig::new();
+    rig.ok(&format!("run {PHOLD} --workers 2 --out out"));
+    fs::create_dir_all(rig.path("other/saved")).unwrap();
+    let _unreadable = std::os::unix::net::UnixListener::bind(rig.path("other/saved/tombstones")).unwrap();
+    rig.start("salvage other out/machines/0 --out latest").exits_with(3).says("could not be read");
+    rig.ok(&format!(
+        "salvage other out/machines/0 --run {} --out named",
+        crate::deleting::id_of(&rig, "out")
+    ));
+    rig.assert_results("latest", &rig.results("out"));
+}
+
+#[test]
 fn agents_name_a_read_that_fails_too() {
     let rig = Rig::new();
     let machines = crate::cluster::Machines::start(&rig);

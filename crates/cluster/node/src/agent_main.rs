@@ -204,6 +204,7 @@ fn open_disk(
 ) -> anyhow::Result<(SharedStorage, Option<Arc<Home>>)> {
     let (volume, first_folder): (Box<dyn Volume>, _) = match &options.store {
         Some(url) => {
+            check_has_no_runs(&options.data, &identity.address)?;
             let bucket = Bucket::open(url).context("--store")?;
             let folder = bucket.of_agent(&identity.address).mounted_folder();
             (Box::new(AgentInBucket(bucket, identity.address.clone())), folder)
@@ -225,6 +226,21 @@ fn open_disk(
     }
     let home = Arc::new(Home::open(volume, identity.cluster).context(UNREADABLE)?);
     Ok((home.clone(), Some(home)))
+}
+
+/// An agent with a store would neither serve nor count the runs on its own disk, and `drain` would give them up.
+fn check_has_no_runs(data: &std::path::Path, address: &str) -> anyhow::Result<()> {
+    let disk = DataFolder(data.into());
+    for suffix in disk.suffixes().context(UNREADABLE)? {
+        let names = disk.open(&suffix).list().context(UNREADABLE)?;
+        anyhow::ensure!(
+            !names.iter().any(|name| tidewarp_checkpoint::run_of(name).is_some()),
+            "{}{suffix} holds runs, which --store would hide. Move its files to the store's subfolder \
+             {address}{suffix}, or leave out --store",
+            data.join(crate::RealDisk::FOLDER).display()
+        );
+    }
+    Ok(())
 }
 
 fn start_logging(format: LogFormat) {

@@ -84,7 +84,8 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     folder.write_summary(&summary)?;
     tell_of_moves(&folder);
     say(closing_report(&folder, spec, &summary))?;
-    if summary.reason.is_some() || scenario.is_none() {
+    // Such a folder may hold more of this run, or a later run.
+    if summary.reason.is_some() || scenario.is_none() || options.run.is_none() {
         doubts.0.extend(unread_folders.0);
     }
     if let Some(reason) = doubts.beside(summary.reason.filter(|_| !missing.is_empty())) {
