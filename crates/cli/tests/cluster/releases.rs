@@ -120,7 +120,9 @@ fn disks_of_format_0_give_their_parts_though_their_manifests_or_scenarios_are_da
     (0..3).for_each(|machine| fs::remove_dir_all(cluster.data(machine).join("saved")).unwrap());
     let listing = eventually("the parts", || cluster.api.json(0, &format!("/runs/{run}/tables/trips/parts")));
     let fetch = |part: &Value| {
-        eventually("a part", || cluster.api.get(0, &format!("/pieces/{}", part["piece"].as_str().unwrap())))
+        eventually("a part", || {
+            cluster.api.get(0, part["url"].as_str().unwrap().split_once(":7400").unwrap().1)
+        })
     };
     assert!(listing["parts"].as_array().unwrap().iter().map(fetch).eq(wanted));
 }
