@@ -19,10 +19,9 @@ for_each_release!(
     ]
 );
 for_each_release!(
-    [studies_of_d2a2f1a, studies_of_bd93a2d, studies_of_ca1633c],
+    [studies_of_d2a2f1a, studies_of_bd93a2d, studies_of_ca1633c, studies_of_9ef12375],
     [finished_ones_keep_their_figures, unfinished_ones_are_carried_on]
 );
-for_each_release!([studies_of_9ef12375], [finished_ones_keep_their_figures]);
 
 fn rig_with(release: &str) -> Rig {
     let rig = Rig::new();
