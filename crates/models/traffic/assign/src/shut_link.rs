@@ -89,6 +89,12 @@ impl Router {
         self.after(arc, depart, elapsed_ms).saturating_add(self.risk_ms(arc, depart + Time::from(elapsed_ms)))
     }
 
+    /// What a [close call](Self::is_close_call) costs if it just gets through.
+    pub(crate) fn uncaught_ms(&self, start: Start, route: &[ArcId]) -> Option<u32> {
+        let sooner = Start { depart: start.depart.saturating_sub(DOUBT_MS), ..start };
+        self.is_close_call(start, route).then(|| Some(self.reach(sooner, route.iter().copied())?.cost_ms))?
+    }
+
     /// Whether these times cannot tell if a route is caught by a closure.
     pub(crate) fn is_close_call(&self, start: Start, route: &[ArcId]) -> bool {
         let clock = |arc, elapsed_ms| {

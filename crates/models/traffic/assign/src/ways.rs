@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use tidewarp_model::{Array, EarlierRun, LpId, LpSet};
-use tidewarp_traffic::{Link, WayLink, choice_tables};
+use tidewarp_traffic::{Edition, Link, WayLink, choice_tables};
 
 use crate::junctions::Junctions;
 use crate::region::Region;
@@ -19,7 +19,7 @@ pub struct Ways {
     follows_merge: Array<u8>,
     /// By fork, and then by position.
     pub steps: Array<Step>,
-    /// The far end of each, and the near one if that is a junction, with its place among them, in order.
+    /// The far end of each, and the near one unless that is its fork, with its place among them, in order.
     ends: Array<[u32; 2]>,
 }
 
@@ -95,8 +95,8 @@ impl Ways {
             let forks = Vec::from_iter(forks().into_iter().filter(enters_region));
             let steps = Self::walk(roads, graph, &follows_merge, &forks, &Junctions::read(graph, loading));
             let mut ends = Vec::from_iter(steps.iter().zip(0..).map(|(step, place)| [step.to, place]));
-            let beyond_junctions = steps.iter().zip(0..).filter(|(step, _)| step.follows_junction());
-            ends.extend(beyond_junctions.map(|(step, place)| [step.from, place]));
+            let beyond_forks = steps.iter().zip(0..).filter(|(step, _)| step.from != step.fork);
+            ends.extend(beyond_forks.map(|(step, place)| [step.from, place]));
             ends.sort_unstable();
             (steps.into(), ends.into())
         });
@@ -124,6 +124,11 @@ impl Ways {
                 let mut last: Option<Step> = None;
                 for (from, arc) in arcs.take(longest) {
                     let link = link_from(roads, from, graph.link(arc));
+                    // One clock cannot stand for several queues.
+                    let is_split = roads.rulebook().is_some_and(|it| it.lane_groups(link.id).len() > 1);
+                    if is_split && last.is_some() && roads.edition >= Edition::Corrections {
+                        break;
+                    }
                     let junction_after = last.filter(|_| stretches.contains(&(from, arc)));
                     let is_joined = junction_after.is_some_and(|last| junctions.many_join(last.arc, arc));
                     last = Some(Step {

@@ -13,11 +13,19 @@ pub enum Edition {
     IncidentWaits,
     PlacesGivenBack,
     HeadwaysRepaid,
+    /// With the corrections that `docs/reference/formats.md` lists.
+    Corrections,
 }
 
 impl Edition {
-    const ALL: [Self; 5] =
-        [Self::Original, Self::First, Self::IncidentWaits, Self::PlacesGivenBack, Self::HeadwaysRepaid];
+    const ALL: [Self; 6] = [
+        Self::Original,
+        Self::First,
+        Self::IncidentWaits,
+        Self::PlacesGivenBack,
+        Self::HeadwaysRepaid,
+        Self::Corrections,
+    ];
 
     /// The last that runs did not note.
     const LAST_UNNOTED: Self = Self::HeadwaysRepaid;

@@ -9,9 +9,6 @@ use crate::study::{expanded, percent, unfinished_warning};
 /// A case's mean gap may be this many times the study's goal, but within these bounds.
 const TOLERATED_GOALS: f64 = 2.0;
 const TOLERATED_GAPS: [f64; 2] = [0.02, 0.05];
-/// A case has settled whatever its gap if its hours keep within this share under each seed, although drivers switch. They then only
-/// take each other's places, as in the queues for a town's only bridge. The margin for drift allows for the gap.
-const STEADY_SHARE: f64 = 0.002;
 
 /// Why a comparison gives no verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,8 +36,7 @@ pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -
     let gap = mean(all.iter().map(|iteration| iteration.gap));
     let unfinished = all.iter().map(|iteration| expanded(iteration.unfinished, expansion)).max().unwrap_or(0);
     let [least, most] = TOLERATED_GAPS;
-    let is_tolerated =
-        gap <= (TOLERATED_GOALS * goal).clamp(least, most) || seeds.iter().all(|seed| is_steady(seed));
+    let is_tolerated = gap <= (TOLERATED_GOALS * goal).clamp(least, most);
     // A large network blocks some new fork now and then, however long it goes on.
     let is_blocked =
         4 * all.iter().filter(|it| it.has_unchosen_queues() || it.breaks_bans()).count() > all.len();
@@ -67,13 +63,6 @@ pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -
         return None;
     };
     Some(Doubt { cause, case: Some(case.into()), text: format!("In the {case} case: {text}") })
-}
-
-fn is_steady(iterations: &[Iteration]) -> bool {
-    let hours = || iterations.iter().map(Iteration::vehicle_hours);
-    iterations.len() > 2
-        && iterations.iter().all(|iteration| iteration.switched > 0)
-        && hours().fold(0.0, f64::max) <= (1.0 + STEADY_SHARE) * hours().fold(f64::MAX, f64::min)
 }
 
 #[cfg(test)]

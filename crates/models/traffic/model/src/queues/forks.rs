@@ -16,7 +16,7 @@ use super::intersection::Intersection;
 use super::lanes::main_stop_line;
 use crate::incident::{capacity_at, next_opening};
 use crate::rules::Lights;
-use crate::{Network, Settings, Sight, WayLink};
+use crate::{Edition, Network, Settings, Sight, WayLink};
 
 /// An intersection is blocked once its exits have kept so many vehicles from crossing.
 const BLOCKING_CROSSINGS: u64 = 5;
@@ -76,7 +76,9 @@ impl Post {
             if let Some(index) = lps.find(way.link.to) {
                 posts[index].watched.push(way);
             }
-            if let Some(index) = way.junction_after.and(lps.find(way.link.from)) {
+            let is_joined = way.junction_after.is_some()
+                || (way.link.from != way.fork && settings.edition >= Edition::Corrections);
+            if let Some(index) = lps.find(way.link.from).filter(|_| is_joined) {
                 posts[index].crossing.push(way);
             }
         }
@@ -123,6 +125,9 @@ struct Watch {
     unused: [u32; 2],
 }
 
+/// A trip, and the link by which it came to the fork.
+type Driver = (u32, Option<u32>);
+
 /// News is as quick as a vehicle on a short link. On a long one that would make it stale.
 fn news_delay_ms(way: &WayLink) -> Time {
     way.link.free_flow_ms.min(5000).into()
@@ -137,6 +142,10 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     #[inline(always)]
     fn fork(&self) -> Option<&'b Post> {
         self.post().filter(|post| !post.ways.is_empty())
+    }
+
+    fn has_corrected_clocks(&self) -> bool {
+        self.model.settings.edition >= Edition::Corrections
     }
 
     /// The post's cells come before the last of all.
@@ -185,7 +194,8 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     ) -> (u16, N::Route) {
         let (road, Vehicle { trip, origin, links, route, .. }) = (self.approach(approach), vehicle);
         let ready = self.ready_time(approach, road, exit);
-        let (fork, came_by, leaves) = (self.lp.id(), (road.from, road.exit), &self.foresee(post, ready));
+        let (fork, came_by, leaves) =
+            (self.lp.id(), (road.from, road.exit), &self.foresee(post, (trip, Some(road.id)), ready));
         let waited_ms = self.lp.front(approach.into()).map_or(0, |first| { first.since }.age_at(ready));
         let turn = self.model.network.turn(
             &Sight {
@@ -243,13 +253,19 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     }
 
     /// When a vehicle that reaches one of the ways' links at `time` leaves it, by its clock alone.
-    fn by_clock(&self, post: &Post, position: usize, time: Time) -> Time {
+    fn by_clock(&self, post: &Post, position: usize, (trip, came_by): Driver, time: Time) -> Time {
         let (way, road) = &post.ways[position];
         let clock: Clock = cast(self.lp.cells()[self.post_cell(post, 2 * position)]);
         let incidents = self.incidents(road.incidents);
         let (entered, rules) =
             (next_opening(incidents, time), self.model.network.rulebook().map(|it| it.of(road.id)));
+        let (network, is_first) = (&self.model.network, way.link.from == way.fork);
+        let behind = if is_first { came_by } else { Some(post.ways[position - 1].1.id) };
+        let penalty_ms = network.rulebook().filter(|_| self.has_corrected_clocks()).map_or(0, |rulebook| {
+            rulebook.entry(behind.as_slice(), road.id, network.class_of(trip), entered, 0).penalty_ms
+        });
         let at_end = entered
+            + Time::from(penalty_ms)
             + Time::from(self.model.network.replayed_delay_ms(road.from, road.exit, entered))
             + Time::from(rules.map_or(road.free_flow_ms, |it| it.drive_ms(road.free_flow_ms, entered)));
         let crossing = self.next_crossing(road, at_end, clock.leaves as i64 - at_end as i64);
@@ -268,7 +284,7 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     }
 
     /// [`Sight::leaves`].
-    fn foresee(&self, post: &Post, ready: Time) -> Vec<Time> {
+    fn foresee(&self, post: &Post, driver: Driver, ready: Time) -> Vec<Time> {
         let cell = |index| self.lp.cells()[self.post_cell(post, index)];
         let mut leaves = Vec::with_capacity(post.ways.len());
         // If each vehicle needs a whole headway, old news still tells what slight hold-ups have cost a standing queue.
@@ -283,7 +299,7 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
             let is_held = last.held_ms > stretch[stretch.len() - 1].1.headway_ms / 10;
             for (way, road) in stretch {
                 let (position, is_first) = (leaves.len(), way.link.from == way.fork);
-                time = self.by_clock(post, position, if is_first { ready } else { time });
+                time = self.by_clock(post, position, driver, if is_first { ready } else { time });
                 if (is_held || !is_first || are_alike) && self.incidents(road.incidents).is_empty() {
                     let (clock, heard): (Clock, Heard) =
                         (cast(cell(2 * position)), cast(cell(2 * position + 1)));
@@ -308,16 +324,19 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         time: Time,
     ) {
         let (Some(post), Vehicle { trip, route, .. }) = (self.post(), vehicle) else { return };
+        let came_by = came_by.map(|road| road.id);
         if let Some(first) = post.ways.iter().position(|(way, _)| way.way == exit) {
             let way = post.ways[first..].iter().take_while(|(way, _)| way.way == exit);
-            let links = match way.clone().any(|(link, _)| link.junction_after.is_some()) {
+            let has_junction = || way.clone().any(|(link, _)| link.junction_after.is_some());
+            let links = match self.has_corrected_clocks() || has_junction() {
                 true => self.model.network.links_along(&post.ways[first].0, route).into(),
                 false => way.count(),
             };
-            self.advance_clocks(post, first..first + links, trip, time);
+            self.advance_clocks(post, first..first + links, (trip, came_by), time);
         }
-        let came_by = came_by.map(|road| road.id);
-        for way in post.crossing.iter().filter(|way| way.link.exit == exit && way.junction_after != came_by) {
+        let joins =
+            |way: &WayLink| came_by.is_none() || way.junction_after.is_some_and(|it| Some(it) != came_by);
+        for way in post.crossing.iter().filter(|way| way.link.exit == exit && joins(way)) {
             let joined = Message::Joined {
                 position: way.position,
                 links: self.model.network.links_along(way, route),
@@ -331,19 +350,29 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     pub fn hear_of_joining(&mut self, position: usize, links: usize, trip: u32) {
         let Some(post) = self.fork() else { return };
         let before = (0..position).filter(|&before| post.ways[before].0.way == post.ways[position].0.way);
-        let time = before.fold(self.now(), |time, before| self.by_clock(post, before, time));
-        self.advance_clocks(post, position..position + links, trip, time);
+        let time = before.fold(self.now(), |time, before| self.by_clock(post, before, (trip, None), time));
+        self.advance_clocks(post, position..position + links, (trip, None), time);
     }
 
     /// For a vehicle that enters the first of these links at `time`.
-    fn advance_clocks(&mut self, post: &Post, positions: Range<usize>, trip: u32, mut time: Time) {
+    fn advance_clocks(
+        &mut self,
+        post: &Post,
+        positions: Range<usize>,
+        driver @ (trip, _): Driver,
+        mut time: Time,
+    ) {
         let network = &self.model.network;
         let size = network.rulebook().map_or(1.0, |rulebook| rulebook.class(network.class_of(trip)).size);
         for (position, (_, road)) in positions.clone().zip(&post.ways[positions]) {
-            time = self.by_clock(post, position, time);
+            time = self.by_clock(post, position, driver, time);
             let cell = self.post_cell(post, 2 * position);
             let Clock { leaves, sent, held_ms } = cast(self.lp.cells()[cell]);
-            let size_ms = ((size - 1.0) * f64::from(road.headway_ms)) as i64;
+            let headway_ms = match self.has_corrected_clocks() {
+                true => self.for_sample(road, time).headway_despite(self.incidents(road.incidents), time),
+                false => road.headway_ms,
+            };
+            let size_ms = ((size - 1.0) * f64::from(headway_ms)) as i64;
             let saved_up_ms = self.model.network.sample().map_or(0, |sample| {
                 self.for_sample(road, time).saved_up_ms(
                     self.incidents(road.incidents),

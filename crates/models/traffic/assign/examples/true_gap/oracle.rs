@@ -1,13 +1,10 @@
 //! The true gap of a small study's routes: the day is driven again with one driver on another route, for every route of a sample.
-//!
-//!     true_gap SCENARIO END < ROUTES
-//!
-//! Each line has a trip's number, origin, departure and links, in the order of a study's `routes/`. `benchmarks/verdicts/tangles.py` uses it.
 
 use std::collections::{BTreeMap, HashMap};
+use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tidewarp_assign::{ArcId, Graph, Loading, Plans};
 use tidewarp_import::Imported;
 use tidewarp_model::{EarlierRuns, LpId, Model, Scenario};
@@ -42,16 +39,13 @@ fn all_routes(graph: &Graph, from: LpId, to: LpId) -> Vec<Vec<ArcId>> {
     if from == to { vec![Vec::new()] } else { graph.leaving(from).flat_map(by).collect() }
 }
 
-fn main() -> Result<()> {
-    let argument = |index| std::env::args().nth(index).context("usage: true_gap SCENARIO END < ROUTES");
-    let keys = [&format!("end={}", argument(2)?), "loading={plans='plans'}", "output.tables=[trips]"];
-    let scenario = Scenario::load(argument(1)?.as_ref(), &keys)?;
+/// Each trip is its number, origin, departure and links, in the order of a study's `routes/`.
+pub fn true_gap(scenario: &Path, end: &str, trips: &[Vec<u64>]) -> Result<f64> {
+    let keys = [&format!("end={end}"), "loading={plans='plans'}", "output.tables=[trips]"];
+    let scenario = Scenario::load(scenario, &keys)?;
     let graph = Graph::new(&loading(&scenario, &[])?.network.roads);
     let arcs =
         HashMap::<u64, _>::from_iter((0..graph.arcs() as ArcId).map(|arc| (graph.link(arc).into(), arc)));
-    let numbers = |line: &str| line.split(' ').map(str::parse).collect();
-    let trips: Vec<Vec<u64>> =
-        std::io::read_to_string(std::io::stdin())?.lines().map(numbers).collect::<Result<_, _>>()?;
     let own = |trip: &Vec<u64>| plan(&graph, trip, &Vec::from_iter(trip[3..].iter().map(|link| arcs[link])));
     let plans = Vec::from_iter(trips.iter().map(own));
     let (as_driven, mut own_ms, mut best_ms) = (arrivals(&loading(&scenario, &plans)?)?, 0, 0);
@@ -67,6 +61,5 @@ fn main() -> Result<()> {
         }
         (own_ms, best_ms) = (own_ms + as_driven[&trip] - depart, best_ms + soonest - depart);
     }
-    println!("{}", own_ms as f64 / best_ms as f64 - 1.0);
-    Ok(())
+    Ok(own_ms as f64 / best_ms as f64 - 1.0)
 }
