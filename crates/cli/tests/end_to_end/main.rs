@@ -11,6 +11,7 @@ mod deadlines;
 mod deleting;
 mod described_outputs;
 mod diversion;
+mod drawn;
 mod editions;
 mod equality;
 mod extending;

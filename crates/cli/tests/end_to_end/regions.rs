@@ -129,9 +129,22 @@ fn beyond_it_trips_meet_the_delays_of_the_study() {
     let main = [("in", [1, 2, 9, 5400]), ("neck", [2, 3, 1, 5400]), ("on", [3, 4, 9, 5400])];
     let shared = [("others", [7, 4, 19, 5400]), ("bridge", [4, 5, 9, 600]), ("out", [5, 6, 1, 5400])];
     let rig = study(&[main, shared].concat(), "1,6,60\n7,6,740");
-    let verdict = compare(&rig, "[[change]]\nlinks = ['neck']\nspeed_kph = 30", "--region 1", "out");
+    let verdict = compare(&rig, "[[change]]\nlinks = ['neck']\ncapacity = 3600", "--region 1", "out");
     let hours = verdict["seeds"][0]["base"]["vehicle_hours"].as_f64().unwrap();
     assert!((hours - 39.0).abs() < 1.0 && verdict["region"]["trips"] == 60, "{hours}");
+
+    // What they lose on a slower road, others gain in that queue.
+    let slow = "[[change]]\nlinks = ['neck']\nspeed_kph = 30";
+    let [left, whole] =
+        [1, 0].map(|it| compare(&rig, slow, &format!("--region {it}"), &format!("slow-{it}")));
+    assert!(left["region"].is_null() && left["vehicle_hours_saved"] == whole["vehicle_hours_saved"]);
+    rig.ok("resume slow-1");
+    rig.ok("verify slow-1");
+    assert_eq!(rig.json("slow-1/comparison.json")["digest"], left["digest"]);
+
+    // Where the queue grows faster, the margin for the delays that they meet allows for that.
+    let rig = study(&[main, shared].concat(), "1,6,60\n7,6,1740");
+    let verdict = compare(&rig, slow, "--region 1", "out");
     assert!(
         verdict["margins"]["border"].as_f64() > Some(0.2)
             && verdict["warnings"].to_string().contains("--region")

@@ -5,12 +5,13 @@
 //! unless the study is so large that each is judged in a region of its own.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tidewarp::{Folder, Time, note};
-use tidewarp_assign::{Changes, CutOff, Equilibrium, Iteration, Runner};
+use tidewarp_assign::{Changes, CutOff, Equilibrium, FinishedRun, Iteration, Runner};
 use tidewarp_import::Provenance;
 use tidewarp_traffic::rules::Class;
 
@@ -20,6 +21,7 @@ use crate::regions;
 use crate::runner::{ChainRunner, SideRunner};
 use crate::study::{State, StudyRecord, describe, expanded, percent};
 use crate::time_left::Countdown;
+use crate::verdict::Verdict;
 
 pub const BASE: &str = "base";
 /// Unless the user gives their number, a project has as many iterations as one of these.
@@ -77,6 +79,8 @@ pub struct Branch {
     pub equilibrium: Equilibrium,
     /// By the iterations that it had then: how many more vehicle-hours it took when it was tipped one way than the other.
     tippings: BTreeMap<usize, f64>,
+    /// For a region's first seed: all trips with its last routes among them, if they have been driven.
+    pub whole: Option<Box<Branch>>,
 }
 
 pub struct Cases<'a> {
@@ -89,8 +93,9 @@ pub struct Cases<'a> {
     pub projects: Vec<Vec<Branch>>,
     /// By project, the place of its base.
     base_of: Vec<usize>,
-    /// All trips under the first seed, before any iteration.
-    pub whole: Equilibrium,
+    named: Vec<(String, &'a Project)>,
+    /// All trips under each seed, before any iteration.
+    starts: Vec<Equilibrium>,
 }
 
 impl<'a> Cases<'a> {
@@ -98,7 +103,7 @@ impl<'a> Cases<'a> {
     pub fn start(
         runner: &mut ChainRunner,
         terms: &'a Terms,
-        projects: &[(String, &Project)],
+        projects: &[(String, &'a Project)],
     ) -> Result<Self> {
         let (scenario, study) = (runner.chain.scenario().clone(), &terms.study);
         for run in study.history.last().iter().flat_map(|last| [&last.plans, &last.loading]) {
@@ -111,7 +116,6 @@ impl<'a> Cases<'a> {
                 .with_overtime(OVERTIME_MS)
         })?;
         let (regions, nothing) = (regions::starts(runner, terms, &starts, projects)?, Changes::new());
-        // Each is a name for its runs, a title, its changes and its starts.
         let shared = if regions.iter().any(Vec::is_empty) { &starts[..] } else { &[] };
         let (mut bases, mut others, mut base_of) =
             (vec![(BASE, BASE, &nothing, shared)], Vec::new(), Vec::new());
@@ -125,32 +129,24 @@ impl<'a> Cases<'a> {
                 if region.is_empty() { shared } else { region },
             ));
         }
-        let cases = bases.iter().chain(&others);
-        let mut wanted =
-            Vec::from_iter(cases.clone().flat_map(|&case| (0..case.3.len()).map(move |seed| (case, seed))));
-        let branches =
-            runner.side_by_side(&mut wanted, |runner, &mut ((name, title, changes, starts), seed)| {
-                let equilibrium = starts[seed].branch(runner, name, changes).map_err(naming(title))?;
-                let label = format!("{title}, seed {} of {}", seed + 1, starts.len());
-                Ok(Branch { label, equilibrium, tippings: BTreeMap::new() })
-            })?;
-        // The routes of a region go back among the first.
-        runner.discard(starts.iter().skip(usize::from(bases.len() > 1)).map(Equilibrium::plans))?;
-        let mut branches = branches.into_iter();
-        let mut cases = cases.map(|case| Vec::from_iter(branches.by_ref().take(case.3.len())));
+        let mut cases = branches(runner, &[&bases[..], &others].concat())?.into_iter();
+        if terms.reach_minutes().is_none() {
+            runner.discard(starts.iter().map(Equilibrium::plans))?;
+        }
         Ok(Self {
             terms,
             expansion,
             classes: roads_of(&scenario)?.rules.classes,
             bases: cases.by_ref().take(bases.len()).collect(),
             projects: cases.collect(),
+            named: projects.into(),
             base_of,
-            whole: starts[0].clone(),
+            starts,
         })
     }
 
     pub fn are_dear(&self) -> bool {
-        self.whole.trips() > MOST_TRIPS_OF_A_CHEAP_STUDY
+        self.starts[0].trips() > MOST_TRIPS_OF_A_CHEAP_STUDY
     }
 
     pub fn base(&self, project: usize) -> &[Branch] {
@@ -159,8 +155,9 @@ impl<'a> Cases<'a> {
 
     /// Lets go of what the regions' runs have read.
     pub fn discard_regions(&self, runner: &mut ChainRunner) -> Result<()> {
-        let cordons = Vec::from_iter(self.bases.iter().flatten().filter_map(|it| it.equilibrium.cordon()));
-        runner.discard(cordons.iter().copied().chain(cordons.first().map(|_| self.whole.plans())))
+        let cordons = self.bases.iter().flatten().filter_map(|it| it.equilibrium.cordon());
+        let starts = self.starts.iter().filter(|_| self.terms.reach_minutes().is_some());
+        runner.discard(cordons.chain(starts.map(Equilibrium::plans)))
     }
 
     /// How many iterations both this project and the base have had under every seed.
@@ -214,9 +211,21 @@ impl<'a> Cases<'a> {
         Ok(())
     }
 
+    /// Makes the tests without which there is no verdict. A project whose region fails its test is left with no iterations.
+    pub fn test(&mut self, runner: &mut ChainRunner) -> Result<()> {
+        self.tip(runner)?;
+        self.put_back(runner)?;
+        for project in 0..self.projects.len() {
+            if Verdict::of(self, project).is_some_and(|verdict| verdict.outgrows_region) {
+                self.leave_region(runner, project)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Finds whether each case, where it stands, is on a knife's edge. A verdict allows for that only if both its cases were
     /// tipped after its last iteration.
-    pub fn tip(&mut self, runner: &mut ChainRunner) -> Result<()> {
+    fn tip(&mut self, runner: &mut ChainRunner) -> Result<()> {
         let branches = self.bases.iter_mut().chain(&mut self.projects).flatten();
         let branches =
             Vec::from_iter(branches.filter(|it| it.tipping_after(it.iterations().len()).is_none()));
@@ -235,6 +244,51 @@ impl<'a> Cases<'a> {
         }
         Ok(())
     }
+
+    /// Drives each region's routes under the first seed among all other trips.
+    fn put_back(&mut self, runner: &mut ChainRunner) -> Result<()> {
+        let firsts = self.bases.iter_mut().chain(&mut self.projects).filter_map(|case| case.first_mut());
+        let mut due =
+            Vec::from_iter(firsts.filter(|it| it.equilibrium.cordon().is_some() && it.whole.is_none()));
+        runner.side_by_side(&mut due, |runner, branch| {
+            let whole = branch.equilibrium.put_back(runner, &self.starts[0])?;
+            branch.whole = Some(Branch::new(branch.label.clone(), whole).into());
+            Ok(())
+        })?;
+        Ok(())
+    }
+
+    /// Starts a project again, on the whole network.
+    fn leave_region(&mut self, runner: &mut ChainRunner, project: usize) -> Result<()> {
+        let ((name, Project { name: title, changes, .. }), nothing) = (&self.named[project], Changes::new());
+        note(format_args!("`{title}` has effects beyond its region, so it is judged on the whole network"));
+        let base = take(&mut self.bases[take(&mut self.base_of[project])]);
+        base.iter()
+            .chain(&self.projects[project])
+            .try_for_each(|branch| branch.discard_with_whole(runner))?;
+        runner.discard(base.iter().filter_map(|branch| branch.equilibrium.cordon()))?;
+        if self.bases[0].is_empty() {
+            self.bases[0] = branches(runner, &[(BASE, BASE, &nothing, &self.starts)])?.remove(0);
+        }
+        self.projects[project] = branches(runner, &[(name, title, changes, &self.starts)])?.remove(0);
+        Ok(())
+    }
+}
+
+/// Each case is a name for its runs, a title, its changes and its starts. It gets a branch from each start.
+fn branches(
+    runner: &mut ChainRunner,
+    cases: &[(&str, &str, &Changes, &[Equilibrium])],
+) -> Result<Vec<Vec<Branch>>> {
+    let mut wanted =
+        Vec::from_iter(cases.iter().flat_map(|&case| (0..case.3.len()).map(move |seed| (case, seed))));
+    let branches =
+        runner.side_by_side(&mut wanted, |runner, &mut ((name, title, changes, starts), seed)| {
+            let equilibrium = starts[seed].branch(runner, name, changes).map_err(naming(title))?;
+            Ok(Branch::new(format!("{title}, seed {} of {}", seed + 1, starts.len()), equilibrium))
+        })?;
+    let mut branches = branches.into_iter();
+    Ok(cases.iter().map(|case| branches.by_ref().take(case.3.len()).collect()).collect())
 }
 
 /// Says which project it is that strands trips.
@@ -243,10 +297,8 @@ pub fn naming(title: &str) -> impl FnOnce(anyhow::Error) -> anyhow::Error {
 }
 
 impl Branch {
-    /// For one in a region: all trips with its last routes among them, driven once.
-    pub fn put_back(&self, runner: &mut SideRunner, whole: &Equilibrium) -> Result<Self> {
-        let equilibrium = self.equilibrium.put_back(runner, whole)?;
-        Ok(Self { label: self.label.clone(), equilibrium, tippings: BTreeMap::new() })
+    fn new(label: String, equilibrium: Equilibrium) -> Self {
+        Self { label, equilibrium, tippings: BTreeMap::new(), whole: None }
     }
 
     pub fn iterations(&self) -> &[Iteration] {
@@ -259,9 +311,18 @@ impl Branch {
 
     /// Lets go of its last iteration, but perhaps not of the routes that were driven and their times.
     pub fn discard(&self, runner: &mut ChainRunner, keeps_driven: bool) -> Result<()> {
-        let Some(last) = self.iterations().last() else { return Ok(()) };
-        let driven = [&last.plans, &last.loading].into_iter().filter(|_| !keeps_driven);
-        runner.discard(driven.chain(&last.planned).chain([last.next_plans()]))
+        runner.discard(self.last_runs(keeps_driven))
+    }
+
+    pub fn discard_with_whole(&self, runner: &mut ChainRunner) -> Result<()> {
+        [self].into_iter().chain(self.whole.as_deref()).try_for_each(|it| it.discard(runner, false))
+    }
+
+    fn last_runs(&self, but_driven: bool) -> impl Iterator<Item = &FinishedRun> {
+        self.iterations().last().into_iter().flat_map(move |last| {
+            let driven = [&last.plans, &last.loading].into_iter().filter(move |_| !but_driven);
+            driven.chain(&last.planned).chain([last.next_plans()])
+        })
     }
 
     fn iterate(
@@ -271,6 +332,9 @@ impl Branch {
         expansion: f64,
         countdown: &Countdown,
     ) -> Result<()> {
+        if let Some(outdated) = self.whole.take() {
+            runner.discard(outdated.last_runs(false))?;
+        }
         let (number, equilibrium) = (self.iterations().len() + 1, &mut self.equilibrium);
         let is_own = !runner.has_finished(&equilibrium.next_names()[0]);
         let iteration = equilibrium.iterate(runner, equilibrium.damping(most - number))?;

@@ -78,7 +78,7 @@ impl Comparison {
         finish(runner.chain, &record)
     }
 
-    fn judge(&self, runner: &mut ChainRunner, cases: &mut Cases) -> Result<ComparisonRecord> {
+    fn iterate(&self, runner: &mut ChainRunner, cases: &mut Cases) -> Result<()> {
         while let Some(stage) = self.terms.stage_after(cases.iterations(0)) {
             match Verdict::of(cases, 0) {
                 Some(verdict) if verdict.has_settled => break,
@@ -92,7 +92,15 @@ impl Comparison {
                 Verdict::of(cases, 0).map_or(Ok(()), |it| self.save(runner, it.cut_short(), state).map(drop))
             })?;
         }
-        cases.tip(runner)?;
+        cases.test(runner)
+    }
+
+    fn judge(&self, runner: &mut ChainRunner, cases: &mut Cases) -> Result<ComparisonRecord> {
+        self.iterate(runner, cases)?;
+        let has_left_region = cases.iterations(0) == 0;
+        if has_left_region {
+            self.iterate(runner, cases)?;
+        }
         let mut verdict = Verdict::of(cases, 0).context("a comparison needs one iteration at least")?;
         last_loadings::drive(runner, cases, &mut verdict, self)?;
         runner.chain.save_runs()?;

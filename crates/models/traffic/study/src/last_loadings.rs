@@ -14,11 +14,7 @@ use crate::cases::{BASE, Branch, Cases};
 use crate::comparison::Comparison;
 use crate::outputs::write_case;
 use crate::runner::{ChainRunner, SideRunner};
-use crate::standing::{Cause, Doubt};
-use crate::verdict::{Effect, PROJECT, Verdict};
-
-const LOCKED_BEYOND: &str =
-    "With its routes from the region, the project locks up the whole network. Give a larger --region.";
+use crate::verdict::{PROJECT, Verdict};
 
 pub fn drive(
     runner: &mut ChainRunner,
@@ -31,23 +27,11 @@ pub fn drive(
             .map(|(case, branch)| (format!("seed-{seed}-{case}-volumes"), branch))
     });
     let of_seeds = Vec::from_iter(by_seed);
-    let mut in_region = Vec::from_iter(of_seeds[..2].iter().filter(|_| verdict.region.is_some()));
-    let wholes =
-        runner.side_by_side(&mut in_region, |runner, (_, branch)| branch.put_back(runner, &cases.whole))?;
-    if let [project, base] = &wholes[..]
-        && last(project)?.is_locked_up()
-        && !last(base)?.is_locked_up()
-    {
-        verdict.doubts.push(Doubt {
-            cause: Cause::LockedUp,
-            case: Some(PROJECT.into()),
-            text: LOCKED_BEYOND.into(),
-        });
-        verdict.effect = Effect::Unknown;
-    }
+    let wholes = Vec::from_iter(of_seeds[..2].iter().filter_map(|it| it.1.whole.as_deref()));
 
     // The first two are of all trips.
-    let of_wholes = [PROJECT, BASE].map(|case| format!("whole-{case}-volumes")).into_iter().zip(&wholes);
+    let of_wholes =
+        [PROJECT, BASE].map(|case| format!("whole-{case}-volumes")).into_iter().zip(wholes.clone());
     let mut loadings = Vec::new();
     for (name, branch) in of_wholes.chain(of_seeds) {
         let loading = runner.as_driven(&branch.equilibrium, last(branch)?, &name)?;

@@ -62,6 +62,10 @@ impl Difference {
         };
         base.iter().zip(project).map(between).collect()
     }
+
+    pub fn distance_to(self, other: Self) -> f64 {
+        (self.saved - other.saved).abs() + (self.unclaimed - other.unclaimed).abs()
+    }
 }
 
 /// A project's saving, as far as it has been iterated.

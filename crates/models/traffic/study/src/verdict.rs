@@ -45,6 +45,9 @@ pub struct Verdict {
     /// Whether more iterations would do little for it.
     #[serde(skip)]
     pub has_settled: bool,
+    /// Whether its region's routes did something else among all trips, by more than the interval allows.
+    #[serde(skip)]
+    pub outgrows_region: bool,
     /// What the user should hear besides the doubts.
     #[serde(skip)]
     pub remarks: Vec<String>,
@@ -132,6 +135,19 @@ impl Case {
     }
 }
 
+/// The hours by which a region's last iteration misses what its routes do among all trips: in the time that they save, and in
+/// what drivers could still gain. `None` until they have been driven there. Gridlock there leaves no figure to go by.
+fn miss_of_region(base: &Branch, project: &Branch, expansion: f64) -> Option<f64> {
+    let between = |[base, project]: [&Branch; 2]| {
+        Difference::by_iteration(base.iterations(), project.iterations(), expansion).pop()
+    };
+    let wholes = [base.whole.as_deref()?, project.whole.as_deref()?];
+    if wholes.iter().flat_map(|whole| whole.iterations()).any(|it| it.is_locked_up() || it.unfinished > 0) {
+        return Some(f64::INFINITY);
+    }
+    Some(between(wholes)?.distance_to(between([base, project])?))
+}
+
 impl Verdict {
     /// `None` until the project has had an iteration.
     pub fn of(cases: &Cases, project: usize) -> Option<Self> {
@@ -158,7 +174,7 @@ impl Verdict {
         let doubts = [doubt(BASE, |seed| &seed.base), doubt(PROJECT, |seed| &seed.project)];
         let mut doubts = Vec::from_iter(doubts.into_iter().flatten());
         let (first, strain) = (&cases.base(project)[0].equilibrium, Seed::strain(&seeds, expansion));
-        let margins = Margins {
+        let mut margins = Margins {
             edge: Seed::edge(&seeds),
             border: Seed::border(&seeds, expansion, first.cordon().is_some()),
             ..estimate.margins(expansion, study.vehicle_hours / study.trips.max(1) as f64)
@@ -170,6 +186,10 @@ impl Verdict {
             case: None,
             text: sample_warning(margins),
         }));
+        let miss = miss_of_region(&cases.base(project)[0], &cases.projects[project][0], expansion);
+        let outgrows_region = miss.is_some_and(|miss| miss > margins.sum());
+        margins.border += miss.filter(|_| !outgrows_region).unwrap_or(0.0);
+        let is_unproved = first.cordon().is_some() && (miss.is_none() || outgrows_region);
         let saved = margins.around(estimate.mean());
         let remarks = [
             estimate.is_moving().then(|| drift_warning(margins, iterations)),
@@ -184,7 +204,7 @@ impl Verdict {
         let elsewhere = region.map_or(0.0, |region| region.other_vehicle_hours);
         Some(Self {
             effect: match saved {
-                _ if !doubts.is_empty() => Effect::Unknown,
+                _ if is_unproved || !doubts.is_empty() => Effect::Unknown,
                 Interval { low, .. } if low > 0.0 => Effect::Saves,
                 Interval { high, .. } if high < 0.0 => Effect::Costs,
                 _ => Effect::None,
@@ -200,6 +220,7 @@ impl Verdict {
             iterations,
             seeds,
             has_settled,
+            outgrows_region,
             remarks: remarks.into_iter().flatten().collect(),
         })
     }

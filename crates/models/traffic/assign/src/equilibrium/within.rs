@@ -68,7 +68,8 @@ impl Equilibrium {
     /// Puts its last routes back among those of the search that it was taken out of, and drives them all once.
     pub fn put_back(&self, runner: &mut dyn Runner, whole: &Self) -> Result<Self> {
         let (own, all) = (&self.iterations.last().context("there are no routes")?.plans, &whole.plans);
-        let (mut scenario, prefix) = (self.scenario.clone(), format!("{}whole-", self.prefix));
+        let (mut scenario, prefix) =
+            (self.scenario.clone(), format!("{}{:03}-whole-", self.prefix, self.iterations.len()));
         scenario.overrides.retain(|key| !key.starts_with("region="));
         let joining = with(&scenario, [format!("cordon={{plans='{}',put_back='{}'}}", all.id, own.id)]);
         let plans = runner.run(&format!("{prefix}plans"), joining, &[all, own])?;

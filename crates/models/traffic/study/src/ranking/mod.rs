@@ -49,7 +49,7 @@ impl Ranking {
                 count => note(format_args!("Iterating {count} of the {} projects", wanted.len())),
             }
             // Figures from the middle of a stage allow for no ties at forks, so they do not replace verdicts.
-            let has_verdicts = cases.iterations(0) > 0;
+            let has_verdicts = (0..wanted.len()).any(|project| cases.iterations(project) > 0);
             if has_verdicts && runner.chain.has_worked() {
                 outputs::save(self, &mut runner, &cases, State::Running)?;
             }
@@ -57,10 +57,10 @@ impl Ranking {
                 true => outputs::note_state(&runner.chain, state),
                 false => outputs::save(self, runner, cases, state).map(drop),
             })?;
-            cases.tip(&mut runner)?;
+            cases.test(&mut runner)?;
         }
         let mut branches = cases.bases.iter().chain(&cases.projects).flatten();
-        branches.try_for_each(|branch| branch.discard(&mut runner, false))?;
+        branches.try_for_each(|branch| branch.discard_with_whole(&mut runner))?;
         cases.discard_regions(&mut runner)?;
         outputs::save(self, &mut runner, &cases, State::Finished)?.finish(runner.chain)
     }

@@ -1,0 +1,69 @@
+//! Studies and verdicts on networks that are drawn by chance, each set against an answer that is reached another way.
+//!
+//! `DRAWN_SEEDS=1000..1500` draws other cases than the usual ones, and `--nocapture` shows each.
+
+mod regions;
+mod true_gaps;
+
+use std::ops::Range;
+use std::sync::Mutex;
+use std::{env, fs, thread};
+
+use fastrand::Rng;
+
+use crate::rig::Rig;
+
+const THREADS: usize = 4;
+
+/// Its two nodes, such as `OF`, its metres, and its vehicles an hour. It is driven at 60 km/h.
+type Link = (&'static str, u32, u32);
+/// Two nodes likewise, and the trips between them.
+type Trips = (&'static str, u32);
+
+fn each_case<T: Send>(usual: Range<u64>, judge: impl Fn(u64, &mut Rng) -> T + Sync) -> Vec<T> {
+    let seeds = env::var("DRAWN_SEEDS").map_or(usual, |text| {
+        let (first, end) = text.split_once("..").unwrap();
+        first.parse().unwrap()..end.parse().unwrap()
+    });
+    let (seeds, outcomes) = (Mutex::new(seeds), Mutex::new(Vec::new()));
+    let work = || {
+        for seed in std::iter::from_fn(|| seeds.lock().unwrap().next()) {
+            let outcome = judge(seed, &mut Rng::with_seed(seed));
+            outcomes.lock().unwrap().push(outcome);
+        }
+    };
+    thread::scope(|scope| (0..THREADS).for_each(|_| drop(scope.spawn(work))));
+    outcomes.into_inner().unwrap()
+}
+
+/// Half the time it is 0.
+fn perhaps(dice: &mut Rng, range: Range<u32>) -> u32 {
+    if dice.bool() { dice.u32(range) } else { 0 }
+}
+
+fn ends(pair: &str) -> String {
+    format!("{},{}", &pair[..1], &pair[1..])
+}
+
+fn network(links: &[Link], trips: &[Trips]) -> Rig {
+    let rig = Rig::new();
+    fs::create_dir(rig.path("files")).unwrap();
+    rig.write("files/config.csv", "long_length,speed\nmeter,kph\n");
+    let nodes = std::collections::BTreeSet::from_iter(links.iter().flat_map(|link| link.0.chars()));
+    write_table(&rig, "node", "node_id", nodes.into_iter().map(String::from));
+    let rows =
+        links.iter().map(|(id, metres, capacity)| format!("{id},{},{metres},{capacity},1,60", ends(id)));
+    write_table(&rig, "link", "link_id,from_node_id,to_node_id,length,capacity,lanes,free_speed", rows);
+    write_trips(&rig, "demand", trips);
+    rig
+}
+
+fn write_trips(rig: &Rig, name: &str, trips: &[Trips]) {
+    let rows = trips.iter().filter(|it| it.1 > 0).map(|(pair, count)| format!("{},{count}", ends(pair)));
+    write_table(rig, name, "o_node_id,d_node_id,volume", rows);
+}
+
+fn write_table(rig: &Rig, name: &str, heading: &str, rows: impl IntoIterator<Item = String>) {
+    let rows = String::from_iter(rows.into_iter().map(|row| row + "\n"));
+    rig.write(&format!("files/{name}.csv"), &format!("{heading}\n{rows}"));
+}

@@ -1,0 +1,110 @@
+//! A study that has converged leaves its drivers little to gain, as driving the day again shows.
+
+#[path = "../../../../models/traffic/assign/examples/true_gap/oracle.rs"]
+mod oracle;
+
+use std::fs;
+
+use arrow_array::cast::AsArray;
+use arrow_array::types::Int64Type;
+use fastrand::Rng;
+
+use super::{each_case, network, perhaps, write_table, write_trips};
+use crate::rig::Rig;
+
+/// Each is the three nodes of a turn.
+const TURNS: [&str; 6] = ["OFA", "OFB", "FAM", "AMD", "AME", "BMD"];
+
+/// From `O` to `D`, by a fork at `F` whose ways through `A` and `B` meet at `M`. Some are so small that a trip takes under a minute.
+fn draw(dice: &mut Rng) -> Rig {
+    let (shrunk, half) = (dice.choice([1, 1, 3, 10]).unwrap(), dice.u32(1600..3500));
+    let links = [
+        ("OF", 2000, 5400),
+        ("FA", 1500, 3600),
+        ("AM", 1500, dice.u32(500..1500)),
+        ("FB", half, 3600),
+        ("BM", half, 5400),
+        ("MD", 1000, 5400),
+        ("ME", 1000, 5400),
+    ];
+    let trips =
+        [("OD", dice.u32(900..1400)), ("OA", perhaps(dice, 100..600)), ("AD", perhaps(dice, 50..250))];
+    let rig = network(&links.map(|(id, metres, capacity)| (id, metres / shrunk, capacity)), &trips);
+
+    let has_penalties = dice.bool();
+    let turn = |id: &str| {
+        let penalty = if has_penalties { perhaps(dice, 10..90) / shrunk } else { 0 };
+        format!("{id},{},{},{},{penalty}", &id[1..2], &id[..2], &id[1..])
+    };
+    write_table(&rig, "movement", "mvmt_id,node_id,ib_link_id,ob_link_id,penalty", TURNS.map(turn));
+    if dice.bool() {
+        write_trips(&rig, "trucks", &[("OD", dice.u32(50..250))]);
+        let tables =
+            "[[table]]\nfile = 'demand.csv'\n[[table]]\nfile = 'trucks.csv'\nclass = 'truck'\npce = 3\n";
+        rig.write("files/demand.toml", tables);
+    }
+    match dice.u32(..8) {
+        0 => add_signal(&rig, dice.u32(50..75), [&["OFA", "OFB"], &[]]),
+        1 => add_signal(&rig, dice.u32(20..70), [&["FAM"], &[]]),
+        2 => add_signal(&rig, dice.u32(30..55), [&["AMD", "AME"], &["BMD"]]),
+        3 => add_signal(&rig, dice.u32(30..55), [&["AMD"], &["AME", "BMD"]]),
+        _ => {}
+    }
+    rig.import("--accept demand");
+
+    if dice.bool() {
+        let (from, capacity) = (dice.u32(10..30), dice.choice([0.0, 0.4, 0.6]).unwrap());
+        let hours = format!("from = '07:{from}', to = '07:{}'", from + dice.u32(3..30));
+        let scenario = fs::read_to_string(rig.path("roads/scenario.toml")).unwrap();
+        let works = format!("incident = [{{ links = ['AM'], {hours}, capacity = {capacity} }}]");
+        rig.write("roads/scenario.toml", &format!("{works}\n{scenario}"));
+    }
+    rig
+}
+
+/// Two phases in a cycle of 90 s, each with its turns.
+fn add_signal(rig: &Rig, first_s: u32, phases: [&[&str]; 2]) {
+    let plan = format!("day,{},90", &phases[0][0][1..2]);
+    write_table(rig, "signal_timing_plan", "timing_plan_id,controller_id,cycle_length", [plan]);
+    let heading = "timing_phase_id,timing_plan_id,signal_phase_num,min_green,clearance,barrier,ring,position";
+    let rows = [format!("0,day,2,{first_s},0,1,1,1"), format!("1,day,4,{},0,2,1,1", 90 - first_s)];
+    write_table(rig, "signal_timing_phase", heading, rows);
+    let rows = (0..).zip(phases).flat_map(|(id, turns)| turns.iter().map(move |turn| format!("{id},{turn}")));
+    write_table(rig, "signal_phase_mvmt", "timing_phase_id,mvmt_id", rows);
+}
+
+fn true_gap(rig: &Rig) -> f64 {
+    let mut trips = Vec::new();
+    for batch in rig.parts("study", "routes").iter().flat_map(|part| rig.batches(part.to_str().unwrap())) {
+        for row in 0..batch.num_rows() {
+            let trip =
+                ["trip", "origin", "depart"].map(|it| batch[it].as_primitive::<Int64Type>().value(row));
+            let links = batch["links"].as_list::<i32>().value(row);
+            let links = links.as_primitive::<Int64Type>().values();
+            trips.push(trip.iter().chain(links).map(|&number| number as u64).collect());
+        }
+    }
+    oracle::true_gap(&rig.path("roads/scenario.toml"), "18:00", &trips).unwrap()
+}
+
+#[test]
+fn a_converged_study_has_a_small_true_gap() {
+    let gaps = each_case(0..60, |seed, dice| {
+        let rig = draw(dice);
+        let study = rig.assign("--set end=18:00 --no-report --skim-minutes 0", "study");
+        let (gap, has_converged) = (true_gap(&rig), study["converged"] == true);
+        println!(
+            "{seed}: converged {has_converged}, true gap {gap:.4}, stated {:.4}",
+            study["gap"].as_f64().unwrap()
+        );
+        has_converged.then_some(gap)
+    });
+    let over = |limit: f64| gaps.iter().flatten().filter(|&&gap| gap > limit).count();
+    assert!(
+        over(0.05) == 0 && 50 * over(0.02) <= gaps.len(),
+        "{} over 5%, {} over 2%",
+        over(0.05),
+        over(0.02)
+    );
+    assert!(10 * gaps.iter().flatten().count() >= 9 * gaps.len(), "too few converged");
+}
