@@ -151,14 +151,16 @@ fn unfinished_ones_are_carried_on(release: &str) {
         };
         let done = ids();
         assert!(rig.ok(&format!("verify {out}")).contains("taken as given"));
-        rig.start(&format!("resume {out}")).exits_with(0).says("by the present method");
+        let said = rig.start(&format!("resume {out}")).exits_with(0).stderr;
+        let lacked_choice = ["d2a2f1a", "bd93a2d", "ca1633c"].iter().any(|it| release.contains(it));
+        assert_eq!(said.contains("by the present method"), lacked_choice, "{said}");
         assert!(ids().starts_with(&done[..5]), "{out} began again");
         assert!((hours(out) / hours("study") - 1.0).abs() < 0.1, "{} against {}", hours(out), hours("study"));
         rig.ok(&format!("verify {out}/final"));
         assert!(rig.ok(&format!("verify {out}")).contains("runs have the digests"));
         let record = format!("{out}/chain-record.json");
         let runs = rig.json(&record)["runs"].as_array().unwrap().clone();
-        let first_own = runs.iter().position(|run| run["method"] != 0).unwrap();
+        let first_own = runs.iter().position(|run| run["method"] != runs[0]["method"]).unwrap();
         rig.edit(&record, |it| it["runs"][first_own]["digest"] = "0123456789abcdef".into());
         rig.start(&format!("verify {out}")).exits_with(4).says(runs[first_own]["name"].as_str().unwrap());
         let given = runs[..first_own].iter().rfind(|run| run["place"].is_object()).unwrap();
