@@ -15,6 +15,7 @@ from typing import Any, ClassVar, Literal, NamedTuple
 import pandas as pd
 import pyarrow as pa
 import pyarrow.dataset
+import pyarrow.fs
 
 from . import parts, program
 from .errors import ResultWarning, TidewarpError
@@ -117,11 +118,28 @@ class Results:
         return sorted(name for name in names if self._files(name))
 
     def dataset(self, name: str) -> pyarrow.dataset.Dataset:
-        """A table that is not read yet, for one that is too large for memory."""
-        files = self._checked_files(name)
+        """A table that is not read yet, for one that is too large for memory. It keeps the rows that it has now."""
+        # A resumed run replaces its tail, so the dataset holds the one that was checked.
+        while True:
+            tail, files = parts.tail_of(self.path / name), self._checked_files(name)
+            if parts.tail_of(self.path / name) == tail:
+                break
         if not files:
             raise KeyError(f"{self.path} has no table {name!r}, but has {self.tables}")
-        return pyarrow.dataset.dataset(files)
+        is_chained = (self.path.parent / "chain.json").exists()
+
+        def source(file: Path) -> str | pa.Buffer:
+            if file == self.path / name / parts.TAIL:
+                return pa.py_buffer(tail)
+            if not is_chained:
+                return str(file)
+            # A study that is taken further gives these names to another run's parts.
+            with pa.memory_map(str(file)) as mapped:
+                return mapped.read_buffer()
+
+        parquet, disk = pyarrow.dataset.ParquetFileFormat(), pyarrow.fs.LocalFileSystem()
+        fragments = [parquet.make_fragment(source(file), disk) for file in files]
+        return pyarrow.dataset.FileSystemDataset(fragments, fragments[0].physical_schema, parquet, disk)
 
     def table(self, name: str, columns: list[str] | None = None) -> pa.Table:
         """A table's saved rows, in order. Times are milliseconds from midnight."""
@@ -151,8 +169,9 @@ class Results:
             warnings.warn(f"{flaw}, so only the rows before it are given", ResultWarning, stacklevel=3)
         elif flaw:
             raise TidewarpError(f"{flaw}; tidewarp.resume({str(self.path)!r}) mends it")
-        elif not (self.path / self.RECORD).exists() and (file := parts.lacking(self.path / name, files)):
-            warnings.warn(f"{file} is missing, so only the rows before it are given", ResultWarning, stacklevel=3)
+        elif not (self.path / self.RECORD).exists():
+            for file in parts.uncopied(self.path, name)[:1]:
+                warnings.warn(f"{file} is missing, so only the rows before it are given", ResultWarning, stacklevel=3)
         self._check_unproved(name, files)
         return files
 

@@ -1,6 +1,5 @@
 """A table's Parquet files, held to what its folder's record says of them."""
 
-import fcntl
 import json
 import os
 import re
@@ -88,24 +87,16 @@ def parts_before(tail: Path) -> int | None:
     return known.get(checksum(tail) or (0, 0))
 
 
-def lacking(folder: Path, files: list[Path]) -> Path | None:
-    """The file that was saved after these, if the folder's command has been killed and the file is not there."""
-    written, parts = versions(folder.parent), sum(file.name != TAIL for file in files)
-    part, tail = folder / part_name(parts), folder / TAIL
-    follows = any(version.get("after") == parts for version in written.get(tail, []))
-    saved = part if written.get(part) else tail if follows else None
-    return saved if saved and not is_in_use(folder.parent) and not saved.exists() else None
+def uncopied(results: Path, table: str) -> list[Path]:
+    """The saved files that a killed command had yet to put at the end of a table."""
+    names = json.loads(program.call("vet", [results, table], {"uncopied": True}, progress=False))
+    return [results / name for name in names]
 
 
-def is_in_use(results: Path) -> bool:
-    handle = os.open(results, os.O_RDONLY)
-    try:
-        fcntl.flock(handle, fcntl.LOCK_SH | fcntl.LOCK_NB)
-    except BlockingIOError:
-        return True
-    finally:
-        os.close(handle)
-    return False
+def tail_of(folder: Path) -> bytes | None:
+    with suppress(OSError):
+        return (folder / TAIL).read_bytes() if (folder / TAIL).is_file() else None
+    return None
 
 
 def index_of(results: Path) -> dict[str, Any]:

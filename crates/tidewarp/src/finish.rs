@@ -81,8 +81,7 @@ pub fn complete(folder: &Writer, spec: &ModelSpec, mut summary: Summary) -> anyh
 fn write_summary(folder: &Writer, spec: &ModelSpec, summary: &mut Summary) -> Result<(), Error> {
     if summary.state == State::Stopped {
         // The summary may be an earlier one, and the folder may have changed since.
-        summary.missing.retain(|name| name == Summary::LAST_MANIFEST);
-        summary.missing.splice(..0, folder.lacks(spec, Some(summary))?);
+        summary.set_missing(folder.lacks(spec, Some(summary))?);
         folder.sync_tables(&spec.tables)?;
     }
     let is_finished = |summary: &Summary| summary.state == State::Finished;
@@ -122,6 +121,9 @@ pub fn closing_report(folder: &Folder, spec: &ModelSpec, summary: &Summary) -> S
         (None, State::Finished) => format!("Finished in {wall_s:.2} s, all saved after {saved_s:.2} s"),
         (None, State::Stopped) => match summary.published_gvt {
             Some(gvt) => format!("Stopped after {wall_s:.2} s, saved up to {}", spec.format_time(gvt)),
+            None if summary.digest.is_empty() => {
+                format!("Stopped after {wall_s:.2} s, with nothing known to be saved")
+            }
             None => format!("Stopped after {wall_s:.2} s, while catching up"),
         },
     };

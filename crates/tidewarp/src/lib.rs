@@ -13,6 +13,7 @@
 //! [`tidewarp_model`] begins with an example of a whole model. [`Hooks`] add to a model's results, and
 //! [`Commands`] add subcommands.
 
+mod audit;
 mod chain;
 mod commands;
 mod distributed;

@@ -172,6 +172,16 @@ impl Request {
         })
     }
 
+    /// Records how a single run is now carried out. A chain records that for itself.
+    pub fn note_engine(folder: &Writer, engine: &Engine) -> anyhow::Result<()> {
+        let engine = serde_json::to_value(engine)?;
+        if Chain::is_in(folder) {
+            Ok(())
+        } else {
+            Self::amend(folder, |saved| _ = saved.insert("engine".into(), engine))
+        }
+    }
+
     /// To be called before any submission, with the cluster's lineage. Gives the one that it had before the folder's first.
     pub fn note_try(folder: &Writer, present: Lineage) -> anyhow::Result<Lineage> {
         let first = Self::amend(folder, |saved| {

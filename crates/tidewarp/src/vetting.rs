@@ -3,14 +3,13 @@
 //! are for any run that has no fingerprint of its scenario.
 
 use anyhow::anyhow;
-use tidewarp_checkpoint::{Manifest, PieceStore};
+use tidewarp_checkpoint::Manifest;
 use tidewarp_model::{ModelSpec, Scenario, Table};
-use tidewarp_node::RealDisk;
 use tidewarp_results::{Folder, Unverified, Verifier};
 use tidewarp_rows::{RowDigest, read_words};
 
 use crate::Models;
-use crate::distributed::local_files;
+use crate::distributed::LocalCheckpoints;
 use crate::models::AnyModel;
 use crate::progress::note;
 use crate::request::{Request, another_scenario, is_noted_in};
@@ -59,7 +58,7 @@ pub fn vet(folder: &Folder, spec: &ModelSpec, tables: &[Table], models: &Models)
 
 /// Only the checkpoints that a local run keeps in its folder can then prove a file that has no checksum.
 pub fn vet_without_model(folder: &Folder, tables: &[&str]) -> anyhow::Result<Vetted> {
-    let manifests = local_manifests(folder)?;
+    let manifests = LocalCheckpoints::of(folder)?.manifests;
     for &table in tables {
         let mut good_rows = 0;
         for (index, name) in folder.unbroken_files(table)?.iter().enumerate() {
@@ -82,17 +81,6 @@ pub fn vet_without_model(folder: &Folder, tables: &[&str]) -> anyhow::Result<Vet
         }
     }
     Ok(Vetted::Proved)
-}
-
-/// Those that can be read.
-fn local_manifests(folder: &Folder) -> anyhow::Result<Vec<Manifest>> {
-    let (run, mut manifests) = (Request::load(folder)?.engine.job().map(|job| job.run), Vec::new());
-    for data in folder.list(local_files::MACHINES)? {
-        let store = PieceStore(&RealDisk::inside(folder.place(data)));
-        let listed = run.and_then(|run| store.contents_of(run).ok()).unwrap_or_default().manifests;
-        manifests.extend(listed.into_iter().filter_map(|(run, id)| store.manifest(run, id).ok()));
-    }
-    Ok(manifests)
 }
 
 /// [`vet`] for all of a run, whose scenario is to be used too.

@@ -1,5 +1,6 @@
 //! The built program, with real processes and sockets, as a user would run it.
 
+mod agreeing_readers;
 mod bad_input;
 mod calibrating;
 mod closures;

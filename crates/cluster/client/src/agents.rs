@@ -191,6 +191,15 @@ impl Agents {
             let failed = tokio::select! {
                 Some((response, agent)) = attempts.next() => {
                     let failure = match receive(response, question, STALL_LIMIT + waited).await {
+                        // An agent with less memory may refuse a submission that another is about to accept.
+                        Ok(Err(refusal @ Error::Refused(_))) if question.method == Method::PUT => {
+                            while let Some((response, _)) = attempts.next().await {
+                                if let Ok(Ok(answer)) = receive(response, question, STALL_LIMIT + waited).await {
+                                    return Ok(answer);
+                                }
+                            }
+                            return Err(refusal);
+                        }
                         Ok(answer) => return answer,
                         Err(failure) => failure,
                     };

@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use futures_util::StreamExt;
 use futures_util::future::try_join_all;
-use tidewarp_checkpoint::Part;
+use tidewarp_checkpoint::{Part, PieceKind};
+use tidewarp_model::Table;
 use tidewarp_results::{CheckedPart, Writer};
-use tidewarp_rows::{RowDigest, Tail};
+use tidewarp_rows::{RowDigest, Tail, encode_part, read_words};
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::early_parts::EarlyParts;
-use crate::{Error, Watch};
+use crate::{Error, SavedRows, Watch};
 
 /// For each table. A run's last checkpoint brings dozens of parts from as many machines, all at once.
 const DOWNLOADS_AT_ONCE: usize = 48;
@@ -73,13 +74,27 @@ async fn collect_table(
     }
     // The parts end only with the run, so this is a stopped run's last tail.
     let manifest = watch.manifest();
-    if manifest.tails[table].is_some() {
+    if let Some(Part { digest, .. }) = manifest.tails[table] {
         let first_row = manifest.parts[table].iter().map(|part| part.digest.rows).sum();
-        let tail = Tail::decode(&watch.fetch(table, first_row).await?.bytes).map_err(Error::local)?;
-        let tail = tail.to_part(&manifest.spec.tables[table]).map_err(Error::local)?;
+        let tail =
+            first_rows(watch.fetch(table, first_row).await?, &manifest.spec.tables[table], digest.rows)?;
         folder.write_tail(&name, &tail).map_err(Error::local)?;
     }
     Ok(())
+}
+
+/// If someone else has resumed the run, there are more rows than the stop counts.
+fn first_rows(saved: SavedRows, table: &Table, rows: u64) -> Result<tidewarp_rows::Part, Error> {
+    let file = match saved.kind {
+        PieceKind::Part => saved.bytes,
+        _ => match Tail::decode(&saved.bytes).map_err(Error::local)?.to_part(table).map_err(Error::local)? {
+            tail if tail.digest.rows == rows => return Ok(tail),
+            longer => longer.parquet.into(),
+        },
+    };
+    let mut words = read_words(table, file).map_err(Error::local)?;
+    words.truncate(rows as usize * table.width());
+    encode_part(table, &words).map_err(Error::local)
 }
 
 struct Download {

@@ -146,6 +146,15 @@ impl Run {
         self.command(Method::DELETE, "", "application/json", Bytes::new()).await
     }
 
+    /// Whether this failure says that the run has been deleted, which is final.
+    pub fn is_deleted_by(&self, failure: &Error) -> bool {
+        failure.to_string().contains(&self.deletion())
+    }
+
+    pub(crate) fn deletion(&self) -> String {
+        format!("run {} has been deleted", self.id)
+    }
+
     pub async fn status(&self) -> Result<RunStatus, Error> {
         from_json(&self.agents.ask(&self.get(""), self.agents.patience()).await?)
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
-use tidewarp_checkpoint::{Manifest, Outcome, Part, PieceKind, positioned};
+use tidewarp_checkpoint::{Manifest, Outcome, Part, PieceKind, PieceRef, positioned};
 use tidewarp_results::{Folder, part_name};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -92,14 +92,16 @@ impl Watch {
     }
 
     /// The part or tail that holds a saved row. While the run goes on, its coordinator will either find a copy or
-    /// stop it, so only after that can the search fail.
+    /// stop it, so only after that can the search fail. A stopped run's tail may come as the start of a longer file.
     pub async fn fetch(&self, table: usize, row: u64) -> Result<SavedRows, Error> {
         let (mut search, mut searched_since_end) = (FIRST_SEARCH, Duration::ZERO);
+        let mut successor: Option<PieceRef> = None;
         loop {
             let View { manifest, .. } = self.view.borrow().clone();
             let (first_row, Part { piece, .. }) = manifest
                 .locate_row(table, row)
                 .ok_or_else(|| Error::NotFound(format!("row {row} is not saved")))?;
+            let piece = &successor.clone().unwrap_or_else(|| piece.clone());
             let kind = piece.id.kind;
             let may_be_replaced = kind != PieceKind::Part && manifest.outcome == Outcome::Running;
             let failure =
@@ -108,9 +110,20 @@ impl Watch {
                     Err(_) if may_be_replaced && self.view.borrow().failure.is_none() => continue,
                     Err(failure) => failure,
                 };
-            let deletion = format!("run {} has been deleted", self.run.id);
-            if failure.to_string().contains(&deletion) {
-                return Err(Error::Stopped(deletion));
+            if self.run.is_deleted_by(&failure) {
+                return Err(Error::Stopped(self.run.deletion()));
+            }
+            // Since its end the run may have been resumed, which replaces a tail, or have had its copies moved.
+            if manifest.outcome != Outcome::Running
+                && let Ok(latest) = self.run.manifest_if_at_hand().await
+            {
+                let latest = check_succession(&manifest, latest)?;
+                let now = latest.locate_row(table, row).map(|(_, part)| part.piece.clone());
+                let is_replaced = now.as_ref().is_some_and(|now| now.id != piece.id);
+                successor = now;
+                if is_replaced {
+                    continue;
+                }
             }
             let view = self.view.borrow().clone();
             match view.end() {

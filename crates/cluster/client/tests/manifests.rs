@@ -54,3 +54,17 @@ async fn a_stop_that_has_been_lifted_is_not_taken_for_the_end() {
     let watch = fake::watch(move |_| Some(MANIFEST.encode(&answers.lock().unwrap().pop()?))).await;
     assert_eq!(watch.end().await, Ok(()));
 }
+
+#[tokio::test]
+async fn a_stopped_runs_tail_is_found_in_the_part_that_has_replaced_it() {
+    let (mut stopped, resumed) = (manifest(1, 50, &[1]), manifest(2, END + 1, &[1]));
+    stopped.outcome = Outcome::Stopped { reason: StopReason::Cancelled("for now".into()) };
+    stopped.tails[0] = stopped.parts[0].pop();
+    stopped.tails[0].as_mut().unwrap().piece.id.hash ^= 1;
+    let first = Mutex::new(Some(stopped));
+    let watch = fake::watch(move |request| match request.contains("manifest") {
+        true => Some(MANIFEST.encode(first.lock().unwrap().take().as_ref().unwrap_or(&resumed))),
+        false => Some(1_u64.to_le_bytes().into()),
+    });
+    assert_eq!(watch.await.fetch(0, 0).await.unwrap().bytes[..], 1_u64.to_le_bytes());
+}

@@ -138,7 +138,7 @@ impl Folder {
 
     /// Whether a part's bytes are those that its rows give. Damage to a footer leaves the rows as they are, and yet
     /// misleads readers that skip by it.
-    pub(crate) fn is_as_written(&self, table: &Table, words: &[u64], bytes: &[u8]) -> bool {
+    pub fn is_as_written(&self, table: &Table, words: &[u64], bytes: &[u8]) -> bool {
         // Builds from that noted no names may have laid the same rows out in another way.
         let is_older = |length| {
             length != bytes.len()

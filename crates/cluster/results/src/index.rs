@@ -5,7 +5,7 @@
 //! own, since `report` adds to it while a run goes on.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use tidewarp_format::RESULTS;
 use tidewarp_legacy::results as legacy;
 
-use crate::folder::unless_absent;
 use crate::names::top_of;
 use crate::writer::{FOR_ALL, USUAL_VERSION};
 use crate::{Error, Folder, State, Summary};
@@ -192,20 +191,20 @@ impl Folder {
                 }
             };
             amendments.clear();
-            if saved.is_none() {
+            // No earlier build has left anything in a folder that holds no run.
+            if saved.is_none() && (self.has(Self::REQUEST)? || self.has(Self::CHAIN)?) {
                 self.remove_inherited()?;
             }
             return Ok((index, lock));
         }
     }
 
-    /// Removes the index, and whatever stood for one.
     pub(crate) fn remove_index(&self) -> Result<(), Error> {
         self.amendments().clear();
         if self.saved_index()?.is_some() {
             self.unlink(Self::INDEX.as_ref())?;
         }
-        self.remove_inherited()
+        Ok(())
     }
 
     fn lock_index(&self) -> Result<Option<File>, Error> {
@@ -252,23 +251,15 @@ impl Folder {
         index
     }
 
-    fn remove_inherited(&self) -> Result<(), Error> {
-        for name in legacy::HIDDEN.map(Path::new) {
-            let Some(found) = self.metadata(name)? else { continue };
+    pub(crate) fn remove_inherited(&self) -> Result<(), Error> {
+        let names = legacy::hidden_files(&self.place(""));
+        if !names.is_empty() {
             // Not before the index is sure to outlast them.
             self.sync_names("")?;
-            if found.is_dir() {
-                for mark in self.list(name)? {
-                    if !self.is_folder(&mark)? && self.is_vacant(&mark)? {
-                        self.unlink(&mark)?;
-                    }
-                }
-                self.remove_if_empty(name)?;
-            } else {
-                unless_absent(fs::remove_file(self.place(name))).map_err(self.failed(name))?;
-            }
         }
-        Ok(())
+        names
+            .iter()
+            .try_for_each(|it| if self.is_folder(it)? { self.remove_if_empty(it) } else { self.unlink(it) })
     }
 
     fn amendments(&self) -> MutexGuard<'_, Vec<Amendment>> {

@@ -1,5 +1,6 @@
 //! The folder that a run leaves its results in, and their check against a sequential run.
 
+mod audit;
 mod contents;
 mod folder;
 mod index;
@@ -18,6 +19,7 @@ mod writer;
 use std::io;
 use std::path::{Path, PathBuf};
 
+pub use audit::Audit;
 pub use folder::{Folder, is_plain_name, part_name};
 pub use index::Index;
 pub use ledger::Ledger;

@@ -2,11 +2,23 @@
 
 use std::path::{Path, PathBuf};
 
-use tidewarp_model::{ModelSpec, Table};
+use tidewarp_model::Table;
 
 use crate::folder::part_number;
 use crate::index::{Checksum, Fingerprint, Index};
+use crate::names::is_run_file;
 use crate::{Error, Folder, State, part_name};
+
+/// What the index makes of a file's contents.
+pub(crate) enum Standing {
+    Proved,
+    /// Earlier builds kept no checksums.
+    Unproved,
+    Damaged,
+    Unlisted,
+    /// A tail whose rows a part has since taken over.
+    Outdated,
+}
 
 impl Folder {
     /// Whether this is a plain file, with contents that the program gave it.
@@ -19,22 +31,35 @@ impl Folder {
     /// Refuses contents that were read under this name, if the index shows that they are not the program's. Returns whether
     /// it shows that they are: earlier builds listed nothing.
     pub fn check_as_written(&self, name: &Path, bytes: &[u8]) -> Result<bool, Error> {
-        let index = self.index()?;
-        let flaw = match (index.version(name, Checksum::of(bytes)), index.files.get(name)) {
+        let flaw = match self.standing(&self.index()?, name, Checksum::of(bytes))? {
+            Standing::Proved => return Ok(true),
+            Standing::Unproved => return Ok(false),
+            Standing::Damaged => "is not as it was written",
+            Standing::Unlisted => "is not the run's",
+            Standing::Outdated => "is that of an earlier stop",
+        };
+        Err(self.flawed(format!("{} {flaw}", name.display())))
+    }
+
+    pub(crate) fn standing(&self, index: &Index, name: &Path, checksum: Checksum) -> Result<Standing, Error> {
+        Ok(match (index.version(name, checksum), index.files.get(name)) {
             (Some(version), _) => match version.after.map(|after| name.with_file_name(part_name(after))) {
                 // A resumed run removes the tail before it adds a part.
-                Some(next) if self.has(&next)? && self.has(name)? => "is that of an earlier stop",
-                _ => return Ok(true),
+                Some(next) if self.has(&next)? && self.checksum_through_links(name) == Some(checksum) => {
+                    Standing::Outdated
+                }
+                _ => Standing::Proved,
             },
-            (None, Some(versions)) if !versions.is_empty() => "is not as it was written",
+            // A user may add to these.
+            (None, _) if is_run_file(name) => Standing::Unproved,
+            (None, Some(versions)) if !versions.is_empty() => Standing::Damaged,
             (None, None)
                 if part_number(name).is_some() || name.ends_with(Self::TAIL) && self.has(name)? =>
             {
-                "is not the run's"
+                Standing::Unlisted
             }
-            (None, _) => return Ok(false),
-        };
-        Err(self.flawed(format!("{} {flaw}", name.display())))
+            (None, _) => Standing::Unproved,
+        })
     }
 
     /// Whether the results are of the scenario with this fingerprint, if the index says.
@@ -89,21 +114,9 @@ impl Folder {
         Ok(false)
     }
 
-    /// For a folder whose command was killed, and so has no summary: the next file of each table, if that is listed and is
-    /// not there.
-    pub fn lacks_by_its_index(&self, spec: &ModelSpec) -> Result<Vec<String>, Error> {
-        let (index, mut missing) = (self.index()?, Vec::new());
-        let versions = |name: &str| index.files.get(Path::new(name)).into_iter().flatten();
-        for Table { name: table, .. } in &spec.tables {
-            let parts = self.part_numbers(table)?.last().map_or(0, |last| last.saturating_add(1));
-            let (part, tail) = (format!("{table}/{}", part_name(parts)), format!("{table}/{}", Self::TAIL));
-            if versions(&part).next().is_some() {
-                missing.push(part);
-            } else if versions(&tail).any(|version| version.after == Some(parts)) && !self.has(&tail)? {
-                missing.push(tail);
-            }
-        }
-        Ok(if self.has(Self::SUMMARY)? || self.is_in_use()? { Vec::new() } else { missing })
+    /// Of what a reader would get under this name.
+    pub(crate) fn checksum_through_links(&self, name: &Path) -> Option<Checksum> {
+        Some(self.place(name)).filter(|it| it.is_file()).and_then(|it| Checksum::of_file(&it).ok())
     }
 
     /// Of a plain file that can be read.

@@ -39,8 +39,8 @@ impl Folder {
         let (index, lock) = self.update(|index| {
             if !is_run_file(name) {
                 index.names.insert(top_of(name).into());
-                index.list(name, checksum, after);
             }
+            index.list(name, checksum, after);
         })?;
         match self.metadata(name)? {
             _ if self.may_destroy(name, &index)? => {}
@@ -59,14 +59,7 @@ impl Folder {
 
     /// Whether nothing of anyone else's would be lost with what has this name.
     pub(crate) fn may_destroy(&self, name: &Path, index: &Index) -> Result<bool, Error> {
-        if name == Path::new(Self::SUMMARY) && self.has(name)? {
-            return Ok(self.version_of(Self::SUMMARY)? > Some(0));
-        }
-        // A tail is known by its rows.
-        let is_known = is_run_file(name) || name.ends_with(Self::TAIL);
-        Ok(is_known
-            || index.proves(name, self.checksum_of(name)?)
-            || self.is_vacant(name)? && !self.is_folder(name)?)
+        Ok(index.proves(name, self.checksum_of(name)?) || self.is_vacant(name)? && !self.is_folder(name)?)
     }
 
     fn set_aside_by(&self, name: &Path, keep: impl Fn(&Path, &Path) -> io::Result<()>) -> Result<(), Error> {

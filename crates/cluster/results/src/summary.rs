@@ -1,6 +1,7 @@
 //! `summary.json`: how a run ended, what it came to and what it cost.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -104,8 +105,18 @@ impl Summary {
 
     /// Whether it describes all of the run, though the folder may lack some of that.
     pub fn is_complete(&self, spec: &ModelSpec) -> bool {
-        self.state == State::Finished
-            || self.gvt() > Some(spec.end) && !self.missing.iter().any(|name| name == Self::LAST_MANIFEST)
+        self.state == State::Finished || self.gvt() > Some(spec.end) && !self.lacks_last_manifest()
+    }
+
+    /// Replaces the files among the `missing`.
+    pub fn set_missing(&mut self, files: Vec<String>) {
+        self.missing.retain(|name| name == Self::LAST_MANIFEST);
+        self.missing.splice(..0, files);
+    }
+
+    /// Whether more may have been saved than it counts.
+    pub fn lacks_last_manifest(&self) -> bool {
+        self.missing.iter().any(|name| name == Self::LAST_MANIFEST)
     }
 
     #[must_use]
@@ -173,8 +184,14 @@ impl Writer {
         if let Some(summary) = self.summary()? {
             self.note_progress(&summary)?;
             self.remove(Folder::SUMMARY)?;
+            self.had_summary.store(true, Ordering::Relaxed);
         }
         self.remove_derived()
+    }
+
+    /// Whether this command withdrew one. If not, the command before it was killed, and left no account of its work.
+    pub fn had_summary(&self) -> bool {
+        self.had_summary.load(Ordering::Relaxed)
     }
 
     /// Keeps a summary for [`Writer::last_summary`] alone.

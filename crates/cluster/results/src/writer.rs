@@ -6,6 +6,7 @@ use std::ops::Deref;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Component, Path};
 use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
 
 use serde::Serialize;
 use tempfile::{NamedTempFile, TempPath};
@@ -31,13 +32,14 @@ pub struct Writer {
     pub(crate) tables: Mutex<Tables>,
     /// Until then the command may yet be refused, and must have changed nothing.
     pub(crate) is_reserved: bool,
+    pub(crate) had_summary: AtomicBool,
     _lock: File,
 }
 
 impl Writer {
     pub(crate) fn new(folder: Folder, lock: File) -> Self {
-        let (table_names, derived, tables) = Default::default();
-        Self { folder, table_names, derived, tables, is_reserved: false, _lock: lock }
+        let (table_names, derived, tables, had_summary) = Default::default();
+        Self { folder, table_names, derived, tables, is_reserved: false, had_summary, _lock: lock }
     }
 
     pub fn write(&self, name: impl AsRef<Path>, bytes: &[u8]) -> Result<(), Error> {
@@ -112,9 +114,9 @@ impl Writer {
             }
             let indexes = [self.index()?, inner.index()?];
             let is_index = inner.saved_index()?.is_some();
+            inner.remove_inherited()?;
             for name in self.list(top)? {
-                let is_hidden = tidewarp_legacy::results::HIDDEN.iter().any(|hidden| name.ends_with(hidden));
-                if !(is_hidden || is_index && name.ends_with(Folder::INDEX)) {
+                if !(is_index && name.ends_with(Folder::INDEX)) {
                     self.remove_proved(&name, top, &indexes)?;
                 }
             }

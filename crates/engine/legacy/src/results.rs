@@ -10,8 +10,6 @@ const MARKS: &str = ".made";
 const CHECKSUMS: &str = ".tidewarp-checksums";
 /// What had been saved before, while there was no summary.
 pub const EARLIER_SUMMARY: &str = ".earlier-summary.json";
-/// All that an index takes the place of.
-pub const HIDDEN: [&str; 3] = [MARKS, CHECKSUMS, EARLIER_SUMMARY];
 /// The list's name for the scenario's fingerprint.
 const SCENARIO: &str = "run.json#scenario";
 
@@ -36,7 +34,7 @@ pub struct Line {
 
 /// `is_finished` is asked only if it matters. What cannot be read proves nothing.
 pub fn read(folder: &Path, is_finished: impl Fn() -> bool) -> Found {
-    let names = folder.join(MARKS).exists().then(|| names_in(&folder.join(MARKS)));
+    let names = marks(folder);
     // Listed first, since each file is in the list before it has its name.
     let tables = names_in(folder).into_iter();
     let mut unproved = Vec::from_iter(
@@ -58,6 +56,30 @@ pub fn read(folder: &Path, is_finished: impl Fn() -> bool) -> Found {
     // A study's list also has the copies of every run that it has let go.
     listed.retain(|line| line.name.iter().count() <= 2 || folder.join(&line.name).exists());
     Found { names, scenario, listed, unproved }
+}
+
+/// All that an index takes the place of, each folder after its files. A user's file may have one of the names, so each
+/// is known by its kind and its contents.
+pub fn hidden_files(folder: &Path) -> Vec<PathBuf> {
+    let plain = |name: &Path| folder.join(name).symlink_metadata().ok().filter(fs::Metadata::is_file);
+    let text = |name: &str| {
+        let bytes = plain(name.as_ref()).and_then(|_| fs::read(folder.join(name)).ok());
+        String::from_utf8_lossy(&bytes.unwrap_or_default()).into_owned()
+    };
+    let mut names = Vec::new();
+    if let Some(marks) = marks(folder).filter(|_| !folder.join(MARKS).is_symlink()) {
+        let marks = marks.iter().map(|mark| Path::new(MARKS).join(mark));
+        names.extend(marks.filter(|mark| plain(mark).is_some_and(|file| file.len() == 0)));
+        names.push(MARKS.into());
+    }
+    names.extend(text(CHECKSUMS).lines().find_map(parse).map(|_| CHECKSUMS.into()));
+    names.extend(text(EARLIER_SUMMARY).contains("\"event_digest\"").then(|| EARLIER_SUMMARY.into()));
+    names
+}
+
+/// A folder of that name is a user's if it marks nothing that is there.
+fn marks(folder: &Path) -> Option<Vec<PathBuf>> {
+    Some(names_in(&folder.join(MARKS))).filter(|marks| marks.iter().any(|mark| folder.join(mark).exists()))
 }
 
 fn parse(line: &str) -> Option<Line> {

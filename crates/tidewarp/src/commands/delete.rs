@@ -1,12 +1,12 @@
 use std::ffi::{OsStr, OsString};
 use std::path::Path;
 
-use tidewarp_checkpoint::{Manifest, Outcome, PieceKind, RunId};
+use tidewarp_checkpoint::{Manifest, Outcome, RunId};
 use tidewarp_client::{Error, Run};
-use tidewarp_results::{Folder, State, part_name};
-use tidewarp_rows::{RowDigest, read_words};
+use tidewarp_results::{Audit, Folder, State, Summary};
 
 use crate::Chain;
+use crate::audit::lacking;
 use crate::distributed::block_on;
 use crate::exit::{Exit, from_client};
 use crate::options::{AgentsOptions, run_in_url};
@@ -57,26 +57,26 @@ fn folder_named(name: &OsStr) -> Option<Folder> {
 async fn check_nothing_is_lost(run: &Run, folder: &Folder) -> anyhow::Result<()> {
     let (id, path, chain) = (run.id, folder.path(), folder.within(".."));
     let is_in_chain = Chain::is_in(&chain);
-    let is_finished = folder.summary().is_ok_and(|it| it.is_some_and(|it| it.state == State::Finished));
+    let finished = folder.summary().ok().flatten().filter(|it| it.state == State::Finished);
     let lack = match run.manifest().await {
         Ok(manifest) if manifest.outcome == Outcome::Running => {
             return Err(Exit::BadInput.because(format!("run {id} is running or queued; cancel it first")));
         }
-        Ok(manifest) => match first_lacking_file(&manifest, folder) {
-            Some(name) => format!("{name} is missing or damaged"),
-            None if manifest.outcome == Outcome::Finished && !is_finished => {
-                "the run's totals are missing".into()
-            }
-            None if is_in_chain && !Chain::has_finished_in(&chain)? => {
-                "the chain of runs is unfinished".into()
-            }
-            None => return Ok(()),
+        Ok(manifest) => lack_by_manifest(folder, &manifest, finished.is_some()),
+        Err(error) if run.is_deleted_by(&error) => return Ok(()),
+        Err(Error::Stopped(reason) | Error::NotFound(reason)) => match &finished {
+            Some(summary) => lack_by_summary(folder, summary),
+            None => Ok(Some(format!("rows may be missing, and the cluster cannot list them ({reason})"))),
         },
-        Err(Error::Stopped(reason)) if !is_finished => {
-            format!("rows may be missing, and the cluster cannot list them ({reason})")
-        }
-        Err(Error::Stopped(_) | Error::NotFound(_)) => return Ok(()),
         Err(error) => return Err(from_client(error)),
+    };
+    let lack = match lack {
+        Ok(Some(lack)) => lack,
+        Ok(None) if is_in_chain && !Chain::has_finished_in(&chain)? => {
+            "the chain of runs is unfinished".into()
+        }
+        Ok(None) => return Ok(()),
+        Err(error) => format!("something cannot be checked ({error:#})"),
     };
     let parent = path.parent().filter(|it| Chain::is_in(&Folder::at(it)) && *it != Path::new(""));
     let resumable = if is_in_chain { parent.unwrap_or(chain.path()) } else { path };
@@ -89,24 +89,34 @@ async fn check_nothing_is_lost(run: &Run, folder: &Folder) -> anyhow::Result<()>
 }
 
 /// Reads every file, since afterwards there is no other copy to mend one from.
-fn first_lacking_file(manifest: &Manifest, folder: &Folder) -> Option<String> {
-    manifest.spec.tables.iter().enumerate().find_map(|(number, table)| {
-        manifest.parts_and_tail(number).enumerate().find_map(|(index, part)| {
-            let mut name = format!("{}/{}", table.name, part_name(index));
-            if part.piece.id.kind != PieceKind::Part && !folder.place(&name).exists() {
-                name = format!("{}/{}", table.name, Folder::TAIL);
-            }
-            // A folder that is further on than its cluster has a tail's rows at the start of a longer file.
-            let begins_with_its_rows = |bytes: Vec<u8>| {
-                let words = read_words(table, bytes.into()).ok()?;
-                let first = words.get(..part.digest.rows as usize * table.width())?;
-                Some(RowDigest::of_rows(table.width(), first) == part.digest)
-            };
-            let is_right =
-                |bytes: Vec<u8>| part.piece.id.matches(&bytes) || begins_with_its_rows(bytes) == Some(true);
-            (!folder.read(&name).is_ok_and(|file| file.is_some_and(is_right))).then_some(name)
-        })
-    })
+fn lack_by_manifest(
+    folder: &Folder,
+    manifest: &Manifest,
+    has_totals: bool,
+) -> anyhow::Result<Option<String>> {
+    if let Some(name) = lacking(folder, &manifest.spec, Some(manifest))?.first() {
+        return Ok(Some(format!("{name} is missing or damaged")));
+    }
+    // Readers would refuse the table, and `resume` needs the run to mend a stopped folder.
+    if let Some(name) = folder.audit(manifest.spec.tables.iter().map(|table| &table.name))?.strays.first() {
+        return Ok(Some(format!("{name} is not known to be the run's")));
+    }
+    Ok((manifest.outcome == Outcome::Finished && !has_totals).then(|| "the run's totals are missing".into()))
+}
+
+/// The machines that have the manifest may come back, with all that the folder lacks.
+fn lack_by_summary(folder: &Folder, summary: &Summary) -> anyhow::Result<Option<String>> {
+    let Audit { absent, damaged, strays, unproved } = folder.audit(summary.rows.keys())?;
+    if let Some(name) = [absent, damaged, strays, unproved].concat().first() {
+        return Ok(Some(format!("no checksum shows that {name} is intact")));
+    }
+    for (table, &saved) in &summary.rows {
+        let rows = folder.rows_of(table)?;
+        if rows != saved {
+            return Ok(Some(format!("{table} has {rows} rows, and not {saved}")));
+        }
+    }
+    Ok(None)
 }
 
 /// A folder's name, such as a date, may look like an id.

@@ -11,7 +11,8 @@ use tidewarp_model::{ModelSpec, Table};
 use tidewarp_results::{Error, Folder, State, Summary, part_name};
 use tidewarp_rows::{PartSizes, Tail, count_rows, read_batches, schema};
 
-use crate::distributed::block_on;
+use crate::audit::lacking;
+use crate::distributed::{LocalCheckpoints, block_on};
 use crate::exit::{Exit, from_client};
 use crate::options::{Doubt, FOLDER_INTERVAL, Place, Target, folder_knows_more};
 use crate::progress::note;
@@ -82,30 +83,22 @@ async fn follow_run(run: &Run, options: &Options, models: &Models) -> anyhow::Re
     let table = options.table_in(&manifest.spec)?;
     let columns = &manifest.spec.tables[table];
     let mut printer = Printer::new(columns, options)?;
-    printer.position = options.from;
     let end = loop {
-        if !watch.wait_for_row(table, printer.position).await {
+        if !watch.wait_for_row(table, printer.next_row).await {
             break watch.end().await;
         }
-        let SavedRows { first_row, kind, bytes } = match watch.fetch(table, printer.position).await {
-            Ok(rows) => rows,
+        match watch.fetch(table, printer.next_row).await {
+            Ok(rows) => printer.take_saved(rows, columns)?,
             Err(failure) => break Err(failure),
-        };
-        // A part begins with the rows of the tail that it replaces, which may have been printed.
-        (printer.from, printer.position) = (printer.position, first_row);
-        match kind {
-            PieceKind::Part => printer.print(bytes)?,
-            _ => printer.print_batch(&Tail::decode(&bytes)?.to_batch(columns, 0)?)?,
         }
     };
     if let Err(failure) = &end
         && let Some(folder) = options.target.idle_folder_of(run)?
-        && folder.rows_of(&columns.name)? > printer.position
+        && folder.rows_of(&columns.name)? > printer.next_row
     {
         if !folder_knows_more(&folder, Ok(&watch.manifest()))? {
             tell_of_going_by_folder(failure);
         }
-        (printer.from, printer.position) = (printer.position, 0);
         return print_folder(&folder.pinned()?, &manifest.spec, columns, models, printer);
     }
     end.map_err(from_client)?;
@@ -130,7 +123,8 @@ fn print_folder(
     models: &Models,
     mut printer: Printer,
 ) -> anyhow::Result<()> {
-    let (mut index, mut has_checked_digest) = (0, false);
+    // The next part, and its first row.
+    let (mut index, mut row, mut has_checked_digest) = (0, 0, false);
     let mut unproved = Unproved { folder, spec, table, models, files_vetted: 0, stray: None };
     let surplus =
         || Exit::Stopped.because(format!("the folder has rows of {} that are not the run's", table.name));
@@ -143,13 +137,13 @@ fn print_folder(
         let all_rows =
             summary.as_ref().filter(|_| is_finished).and_then(|it| it.rows.get(&table.name).copied());
         while let Some(part) = folder.read_part(&table.name, index)? {
-            if index > 0 && all_rows.is_some_and(|rows| printer.position >= rows) {
+            if index > 0 && all_rows.is_some_and(|rows| row >= rows) {
                 return Err(surplus());
             }
             let name = Path::new(&table.name).join(part_name(index));
             let is_proved = folder.check_as_written(&name, &part).map_err(stop_if_flawed)?;
             if !is_proved
-                && summary.as_ref().is_some_and(|it| leaves_out(it, spec, table, index, printer.position))
+                && summary.as_ref().is_some_and(|it| leaves_out(it, spec, table, index, row))
                 && folder.summary()? == summary
             {
                 let name = name.display();
@@ -167,26 +161,42 @@ fn print_folder(
             }
             let part = Bytes::from(part);
             if !is_proved && !is_finished {
-                unproved.admit(index, printer.position, &part)?;
+                unproved.admit(index, row, &part)?;
             }
-            printer.take(part)?;
+            row = printer.take(row, part)?;
             index += 1;
         }
+        let mut end = row;
         if has_stopped && let Some(tail) = folder.read_tail_after(&table.name, index)? {
             let (name, tail) = (Path::new(&table.name).join(Folder::TAIL), Bytes::from(tail));
             if !folder.check_as_written(&name, &tail).map_err(stop_if_flawed)? {
-                unproved.admit(index, printer.position, &tail)?;
+                unproved.admit(index, row, &tail)?;
             }
-            printer.take(tail)?;
+            if folder.parts_before_tail(&table.name, &tail)?.is_none_or(|before| before == index) {
+                end = printer.take(row, tail)?;
+            }
         }
-        match summary.map(|summary| (summary.reason, summary.rows.get(&table.name).copied())) {
+        let checkpoints = LocalCheckpoints::beyond_the_summary(folder)?;
+        while let Some(rows) = checkpoints.fetch(&table.name, printer.next_row) {
+            printer.take_saved(rows, table)?;
+        }
+        let is_resumed =
+            || anyhow::Ok(folder.summary()? != summary || summary.is_none() && folder.is_in_use()?);
+        let stop = |reason: &str| match checkpoints.rows(&table.name) {
+            Some(saved) if saved.max(folder.rows_of(&table.name)?) <= printer.next_row => {
+                Ok(Exit::Stopped.because(reason))
+            }
+            _ => stop(reason, folder, spec, table),
+        };
+        match summary.as_ref().map(|summary| (&summary.reason, summary.rows.get(&table.name).copied())) {
             None if is_in_use => std::thread::sleep(FOLDER_INTERVAL),
-            None => return Err(stop(interrupt::KILLED, folder, spec, table)?),
-            // It has been resumed meanwhile, and may have taken its tail away.
-            Some((Some(_), rows)) if rows > Some(printer.position) && folder.summary()?.is_none() => {}
-            Some((Some(reason), _)) => return Err(stop(&reason, folder, spec, table)?),
-            Some((None, rows)) if rows == Some(printer.position) => return printer.finish(),
-            Some((None, rows)) if rows < Some(printer.position) => return Err(surplus()),
+            // The resumed run may have taken its tail away.
+            None if is_resumed()? => {}
+            Some((Some(_), rows)) if rows > Some(end) && is_resumed()? => {}
+            None => return Err(stop(interrupt::KILLED)?),
+            Some((Some(reason), _)) => return Err(stop(reason)?),
+            Some((None, rows)) if rows == Some(end) => return printer.finish(),
+            Some((None, rows)) if rows < Some(end) => return Err(surplus()),
             Some(_) => {
                 return Err(Exit::Stopped.because(format!("the folder lacks part {index} of {}", table.name)));
             }
@@ -242,10 +252,11 @@ fn stop_if_flawed(error: Error) -> anyhow::Error {
 
 /// A stop's reason alone would say that every saved row has been printed.
 fn stop(reason: &str, folder: &Folder, spec: &ModelSpec, table: &Table) -> anyhow::Result<anyhow::Error> {
-    let mut lacks = folder.lacks(spec, folder.summary()?.as_ref())?;
-    lacks.extend(folder.lacks_by_its_index(spec)?);
+    let lacks = lacking(folder, spec, None)?;
+    let is_in_doubt = folder.summary()?.is_some_and(|summary| summary.lacks_last_manifest());
     Ok(Exit::Stopped.because(match lacks.iter().find(|name| Path::new(name).starts_with(&table.name)) {
         Some(name) => format!("{reason}; and {name} is missing, so not every saved row was printed"),
+        None if is_in_doubt => format!("{reason}; and more rows may have been saved than were printed"),
         None => reason.into(),
     }))
 }
@@ -258,11 +269,10 @@ impl Options {
     }
 }
 
-/// Takes a table's parts in order, and prints the rows from a position on.
+/// Prints each row once and in order. Files come with the number of their first row, and may overlap: a part begins with
+/// the rows of the tail that it replaces.
 struct Printer {
-    from: u64,
-    /// The rows passed so far, printed or not.
-    position: u64,
+    next_row: u64,
     encoder: Encoder,
     out: Stdout,
 }
@@ -279,29 +289,38 @@ impl Printer {
             Format::Csv => Encoder::Csv { has_header: false },
             Format::Arrow => Encoder::Arrow(StreamWriter::try_new(Vec::new(), &schema(table))?.into()),
         };
-        let mut printer = Self { from: options.from, position: 0, encoder, out: io::stdout() };
+        let mut printer = Self { next_row: options.from, encoder, out: io::stdout() };
         printer.write(&RecordBatch::new_empty(schema(table)))?;
         Ok(printer)
     }
 
-    /// Prints the next Parquet file, or passes over it if none of its rows is wanted.
-    fn take(&mut self, file: Bytes) -> anyhow::Result<()> {
-        let end = self.position + count_rows(file.clone())?;
-        if end > self.from {
-            self.print(file)?;
+    /// Prints what is new in a Parquet file, and gives the number of the row after it.
+    fn take(&mut self, first_row: u64, file: Bytes) -> anyhow::Result<u64> {
+        let end = first_row + count_rows(file.clone())?;
+        if end > self.next_row {
+            read_batches(file)?.try_fold(first_row, |row, batch| self.take_batch(row, &batch?))?;
         }
-        self.position = end;
+        Ok(end)
+    }
+
+    fn take_saved(
+        &mut self,
+        SavedRows { first_row, kind, bytes }: SavedRows,
+        table: &Table,
+    ) -> anyhow::Result<()> {
+        match kind {
+            PieceKind::Part => self.take(first_row, bytes)?,
+            _ => self.take_batch(first_row, &Tail::decode(&bytes)?.to_batch(table, 0)?)?,
+        };
         Ok(())
     }
 
-    fn print(&mut self, file: Bytes) -> anyhow::Result<()> {
-        read_batches(file)?.try_for_each(|batch| self.print_batch(&batch?))
-    }
-
-    fn print_batch(&mut self, batch: &RecordBatch) -> anyhow::Result<()> {
-        let unwanted = batch.num_rows().min(self.from.saturating_sub(self.position) as usize);
-        self.position += batch.num_rows() as u64;
-        self.write(&batch.slice(unwanted, batch.num_rows() - unwanted))
+    fn take_batch(&mut self, first_row: u64, batch: &RecordBatch) -> anyhow::Result<u64> {
+        anyhow::ensure!(first_row <= self.next_row, "row {} is missing", self.next_row);
+        let (rows, end) = (batch.num_rows(), first_row + batch.num_rows() as u64);
+        let unwanted = rows.min((self.next_row - first_row) as usize);
+        self.next_row = self.next_row.max(end);
+        self.write(&batch.slice(unwanted, rows - unwanted)).map(|()| end)
     }
 
     fn write(&mut self, batch: &RecordBatch) -> anyhow::Result<()> {

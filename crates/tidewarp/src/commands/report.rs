@@ -40,9 +40,7 @@ fn report_on<C: Commands>(folder: &Folder, options: &Options, models: &Models) -
     let open_run = |folder: &Folder| {
         let run = models.open_run(folder)?;
         folder.check_digest(&run.spec)?;
-        let mut missing = folder.summary()?.map_or(Vec::new(), |summary| summary.missing);
-        missing.extend(folder.lacks_by_its_index(&run.spec)?);
-        missing.first().inspect(|name| note(format_args!("warning: {}", lacking(folder, name))));
+        lack_of(&run)?.inspect(|lack| note(format_args!("warning: {lack}")));
         vet_with_scenario(folder, &run.spec, models)?.refuse_stray()?;
         anyhow::Ok(run)
     };
@@ -133,9 +131,17 @@ fn warnings(run: &Run, models: &Models) -> anyhow::Result<Vec<String>> {
         State::Finished => summary.warnings,
         State::Stopped => models.hooks(&run.scenario).caveats(&run.scenario),
     };
-    let missing = [summary.missing, run.folder.lacks_by_its_index(&run.spec)?].concat();
-    warnings.extend(missing.first().map(|name| lacking(&run.folder, name)));
+    warnings.extend(lack_of(run)?);
     Ok(warnings)
+}
+
+/// A damaged file has been refused by now.
+fn lack_of(run: &Run) -> anyhow::Result<Option<String>> {
+    let mut missing = run.folder.summary()?.map_or(Vec::new(), |summary| summary.missing);
+    for table in &run.spec.tables {
+        missing.extend(crate::audit::uncopied(&run.folder, &table.name)?);
+    }
+    Ok(missing.first().map(|name| lacking(&run.folder, name)))
 }
 
 /// The report and the warnings that follow `run` and `resume`.

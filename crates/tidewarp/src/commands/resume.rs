@@ -200,7 +200,10 @@ fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow
         State::Finished => earlier.stopped("the folder no longer holds the run's rows"),
         State::Stopped => earlier,
     });
-    request.save(&folder, models)?;
+    // A cluster may yet refuse the options.
+    if !is_on_cluster {
+        request.save(&folder, models)?;
+    }
     folder.withdraw_summary()?;
     let stopwatch = Stopwatch::after(earlier.as_ref());
     let go_on = || {
@@ -242,7 +245,14 @@ fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow
     {
         run.spec = model.spec();
     }
-    options.report.wait_for(&run, models, || finish(&folder, &run.spec, summary?))
+    options.report.wait_for(&run, models, || finish(&folder, &run.spec, summary?))?;
+    // The run may have finished without the new copies.
+    if has_new_copies && Request::load(&folder)?.engine.copies() != request.engine.copies() {
+        let cluster = Cluster::reach(&request.engine, &folder, &options.access)?;
+        cluster.set_copies(cluster.job.run, &Interrupt::watch()?).map_err(from_client)?;
+        Request::note_engine(&folder, &request.engine)?;
+    }
+    Ok(())
 }
 
 impl Options {

@@ -4,7 +4,8 @@ use tidewarp_checkpoint::Outcome;
 use tidewarp_client::{Error, Run, RunStatus};
 use tidewarp_results::Folder;
 
-use crate::distributed::{block_on, missing_files};
+use crate::audit::lacking;
+use crate::distributed::block_on;
 use crate::exit::{Exit, from_client};
 use crate::finish::closing_report;
 use crate::options::{Doubt, Place, Target, folder_knows_more};
@@ -89,16 +90,20 @@ async fn of_run(run: &Run, target: &Target, models: &Models) -> anyhow::Result<(
     let run = run.id.to_string();
     let mut json = json!({"run": run, "state": state, "reason": reason, "published_gvt": gvt, "catching_up": gvt.is_none(), "rows": rows, "overview": overview});
     if let Some(folder) = folder {
-        let (missing, path) = (missing_files(&manifest, &folder), folder.path().display());
-        if let Some(first) = missing.first() {
-            let count = missing.len();
-            note(format_args!(
-                "warning: {path} lacks {count} of the saved files, from {first} on; `tidewarp resume {path}` fetches them"
-            ));
-        }
+        let missing = lacking(&folder, spec, Some(&manifest))?;
+        warn_of(&missing, &folder);
         json["missing"] = missing.into();
     }
     Ok((lines.join("\n  "), json))
+}
+
+fn warn_of(missing: &[String], folder: &Folder) {
+    if let Some(first) = missing.first() {
+        let (count, path) = (missing.len(), folder.path().display());
+        note(format_args!(
+            "warning: {path} lacks {count} of the saved files: {first} is missing or damaged; `tidewarp resume {path}` mends it"
+        ));
+    }
 }
 
 /// All that is known of a run whose manifest is lost.
@@ -124,14 +129,24 @@ fn without_cluster(
 
 fn of_folder(folder: &Folder, models: &Models) -> anyhow::Result<(String, serde_json::Value)> {
     let is_in_use = folder.is_in_use()?;
-    if let Some(summary) = folder.summary()? {
-        let spec = models.build(&Request::load_for(folder, models)?.scenario)?.spec();
-        folder.check_rows(&spec).unwrap_or_else(|flaw| note(format_args!("warning: {flaw}")));
+    let spec = || anyhow::Ok(models.build(&Request::load_for(folder, models)?.scenario)?.spec());
+    if let Some(mut summary) = folder.summary()? {
+        let spec = spec()?;
+        let missing = lacking(folder, &spec, None)?;
+        warn_of(&missing, folder);
+        if missing.is_empty() {
+            folder.check_rows(&spec).unwrap_or_else(|flaw| note(format_args!("warning: {flaw}")));
+        }
+        summary.set_missing(missing);
         let reason = summary.reason.as_ref().map_or(String::new(), |reason| format!("\n  because  {reason}"));
         return Ok((closing_report(folder, &spec, &summary) + &reason, serde_json::to_value(summary)?));
     }
     let (state, reason) =
         if is_in_use { ("running", None) } else { ("stopped", Some(crate::interrupt::KILLED)) };
     let text = format!("The run is {state}{}", reason.map_or(String::new(), |reason| format!(": {reason}")));
-    Ok((text, json!({"state": state, "reason": reason, "published_gvt": null})))
+    // The state can be told even of a model that only another program has.
+    let missing =
+        (!is_in_use).then(spec).and_then(Result::ok).map(|spec| lacking(folder, &spec, None)).transpose()?;
+    missing.iter().for_each(|missing| warn_of(missing, folder));
+    Ok((text, json!({"state": state, "reason": reason, "published_gvt": null, "missing": missing})))
 }

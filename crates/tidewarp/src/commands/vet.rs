@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use crate::progress::say;
 use crate::request::{Request, open_folder};
-use crate::{Models, vetting};
+use crate::{Models, audit, vetting};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -11,6 +11,9 @@ pub struct Options {
     /// Only prints its index, which is made in memory if it has none
     #[arg(long)]
     index: bool,
+    /// Only prints the saved files that a killed command had yet to put at the end of the table
+    #[arg(long, requires = "table")]
+    uncopied: bool,
 }
 
 /// Fails if the table has a file that cannot be proved to be the run's. With no table, fails if the scenario is another's.
@@ -20,6 +23,9 @@ pub fn vet(options: &Options, models: &Models) -> anyhow::Result<()> {
         return say(serde_json::to_string(&folder.index()?)?);
     }
     let Some(name) = &options.table else { return vetting::check_scenario(&folder, models) };
+    if options.uncopied {
+        return say(serde_json::to_string(&audit::uncopied(&folder, name)?)?);
+    }
     let Ok(model) = Request::load_for(&folder, models).and_then(|request| models.build(&request.scenario))
     else {
         return vetting::vet_without_model(&folder, &[name])?.refuse_stray();

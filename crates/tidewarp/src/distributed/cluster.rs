@@ -1,5 +1,6 @@
 //! The agents that a command has its runs carried out by: its own on this machine, or a cluster's.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +25,7 @@ const UNANSWERED: &str = "interrupted before the cluster had answered, so its wo
 
 pub struct Cluster {
     pub job: Job,
+    engine: Engine,
     /// One for all runs, since the connections to the agents belong to it.
     runtime: Runtime,
     agents: Agents,
@@ -55,8 +57,8 @@ impl Cluster {
             }
             Engine::Sequential | Engine::Salvaged => unreachable!("they have no job"),
         };
-        let (access, folder) = (access.clone(), folder.clone());
-        Ok(Self { job, runtime: Runtime::new()?, agents, access, folder, local, advice })
+        let (engine, access, folder) = (engine.clone(), access.clone(), folder.clone());
+        Ok(Self { job, engine, runtime: Runtime::new()?, agents, access, folder, local, advice })
     }
 
     /// Tells the user where to watch a run.
@@ -88,9 +90,8 @@ impl Cluster {
     /// Starts or resumes a run, and stays with it to its end.
     pub fn attend(&self, id: RunId, order: Order) -> anyhow::Result<Summary> {
         let run = Run { agents: self.agents.clone(), id };
-        let (settings, is_on_cluster) = (&self.job.settings, self.local.is_none());
-        let follower =
-            RunFollower { run, settings, order, advice: &self.advice, is_on_cluster, home: &self.folder };
+        let Self { job: Job { settings, .. }, engine, advice, folder: home, .. } = self;
+        let follower = RunFollower { run, engine, settings, order, advice, home, hosts: OnceCell::new() };
         self.work_on(id, follower.attend())
     }
 

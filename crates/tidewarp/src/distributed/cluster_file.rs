@@ -10,6 +10,9 @@ use crate::exit::Exit;
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct ClusterFile {
     pub token: String,
+    /// Others can read the file's checksum in the index. With this, it tells them nothing of the token.
+    #[serde(default)]
+    pub salt: String,
     pub machines: Vec<Machine>,
 }
 

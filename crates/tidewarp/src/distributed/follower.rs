@@ -1,24 +1,24 @@
 //! One command's part in a run: it gets the run going, shows it, and copies its results.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use tidewarp_checkpoint::{Outcome, Settings, StopReason};
+use tidewarp_checkpoint::{Address, HistoryId, Outcome, Settings, StopReason};
 use tidewarp_client::{Error, Run, Watch, collect};
 use tidewarp_model::{ModelSpec, Scenario, Table};
-use tidewarp_results::{Folder, Summary, TimelineRow, Writer};
+use tidewarp_results::{Folder, Summary, TimelineRow, Writer, hex};
 use tokio::time::timeout;
 
 use super::monitor::Monitor;
-use super::summary::{summarise, with_later_rows};
-use crate::exit::from_client;
+use super::summary::{summarise, with_folders_rows};
+use crate::exit::{Exit, from_client};
 use crate::finish::{Stopwatch, complete, own_cpu_s};
 use crate::interrupt::{self, Interrupt};
 use crate::progress::note;
-use crate::request::Request;
+use crate::request::{Engine, Request};
 
 /// How long after Ctrl-C a submission that is on its way is waited for, since a cancel could overtake it.
 const BEGINNING_LIMIT: Duration = Duration::from_secs(5);
@@ -63,14 +63,15 @@ pub struct Order<'a> {
 
 pub struct RunFollower<'a> {
     pub run: Run,
+    pub engine: &'a Engine,
     pub settings: &'a Settings,
     pub order: Order<'a>,
     /// What to tell a user whose command has lost touch with the run.
     pub advice: &'a str,
-    /// Whether the run would go on without this command.
-    pub is_on_cluster: bool,
     /// The command's own folder, which may be a chain's.
     pub home: &'a Writer,
+    /// As the first agent to answer named them.
+    pub hosts: OnceCell<Vec<Address>>,
 }
 
 impl RunFollower<'_> {
@@ -78,7 +79,7 @@ impl RunFollower<'_> {
         let has_asked = Cell::new(false);
         let give_up = async {
             self.order.interrupt.raised().await;
-            if has_asked.get() && self.is_on_cluster {
+            if has_asked.get() && self.is_on_cluster() {
                 self.order.interrupt.raised_for(BEGINNING_LIMIT).await;
             }
         };
@@ -91,49 +92,109 @@ impl RunFollower<'_> {
             Err(refusal @ Error::Refused(_)) => return self.restore_summary().and(Err(from_client(refusal))),
             Err(failure) => failure,
         };
-        let stopped = |failure| self.earlier().cloned().unwrap_or_default().stopped(self.explain(failure));
         let failure = match &self.order.start {
             _ if !self.order.interrupt.is_raised() => failure,
-            Start::Submit if !has_asked.get() => return Ok(stopped(failure)),
+            Start::Submit if !has_asked.get() => return self.without_manifest(failure, false).await,
             _ => self.cancel(has_asked.get()).await,
         };
-        Ok(match self.last_question(Watch::start(&self.run)).await {
+        match self.last_question(Watch::start(&self.run)).await {
             // It cannot go on, but what it had saved may still be there to copy.
-            Some(Ok(watch)) if watch.has_ended() => self.follow_to_end(&watch, Some(failure)).await?,
-            Some(Err(Error::Stopped(_))) => self.with_recorded_gvt(stopped(failure)).await,
-            _ => stopped(failure),
-        })
+            Some(Ok(watch)) if watch.has_ended() => self.follow_to_end(&watch, Some(failure)).await,
+            answer => self.without_manifest(failure, matches!(answer, Some(Err(Error::Stopped(_))))).await,
+        }
     }
 
     async fn begin(&self, has_asked: &Cell<bool>) -> Result<Watch, Error> {
-        let Self { run, settings, order: Order { scenario, .. }, .. } = self;
+        let Self { run, settings, .. } = self;
         // Learns of the other agents first, in case the one that was named is lost.
-        Request::add_hosts(self.home, &run.agents.agent().await?.hosts).ok();
-        let submit = async |is_new: bool| {
-            let present = run.agents.lineage().await?;
-            let first =
-                Request::note_try(self.home, present).map_err(|error| Error::Local(format!("{error:#}")))?;
-            run.submit(scenario, settings, if is_new { present } else { first }).await
-        };
+        self.hosts.set(run.agents.agent().await?.hosts).ok();
         has_asked.set(true);
         match &self.order.start {
-            Start::Submit => submit(true).await?,
+            Start::Submit => self.submit(true).await?,
             Start::Resume { recompute, dead, is_replacement, .. } => {
                 match run.resume(settings, *recompute, dead).await {
-                    Err(Error::NotFound(message)) if !is_replacement && self.had_saved_anything() => {
+                    Err(Error::NotFound(message)) if !is_replacement && self.may_have_saved() => {
                         return Err(Error::Stopped(format!("every checkpoint is lost: {message}")));
                     }
-                    // It was stopped before its submission arrived.
-                    Err(Error::NotFound(_)) => submit(false).await?,
+                    // It was stopped before its submission was answered.
+                    Err(Error::NotFound(_)) => self.submit(false).await?,
                     other => other?,
                 }
             }
         }
-        Watch::start(run).await
+        // A refusal would say that nothing has been started.
+        Watch::start(run).await.map_err(|failure| match failure {
+            Error::Refused(why) => Error::Unanswered(why),
+            other => other,
+        })
+    }
+
+    async fn submit(&self, is_new: bool) -> Result<(), Error> {
+        let Self { run, settings, order: Order { scenario, folder, tables, .. }, .. } = self;
+        let (history, local) = (HistoryId::of(run.id, scenario), |error| Error::Local(format!("{error:#}")));
+        self.note_hosts();
+        let present = run.agents.lineage().await?;
+        let first = Request::note_try(self.home, present).map_err(local)?;
+        if let Err(failure) = run.submit(scenario, settings, if is_new { present } else { first }).await {
+            // One agent may refuse what another has accepted, whose answer was lost.
+            let is_taken = matches!(failure, Error::Refused(_))
+                && matches!(self.last_question(run.manifest()).await, Some(Ok(it)) if it.history() == history);
+            if !is_taken {
+                return Err(failure);
+            }
+        }
+        if *tables == Tables::Copied
+            && folder.last_summary().is_ok_and(|it| it.is_none_or(|it| it.rows.is_empty()))
+        {
+            // Shows a later command that the run had begun, though no part may have been copied.
+            let begun = Summary { scenario_fingerprint: Some(hex(history.scenario)), ..Summary::default() };
+            folder.note_progress(&begun.stopped(interrupt::KILLED)).map_err(|error| local(error.into()))?;
+        }
+        Ok(())
+    }
+
+    /// For a command that ends before it has seen a manifest. `is_lost` if the cluster has none to give.
+    async fn without_manifest(&self, failure: Error, is_lost: bool) -> anyhow::Result<Summary> {
+        let Order { folder, spec, models, .. } = self.order;
+        let reason = self.explain(failure);
+        let mut summary = self.earlier().cloned().unwrap_or_default().stopped(&reason);
+        if is_lost {
+            summary = self.with_recorded_gvt(summary).await;
+        }
+        if matches!(self.order.start, Start::Submit) || self.withdrawn().is_some() {
+            Ok(summary)
+        } else if is_lost && summary.lacks_last_manifest() {
+            with_folders_rows(summary, None, folder, spec, models)
+        } else {
+            // Nothing shows how far the killed command had come, so the folder stays as that left it.
+            Err(Exit::Stopped.because(reason))
+        }
+    }
+
+    /// A cluster's options enter the folder only once it has shown that it has the run, and its copies only as it keeps them.
+    fn note_options(&self, watch: &Watch) {
+        let mut engine = self.engine.clone();
+        if let (Start::Resume { .. }, Engine::Cluster { job, .. }) = (&self.order.start, &mut engine) {
+            job.settings.copies = watch.manifest().settings.copies;
+            if let Err(error) = Request::note_engine(self.home, &engine) {
+                note(format_args!("warning: the options could not be recorded: {error:#}"));
+            }
+            self.note_hosts();
+        }
+    }
+
+    fn note_hosts(&self) {
+        Request::add_hosts(self.home, self.hosts.get().map_or(&[], Vec::as_slice)).ok();
+    }
+
+    /// Whether the run would go on without this command.
+    fn is_on_cluster(&self) -> bool {
+        matches!(self.engine, Engine::Cluster { .. })
     }
 
     /// `cause` replaces the cluster's reason for a stop, which may be an older one.
     async fn follow_to_end(&self, watch: &Watch, cause: Option<Error>) -> anyhow::Result<Summary> {
+        self.note_options(watch);
         let mut monitor = Monitor::new(&self.run, watch, self.earlier_timeline()?);
         let (mut saved_s, mut overview) = (None, None);
         let failure = {
@@ -162,6 +223,7 @@ impl RunFollower<'_> {
         {
             note(format_args!("The trace is lost: {error}"));
         }
+        self.note_options(watch);
         let reason = failure.map(|failure| self.explain(cause.unwrap_or(failure)));
         let mut manifest = watch.manifest();
         // Only the coordinator knows when the last manifest was kept and published.
@@ -171,7 +233,13 @@ impl RunFollower<'_> {
         let mut summary = summarise(&manifest, self.order.folder, reason)?;
         let is_resumed = matches!(self.order.start, Start::Resume { is_replacement: false, .. });
         if is_resumed && summary.reason.is_some() {
-            summary = with_later_rows(summary, &manifest, self.order.folder, self.order.models)?;
+            summary = with_folders_rows(
+                summary,
+                Some(&manifest),
+                self.order.folder,
+                &manifest.spec,
+                self.order.models,
+            )?;
         }
         if watch.has_lost_the_manifest() {
             summary = self.with_recorded_gvt(summary).await;
@@ -241,7 +309,7 @@ impl RunFollower<'_> {
             () = self.order.interrupt.raised_for(STOPPING_LIMIT) => false,
         };
         Error::Stopped(
-            if has_stopped || !self.is_on_cluster { interrupt::REASON } else { UNCONFIRMED }.into(),
+            if has_stopped || !self.is_on_cluster() { interrupt::REASON } else { UNCONFIRMED }.into(),
         )
     }
 
@@ -272,17 +340,24 @@ impl RunFollower<'_> {
         }
     }
 
-    fn had_saved_anything(&self) -> bool {
+    /// The summary that this command found. There is none if the one before it was killed.
+    fn withdrawn(&self) -> Option<&Summary> {
+        self.earlier().filter(|_| self.order.folder.had_summary())
+    }
+
+    fn may_have_saved(&self) -> bool {
         let has_parts =
             |table: &Table| self.order.folder.files(&table.name).map_or(true, |files| !files.is_empty());
         self.earlier().is_some_and(|earlier| earlier.published_gvt > Some(self.order.spec.start))
+            || self.withdrawn().is_none()
+                && self.earlier().is_some_and(|it| it.scenario_fingerprint.is_some())
             || self.order.spec.tables.iter().any(has_parts)
     }
 
     /// After a refusal, the folder is the stopped run that it was.
     fn restore_summary(&self) -> anyhow::Result<()> {
         let Order { folder, spec, .. } = self.order;
-        self.earlier().map_or(Ok(()), |earlier| complete(folder, spec, earlier.clone()).map(drop))
+        self.withdrawn().map_or(Ok(()), |earlier| complete(folder, spec, earlier.clone()).map(drop))
     }
 
     fn explain(&self, failure: Error) -> String {

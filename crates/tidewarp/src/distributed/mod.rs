@@ -15,6 +15,7 @@ pub use cluster::Cluster;
 pub use cluster_file::ClusterFile;
 pub use follower::{Order, Start, Tables};
 pub use local::LocalCluster;
+pub use local::checkpoints::LocalCheckpoints;
 pub use local::files as local_files;
 pub use summary::{missing_files, summarise};
 use tidewarp_model::ModelSpec;

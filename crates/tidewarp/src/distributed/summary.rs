@@ -4,6 +4,7 @@ use std::cell::LazyCell;
 use std::path::Path;
 
 use tidewarp_checkpoint::Manifest;
+use tidewarp_model::ModelSpec;
 use tidewarp_results::{Folder, State, Summary, hex, named_totals, part_name};
 use tidewarp_rows::{RowDigest, read_words};
 
@@ -57,28 +58,29 @@ pub fn missing_files(manifest: &Manifest, folder: &Folder) -> Vec<String> {
 
 /// A killed command may have copied rows that the agents have since lost, and have yet to compute again. They count as far as
 /// they prove to be the run's.
-pub fn with_later_rows(
+pub fn with_folders_rows(
     summary: Summary,
-    manifest: &Manifest,
+    manifest: Option<&Manifest>,
     folder: &Folder,
+    spec: &ModelSpec,
     models: &Models,
 ) -> anyhow::Result<Summary> {
-    let (tables, mut digests) = (&manifest.spec.tables, manifest.digests());
-    for ((table, parts), digest) in tables.iter().zip(&manifest.parts).zip(&mut digests) {
+    let tables = &spec.tables;
+    let mut digests = manifest.map_or(vec![RowDigest::default(); tables.len()], Manifest::digests);
+    for ((number, table), digest) in tables.iter().enumerate().zip(&mut digests) {
+        let parts = manifest.map_or(&[][..], |manifest| &manifest.parts[number]);
         let mut so_far = parts.iter().fold(RowDigest::default(), |all, part| all.then(part.digest));
-        let good_rows =
-            LazyCell::new(|| match vet(folder, &manifest.spec, std::slice::from_ref(table), models) {
-                Ok(Vetted::Proved) => u64::MAX,
-                Ok(Vetted::Stray { good_rows, .. }) => good_rows,
-                Err(_) => 0,
-            });
+        let good_rows = LazyCell::new(|| match vet(folder, spec, std::slice::from_ref(table), models) {
+            Ok(Vetted::Proved) => u64::MAX,
+            Ok(Vetted::Stray { good_rows, .. }) => good_rows,
+            Err(_) => 0,
+        });
         let (vettable, mut later) = (folder.unbroken_files(&table.name)?, Vec::new());
         let names = (parts.len()..).map(|index| Path::new(&table.name).join(part_name(index)));
         later.extend(names.take_while(|name| folder.place(name).is_file()));
         let (tail, parts_held) = (Path::new(&table.name).join(Folder::TAIL), parts.len() + later.len());
         if let Ok(Some(bytes)) = folder.read_tail_after(&table.name, parts_held)
             && folder.parts_before_tail(&table.name, &bytes)?.is_none_or(|before| before == parts_held)
-            && folder.rows_of(&table.name)? > digest.rows
         {
             later.push(tail);
         }

@@ -1,6 +1,7 @@
 //! A cluster within this machine: agents as child processes on loopback, each with a data folder.
 
 mod agent_process;
+pub mod checkpoints;
 pub mod files;
 mod janitor;
 
@@ -17,7 +18,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use tidewarp_checkpoint::RunId;
 use tidewarp_client::Agents;
-use tidewarp_credentials::{Credentials, TOKEN_FILE};
+use tidewarp_credentials::{Credentials, TOKEN_FILE, Token};
 use tidewarp_results::{Folder, Writer};
 use tokio::time::{sleep, timeout};
 
@@ -77,7 +78,7 @@ impl LocalCluster {
             File::options().read(true).write(true).open(folder.place(CREDENTIALS).join(TOKEN_FILE))?;
         _launch_lock.lock()?;
 
-        let file = ClusterFile { token, machines: Vec::new() };
+        let file = ClusterFile { token, salt: Token::random().reveal().into(), machines: Vec::new() };
         let _janitor = Janitor::start(&folder.place(""), &file.token).ok();
         let mut cluster =
             Self { folder: folder.clone(), file, agent_processes: Vec::new(), _launch_lock, ports, _janitor };
