@@ -57,6 +57,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [repair](repair.md) | How do two copies stay two, and in two zones? |
 | [late-news](late-news.md) | How is a deletion kept safe from a heartbeat or a write that comes late? |
 | [client](client.md) | How does a client get every row once, and soon? |
+| [folder-audit](folder-audit.md) | Who says what a results folder lacks? |
 | [results-index](results-index.md) | How does a results folder know its own files? |
 | [failure-detection](failure-detection.md) | When is a machine taken for lost? |
 | [eviction](eviction.md) | When is a machine that is alive left out? |

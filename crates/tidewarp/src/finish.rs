@@ -121,6 +121,9 @@ pub fn closing_report(folder: &Folder, spec: &ModelSpec, summary: &Summary) -> S
         (None, State::Finished) => format!("Finished in {wall_s:.2} s, all saved after {saved_s:.2} s"),
         (None, State::Stopped) => match summary.published_gvt {
             Some(gvt) => format!("Stopped after {wall_s:.2} s, saved up to {}", spec.format_time(gvt)),
+            None if summary.lacks_last_manifest() => {
+                format!("Stopped after {wall_s:.2} s, without its last manifest")
+            }
             None if summary.digest.is_empty() => {
                 format!("Stopped after {wall_s:.2} s, with nothing known to be saved")
             }

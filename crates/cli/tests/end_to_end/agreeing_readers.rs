@@ -73,13 +73,18 @@ fn after_drawn_commands_kills_and_damage() {
 }
 
 #[test]
-fn a_part_with_the_right_rows_and_other_bytes_bars_a_deletion() {
+fn a_damaged_footer_or_scenario_bars_a_deletion() {
     let rig = Rig::new();
     let machines = Machines::start(&rig);
     rig.ok(&format!("run {PHOLD} --workers 2 {} --out out", machines.through(0)));
     damage_footer(&rig.parts("out", "events")[1]);
     rig.start("delete out").exits_with(2).says("part-000001");
     rig.ok("resume out");
+    let request = rig.json("out/run.json");
+    fs::remove_file(rig.path("out/index.json")).unwrap();
+    rig.edit("out/run.json", |it| it["scenario"]["overrides"].as_array_mut().unwrap().push("seed=9".into()));
+    rig.start("delete out").exits_with(2).says("do not hold the scenario");
+    rig.write("out/run.json", &request.to_string());
     rig.ok("delete out");
 }
 

@@ -3,7 +3,7 @@ use std::path::Path;
 
 use tidewarp_checkpoint::{Manifest, Outcome, RunId};
 use tidewarp_client::{Error, Run};
-use tidewarp_results::{Audit, Folder, State, Summary};
+use tidewarp_results::{Audit, Folder, State, Summary, hex};
 
 use crate::Chain;
 use crate::audit::lacking;
@@ -11,7 +11,7 @@ use crate::distributed::block_on;
 use crate::exit::{Exit, from_client};
 use crate::options::{AgentsOptions, run_in_url};
 use crate::progress::say;
-use crate::request::{Engine, Request};
+use crate::request::{Engine, FILES, Request, another_scenario};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -58,7 +58,9 @@ async fn check_nothing_is_lost(run: &Run, folder: &Folder) -> anyhow::Result<()>
     let (id, path, chain) = (run.id, folder.path(), folder.within(".."));
     let is_in_chain = Chain::is_in(&chain);
     let finished = folder.summary().ok().flatten().filter(|it| it.state == State::Finished);
-    let lack = match run.manifest().await {
+    let offer = run.manifest().await;
+    let scenario = offer.as_ref().ok().map(|manifest| hex(manifest.history().scenario));
+    let lack = match offer {
         Ok(manifest) if manifest.outcome == Outcome::Running => {
             return Err(Exit::BadInput.because(format!("run {id} is running or queued; cancel it first")));
         }
@@ -72,6 +74,9 @@ async fn check_nothing_is_lost(run: &Run, folder: &Folder) -> anyhow::Result<()>
     };
     let lack = match lack {
         Ok(Some(lack)) => lack,
+        Ok(None) if !holds_scenario(folder, scenario)? => {
+            return Err(another_scenario(folder, Folder::REQUEST));
+        }
         Ok(None) if is_in_chain && !Chain::has_finished_in(&chain)? => {
             "the chain of runs is unfinished".into()
         }
@@ -102,6 +107,15 @@ fn lack_by_manifest(
         return Ok(Some(format!("{name} is not known to be the run's")));
     }
     Ok((manifest.outcome == Outcome::Finished && !has_totals).then(|| "the run's totals are missing".into()))
+}
+
+/// The cluster may have the only other copy. `offered` is the fingerprint of that.
+fn holds_scenario(folder: &Folder, offered: Option<String>) -> anyhow::Result<bool> {
+    let own = Some(Request::load(folder)?.fingerprint());
+    let noted = folder.summary()?.and_then(|summary| summary.scenario_fingerprint);
+    // A chain's run has inputs that the agents' scenario lacks, and earlier builds noted no fingerprint.
+    let goes_by_checksum = noted.is_none() && Chain::is_in(&folder.within(".."));
+    Ok(own == offered || own == noted || goes_by_checksum && folder.is_proved(FILES.as_ref())?)
 }
 
 /// The machines that have the manifest may come back, with all that the folder lacks.

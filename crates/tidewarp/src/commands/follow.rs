@@ -182,11 +182,11 @@ fn print_folder(
         }
         let is_resumed =
             || anyhow::Ok(folder.summary()? != summary || summary.is_none() && folder.is_in_use()?);
-        let stop = |reason: &str| match checkpoints.rows(&table.name) {
-            Some(saved) if saved.max(folder.rows_of(&table.name)?) <= printer.next_row => {
-                Ok(Exit::Stopped.because(reason))
-            }
-            _ => stop(reason, folder, spec, table),
+        let stop = |reason: &str| {
+            let held = folder.rows_of(&table.name)?;
+            let has_all =
+                checkpoints.rows(&table.name).is_some_and(|saved| saved.max(held) <= printer.next_row);
+            stop(reason, has_all, folder, spec, table)
         };
         match summary.as_ref().map(|summary| (&summary.reason, summary.rows.get(&table.name).copied())) {
             None if is_in_use => std::thread::sleep(FOLDER_INTERVAL),
@@ -251,10 +251,19 @@ fn stop_if_flawed(error: Error) -> anyhow::Error {
 }
 
 /// A stop's reason alone would say that every saved row has been printed.
-fn stop(reason: &str, folder: &Folder, spec: &ModelSpec, table: &Table) -> anyhow::Result<anyhow::Error> {
+fn stop(
+    reason: &str,
+    has_printed_all: bool,
+    folder: &Folder,
+    spec: &ModelSpec,
+    table: &Table,
+) -> anyhow::Result<anyhow::Error> {
     let lacks = lacking(folder, spec, None)?;
     let is_in_doubt = folder.summary()?.is_some_and(|summary| summary.lacks_last_manifest());
     Ok(Exit::Stopped.because(match lacks.iter().find(|name| Path::new(name).starts_with(&table.name)) {
+        Some(name) if has_printed_all => {
+            format!("{reason}; {name} is missing, so its rows were read from the checkpoints")
+        }
         Some(name) => format!("{reason}; and {name} is missing, so not every saved row was printed"),
         None if is_in_doubt => format!("{reason}; and more rows may have been saved than were printed"),
         None => reason.into(),

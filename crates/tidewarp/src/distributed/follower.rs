@@ -156,19 +156,19 @@ impl RunFollower<'_> {
     /// For a command that ends before it has seen a manifest. `is_lost` if the cluster has none to give.
     async fn without_manifest(&self, failure: Error, is_lost: bool) -> anyhow::Result<Summary> {
         let Order { folder, spec, models, .. } = self.order;
+        let is_final = is_lost || matches!(failure, Error::Stopped(_)) && !self.order.interrupt.is_raised();
         let reason = self.explain(failure);
         let mut summary = self.earlier().cloned().unwrap_or_default().stopped(&reason);
-        if is_lost {
-            summary = self.with_recorded_gvt(summary).await;
+        if !matches!(self.order.start, Start::Submit) && self.withdrawn().is_none() {
+            // Nothing shows how far the killed command had come. Unless the agents have stopped the run, the folder
+            // stays as that left it.
+            if !is_final {
+                return Err(Exit::Stopped.because(reason));
+            }
+            (summary.published_gvt, summary.missing) = (None, vec![Summary::LAST_MANIFEST.into()]);
+            summary = with_folders_rows(summary, None, folder, spec, models)?;
         }
-        if matches!(self.order.start, Start::Submit) || self.withdrawn().is_some() {
-            Ok(summary)
-        } else if is_lost && summary.lacks_last_manifest() {
-            with_folders_rows(summary, None, folder, spec, models)
-        } else {
-            // Nothing shows how far the killed command had come, so the folder stays as that left it.
-            Err(Exit::Stopped.because(reason))
-        }
+        Ok(if is_lost { self.with_recorded_gvt(summary).await } else { summary })
     }
 
     /// A cluster's options enter the folder only once it has shown that it has the run, and its copies only as it keeps them.
@@ -255,7 +255,9 @@ impl RunFollower<'_> {
             && status.published_gvt > summary.published_gvt
         {
             summary.published_gvt = status.published_gvt;
-            summary.missing.push(Summary::LAST_MANIFEST.into());
+            if !summary.lacks_last_manifest() {
+                summary.missing.push(Summary::LAST_MANIFEST.into());
+            }
         }
         summary
     }
@@ -348,9 +350,9 @@ impl RunFollower<'_> {
     fn may_have_saved(&self) -> bool {
         let has_parts =
             |table: &Table| self.order.folder.files(&table.name).map_or(true, |files| !files.is_empty());
-        self.earlier().is_some_and(|earlier| earlier.published_gvt > Some(self.order.spec.start))
-            || self.withdrawn().is_none()
-                && self.earlier().is_some_and(|it| it.scenario_fingerprint.is_some())
+        self.earlier().is_some_and(|earlier| {
+            earlier.published_gvt > Some(self.order.spec.start) || earlier.lacks_last_manifest()
+        }) || self.withdrawn().is_none() && self.earlier().is_some_and(|it| it.scenario_fingerprint.is_some())
             || self.order.spec.tables.iter().any(has_parts)
     }
 
