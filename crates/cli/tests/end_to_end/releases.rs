@@ -150,10 +150,13 @@ fn unfinished_ones_are_carried_on(release: &str) {
             Vec::from_iter(record["runs"].as_array().unwrap().iter().map(|run| run["id"].clone()))
         };
         let done = ids();
-        assert!(rig.ok(&format!("verify {out}")).contains("taken as given"));
-        let said = rig.start(&format!("resume {out}")).exits_with(0).stderr;
         let lacked_choice = ["d2a2f1a", "bd93a2d", "ca1633c"].iter().any(|it| release.contains(it));
+        let verified = rig.ok(&format!("verify {out}"));
+        assert!(verified.contains(if lacked_choice { "taken as given" } else { "All " }), "{verified}");
+        let said = rig.start(&format!("resume {out}")).exits_with(0).stderr;
         assert_eq!(said.contains("by the present method"), lacked_choice, "{said}");
+        let digest = |out: &str| rig.json(&format!("{out}/study.json"))["digest"].clone();
+        assert!(lacked_choice || digest(out) == digest("study"), "{out} left its edition");
         assert!(ids().starts_with(&done[..5]), "{out} began again");
         assert!((hours(out) / hours("study") - 1.0).abs() < 0.1, "{} against {}", hours(out), hours("study"));
         rig.ok(&format!("verify {out}/final"));

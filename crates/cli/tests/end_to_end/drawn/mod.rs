@@ -3,6 +3,7 @@
 //! `DRAWN_SEEDS=1000..1500` draws other cases than the usual ones, and `--nocapture` shows each.
 
 mod regions;
+mod true_gaps;
 
 use std::ops::Range;
 use std::sync::Mutex;
