@@ -89,7 +89,7 @@ fn first_rows(saved: SavedRows, table: &Table, rows: u64) -> Result<tidewarp_row
         PieceKind::Part => saved.bytes,
         _ => match Tail::decode(&saved.bytes).map_err(Error::local)?.to_part(table).map_err(Error::local)? {
             tail if tail.digest.rows == rows => return Ok(tail),
-            longer => longer.parquet.into(),
+            longer => longer.parquet,
         },
     };
     let mut words = read_words(table, file).map_err(Error::local)?;
