@@ -67,6 +67,11 @@ impl FakeDisk {
         self.0.borrow().files.get(name).is_some_and(File::is_durable)
     }
 
+    /// Intact or not.
+    pub fn has_file(&self, name: &str) -> bool {
+        self.0.borrow().files.contains_key(name)
+    }
+
     pub fn tombstones(&self) -> Tombstones {
         self.catalog().tombstones()
     }

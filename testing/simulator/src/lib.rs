@@ -22,7 +22,9 @@ pub use campaign::{Campaign, Failure, try_seed};
 pub use case::Case;
 pub use marks::{Ending, Mark, Stop};
 pub use models::{Stress, Subject};
-pub use plan::{Cluster, Disks, FULL_SIZE_EVERY, Fault, LAST_PINNED_SEED, Plan, PlannedFault};
+pub use plan::{
+    Cluster, Disks, FIRST_SEED_OF_DRAINS, FULL_SIZE_EVERY, Fault, LAST_PINNED_SEED, Plan, PlannedFault,
+};
 pub use recording::Recording;
 pub use script::{Aim, Hop, Script, Unscripted};
 pub use world::{Story, record, record_with, simulate};

@@ -19,6 +19,9 @@ pub const FULL_SIZE_EVERY: u64 = 5000;
 /// Tests and planted bugs rely on the plans of the seeds up to this one, so `Plan::add_rarities` leaves them alone.
 pub const LAST_PINNED_SEED: u64 = 20_000;
 
+/// The plans from this seed on drain machine after machine, with runs in every state.
+pub const FIRST_SEED_OF_DRAINS: u64 = 1_000_000_000_001;
+
 /// Lock-step takes a round for every lookahead, so it is drawn only if a typical delay has no more than this many.
 const MOST_LOCK_STEPS: u64 = 100;
 
@@ -265,6 +268,9 @@ impl Plan {
             plan.add_rarities(&mut Rng::new(seed.rotate_left(32) ^ 2));
             plan.add_drains(&mut Rng::new(seed.rotate_left(32) ^ 3));
         }
+        if seed >= FIRST_SEED_OF_DRAINS {
+            plan.drain_often(&mut Rng::new(seed.rotate_left(32) ^ 4));
+        }
         plan
     }
 
@@ -301,6 +307,27 @@ impl Plan {
         for _ in 0..rng.pick(&[0, 0, 0, 0, 0, 0, 1, 4]) {
             let planned = draw_fault(rng, &[Fault::Drain, Fault::Drain, Fault::NewMachine]);
             self.faults.insert(rng.below(places), planned);
+        }
+    }
+
+    /// Each drain comes just before or after something that stops a run, sets it back or takes its holders away.
+    fn drain_often(&mut self, rng: &mut Rng) {
+        use Fault::*;
+        self.cluster.machines = self.cluster.machines.max(rng.within(5..=8) as usize);
+        self.faults.truncate(rng.below(4));
+        for _ in 0..3 {
+            let setbacks =
+                [Cancel, Resume, LostPiece, LostPiece, PowerCut, DestroyedMachine, CorruptFiles, NewMachine];
+            let mut faults = Vec::from_iter((0..rng.within(1..=2)).map(|_| draw_fault(rng, &setbacks)));
+            let longest = rng.pick(&[100, 3000, 20_000]);
+            let drain = PlannedFault {
+                after: None,
+                delay: rng.millis(0..longest),
+                fault: Drain,
+                may_follow_finish: true,
+            };
+            faults.insert(rng.below(faults.len() + 1), drain);
+            self.faults.extend(faults);
         }
     }
 

@@ -59,6 +59,11 @@ pub trait Script {
         512 << 20
     }
 
+    /// The computer that a machine's agent is on.
+    fn chassis_of(&self, machine: usize) -> usize {
+        machine
+    }
+
     /// Sees each mark as it is reached.
     fn reached(&mut self, _mark: Mark) {}
 

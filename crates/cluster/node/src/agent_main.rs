@@ -89,6 +89,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         build: build::identify()?,
         cores: options.cores.unwrap_or(cores as u32),
         zone: options.zone.as_deref().map(Into::into),
+        chassis: chassis(),
         machine_timeout: options.machine_timeout(),
 
         is_voter: coordination.is_one_of_few_voters,
@@ -196,6 +197,12 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         Driver::new(agent, outputs).run(inbox).await;
         Ok(())
     })
+}
+
+/// The kernel's id for this boot, which its containers share. Agents that cannot read theirs count as on one computer.
+fn chassis() -> u128 {
+    let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    u128::from_str_radix(&id.trim().replace('-', ""), 16).unwrap_or(0)
 }
 
 fn open_disk(

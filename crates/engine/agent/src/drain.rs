@@ -10,8 +10,7 @@ use super::Agent;
 
 #[derive(Default)]
 pub struct Drain {
-    /// What its heartbeats say.
-    pub draining: Option<Draining>,
+    draining: Option<Draining>,
     /// The coordinator's last, and when that came.
     verdict: Option<(DrainVerdict, Duration)>,
 }
@@ -28,11 +27,18 @@ impl Agent {
         self.drain.draining.is_some()
     }
 
+    /// For its next heartbeat.
+    pub(super) fn draining(&self) -> Option<Draining> {
+        let draining = self.drain.draining.clone()?;
+        let unadopted = self.provenance.unadopted.iter().copied().find(|&run| !self.catalog.is_deleted(run));
+        Some(Draining { unadopted, ..draining })
+    }
+
     pub(super) fn begin_drain(&mut self, now: Duration, voters: Vec<Address>) {
         if !self.is_draining() {
             tracing::info!("this machine is draining");
             self.drain = Drain {
-                draining: Some(Draining { voters, is_released: false }),
+                draining: Some(Draining { voters, is_released: false, unadopted: None }),
                 verdict: Some((DrainVerdict::Waiting(DrainWait::Census), now)),
             };
             self.heartbeat.bring_forward(now);

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use tidewarp_catalog::Entry;
 use tidewarp_checkpoint::{
-    Address, CheckpointId, DiskSummary, EpochId, FileId, Flaws, Manifest, ManifestSummary, PieceId, RunId,
-    Share,
+    Address, CheckpointId, DiskSummary, EpochId, FileId, Flaws, Manifest, ManifestSummary, PieceId,
+    PieceKind, RunId, Share,
 };
 use tidewarp_coordinator::Record;
 use tidewarp_messages::{HeldManifest, HoldingsUpdate, RunHoldings};
@@ -40,6 +40,7 @@ struct Run {
     /// Those that ever were. A read that keeps failing is logged once, however often the file is written anew.
     doubted: BTreeSet<FileId>,
     is_unreadable: bool,
+    has_scenario: bool,
     /// Kept until the run changes, since every scrub asks for it.
     expected: OnceCell<Arc<[FileId]>>,
     changed_at: u64,
@@ -75,13 +76,15 @@ impl Run {
             } else {
                 share.own_copysets.clone()
             },
+            owed: share.owed.clone(),
         };
-        let &Self { losses, is_unreadable, .. } = self;
+        let &Self { losses, is_unreadable, has_scenario, .. } = self;
         let bytes = self.newest_share().map_or(0, |share| share.bytes);
         RunHoldings {
             manifests: self.readable_shares().map(describe).collect(),
             bytes,
             losses,
+            has_scenario: has_scenario && !is_void,
             is_unreadable,
         }
     }
@@ -102,11 +105,16 @@ impl Holdings {
     }
 
     pub fn take_in(&mut self, disk: DiskSummary) {
-        let DiskSummary { shares, in_doubt, unreadable, .. } = disk;
+        let DiskSummary { shares, in_doubt, unreadable, with_pieces, .. } = disk;
+        let mut gained = with_pieces;
+        gained.extend(shares.iter().map(|share| share.manifest.history.run));
+        for run in gained {
+            // A run that it knew may have gained pieces that a repair has looked for in vain.
+            let was_known = self.runs.contains_key(&run);
+            self.change(run).losses += u32::from(was_known);
+        }
         for share in shares {
             let run = self.change(share.manifest.history.run);
-            // A run that it knew may have gained pieces that a repair has looked for in vain.
-            run.losses += u32::from(!run.shares.is_empty());
             run.shares.retain(|known| known.manifest.id != share.manifest.id);
             run.shares.push(share);
         }
@@ -181,13 +189,22 @@ impl Holdings {
         self.doubtful.extend(in_doubt.first().map(|_| run));
         let shares = manifests.iter().map(|manifest| Share::of(manifest, &self.machine)).collect();
         let (run, intact) = (self.change(run), BTreeSet::from_iter(pieces));
+        run.has_scenario = pieces.iter().any(|piece| piece.kind == PieceKind::Scenario);
         (run.shares, run.in_doubt) = (shares, in_doubt.into_iter().collect());
         run.bad =
             run.files().filter(|file| matches!(file, FileId::Piece(it) if !intact.contains(it))).collect();
     }
 
+    /// See [`RunHoldings::losses`].
+    pub fn losses(&self, run: RunId) -> u32 {
+        self.runs.get(&run).map_or(0, |run| run.losses)
+    }
+
     pub fn add_piece(&mut self, piece: PieceId) {
         self.end_doubt(FileId::Piece(piece));
+        if piece.kind == PieceKind::Scenario {
+            self.change(piece.history.run).has_scenario = true;
+        }
         if self.runs.get_mut(&piece.history.run).is_some_and(|run| run.bad.remove(&FileId::Piece(piece))) {
             self.change(piece.history.run);
         }

@@ -461,12 +461,13 @@ impl Agent {
             incarnation: self.config.incarnation,
             cores: self.config.cores,
             zone: self.config.zone.clone(),
+            chassis: self.config.chassis,
             memory_bytes: self.config.memory_bytes,
             highest_epoch: self.epoch,
             epochs: self.members.values_mut().filter_map(Member::report).collect(),
             disk_fault: self.disk.fault(),
             ailment: self.ailment_told,
-            draining: self.drain.draining.clone(),
+            draining: self.draining(),
             fitness: self.fitness(),
             has_foreign_runs: self.provenance.has_foreign_runs,
             catalog: self.catalog.report(),
@@ -639,6 +640,7 @@ impl Agent {
                         &inventory.pieces,
                         flaws.in_doubt,
                     );
+                    inventory.losses = self.holdings.losses(member.history.run);
                 }
                 inventory.disk_fault.take().into_iter().for_each(|it| self.disk.note_fault(now, it, 0));
                 inventory.disk_fault = self.disk.fault();

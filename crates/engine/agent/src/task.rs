@@ -369,6 +369,8 @@ fn take_inventory(store: PieceStore, history: HistoryId) -> TaskOutput {
         manifests: manifests.iter().map(Manifest::summary).collect(),
         pieces: pieces.filter(|&it| flaws.sift(FileId::Piece(it), store.vouch_for(it)).is_some()).collect(),
         disk_fault: None,
+        losses: 0,
+        is_exhaustive: flaws.in_doubt.is_empty() && contents.unreadable.is_empty(),
     };
     TaskOutput::Inventory { inventory, reading: Some((manifests, flaws)) }
 }

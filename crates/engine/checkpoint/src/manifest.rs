@@ -6,7 +6,7 @@ use tidewarp_model::{ModelSpec, ModelVersion, TileId, Time};
 use tidewarp_rows::RowDigest;
 
 use crate::{
-    Address, CheckpointId, EpochId, HistoryId, Lineage, Outcome, PieceId, RunId, Settings, Statistics,
+    Address, CheckpointId, EpochId, HistoryId, Lineage, Outcome, Owed, PieceId, RunId, Settings, Statistics,
     StopReason,
 };
 
@@ -52,6 +52,8 @@ pub struct Manifest {
     pub totals: Vec<u64>,
     #[serde(with = "tolerant")]
     pub statistics: Statistics,
+    #[serde(default)]
+    pub owed: Owed,
 }
 
 impl Manifest {

@@ -51,13 +51,15 @@ pub struct Share {
     /// The copysets of those pieces, and how many the whole manifest has.
     pub own_copysets: BTreeSet<CopysetId>,
     pub copysets: usize,
+    /// See [`crate::Owed`].
+    pub owed: Vec<CheckpointId>,
     /// Of its parts, which are what a finished run leaves.
     pub bytes: u64,
 }
 
 impl Share {
     pub fn of(manifest: &Manifest, machine: &Address) -> Self {
-        let own = || manifest.pieces().filter(|piece| piece.holders.contains(machine));
+        let own = || manifest.kept_pieces().filter(|piece| piece.holders.contains(machine));
         let itself = FileId::Manifest(manifest.run(), manifest.id);
         Self {
             manifest: ManifestSummary {
@@ -73,7 +75,8 @@ impl Share {
                 .map(|it| it.bytes)
                 .sum(),
             own_copysets: own().map(CopysetId::of).collect(),
-            copysets: BTreeSet::from_iter(manifest.pieces().map(CopysetId::of)).len(),
+            copysets: BTreeSet::from_iter(manifest.kept_pieces().map(CopysetId::of)).len(),
+            owed: manifest.owed.checkpoints.iter().map(|it| it.id).collect(),
         }
     }
 }

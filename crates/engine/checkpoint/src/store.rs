@@ -62,6 +62,8 @@ pub struct DiskSummary {
     pub in_doubt: Vec<FileId>,
     /// The runs that are in a format which this build does not read.
     pub unreadable: Vec<RunId>,
+    /// The runs that it has pieces of, with or without a manifest.
+    pub with_pieces: BTreeSet<RunId>,
 }
 
 /// How much of a checkpoint is known to be synced on as many machines as it should be.
@@ -120,7 +122,8 @@ impl PieceStore<'_> {
 
     /// Reads every manifest, and leaves out those that are damaged or are of deleted runs.
     pub fn summary(self, machine: &Address, deleted: &Tombstones) -> io::Result<DiskSummary> {
-        let (Contents { epoch, manifests, unreadable, .. }, mut flaws) = (self.contents()?, Flaws::default());
+        let (Contents { epoch, manifests, pieces, unreadable }, mut flaws) =
+            (self.contents()?, Flaws::default());
         let read = |(run, id)| flaws.sift(FileId::Manifest(run, id), self.manifest(run, id));
         let kept = manifests.into_iter().filter(|&(run, _)| !deleted.contains(run)).filter_map(read);
         let shares = kept.map(|manifest| Share::of(&manifest, machine)).collect();
@@ -129,6 +132,7 @@ impl PieceStore<'_> {
             shares,
             in_doubt: flaws.in_doubt,
             unreadable: unreadable.into_keys().collect(),
+            with_pieces: pieces.iter().map(|it| it.history.run).filter(|&it| !deleted.contains(it)).collect(),
         })
     }
 
@@ -251,6 +255,7 @@ impl PieceStore<'_> {
         let pieces_of =
             |manifest: &Manifest| manifest.pieces().map(|piece| piece.id).collect::<BTreeSet<_>>();
         let listed = pieces_of(saved);
+        saved.owed.pieces.iter().for_each(|piece| _ = pieces.remove(&piece.id));
         let is_replaced = |old: &Manifest| match completeness {
             Completeness::Incomplete => old.gvt == saved.gvt && pieces_of(old) == listed,
             _ => old.history() == saved.history() && old.gvt <= saved.gvt,
@@ -259,7 +264,7 @@ impl PieceStore<'_> {
         for (run, id) in manifests.into_iter().filter(|&(_, id)| id != saved.id) {
             let is_needless = match self.manifest(run, id) {
                 Ok(other) if other.gvt > saved.gvt => {
-                    other.pieces().for_each(|piece| _ = pieces.remove(&piece.id));
+                    other.kept_pieces().for_each(|piece| _ = pieces.remove(&piece.id));
                     false
                 }
                 Ok(other) => is_replaced(&other),

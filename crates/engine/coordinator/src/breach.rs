@@ -1,19 +1,23 @@
 //! Whether a run that is not at work keeps the rule on copies, and which machines could mend that.
+//!
+//! The run's last manifest lists all that it must keep. Repairs, their metric and drains all go by what is found here.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewarp_catalog::Entry;
-use tidewarp_checkpoint::{Address, CopysetId, ManifestSummary, Outcome};
-use tidewarp_messages::copysets::Rule;
-use tidewarp_messages::{HeldManifest, RunHoldings};
+use tidewarp_checkpoint::{Address, CopysetId, Lineage, ManifestSummary, Outcome};
+use tidewarp_messages::copysets::Spread;
+use tidewarp_messages::{AgentHeartbeat, HeldManifest, RunHoldings};
 use tidewarp_model::hash::mix;
 
+use super::placement::SPARE_COPIES;
+use super::recovery::is_left_unpublished;
 use super::roster::Roster;
 
 pub struct Breach {
-    /// Whether the rule itself holds, and there is only a checkpoint to look into.
+    /// Whether each piece has its copies, and there are only spare ones to make or a checkpoint to look into.
     pub is_slight: bool,
-    /// Of the piece that has the fewest.
+    /// Of the piece that has the fewest, with those on machines that are draining.
     pub copies: usize,
     pub facts: Facts,
     /// The machines that have each copyset whole. `None` if that does not show all that a repair would need.
@@ -30,10 +34,12 @@ pub struct Facts {
 
 impl Breach {
     /// Besides the rule, some disk may show a checkpoint that the run should take up, or an end that is yet to be proved.
-    pub fn find(entry: &Entry, roster: &Roster) -> Option<Self> {
+    pub fn find(entry: &Entry, present: Lineage, roster: &Roster) -> Option<Self> {
         let is_news = |it: &ManifestSummary| {
             let is_further = it.gvt > entry.gvt && it.id.epoch.lineage != entry.saved.epoch.lineage;
-            it.history == entry.history && (it.outcome == Outcome::Finished || is_further)
+            it.history == entry.history
+                && (it.outcome == Outcome::Finished || is_further)
+                && !is_left_unpublished(entry, it.id, it.gvt, present, it.id.sequence > 0)
         };
         let has_news = match entry.outcome {
             Outcome::Finished => entry.published_gvt().is_none(),
@@ -42,24 +48,34 @@ impl Breach {
         let is_stopped = matches!(entry.outcome, Outcome::Stopped { .. });
         let mut facts = Facts { changes_of_machines: roster.detector.changes, files_lost: 0, is_stopped };
         let (mut holders, mut usable, mut copysets) = (BTreeMap::<CopysetId, Vec<_>>::new(), Vec::new(), 1);
+        let (mut with_scenario, mut fit) = (0, 0);
         for (machine, heartbeat, holdings) in roster.holdings(entry.run()) {
-            let zone = heartbeat.zone.as_deref();
-            if let Some(held) = holdings.and_then(|it| whole(it, entry)).filter(|_| !heartbeat.is_draining())
-            {
-                held.own_copysets.iter().for_each(|&it| holders.entry(it).or_default().push((machine, zone)));
-                copysets = held.copysets;
+            if let Some(held) = holdings.and_then(|it| whole(it, entry)) {
+                held.own_copysets
+                    .iter()
+                    .for_each(|&it| holders.entry(it).or_default().push((machine, heartbeat)));
+                // An offered checkpoint that it does not account for has no known holder.
+                let omits_offer = entry.manifest != entry.saved && !held.owed.contains(&entry.manifest);
+                copysets = held.copysets + usize::from(omits_offer);
             }
-            usable.extend(heartbeat.can_keep_copies().then_some(zone));
+            with_scenario +=
+                usize::from(!heartbeat.is_draining() && holdings.is_some_and(|it| has_spares(it, entry)));
+            usable.extend(heartbeat.can_keep_copies().then(|| heartbeat.site()));
+            fit += usize::from(heartbeat.is_fit());
             facts.files_lost += holdings.map_or(0, |holdings| holdings.losses.into());
         }
-        let rule = Rule::new(entry.demand.copies as usize, usable);
+        let copies = entry.demand.copies as usize;
+        let wanted = Spread::of(copies, usable);
         let fewest = holders.values().map(Vec::len).min().filter(|_| holders.len() == copysets);
-        let is_met =
-            |holders: &Vec<(_, _)>| rule.is_met_by(&Vec::from_iter(holders.iter().map(|&(_, zone)| zone)));
+        let is_met = |holders: &Vec<(_, &AgentHeartbeat)>| {
+            let staying = holders.iter().filter(|(_, it)| !it.is_draining()).map(|(_, it)| it.site());
+            staying.clone().count() >= copies && Spread::of(copies, staying) >= wanted
+        };
         let is_slight = fewest.is_some() && holders.values().all(is_met);
+        let lacks_spares = with_scenario < fit.min(copies + SPARE_COPIES);
         let names =
             |holders: &Vec<(&Address, _)>| holders.iter().map(|&(machine, _)| machine.clone()).collect();
-        (!is_slight || has_news).then(|| Self {
+        (!is_slight || lacks_spares || has_news).then(|| Self {
             is_slight,
             copies: fewest.unwrap_or(0),
             facts,
@@ -67,8 +83,13 @@ impl Breach {
         })
     }
 
+    /// Whether a repair must ask every machine.
+    pub fn needs_all(&self) -> bool {
+        self.holders.is_none()
+    }
+
     /// The few machines that can mend it, unless all must be asked: the holders, those whose files are damaged, and as
-    /// many others as it takes for one more than the copies, in every zone. Those differ from run to run.
+    /// many others as it takes for the spare copies, in every zone. Those differ from run to run.
     pub fn repairers(&self, entry: &Entry, roster: &Roster) -> Option<BTreeSet<Address>> {
         let (copies, mut holders) = (entry.demand.copies as usize, self.holders.clone()?);
         let damaged = roster
@@ -86,17 +107,25 @@ impl Breach {
         able.retain(|(_, heartbeat)| heartbeat.can_keep_copies());
         let turn = mix(entry.run().0) as usize % able.len().max(1);
         able.rotate_left(turn);
-        able.sort_by_key(|(_, heartbeat)| !heartbeat.is_fit());
+        let has_spare = |it| roster.held_by(it, entry.run()).is_some_and(|it| has_spares(it, entry));
+        able.sort_by_key(|&(machine, heartbeat)| (!heartbeat.is_fit(), !has_spare(machine)));
         for (machine, _) in able {
             let fit = Vec::from_iter(
                 chosen.iter().filter(|it| roster.heartbeat(it).is_some_and(|it| it.is_fit())).cloned(),
             );
-            if fit.len() <= copies || roster.adds_a_zone(machine, &fit, copies) {
+            if fit.len() < copies + SPARE_COPIES || roster.adds_a_zone(machine, &fit, copies) {
                 chosen.insert(machine.clone());
             }
         }
         Some(chosen)
     }
+}
+
+/// Whether a machine has the last manifest and the scenario.
+fn has_spares(holdings: &RunHoldings, entry: &Entry) -> bool {
+    let is_unnamed_in = |it: &HeldManifest| it.summary.id == entry.saved && it.summary.has_moved;
+    whole(holdings, entry).is_some()
+        || (holdings.has_scenario && holdings.manifests.iter().any(is_unnamed_in))
 }
 
 fn whole<'a>(holdings: &'a RunHoldings, entry: &Entry) -> Option<&'a HeldManifest> {

@@ -156,6 +156,7 @@ impl Checkpoint {
             (manifest.outcome, manifest.totals, manifest.is_catching_up) =
                 (Outcome::Finished, sums.totals, false);
         }
+        manifest.drop_passed_checkpoints();
         manifest
     }
 }

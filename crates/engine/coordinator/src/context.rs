@@ -12,6 +12,7 @@ use super::outlook::Outlook;
 use super::placement::Shunned;
 use super::queue::Queue;
 use super::roster::Roster;
+use super::search::Search;
 use super::telemetry::Telemetry;
 use crate::outbox::Outbox;
 use crate::{Entry, Record};
@@ -46,7 +47,10 @@ pub struct JobContext<'a> {
 
 pub enum JobEvent {
     Claim(EpochId),
-    LeftOutMachine,
+    /// A machine was left out or a copy left unmade, so another try may do more.
+    FellShort,
+    /// All that was found on these disks has its copies on machines that stay.
+    Searched(Search),
     /// The coordinator is about to build the run's model and start it.
     Attempt,
     /// The run has workers on these machines.

@@ -1,14 +1,15 @@
 //! Says when a draining machine can be switched off.
 //!
-//! That is when it is in no epoch, every run that it holds has all its copies elsewhere, and it does not coordinate.
+//! That is when it is in no epoch, it does not coordinate, and each run that it holds is proved not to need it. Whatever
+//! cannot be accounted for keeps it waiting.
 //! The verdict is worked out afresh for each heartbeat, so a new coordinator needs to be told nothing.
 
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, RunId, Settings};
-use tidewarp_messages::{AgentHeartbeat, DrainRefusal, DrainVerdict, DrainWait};
+use tidewarp_messages::{AgentHeartbeat, DrainRefusal, DrainVerdict, DrainWait, HeldManifest};
 
-use super::breach::Breach;
+use super::repairs::breach_of;
 use super::{Census, Coordinator};
 
 impl Coordinator {
@@ -53,30 +54,40 @@ impl Coordinator {
     }
 
     fn drain_wait(&self, now: Duration, machine: &Address) -> Option<DrainWait> {
-        if !self.knows_all(now) || !self.roster.has_holdings_of(machine) {
+        if !self.knows_all(now) || !self.roster.has_latest_holdings_of(machine) {
             return Some(DrainWait::Census);
         }
         let at_work = self.jobs.values().find(|job| match job.stage.members() {
             Some(members) => members.tree.rank(machine).is_some(),
             None => job.stage.epoch().is_some_and(|epoch| self.roster.is_in(machine, epoch)),
         });
+        let held = || self.roster.runs_on(machine);
+        let mut runs = held().map(|(run, _)| run).chain(self.roster.runs_coming_to(machine));
         (at_work.map(|job| DrainWait::Work(job.run())))
-            .or_else(|| self.run_that_needs(machine).map(DrainWait::Copies))
+            .or_else(|| runs.find(|&run| !self.can_spare(machine, run)).map(DrainWait::Copies))
             .or((*machine == self.record.coordinator).then_some(DrainWait::Handover))
+            .or_else(|| {
+                self.roster.heartbeat(machine)?.draining.as_ref()?.unadopted.map(DrainWait::Unadopted)
+            })
+            .or_else(|| held().find(|(_, it)| it.is_unreadable).map(|(run, _)| DrainWait::OtherFormat(run)))
+            .or_else(|| self.unlisted_run_on(machine).map(DrainWait::Unlisted))
     }
 
-    /// A run that would be short of copies without the machine.
-    fn run_that_needs(&self, machine: &Address) -> Option<RunId> {
-        let needy = self.roster.runs_on(machine).find(|&(run, held)| {
-            let Some(entry) = self.record.entry(run) else { return false };
-            match self.jobs.get(&run) {
-                Some(job) => !job.stage.has_opened(),
-                None => {
-                    held.manifests.iter().any(|it| [entry.saved, entry.manifest].contains(&it.summary.id))
-                        && Breach::find(entry, &self.roster).is_some_and(|breach| !breach.is_slight)
-                }
-            }
-        });
-        needy.map(|(run, _)| run)
+    /// Either the run has all its copies elsewhere, or an epoch has looked through this disk and copied what it found.
+    fn can_spare(&self, machine: &Address, run: RunId) -> bool {
+        let roster = &self.roster;
+        match self.jobs.get(&run).filter(|job| !job.is_repair()) {
+            Some(job) => job.stage.active().is_some_and(|epoch| epoch.can_spare(machine, roster)),
+            None => breach_of(run, &self.record, roster)
+                .is_none_or(|(_, breach)| self.repairs.has_cleared(machine, run, &breach, roster)),
+        }
+    }
+
+    /// A run that began under this record, and that it does not list, was never acknowledged.
+    fn unlisted_run_on(&self, machine: &Address) -> Option<RunId> {
+        let is_earlier = |it: &HeldManifest| it.summary.id.epoch.lineage != self.record.lineage();
+        let found = self.roster.runs_on(machine).filter(|(_, held)| held.manifests.iter().any(is_earlier));
+        let mut runs = found.map(|(run, _)| run).chain(self.roster.runs_coming_to(machine));
+        runs.find(|&run| self.record.runs.get(run).is_none())
     }
 }

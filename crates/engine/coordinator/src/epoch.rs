@@ -14,7 +14,9 @@ use super::members::Members;
 use super::planning::Plan;
 use super::publication::{Copies, Publication, senders};
 use super::recovery::EpochPlan;
+use super::roster::Roster;
 use super::rounds::Rounds;
+use super::search::Search;
 use super::telemetry::SaveStep;
 use crate::Standing;
 
@@ -28,6 +30,9 @@ pub struct Epoch {
     /// A checkpoint that is further on, but could not be used. The run must pass through it, and agree with it.
     ahead: Option<Arc<Manifest>>,
     copies: Copies,
+    pub search: Search,
+    /// Whether some of what the run must keep was not found, and has yet to be made again.
+    lacks_something: bool,
     phase: Phase,
     saving: Saving,
     schedule: CutSchedule,
@@ -66,7 +71,17 @@ enum Saving {
 
 impl Epoch {
     pub fn begin(plan: EpochPlan, context: &mut JobContext) -> Self {
-        let EpochPlan { manifest, standing, ahead, crew, holders, scenario_piece, start } = plan;
+        let EpochPlan {
+            manifest,
+            standing,
+            ahead,
+            crew,
+            holders,
+            search,
+            lacks_something,
+            scenario_piece,
+            start,
+        } = plan;
         let (tree, working) = (crew.tree.clone(), crew.working);
         let (id, now, settings) = (manifest.id.epoch, context.now, &manifest.settings);
         let mut members = Members::new(id, crew, context);
@@ -99,8 +114,10 @@ impl Epoch {
             context,
         );
 
-        let mut copies = Copies::new(&tree, &manifest, &holders, scenario_piece.is_some(), context.roster);
-        copies.repair(id, &tree, &manifest, &holders, context.outbox);
+        let own = manifest.pieces().map(|piece| piece.id);
+        let lost = own.filter(|piece| scenario_piece.is_none() && !holders.contains_key(piece)).collect();
+        let mut copies = Copies::new(&tree, &holders, lost, context.roster);
+        copies.repair(id, &tree, manifest.kept_pieces().map(|piece| piece.id), &holders, context.outbox);
         let has_scenario = holders.get(&manifest.scenario.id).into_iter().flatten();
         has_scenario
             .filter(|it| members.witnesses.contains(it))
@@ -119,17 +136,20 @@ impl Epoch {
         }
         let needless = members.standbys.keys().filter(|it| !members.witnesses.contains(it));
         context.outbox.broadcast(&Vec::from_iter(needless.cloned()), id, &Broadcast::Dismiss);
-        let sources = manifest.pieces().filter_map(|it| Some(senders(it.id, holders.get(&it.id)?, &tree)));
+        let sources =
+            manifest.kept_pieces().filter_map(|it| Some(senders(it.id, holders.get(&it.id)?, &tree)));
         let lenders = sources.flatten().filter(|it| tree.rank(it).is_none()).cloned().collect();
         Self {
             members,
             began: now,
             follows_failure,
-            saving: Saving::Publishing(Publication::new(manifest.clone())),
+            saving: Saving::Publishing(Publication::new(manifest.clone(), &copies)),
             manifest: Arc::new(manifest),
             standing,
             ahead,
             copies,
+            search,
+            lacks_something,
             phase,
             schedule,
             heard_at: now,
@@ -146,6 +166,22 @@ impl Epoch {
     /// Whether its opening manifest has been saved.
     pub fn has_opened(&self) -> bool {
         !matches!(&self.saving, Saving::Publishing(publication) if publication.is_opening())
+    }
+
+    /// Whether its members have all the copies of all that the run must keep.
+    pub fn keeps_everything(&self) -> bool {
+        self.keeps_what_it_found() && !self.lacks_something
+    }
+
+    /// Whether its members have all the copies of whatever this other machine holds.
+    pub fn can_spare(&self, machine: &Address, roster: &Roster) -> bool {
+        self.keeps_what_it_found()
+            && (!self.lacks_something || self.search.has_cleared(machine, self.manifest.run(), roster))
+            && !self.members.must_replace_witness(machine, roster)
+    }
+
+    fn keeps_what_it_found(&self) -> bool {
+        self.has_opened() && !matches!(self.phase, Phase::Failed { .. })
     }
 
     pub fn has_sent_a_manifest(&self) -> bool {
@@ -239,7 +275,7 @@ impl Epoch {
             self.ahead.take_if(|ahead| ahead.gvt <= manifest.gvt);
             self.schedule.note_cost(context.now, checkpoint.cost(), &mut context.outlook);
             context.telemetry.note_saving(context.now, manifest.id, SaveStep::Merged);
-            self.saving = Saving::Publishing(Publication::new(manifest));
+            self.saving = Saving::Publishing(Publication::new(manifest, &self.copies));
         }
         let Saving::Publishing(publication) = &mut self.saving else { return Ok(None) };
         // Reports come up the tree, so the news of the pieces can overtake them.
@@ -264,6 +300,11 @@ impl Epoch {
         self.schedule.note_published(context.now, &mut context.outlook);
         // The published manifest may be out of reach, and come back.
         let is_published_ahead = context.record.entry(manifest.run()).is_some_and(|it| it.gvt > manifest.gvt);
+        self.lacks_something &= manifest.owed.pieces.iter().any(|piece| piece.holders.is_empty())
+            || context.record.entry(manifest.run()).is_some_and(|entry| {
+                entry.manifest != manifest.id
+                    && manifest.owed.checkpoints.iter().all(|it| it.id != entry.manifest)
+            });
         let is_behind = self.ahead.is_some() || manifest.is_catching_up || is_published_ahead;
         let completeness = match self.copies.completeness() {
             Completeness::Complete if is_behind => Completeness::Behind,
@@ -337,7 +378,18 @@ impl Epoch {
             return Err(EpochEnd::Failure(format!("nothing moved for {} s", stall.as_secs())));
         }
         let has_work = !matches!(self.phase, Phase::RepairOnly);
-        self.members.probe(stall > timing::SUSPICIOUS_STALL, has_work.then_some(&self.manifest), context);
+        let (run, roster) = (self.manifest.run(), context.roster);
+        let may_lend = |machine: &Address| {
+            self.lacks_something
+                && roster.held_by(machine, run).is_some()
+                && !self.search.has_seen(machine, run, roster)
+        };
+        self.members.probe(
+            stall > timing::SUSPICIOUS_STALL,
+            has_work.then_some(&self.manifest),
+            may_lend,
+            context,
+        );
         Ok(())
     }
 }
@@ -389,6 +441,8 @@ mod tests {
                 standbys: BTreeMap::new(),
             },
             holders: BTreeMap::new(),
+            search: Search::default(),
+            lacks_something: false,
             scenario_piece: None,
             start: Some(Start { work, geometry, ratings: Default::default(), follows_failure: false }),
         };

@@ -36,7 +36,12 @@ pub fn record_with(entries: &[Entry]) -> Record {
 }
 
 pub fn holdings(manifests: &[Manifest]) -> HoldingsUpdate {
-    let held = |it: &Manifest| HeldManifest { summary: it.summary(), copysets: 0, own_copysets: [].into() };
+    let held = |it: &Manifest| HeldManifest {
+        summary: it.summary(),
+        copysets: 0,
+        own_copysets: [].into(),
+        owed: Vec::new(),
+    };
     let runs = manifests
         .iter()
         .map(|it| (it.run(), RunHoldings { manifests: vec![held(it)], ..Default::default() }));

@@ -188,9 +188,10 @@ impl Job {
         if let Intent::Repair { invited, .. } = &self.intent { invited.as_ref() } else { None }
     }
 
-    /// Whether a failure has left the run's pieces to an epoch that has yet to restore their copies.
-    pub fn is_recovering(&self) -> bool {
-        self.intent == Intent::Continue && !matches!(&self.stage, Stage::Active(epoch) if epoch.has_opened())
+    /// Whether the run is saved and is to go on, and no epoch has all the copies of all that it must keep.
+    pub fn may_lack_copies(&self) -> bool {
+        matches!(self.intent, Intent::Continue | Intent::Resume { .. })
+            && !self.stage.active().is_some_and(Epoch::keeps_everything)
     }
 
     /// Says whether it is already doing what is asked. A resumption then lifts what either client had seen.
@@ -350,7 +351,10 @@ impl Job {
                 (self.machines_tried, self.had_idle_machines) = (findings.working(), false);
                 self.planned_at = context.now;
                 let resumed_with = self.intent.settings().filter(|_| is_resumed);
-                let plan = plan_epoch(findings, base, launch, resumed_with, context)?;
+                let plan = match plan_epoch(findings, base, launch, resumed_with, context) {
+                    Ok(plan) => plan,
+                    Err(end) => return recovery.end(end, context),
+                };
                 findings.check_for_a_host(context)?;
                 let started = plan.started();
                 if let Some(JobEvent::Started { machines, .. }) = &started {
@@ -361,8 +365,9 @@ impl Job {
                 self.stage = Stage::Active(Epoch::begin(plan, context));
             }
             Stage::Active(epoch) if is_repair => {
-                let saved = epoch.advance(context)?;
-                context.events.extend(saved.map(|_| JobEvent::Repaired));
+                if epoch.advance(context)?.is_some() {
+                    context.events.extend([JobEvent::Searched(epoch.search.clone()), JobEvent::Repaired]);
+                }
             }
             Stage::Active(epoch) => {
                 let Some(saved) = epoch.advance(context)? else { return Ok(()) };

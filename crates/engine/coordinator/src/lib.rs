@@ -49,6 +49,7 @@ mod repairs;
 mod replication;
 mod roster;
 mod rounds;
+mod search;
 mod slack;
 mod stage;
 mod submissions;
@@ -186,7 +187,10 @@ impl Coordinator {
     }
 
     pub fn holders(&self, run: RunId) -> Holders {
-        self.roster.holders(self.now, run)
+        let patience = self.record.entry(run).map(|entry| queue::settings_of(entry).patience);
+        let lost_since = self.repairs.sought_in_vain_since(run);
+        let has_lost_pieces = lost_since.zip(patience).is_some_and(|(since, it)| self.now >= since + it);
+        self.roster.holders(self.now, run, has_lost_pieces)
     }
 
     /// The machines that are up, each with whether it has foreign runs. `None` until they have had time to speak.
@@ -208,7 +212,7 @@ impl Coordinator {
             && self.replication.is_whole
             && self.roster.has_settled(asked);
         let known = self.repairs.runs_in_breach(&self.roster)
-            + self.jobs.values().filter(|job| job.is_recovering()).count();
+            + self.jobs.values().filter(|job| job.may_lack_copies()).count();
         (known.max(in_doubt).max((!is_settled && !self.replication.copy.is_empty()).into()), in_doubt > 0)
     }
 
@@ -524,7 +528,8 @@ impl Coordinator {
     fn apply(&mut self, now: Duration, run: RunId, event: JobEvent, outbox: &mut Outbox) {
         match event {
             JobEvent::Claim(epoch) => self.record.change().epoch = epoch,
-            JobEvent::LeftOutMachine => self.repairs.note_exclusion(run),
+            JobEvent::FellShort => self.repairs.note_shortfall(run),
+            JobEvent::Searched(search) => self.repairs.note_search(run, search),
             JobEvent::Attempt => {
                 if attempts::begins_a_turn(&self.record, run, &self.roster) {
                     attempts::spare_those_at_stake(&mut self.record, &self.roster);

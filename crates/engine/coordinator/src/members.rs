@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, EpochId, Manifest};
 use tidewarp_messages::{
-    Arrivals, Audience, Broadcast, Debt, Laggard, Message, Poll, ToAgent, Tree, Trouble, TroubleSource,
-    neighbours, timing,
+    Arrivals, Audience, Broadcast, Debt, DiskFault, Laggard, Message, Poll, ToAgent, Tree, Trouble,
+    TroubleSource, neighbours, timing,
 };
 
 use super::context::{EpochEnd, JobContext};
 use super::placement::{self, Needs};
 use super::recovery::probe_number;
+use super::roster::Roster;
 
 /// The machines that an epoch begins with.
 pub struct Crew {
@@ -201,6 +202,16 @@ impl Members {
         chosen.cloned().collect()
     }
 
+    /// Whether it is a witness whose drain would leave the scenario short of spare copies that another machine could keep.
+    pub fn must_replace_witness(&self, machine: &Address, roster: &Roster) -> bool {
+        roster.is_draining(machine) && self.witnesses.contains(machine) && {
+            let is_fit = |it: &&Address| roster.heartbeat(it).is_some_and(|it| it.is_fit());
+            let keepers = self.tree.members.len() + self.witnesses.iter().filter(is_fit).count();
+            keepers < self.needs.copies + placement::SPARE_COPIES
+                && self.standbys.keys().filter(is_fit).any(|it| !self.witnesses.contains(it))
+        }
+    }
+
     fn is_standby(&self, machine: &Address, context: &JobContext) -> bool {
         let heartbeat = context.roster.heartbeat(machine);
         heartbeat
@@ -208,10 +219,18 @@ impl Members {
     }
 
     /// Now and then has machines check that they can reach every member: the members if they have stalled, and any
-    /// others that could be of use to a run that is at work and has `saved` this much.
-    pub fn probe(&mut self, is_stalled: bool, saved: Option<&Manifest>, context: &mut JobContext) {
+    /// others that could be of use to a run that is at work and has `saved` this much, or `may_lend` it what it lacks.
+    pub fn probe(
+        &mut self,
+        is_stalled: bool,
+        saved: Option<&Manifest>,
+        may_lend: impl Fn(&Address) -> bool,
+        context: &mut JobContext,
+    ) {
         let is_draining = |it: &&Address| context.roster.is_draining(it);
-        if let Some(machine) = self.tree.members.iter().chain([&context.record.coordinator]).find(is_draining)
+        let witnesses = self.witnesses.iter().filter(|it| self.must_replace_witness(it, context.roster));
+        if let Some(machine) =
+            self.tree.members.iter().chain([&context.record.coordinator]).chain(witnesses).find(is_draining)
         {
             self.change = Some(EpochEnd::Leave(format!("{machine} is draining")));
         }
@@ -234,6 +253,11 @@ impl Members {
             let is_new = saved.is_some() && !is_member && !self.is_standby(machine, context);
             let adds_a_zone = is_new && context.adds_a_zone(machine, &self.tree.members, self.tree.copies());
             self.lacks_a_zone |= adds_a_zone;
+            let can_be_read = matches!(heartbeat.disk_fault, None | Some(DiskFault::Refused(_)))
+                && (heartbeat.ailment.is_none() || heartbeat.is_draining());
+            if saved.is_some() && !is_member && can_be_read && may_lend(machine) {
+                self.wanted.insert(machine.clone());
+            }
             if is_new
                 && (adds_a_zone
                     || heartbeat.is_fit() && saved.is_some_and(|it| context.roster.is_ahead_of(machine, it)))

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewarp_checkpoint::{Address, CheckpointId, Completeness, EpochId, Manifest, PieceId, PieceKind};
-use tidewarp_messages::copysets::Rule;
+use tidewarp_messages::copysets::{Site, Spread};
 use tidewarp_messages::{Broadcast, ToAgent, Tree};
 
 use super::context::{JobContext, JobEvent};
@@ -20,26 +20,28 @@ pub struct Copies {
     holders: BTreeMap<PieceId, BTreeSet<Address>>,
     /// Pieces that nobody has, in a run that is stopped.
     lost: BTreeSet<PieceId>,
-    zones: BTreeMap<Address, Option<Arc<str>>>,
-    rule: Rule,
+    /// Each member's zone and chassis.
+    sites: BTreeMap<Address, (Option<Arc<str>>, u128)>,
+    copies: usize,
+    wanted: Spread,
 }
 
 impl Copies {
     pub fn new(
         tree: &Tree,
-        manifest: &Manifest,
         found: &BTreeMap<PieceId, Vec<Address>>,
-        is_scenario_new: bool,
+        lost: BTreeSet<PieceId>,
         roster: &Roster,
     ) -> Self {
         let members =
             |holders: &Vec<Address>| holders.iter().filter(|it| tree.rank(it).is_some()).cloned().collect();
-        let listed = manifest.pieces().map(|piece| piece.id);
+        let owned = |Site { zone, chassis }| (zone.map(Into::into), chassis);
         Self {
             holders: found.iter().map(|(&piece, holders)| (piece, members(holders))).collect(),
-            lost: listed.filter(|piece| !is_scenario_new && !found.contains_key(piece)).collect(),
-            zones: tree.members.iter().map(|it| (it.clone(), roster.zone_of(it).map(Into::into))).collect(),
-            rule: Rule::new(tree.copies(), tree.members.iter().map(|it| roster.zone_of(it))),
+            lost,
+            sites: tree.members.iter().map(|it| (it.clone(), owned(roster.site_of(it)))).collect(),
+            copies: tree.copies(),
+            wanted: Spread::of(tree.copies(), tree.members.iter().map(|it| roster.site_of(it))),
         }
     }
 
@@ -48,11 +50,11 @@ impl Copies {
         &self,
         epoch: EpochId,
         tree: &Tree,
-        manifest: &Manifest,
+        pieces: impl Iterator<Item = PieceId>,
         found: &BTreeMap<PieceId, Vec<Address>>,
         outbox: &mut Outbox,
     ) {
-        for (turn, piece) in manifest.pieces().map(|piece| piece.id).enumerate() {
+        for (turn, piece) in pieces.enumerate() {
             let (Some(sources), Some(holders)) = (found.get(&piece), self.holders.get(&piece)) else {
                 continue;
             };
@@ -60,11 +62,8 @@ impl Copies {
                 holders.first().and_then(|holder| tree.rank(holder)).unwrap_or(turn % tree.members.len());
             let (mut taken, mut sources) = (holders.clone(), senders(piece, sources, tree).iter().cycle());
             while !self.meet_the_rule(piece, &taken) {
-                let mut choices = tree.copyset(rank).chain(&*tree.members).filter(|&it| !taken.contains(it));
-                let is_elsewhere =
-                    |it: &&Address| taken.iter().all(|other| self.zones[other] != self.zones[*it]);
-                let lacks_a_zone = Rule::new(self.rule.copies, self.zones_of(&taken)).zones < self.rule.zones;
-                let to = choices.find(|it| !lacks_a_zone || is_elsewhere(it));
+                let choices = tree.copyset(rank).chain(&*tree.members).filter(|&it| !taken.contains(it));
+                let to = self.widest(choices, &taken);
                 let (Some(to), Some(source)) = (to, sources.next()) else { break };
                 outbox.tell(source, epoch, ToAgent::Copy { piece, to: to.clone() });
                 taken.insert(to.clone());
@@ -87,13 +86,34 @@ impl Copies {
     /// The scenario cannot be computed again, so it goes wherever the manifest does.
     fn meet_the_rule(&self, piece: PieceId, holders: &BTreeSet<Address>) -> bool {
         match piece.kind {
-            PieceKind::Scenario => self.zones.keys().all(|member| holders.contains(member)),
-            _ => self.rule.is_met_by(&self.zones_of(holders)),
+            PieceKind::Scenario => self.sites.keys().all(|member| holders.contains(member)),
+            _ => self.spread(holders) >= self.wanted,
         }
     }
 
-    fn zones_of(&self, members: &BTreeSet<Address>) -> Vec<Option<&str>> {
-        members.iter().map(|member| self.zones[member].as_deref()).collect()
+    /// The first of the choices that adds most to the holders' spread.
+    fn widest<'a>(
+        &self,
+        choices: impl Iterator<Item = &'a Address>,
+        holders: &BTreeSet<Address>,
+    ) -> Option<&'a Address> {
+        let mut best = None;
+        for choice in choices {
+            let spread = self.spread(holders.iter().chain([choice]));
+            if spread >= self.wanted {
+                return Some(choice);
+            }
+            best = best.filter(|&(widest, _)| widest >= spread).or(Some((spread, choice)));
+        }
+        best.map(|(_, choice)| choice)
+    }
+
+    fn spread<'a>(&self, holders: impl IntoIterator<Item = &'a Address>) -> Spread {
+        let sites = holders.into_iter().filter_map(|holder| self.sites.get(holder));
+        Spread::of(
+            self.copies,
+            sites.map(|(zone, chassis)| Site { zone: zone.as_deref(), chassis: *chassis }),
+        )
     }
 }
 
@@ -119,9 +139,10 @@ enum Step {
 }
 
 impl Publication {
-    pub fn new(manifest: Manifest) -> Self {
+    pub fn new(manifest: Manifest, copies: &Copies) -> Self {
+        let owed = manifest.owed.pieces.iter().filter(|piece| copies.holders.contains_key(&piece.id));
         Self {
-            step: Step::Pieces(manifest.pieces().map(|piece| piece.id).collect()),
+            step: Step::Pieces(manifest.pieces().chain(owed).map(|piece| piece.id).collect()),
             manifest: Arc::new(manifest),
         }
     }
@@ -192,15 +213,15 @@ impl Publication {
 
     fn send_manifest(&mut self, members: &Members, copies: &mut Copies, context: &mut JobContext) {
         let manifest = Arc::make_mut(&mut self.manifest);
-        let mut listed = BTreeMap::new();
-        for piece in manifest.pieces_mut() {
+        let (mut listed, mut owed) = (BTreeMap::new(), std::mem::take(&mut manifest.owed.pieces));
+        for piece in manifest.pieces_mut().chain(&mut owed) {
             // A lost piece keeps the names of its last holders, for whoever goes looking for it.
             if let Some(holders) = copies.holders.get(&piece.id) {
                 piece.holders = holders.iter().cloned().collect();
                 listed.insert(piece.id, holders.clone());
             }
         }
-        copies.holders = listed;
+        (copies.holders, manifest.owed.pieces) = (listed, owed);
         context.telemetry.sign(context.now, manifest);
         members.broadcast(&Broadcast::Manifest(self.manifest.clone()), context);
         self.step = Step::Manifest(BTreeSet::new());

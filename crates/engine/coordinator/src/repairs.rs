@@ -5,17 +5,19 @@
 //! Only the few machines that it concerns take part, unless that has failed, so several go on at once and only the
 //! agents' limit on bytes paces them. It also completes a submission that was left half saved.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewarp_catalog::Place;
-use tidewarp_checkpoint::RunId;
+use tidewarp_checkpoint::{Address, RunId};
 use tidewarp_messages::timing::{REPAIR_GAP, REST_WHILE_SHORT};
 
 use super::breach::{Breach, Facts};
 use super::context::EpochEnd;
 use super::job::{Intent, Job};
 use super::roster::Roster;
+use super::search::Search;
 use super::{attempts, census};
 use crate::{Entry, Record};
 
@@ -42,8 +44,10 @@ pub struct Repairs {
     sweeps_again: bool,
     next_wide: Duration,
     next_beside_work: Duration,
-    /// What was due at the last look, with the most urgent last.
+    /// What was due at the last look, with the most urgent last. Those that must ask every machine go one at a time, so they
+    /// have a line of their own.
     due: Vec<RunId>,
+    due_wide: Vec<RunId>,
 }
 
 #[derive(Default)]
@@ -56,13 +60,25 @@ struct Case {
     is_worth_retrying: bool,
     /// Whether the last try was among a few machines, and did not succeed.
     needs_all: bool,
+    /// Whether a try among all the machines has run its course.
+    has_asked_all: bool,
     /// As of the last look.
     priority: (bool, usize),
+    is_wide: bool,
+    /// Since when some piece has had no holder that is known to be whole.
+    unheld_since: Option<Duration>,
+    /// That of the last try which made all the copies that it could, while its facts stand.
+    search: Search,
     /// Since when tries have found pieces missing.
     lost_since: Option<Duration>,
 }
 
 impl Case {
+    /// Fewest copies first, but a run that has been tried goes behind those that have not.
+    fn urgency(&self) -> Reverse<(bool, u32, usize)> {
+        Reverse((self.priority.0, self.tries, self.priority.1))
+    }
+
     fn is_due(&self, now: Duration) -> bool {
         match self.tried_with {
             None => now >= self.rests_until,
@@ -110,9 +126,12 @@ impl Repairs {
         if is_due || (self.due.is_empty() && self.cases.len() < step) {
             self.next_look = if is_due { now + REPAIR_GAP } else { self.next_look };
             let mut due = Vec::from_iter(self.cases.iter().filter(|(_, case)| case.is_due(now)));
-            // Fewest copies first, but a run that has been tried goes behind those that have not.
-            due.sort_by_key(|(_, case)| std::cmp::Reverse((case.priority.0, case.tries, case.priority.1)));
-            self.due = due.drain(due.len().saturating_sub(MOST_IN_A_LOOK)..).map(|(&run, _)| run).collect();
+            due.sort_by_key(|(_, case)| case.urgency());
+            [self.due, self.due_wide] = [false, true].map(|is_wide| {
+                let mut line =
+                    Vec::from_iter(due.iter().filter(|it| it.1.is_wide == is_wide).map(|it| *it.0));
+                line.split_off(line.len().saturating_sub(MOST_IN_A_LOOK))
+            });
         }
     }
 
@@ -123,20 +142,17 @@ impl Repairs {
         record: &Record,
         roster: &Roster,
     ) -> Option<(Entry, Breach)> {
-        let unconfirmed =
-            || attempts::unconfirmed(record).contains(&run).then(|| census::unsaved_entry(run, roster))?;
-        let found = record
-            .entry(run)
-            .cloned()
-            .or_else(unconfirmed)
-            .and_then(|entry| Some((Breach::find(&entry, roster)?, entry)));
-        let Some((breach, entry)) = found else {
+        let Some((entry, breach)) = breach_of(run, record, roster) else {
             self.cases.remove(&run);
             return None;
         };
         let case =
             self.cases.entry(run).or_insert(Case { rests_until: now + REST_WHILE_SHORT, ..Case::default() });
-        case.tried_with.take_if(|facts| *facts != breach.facts);
+        if case.tried_with.take_if(|facts| *facts != breach.facts).is_some() {
+            case.search = Search::default();
+        }
+        case.is_wide = breach.needs_all() || case.needs_all || case.tried_with.is_some();
+        case.unheld_since = (breach.copies == 0).then(|| case.unheld_since.unwrap_or(now));
         case.priority = (breach.is_slight, breach.copies);
         Some((entry, breach))
     }
@@ -154,20 +170,20 @@ impl Repairs {
             && (now >= self.next_wide || record.at_work().next().is_none());
         let may_begin = now >= self.next_beside_work || record.at_work().next().is_none();
         while may_begin && repairs().count() < MOST_AT_ONCE {
-            let run = self.due.pop()?;
+            let urgency = |line: &[RunId]| line.last().map(|run| self.cases.get(run).map(Case::urgency));
+            let is_wide_next = may_be_wide && urgency(&self.due_wide) > urgency(&self.due);
+            let run = if is_wide_next { self.due_wide.pop() } else { self.due.pop() }?;
             let found = (!jobs.contains_key(&run)).then(|| self.look_at(now, run, record, roster)).flatten();
             let Some(((entry, breach), case)) =
                 found.zip(self.cases.get_mut(&run).filter(|case| case.is_due(now)))
             else {
                 continue;
             };
-            let invited =
-                breach.repairers(&entry, roster).filter(|_| case.tried_with.is_none() && !case.needs_all);
-
+            let invited = breach.repairers(&entry, roster).filter(|_| !case.is_wide);
             if invited.is_none() {
                 if !may_be_wide {
-                    self.due.push(run);
-                    return None;
+                    self.due_wide.push(run);
+                    continue;
                 }
                 self.next_wide = now + REPAIR_GAP;
             }
@@ -189,14 +205,30 @@ impl Repairs {
         self.changed.insert(run);
     }
 
-    /// A machine that is alive was left out of the run's epoch. No heartbeat will show when the cause has gone.
-    pub fn note_exclusion(&mut self, run: RunId) {
+    pub fn note_search(&mut self, run: RunId, search: Search) {
+        self.cases.entry(run).and_modify(|case| case.search = search);
+    }
+
+    /// Whether a repair has copied all that the machine holds of a run that is still in breach, and nothing has changed since.
+    pub fn has_cleared(&self, machine: &Address, run: RunId, breach: &Breach, roster: &Roster) -> bool {
+        let case = self.cases.get(&run).filter(|case| case.tried_with == Some(breach.facts));
+        case.is_some_and(|case| case.search.has_cleared(machine, run, roster))
+    }
+
+    /// Since when a run has lacked a piece that repairs have not found.
+    pub fn sought_in_vain_since(&self, run: RunId) -> Option<Duration> {
+        self.cases.get(&run).filter(|case| case.has_asked_all)?.unheld_since
+    }
+
+    /// No heartbeat will show when its cause has gone.
+    pub fn note_shortfall(&mut self, run: RunId) {
         self.cases.entry(run).and_modify(|case| case.is_worth_retrying = true);
     }
 
     pub fn note_end(&mut self, now: Duration, run: RunId, failure: Option<&EpochEnd>) {
         let Some(case) = self.cases.get_mut(&run) else { return };
         case.rests_until = now + REST_WHILE_SHORT;
+        case.has_asked_all |= !case.needs_all && matches!(failure, None | Some(EpochEnd::Shortage(_)));
         case.needs_all &= failure.is_some();
         let is_loss = matches!(failure, Some(EpochEnd::Shortage(reason)) if reason.is_loss());
         case.lost_since = failure.and(case.lost_since.or(is_loss.then_some(now)));
@@ -208,4 +240,12 @@ impl Repairs {
     pub fn forget(&mut self, run: RunId) {
         self.cases.remove(&run);
     }
+}
+
+/// With the run's entry, or the one that it would have if its submission was never confirmed.
+pub fn breach_of(run: RunId, record: &Record, roster: &Roster) -> Option<(Entry, Breach)> {
+    let unconfirmed =
+        || attempts::unconfirmed(record).contains(&run).then(|| census::unsaved_entry(run, roster))?;
+    let entry = record.entry(run).cloned().or_else(unconfirmed)?;
+    Breach::find(&entry, record.lineage(), roster).map(|breach| (entry, breach))
 }

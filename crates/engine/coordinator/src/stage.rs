@@ -37,9 +37,8 @@ impl Stage {
         if let Self::Active(epoch) = self { Some(&epoch.members) } else { None }
     }
 
-    /// Whether it has an epoch whose members have all the copies of its checkpoint.
-    pub fn has_opened(&self) -> bool {
-        matches!(self, Self::Active(epoch) if epoch.has_opened())
+    pub fn active(&self) -> Option<&Epoch> {
+        if let Self::Active(epoch) = self { Some(epoch) } else { None }
     }
 
     pub fn next_poll(&self) -> Option<Duration> {

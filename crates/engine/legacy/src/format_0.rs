@@ -157,6 +157,7 @@ impl OldManifest {
             submitted_in: id.epoch,
             submitted_at: 0,
             restated_from: None,
+            owed: Default::default(),
             model_version: ModelVersion::Unnoted,
             state_version: None,
             build: self.build,

@@ -21,6 +21,8 @@ pub struct AgentConfig {
     pub cores: u32,
     /// Machines that may fail together share one.
     pub zone: Option<Arc<str>>,
+    /// Agents that can see that they are on one computer have the same.
+    pub chassis: u128,
     /// The least silence for which it takes a machine in an epoch for lost, when it coordinates.
     pub machine_timeout: Duration,
     /// Whether it runs a member of etcd. If it also coordinated, losing it could take two elections, one after the other.

@@ -10,6 +10,8 @@ pub struct Draining {
     pub voters: Vec<Address>,
     /// Whether it has been told that it can go. It may then vanish at any moment, so the drain is no longer refused.
     pub is_released: bool,
+    /// One of [`crate::Provenance::unadopted`] that has not been deleted.
+    pub unadopted: Option<RunId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,8 +32,19 @@ pub enum DrainWait {
     Work(RunId),
     #[error("run {0} has too few copies elsewhere")]
     Copies(RunId),
+    #[error("it may hold run {0}, which the cluster has yet to list")]
+    Unlisted(RunId),
     #[error("it still coordinates the cluster")]
     Handover,
+    #[error(
+        "it holds run {0} as it was saved under other hosts, which cannot be copied until it is this cluster's. \
+         If the hosts have changed, start them all. Otherwise `adopt` the run, or move its folder away and restart the agent"
+    )]
+    Unadopted(RunId),
+    #[error(
+        "it holds run {0} in a format that this build cannot copy; move its files away and restart the agent"
+    )]
+    OtherFormat(RunId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

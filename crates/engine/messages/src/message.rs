@@ -15,6 +15,7 @@ use tidewarp_model::{Table, TileId, Time, WorkerId};
 use tidewarp_rows::{BlockSpan, RowDigest, Slice};
 
 use crate::Blocks;
+use crate::copysets::Site;
 use crate::round::{Poll, Report};
 
 /// Messages between two agents may be lost, but those in one lane arrive in order and never twice.
@@ -83,6 +84,8 @@ pub struct AgentHeartbeat {
     pub incarnation: u64,
     pub cores: u32,
     pub zone: Option<Arc<str>>,
+    /// See [`crate::AgentConfig::chassis`].
+    pub chassis: u128,
     pub memory_bytes: u64,
     pub highest_epoch: EpochId,
     /// The epochs that it is in, each with the reason why it cannot go on there, if it has one. Heartbeats repeat this,
@@ -139,6 +142,10 @@ pub enum Ailment {
 }
 
 impl AgentHeartbeat {
+    pub fn site(&self) -> Site<'_> {
+        Site { zone: self.zone.as_deref(), chassis: self.chassis }
+    }
+
     pub fn is_draining(&self) -> bool {
         self.draining.is_some()
     }
@@ -178,6 +185,8 @@ pub struct RunHoldings {
     pub bytes: u64,
     /// How many of its files have been found bad, or good after all, so that each find is news.
     pub losses: u32,
+    /// Whether this process has written the scenario or read it intact. A manifest names no witness that it did not wait for.
+    pub has_scenario: bool,
     /// Whether it has files of a format that this build does not read, and so can keep no more.
     pub is_unreadable: bool,
 }
@@ -188,6 +197,8 @@ pub struct HeldManifest {
     /// How many copysets it has, and those that this machine is in: none, unless it has every file that it should.
     pub copysets: usize,
     pub own_copysets: BTreeSet<CopysetId>,
+    /// See [`tidewarp_checkpoint::Owed`].
+    pub owed: Vec<CheckpointId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -348,6 +359,10 @@ pub struct Inventory {
     pub manifests: Vec<ManifestSummary>,
     pub pieces: Vec<PieceId>,
     pub disk_fault: Option<DiskFault>,
+    /// Whether no read failed, so that the disk has no intact file of the run but these.
+    pub is_exhaustive: bool,
+    /// [`RunHoldings::losses`] at that time.
+    pub losses: u32,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

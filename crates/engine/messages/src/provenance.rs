@@ -14,6 +14,8 @@ pub struct Provenance {
     pub may_have_been_away: bool,
     /// The ids of runs that were deleted under earlier hosts. No new run may have one.
     pub retired: BTreeSet<RunId>,
+    /// Runs of which it has results that this cluster has not taken in, and so cannot copy.
+    pub unadopted: Vec<RunId>,
     /// Whether there are runs that wait for an operator to adopt them.
     pub has_foreign_runs: bool,
 }

@@ -15,6 +15,7 @@ pub struct Tree {
     pub members: Arc<[Address]>,
     /// By rank.
     pub copysets: Arc<[Vec<u32>]>,
+    copies: usize,
     ranks: Arc<BTreeMap<Address, usize>>,
     /// The members from the root down, level by level.
     places: Arc<[Address]>,
@@ -27,6 +28,7 @@ impl Tree {
         let mut places_by_rank = vec![0; members.len()];
         order.iter().zip(0..).for_each(|(&rank, place)| places_by_rank[rank] = place);
         Self {
+            copies: copysets.iter().map(Vec::len).min().unwrap_or(0),
             ranks: Arc::new(members.iter().cloned().zip(0..).collect()),
             places: order.iter().map(|&rank| members[rank].clone()).collect(),
             places_by_rank: places_by_rank.into(),
@@ -57,8 +59,9 @@ impl Tree {
         self.copysets[rank].iter().map(|&holder| &self.members[holder as usize])
     }
 
+    /// A member with no zone may keep one more.
     pub fn copies(&self) -> usize {
-        self.copysets[0].len()
+        self.copies
     }
 
     fn slice(&self, places: Range<usize>) -> &[Address] {

@@ -72,6 +72,11 @@ pub fn check_manifest(manifest: &Manifest) -> Verdict {
     let Manifest { spec, parts, tails, .. } = manifest;
     let ModelSpec { start, end, tile_bits, .. } = *spec;
     manifest.settings.check()?;
+    for owed in &manifest.owed.checkpoints {
+        let is_plain = owed.history() == manifest.history() && owed.owed.checkpoints.is_empty();
+        require(is_plain, "a manifest owes what is no checkpoint of its run")?;
+        check_manifest(owed)?;
+    }
     let Statistics { checkpoints, gvt_rounds, gvt_round_ns, elapsed_ns, .. } = manifest.statistics;
     let counts = manifest.events_committed | checkpoints | gvt_rounds | gvt_round_ns | elapsed_ns;
     require(counts < u64::MAX / 2, "a count is out of all proportion")?;

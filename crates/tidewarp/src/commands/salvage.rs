@@ -281,6 +281,7 @@ impl Disks {
         };
         let mut manifests: Vec<_> =
             listed.iter().filter(|(_, other)| Some(*other) == run).filter_map(read).collect();
+        manifests.extend(Vec::from_iter(manifests.iter().flat_map(Manifest::owed_checkpoints)));
         manifests.sort_by_key(|manifest| Reverse((manifest.gvt, manifest.id)));
         let chosen =
             manifests.iter().min_by_key(|it| Reverse((self.folders_of_its_cluster(it), it.submitted_at)));

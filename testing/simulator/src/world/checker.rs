@@ -154,6 +154,7 @@ impl World<'_> {
         self.checker.coordinators.insert((machine_at(&record.coordinator), record.incarnation), self.now);
         self.checker.taken_on.extend(record.runs.entries().map(|entry| (entry.run(), record.lineage())));
         self.checker.changes.extend(record.runs.entries().map(|entry| (entry.run(), entry.changed)));
+        self.note_offers(record);
         self.check_queue(record);
         self.check_cancels_stay(record);
         self.note_checkpoints(record);

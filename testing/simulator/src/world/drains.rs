@@ -23,6 +23,7 @@ impl World<'_> {
             Some(DrainVerdict::Drained) => {
                 self.narrate(format_args!("m{} is drained", life.machine));
                 self.mark(Mark::Drained);
+                self.check_release(life.machine);
                 self.check_drained(life.machine);
                 self.lose_disk(life.machine, self.now, true);
                 self.note_lost_settings();
@@ -35,7 +36,7 @@ impl World<'_> {
         }
     }
 
-    /// After a real fault, copies may have been lost that the coordinator cannot yet know of.
+    /// With no real fault, more can be demanded than the ledger does.
     fn check_drained(&self, id: MachineId) {
         use Fault::*;
         let mut struck = self.plan.faults[..self.injector.next].iter().map(|it| it.fault);

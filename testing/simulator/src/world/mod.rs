@@ -13,6 +13,7 @@ mod deletions;
 mod drains;
 mod faults;
 mod folder;
+mod ledger;
 mod machine;
 mod network;
 mod operator;
@@ -136,6 +137,7 @@ struct World<'a> {
     injector: FaultInjector,
     checker: Checker,
     copies: Copies,
+    ledger: ledger::Ledger,
     story: Story,
     ending: Option<Ending>,
     narrates: bool,
@@ -174,6 +176,7 @@ impl<'a> World<'a> {
             injector: FaultInjector::default(),
             checker: Checker::default(),
             copies: Copies::default(),
+            ledger: ledger::Ledger::default(),
             story: Story::default(),
             ending: None,
             narrates,

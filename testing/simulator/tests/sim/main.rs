@@ -14,6 +14,7 @@ mod large;
 mod many_machines;
 mod members;
 mod migration;
+mod offered;
 mod orders;
 mod pacing;
 mod rarities;

@@ -251,11 +251,14 @@ impl Api {
             }
             let Saved { mut runs, .. } = Saved::read(home, &machine)?;
             runs.shares.retain(|it| order.runs.contains_key(&it.manifest.history.run));
+            runs.with_pieces.retain(|run| order.runs.contains_key(run));
             let catalog = Stored { catalog: home.entries_of(order.from, &order.new)?, ..Stored::default() };
             Ok(Some(Saved { runs, catalog }))
         };
         if let Some(gained) = self.at_home(adopt).await.map_err(Failure::unsure)? {
             self.context.agent.tell(AgentInput::Gained(gained.into())).await;
+            let left = self.at_home(|home| super::parentage::provenance(home, true)).await;
+            self.context.agent.tell(AgentInput::Provenance(left.map_err(Failure::unsure)?)).await;
         }
         Ok(())
     }

@@ -35,8 +35,9 @@ impl Api {
         if limit.is_zero() || !self.context.agent.inspect(Agent::is_led).await {
             return;
         }
-        if let Some(DrainVerdict::Waiting(wait)) = self.drain(limit, |it| it != DrainWait::Coordinator).await
-        {
+        let may_end =
+            |it| !matches!(it, DrainWait::Coordinator | DrainWait::Unadopted(_) | DrainWait::OtherFormat(_));
+        if let Some(DrainVerdict::Waiting(wait)) = self.drain(limit, may_end).await {
             tracing::warn!("this agent ends before its machine is drained: {wait}");
         }
     }

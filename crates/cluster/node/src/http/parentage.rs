@@ -41,6 +41,7 @@ pub(crate) fn provenance(home: &Home, is_decided: bool) -> io::Result<Provenance
         undecided: portions.iter().filter(may_be_own).flat_map(|it| it.runs.keys().copied()).collect(),
         may_have_been_away: !is_decided && !origin.has_history && origin.others.iter().any(|it| it.1),
         retired: home.used_ids()?.retired,
+        unadopted: home.unadopted_runs()?.into_iter().collect(),
         has_foreign_runs: portions.iter().any(|portion| !portion.runs.is_empty()),
     })
 }

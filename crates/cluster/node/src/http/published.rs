@@ -55,7 +55,7 @@ pub(super) struct Published {
 }
 
 /// Of a manifest, from the machines that are up.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Absence {
     Proved,
     /// The coordinator could not be asked, or may not have heard from them all.
@@ -70,7 +70,7 @@ impl Api {
         }
         retry_while_unsure(|| async move {
             let entry = self.entry(run).await?;
-            match (self.manifest(run, entry.manifest).await, &entry.outcome) {
+            match (self.offered(&entry).await, &entry.outcome) {
                 // Clients of an earlier record may have seen it finished.
                 (Ok(manifest), _) if entry.awaits_proof_of(&manifest) => {
                     Err(Failure::unsure("the run had reached its end, and its pieces are being looked for"))
@@ -147,6 +147,27 @@ impl Api {
             }
         };
         self.published.manifests.try_get_with((run, id), find).await.map_err(|absence| *absence)
+    }
+
+    /// See [`Holders::has_lost_pieces`].
+    pub(super) async fn has_lost_pieces(&self, run: RunId) -> bool {
+        self.holders(run, self.coordinator().await).await.is_some_and(|it| it.has_lost_pieces)
+    }
+
+    /// While a run is computed again, its last manifest says where the pieces of the offered one are now.
+    async fn offered(&self, entry: &Entry) -> Result<Arc<Manifest>, Absence> {
+        let saved = self.manifest(entry.run(), entry.saved).await;
+        if entry.saved == entry.manifest {
+            return saved;
+        }
+        let owed = saved.iter().flat_map(|it| it.owed_checkpoints()).find(|it| it.id == entry.manifest);
+        match owed {
+            Some(owed) => Ok(owed.into()),
+            None => self
+                .manifest(entry.run(), entry.manifest)
+                .await
+                .map_err(|it| it.max(saved.err().unwrap_or(it))),
+        }
     }
 
     async fn holders(&self, run: RunId, coordinator: Option<Address>) -> Option<Holders> {

@@ -17,7 +17,7 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use serde::Deserialize;
-use tidewarp_checkpoint::{Address, Outcome, PieceId, PieceKind, StopReason};
+use tidewarp_checkpoint::{Address, Outcome, PieceId, PieceKind, RunId, StopReason};
 use tidewarp_model::Table;
 use tidewarp_rows::{ROWS_IN_A_BATCH, Tail};
 use tokio::sync::watch;
@@ -246,8 +246,10 @@ impl Api {
     ) -> Result<Arc<[Bytes]>, Failure> {
         let encode = async {
             let turn = self.budget.answers.turn(Source::Elsewhere, Size::Modest).await?;
-            let bytes =
-                self.piece(part, holder, &turn).await.map_err(|failure| explain_gap(failure, outcome))?;
+            let bytes = match self.piece(part, holder, &turn).await {
+                Ok(bytes) => bytes,
+                Err(failure) => return Err(self.explain_gap(part.history.run, failure, outcome).await),
+            };
             let table = table.clone();
             let messages = self.context.background.spawn_blocking(move || {
                 let transcode = || match part.kind {
@@ -264,18 +266,15 @@ impl Api {
         self.encoded_parts.run_pending_tasks().await;
         messages.map_err(Arc::unwrap_or_clone)
     }
-}
 
-/// A stop tells a reader that it has every row that there is to be had. So it is told of one short of the last saved row
-/// only if the run has itself waited in vain for its pieces or machines.
-fn explain_gap(failure: Failure, outcome: &Outcome) -> Failure {
-    match outcome {
-        Outcome::Stopped { reason }
-            if reason.is_loss() || matches!(reason, StopReason::TooFewMachines { .. }) =>
-        {
-            Failure::stopped(format!("{reason}; {}", failure.error))
-        }
-        _ => failure,
+    /// A stop tells a reader that it has every row that there is to be had. So it is told of one short of the last saved row
+    /// only if the run or its repairs have waited in vain for its pieces or machines.
+    async fn explain_gap(&self, run: RunId, failure: Failure, outcome: &Outcome) -> Failure {
+        let Outcome::Stopped { reason } = outcome else { return failure };
+        let has_waited = reason.is_loss()
+            || matches!(reason, StopReason::TooFewMachines { .. })
+            || self.has_lost_pieces(run).await;
+        if has_waited { Failure::stopped(format!("{reason}; {}", failure.error)) } else { failure }
     }
 }
 

@@ -82,6 +82,11 @@ impl Home {
         Ok(home)
     }
 
+    /// See [`super::unadopted::runs`].
+    pub(crate) fn unadopted_runs(&self) -> io::Result<BTreeSet<RunId>> {
+        super::unadopted::runs(&SavedFolder::all_on(&*self.volume)?, self.cluster)
+    }
+
     pub(crate) fn origin(&self) -> io::Result<Origin> {
         let folders = SavedFolder::all_on(&*self.volume)?;
         let own = folder_of(&folders, self.cluster);

@@ -18,6 +18,7 @@ mod home;
 mod parent;
 #[cfg(test)]
 mod tests;
+mod unadopted;
 pub(crate) mod unreadable_catalog;
 mod volume;
 

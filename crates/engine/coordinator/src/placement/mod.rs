@@ -15,11 +15,12 @@ use probation::Choice;
 pub use suspects::{Shunned, Suspects};
 use tidewarp_checkpoint::Address;
 use tidewarp_messages::Ailment;
+use tidewarp_messages::copysets::{Site, Spread};
 
 use super::context::JobContext;
 
 /// The scenario cannot be computed again, so it and the manifests go to this many machines beyond the copies.
-const SPARE_COPIES: usize = 3;
+pub const SPARE_COPIES: usize = 3;
 
 /// How far a job can do without sick machines.
 #[derive(Clone, Copy)]
@@ -53,7 +54,7 @@ pub enum Seat {
 
 /// A machine that can keep copies.
 pub struct Applicant<'a> {
-    pub zone: Option<&'a str>,
+    pub site: Site<'a>,
     pub has_workers: bool,
     /// How many of the run's files it has already.
     pub files: usize,
@@ -121,13 +122,14 @@ pub fn seat(applicants: &[Applicant], copies: usize) -> Vec<Seat> {
     });
     let mut members = applicants.iter().filter(|it| it.has_workers).count();
     let reserve = if members == 0 { Seat::Member } else { Seat::Witness };
-    let mut zones = BTreeSet::from_iter(line[..members].iter().map(|&at| applicants[at].zone));
-    let others = members..line.len();
-    for place in others {
-        if zones.len() < copies && zones.insert(applicants[line[place]].zone) {
-            line[members..=place].rotate_right(1);
-            members += 1;
-        }
+    let spread = |places: &[usize], more: Option<usize>| {
+        Spread::of(copies, places.iter().copied().chain(more).map(|at| applicants[at].site))
+    };
+    let wanted = spread(&line, None);
+    while spread(&line[..members], None) < wanted {
+        let widest = (members..line.len()).rev().max_by_key(|&it| spread(&line[..members], Some(line[it])));
+        line[members..=widest.expect("all together have that spread")].rotate_right(1);
+        members += 1;
     }
     let mut seats = vec![Seat::None; line.len()];
     for (place, at) in line.into_iter().enumerate() {
@@ -147,7 +149,7 @@ mod tests {
     fn seats(machines: &str) -> String {
         let names = machines.to_lowercase();
         let applicants = machines.split(' ').zip(names.split(' ')).map(|(it, name)| Applicant {
-            zone: Some(&name[..1]),
+            site: Site { zone: Some(&name[..1]), chassis: 0 },
             has_workers: it != name,
             files: it.len() - 1,
             fullness: 0,

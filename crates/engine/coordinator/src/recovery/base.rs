@@ -6,7 +6,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewarp_checkpoint::{Absent, Lineage, Manifest, Outcome, PieceId, PieceKind, PieceRef, StopReason};
+use tidewarp_checkpoint::{
+    Absent, CheckpointId, Lineage, Manifest, Outcome, PieceId, PieceKind, PieceRef, StopReason,
+};
 use tidewarp_model::Time;
 
 use crate::context::EpochEnd;
@@ -91,17 +93,25 @@ pub fn open_to_repair(
     present: Lineage,
 ) -> Vec<Arc<Manifest>> {
     let is_whole = |it: &Manifest| it.pieces().all(|piece| is_held(&piece.id));
-    let stopped = entry.filter(|entry| {
-        matches!(entry.outcome, Outcome::Stopped { .. })
-            && manifests.iter().any(|it| it.gvt == entry.gvt && is_whole(it))
-    });
+    let entry = entry.filter(|entry| manifests.iter().any(|it| it.gvt == entry.gvt && is_whole(it)));
     let is_unpublished = |it: &Manifest, entry: &Entry| {
-        // While a run catches up, an opening manifest may restate what an earlier record published.
         let was_made = |new: &Arc<Manifest>| new.cut_under() == Some(present) && new.gvt == it.gvt;
-        let is_own = entry.standing != Standing::CatchingUp || manifests.iter().any(was_made);
-        is_own && it.id.epoch.lineage == present && it.gvt > entry.gvt
+        is_left_unpublished(entry, it.id, it.gvt, present, manifests.iter().any(was_made))
     };
-    manifests.iter().filter(|it| !stopped.is_some_and(|entry| is_unpublished(it, entry))).cloned().collect()
+    manifests.iter().filter(|it| !entry.is_some_and(|entry| is_unpublished(it, entry))).cloned().collect()
+}
+
+/// Whether the run stopped before the `present` record had published a manifest that it wrote. While a run catches up, a
+/// manifest may restate what an earlier record published, unless this one has `made_the_cut`.
+pub fn is_left_unpublished(
+    entry: &Entry,
+    id: CheckpointId,
+    gvt: Time,
+    present: Lineage,
+    made_the_cut: bool,
+) -> bool {
+    let is_own = id.epoch.lineage == present && (entry.standing != Standing::CatchingUp || made_the_cut);
+    matches!(entry.outcome, Outcome::Stopped { .. }) && is_own && gvt > entry.gvt
 }
 
 pub fn choose(

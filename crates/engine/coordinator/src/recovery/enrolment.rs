@@ -155,7 +155,7 @@ impl Enrolment {
             self.candidates.remove(position);
         }
         if self.candidates.len() < roster.alive().len() {
-            context.events.push(JobEvent::LeftOutMachine);
+            context.events.push(JobEvent::FellShort);
         }
         let roles = self.roles(needs, context);
         let machine = |Candidate { address, incarnation, cores, memory_bytes, inventory, .. }| {

@@ -14,6 +14,7 @@ use crate::context::{EpochEnd, JobContext};
 use crate::model_info::{HeldScenario, ModelInfo};
 use crate::placement::{Needs, Role};
 use crate::roster::Roster;
+use crate::search::{Look, Search};
 
 pub struct Findings {
     pub epoch: EpochId,
@@ -71,6 +72,52 @@ impl Findings {
         sources
     }
 
+    /// A checkpoint that is owed needs no file of its own. Where it has one, the holders there are older.
+    pub fn add_manifest(&mut self, manifest: Arc<Manifest>) {
+        for owed in manifest.owed_checkpoints() {
+            self.manifests.retain(|it| it.id != owed.id);
+            self.manifests.push(owed.into());
+        }
+        if self.manifests.iter().all(|it| it.id != manifest.id) {
+            self.manifests.push(manifest);
+        }
+    }
+
+    /// The checkpoint whose rows clients are given, if it is in reach.
+    pub fn offered(&self, entry: Option<&Entry>) -> Option<&Arc<Manifest>> {
+        self.manifests.iter().find(|it| entry.is_some_and(|entry| entry.manifest == it.id))
+    }
+
+    /// The checkpoints that clients may have been offered, and that an opening manifest does not replace.
+    pub fn owed_by(&self, opening: &Manifest, entry: Option<&Entry>) -> Vec<Arc<Manifest>> {
+        let published = entry.map_or(0, |entry| entry.gvt);
+        let by_progress = |it: &&Arc<Manifest>| (it.gvt, it.id);
+        let earlier = self.manifests.iter().filter(|it| it.gvt <= published).max_by_key(by_progress);
+        // Only what this record has cut itself is known not to have been published.
+        let is_foreign =
+            |it: &&Arc<Manifest>| it.gvt > published && it.cut_under() != Some(self.epoch.lineage);
+        let further = self.manifests.iter().filter(is_foreign).max_by_key(by_progress);
+        let is_whole = opening.pieces().all(|piece| self.holders.contains_key(&piece.id));
+        let stands = |it: &&Arc<Manifest>| it.gvt > opening.gvt || (it.gvt < opening.gvt && !is_whole);
+        self.offered(entry).or(earlier).into_iter().chain(further).filter(stands).cloned().collect()
+    }
+
+    /// Whether some of what the run must keep is on none of its machines.
+    pub fn lack_something(&self, opening: &Manifest, entry: Option<&Entry>) -> bool {
+        opening
+            .kept_pieces()
+            .any(|piece| !self.holders.contains_key(&piece.id) && piece.id != opening.scenario.id)
+            || (entry.is_some_and(|entry| entry.gvt > opening.gvt) && self.offered(entry).is_none())
+    }
+
+    pub fn search(&self) -> Search {
+        let look = |it: &Machine| {
+            let Inventory { losses, is_exhaustive, .. } = it.inventory;
+            (it.address.clone(), Look { incarnation: it.incarnation, losses, is_exhaustive })
+        };
+        self.machines.iter().map(look).collect()
+    }
+
     pub fn failure(&self, roster: &Roster) -> Option<String> {
         self.machines
             .iter()
@@ -125,9 +172,9 @@ impl Findings {
 }
 
 pub fn tree(members: &[&Machine], copies: u32, roster: &Roster) -> Tree {
-    let zones: Vec<_> = members.iter().map(|member| roster.zone_of(&member.address)).collect();
+    let sites: Vec<_> = members.iter().map(|member| roster.site_of(&member.address)).collect();
     let addresses = members.iter().map(|member| member.address.clone());
-    Tree::new(addresses.collect(), copysets::choose(&zones, copies as usize))
+    Tree::new(addresses.collect(), copysets::choose(&sites, copies as usize))
 }
 
 #[cfg(test)]

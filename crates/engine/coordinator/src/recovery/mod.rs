@@ -12,7 +12,7 @@ mod workers;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-pub use base::Goal;
+pub use base::{Goal, is_left_unpublished};
 use enrolment::Enrolment;
 use findings::Findings;
 pub use model::Model;
@@ -20,7 +20,7 @@ pub use model::Model;
 pub use plan::Start;
 pub use plan::{EpochPlan, Launch, plan_epoch};
 use rescue::Rescue;
-use tidewarp_checkpoint::{Address, CheckpointId, EpochId, HistoryId, StopReason};
+use tidewarp_checkpoint::{Address, CheckpointId, EpochId, HistoryId};
 use tidewarp_messages::{ToAgent, ToCoordinator, timing};
 use tidewarp_model::hash::mix;
 
@@ -34,7 +34,7 @@ pub struct Recovery {
     history: HistoryId,
     needs: Needs,
     step: Step,
-    /// Once it has found that pieces are missing.
+    /// Once it has met with a shortage.
     rescue: Option<Rescue>,
 }
 
@@ -66,8 +66,9 @@ impl Recovery {
                 enrolment.take_inventory(from, inventory)
             }
             (ToCoordinator::Manifest(manifest), Step::Fetching { findings, awaited, .. }) => {
-                let is_awaited = manifest.history() == self.history && awaited.remove(&manifest.id);
-                findings.manifests.extend(is_awaited.then_some(manifest));
+                if manifest.history() == self.history && awaited.remove(&manifest.id) {
+                    findings.add_manifest(manifest);
+                }
             }
             (ToCoordinator::Scenario(piece, bytes), Step::Fetching { findings, .. })
                 if findings.holders.contains_key(&piece) =>
@@ -114,7 +115,7 @@ impl Recovery {
 
     /// Gives what it has found, once that is everything, and again at each call.
     pub fn advance(&mut self, context: &mut JobContext) -> Result<Option<&Findings>, EpochEnd> {
-        if let Some(rescue) = &self.rescue {
+        if let Some(rescue) = &mut self.rescue {
             return rescue.check(context).map(|()| None);
         }
         if matches!(self.step, Step::Claiming) && context.recorded.epoch >= self.epoch {
@@ -151,17 +152,14 @@ impl Recovery {
         Ok(awaited.is_empty().then_some(findings))
     }
 
-    /// Ends the epoch. If it is to wait for pieces that even the sick machines lack, or for another build, it first makes copies.
+    /// Ends the epoch. If the run is to wait for something that it lacks, it first makes what copies it can.
     pub fn end(&mut self, end: EpochEnd, context: &mut JobContext) -> Result<(), EpochEnd> {
-        if let (
-            EpochEnd::Shortage(StopReason::MissingPieces { .. } | StopReason::OtherBuild),
-            Step::Fetching { findings, .. },
-        ) = (&end, &self.step)
+        if let (EpochEnd::Shortage(_), Step::Fetching { findings, .. }) = (&end, &self.step)
             && self.needs.their_pieces
         {
             self.rescue = Rescue::begin(findings, end.clone(), context);
         }
-        self.rescue.as_ref().map_or(Err(end), |rescue| rescue.check(context))
+        self.rescue.as_mut().map_or(Err(end), |rescue| rescue.check(context))
     }
 }
 

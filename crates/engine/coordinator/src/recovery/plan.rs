@@ -20,6 +20,7 @@ use crate::model_info::{HeldScenario, ModelInfo};
 use crate::placement::{self, Applicant, Needs, Role, Seat};
 use crate::queue::Pool;
 use crate::ratings::Ratings;
+use crate::search::Search;
 use crate::{Standing, Turn};
 
 /// A worker's timeout grows to at most this many times the setting.
@@ -49,6 +50,9 @@ pub struct EpochPlan {
     pub ahead: Option<Arc<Manifest>>,
     pub crew: Crew,
     pub holders: BTreeMap<PieceId, Vec<Address>>,
+    pub search: Search,
+    /// Whether some of what the run must keep was not found.
+    pub lacks_something: bool,
     /// The scenario, if the run begins at its start and nobody holds that yet.
     pub scenario_piece: Option<Parcel>,
     /// `None` if the run is over, stopped or queued, and its pieces are only to be repaired.
@@ -98,9 +102,14 @@ pub fn plan_epoch(
         (None, None) => unreachable!("only a run that has work begins at its start"),
     };
     manifest.id = CheckpointId { epoch: findings.epoch, sequence: 0 };
+    let entry = context.record.entry(manifest.run());
     if manifest.submitted_at == 0 {
-        let entry = context.record.entry(manifest.run());
         manifest.submitted_at = entry.map_or(context.record.next_stamp(), |it| it.submitted.max(1));
+    }
+    manifest.owe(findings.owed_by(&manifest, entry));
+    let lacks_something = findings.lack_something(&manifest, entry);
+    if lacks_something && context.invited.is_some() {
+        return Err(EpochEnd::Failure("the machines that were asked lack some of its pieces".into()));
     }
     manifest.outcome = base.outcome;
     manifest.is_catching_up = base.standing == Standing::CatchingUp && !manifest.is_final();
@@ -199,13 +208,15 @@ pub fn plan_epoch(
         ahead: base.ahead,
         crew,
         holders,
+        search: findings.search(),
+        lacks_something,
         scenario_piece,
     })
 }
 
 fn seat(keepers: &[&Machine], workers: &[u32], manifest: &Manifest, context: &JobContext) -> Vec<Seat> {
     let applicants = keepers.iter().enumerate().map(|(at, Machine { address, inventory, .. })| Applicant {
-        zone: context.roster.zone_of(address),
+        site: context.roster.site_of(address),
         fullness: context.roster.fullness(address),
         has_workers: workers.get(at) > Some(&0),
         files: inventory.pieces.len() + inventory.manifests.len(),
@@ -231,6 +242,7 @@ fn first_manifest(
         submitted_in: earlier.map_or(findings.epoch, |earlier| earlier.submitted_in),
         submitted_at: earlier.map_or(0, |earlier| earlier.submitted_at),
         restated_from: None,
+        owed: Default::default(),
         model_version: launch.info.model_version,
         state_version: None,
         build: 0,

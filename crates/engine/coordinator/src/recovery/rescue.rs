@@ -1,62 +1,103 @@
-//! Restores the copies of what is left of a checkpoint, while its run waits for pieces that are out of reach.
+//! Makes what copies it can of a run's pieces, while the run cannot open an epoch.
 //!
 //! No new manifest is written, so the record is untouched. The next inventory finds the new copies.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, Manifest, PieceId};
+use tidewarp_checkpoint::{Address, Outcome, PieceId};
 use tidewarp_messages::{ToAgent, timing};
 
 use super::findings::{Findings, tree};
 use crate::Entry;
-use crate::context::{EpochEnd, JobContext};
+use crate::context::{EpochEnd, JobContext, JobEvent};
 use crate::outbox::Outbox;
 use crate::publication::Copies;
+use crate::search::Search;
 
 pub struct Rescue {
-    manifest: Arc<Manifest>,
+    /// The pieces that are still short of copies, and how many were at the last check.
+    short: BTreeSet<PieceId>,
+    were_short: usize,
     copies: Copies,
-    /// What is not done by then is left for the next try, so that the missing pieces are looked for again.
+    /// What is not done by then is left for the next try.
     deadline: Duration,
     changes_of_machines: u64,
     shortage: EpochEnd,
+    /// Clients do not know of its copies, so it frees a machine only if no epoch is to come that would name them.
+    search: Option<Search>,
 }
 
 impl Rescue {
-    /// `None` if there are too few members to keep the copies.
+    /// `None` if no machine can keep copies.
     pub fn begin(findings: &Findings, shortage: EpochEnd, context: &mut JobContext) -> Option<Self> {
         let entry = context.record.entry(findings.history.run);
-        let known = entry.map(|entry| entry.manifest);
-        let manifest = findings.manifests.iter().max_by_key(|it| (Some(it.id) == known, it.gvt, it.id))?;
-        let wanted = manifest.settings.copies;
-        if findings.keepers().count() < wanted as usize {
-            return None;
-        }
-        let tree = tree(&Vec::from_iter(findings.keepers()), wanted, context.roster);
-        let copies = Copies::new(&tree, manifest, &findings.holders, false, context.roster);
-        copies.repair(findings.epoch, &tree, manifest, &findings.holders, context.outbox);
+        let (copies, short) = copy_pieces(findings, context)?;
         entry.into_iter().for_each(|entry| copy_manifests(entry, findings, context.outbox));
+        let is_last_word = entry.is_none_or(|it| matches!(it.outcome, Outcome::Stopped { .. }))
+            && findings.keepers().count() >= copies_wanted(findings, entry);
         Some(Self {
-            manifest: manifest.clone(),
+            were_short: short.len(),
+            short,
             copies,
             deadline: context.now + timing::RESCUE,
             changes_of_machines: context.roster.detector.changes,
             shortage,
+            search: is_last_word.then(|| findings.search()),
         })
     }
 
     pub fn note_copy(&mut self, piece: PieceId, holder: &Address) {
         self.copies.add(piece, holder);
+        if self.copies.are_enough(piece) {
+            self.short.remove(&piece);
+        }
     }
 
     /// Gives the shortage, once there is no more to be done about it for now.
-    pub fn check(&self, context: &JobContext) -> Result<(), EpochEnd> {
-        let is_over = context.now >= self.deadline
-            || context.roster.detector.changes != self.changes_of_machines
-            || self.manifest.pieces().all(|piece| self.copies.are_enough(piece.id));
-        if is_over { Err(self.shortage.clone()) } else { Ok(()) }
+    pub fn check(&mut self, context: &mut JobContext) -> Result<(), EpochEnd> {
+        // Missing pieces must be looked for again, however the copying goes.
+        let is_loss = matches!(&self.shortage, EpochEnd::Shortage(reason) if reason.is_loss());
+        if std::mem::replace(&mut self.were_short, self.short.len()) > self.short.len() && !is_loss {
+            self.deadline = context.now + timing::RESCUE;
+        }
+        if self.short.is_empty() {
+            context.events.extend(self.search.take().map(JobEvent::Searched));
+        } else if context.now >= self.deadline || context.roster.detector.changes != self.changes_of_machines
+        {
+            context.events.push(JobEvent::FellShort);
+        } else {
+            return Ok(());
+        }
+        Err(self.shortage.clone())
     }
+}
+
+/// A resumption that asks for more copies than there are machines has not changed how many the run has.
+fn copies_wanted(findings: &Findings, entry: Option<&Entry>) -> usize {
+    findings.settings(entry).map_or(findings.needs.copies, |settings| settings.copies as usize)
+}
+
+/// Gives the pieces that it has ordered copies of.
+pub fn copy_pieces(findings: &Findings, context: &mut JobContext) -> Option<(Copies, BTreeSet<PieceId>)> {
+    let (entry, found) = (context.record.entry(findings.history.run), &findings.holders);
+    let keepers = Some(Vec::from_iter(findings.keepers())).filter(|it| !it.is_empty())?;
+    let mut pieces = match findings.offered(entry) {
+        Some(offered) => {
+            let further = findings.owed_by(offered, entry);
+            let saved =
+                findings.manifests.iter().filter(|it| entry.is_some_and(|entry| entry.saved == it.id));
+            let manifests = saved.chain([offered]).chain(&further);
+            BTreeSet::from_iter(manifests.flat_map(|it| it.kept_pieces()).map(|piece| piece.id))
+        }
+        // It may list any of them.
+        None => found.keys().copied().collect(),
+    };
+    let tree = tree(&keepers, copies_wanted(findings, entry) as u32, context.roster);
+    let copies = Copies::new(&tree, found, BTreeSet::new(), context.roster);
+    pieces.retain(|&piece| found.contains_key(&piece) && !copies.are_enough(piece));
+    copies.repair(findings.epoch, &tree, pieces.iter().copied(), found, context.outbox);
+    Some((copies, pieces))
 }
 
 /// Gives every member those that the record names. Copies of a last manifest prove a finish, so an unproved one gets none.

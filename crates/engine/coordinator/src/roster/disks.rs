@@ -21,6 +21,8 @@ pub(super) struct Disk {
     version: u64,
     /// Whether they have all come.
     has_told_all: bool,
+    /// Whether more are to come just now.
+    is_behind: bool,
     /// See [`HoldingsUpdate::writing`].
     writing: Vec<RunId>,
 }
@@ -31,6 +33,7 @@ impl Disk {
             return;
         }
         (self.version, self.writing) = (update.version, update.writing);
+        self.is_behind = update.is_partial;
         self.has_told_all |= !update.is_partial;
         for (run, held) in update.runs {
             changed_runs.insert(run);
@@ -55,6 +58,8 @@ pub struct Holders {
     pub machines: Vec<Address>,
     /// Whether every machine that is up has had time to say what it holds.
     pub is_settled: bool,
+    /// Whether some of its pieces have been looked for in vain for as long as its patience.
+    pub has_lost_pieces: bool,
 }
 
 impl Roster {
@@ -74,6 +79,15 @@ impl Roster {
 
     pub fn runs_on(&self, machine: &Address) -> impl Iterator<Item = (RunId, &RunHoldings)> {
         self.machines.get(machine).into_iter().flat_map(|it| &it.disk.runs).map(|(&run, held)| (run, held))
+    }
+
+    /// See [`HoldingsUpdate::writing`].
+    pub fn runs_coming_to(&self, machine: &Address) -> impl Iterator<Item = RunId> {
+        self.machines.get(machine).into_iter().flat_map(|it| &it.disk.writing).copied()
+    }
+
+    pub fn held_by(&self, machine: &Address, run: RunId) -> Option<&RunHoldings> {
+        self.machines.get(machine)?.disk.runs.get(&run)
     }
 
     /// The manifests of a run that machines have said they hold, once for each machine.
@@ -106,7 +120,7 @@ impl Roster {
         entry.published_gvt().is_none() && self.manifests(entry.run()).any(is_last)
     }
 
-    pub fn holders(&self, now: Duration, run: RunId) -> Holders {
+    pub fn holders(&self, now: Duration, run: RunId, has_lost_pieces: bool) -> Holders {
         let newest =
             |machine: &Machine| machine.disk.runs.get(&run)?.manifests.iter().map(|it| it.summary.id).max();
         let alive = self.machines.iter().filter(|(address, _)| self.is_up(address));
@@ -116,7 +130,11 @@ impl Roster {
         let machines = holders.into_iter().rev().map(|(_, address)| address).collect();
         let has_said =
             |(address, machine): (&Address, &Machine)| !self.is_up(address) || machine.disk.has_told_all;
-        Holders { machines, is_settled: self.has_settled(now) && self.machines.iter().all(has_said) }
+        Holders {
+            machines,
+            has_lost_pieces,
+            is_settled: self.has_settled(now) && self.machines.iter().all(has_said),
+        }
     }
 
     /// Each machine that is alive, with what it holds of a run.
@@ -142,6 +160,11 @@ impl Roster {
     /// One that has fallen silent since may come back with another disk, so what it said no longer counts.
     pub fn has_holdings_of(&self, machine: &Address) -> bool {
         self.is_up(machine) && self.machines[machine].disk.has_told_all
+    }
+
+    /// Whether all that the machine had to say at its last heartbeat has come.
+    pub fn has_latest_holdings_of(&self, machine: &Address) -> bool {
+        self.has_holdings_of(machine) && !self.machines[machine].disk.is_behind
     }
 
     /// Those that have yet to say what they hold. One that is writing a manifest of a run which the catalog lacks cannot

@@ -9,7 +9,7 @@ use std::time::Duration;
 use disks::Disk;
 pub use disks::Holders;
 use tidewarp_checkpoint::{Absent, Address, EpochId, RunId};
-use tidewarp_messages::copysets::Rule;
+use tidewarp_messages::copysets::{Site, Spread};
 use tidewarp_messages::{AgentConfig, AgentHeartbeat, Ailment, HoldingsUpdate, Trouble, timing};
 
 use super::detector::Detector;
@@ -161,12 +161,16 @@ impl Roster {
         self.machines.get(machine)?.heartbeat.zone.as_deref()
     }
 
-    /// Whether a machine can keep copies in a zone that these others lack, and that this many copies should reach.
+    pub fn site_of(&self, machine: &Address) -> Site<'_> {
+        self.machines.get(machine).map_or(Site::default(), |it| it.heartbeat.site())
+    }
+
+    /// Whether a machine can keep copies in a zone or on a computer that these others lack, and that this many copies should reach.
     pub fn adds_a_zone(&self, machine: &Address, others: &[Address], copies: usize) -> bool {
-        let zones = || others.iter().map(|other| self.zone_of(other));
+        let sites = || others.iter().map(|other| self.site_of(other));
         self.heartbeat(machine).is_some_and(AgentHeartbeat::can_keep_copies)
-            && Rule::new(copies, zones().chain([self.zone_of(machine)])).zones
-                > Rule::new(copies, zones()).zones
+            && Spread::of(copies, sites().chain([self.site_of(machine)]))
+                .is_wider_than(Spread::of(copies, sites()))
     }
 
     pub fn has_disk_fault(&self, machine: &Address) -> bool {
