@@ -71,6 +71,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [lost-record](lost-record.md) | How far had a run got, if etcd has forgotten? |
 | [queue](queue.md) | Where do runs wait, and how many should go at once? |
 | [catalog](catalog.md) | Where are users' decisions kept, for any number of runs? |
+| [going-through-again](going-through-again.md) | What may `resume` change in a study, and which of a cluster's runs are the study's own? |
 | [ages](ages.md) | How does `--keep` know a run's age, if no clock can be trusted? |
 | [members](members.md) | Which machines can end a run's epoch, who may share one, and when does a coordinator step down? |
 | [disk-identity](disk-identity.md) | Whose is a disk, and whose is a record? |

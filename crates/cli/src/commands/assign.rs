@@ -66,6 +66,7 @@ pub fn assign(options: &Options, models: &Models) -> anyhow::Result<()> {
         project: project.map(Box::new),
         earlier_limits: Vec::new(),
         deadline_limit: None,
+        asked_iterations: None,
     });
     let all_trips = AllTrips::load(&scenario).map_err(Exit::BadInput.mark())?;
     let files = [(Counts::NAME, counts), (AllTrips::FILE, all_trips)];

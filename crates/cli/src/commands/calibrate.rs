@@ -45,7 +45,7 @@ pub fn calibrate(options: &Options, models: &Models) -> anyhow::Result<()> {
         counts: counts.map_err(Exit::BadInput.mark())?,
         most_change: options.max_change,
         most_rounds: options.rounds,
-        asked,
+        asked: asked.without_deadline(),
         study_folder: folder.path().into(),
         study,
     };

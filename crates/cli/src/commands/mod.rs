@@ -64,7 +64,7 @@ impl Commands for TrafficCommand {
     }
 
     fn resume_chain(chain: Chain) -> anyhow::Result<()> {
-        Chain::purpose_in::<Purpose>(chain.folder())?.carry_out(chain)
+        chain.purpose::<Purpose>()?.carry_out(chain)
     }
 
     fn chain_outputs(folder: &Folder) -> anyhow::Result<Vec<String>> {

@@ -245,8 +245,18 @@ fn a_recomputation_that_stops_just_before_its_last_loading_is_resumed() {
         (rig.json("study/study.json")["digest"].clone(), rig.path("study/final/run.json"));
     std::fs::rename(&obstacle, rig.path("run.json")).unwrap();
     rig.write("study/final/run.json", "not yet");
-    rig.start("resume study --recompute").exits_with(2).says("iteration   2");
+    rig.start("resume study --recompute").exits_with(2).says("run.json");
+    assert_eq!(rig.status("study")["state"], "finished");
     std::fs::rename(rig.path("run.json"), obstacle).unwrap();
+
+    // As an earlier release left it, with the old last loading still in its place.
+    rig.ok("resume study --recompute");
+    std::fs::remove_dir_all(rig.path("study/final")).unwrap();
+    rig.copy("study/set-aside/final", "study/final");
+    rig.edit("study/chain-record.json", |record| {
+        record["runs"].as_array_mut().unwrap().pop();
+        record["has_finished"] = false.into();
+    });
     rig.ok("resume study");
     assert_eq!(rig.json("study/study.json")["digest"], digest);
 }

@@ -31,13 +31,15 @@ fn a_file_that_the_user_has_put_under_a_studys_name_is_set_aside() {
         plant(&rig, beside);
         rig.start("resume study --recompute").exits_with(0).says("set-aside/report.html");
         names.iter().for_each(|name| assert_kept(&rig, &format!("study/set-aside/{name}")));
-        in_final.iter().for_each(|name| assert_kept(&rig, &format!("study/final/set-aside/{name}")));
+        in_final.iter().for_each(|name| assert_kept(&rig, &format!("study/set-aside/final/{name}")));
         assert_kept(&rig, beside);
 
         // What it has written since is known again.
         fs::remove_dir_all(rig.path("study/set-aside")).unwrap();
-        rig.ok("resume study --recompute");
+        rig.ok("resume study");
         assert!(!rig.path("study/set-aside").exists());
+        assert!(!rig.start("resume study --recompute").exits_with(0).stderr.contains("not known"));
+        assert!(!rig.path("study/set-aside/runs").exists());
     }
 }
 

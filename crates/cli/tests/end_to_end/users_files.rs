@@ -110,8 +110,9 @@ fn the_study_of_an_earlier_build_is_resumed() {
     for options in ["", "--recompute"] {
         rig.ok(&format!("resume study {options}"));
         assert_eq!(rig.json("study/study.json")["digest"], digest);
+        assert_eq!(rig.path("study/set-aside").exists(), options == "--recompute");
     }
-    assert!(!rig.path("study/set-aside").exists());
+    assert_eq!(rig.json("study/set-aside/study.json")["digest"], digest);
 }
 
 #[test]

@@ -51,7 +51,7 @@ impl Folder {
     }
 
     /// The file keeps its name until it is replaced, since the command may be killed first.
-    pub(crate) fn keep_a_copy(&self, name: &Path) -> Result<(), Error> {
+    pub fn keep_a_copy(&self, name: &Path) -> Result<(), Error> {
         self.set_aside_by(name, |from, to| {
             fs::hard_link(from, to).or_else(|_| fs::copy(from, to).and_then(|_| File::open(to)?.sync_all()))
         })

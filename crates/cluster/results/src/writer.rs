@@ -5,8 +5,8 @@ use std::io::{self, BufWriter, ErrorKind, Write};
 use std::ops::Deref;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Component, Path};
-use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Mutex, PoisonError};
 
 use serde::Serialize;
 use tempfile::{NamedTempFile, TempPath};
@@ -33,13 +33,30 @@ pub struct Writer {
     /// Until then the command may yet be refused, and must have changed nothing.
     pub(crate) is_reserved: bool,
     pub(crate) had_summary: AtomicBool,
+    spared: Mutex<Vec<String>>,
     _lock: File,
 }
 
 impl Writer {
     pub(crate) fn new(folder: Folder, lock: File) -> Self {
-        let (table_names, derived, tables, had_summary) = Default::default();
-        Self { folder, table_names, derived, tables, is_reserved: false, had_summary, _lock: lock }
+        let (table_names, derived, tables, had_summary, spared) = Default::default();
+        Self { folder, table_names, derived, tables, is_reserved: false, had_summary, spared, _lock: lock }
+    }
+
+    /// From now on, a write under one of these names is dropped if it would replace a file that is not known to be damaged.
+    pub fn spare(&self, names: Vec<String>) {
+        *self.spared.lock().unwrap_or_else(PoisonError::into_inner) = names;
+    }
+
+    fn spares(&self, name: &Path) -> Result<bool, Error> {
+        let is_named =
+            self.spared.lock().unwrap_or_else(PoisonError::into_inner).iter().any(|it| name.starts_with(it));
+        if !is_named || !self.has(name)? {
+            return Ok(false);
+        }
+        let index = self.index()?;
+        let has_no_checksum = index.inherited && index.files.get(name).is_none_or(Vec::is_empty);
+        Ok(has_no_checksum || index.proves(name, self.checksum_of(name)?))
     }
 
     pub fn write(&self, name: impl AsRef<Path>, bytes: &[u8]) -> Result<(), Error> {
@@ -153,6 +170,9 @@ impl Writer {
         name: &Path,
         after: Option<usize>,
     ) -> Result<(), Error> {
+        if self.spares(name)? {
+            return Ok(());
+        }
         self.make_room(name, top_of(name) != name)?;
         let lock = self.prepare_for(draft.path(), name, after)?;
         self.publish(draft, name)?;

@@ -13,7 +13,7 @@ use tidewarp_client::{Agents, Error, Run};
 use tidewarp_results::{Folder, Writer};
 
 use super::Chain;
-use super::record::{COPIES, Record};
+use super::record::Record;
 use crate::distributed::block_on;
 use crate::exit::{Exit, from_client};
 use crate::interrupt::Interrupt;
@@ -87,16 +87,11 @@ impl Chain<'_> {
     }
 }
 
-/// Says whether any was going. Each run has a folder of its name from before it is submitted.
+/// Says whether any was going.
 async fn cancel_runs(folder: &Folder, reason: &str, agents: Agents) -> anyhow::Result<bool> {
-    let (record, mut was_going) = (Record::load(folder)?, false);
-    let mut names = folder.list("")?;
-    names.retain(|name| folder.place(name).join(Folder::REQUEST).exists());
-    for name in names.iter().chain(&folder.list(COPIES)?).filter_map(|name| name.file_name()?.to_str()) {
-        let run = Run { agents: agents.clone(), id: record.id_of(name) };
-        if record.runs.iter().any(|entry| entry.name == name) {
-            continue;
-        }
+    let mut was_going = false;
+    for id in Record::load(folder)?.under_way(folder)?.into_values() {
+        let run = Run { agents: agents.clone(), id };
         match run.status().await {
             Ok(status) if matches!(&*status.state, "running" | "queued") => {
                 run.cancel(reason).await.map_err(from_client)?;

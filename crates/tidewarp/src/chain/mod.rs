@@ -1,6 +1,7 @@
 //! A chain of runs, in which later ones read the tables of earlier ones.
 
 mod cancelling;
+mod custody;
 mod going_on;
 mod in_process;
 mod lending;
@@ -16,6 +17,7 @@ mod standing;
 mod unattended;
 
 use std::cell::OnceCell;
+use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
@@ -29,7 +31,6 @@ use serde_json::Value;
 pub use side_by_side::Side;
 pub(crate) use side_by_side::needs_no_workers;
 pub use standing::ChainStatus;
-use tidewarp_client::Error;
 use tidewarp_model::{EarlierRun, Scenario};
 use tidewarp_results::{Folder, Needs, State, Writer, hex};
 pub use unattended::Unattended;
@@ -39,7 +40,7 @@ use crate::Models;
 use crate::commands::report::AfterRun;
 use crate::distributed::{Cluster, local_files};
 use crate::earlier_runs::earlier_runs;
-use crate::exit::{Exit, from_client};
+use crate::exit::Exit;
 use crate::finish::{Stopwatch, own_cpu_s, tell_of_moves};
 use crate::interrupt::Interrupt;
 use crate::options::Access;
@@ -65,10 +66,16 @@ pub struct Chain<'a> {
     runs_at_start: usize,
     /// When a deadline stops this command.
     stop_at: Option<std::time::Instant>,
-    /// `None` once a run has been carried out since the last stop.
+    /// `None` once it has been carried out.
     resumption: Option<Resumption>,
-    /// After `--recompute`, the folder keeps the old record until it is clear that the first run can be made again.
-    is_record_held_back: bool,
+    /// The folder keeps the old record until it is clear that the first run can be made again.
+    is_starting_again: bool,
+    /// Whether the saved record has the ids that this command gives its runs.
+    has_begun_work: bool,
+    /// The ids of earlier commands' runs that the agents have yet to be asked about.
+    unconfirmed: HashSet<String>,
+    /// What the chain's command writes at the top of the folder.
+    outputs: Vec<String>,
     /// For a chain that repeats another.
     expected: Option<repeating::Expected>,
     access: Access,
@@ -156,23 +163,19 @@ impl<'a> Chain<'a> {
         report: AfterRun,
         models: &'a Models,
     ) -> anyhow::Result<Self> {
-        let needs = needs(outputs, &request.engine, &report);
+        let (outputs, needs) = (outputs.names.clone(), needs(outputs, &request.engine, &report));
         let folder = Writer::create_for(out, &[], &needs).map_err(Exit::BadInput.mark())?;
         let record = Record {
             purpose,
             scenario: Some(request.fingerprint()),
             nonce: fresh_nonce(),
-            wall_s: 0.0,
-            cpu_s: 0.0,
-            runs: Vec::new(),
-            forgotten: Vec::new(),
-            earlier_digests: Default::default(),
-            has_finished: false,
+            home: Some(custody::identity_of(&folder)?),
             is_small,
+            ..Record::default()
         };
         folder.write_json(RECORD, &record)?;
         request.save_as(&folder, Folder::CHAIN, Vec::new())?;
-        Self::open(folder, request, record, access, report, models)
+        Self::open(folder, outputs, request, record, access, report, models)
     }
 
     pub(crate) fn reopen(
@@ -184,41 +187,36 @@ impl<'a> Chain<'a> {
         report: AfterRun,
         models: &'a Models,
     ) -> anyhow::Result<Self> {
-        let mut record = Record::load(&folder)?;
-        let needs = needs(Needs { names: outputs, ..Needs::default() }, &request.engine, &report);
+        let record = Record::load(&folder)?;
+        let needs = needs(Needs { names: outputs.clone(), ..Needs::default() }, &request.engine, &report);
         folder.reserve(&[], &needs).map_err(Exit::BadInput.mark())?;
+        let mut chain = Self::open(folder, outputs, request, record, access, report, models)?;
+        chain.take_over()?;
+        // A command may have been killed while it did so.
+        chain.set_aside_outputs(&[])?;
         if resumption.recompute {
             // What a lost run read has been discarded, so only the first run can be made again.
-            record.start_again(fresh_nonce(), &folder);
+            chain.start_again();
         }
-        let mut chain = Self::open(folder, request, record, access, report, models)?;
-        if !resumption.dead.is_empty() {
-            // No run may be left to pass the word on.
-            chain.cluster()?.look_after(false, &resumption.dead, &chain.interrupt)?;
-        }
-        if resumption.has_new_copies {
-            chain.set_copies()?;
-        }
-        chain.request.save_as(&chain.folder, Folder::CHAIN, Vec::new())?;
-        (chain.is_new, chain.is_record_held_back) = (false, resumption.recompute);
-        chain.resumption = Some(resumption);
+        (chain.is_new, chain.resumption) = (false, Some(resumption));
         Ok(chain)
     }
 
-    /// For the finished runs that the agents still keep.
-    fn set_copies(&self) -> anyhow::Result<()> {
-        for entry in self.record.runs.iter().filter(|entry| entry.place.is_with_agents()) {
-            match self.cluster()?.set_copies(entry.run.id.parse()?, &self.interrupt) {
-                // The folder has its tables.
-                Err(Error::NotFound(_) | Error::Refused(_)) if entry.place != Place::Agents => {}
-                done => done.map_err(from_client)?,
-            }
+    /// Does what the options of `resume` ask of the agents.
+    fn take_options(&mut self) -> anyhow::Result<()> {
+        let Some(resumption) = self.resumption.take() else { return Ok(()) };
+        if !resumption.dead.is_empty() {
+            self.cluster()?.look_after(false, &resumption.dead, &self.interrupt)?;
         }
-        Ok(())
+        if resumption.has_new_copies {
+            self.set_copies()?;
+        }
+        self.request.save_as(&self.folder, Folder::CHAIN, Vec::new())
     }
 
     fn open(
         folder: Writer,
+        outputs: Vec<String>,
         request: Request,
         record: Record,
         access: Access,
@@ -242,7 +240,10 @@ impl<'a> Chain<'a> {
             unsaved: saving::Unsaved::nothing(),
             is_new: true,
             resumption: None,
-            is_record_held_back: false,
+            is_starting_again: false,
+            has_begun_work: false,
+            unconfirmed: HashSet::new(),
+            outputs,
             access,
             report,
             models,
@@ -254,6 +255,11 @@ impl<'a> Chain<'a> {
     /// What the command that began the chain in this folder gave as its purpose.
     pub fn purpose_in<T: DeserializeOwned>(folder: &Folder) -> anyhow::Result<T> {
         serde_json::from_value(Record::load(folder)?.purpose).map_err(Exit::BadInput.mark())
+    }
+
+    /// What it is for now, which its folder may not yet say.
+    pub fn purpose<T: DeserializeOwned>(&self) -> anyhow::Result<T> {
+        T::deserialize(&self.record.purpose).map_err(Exit::BadInput.mark())
     }
 
     /// The runs that the chain in this folder has carried out, in the order in which they finished.
@@ -303,12 +309,6 @@ impl<'a> Chain<'a> {
         Ok(self.record.runs.get(self.record.position(id)? + 1).map(|entry| &*entry.name))
     }
 
-    /// Forgets its own runs, as `--recompute` does.
-    pub fn start_again(&mut self) {
-        self.record.start_again(fresh_nonce(), &self.folder);
-        (self.is_record_held_back, self.runs_at_start) = (true, self.record.runs.len());
-    }
-
     /// Whether it remembers a run with this id.
     pub fn has_run(&self, id: &str) -> bool {
         self.record.position(id).is_ok()
@@ -354,10 +354,8 @@ impl<'a> Chain<'a> {
         {
             return self.keep_only_here(id);
         }
-        if self.record.runs[position].place.is_with_agents()
-            && let Err(error) = self.cluster()?.delete(id.parse()?, &self.interrupt)
-        {
-            note(format_args!("warning: run {id} is no longer needed, but could not be deleted: {error}"));
+        if self.record.runs[position].place.is_with_agents() {
+            self.free(id)?;
         }
         let entry = &mut self.record.runs[position];
         (entry.place, entry.tables) = (Place::Discarded, Vec::new());
@@ -367,9 +365,8 @@ impl<'a> Chain<'a> {
     /// Frees the tables of a run that has been fetched on the agents, and keeps them in the folder.
     pub fn keep_only_here(&mut self, id: &str) -> anyhow::Result<()> {
         let position = self.record.position(id)?;
-        if let Place::AgentsAndFolder(hash) = self.record.runs[position].place.clone()
-            && self.cluster()?.delete(id.parse()?, &self.interrupt).is_ok()
-        {
+        if let Place::AgentsAndFolder(hash) = self.record.runs[position].place.clone() {
+            self.free(id)?;
             self.record.runs[position].place = Place::Folder(hash);
         }
         Ok(())
@@ -383,10 +380,13 @@ impl<'a> Chain<'a> {
         closing_report: &str,
         warnings: &[String],
     ) -> anyhow::Result<()> {
-        self.begin_work()?;
         self.record.has_finished = true;
-        self.record.earlier_digests.clear();
         self.save()?;
+        if let Err(error) = self.release_runs() {
+            note(format_args!(
+                "warning: `--keep` spares its last runs until `tidewarp resume` reaches the cluster: {error:#}"
+            ));
+        }
         self.cluster.take();
         if matches!(self.request.engine, Engine::Local { .. }) {
             local_files::free(&self.folder)?;
@@ -403,9 +403,16 @@ impl<'a> Chain<'a> {
         Ok(())
     }
 
-    /// Ends a chain that turns out to be bad input, and leaves its folder free for another.
+    /// Ends a chain that turns out to be bad input, and leaves its folder free for another. What an earlier command began stays.
     pub fn abandon(mut self) -> anyhow::Result<()> {
+        if !self.is_new {
+            return Ok(());
+        }
         self.unsaved = saving::Unsaved::nothing();
+        if self.is_on_cluster() {
+            self.record.unwanted.extend(self.record.left_with_agents(&self.folder));
+            self.delete_unwanted()?;
+        }
         self.cluster.take();
         if matches!(self.request.engine, Engine::Local { .. }) {
             local_files::remove(&self.folder)?;
@@ -434,6 +441,7 @@ impl<'a> Chain<'a> {
 
     fn add(&mut self, entry: Entry) -> anyhow::Result<()> {
         self.expected.iter_mut().try_for_each(|expected| expected.check(&entry))?;
+        self.record.begun.remove(&entry.name);
         match self.record.position(&entry.run.id) {
             Ok(position) => self.record.runs[position] = entry,
             Err(_) => self.record.runs.push(entry),
@@ -443,9 +451,14 @@ impl<'a> Chain<'a> {
 
     /// Called once a run has its inputs, and before it starts.
     fn begin_work(&mut self) -> anyhow::Result<()> {
-        if std::mem::take(&mut self.is_record_held_back) {
-            self.folder.remove_derived()?;
+        if !self.has_begun_work {
+            self.check_old_results().map_err(Exit::BadInput.mark())?;
+            self.is_starting_again = false;
+            self.record.holds_runs |= self.is_on_cluster() && !self.record.has_finished;
             self.save()?;
+            self.set_aside_outputs(&[])?;
+            self.has_begun_work = true;
+            self.delete_unwanted()?;
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! What a chain has done so far, and the copies of its runs' tables.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -53,14 +53,29 @@ impl ChainedRun {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Record {
     pub purpose: Value,
     /// The fingerprint of the scenario that it is a record of. Earlier builds noted none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scenario: Option<String>,
-    /// The runs' ids follow from this and their names, so a run is never started twice.
+    /// The ids of new runs follow from this and their names. On a cluster each command draws its own.
     pub nonce: u64,
+    /// By name, the ids of the unfinished runs that earlier commands may have submitted.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub begun: BTreeMap<String, RunId>,
+    /// Tells its folder from a copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub home: Option<String>,
+    /// The ids of the runs that it had when it was copied. The original may need them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub shared: BTreeSet<String>,
+    /// The ids of runs that are yet to be deleted from the agents.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unwanted: Vec<String>,
+    /// Whether a cluster may be keeping runs from its `--keep` for this chain.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub holds_runs: bool,
     pub wall_s: f64,
     #[serde(default)]
     pub cpu_s: f64,
@@ -69,9 +84,9 @@ pub struct Record {
     /// The ids that runs had before they were made again, by which the chain still knows the results folders that it began.
     #[serde(default)]
     pub forgotten: Vec<String>,
-    /// By name, the digests that the runs had then, until the chain has finished again.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub earlier_digests: BTreeMap<String, String>,
+    /// Whether the folder's outputs are from before it started again or went further, and are yet to be set aside.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_old_outputs: bool,
     /// Whether a command has come to its end.
     #[serde(default)]
     pub has_finished: bool,
@@ -137,23 +152,45 @@ impl Record {
 
     /// Forgets every run but those that it has adopted and still has intact, since their own chain may be gone.
     pub fn start_again(&mut self, nonce: u64, chain: &Folder) {
-        let is_lost = |entry: &mut Entry| !entry.name.starts_with(ADOPTED) || entry.read(chain).is_err();
-        for Entry { name, run, .. } in self.runs.extract_if(.., is_lost) {
-            self.forgotten.push(run.id);
-            self.earlier_digests.entry(name).or_insert(run.digest);
+        if !self.has_finished {
+            self.unwanted.extend(self.left_with_agents(chain));
         }
-        (self.nonce, self.has_finished) = (nonce, false);
+        let is_lost = |entry: &mut Entry| !entry.name.starts_with(ADOPTED) || entry.read(chain).is_err();
+        for Entry { run, .. } in self.runs.extract_if(.., is_lost) {
+            self.forgotten.push(run.id);
+        }
+        self.unwanted.extend(std::mem::take(&mut self.begun).values().map(RunId::to_string));
+        (self.nonce, self.has_finished, self.has_old_outputs) = (nonce, false, true);
     }
 
-    /// Whether every run since `--recompute` has come out as before, so that the one of this name should too.
-    pub fn will_repeat(&self, name: &str) -> bool {
-        let mut own = self.runs.iter().filter(|entry| !entry.name.starts_with(ADOPTED));
-        self.earlier_digests.contains_key(name)
-            && own.all(|entry| self.earlier_digests.get(&entry.name) == Some(&entry.run.digest))
+    /// Those that agents may still have. A run with a results folder of its own stays with them.
+    pub fn left_with_agents(&self, chain: &Folder) -> Vec<String> {
+        let is_left = |it: &&Entry| it.place.is_with_agents() || has_results(chain, it.name.as_ref());
+        self.runs.iter().filter(is_left).map(|it| it.run.id.clone()).collect()
+    }
+
+    /// The unfinished runs that may have been submitted. Each has a folder of its name from before then.
+    pub fn under_way(&self, chain: &Folder) -> anyhow::Result<BTreeMap<String, RunId>> {
+        let mut paths = chain.list("")?;
+        paths.retain(|name| has_results(chain, name));
+        paths.extend(chain.list(COPIES)?);
+        let names = paths.iter().filter_map(|path| path.file_name()?.to_str());
+        Ok(names
+            .filter(|name| self.named(name).is_none())
+            .map(|name| (name.into(), self.id_of(name)))
+            .collect())
+    }
+
+    pub fn named(&self, name: &str) -> Option<&Entry> {
+        self.runs.iter().rfind(|entry| entry.name == name)
     }
 
     /// A run that is made again gets a new one.
     pub fn id_of(&self, name: &str) -> RunId {
+        let finished = self.named(name).and_then(|entry| entry.run.id.parse().ok());
+        if let Some(id) = finished.or(self.begun.get(name).copied()) {
+            return id;
+        }
         let mut id = RunId(xxh3_64_with_seed(name.as_bytes(), self.nonce));
         while self.forgotten.contains(&id.to_string()) {
             id = RunId(xxh3_64_with_seed(name.as_bytes(), id.0));
@@ -167,6 +204,11 @@ impl Record {
             .rposition(|entry| entry.run.id == id)
             .ok_or_else(|| anyhow::anyhow!("the chain has no run {id}"))
     }
+}
+
+/// Whether the run of this name has a results folder of its own.
+pub fn has_results(chain: &Folder, name: &Path) -> bool {
+    chain.place(name).join(Folder::REQUEST).exists()
 }
 
 /// What a [`Place`] has of a copy.

@@ -55,6 +55,9 @@ impl Chain<'_> {
                 entry.place = Place::Discarded;
             }
         }
+        for entry in record.runs.iter().filter(|it| record.has_finished && it.place.hash().is_some()) {
+            entry.read(folder).map_err(Exit::Different.mark())?;
+        }
         let own = Vec::from_iter(record.runs.iter().filter(|it| !it.name.starts_with(ADOPTED)));
         if own.is_empty() {
             anyhow::bail!("it is NOT verified: none of its own runs has finished yet");
@@ -100,7 +103,6 @@ impl Chain<'_> {
         let mut adopted = record.runs.iter().filter(|it| it.name.starts_with(ADOPTED));
         adopted.try_for_each(|entry| chain.adopt(folder, &entry.run.id))?;
         if !given.is_empty() {
-            (chain.record.nonce, chain.record.forgotten) = (record.nonce, record.forgotten.clone());
             given.iter().try_for_each(|entry| chain.take_as_given(folder, entry))?;
             // The command's own record says what the earlier release chose to do.
             for name in C::chain_outputs(folder)?.iter().filter(|name| name.ends_with(".json")) {

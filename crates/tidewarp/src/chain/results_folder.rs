@@ -3,10 +3,10 @@
 use std::sync::{Arc, Mutex, PoisonError};
 
 use tidewarp_model::Scenario;
-use tidewarp_results::{Error, Folder, State, Summary};
+use tidewarp_results::{Error, Folder, State, Summary, part_name};
 use tidewarp_web::report::Run;
 
-use super::record::Place;
+use super::record::{Place, has_results};
 use super::{Chain, ChainedRun};
 use crate::commands::report::set_aside_stale_report;
 use crate::distributed::{Order, Tables};
@@ -28,13 +28,36 @@ impl Chain<'_> {
         scenario: Scenario,
         inputs: &[&str],
     ) -> anyhow::Result<ChainedRun> {
-        run_into(&Mutex::new(self), false, name, scenario, inputs)
+        run_into(&Mutex::new(self), name, scenario, inputs)
     }
 
     /// Whether the results folder of this name was begun for a run that reads this one.
     pub fn has_begun_into(&self, name: &str, input: &str) -> bool {
         Request::load_within_chain(&self.folder.within(name))
             .is_ok_and(|saved| saved.inputs().any(|id| id == input))
+    }
+
+    /// Refuses anyone else's run among the outputs that are about to be set aside.
+    pub(super) fn check_old_results(&self) -> anyhow::Result<()> {
+        for name in self.outputs.iter().filter(|_| self.record.has_old_outputs) {
+            if has_results(&self.folder, name.as_ref()) {
+                self.request_in(name, self.scenario(), &[])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The rows of a run that is made anew must be neither lost nor mixed with the new ones.
+    fn set_aside_if_replaced(&self, name: &str, saved: &Request) -> anyhow::Result<()> {
+        let folder = self.folder.within(name);
+        let has_rows =
+            || anyhow::Ok(folder.list("")?.iter().any(|it| folder.place(it).join(part_name(0)).exists()));
+        let is_replaced = saved.inputs().any(|id| self.record.forgotten.iter().any(|it| it == id))
+            || saved.engine.job().is_some_and(|job| job.run != self.id(name)) && has_rows()?;
+        if is_replaced && self.folder.has(name)? {
+            self.folder.set_aside(name.as_ref())?;
+        }
+        Ok(())
     }
 
     /// What an earlier command asked for in that folder. Anyone else's run there is refused.
@@ -57,10 +80,7 @@ impl Chain<'_> {
         let saved = Request::load_within_chain(&folder)?;
         // Its inputs' ids are this chain's alone, though they change with `--recompute`.
         let is_ours = |id: &str| inputs.contains(&id) || self.record.forgotten.iter().any(|it| it == id);
-        let is_own = match inputs {
-            [] => saved.scenario == *scenario,
-            _ => saved.inputs().any(is_ours),
-        };
+        let is_own = saved.inputs().any(is_ours) || inputs.is_empty() && saved.scenario == *scenario;
         if is_own { Ok(Some(saved)) } else { Err(taken()) }
     }
 }
@@ -68,7 +88,6 @@ impl Chain<'_> {
 /// A run in this process leaves the chain to others meanwhile.
 pub(super) fn run_into(
     shared: &Mutex<&mut Chain>,
-    may_have_begun: bool,
     name: &str,
     mut scenario: Scenario,
     inputs: &[&str],
@@ -82,24 +101,27 @@ pub(super) fn run_into(
             models,
         );
     };
-    let (id, stopwatch) = (chain.id(name), Stopwatch::start());
-    let finished = chain.finished(id)?;
+    let (finished, stopwatch) = (chain.finished(name)?, Stopwatch::start());
     let saved = chain.request_in(name, &scenario, inputs).map_err(Exit::BadInput.mark())?;
-    let is_from_before =
-        |saved: &Request| saved.inputs().any(|id| chain.record.forgotten.iter().any(|it| it == id));
-    if finished.is_none() && saved.as_ref().is_some_and(is_from_before) && !chain.record.will_repeat(name) {
-        // Another build made it, and its rows must be neither lost nor mixed with the new ones.
-        chain.folder.set_aside(name.as_ref())?;
-    }
     // A run that was begun without them goes on without them.
     let mut asides = models.hooks(&scenario).asides(&scenario);
     asides.retain(|it| saved.as_ref().is_none_or(|saved| saved.scenario.overrides.contains(it)));
     scenario.overrides.extend(asides);
+    let mut for_agents = None;
+    if finished.is_none() {
+        inputs.iter().try_for_each(|input| chain.keep(input))?;
+        chain.begin_work()?;
+        if chain.request.engine.job().is_some() {
+            let scenario = chain.with_what_agents_lack(scenario.clone(), inputs)?;
+            for_agents = Some((chain.start(name, &scenario)?, scenario));
+        }
+        saved.iter().try_for_each(|saved| chain.set_aside_if_replaced(name, saved))?;
+    }
+    let id = chain.id(name);
     let request = match saved.filter(|_| finished.is_some()) {
         Some(saved) => saved.with_own_inputs(&chain.folder.within(name))?,
         None => {
-            inputs.iter().try_for_each(|input| chain.keep(input))?;
-            let scenario = chain.with_attachments(scenario.clone(), inputs)?;
+            let scenario = chain.with_attachments(scenario, inputs)?;
             Request { engine: chain.request.engine.for_run(id), scenario }
         }
     };
@@ -121,15 +143,13 @@ pub(super) fn run_into(
         }
         return Ok(run.clone());
     }
-    chain.begin_work()?;
     chain.save_runs()?;
     shown().run = Some([name.into(), id.to_string()]);
     request.save(&folder, models)?;
     folder.withdraw_summary()?;
     let reviewer = Reviewer { models, scenario: &ruled };
-    let summary = if finished.is_none() && request.engine.job().is_some() {
-        let scenario = chain.with_what_agents_lack(scenario, inputs)?;
-        let (start, interrupt) = (chain.start(may_have_begun), &*interrupt);
+    let summary = if let Some((start, scenario)) = for_agents {
+        let interrupt = &*interrupt;
         let (scenario, spec, folder, stopwatch) = (&scenario, &spec, &folder, &Stopwatch::start());
         let order =
             Order { scenario, spec, models, folder, start, tables: Tables::Copied, stopwatch, interrupt };

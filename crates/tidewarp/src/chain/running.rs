@@ -15,7 +15,6 @@ use crate::finish::{Stopwatch, unless_stopped};
 use crate::interrupt::{self, Interrupt};
 use crate::models::{AnyModel, Models};
 use crate::outlook::shown;
-use crate::request::Engine;
 use crate::sequential::EVENTS_IN_A_STEP;
 
 /// Larger tables are not sent to a cluster that still has them.
@@ -64,15 +63,11 @@ impl Errand<'_> {
     }
 }
 
-fn resuming(dead: Vec<String>, is_replacement: bool) -> Start {
-    Start::Resume { recompute: false, dead, earlier: None, is_replacement }
-}
-
 impl<'a> Chain<'a> {
     /// Runs a scenario to its end, unless a run of this name has finished already. `inputs` are the ids of the runs
     /// whose tables it reads.
     pub fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&str]) -> anyhow::Result<ChainedRun> {
-        match self.prepare(name, scenario, inputs, false)? {
+        match self.prepare(name, scenario, inputs)? {
             Next::Finished(run) => Ok(run),
             Next::Errand(errand) => self.take_in(errand.carry_out(false)?, false),
         }
@@ -83,11 +78,9 @@ impl<'a> Chain<'a> {
         name: &str,
         scenario: Scenario,
         inputs: &[&str],
-        may_have_begun: bool,
     ) -> anyhow::Result<Next<'a>> {
         check_name(name)?;
-        let id = self.id(name);
-        if let Some(finished) = self.finished(id)? {
+        if let Some(finished) = self.finished(name)? {
             return Ok(Next::Finished(finished));
         }
         for input in inputs {
@@ -101,11 +94,13 @@ impl<'a> Chain<'a> {
         self.begin_work()?;
         let agents = match self.request.engine.job() {
             Some(_) => {
+                let start = self.start(name, &scenario)?;
                 let folder = self.folder.scratch_within(&copy_path(name), &model.spec().tables)?.into();
-                Some((self.cluster()?.clone(), folder, self.start(may_have_begun)))
+                Some((self.cluster()?.clone(), folder, start))
             }
             None => None,
         };
+        let id = self.id(name);
         shown().run = Some([name.into(), id.to_string()]);
         let (name, models, interrupt) = (name.into(), self.models, self.interrupt.clone());
         Ok(Next::Errand(Box::new(Errand { name, id, scenario, model, agents, models, interrupt })))
@@ -131,7 +126,7 @@ impl<'a> Chain<'a> {
 
     /// Whether a run of this name has finished.
     pub fn has_finished(&self, name: &str) -> bool {
-        self.record.position(&self.id(name).to_string()).is_ok()
+        self.record.named(name).is_some()
     }
 
     /// Finds by which rules a finished run was made, so that a later one can follow them: the overrides, if any, with which
@@ -172,6 +167,7 @@ impl<'a> Chain<'a> {
         if entry.place != Place::Agents {
             return Ok(());
         }
+        self.confirm(id)?;
         let folder = Arc::new(self.folder.scratch_within(&copy_path(&entry.name), &entry.tables)?);
         self.cluster()?.copy(id.parse()?, &folder, &self.interrupt)?;
         folder.finish_tables(&entry.tables, entry.run.digest_of_all())?;
@@ -194,13 +190,13 @@ impl<'a> Chain<'a> {
         }
     }
 
-    pub(super) fn finished(&self, id: RunId) -> anyhow::Result<Option<ChainedRun>> {
+    pub(super) fn finished(&self, name: &str) -> anyhow::Result<Option<ChainedRun>> {
         // A killed command may have left a run going on the cluster, and that must be reached to be stopped.
-        let may_be_going = self.resumption.is_some() && matches!(self.request.engine, Engine::Cluster { .. });
+        let may_be_going = self.is_on_cluster() && !self.record.begun.is_empty();
         if self.interrupt.is_raised() && !may_be_going {
             return Err(Exit::Stopped.because(interrupt::REASON));
         }
-        Ok(self.record.position(&id.to_string()).ok().map(|position| self.record.runs[position].run.clone()))
+        Ok(self.record.named(name).map(|entry| entry.run.clone()))
     }
 
     /// Adds the tables of the inputs to a scenario's files.
@@ -217,17 +213,21 @@ impl<'a> Chain<'a> {
 
     /// The same for those that the run could not get otherwise.
     pub(super) fn with_what_agents_lack(
-        &self,
+        &mut self,
         mut scenario: Scenario,
         inputs: &[&str],
     ) -> anyhow::Result<Scenario> {
         for input in inputs {
+            self.confirm(input)?;
             let entry = &self.record.runs[self.record.position(input)?];
             if matches!(entry.place, Place::Folder(_)) {
                 let files = self.tables_of(entry)?;
-                let is_on_cluster = matches!(self.request.engine, Engine::Cluster { .. })
+                let is_on_cluster = self.is_on_cluster()
                     && files.values().map(|file| file.len()).sum::<usize>() > MOST_BYTES_SENT_ANYWAY
-                    && self.cluster()?.has_finished(input.parse()?, &entry.run.digest);
+                    && self
+                        .cluster()?
+                        .find(input.parse()?, &self.interrupt)?
+                        .has_finished_with(&entry.run.digest);
                 scenario.files.extend(files.into_iter().filter(|_| !is_on_cluster));
             }
         }
@@ -238,18 +238,9 @@ impl<'a> Chain<'a> {
         if let Some(cluster) = self.cluster.get() {
             return Ok(cluster);
         }
-        let cluster = Cluster::reach(&self.request.engine, &self.folder, &self.access)?;
+        let mut cluster = Cluster::reach(&self.request.engine, &self.folder, &self.access)?;
+        cluster.job.settings.held = self.is_on_cluster();
         cluster.serve_page(None);
         Ok(self.cluster.get_or_init(|| cluster.into()))
-    }
-
-    /// Only the first run after a stop can have been submitted before, unless others went on beside it.
-    pub(super) fn start(&mut self, may_have_begun: bool) -> Start {
-        let is_replacement = !self.record.forgotten.is_empty();
-        match self.resumption.take() {
-            Some(resumption) => resuming(resumption.dead, is_replacement),
-            None if may_have_begun => resuming(Vec::new(), false),
-            None => Start::Submit,
-        }
     }
 }

@@ -22,7 +22,7 @@ pub struct Unsaved {
     /// By a run's id.
     tables: HashMap<String, Attachments>,
     /// The names of runs whose copies the saved record still needs.
-    discarded: Vec<String>,
+    pub discarded: Vec<String>,
     /// The ids of runs that agents must keep for the same reason.
     spent: Vec<String>,
     has_runs: bool,
@@ -68,7 +68,7 @@ impl Chain<'_> {
     }
 
     pub(super) fn save(&mut self) -> anyhow::Result<()> {
-        if self.is_record_held_back {
+        if self.is_starting_again {
             return Ok(());
         }
         let began = Instant::now();

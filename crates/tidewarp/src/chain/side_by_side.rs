@@ -28,8 +28,6 @@ pub struct Side<'s, 'c, 'a> {
     chain: &'s Mutex<&'c mut Chain<'a>>,
     /// The first of any part's.
     error: &'s OnceLock<anyhow::Error>,
-    /// Whether its runs may have been submitted by an earlier command.
-    is_resumed: bool,
     ids: Vec<String>,
 }
 
@@ -57,7 +55,7 @@ impl<'c, 'a> Side<'_, 'c, 'a> {
     /// As [`Chain::run`].
     pub fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&str]) -> anyhow::Result<ChainedRun> {
         anyhow::ensure!(self.error.get().is_none(), "another part of the chain has stopped");
-        let next = self.chain().prepare(name, scenario, inputs, self.is_resumed)?;
+        let next = self.chain().prepare(name, scenario, inputs)?;
         let run = match next {
             Next::Finished(run) => run,
             Next::Errand(errand) => {
@@ -78,7 +76,7 @@ impl<'c, 'a> Side<'_, 'c, 'a> {
         scenario: Scenario,
         inputs: &[&str],
     ) -> anyhow::Result<ChainedRun> {
-        let run = run_into(self.chain, self.is_resumed, name, scenario, inputs)?;
+        let run = run_into(self.chain, name, scenario, inputs)?;
         self.ids.push(run.id.clone());
         Ok(run)
     }
@@ -97,13 +95,13 @@ impl Chain<'_> {
         items: &mut [T],
         work: impl Fn(&mut Side, &mut T) -> anyhow::Result<R> + Sync,
     ) -> anyhow::Result<Vec<R>> {
-        let (threads, is_resumed) = (self.most_at_once()?.min(items.len()), self.resumption.is_some());
+        let threads = self.most_at_once()?.min(items.len());
         let (queue, done) = (Mutex::new(items.iter_mut().enumerate()), Mutex::new(Vec::new()));
         let (earlier, chain, error) = (self.record.runs.len(), Mutex::new(&mut *self), OnceLock::new());
         let take = || queue.lock().unwrap_or_else(PoisonError::into_inner).next();
         let serve = || {
             for (place, item) in std::iter::from_fn(take).take_while(|_| error.get().is_none()) {
-                let mut side = Side { chain: &chain, error: &error, is_resumed, ids: Vec::new() };
+                let mut side = Side { chain: &chain, error: &error, ids: Vec::new() };
                 let answer = work(&mut side, item).map_err(|failure| error.set(failure)).ok();
                 done.lock().unwrap_or_else(PoisonError::into_inner).push((place, side.ids, answer));
             }
@@ -121,7 +119,6 @@ impl Chain<'_> {
             later.sort_by_cached_key(|entry| ids.iter().position(|id| **id == entry.run.id));
         }
         error.into_inner().map_or(Ok(()), Err)?;
-        // Only the first such work of a resumed command looks for runs that were submitted before.
         self.request.engine.job().is_some().then(|| self.save_runs()).transpose()?;
         Ok(done.into_iter().filter_map(|(.., answer)| answer).collect())
     }

@@ -48,6 +48,7 @@ impl Chain<'_> {
         for (key, value) in [
             ("state", json!(state)),
             ("reason", json!(reason)),
+            ("settled", json!(record.has_finished && json["settled"] == true)),
             ("published_gvt", Value::Null),
             ("runs_finished", json!(record.runs.len())),
             ("last_run", json!(last)),

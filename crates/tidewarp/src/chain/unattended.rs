@@ -43,7 +43,7 @@ impl Unattended {
         let stop_at = chain.stop_at;
         stop_at.inspect(|&moment| cancelling::cancel_at(moment, REASON, &chain.folder, &chain.interrupt));
         let is_due = || stop_at.is_some_and(|moment| moment <= Instant::now());
-        match C::resume_chain(chain) {
+        match chain.take_options().and_then(|()| C::resume_chain(chain)) {
             Err(error) if is_due() && Exit::of(&error) == Some(Exit::Stopped) => {
                 say(Chain::status_in::<C>(&folder)?.0).ok();
                 if has_report {

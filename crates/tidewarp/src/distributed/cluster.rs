@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use tidewarp_checkpoint::{Manifest, Outcome, RunId};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tidewarp_checkpoint::{Manifest, Outcome, RunId, Settings};
 use tidewarp_client::{Agents, Error, Run, Watch, collect};
 use tidewarp_results::{Summary, Writer, hex};
 use tidewarp_rows::digest_without_asides;
@@ -22,6 +23,22 @@ use crate::request::{Engine, Job};
 /// How long after Ctrl-C a request that is on its way is waited for.
 const ERRAND_LIMIT: Duration = Duration::from_secs(2);
 const UNANSWERED: &str = "interrupted before the cluster had answered, so its work may still be going on";
+
+const RELEASES_AT_ONCE: usize = 8;
+
+/// What the agents have under an id.
+pub enum Found {
+    Nothing,
+    RunWithoutManifest,
+    Run(Box<Manifest>),
+}
+
+impl Found {
+    pub fn has_finished_with(&self, digest: &str) -> bool {
+        matches!(self, Self::Run(it) if it.outcome == Outcome::Finished
+            && hex(digest_without_asides(&it.spec.tables, &it.digests())) == digest)
+    }
+}
 
 pub struct Cluster {
     pub job: Job,
@@ -77,14 +94,34 @@ impl Cluster {
         }
     }
 
-    /// Whether a cluster that outlasts the command has this run, finished with these rows.
-    pub fn has_finished(&self, id: RunId, digest: &str) -> bool {
-        let is_same = |it: Manifest| {
-            it.outcome == Outcome::Finished
-                && hex(digest_without_asides(&it.spec.tables, &it.digests())) == digest
-        };
+    /// A cluster that does not answer gives an error, and never [`Found::Nothing`].
+    pub fn find(&self, id: RunId, interrupt: &Interrupt) -> anyhow::Result<Found> {
         let run = Run { agents: self.agents.clone(), id };
-        self.local.is_none() && self.runtime.block_on(run.manifest()).is_ok_and(is_same)
+        let errand = async {
+            match run.manifest().await {
+                Ok(manifest) => Ok(Found::Run(manifest.into())),
+                Err(Error::NotFound(_)) => Ok(Found::Nothing),
+                Err(Error::Stopped(_)) => Ok(Found::RunWithoutManifest),
+                Err(error) => Err(error),
+            }
+        };
+        self.run_errand(errand, interrupt).map_err(from_client)
+    }
+
+    /// Leaves finished runs to the agents' `--keep`, unless they are gone already.
+    pub fn release(&self, ids: Vec<RunId>, interrupt: &Interrupt) -> Result<(), Error> {
+        let release = |id| async move {
+            let run = Run { agents: self.agents.clone(), id };
+            match run.status().await {
+                Ok(status) if status.state == "finished" => run.release().await,
+                Ok(_) | Err(Error::NotFound(_)) => Ok(()),
+                Err(error) => Err(error),
+            }
+        };
+        self.run_errand(
+            stream::iter(ids).map(Ok).try_for_each_concurrent(RELEASES_AT_ONCE, release),
+            interrupt,
+        )
     }
 
     /// Starts or resumes a run, and stays with it to its end.
@@ -123,7 +160,9 @@ impl Cluster {
     /// Gives a finished run as many copies as the job's settings ask for.
     pub fn set_copies(&self, id: RunId, interrupt: &Interrupt) -> Result<(), Error> {
         let run = Run { agents: self.agents.clone(), id };
-        self.run_errand(run.resume(&self.job.settings, false, &[]), interrupt)
+        // That key is then left out, so the run keeps its own.
+        let settings = Settings { held: false, ..self.job.settings.clone() };
+        self.run_errand(run.resume(&settings, false, &[]), interrupt)
     }
 
     pub fn delete(&self, id: RunId, interrupt: &Interrupt) -> Result<(), Error> {
@@ -142,11 +181,11 @@ impl Cluster {
         self.run_errand(errand, interrupt)
     }
 
-    fn run_errand(
+    fn run_errand<T>(
         &self,
-        errand: impl Future<Output = Result<(), Error>>,
+        errand: impl Future<Output = Result<T, Error>>,
         interrupt: &Interrupt,
-    ) -> Result<(), Error> {
+    ) -> Result<T, Error> {
         self.runtime.block_on(async {
             tokio::select! {
                 done = errand => done,

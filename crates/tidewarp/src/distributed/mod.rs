@@ -11,7 +11,7 @@ mod summary;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use cluster::Cluster;
+pub use cluster::{Cluster, Found};
 pub use cluster_file::ClusterFile;
 pub use follower::{Order, Start, Tables};
 pub use local::LocalCluster;

@@ -61,11 +61,12 @@ impl ComparisonRecord {
 impl Comparison {
     pub(crate) fn carry_out(&self, mut chain: Chain) -> Result<()> {
         if earlier_comparison::is_one(&chain)? {
+            let had_finished = chain.had_finished() && chain.has_finished(BASE);
             match earlier_comparison::finished_record(&chain) {
                 Some(record) => {
                     return earlier_comparison::mend(&mut chain).and_then(|()| finish(chain, &record));
                 }
-                None => earlier_comparison::begin_again(&mut chain),
+                None => earlier_comparison::begin_again(&mut chain, had_finished)?,
             }
         }
         note(format_args!("The project changes {}", listing(&self.project.changed_links)));

@@ -2,7 +2,7 @@
 //! decided by other rules which to make.
 
 use anyhow::Result;
-use tidewarp::{Chain, note};
+use tidewarp::{Chain, Exit, note};
 
 use crate::cases::BASE;
 use crate::comparison::ComparisonRecord;
@@ -30,9 +30,16 @@ pub fn mend(chain: &mut Chain) -> Result<()> {
 }
 
 /// Its cases must be treated alike from the start, so none of its iterations is kept.
-pub fn begin_again(chain: &mut Chain) {
+pub fn begin_again(chain: &mut Chain, had_finished: bool) -> Result<()> {
+    if had_finished {
+        return Err(Exit::Stopped.because(
+            "its verdict is missing or damaged, and another build made it; `tidewarp resume --recompute` sets the results \
+             aside and makes them again",
+        ));
+    }
     note(format_args!(
         "Another build began this work. It starts again from the study's routes, by the present method."
     ));
     chain.start_again();
+    Ok(())
 }

@@ -1,7 +1,7 @@
 //! `resume --iterations` and `resume --gap`: a study goes on for longer, as if it had been asked to from the start.
 
 use anyhow::Result;
-use tidewarp::{Chain, Exit, Folder, note};
+use tidewarp::{Chain, Exit, note};
 
 use crate::Purpose;
 use crate::study::{FINAL, State, Study, StudyRecord, percent};
@@ -10,21 +10,25 @@ impl Purpose {
     /// Gives the chain's study another limit, a smaller goal, or both. [`Self::carry_out`] then goes on to them.
     pub fn extend(chain: &mut Chain, most_iterations: Option<usize>, goal: Option<f64>) -> Result<()> {
         let refuse = |why: String| Err(Exit::BadInput.because(why));
-        let purpose = Chain::purpose_in::<Self>(chain.folder())?;
+        let purpose = chain.purpose::<Self>()?;
         let Self::Study(old) = &purpose else {
             return refuse("--iterations and --gap are for a study, which `tidewarp assign` makes".into());
         };
         purpose.check_scenario(chain.folder())?;
+        let asked = old.without_deadline();
         let mut new = Study {
-            most_iterations: most_iterations.unwrap_or(old.most_iterations),
+            most_iterations: most_iterations.unwrap_or(asked.most_iterations),
             goal: goal.unwrap_or(old.goal),
-            ..old.clone()
+            ..asked
         };
-        if (new.most_iterations, new.goal) == (old.most_iterations, old.goal) {
-            return Ok(());
-        }
         if new.goal > old.goal {
             return refuse(format!("--gap: expected no more than the study's goal of {}", percent(old.goal)));
+        }
+        if chain.is_starting_again() {
+            return chain.amend_purpose(&Self::Study(new));
+        }
+        if new.goal == old.goal && most_iterations.is_none_or(|most| most == old.most_iterations) {
+            return Ok(());
         }
         let history = StudyRecord::history_in(chain);
         let (done, was_at_limit) = (history.len(), history.len() >= old.most_iterations);
@@ -48,30 +52,17 @@ impl Purpose {
             ));
         }
         new.earlier_limits.extend((begun >= old.most_iterations).then_some(begun));
-        if let Some(last) = last {
-            set_aside_results(chain, &purpose, done)?;
-            chain.go_back_to(&last.replanning.id, FINAL)?;
+        let Some(last) = last else { return chain.amend_purpose(&Self::Study(new)) };
+        let (state, goal) = (State::Running, new.goal);
+        chain.go_back_to(&last.replanning.id, FINAL)?;
+        chain.amend_purpose(&Self::Study(new))?;
+        // Its history says what earlier commands chose to do.
+        let folder = chain.folder();
+        if let Some(record) = folder.read_json(StudyRecord::NAME)? {
+            folder.keep_a_copy(StudyRecord::NAME.as_ref())?;
+            let record = StudyRecord { state, goal, converged: false, settled: false, ..record };
+            folder.write_json(StudyRecord::NAME, &record)?;
         }
-        chain.amend_purpose(&Self::Study(new))
+        chain.set_aside_outputs(&[StudyRecord::NAME])
     }
-}
-
-/// If the command is killed meanwhile, a plain `resume` makes them again.
-fn set_aside_results(chain: &Chain, purpose: &Purpose, iterations: usize) -> Result<()> {
-    let folder = chain.folder();
-    if let Some(record) = folder.read_json::<StudyRecord>(StudyRecord::NAME)? {
-        folder.write_json(StudyRecord::NAME, &StudyRecord { state: State::Running, ..record })?;
-    }
-    for name in purpose.outputs().iter().map(String::as_str).chain([Folder::REPORT]) {
-        if ![StudyRecord::NAME, "iterations.parquet"].contains(&name)
-            && folder.owns(name)?
-            && folder.has(name)?
-        {
-            folder.set_aside(name.as_ref())?;
-        }
-    }
-    if let Some(place) = folder.take_set_aside().first().and_then(|moved| moved.to.parent()) {
-        note(format_args!("The results of iteration {iterations} are now in {}.", place.display()));
-    }
-    Ok(())
 }

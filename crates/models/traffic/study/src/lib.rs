@@ -18,6 +18,7 @@ mod guessed_units;
 mod last_loadings;
 mod lender;
 mod margins;
+mod mending;
 mod names;
 mod outputs;
 mod own_scenario;
@@ -67,6 +68,16 @@ pub enum Purpose {
 }
 
 impl Purpose {
+    /// The output that has its state and its figures.
+    fn record_name(&self) -> &'static str {
+        match self {
+            Self::Study(_) => StudyRecord::NAME,
+            Self::Comparison(_) => ComparisonRecord::NAME,
+            Self::Calibration(_) => calibration::CalibrationRecord::NAME,
+            Self::Ranking(_) => ranking::RankingRecord::NAME,
+        }
+    }
+
     /// Every file and folder that it writes at the top of its own, so that none of the user's is in the way.
     pub fn outputs(&self) -> Vec<String> {
         let names = match self {
@@ -101,6 +112,13 @@ impl Purpose {
 
     /// Starts the chain, or carries it on.
     pub fn carry_out(&self, mut chain: Chain) -> Result<()> {
+        if let Self::Study(study @ Study { asked_iterations: Some(_), .. }) = self
+            && chain.is_starting_again()
+        {
+            let asked = Self::Study(study.without_deadline());
+            return chain.amend_purpose(&asked).and_then(|()| asked.carry_out(chain));
+        }
+        self.spare_finished_outputs(&chain);
         if LOADINGS.iter().any(|name| chain.has_finished(name)) {
             self.check_scenario(chain.folder())?;
         } else {

@@ -136,14 +136,17 @@ fn then(so_far: u64, digest: &str) -> u64 {
     digest.bytes().fold(so_far, |hash, byte| mix(hash ^ u64::from(byte)))
 }
 
+pub fn digest_of_runs(folder: &Folder) -> Result<String> {
+    Ok(hex(Chain::runs_in(folder)?.iter().fold(0, |so_far, run| then(so_far, &run.digest))))
+}
+
 /// Refuses the record of a finished study or comparison, which claims this digest, unless it is the folder's own.
 pub fn check_own(folder: &Folder, name: &str, digest: &str) -> Result<()> {
     // Earlier builds listed no checksums.
     if !folder.check_as_written(name.as_ref(), &folder.read(name)?.unwrap_or_default())? {
-        let own = Chain::runs_in(folder)?.iter().fold(0, |so_far, run| then(so_far, &run.digest));
         let path = folder.path().display();
         ensure!(
-            hex(own) == digest,
+            digest_of_runs(folder)? == digest,
             "in {path}, {name} describes other runs; `tidewarp resume {path}` mends it"
         );
     }

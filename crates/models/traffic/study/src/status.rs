@@ -5,19 +5,18 @@ use serde_json::{Map, Value};
 use tidewarp::{ChainStatus, Folder};
 
 use crate::Purpose;
-use crate::calibration::CalibrationRecord;
-use crate::comparison::ComparisonRecord;
 use crate::ranking::RankingRecord;
-use crate::study::{StudyRecord, percent};
+use crate::study::percent;
 
 impl Purpose {
     pub fn status(&self, folder: &Folder) -> Result<ChainStatus> {
-        let (noun, name) = match self {
-            Self::Study(_) => ("study", StudyRecord::NAME),
-            Self::Comparison(_) => ("comparison", ComparisonRecord::NAME),
-            Self::Calibration(_) => ("calibration", CalibrationRecord::NAME),
-            Self::Ranking(_) => ("ranking", RankingRecord::NAME),
+        let noun = match self {
+            Self::Study(_) => "study",
+            Self::Comparison(_) => "comparison",
+            Self::Calibration(_) => "calibration",
+            Self::Ranking(_) => "ranking",
         };
+        let name = self.record_name();
         folder.read(name)?.map(|bytes| folder.check_as_written(name.as_ref(), &bytes)).transpose()?;
         let mut fields: Map<String, Value> = folder.read_json(name)?.unwrap_or_default();
         fields.retain(|name, _| name != "history" && name != "counts");

@@ -40,6 +40,9 @@ pub struct Study {
     /// The limit that a deadline last brought it down to.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deadline_limit: Option<usize>,
+    /// The user's own limit, while a deadline's is in its place.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub asked_iterations: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -140,9 +143,9 @@ impl Study {
             if error.is::<CutOff>() || runner.chain.was_refused(&error) {
                 return runner.chain.abandon().and(Err(Exit::BadInput.mark()(error)));
             }
-            if history.len() >= steps_taken.len() {
+            if !runner.chain.had_finished() {
                 // A full disk may be why it stopped, and that is what to tell.
-                self.save(&mut runner, &history, State::Stopped, Some(format!("{error:#}"))).ok();
+                self.note_stop(&mut runner, &history, format!("{error:#}")).ok();
             }
             return Err(error);
         }
@@ -155,6 +158,16 @@ impl Study {
         )
     }
 
+    fn note_stop(&self, runner: &mut ChainRunner, history: &[Iteration], reason: String) -> Result<()> {
+        let (state, reason) = (State::Stopped, Some(reason));
+        if history.len() >= StudyRecord::history_in(&runner.chain).len() {
+            return self.save(runner, history, state, reason).map(drop);
+        }
+        let folder = runner.chain.folder();
+        let record = folder.read_json(StudyRecord::NAME)?.context("the study's record has gone")?;
+        Ok(folder.write_json(StudyRecord::NAME, &StudyRecord { state, reason, ..record })?)
+    }
+
     fn iterate(
         &self,
         runner: &mut ChainRunner,
@@ -165,7 +178,7 @@ impl Study {
         let expansion = Provenance::of(&scenario)?.expansion();
         // The record stands until the iterations that it has have been gone through again.
         let save = |runner: &mut ChainRunner, history: &[Iteration]| {
-            (history.len() >= steps_taken.len())
+            (history.len() >= steps_taken.len() && !runner.chain.had_finished())
                 .then(|| self.save(runner, history, State::Running, None))
                 .transpose()
         };

@@ -9,6 +9,13 @@ use crate::study::Study;
 use crate::time_left::Pace;
 
 impl Study {
+    /// With the user's own limit of iterations.
+    #[must_use]
+    pub fn without_deadline(&self) -> Self {
+        let most_iterations = self.asked_iterations.unwrap_or(self.most_iterations);
+        Self { most_iterations, asked_iterations: None, deadline_limit: None, ..self.clone() }
+    }
+
     /// Lowers the limit once at most one more iteration fits. The chain's purpose has it from then on, so that `resume`
     /// and `verify` make the same runs.
     pub(crate) fn limit_for_deadline(
@@ -25,14 +32,21 @@ impl Study {
         let needed = usize::from(history.last().is_none_or(Iteration::has_extra_storage));
         let lower = history.len() + fitting.max(needed);
         if lower < limit {
-            let study = Self { most_iterations: lower, deadline_limit: Some(lower), ..self.clone() };
+            let asked_iterations = self.asked_iterations.or(Some(self.most_iterations));
+            let study = Self {
+                most_iterations: lower,
+                deadline_limit: Some(lower),
+                asked_iterations,
+                ..self.clone()
+            };
             chain.amend_purpose(&Purpose::Study(study))?;
         }
         Ok(lower.min(limit))
     }
 
     pub(crate) fn deadline_warnings(&self, chain: &Chain, history: &[Iteration]) -> Vec<String> {
-        let was_cut = matches!(Chain::purpose_in(chain.folder()), Ok(Purpose::Study(now)) if now.deadline_limit == Some(history.len()));
+        let was_cut =
+            matches!(chain.purpose(), Ok(Purpose::Study(now)) if now.deadline_limit == Some(history.len()));
         let has_converged = history.last().is_some_and(|last| last.has_converged(self.goal));
         Vec::from_iter(
             (was_cut && !has_converged).then(|| "The study ended early, to meet its deadline.".into()),

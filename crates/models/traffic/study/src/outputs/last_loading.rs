@@ -59,6 +59,8 @@ pub fn write_case(
     [&last.plans, &last.loading].into_iter().try_for_each(|run| chain.keep_only_here(&run.id))?;
     let mut folder = chain.folder().reopen_within(name)?;
     folder.reserve(&[], &Needs::default())?;
+    // The empty name stands for the whole folder.
+    folder.spare(Vec::from_iter(chain.had_finished().then(String::new)));
     last_loading.write(&folder, &plans, skim_period_ms)
 }
 

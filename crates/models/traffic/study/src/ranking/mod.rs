@@ -28,11 +28,12 @@ pub struct Ranking {
 impl Ranking {
     pub(crate) fn carry_out(&self, mut chain: Chain) -> Result<()> {
         if earlier_comparison::is_one(&chain)? {
+            let had_finished = chain.had_finished();
             match RankingRecord::of(chain.folder()) {
                 Ok(Some(record)) if record.state == State::Finished => {
                     return record.write_table(chain.folder()).and_then(|()| record.finish(chain));
                 }
-                _ => earlier_comparison::begin_again(&mut chain),
+                _ => earlier_comparison::begin_again(&mut chain, had_finished)?,
             }
         }
         let mut runner = ChainRunner::new(chain, self.terms.keeps_iterations);

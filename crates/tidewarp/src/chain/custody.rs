@@ -1,0 +1,161 @@
+//! Which of the agents' runs are a chain's own, to go on with and to delete.
+//!
+//! Between two commands the folder may have been copied or restored, and runs may have been deleted. So a command asks the
+//! agents about each earlier run before it relies on that, and on a cluster gives its own runs ids that no other command has.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::time::UNIX_EPOCH;
+
+use tidewarp_checkpoint::HistoryId;
+use tidewarp_client::Error;
+use tidewarp_model::Scenario;
+use tidewarp_results::Folder;
+
+use super::record::Place;
+use super::{Chain, fresh_nonce};
+use crate::distributed::{Found, Start};
+use crate::exit::{Exit, from_client};
+use crate::progress::note;
+use crate::request::Engine;
+
+/// A rename keeps it, and a copy has another.
+pub(super) fn identity_of(folder: &Folder) -> anyhow::Result<String> {
+    let found = fs::metadata(folder.place(""))?;
+    let birth = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(format!("{:x}-{:x}", found.ino(), birth.unwrap_or_default().as_nanos()))
+}
+
+impl Chain<'_> {
+    pub(super) fn is_on_cluster(&self) -> bool {
+        matches!(self.request.engine, Engine::Cluster { .. })
+    }
+
+    /// Notes what earlier commands may have left with the agents.
+    pub(super) fn take_over(&mut self) -> anyhow::Result<()> {
+        if self.request.engine.job().is_none() {
+            return Ok(());
+        }
+        let (is_on_cluster, record) = (self.is_on_cluster(), &mut self.record);
+        record.begun.extend(record.under_way(&self.folder)?);
+        self.unconfirmed = record.left_with_agents(&self.folder).into_iter().collect();
+        if is_on_cluster {
+            record.nonce = fresh_nonce();
+            let here = identity_of(&self.folder)?;
+            if record.home.replace(here.clone()).is_some_and(|home| home != here) {
+                note("This folder is a copy, so it leaves the original's runs on the cluster.");
+                let begun = record.begun.values().map(ToString::to_string);
+                record.shared.extend(self.unconfirmed.iter().cloned().chain(begun));
+            }
+        }
+        Ok(())
+    }
+
+    /// A run goes on only if the agents have it, with this very scenario. Otherwise it is submitted under a new id.
+    pub(super) fn start(&mut self, name: &str, scenario: &Scenario) -> anyhow::Result<Start> {
+        let Some(&id) = self.record.begun.get(name) else { return Ok(Start::Submit) };
+        match self.cluster()?.find(id, &self.interrupt)? {
+            Found::Run(manifest) if manifest.history() != HistoryId::of(id, scenario) => {}
+            Found::Nothing => {}
+            Found::Run(_) | Found::RunWithoutManifest => {
+                return Ok(Start::Resume {
+                    recompute: false,
+                    dead: Vec::new(),
+                    earlier: None,
+                    is_replacement: false,
+                });
+            }
+        }
+        self.forget(name);
+        self.save()?;
+        self.delete_unwanted()?;
+        Ok(Start::Submit)
+    }
+
+    /// A run of this name is then made anew, under another id.
+    pub(super) fn forget(&mut self, name: &str) {
+        let id = self.id(name).to_string();
+        self.record.runs.retain(|entry| entry.name != name);
+        self.record.begun.remove(name);
+        self.record.unwanted.extend(self.request.engine.job().map(|_| id.clone()));
+        self.record.forgotten.push(id);
+    }
+
+    /// For a run that is about to be read. If the agents no longer have it, the folder's copy serves.
+    pub(super) fn confirm(&mut self, id: &str) -> anyhow::Result<()> {
+        let position = self.record.position(id)?;
+        if !self.unconfirmed.contains(id) || !self.record.runs[position].place.is_with_agents() {
+            return Ok(());
+        }
+        let found = self.cluster()?.find(id.parse()?, &self.interrupt)?;
+        let entry = &mut self.record.runs[position];
+        match entry.place.hash() {
+            Some(hash) if !found.has_finished_with(&entry.run.digest) => {
+                entry.place = Place::Folder(hash.clone())
+            }
+            None if matches!(found, Found::Nothing) => {
+                return Err(Exit::Stopped.because(format!(
+                    "the agents no longer have run {id} ({}); `tidewarp resume --recompute {}` starts again from the first run",
+                    entry.name,
+                    self.folder.path().display()
+                )));
+            }
+            _ => {}
+        }
+        self.unconfirmed.remove(id);
+        Ok(())
+    }
+
+    /// For the finished runs that the agents still keep.
+    pub(super) fn set_copies(&self) -> anyhow::Result<()> {
+        for entry in self.record.runs.iter().filter(|entry| entry.place.is_with_agents()) {
+            let (cluster, id) = (self.cluster()?, entry.run.id.parse()?);
+            if !matches!(cluster.find(id, &self.interrupt)?, Found::Nothing) {
+                cluster.set_copies(id, &self.interrupt).map_err(from_client)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes a finished run that the saved record no longer needs, now or else later.
+    pub(super) fn free(&mut self, id: &str) -> anyhow::Result<()> {
+        if !self.record.shared.contains(id) {
+            match self.cluster()?.delete(id.parse()?, &self.interrupt) {
+                Ok(()) | Err(Error::NotFound(_)) => {}
+                Err(_) => self.record.unwanted.push(id.into()),
+            }
+        }
+        Ok(())
+    }
+
+    /// The record must have been saved. What cannot be deleted is left for the next command.
+    pub(super) fn delete_unwanted(&mut self) -> anyhow::Result<()> {
+        self.record
+            .unwanted
+            .retain(|id| !self.record.shared.contains(id) && self.request.engine.job().is_some());
+        while let Some(id) = self.record.unwanted.last() {
+            if let Err(error) = self.cluster()?.call_off(id.parse()?, &self.interrupt) {
+                note(format_args!(
+                    "warning: run {id} is no longer needed, but could not be deleted: {error}"
+                ));
+                break;
+            }
+            self.record.unwanted.pop();
+        }
+        Ok(())
+    }
+
+    /// Leaves the last runs of a finished chain to its cluster's `--keep`.
+    pub(super) fn release_runs(&mut self) -> anyhow::Result<()> {
+        if !self.record.holds_runs {
+            return Ok(());
+        }
+        self.record.unwanted.extend(std::mem::take(&mut self.record.begun).values().map(ToString::to_string));
+        self.delete_unwanted()?;
+        let left = self.record.left_with_agents(&self.folder);
+        let own = left.iter().filter(|&id| !self.record.shared.contains(id)).map(|id| id.parse());
+        self.cluster()?.release(own.collect::<Result<_, _>>()?, &self.interrupt)?;
+        self.record.holds_runs = !self.record.unwanted.is_empty();
+        self.save()
+    }
+}
