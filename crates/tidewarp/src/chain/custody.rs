@@ -14,7 +14,7 @@ use tidewarp_results::Folder;
 
 use super::record::Place;
 use super::{Chain, fresh_nonce};
-use crate::distributed::{Found, Start};
+use crate::distributed::{Cluster, Found, Start};
 use crate::exit::{Exit, from_client};
 use crate::progress::note;
 use crate::request::Engine;
@@ -120,7 +120,8 @@ impl Chain<'_> {
     /// Deletes a finished run that the saved record no longer needs, now or else later.
     pub(super) fn free(&mut self, id: &str) -> anyhow::Result<()> {
         if !self.record.shared.contains(id) {
-            match self.cluster()?.delete(id.parse()?, &self.interrupt) {
+            let delete = if self.unconfirmed.contains(id) { Cluster::call_off } else { Cluster::delete };
+            match delete(self.cluster()?, id.parse()?, &self.interrupt) {
                 Ok(()) | Err(Error::NotFound(_)) => {}
                 Err(_) => self.record.unwanted.push(id.into()),
             }

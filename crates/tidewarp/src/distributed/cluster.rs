@@ -173,6 +173,12 @@ impl Cluster {
     pub fn call_off(&self, id: RunId, interrupt: &Interrupt) -> Result<(), Error> {
         let run = Run { agents: self.agents.clone(), id };
         let errand = async {
+            // A repeated deletion would wait for as many disks as the run once had copies.
+            match run.status().await {
+                Err(Error::NotFound(_)) => return Ok(()),
+                Err(error @ Error::Unanswered(_)) => return Err(error),
+                _ => {}
+            }
             match run.cancel("it is no longer needed").await {
                 Err(Error::NotFound(_)) => Ok(()),
                 _ => run.delete().await,
