@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewarp_checkpoint::RunId;
 use tidewarp_model::{EarlierRuns, RowSource, Scenario, Selection, Table};
 use tidewarp_rows::AttachedRuns;
 
@@ -16,6 +17,13 @@ pub fn earlier_runs(files: BTreeMap<String, Bytes>) -> EarlierRuns {
 /// Lets a model be run from the scenario of a results folder, which holds all that it reads.
 pub fn with_attached_runs(scenario: Scenario) -> Scenario {
     Scenario { earlier_runs: earlier_runs(scenario.files.clone()), ..scenario }
+}
+
+/// The words in a scenario's settings that are spelt like a run's id.
+pub fn ids_named_in(scenario: &Scenario) -> impl Iterator<Item = RunId> {
+    let texts = scenario.overrides.iter().map(String::as_str).chain([&*scenario.text]);
+    let words = texts.flat_map(|text| text.split(|letter: char| !letter.is_ascii_alphanumeric()));
+    words.filter_map(|word| word.parse().ok().filter(|id: &RunId| id.to_string() == word))
 }
 
 /// Admits only the runs with these ids, and is not for reading.

@@ -4,17 +4,17 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use clap::Parser;
-use tidewarp_checkpoint::{Manifest, RunId};
+use tidewarp_checkpoint::Manifest;
 use tidewarp_kernel::{Catalog, Simulation};
 use tidewarp_legacy::rules;
-use tidewarp_model::{EarlierRuns, Model, ModelSpec, ModelVersion, RowSource, Scenario, ScenarioError};
+use tidewarp_model::{EarlierRuns, Model, ModelSpec, ModelVersion, Scenario, ScenarioError};
 use tidewarp_results::{Folder, Summary};
 use tidewarp_sequential::{Fault, Oracle, Sequential};
 use tidewarp_web::report::Run;
 
 use crate::chain::lock_step::LockStep;
 use crate::commands::CommandLine;
-use crate::earlier_runs::{OnlyRuns, with_attached_runs};
+use crate::earlier_runs::{OnlyRuns, ids_named_in, with_attached_runs};
 use crate::exit::{self, Exit};
 use crate::hooks::{Commands, Hooks, NoCommands, NoHooks};
 use crate::request::{Request, another_scenario};
@@ -75,20 +75,20 @@ impl Models {
     /// Refuses a folder's scenario, which is otherwise sound, if it reads a run whose tables did not come with it.
     pub(crate) fn check_inputs(&self, folder: &Folder, scenario: &Scenario) -> anyhow::Result<()> {
         let attached =
-            OnlyRuns(scenario.files.keys().filter_map(|key| Some(key.split_once('/')?.0.into())).collect());
+            Vec::from_iter(scenario.files.keys().filter_map(|key| Some(key.split_once('/')?.0.into())));
         // Most scenarios have nothing like an id, and need not be built again.
-        let texts = scenario.overrides.iter().map(String::as_str).chain([&*scenario.text]);
-        let mut words = texts.flat_map(|text| text.split(|letter: char| !letter.is_ascii_alphanumeric()));
-        if !words.any(|word| {
-            word.parse::<RunId>().is_ok_and(|id| id.to_string() == word) && !attached.admits(word)
-        }) {
-            return Ok(());
+        let names_another = ids_named_in(scenario).any(|id| !attached.contains(&id.to_string()));
+        if names_another && self.reads_beyond(scenario, attached) {
+            return Err(another_scenario(folder, Folder::REQUEST));
         }
-        let alone = Scenario { earlier_runs: EarlierRuns(Some(Arc::new(attached))), ..scenario.clone() };
-        match self.find(scenario).map(|known| (known.build)(&alone)) {
-            Some(Err(_)) => Err(another_scenario(folder, Folder::REQUEST)),
-            _ => Ok(()),
-        }
+        Ok(())
+    }
+
+    /// Whether a scenario, which is otherwise sound, reads any run but these.
+    pub(crate) fn reads_beyond(&self, scenario: &Scenario, runs: Vec<String>) -> bool {
+        let alone =
+            Scenario { earlier_runs: EarlierRuns(Some(Arc::new(OnlyRuns(runs)))), ..scenario.clone() };
+        self.find(scenario).is_some_and(|known| (known.build)(&alone).is_err())
     }
 
     pub(crate) fn hooks(&self, scenario: &Scenario) -> &'static dyn Hooks {

@@ -123,3 +123,28 @@ fn it_is_not_an_older_run_whose_epoch_had_a_higher_number() {
     eventually("a repair", || manifests().into_iter().find(|name| !name.starts_with(&last)));
     assert_salvages(cluster, &last);
 }
+
+#[test]
+fn each_run_of_a_study_can_be_salvaged_and_the_last_verified() {
+    let mut cluster = Cluster::start(2);
+    let succeeds = |cluster: &Cluster, line: &str| {
+        let (verb, words) = line.split_once(' ').unwrap();
+        let output =
+            cluster.command(verb).args(words.split(' ')).current_dir(cluster.path("")).output().unwrap();
+        assert!(output.status.success(), "{line}: {output:?}");
+    };
+    succeeds(&cluster, "example demo");
+    let url = format!("https://{}", cluster.api.addresses[0]);
+    succeeds(
+        &cluster,
+        &format!("assign demo/scenario.toml --iterations 2 --no-report --out out --cluster {url}"),
+    );
+    let runs = eventually("the list", || cluster.api.json(0, "/runs"));
+    cluster.kill_together(0..2);
+    for run in runs.as_array().unwrap().iter().map(|it| it["run"].as_str().unwrap()) {
+        succeeds(&cluster, &format!("salvage data-0 data-1 --run {run} --out {run}"));
+    }
+    for line in ["salvage data-0 data-1 --out last", "verify last", "report last"] {
+        succeeds(&cluster, line);
+    }
+}

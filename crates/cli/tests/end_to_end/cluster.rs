@@ -39,7 +39,9 @@ impl Machines {
     }
 
     pub fn start_on(rig: &Rig, hosts: [String; 3], options: &str) -> Self {
-        rig.ok("credentials keys");
+        if !rig.path("keys").exists() {
+            rig.ok("credentials keys");
+        }
         let common = format!("--hosts {} --credentials keys {options}", hosts.join(","));
         let agent = |host| rig.start(&format!("agent {common} --address {host} --data {host}"));
         Self { agents: hosts.iter().map(agent).collect(), hosts }
@@ -114,6 +116,29 @@ fn clients_of_a_lost_cluster_stop_and_name_its_machines() {
     let ended = run.exits_with(3);
     hosts.iter().for_each(|host| _ = ended.says(host));
     rig.ok("verify out");
+}
+
+#[test]
+fn a_store_is_neither_added_nor_taken_away_until_the_runs_have_been_moved() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    rig.ok(&format!("run {PHOLD} --workers 3 --copies 3 {} --out out", machines.through(0)));
+    let Machines { hosts, agents } = machines;
+    drop(agents);
+    let store = format!("--store file://{}", rig.path("store").display());
+    for agent in Machines::start_on(&rig, hosts.clone(), &store).agents {
+        crate::rig::poll(|| agent.complaints().contains("--store would hide").then_some(())).unwrap();
+    }
+    std::fs::create_dir(rig.path("store")).unwrap();
+    for host in &hosts {
+        std::fs::rename(rig.path(host).join("saved"), rig.path(format!("store/{host}:7400"))).unwrap();
+    }
+    let machines = Machines::start_on(&rig, hosts, &store);
+    assert!(rig.ok(&format!("follow {}", machines.through(0))) == rig.ok("follow out"));
+    drop(machines.agents);
+    for agent in Machines::start_on(&rig, machines.hosts, "").agents {
+        crate::rig::poll(|| agent.complaints().contains("--store would hide").then_some(())).unwrap();
+    }
 }
 
 #[test]

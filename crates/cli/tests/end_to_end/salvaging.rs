@@ -123,6 +123,20 @@ fn one_agents_unreadable_folder_in_a_store_hides_no_other_and_may_have_more() {
 }
 
 #[test]
+fn an_unreadable_catalog_hides_no_part_but_leaves_in_doubt_which_run_is_the_latest() {
+    let rig = Rig::new();
+    rig.ok(&format!("run {PHOLD} --workers 2 --out out"));
+    let file = rig.path("out/machines/0/saved/tombstones");
+    let _unreadable = std::os::unix::net::UnixListener::bind(file).unwrap();
+    rig.start("salvage out/machines/0 --out latest").exits_with(3).says("could not be read");
+    let request: serde_json::Value =
+        serde_json::from_slice(&fs::read(rig.path("out/run.json")).unwrap()).unwrap();
+    let run = request["engine"]["local"]["job"]["run"].as_u64().unwrap();
+    rig.ok(&format!("salvage out/machines/0 --run {run:016x} --out named"));
+    ["latest", "named"].iter().for_each(|it| rig.assert_results(it, &rig.results("out")));
+}
+
+#[test]
 fn agents_name_a_read_that_fails_too() {
     let rig = Rig::new();
     let machines = crate::cluster::Machines::start(&rig);

@@ -30,10 +30,9 @@ use crate::agent::{
 };
 use crate::http::{Context, Server, provenance};
 use crate::listener;
-use crate::os::bucket::Bucket;
 use crate::os::spool::RealSpool;
 use crate::os::{SharedStorage, build, data_folder, room, speed};
-use crate::saved::{AgentInBucket, DataFolder, Home, Volume, unreadable_catalog};
+use crate::saved::{Home, open_volume, unreadable_catalog};
 use crate::transport::doors::Doors;
 use crate::transport::net;
 
@@ -209,23 +208,9 @@ fn open_disk(
     options: &AgentOptions,
     identity: &Identity,
 ) -> anyhow::Result<(SharedStorage, Option<Arc<Home>>)> {
-    let (volume, first_folder): (Box<dyn Volume>, _) = match &options.store {
-        Some(url) => {
-            let bucket = Bucket::open(url).context("--store")?;
-            let folder = bucket.of_agent(&identity.address).mounted_folder();
-            (Box::new(AgentInBucket(bucket, identity.address.clone())), folder)
-        }
-        None => {
-            (Box::new(DataFolder(options.data.clone())), Some(options.data.join(crate::RealDisk::FOLDER)))
-        }
-    };
-    if let Some(first_folder) = first_folder {
-        for suffix in volume.suffixes().unwrap_or_else(|_| vec![String::new()]) {
-            let mut folder = first_folder.clone();
-            folder.as_mut_os_string().push(suffix);
-            data_folder::make_private(&folder);
-        }
-    }
+    let volume = open_volume(&options.data, options.store.as_deref(), &identity.address)?;
+    let suffixes = volume.suffixes().unwrap_or_else(|_| vec![String::new()]);
+    suffixes.iter().filter_map(|it| volume.path_of(it)).for_each(|it| data_folder::make_private(&it));
     // A local run's disks never leave it, and its ports differ at each launch.
     if options.local.is_some() {
         return Ok((volume.open(""), None));

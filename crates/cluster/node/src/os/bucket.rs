@@ -12,7 +12,7 @@ use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::local::LocalFileSystem;
-use object_store::path::Path;
+use object_store::path::{Path, PathPart};
 use object_store::{
     ClientConfigKey, GetOptions, GetRange, MultipartUpload, ObjectStore, ObjectStoreExt, PutResult,
     RetryConfig,
@@ -83,7 +83,8 @@ impl Bucket {
 
     /// Each agent has a folder of its own inside this one, since it deletes files without asking the others.
     pub(crate) fn of_agent(&self, address: &str) -> Self {
-        Self { folder: self.path(address), ..self.clone() }
+        let unescaped = PathPart::parse(address).unwrap_or(address.into());
+        Self { folder: self.folder.clone().join(unescaped), ..self.clone() }
     }
 
     /// Where it is, if it is a `file://` store.

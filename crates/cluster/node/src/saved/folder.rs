@@ -141,6 +141,10 @@ impl SavedFolder {
         self.owner.is_none() && !self.has_history() && !self.names.iter().any(|name| is_stores_name(name))
     }
 
+    pub(super) fn mark_names(&self) -> Vec<String> {
+        self.marks(LABEL).map(|it| format!("{LABEL}{it}")).collect()
+    }
+
     pub(super) fn marks<'a>(&'a self, kind: &'a str) -> impl Iterator<Item = ClusterId> + 'a {
         self.names.iter().filter_map(move |name| ClusterId::parse(name.strip_prefix(kind)?))
     }

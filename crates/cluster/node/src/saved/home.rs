@@ -16,6 +16,7 @@ use tidewarp_checkpoint::{
 use tidewarp_legacy::disk::part_named;
 
 use super::folder::{DELETED_BY, HEIR_OF, LABEL, folder_of, suffix_for};
+use super::uniting::{add_segment, unite};
 use super::{ForeignCopy, Origin, Owner, SavedFolder, Volume, half_moved};
 use crate::os::SharedStorage;
 
@@ -61,9 +62,8 @@ impl Home {
         if let Some(own) = folder_of(&folders, cluster) {
             half_moved::separate(&*volume, own)?;
             for other in folders.iter().filter(|it| it.owner == own.owner && it.suffix != own.suffix) {
-                match link_all(&*volume, &*other.storage, &other.suffix, &own.suffix) {
-                    Ok(names) => vacate(&*other.storage, &names, cluster),
-                    Err(error) => tracing::warn!(%error, "cannot unite this cluster's two folders"),
+                if let Err(error) = unite(&*volume, other, own) {
+                    tracing::warn!(%error, "cannot unite this cluster's two folders");
                 }
             }
             own.remove_parents_label().ok();
@@ -297,11 +297,6 @@ fn retire_deletions(folder: &SavedFolder, parent: ClusterId, deleted: &Tombstone
         true => disk.delete(&it.name),
         false => disk.move_file(&it.name, &format!("{aside}.{}", it.name)),
     })
-}
-
-fn add_segment(disk: &dyn Storage, catalog: Catalog) -> io::Result<()> {
-    let runs = catalog.items().map(Item::run).collect();
-    files::write(disk, Stored { catalog, ..Stored::default() }, runs).map(drop)
 }
 
 impl Storage for Home {

@@ -19,11 +19,16 @@ mod parent;
 #[cfg(test)]
 mod tests;
 mod unadopted;
+mod uniting;
+#[cfg(test)]
+mod uniting_tests;
 pub(crate) mod unreadable_catalog;
 mod volume;
+mod whereabouts;
 
 pub use folder::{Owner, SavedFolder};
 pub(crate) use foreign::{ForeignCopy, Kinship};
 pub(crate) use home::{Home, Portion, UsedIds};
 pub(crate) use parent::{Origin, Parentage};
 pub(crate) use volume::{AgentInBucket, DataFolder, Volume};
+pub(crate) use whereabouts::open_volume;

@@ -84,12 +84,12 @@ fn frail_home(data: &Path, is_full: bool, changes: usize) -> Home {
     Home::open(Box::new(volume), HERE).unwrap()
 }
 
-fn keep_piece(disk: &dyn Storage, run: u64) {
+pub(super) fn keep_piece(disk: &dyn Storage, run: u64) {
     let id = PieceId::of(HistoryId { run: RunId(run), scenario: 1 }, PieceKind::Part, b"rows");
     PieceStore(disk).keep_piece(id, b"rows").unwrap();
 }
 
-fn runs_on(disk: &dyn Storage) -> Vec<u64> {
+pub(super) fn runs_on(disk: &dyn Storage) -> Vec<u64> {
     PieceStore(disk).contents().unwrap().pieces.iter().map(|piece| piece.history.run.0).collect()
 }
 
@@ -99,11 +99,11 @@ fn keep_deletions(disk: &dyn Storage, runs: &[u64]) {
     files::write(disk, stored, runs.iter().copied().map(RunId).collect()).unwrap();
 }
 
-fn deleted(disk: &dyn Storage) -> Vec<u64> {
+pub(super) fn deleted(disk: &dyn Storage) -> Vec<u64> {
     files::read(disk).unwrap().catalog.tombstones().iter().map(|it| it.run.0).collect()
 }
 
-fn tombstones(runs: &[u64]) -> Tombstones {
+pub(super) fn tombstones(runs: &[u64]) -> Tombstones {
     runs.iter().map(|&run| Tombstone { run: RunId(run), copies: 2 }).collect()
 }
 

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::{fs, io};
 
+use object_store::path::PathPart;
 use tidewarp_checkpoint::{Address, ClusterId};
 
 use crate::os::SharedStorage;
@@ -13,6 +14,10 @@ use crate::{Bucket, RealDisk};
 pub(crate) trait Volume: Send + Sync {
     fn suffixes(&self) -> io::Result<Vec<String>>;
     fn open(&self, suffix: &str) -> SharedStorage;
+    /// If it is in this machine's file system.
+    fn path_of(&self, _suffix: &str) -> Option<PathBuf> {
+        None
+    }
     /// Makes files of one folder durable in another too, sharing their bytes if it can.
     fn link(&self, from: &str, to: &str, names: &[String]) -> io::Result<()>;
     /// Removes what no listing shows of writes that were cut short. Nothing else may be writing.
@@ -29,7 +34,11 @@ pub(crate) struct DataFolder(pub PathBuf);
 
 impl DataFolder {
     fn disk(&self, suffix: &str) -> RealDisk {
-        RealDisk::at(self.0.join(format!("{}{suffix}", RealDisk::FOLDER)))
+        RealDisk::at(self.path(suffix))
+    }
+
+    fn path(&self, suffix: &str) -> PathBuf {
+        self.0.join(format!("{}{suffix}", RealDisk::FOLDER))
     }
 }
 
@@ -44,6 +53,10 @@ impl Volume for DataFolder {
         Arc::new(self.disk(suffix))
     }
 
+    fn path_of(&self, suffix: &str) -> Option<PathBuf> {
+        Some(self.path(suffix))
+    }
+
     fn link(&self, from: &str, to: &str, names: &[String]) -> io::Result<()> {
         self.disk(to).link_from(&self.disk(from), names)
     }
@@ -52,15 +65,31 @@ impl Volume for DataFolder {
 pub(crate) struct AgentInBucket(pub Bucket, pub Address);
 
 impl AgentInBucket {
+    /// It begins the suffix of a folder in whose name an earlier release escaped the brackets of an IPv6 address.
+    const ESCAPED: char = '%';
+
     fn bucket(&self, suffix: &str) -> Bucket {
-        self.0.of_agent(&format!("{}{suffix}", self.1))
+        let name = format!("{}{}", self.1, suffix.trim_start_matches(Self::ESCAPED));
+        match suffix.starts_with(Self::ESCAPED) {
+            true => self.0.of_agent(PathPart::from(name).as_ref()),
+            false => self.0.of_agent(&name),
+        }
     }
 }
 
 impl Volume for AgentInBucket {
     fn suffixes(&self) -> io::Result<Vec<String>> {
-        let first = self.bucket("");
-        Ok(self.0.of_all_agents()?.iter().filter_map(|it| suffix_of(it.name(), first.name())).collect())
+        let escaped = PathPart::from(&*self.1);
+        let suffix = |folder: &Bucket| {
+            let marked = |suffix| format!("{}{suffix}", Self::ESCAPED);
+            suffix_of(folder.name(), &self.1)
+                .or_else(|| suffix_of(folder.name(), escaped.as_ref()).map(marked))
+        };
+        Ok(self.0.of_all_agents()?.iter().filter_map(suffix).collect())
+    }
+
+    fn path_of(&self, suffix: &str) -> Option<PathBuf> {
+        self.bucket(suffix).mounted_folder()
     }
 
     fn open(&self, suffix: &str) -> SharedStorage {

@@ -16,7 +16,7 @@ use crate::route::OpenRoute;
 pub type ChoosingLoading<N> = Traffic<Choosing<N>>;
 
 pub struct Choosing<N> {
-    routed: Routed<N>,
+    pub routed: Routed<N>,
     /// The loading before, which names the forks and has the times that drivers remember.
     yesterday: Option<EarlierRun>,
     habits: Habits,

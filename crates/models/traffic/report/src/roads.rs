@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use anyhow::Result;
 use serde::Serialize;
-use tidewarp_assign::{AddedNode, BaseNetwork, Changes, DayLoading, Loading};
+use tidewarp_assign::{AddedNode, BaseNetwork, Changes, ChoosingLoading, DayLoading, Loading};
 use tidewarp_import::{Imported, Labels};
 use tidewarp_model::{LpId, Model, Scenario, Time};
 use tidewarp_traffic::rules::Rules;
@@ -46,7 +46,10 @@ impl Roads {
 
     fn on<N: BaseNetwork>(scenario: &Scenario) -> Result<Option<Self>> {
         Ok(if Loading::<N>::accepts(scenario) {
-            let loading = if DayLoading::<N>::accepts(scenario) {
+            let loading = if ChoosingLoading::<N>::accepts(scenario) {
+                let Traffic { network, settings } = ChoosingLoading::<N>::from_scenario(scenario)?;
+                Traffic { network: network.routed, settings }
+            } else if DayLoading::<N>::accepts(scenario) {
                 let Traffic { network, settings } = DayLoading::<N>::from_scenario(scenario)?;
                 Traffic { network: network.routed, settings }
             } else {

@@ -1,3 +1,5 @@
+mod inputs;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -42,15 +44,17 @@ pub struct Options {
 pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     let (mut doubts, mut unread_folders) = (Doubts::default(), Doubts::default());
     let mut disks = Disks::open(&options.data, &mut unread_folders)?;
-    let manifests = disks.manifests(options.run, &mut doubts)?;
+    let manifests = disks.manifests(options.run, &mut doubts, &unread_folders)?;
     let manifest = &manifests[0];
     disks.learn(manifest.history())?;
     let spec = &manifest.spec;
     let scenario = disks.scenario(&manifest.scenario, &mut doubts)?;
-    let scenario = scenario.map(|it| Scenario { model_version: manifest.model_version, ..it });
+    let mut scenario = scenario.map(|it| Scenario { model_version: manifest.model_version, ..it });
+    scenario.iter_mut().try_for_each(|it| inputs::attach(it, &mut disks, models, &mut doubts))?;
     let request = scenario.clone().map(|scenario| Request { engine: Engine::Salvaged, scenario });
     let needs = request.as_ref().map(|request| request.needs(models, &AfterRun { no_report: true }));
-    let mut needs = needs.transpose()?.unwrap_or_default();
+    let lack = |error: &_| note(format_args!("The model gives no label files for this scenario: {error:#}"));
+    let mut needs = needs.and_then(|it| it.inspect_err(lack).ok()).unwrap_or_default();
     needs.names.extend([AFTER_GAPS, Folder::TIMELINE].map(String::from));
     let folder = Writer::create_for(&options.out, &spec.tables, &needs).map_err(Exit::BadInput.mark())?;
     match request {
@@ -84,7 +88,8 @@ pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     folder.write_summary(&summary)?;
     tell_of_moves(&folder);
     say(closing_report(&folder, spec, &summary))?;
-    if summary.reason.is_some() || scenario.is_none() {
+    // Such a folder may hold more of this run, or a later run.
+    if summary.reason.is_some() || scenario.is_none() || options.run.is_none() {
         doubts.0.extend(unread_folders.0);
     }
     if let Some(reason) = doubts.beside(summary.reason.filter(|_| !missing.is_empty())) {
@@ -185,7 +190,6 @@ fn folders_at(path: &Path) -> anyhow::Result<Vec<io::Result<SavedFolder>>> {
 }
 
 fn survey(folder: SavedFolder) -> io::Result<(SavedFolder, Contents)> {
-    folder.deleted_by(folder.owner)?;
     PieceStore(&*folder.storage).contents().map(|contents| (folder, contents))
 }
 
@@ -210,7 +214,7 @@ impl Disks {
         if disks.0.is_empty() && failures > 0 {
             return Err(Exit::BadInput.because("none of the data folders can be read"));
         }
-        disks.pass_over_deleted_runs()?;
+        disks.pass_over_deleted_runs(doubts);
         Ok(disks)
     }
 
@@ -225,7 +229,7 @@ impl Disks {
     }
 
     /// A disk may have missed a deletion, so each holds for all the folders of its cluster. One with no label may be any's.
-    fn pass_over_deleted_runs(&mut self) -> anyhow::Result<()> {
+    fn pass_over_deleted_runs(&mut self, doubts: &mut Doubts) {
         let (mut owners, mut deleted) = (BTreeSet::new(), BTreeSet::new());
         for (folder, contents) in &self.0 {
             owners.extend(contents.manifests.iter().map(|(_, id)| folder.owner_of(id.epoch.lineage)));
@@ -233,9 +237,10 @@ impl Disks {
         }
         for (folder, _) in &self.0 {
             for &owner in &owners {
-                deleted.extend(
-                    folder.deleted_by(owner)?.iter().flat_map(|it| [(owner, it.run), (None, it.run)]),
-                );
+                match folder.deleted_by(owner) {
+                    Ok(runs) => deleted.extend(runs.iter().flat_map(|it| [(owner, it.run), (None, it.run)])),
+                    Err(error) => _ = doubts.0.insert("a catalog".into(), error.into()),
+                }
             }
         }
         for (folder, contents) in &mut self.0 {
@@ -243,7 +248,6 @@ impl Disks {
                 .manifests
                 .retain(|&(run, id)| !deleted.contains(&(folder.owner_of(id.epoch.lineage), run)));
         }
-        Ok(())
     }
 
     /// Two clusters may each have a run with one id. The one that is meant is that which more of these disks have served.
@@ -255,7 +259,12 @@ impl Disks {
 
     /// At least one, with the furthest first. Even one that was never published is true, since everything below a GVT is,
     /// and a later epoch may have had to start further back.
-    fn manifests(&self, run: Option<RunId>, doubts: &mut Doubts) -> anyhow::Result<Vec<Manifest>> {
+    fn manifests(
+        &self,
+        run: Option<RunId>,
+        doubts: &mut Doubts,
+        unread: &Doubts,
+    ) -> anyhow::Result<Vec<Manifest>> {
         let listed = self.0.iter().flat_map(|(_, contents)| &contents.manifests).map(|&(run, id)| (id, run));
         let listed: BTreeSet<_> = listed.collect();
         let run = if run.is_some() { run } else { self.latest_run(&listed)? };
@@ -268,7 +277,19 @@ impl Disks {
         if !others.is_empty() {
             note(format_args!("These disks hold other runs too, which --run chooses: {others:?}"));
         }
-        let read = |&(id, run): &(_, RunId)| {
+        let manifests = run.map(|run| self.manifests_of(run, doubts)).unwrap_or_default();
+        if manifests.is_empty() {
+            let none = "these folders hold no intact manifest of the run, so nothing can be salvaged";
+            return Err(
+                Exit::Stopped.because(doubts.beside(None).or(unread.beside(None)).unwrap_or(none.into()))
+            );
+        }
+        Ok(manifests)
+    }
+
+    fn manifests_of(&self, run: RunId, doubts: &mut Doubts) -> Vec<Manifest> {
+        let listed = self.0.iter().flat_map(|(_, contents)| &contents.manifests).filter(|it| it.0 == run);
+        let read = |&(run, id): &(RunId, CheckpointId)| {
             let earlier_doubts = doubts.0.len();
             let manifest = self.manifest(run, id, doubts);
             if manifest.is_none() && doubts.0.len() == earlier_doubts {
@@ -279,18 +300,15 @@ impl Disks {
             }
             manifest
         };
-        let mut manifests: Vec<_> =
-            listed.iter().filter(|(_, other)| Some(*other) == run).filter_map(read).collect();
+        let mut manifests = Vec::from_iter(BTreeSet::from_iter(listed).into_iter().filter_map(read));
         manifests.extend(Vec::from_iter(manifests.iter().flat_map(Manifest::owed_checkpoints)));
         manifests.sort_by_key(|manifest| Reverse((manifest.gvt, manifest.id)));
         let chosen =
             manifests.iter().min_by_key(|it| Reverse((self.folders_of_its_cluster(it), it.submitted_at)));
-        let Some(chosen) = chosen.cloned() else {
-            let none = "these folders hold no intact manifest of the run, so nothing can be salvaged";
-            return Err(Exit::Stopped.because(doubts.beside(None).unwrap_or(none.into())));
-        };
-        manifests.retain(|it| it.scenario.id.hash == chosen.scenario.id.hash && it.agrees_with(&chosen));
-        Ok(manifests)
+        if let Some(chosen) = chosen.cloned() {
+            manifests.retain(|it| it.scenario.id.hash == chosen.scenario.id.hash && it.agrees_with(&chosen));
+        }
+        manifests
     }
 
     fn manifest(&self, run: RunId, id: CheckpointId, doubts: &mut Doubts) -> Option<Manifest> {
