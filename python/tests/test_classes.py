@@ -16,6 +16,10 @@ def test_each_class_has_its_own_results():
     assert list(classes.loc["truck", ["vehicle_hours", "vehicle_km", "tolls"]]) == pytest.approx([2, 120, 30], rel=0.01)
     assert study.final.frame("trips").merge(study.classes()).class_name.value_counts()["car"] == 100
 
+    beside = tidewarp.run(network, out="road", sequential=True)
+    assert list(beside.classes().class_name) == ["car", "truck"]
+    assert "classes.csv" in Path("road/index.json").read_text()
+
     Path("faster.toml").write_text("[[change]]\nlinks = ['road']\nspeed_factor = 2\n")
     faster = tidewarp.compare(study, "faster.toml", out="faster", seeds=2, iterations=4, sequential=True)
     hours = faster.classes().set_index("name").loc["car", ["base_vehicle_hours", "project_vehicle_hours"]]

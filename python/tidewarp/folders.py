@@ -258,10 +258,14 @@ class Run(Results):
         It joins `trips` by `class`. Hours and distance count unfinished trips as far as they had come.
         """
         file = self.path / "classes.csv"
-        if file not in parts.proved(self.path) or not self._is_label(file):
+        totals = self.summary["model"] if self.finished else {}
+        listed = parts.proved(self.path)
+        # Earlier builds listed none of the labels that they found in place.
+        may_be_unlisted = file.exists() and self.path / "links.csv" not in listed
+        has_classes = any("." in name for name in totals) if self.finished else may_be_unlisted
+        if not ((file in listed or has_classes) and self._is_label(file)):
             return pd.DataFrame(columns=["class", "class_name"])
         classes = pd.read_csv(file, dtype={"class_name": str}, keep_default_na=False)
-        totals = self.summary["model"] if self.finished else {}
         for column, (total, unit) in CLASS_TOTALS.items():
             amounts = [totals.get(f"{name}.{total}", float("nan")) for name in classes["class_name"]]
             classes[column] = [self.expansion * amount / unit for amount in amounts]

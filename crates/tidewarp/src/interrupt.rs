@@ -7,11 +7,14 @@ use std::time::{Duration, Instant};
 
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag;
+use signal_hook::iterator::Signals;
 use tidewarp_web::report;
 
 pub const REASON: &str = "interrupted; `tidewarp resume` carries on";
 /// For a folder that nothing writes to, and that has no summary.
 pub const KILLED: &str = "its command was killed; `tidewarp resume` carries on";
+/// `timeout` sends its one signal twice, to the command and to its group. Nobody presses a key again so soon.
+const ECHO: Duration = Duration::from_millis(150);
 
 pub struct Interrupt {
     raised: Arc<AtomicBool>,
@@ -20,12 +23,18 @@ pub struct Interrupt {
 
 impl Interrupt {
     pub fn watch() -> io::Result<Self> {
-        let raised = Arc::default();
+        let (raised, is_heard) = (Arc::default(), Arc::<AtomicBool>::default());
         for signal in [SIGINT, SIGTERM] {
-            flag::register_conditional_default(signal, Arc::clone(&raised))?;
+            flag::register_conditional_default(signal, Arc::clone(&is_heard))?;
             flag::register(signal, Arc::clone(&raised))?;
             flag::register(signal, Arc::clone(&report::INTERRUPTED))?;
         }
+        let mut signals = Signals::new([SIGINT, SIGTERM])?;
+        std::thread::Builder::new().spawn(move || {
+            signals.forever().next();
+            std::thread::sleep(ECHO);
+            is_heard.store(true, Ordering::Relaxed);
+        })?;
         Ok(Self { raised, noticed_at: OnceLock::new() })
     }
 

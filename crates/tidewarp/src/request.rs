@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use tidewarp_checkpoint::{Address, HistoryId, Lineage, RunId, Settings};
+use tidewarp_checkpoint::{HistoryId, Lineage, RunId, Settings};
+use tidewarp_client::KnownCluster;
 use tidewarp_model::Scenario;
 use tidewarp_results::{Folder, Needs, Writer, hex};
 
@@ -16,8 +17,6 @@ use crate::{Chain, Models};
 
 /// The files that the scenario names, which are too large and too binary for JSON. Its version is the request's.
 pub const FILES: &str = "scenario-files.bin";
-/// Any one of them leads to the rest.
-const MOST_HOSTS_KEPT: usize = 5;
 const FIRST_TRIED: &str = "first_tried";
 const NEVER: &str = "never";
 
@@ -50,6 +49,8 @@ pub enum Engine {
     },
     Cluster {
         urls: Vec<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        known: Option<KnownCluster>,
         credentials: PathBuf,
         job: Job,
     },
@@ -162,13 +163,15 @@ impl Request {
         read().map_err(Exit::BadInput.mark())
     }
 
-    /// Adds to the URLs of a folder's cluster, so that later commands do not depend on the machine that was named.
-    pub fn add_hosts(folder: &Writer, hosts: &[Address]) -> anyhow::Result<()> {
+    /// Records a folder's cluster, so that later commands do not depend on the machine that was named.
+    pub fn note_cluster(folder: &Writer, known: &KnownCluster) -> anyhow::Result<()> {
+        let known = serde_json::to_value(known)?;
         Self::amend(folder, |saved| {
-            let urls = saved.get_mut("engine").and_then(|it| it.pointer_mut("/cluster/urls")?.as_array_mut());
-            let Some(urls) = urls else { return };
-            let all = hosts.iter().take(MOST_HOSTS_KEPT).map(|host| Value::from(format!("https://{host}")));
-            urls.extend(Vec::from_iter(all.filter(|url| !urls.contains(url))));
+            if let Some(cluster) =
+                saved.get_mut("engine").and_then(|it| it.get_mut("cluster")?.as_object_mut())
+            {
+                cluster.insert("known".into(), known);
+            }
         })
     }
 

@@ -7,7 +7,7 @@ use reqwest::{Method, StatusCode};
 use serde_json::json;
 use tidewarp_checkpoint::Settings;
 
-use crate::intruders::{Tls, dial_api, is_open, memory_mib};
+use crate::intruders::{Tls, dial_api, is_open, memory_mib, peak_memory_mib};
 use crate::job::{Job, SCENARIO, command, settings};
 use crate::rig::{Cluster, eventually};
 use crate::scenarios::{peak_mib, put, submission, submit};
@@ -29,6 +29,27 @@ fn begin(cluster: &Cluster, line: &str, length: usize) -> Tls {
         format!("{line} HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}\r\n\r\n");
     stream.write_all(head.as_bytes()).unwrap();
     stream
+}
+
+/// Each agent's, in MiB, since the coordinator may change.
+struct Peaks(Vec<u64>);
+
+impl Peaks {
+    fn of(cluster: &Cluster) -> Self {
+        let peak = |machine| peak_memory_mib(cluster.agent_pid(machine).as_raw_nonzero().get() as u64);
+        Self(cluster.running().into_iter().map(peak).collect())
+    }
+
+    /// The most that any has grown. The kernel counts in batches, so a peak can seem to fall a little.
+    fn growth(&self, cluster: &Cluster) -> u64 {
+        Self::of(cluster)
+            .0
+            .iter()
+            .zip(&self.0)
+            .map(|(now, &before)| now.saturating_sub(before))
+            .max()
+            .unwrap()
+    }
 }
 
 /// Its threads share locks, and one that is set aside with a lock would silence the agent.
@@ -80,11 +101,11 @@ fn stalled_readers_of_any_answer_stay_within_the_budget() {
     command(&cluster, Method::PUT, "/runs/1", submission(&padded(12 * MIB), &settings()));
     job.path = "/runs/1".into();
     let piece = format!("/pieces/{}?local=true", job.wait_for_end(&cluster).scenario.id);
-    let before = peak_mib(&cluster);
+    let before = Peaks::of(&cluster);
     let mut readers: Vec<_> = (0..30).map(|_| begin(&cluster, &format!("GET {piece}"), 0)).collect();
     // Each is answered, refused or cut in the end.
     readers.iter_mut().for_each(|reader| _ = reader.read(&mut [0; 12]));
-    let growth = peak_mib(&cluster) - before;
+    let growth = before.growth(&cluster);
     assert!(growth < 128, "{growth} MiB");
     assert!(
         eventually("a reader that reads to be served", || cluster.api.get(cluster.coordinator(), &piece))
@@ -132,7 +153,7 @@ fn long_lists_are_refused_before_they_are_decoded() {
             .header("Content-Type", "application/json");
         request.timeout(Duration::from_secs(60)).body(body.to_string()).send().unwrap().status()
     };
-    let before = peak_mib(&cluster);
+    let before = Peaks::of(&cluster);
     let many = vec![""; 4 * MIB];
     assert_eq!(send(Method::POST, "/runs/1/resume", json!({ "dead": many })), StatusCode::PAYLOAD_TOO_LARGE);
     assert_eq!(
@@ -141,7 +162,7 @@ fn long_lists_are_refused_before_they_are_decoded() {
     );
     let scenario = json!({ "model": "phold", "file": "f", "text": SCENARIO, "overrides": many, "files": {} });
     assert_eq!(send(Method::PUT, "/runs/1", json!({ "scenario": scenario })), StatusCode::BAD_REQUEST);
-    let growth = peak_mib(&cluster) - before;
+    let growth = before.growth(&cluster);
     assert!(growth < 64, "{growth} MiB");
 }
 
@@ -184,14 +205,14 @@ fn no_question_takes_a_thread_for_each_client() {
 #[test]
 fn no_body_grows_past_the_budget_as_it_is_decoded() {
     let cluster = small_cluster();
-    let (paths, before) = (all_paths(&cluster), peak_mib(&cluster));
+    let (paths, before) = (all_paths(&cluster), Peaks::of(&cluster));
     // A name, and a list of 2^21 items that are as short as can be.
     let body = [&b"\x01t\x80\x80\x80\x01"[..], &vec![0; 4 * MIB], b"\x01\x00\x01"].concat();
     for path in paths.iter().filter(|path| *path != "/drain") {
         let request = cluster.api.request(Method::POST, cluster.coordinator(), path);
         let answer = request.timeout(Duration::from_secs(60)).body(body.clone()).send();
         assert!(!path.ends_with("/rows") || answer.unwrap().status() == StatusCode::BAD_REQUEST);
-        let growth = peak_mib(&cluster).saturating_sub(before);
+        let growth = before.growth(&cluster);
         assert!(growth < 64, "{path} took {growth} MiB");
     }
 }
@@ -211,13 +232,13 @@ fn a_refusal_quotes_little() {
 #[test]
 fn a_long_string_in_the_wrong_place_is_not_quoted() {
     let cluster = small_cluster();
-    let before = peak_mib(&cluster);
+    let before = Peaks::of(&cluster);
     let request = cluster.api.request(Method::PUT, cluster.coordinator(), "/runs/1");
     let body = format!(r#"{{"settings": {{"copies": "\"{}"}}}}"#, "\x7f".repeat(15 * MIB));
     let answer =
         request.header("Content-Type", "application/json").timeout(Duration::from_secs(60)).body(body);
     assert_eq!(answer.send().unwrap().status(), StatusCode::BAD_REQUEST);
-    let growth = peak_mib(&cluster) - before;
+    let growth = before.growth(&cluster);
     assert!(growth < 64, "{growth} MiB");
 }
 
@@ -242,4 +263,22 @@ fn the_coordinator_does_not_hold_the_scenarios_of_runs_at_work() {
     }
     let coordinator = cluster.agent_pid(cluster.coordinator()).as_raw_nonzero().get() as u64;
     eventually("it to let go of them", || (memory_mib(coordinator, "VmRSS:") < 250).then_some(()));
+}
+
+#[test]
+fn a_stopped_runs_last_rows_reach_readers_that_pause() {
+    let cluster = Cluster::start(3);
+    let job = Job::submit(&cluster, &[crate::job::SLOW, "phold.end=400_000_000"], &settings());
+    let saved = || job.manifest(&cluster).digests()[0].rows;
+    eventually("many rows", || (saved() > 200_000).then_some(()));
+    job.order(&cluster, "cancel", json!({"reason": "lunch"}));
+    // What matters is how much is left when the socket is full.
+    let open = |row| begin(&cluster, &format!("GET {}/tables/events?from={row}", job.path), 0);
+    let readers = Vec::from_iter((saved() - 200_000..saved()).step_by(1000).map(open));
+    std::thread::sleep(Duration::from_secs(2));
+    for mut reader in readers {
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes).ok();
+        assert!(bytes.windows(5).rev().any(|it| it == b"lunch"), "cut after {} bytes", bytes.len());
+    }
 }

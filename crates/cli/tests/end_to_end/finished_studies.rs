@@ -118,3 +118,27 @@ fn a_comparison_that_is_stopped_while_it_is_recomputed_has_no_old_outputs() {
     assert_eq!(rig.json("effect/comparison.json")["digest"], before["digest"]);
     assert_eq!(rig.json("effect/set-aside/comparison.json"), before);
 }
+
+#[test]
+fn verify_goes_by_the_index() {
+    let rig = Rig::new();
+    rig.ok(&assign(2, "--sequential --out study"));
+    fs::write(&rig.parts("study/final", "trips")[0], "decayed").unwrap();
+    rig.ok("resume study");
+    assert!(rig.path("study/final/set-aside").exists());
+    rig.ok("verify study");
+    fs::remove_file(rig.path("study/routes/part-000000.parquet")).unwrap();
+    rig.start("verify study").exits_with(4).says("routes/part-000000.parquet is missing");
+}
+
+#[test]
+fn a_last_loading_that_was_killed_as_it_began_is_not_in_the_way() {
+    let rig = Rig::new();
+    rig.ok(&assign(2, "--sequential --out study"));
+    let digest = rig.summary("study/final").digest;
+    fs::remove_dir_all(rig.path("study/final")).unwrap();
+    fs::create_dir(rig.path("study/final")).unwrap();
+    rig.write(&format!("study/final/{}abc", tidewarp_results::Folder::DRAFT_PREFIX), "{}");
+    rig.ok("resume study");
+    assert_eq!(rig.summary("study/final").digest, digest);
+}

@@ -2,6 +2,7 @@
 
 mod agreeing_readers;
 mod bad_input;
+mod busy_folders;
 mod calibrating;
 mod closures;
 mod cluster;

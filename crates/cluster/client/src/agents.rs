@@ -8,31 +8,39 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
+use futures_util::future::{OptionFuture, select_ok};
 use futures_util::stream::FuturesUnordered;
 use reqwest::header::{HeaderMap, HeaderValue};
 use reqwest::{Method, Response, StatusCode, Url};
+use serde::{Deserialize, Serialize};
 use tidewarp_api::{CLUSTER_HEADER, ErrorBody};
 use tidewarp_checkpoint::{Address, PieceRef};
 use tidewarp_credentials::{ClientCredentials, Token};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep};
 
 use crate::Error;
+use crate::headway::{Headway, until};
 
 const DEFAULT_PORT: u16 = 7400;
 /// How late an answer may be before another agent is asked as well.
 const HEDGE: Duration = Duration::from_millis(500);
 /// Before an agent that failed is asked again.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
-/// How long one agent may take to begin its answer, beyond what the question needs.
+/// How long one try may stand still before it is given up, beyond what the question needs.
 const ANSWER_LIMIT: Duration = Duration::from_secs(20);
 /// The system would try for minutes, ever more rarely, and so be slow to find a machine that has come back.
 const CONNECT_LIMIT: Duration = Duration::from_secs(4);
-/// How long an answer that has begun may stand still. It grows with the time already waited.
+/// How long an answer that has begun may stand still before another agent is asked as well. It grows with the time already waited.
 const STALL_LIMIT: Duration = Duration::from_secs(1);
 /// How long an agent that failed is asked last.
 const SUSPICION: Duration = Duration::from_secs(10);
 const NOTABLE_DELAY: Duration = Duration::from_secs(3);
+/// A longer body may take a slow link more time than an agent has to answer.
+const LONG_BODY_BYTES: usize = 16 << 10;
 const FAILURES_SHOWN: usize = 8;
+/// Any one of them leads to the rest.
+const MOST_HOSTS_KEPT: usize = 5;
 
 /// How the client and the agents know each other.
 pub enum Trust {
@@ -40,6 +48,13 @@ pub enum Trust {
     Loopback(Token),
     /// TLS, to any machine that holds the cluster's credentials.
     Cluster(ClientCredentials),
+}
+
+/// What a command has learnt of its cluster, for later ones to find it by.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct KnownCluster {
+    id: String,
+    hosts: Vec<Address>,
 }
 
 /// The agents of one cluster. Clones share what is learnt about them.
@@ -53,6 +68,10 @@ struct Shared {
     /// Told what is wrong when a question that has the full patience is long in being answered.
     tell_of_delay: fn(&str),
     roster: Mutex<Roster>,
+    /// The cluster's, which are learnt before its first question.
+    hosts: OnceCell<Vec<Address>>,
+    /// Of all pieces that are being fetched, since they share the link.
+    downloads: Headway,
     /// The launcher of a local run keeps this locked for as long as it keeps the agents' ports.
     launch_lock: OnceLock<File>,
 }
@@ -62,8 +81,10 @@ struct Roster {
     known: Vec<Address>,
     /// How many of the first were named by the user. The rest were learnt, and may since have joined another cluster.
     named: usize,
-    /// As a named agent last gave it.
+    /// As a named agent last gave it, or as an earlier command knew it.
     cluster: Option<HeaderValue>,
+    /// Whether even the named agents must be of that cluster.
+    is_bound: bool,
     failed_at: HashMap<Address, Instant>,
 }
 
@@ -118,6 +139,8 @@ impl Agents {
             patience,
             tell_of_delay,
             roster,
+            hosts: OnceCell::new(),
+            downloads: Headway::default(),
             launch_lock: OnceLock::new(),
         })))
     }
@@ -127,6 +150,27 @@ impl Agents {
     pub fn only_while_locked(self, launch_lock: File) -> Self {
         self.0.launch_lock.set(launch_lock).ok();
         self
+    }
+
+    /// For agents that were named some time ago. While any agent of that cluster answers, no other is believed.
+    #[must_use]
+    pub fn once_of(self, cluster: &KnownCluster) -> Self {
+        self.learn(&cluster.hosts);
+        self.roster().cluster = HeaderValue::try_from(&cluster.id).ok();
+        self
+    }
+
+    /// For questions about the named agents themselves, which no other may answer.
+    #[must_use]
+    pub fn only_these(self) -> Self {
+        self.0.hosts.set(Vec::new()).ok();
+        self
+    }
+
+    /// Once some agent has answered.
+    pub fn cluster(&self) -> Option<KnownCluster> {
+        let hosts = self.0.hosts.get()?.iter().take(MOST_HOSTS_KEPT).cloned().collect();
+        Some(KnownCluster { id: self.roster().cluster.as_ref()?.to_str().ok()?.into(), hosts })
     }
 
     pub fn patience(&self) -> Duration {
@@ -162,9 +206,12 @@ impl Agents {
 
     /// Asks one agent, once, and gives up where [`Agents::ask`] would turn to another.
     pub(crate) async fn ask_only(&self, agent: &str, question: &Question<'_>) -> Result<Bytes, Error> {
-        let response = timeout(question.needs + HEDGE, self.send(agent, question, Duration::ZERO)).await;
-        let response = response.unwrap_or_else(|_| Err("no answer".into()));
-        Ok(receive(response, question, STALL_LIMIT).await.map_err(Error::Unanswered)??.body)
+        let headway = Headway::default();
+        let answer = tokio::select! {
+            answer = self.attempt(agent, question, &headway) => answer,
+            () = self.standstill(question, &headway, question.needs + HEDGE, STALL_LIMIT) => Err("no answer".into()),
+        };
+        Ok(answer.map_err(Error::Unanswered)??.body)
     }
 
     /// Asks one agent after another, and takes the first good answer. It is empty for "204 No Content".
@@ -177,24 +224,55 @@ impl Agents {
         question: &Question<'_>,
         patience: Duration,
     ) -> Result<Answer, Error> {
-        let mut unasked = self.candidates(question.piece);
+        if matches!(self.0.trust, Trust::Cluster(_)) {
+            self.0.hosts.get_or_try_init(|| self.find_hosts(patience)).await?;
+        }
+        self.ask_in_turn(question, patience).await
+    }
+
+    /// An agent names the hosts even while it is cut off from them, and can answer nothing else.
+    async fn find_hosts(&self, patience: Duration) -> Result<Vec<Address>, Error> {
+        #[derive(Default, Deserialize)]
+        struct Listed {
+            hosts: Vec<Address>,
+        }
+        let question = Question::get("/agent".into());
+        if self.roster().cluster.is_some() {
+            self.roster().is_bound = true;
+            let question = Question { needs: CONNECT_LIMIT.min(patience), ..Question::get("/agent".into()) };
+            let known = self.known();
+            let tries = known.iter().map(|agent| Box::pin(self.ask_only(agent, &question)));
+            let is_there = !known.is_empty() && select_ok(Vec::from_iter(tries)).await.is_ok();
+            self.roster().is_bound = is_there;
+        }
+        let answer = self.ask_in_turn(&question, patience).await?;
+        let Listed { hosts } = serde_json::from_slice(&answer.body).unwrap_or_default();
+        self.learn(&hosts);
+        Ok(hosts)
+    }
+
+    async fn ask_in_turn(&self, question: &Question<'_>, patience: Duration) -> Result<Answer, Error> {
+        let (mut unasked, headway) = (self.candidates(question.piece), &Headway::default());
         let mut attempts = FuturesUnordered::new();
         let (mut failures, mut has_told) = (BTreeMap::new(), false);
         let (mut waited, mut hedge) = (Duration::ZERO, question.needs + HEDGE);
         while waited < patience + question.needs {
             let (began, latest) = (Instant::now(), unasked.pop_front());
             if let Some(agent) = latest.clone() {
-                let pause = if failures.contains_key(&agent) { RETRY_PAUSE } else { Duration::ZERO };
+                let pause = failures.contains_key(&agent).then(|| sleep(RETRY_PAUSE));
                 failures.entry(agent.clone()).or_insert_with(|| "no answer".to_string());
-                attempts.push(async move { (self.send(&agent, question, pause).await, agent) });
+                attempts.push(async move {
+                    OptionFuture::from(pause).await;
+                    (self.attempt(&agent, question, headway).await, agent)
+                });
             }
             let failed = tokio::select! {
-                Some((response, agent)) = attempts.next() => {
-                    let failure = match receive(response, question, STALL_LIMIT + waited).await {
+                Some((outcome, agent)) = attempts.next() => {
+                    let failure = match outcome {
                         // An agent with less memory may refuse a submission that another is about to accept.
                         Ok(Err(refusal @ Error::Refused(_))) if question.method == Method::PUT => {
-                            while let Some((response, _)) = attempts.next().await {
-                                if let Ok(Ok(answer)) = receive(response, question, STALL_LIMIT + waited).await {
+                            while let Some((outcome, _)) = attempts.next().await {
+                                if let Ok(Ok(answer)) = outcome {
                                     return Ok(answer);
                                 }
                             }
@@ -207,7 +285,7 @@ impl Agents {
                     unasked.push_back(agent.clone());
                     Some(agent)
                 }
-                () = sleep(hedge) => latest,
+                () = self.standstill(question, headway, hedge, STALL_LIMIT + waited) => latest,
             };
             self.roster().failed_at.extend(failed.map(|agent| (agent, Instant::now())));
             // Time for which this process was itself paused is not held against the cluster.
@@ -239,10 +317,63 @@ impl Agents {
         agents.into()
     }
 
-    async fn send(&self, agent: &str, question: &Question<'_>, pause: Duration) -> Result<Response, String> {
-        if !pause.is_zero() {
-            sleep(pause).await;
+    /// Ends once it is time to ask another agent as well: after `hedge` with no answer, or `stall` with no more of one.
+    async fn standstill(&self, question: &Question<'_>, headway: &Headway, hedge: Duration, stall: Duration) {
+        let began = Instant::now();
+        until(|| {
+            let own = headway.latest_since(began);
+            // Other downloads may be crowding it out, but they do not excuse a silent agent for ever.
+            let moved = self.on_the_link(question, own).min(own + ANSWER_LIMIT);
+            moved + if own == began { hedge } else { stall.max(hedge) }
+        })
+        .await;
+    }
+
+    fn on_the_link(&self, question: &Question<'_>, own_move: Instant) -> Instant {
+        if question.piece.is_some() { self.0.downloads.latest_since(own_move) } else { own_move }
+    }
+
+    /// Gives one agent's last word on a question, or else why it should be asked again.
+    async fn attempt(
+        &self,
+        agent: &str,
+        question: &Question<'_>,
+        of_question: &Headway,
+    ) -> Result<Result<Answer, Error>, String> {
+        let (began, own) = (Instant::now(), Headway::default());
+        let note_move = || [&own, of_question].into_iter().for_each(Headway::note);
+        let exchange = async {
+            let mut response = self.send(agent, question).await?;
+            let mut body = Vec::with_capacity(response.content_length().unwrap_or(0).min(64 << 20) as usize);
+            while let Some(chunk) = response.chunk().await.map_err(root_cause)? {
+                body.extend_from_slice(&chunk);
+                note_move();
+                if question.piece.is_some() && response.status().is_success() {
+                    self.0.downloads.note();
+                }
+            }
+            judge(response, body, question)
+        };
+        // Buffers on the way hide how far an upload has come. The agent sees that, and refuses one that stands still.
+        let upload = async {
+            while question.body.as_ref().is_some_and(|(_, body)| body.len() > LONG_BODY_BYTES) {
+                sleep(HEDGE / 2).await;
+                if let Ok(response) = self.send(agent, &Question::get("/agent".into())).await {
+                    response.bytes().await.inspect(|_| note_move()).ok();
+                }
+            }
+            std::future::pending().await
+        };
+        let deadline = || self.on_the_link(question, own.latest_since(began)) + question.needs + ANSWER_LIMIT;
+        tokio::select! {
+            biased;
+            outcome = exchange => outcome,
+            never = upload => never,
+            () = until(deadline) => Err("no answer".into()),
         }
+    }
+
+    async fn send(&self, agent: &str, question: &Question<'_>) -> Result<Response, String> {
         if self.0.launch_lock.get().is_some_and(|file| !is_locked(file)) {
             return Err("the command that started it has ended".into());
         }
@@ -256,14 +387,13 @@ impl Agents {
             request = request.header(reqwest::header::CONTENT_TYPE, *content_type).body(body.clone());
         }
         let (is_named, cluster) = {
-            let Roster { known, named, cluster, .. } = &*self.roster();
-            (known[..*named].iter().any(|it| **it == *agent), cluster.clone())
+            let Roster { known, named, cluster, is_bound, .. } = &*self.roster();
+            (!is_bound && known[..*named].iter().any(|it| **it == *agent), cluster.clone())
         };
         if let Some(cluster) = cluster.filter(|_| !is_named) {
             request = request.header(CLUSTER_HEADER, cluster);
         }
-        let response = timeout(question.needs + ANSWER_LIMIT, request.send()).await;
-        let response = response.map_err(|_| "no answer")?.map_err(root_cause)?;
+        let response = request.send().await.map_err(root_cause)?;
         if is_named && response.status().is_success() {
             self.roster().cluster = response.headers().get(CLUSTER_HEADER).cloned();
         }
@@ -285,19 +415,11 @@ fn is_locked(file: &File) -> bool {
     matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock))
 }
 
-/// Gives the last word on a question, or else why it should be asked again.
-async fn receive(
-    response: Result<Response, String>,
+fn judge(
+    mut response: Response,
+    body: Vec<u8>,
     question: &Question<'_>,
-    stall_limit: Duration,
 ) -> Result<Result<Answer, Error>, String> {
-    let mut response = response?;
-    let mut body = Vec::with_capacity(response.content_length().unwrap_or(0).min(64 << 20) as usize);
-    while let Some(chunk) =
-        timeout(stall_limit, response.chunk()).await.map_err(|_| "it stalled")?.map_err(root_cause)?
-    {
-        body.extend_from_slice(&chunk);
-    }
     let status = response.status();
     if status.is_success() {
         let is_intact = question.piece.is_none_or(|piece| piece.id.matches(&body));

@@ -8,10 +8,11 @@ mod agents;
 mod collect;
 mod drain;
 mod early_parts;
+mod headway;
 mod run;
 mod watch;
 
-pub use agents::{Agents, Trust};
+pub use agents::{Agents, KnownCluster, Trust};
 pub use collect::collect;
 pub use run::{Run, RunList};
 pub use tidewarp_api::{Adoption, AgentStatus, ForeignRun, RunStatus, UNLABELLED};

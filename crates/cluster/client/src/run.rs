@@ -24,8 +24,6 @@ const LONG_POLL: Duration = Duration::from_millis(500);
 const BRIEF_PATIENCE: Duration = Duration::from_secs(1);
 const COMMAND_NEEDS: Duration = Duration::from_secs(1);
 const TRACE_NEEDS: Duration = Duration::from_secs(10);
-/// A slow link's speed, below which a large scenario is sent to a second agent as well.
-const BYTES_A_SECOND: u64 = 2_000_000;
 
 /// The runs that a cluster remembers.
 pub struct RunList {
@@ -244,8 +242,8 @@ impl Run {
         content_type: &'static str,
         body: Bytes,
     ) -> Result<(), Error> {
-        let needs = COMMAND_NEEDS + Duration::from_secs(body.len() as u64 / BYTES_A_SECOND);
-        let question = Question { method, body: Some((content_type, body)), needs, ..self.get(path) };
+        let question =
+            Question { method, body: Some((content_type, body)), needs: COMMAND_NEEDS, ..self.get(path) };
         self.agents.ask(&question, self.agents.patience()).await.map(drop)
     }
 

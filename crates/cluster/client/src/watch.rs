@@ -95,6 +95,7 @@ impl Watch {
     /// stop it, so only after that can the search fail. A stopped run's tail may come as the start of a longer file.
     pub async fn fetch(&self, table: usize, row: u64) -> Result<SavedRows, Error> {
         let (mut search, mut searched_since_end) = (FIRST_SEARCH, Duration::ZERO);
+        let mut tail_search = TAIL_SEARCH;
         let mut successor: Option<PieceRef> = None;
         loop {
             let View { manifest, .. } = self.view.borrow().clone();
@@ -105,9 +106,12 @@ impl Watch {
             let kind = piece.id.kind;
             let may_be_replaced = kind != PieceKind::Part && manifest.outcome == Outcome::Running;
             let failure =
-                match self.run.piece(piece, if may_be_replaced { TAIL_SEARCH } else { search }).await {
+                match self.run.piece(piece, if may_be_replaced { tail_search } else { search }).await {
                     Ok(bytes) => return Ok(SavedRows { first_row, kind, bytes }),
-                    Err(_) if may_be_replaced && self.view.borrow().failure.is_none() => continue,
+                    Err(_) if may_be_replaced && self.view.borrow().failure.is_none() => {
+                        tail_search = FIRST_SEARCH.min(2 * tail_search);
+                        continue;
+                    }
                     Err(failure) => failure,
                 };
             if self.run.is_deleted_by(&failure) {

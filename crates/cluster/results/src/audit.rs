@@ -1,7 +1,8 @@
-//! Holds the files of a folder's tables to its index. It needs no model, and reads every byte.
+//! Holds a folder's files to its index. It needs no model, and reads every byte.
 
 use std::path::Path;
 
+use crate::names::is_draft;
 use crate::reading::{Standing, tail_of};
 use crate::{Error, Folder, part_name};
 
@@ -46,6 +47,33 @@ impl Folder {
             audit.absent.extend(self.lacks_by_its_index(table)?);
         }
         Ok(audit)
+    }
+
+    /// Refuses a folder unless what it owns at or under this name is just what the index lists. `optional` files may be absent.
+    pub fn check_files(&self, top: &Path, optional: &[&str]) -> Result<(), Error> {
+        let may_lack = |name: &Path| optional.iter().chain([&Self::TAIL]).any(|it| name.ends_with(it));
+        for name in self.index()?.files.keys().filter(|name| name.starts_with(top) && !may_lack(name)) {
+            if !self.has(name)? {
+                return Err(self.flawed(format!("{} is missing", name.display())));
+            }
+        }
+        self.check_present(top)
+    }
+
+    fn check_present(&self, name: &Path) -> Result<(), Error> {
+        if !name.as_os_str().is_empty() && !self.is_folder(name)? {
+            return self.read(name)?.map_or(Ok(()), |bytes| self.check_as_written(name, &bytes).map(drop));
+        }
+        for inner in self.list(name)? {
+            if self.owns(&inner)?
+                && inner != Path::new(Self::SET_ASIDE)
+                && inner != Path::new(Self::INDEX)
+                && !is_draft(&inner)
+            {
+                self.check_present(&inner)?;
+            }
+        }
+        Ok(())
     }
 
     /// For a folder whose command was killed, and so has no summary to count its rows: the files after a table's last

@@ -49,6 +49,8 @@ pub struct Folder {
     pub(crate) amendments: Arc<Mutex<Vec<Amendment>>>,
     /// Whether this command is the one that writes to it.
     pub(crate) is_locked: bool,
+    /// See [`Folder::as_it_stands`].
+    pub(crate) summary_seen: Option<Arc<Option<crate::Summary>>>,
 }
 
 impl Folder {
@@ -72,7 +74,15 @@ impl Folder {
     pub fn at(path: impl Into<PathBuf>) -> Self {
         let path = path.into();
         let (set_aside, amendments) = Default::default();
-        Self { root: path.clone(), path, handle: None, set_aside, amendments, is_locked: false }
+        Self {
+            root: path.clone(),
+            path,
+            handle: None,
+            set_aside,
+            amendments,
+            is_locked: false,
+            summary_seen: None,
+        }
     }
 
     /// The same folder, even if it is moved and another takes its name.
@@ -89,6 +99,7 @@ impl Folder {
             root: self.root.join(name),
             handle: self.handle.clone(),
             set_aside: self.set_aside.clone(),
+            summary_seen: None,
             amendments: Arc::default(),
             is_locked: false,
         }

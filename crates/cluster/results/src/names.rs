@@ -29,7 +29,7 @@ impl Folder {
     pub fn is_vacant(&self, name: &Path) -> Result<bool, Error> {
         match self.metadata(name)? {
             Some(found) if found.is_dir() => self.list(name)?.iter().try_fold(true, |is_vacant, inner| {
-                Ok(is_vacant && self.is_folder(inner)? && self.is_vacant(inner)?)
+                Ok(is_vacant && if self.is_folder(inner)? { self.is_vacant(inner)? } else { is_draft(inner) })
             }),
             found => Ok(found.is_none_or(|file| file.is_file() && file.len() == 0)),
         }
@@ -61,4 +61,8 @@ pub(crate) fn is_run_file(name: &Path) -> bool {
 
 pub(crate) fn top_of(name: &Path) -> &Path {
     name.iter().next().map_or(name, Path::new)
+}
+
+pub(crate) fn is_draft(name: &Path) -> bool {
+    name.file_name().is_some_and(|name| name.to_string_lossy().starts_with(Folder::DRAFT_PREFIX))
 }

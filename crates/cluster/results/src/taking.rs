@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use tidewarp_model::Table;
 
 use crate::folder::is_granted;
-use crate::index::{Amendment, Index};
-use crate::names::{RUN_FILES, is_run_file};
+use crate::index::{Amendment, Checksum, Index};
+use crate::names::{RUN_FILES, is_draft, is_run_file};
 use crate::{Error, Folder, Writer, is_plain_name};
 
 const LOCK_PATIENCE: Duration = Duration::from_millis(400);
@@ -172,8 +172,7 @@ impl Writer {
         self.table_names = tables.iter().map(|table| table.name.clone()).collect();
         self.derived.clone_from(&needs.derived);
         self.is_reserved = true;
-        let is_draft = |name: &&Path| name.to_string_lossy().starts_with(Folder::DRAFT_PREFIX);
-        self.list("")?.iter().map(Path::new).filter(is_draft).try_for_each(|draft| self.unlink(draft))?;
+        self.list("")?.iter().filter(|name| is_draft(name)).try_for_each(|draft| self.unlink(draft))?;
         for (name, contents) in &needs.files {
             if !self.holds(name, contents)? {
                 // Even one of its own may have been edited.
@@ -181,6 +180,9 @@ impl Writer {
                     self.set_aside(name.as_ref())?;
                 }
                 self.write(name, contents)?;
+            } else if !self.is_proved(name.as_ref())? {
+                // Readers may go by it, but its name stays its owner's.
+                self.update(|index| index.list(name.as_ref(), Checksum::of(contents), None))?;
             }
         }
         Ok(())
@@ -226,6 +228,16 @@ fn make_path(path: &Path) -> std::io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn nothing_made_from_an_unfinished_run_is_published_after_its_end() {
+        let out = tempfile::tempdir().unwrap();
+        let run = Writer::create(out.path(), &[]).unwrap();
+        let reader = Folder::at(out.path()).as_it_stands().unwrap();
+        reader.replace("early", |_| Ok::<_, Error>(())).unwrap();
+        assert!(reader.replace("late", |_| run.write_summary(&Default::default())).is_err());
+        assert!(reader.has_moved_on().unwrap() && !run.has("late").unwrap());
+    }
 
     #[test]
     fn a_table_cannot_have_a_name_that_the_folder_needs() {

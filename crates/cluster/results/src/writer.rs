@@ -247,6 +247,23 @@ impl Writer {
 }
 
 impl Folder {
+    /// The same folder, in which [`Folder::replace`] writes nothing once the run has ended or been resumed. What was made
+    /// from some of its rows would pass for all.
+    pub fn as_it_stands(&self) -> Result<Self, Error> {
+        let mut folder = self.clone();
+        folder.summary_seen = Some(self.summary()?.into());
+        Ok(folder)
+    }
+
+    /// Whether that has happened.
+    pub fn has_moved_on(&self) -> Result<bool, Error> {
+        self.summary_seen.as_deref().map_or(Ok(false), |seen| Ok(self.summary()? != *seen))
+    }
+
+    fn check_not_moved_on(&self) -> Result<(), Error> {
+        if self.has_moved_on()? { Err(Error::InUse(self.path().into())) } else { Ok(()) }
+    }
+
     /// Writes a file that is made from the others, such as a report. It needs no lock, so a run may be going on.
     pub fn replace<E: From<Error>>(
         &self,
@@ -258,7 +275,10 @@ impl Folder {
         let draft = out.into_inner().map_err(|error| self.failed(name)(error.into_error()))?;
         draft.as_file().sync_data().map_err(self.failed(name))?;
         self.check_free(name)?;
+        self.check_not_moved_on()?;
         let lock = self.prepare_for(draft.path(), name.as_ref(), None)?;
+        // A summary gets its name under the same lock.
+        self.check_not_moved_on()?;
         draft.persist(self.place(name)).map_err(self.failed(name))?;
         drop(lock);
         Ok(self.sync_names("")?)

@@ -135,7 +135,7 @@ impl CatalogKeeper {
         }
     }
 
-    /// `left` are the runs that it was given, if their files could not be listed.
+    /// `left` are the runs whose files could not be listed, or not all be removed.
     pub fn note_removed(&mut self, now: Duration, left: &Tombstones) {
         self.is_removing = false;
         self.untold.retain(|run, _| self.removable.contains(run));

@@ -292,9 +292,9 @@ fn perform(
         Task::KeepCatalog { stored, runs, has_room } => {
             TaskOutput::CatalogKept(files::write_somehow(store.0, &stored, &runs, has_room))
         }
-        Task::RemoveDeleted(runs) => TaskOutput::DeletedRemoved {
-            left: store.remove_runs(&runs).map_or(runs, |()| Tombstones::default()),
-        },
+        Task::RemoveDeleted(runs) => {
+            TaskOutput::DeletedRemoved { left: store.remove_runs(&runs).unwrap_or(runs) }
+        }
         Task::TestDisk { bytes } => TaskOutput::DiskTested(test_disk(store, bytes)),
     })
 }

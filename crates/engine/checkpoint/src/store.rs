@@ -314,17 +314,19 @@ impl PieceStore<'_> {
     }
 
     /// Deletes runs at the user's word. One with a manifest of an unknown version is left to the build that wrote it.
-    pub fn remove_runs(self, tombstones: &Tombstones) -> io::Result<()> {
+    /// Gives the runs of which the disk has refused to remove some file.
+    pub fn remove_runs(self, tombstones: &Tombstones) -> io::Result<Tombstones> {
         // A draft belongs to a write that is under way, whose failure would be taken for the disk's.
         let is_spared = |name: &str| name.ends_with(DRAFT) || Tombstone::parse(name).is_some();
         let mut names = self.0.list_of(&Vec::from_iter(tombstones.iter().map(|it| Some(it.run))))?;
         names.retain(|name| run_of(name).is_some_and(|run| tombstones.contains(run)) && !is_spared(name));
         let unreadable = self.contents_among(names.clone()).unreadable;
         names.retain(|name| run_of(name).is_some_and(|run| !unreadable.contains_key(&run)));
-        for name in names.iter().filter(|name| is_stores_name(name)) {
-            self.0.delete(name).ok();
-        }
-        Ok(())
+        let stays =
+            |name: &&String| self.0.delete(name).is_err_and(|it| it.kind() != io::ErrorKind::NotFound);
+        let left = names.iter().filter(|name| is_stores_name(name)).filter(stays);
+        let left = BTreeSet::from_iter(left.filter_map(|name| run_of(name)));
+        Ok(tombstones.iter().filter(|it| left.contains(&it.run)).collect())
     }
 
     /// Deletes half-written files, and finishes deletions that were cut short. Nothing else may be writing.
@@ -332,7 +334,7 @@ impl PieceStore<'_> {
         // Agents also keep empty files under other names. The rest may be a user's.
         let is_empty = |name: &str| self.0.get_start(name, 1).is_ok_and(|start| start.is_empty());
         self.remove_where(|name| drafted(name).is_some() && (is_stores_name(name) || is_empty(name)))?;
-        self.remove_runs(deleted)
+        self.remove_runs(deleted).map(drop)
     }
 
     /// Finds out whether the disk can be listed, and this many bytes written.

@@ -81,6 +81,28 @@ impl ModelSpec {
         Err(ScenarioError(format!("the model cannot be run: {problem}")))
     }
 
+    /// Refuses columns or totals that readers could not tell apart. Results that have them already must still open.
+    pub fn check_names(&self) -> Result<(), ScenarioError> {
+        fn repeated<'a>(names: impl IntoIterator<Item = &'a str>) -> Option<&'a str> {
+            let mut seen = std::collections::BTreeSet::new();
+            names.into_iter().find(|&name| !seen.insert(name))
+        }
+        let in_table = |table: &Table| {
+            let name = repeated(["time", "lp"].into_iter().chain(table.columns.iter().map(|it| &*it.name)))?;
+            Some(format!(
+                "its table `{}` has two columns named `{name}`, counting `time` and `lp`",
+                table.name
+            ))
+        };
+        let in_totals = repeated(self.totals.iter().map(|it| &*it.name));
+        let problem = self
+            .tables
+            .iter()
+            .find_map(in_table)
+            .or(in_totals.map(|name| format!("it has two totals named `{name}`")));
+        problem.map_or(Ok(()), |problem| Err(ScenarioError(format!("the model cannot be run: {problem}"))))
+    }
+
     /// A time as a user would read it. The closing rows' `end + 1` is shown as the end.
     pub fn format_time(&self, time: Time) -> String {
         let time = time.min(self.end);
@@ -159,4 +181,21 @@ pub enum TotalFormat {
     Count,
     /// Sixteen hexadecimal digits.
     Hex,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn columns_and_totals_need_names_of_their_own() {
+        let check = |columns: [&str; 2], totals: [&str; 2]| {
+            let tables = vec![Table::new("trips", &columns.map(|name| (name, ColumnKind::U32)))];
+            let totals = totals.map(|name| Total::new(name, TotalFormat::Count)).into();
+            ModelSpec { tables, totals, ..ModelSpec::new(1, 0..9, 1) }.check_names().is_ok()
+        };
+        assert!(check(["a", "b"], ["a", "time"]));
+        assert!(![["time", "b"], ["a", "lp"], ["a", "a"]].into_iter().any(|it| check(it, ["a", "b"])));
+        assert!(!check(["a", "b"], ["a", "a"]));
+    }
 }

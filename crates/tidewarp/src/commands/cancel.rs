@@ -1,3 +1,6 @@
+use std::time::Instant;
+
+use tidewarp_client::Run;
 use tidewarp_results::Folder;
 
 use crate::Chain;
@@ -20,27 +23,46 @@ pub fn cancel(options: &Options) -> anyhow::Result<()> {
     if let Some(folder) = options.target.chain() {
         return say(Chain::cancel_in(&folder, &options.reason, &options.target)?);
     }
-    let said = block_on(options.target.ask(Doubt::Refuse, async |place| match place {
-        Place::Agents(run) => {
-            run.cancel(&options.reason).await.map_err(from_client)?;
-            Ok(format!("Run {} is no longer running. What it saved is kept.", run.id))
+    loop {
+        let said = block_on(options.target.ask(Doubt::Refuse, async |place| match place {
+            Place::Agents(run) => cancel_run(&run, options).await.map(Some),
+            Place::Folder(folder) => Ok(has_ended(&folder)?.then(|| "The run had already ended.".into())),
+            Place::Submitting(_) => Ok(None),
+        }))?;
+        match said {
+            Some(said) => return say(said + wait_for_command(&options.target)?),
+            None => std::thread::sleep(FOLDER_INTERVAL),
         }
-        Place::Folder(folder) => wait_for_end(&folder).await.map(|()| "The run had already ended.".into()),
-    }))?;
-    say(said)
+    }
+}
+
+async fn cancel_run(run: &Run, options: &Options) -> anyhow::Result<String> {
+    run.cancel(&options.reason).await.map_err(from_client)?;
+    Ok(format!("Run {} is no longer running. What it saved is kept.", run.id))
 }
 
 /// A local run has no agents just after it starts, when they are waited for, and just before it ends.
-async fn wait_for_end(folder: &Folder) -> anyhow::Result<()> {
+fn has_ended(folder: &Folder) -> anyhow::Result<bool> {
     // Those of a run in a chain are the chain's.
     let around = folder.within("..");
     let is_chained = Chain::is_in(&around) && around.is_in_use()?;
     let has_agents = Request::load(folder)?.engine.job().is_some() && !is_chained;
-    while folder.is_in_use()? && folder.summary()?.is_none() {
-        if !has_agents {
-            return Err(Exit::BadInput.because("this run has no agents to ask; stop its command with Ctrl-C"));
-        }
-        tokio::time::sleep(FOLDER_INTERVAL).await;
+    let is_in_use = folder.is_in_use()?;
+    if is_in_use && !has_agents && folder.summary()?.is_none() {
+        return Err(Exit::BadInput.because("this run has no agents to ask; stop its command with Ctrl-C"));
     }
-    Ok(())
+    Ok(!is_in_use)
+}
+
+/// The run's command goes on to copy what was saved. Gives what to add if its folder is not free in time.
+fn wait_for_command(target: &Target) -> anyhow::Result<&'static str> {
+    let (Some(folder), began) = (target.folder(), Instant::now()) else { return Ok("") };
+    let is_its_run = !target.names_another_run(&Request::load(&folder)?.engine);
+    while is_its_run && folder.is_in_use()? {
+        if began.elapsed() > target.patience() {
+            return Ok(" A command is still at work on its folder.");
+        }
+        std::thread::sleep(FOLDER_INTERVAL);
+    }
+    Ok("")
 }

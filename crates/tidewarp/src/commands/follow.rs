@@ -57,9 +57,12 @@ pub fn follow(options: &Options, models: &Models) -> anyhow::Result<()> {
             tell_of_going_by_folder(lack);
             return follow_folder(&folder, options, models);
         }
-        match options.target.find(Doubt::Tell).await? {
-            Place::Agents(run) => follow_run(&run, options, models).await,
-            Place::Folder(folder) => follow_folder(&folder, options, models),
+        loop {
+            match options.target.find(Doubt::Tell).await? {
+                Place::Agents(run) => return follow_run(&run, options, models).await,
+                Place::Folder(folder) => return follow_folder(&folder, options, models),
+                Place::Submitting(_) => tokio::time::sleep(FOLDER_INTERVAL).await,
+            }
         }
     });
     // A reader that has seen enough, such as `head`, is no failure.

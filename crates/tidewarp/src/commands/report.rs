@@ -57,7 +57,8 @@ fn report_on<C: Commands>(folder: &Folder, options: &Options, models: &Models) -
         return say(C::report_chain(folder, models)?.display());
     }
     loop {
-        let (summary, run) = (folder.summary().map_err(Exit::BadInput.mark())?, open_run(folder)?);
+        let folder = &folder.as_it_stands().map_err(Exit::BadInput.mark())?;
+        let run = open_run(folder)?;
         let beside = models.hooks(&run.scenario).report_files();
         beside.iter().try_for_each(|name| folder.check_free(name)).map_err(Exit::BadInput.mark())?;
         let baseline = options.against.as_deref().map(|dir| open_run(&open_folder(dir)?)).transpose()?;
@@ -65,10 +66,9 @@ fn report_on<C: Commands>(folder: &Folder, options: &Options, models: &Models) -
         let options = report::Options { baseline, geometry, may_take_long: true };
         let written = plan(&run, &options, models)
             .and_then(|own| report::write(&run, &options, own, &warnings(&run, models)?))
-            .map_err(|error| if error.is::<Incomparable>() { Exit::BadInput.mark()(error) } else { error })?;
-        // If the run has ended meanwhile, these files would pass for those of all its rows.
-        if folder.summary()? == summary {
-            return written.iter().try_for_each(|path| say(path.display()));
+            .map_err(|error| if error.is::<Incomparable>() { Exit::BadInput.mark()(error) } else { error });
+        if !folder.has_moved_on()? {
+            return written?.iter().try_for_each(|path| say(path.display()));
         }
     }
 }

@@ -290,11 +290,12 @@ impl Options {
                 let with_data = local_files::agents_with_data(folder).map_err(Exit::BadInput.mark())?;
                 *machines = self.engine.machines_again(&mut job.settings, *machines, with_data)?;
             }
-            Engine::Cluster { urls, credentials, job } => {
+            Engine::Cluster { urls, known, credentials, job } => {
                 job.settings = self.engine.cluster_settings(&job.settings)?;
                 *credentials = access.credentials(Some(credentials))?;
                 if !access.cluster.is_empty() {
                     urls.clone_from(&access.cluster);
+                    *known = None;
                 }
                 access.cluster_agents(urls, credentials)?;
             }

@@ -124,6 +124,7 @@ impl Launcher {
         let scenario = models.with_version(scenario)?;
         let model = models.build(&scenario)?;
         let spec = model.spec();
+        spec.check_names().map_err(Exit::BadInput.mark())?;
         let request = Request { engine: self.engine(&*model)?, scenario };
         let needs = request.engine.add_needs(request.needs(models, &self.report)?);
         let folder = Arc::new(Writer::create_for(out, &spec.tables, &needs).map_err(Exit::BadInput.mark())?);
@@ -163,7 +164,7 @@ impl Launcher {
             let credentials = access.credentials(None)?;
             // Refuses bad URLs or credentials before the folder is taken.
             access.cluster_agents(&access.cluster, &credentials)?;
-            Ok(Engine::Cluster { urls: access.cluster.clone(), credentials, job })
+            Ok(Engine::Cluster { urls: access.cluster.clone(), known: None, credentials, job })
         }
     }
 }

@@ -1,6 +1,5 @@
 //! The agents that a command has its runs carried out by: its own on this machine, or a cluster's.
 
-use std::cell::OnceCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,9 +61,9 @@ impl Cluster {
         // It keeps a few connections to every agent.
         tidewarp_process::allow_many_files()?;
         let (agents, local, advice) = match engine {
-            Engine::Cluster { urls, credentials, .. } => {
+            Engine::Cluster { urls, known, credentials, .. } => {
                 let advice = "the run may still be going on, and `tidewarp resume` attends to it again";
-                (access.cluster_agents(urls, credentials)?, None, advice.into())
+                (access.recorded_agents(urls, known.as_ref(), credentials)?, None, advice.into())
             }
             Engine::Local { machines, .. } => {
                 let local = LocalCluster::start(folder, *machines, &job)?;
@@ -128,7 +127,7 @@ impl Cluster {
     pub fn attend(&self, id: RunId, order: Order) -> anyhow::Result<Summary> {
         let run = Run { agents: self.agents.clone(), id };
         let Self { job: Job { settings, .. }, engine, advice, folder: home, .. } = self;
-        let follower = RunFollower { run, engine, settings, order, advice, home, hosts: OnceCell::new() };
+        let follower = RunFollower { run, engine, settings, order, advice, home };
         self.work_on(id, follower.attend())
     }
 

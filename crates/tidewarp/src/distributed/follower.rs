@@ -1,12 +1,12 @@
 //! One command's part in a run: it gets the run going, shows it, and copies its results.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::Cell;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use tidewarp_checkpoint::{Address, HistoryId, Outcome, Settings, StopReason};
+use tidewarp_checkpoint::{HistoryId, Outcome, Settings, StopReason};
 use tidewarp_client::{Error, Run, Watch, collect};
 use tidewarp_model::{ModelSpec, Scenario, Table};
 use tidewarp_results::{Folder, Summary, TimelineRow, Writer, hex};
@@ -70,8 +70,6 @@ pub struct RunFollower<'a> {
     pub advice: &'a str,
     /// The command's own folder, which may be a chain's.
     pub home: &'a Writer,
-    /// As the first agent to answer named them.
-    pub hosts: OnceCell<Vec<Address>>,
 }
 
 impl RunFollower<'_> {
@@ -106,8 +104,8 @@ impl RunFollower<'_> {
 
     async fn begin(&self, has_asked: &Cell<bool>) -> Result<Watch, Error> {
         let Self { run, settings, .. } = self;
-        // Learns of the other agents first, in case the one that was named is lost.
-        self.hosts.set(run.agents.agent().await?.hosts).ok();
+        // Until some agent has answered, nothing can have been started.
+        run.agents.agent().await?;
         has_asked.set(true);
         match &self.order.start {
             Start::Submit => self.submit(true).await?,
@@ -132,7 +130,7 @@ impl RunFollower<'_> {
     async fn submit(&self, is_new: bool) -> Result<(), Error> {
         let Self { run, settings, order: Order { scenario, folder, tables, .. }, .. } = self;
         let (history, local) = (HistoryId::of(run.id, scenario), |error| Error::Local(format!("{error:#}")));
-        self.note_hosts();
+        self.note_cluster();
         let present = run.agents.lineage().await?;
         let first = Request::note_try(self.home, present).map_err(local)?;
         if let Err(failure) = run.submit(scenario, settings, if is_new { present } else { first }).await {
@@ -179,12 +177,12 @@ impl RunFollower<'_> {
             if let Err(error) = Request::note_engine(self.home, &engine) {
                 note(format_args!("warning: the options could not be recorded: {error:#}"));
             }
-            self.note_hosts();
+            self.note_cluster();
         }
     }
 
-    fn note_hosts(&self) {
-        Request::add_hosts(self.home, self.hosts.get().map_or(&[], Vec::as_slice)).ok();
+    fn note_cluster(&self) {
+        self.run.agents.cluster().and_then(|known| Request::note_cluster(self.home, &known).ok());
     }
 
     /// Whether the run would go on without this command.

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tidewarp_client::{Agents, Trust};
+use tidewarp_client::{Agents, KnownCluster, Trust};
 use tidewarp_credentials::{AUTHORITY_FILE, ClientCredentials, TOKEN_FILE, Token};
 
 use crate::exit::{Exit, from_client};
@@ -46,6 +46,17 @@ impl Access {
     pub fn cluster_agents(&self, urls: &[String], credentials: &Path) -> anyhow::Result<Agents> {
         let credentials = ClientCredentials::load(credentials).map_err(Exit::BadInput.mark())?;
         Agents::new(urls, Trust::Cluster(credentials), self.wait, tell_of_delay).map_err(from_client)
+    }
+
+    /// The same for URLs that a folder has recorded. `--cluster` overrules what it knows of their cluster.
+    pub fn recorded_agents(
+        &self,
+        urls: &[String],
+        known: Option<&KnownCluster>,
+        credentials: &Path,
+    ) -> anyhow::Result<Agents> {
+        let agents = self.cluster_agents(urls, credentials)?;
+        Ok(known.filter(|_| self.cluster.is_empty()).into_iter().fold(agents, Agents::once_of))
     }
 
     pub fn local_agents(&self, urls: &[String], token: &str) -> anyhow::Result<Agents> {

@@ -66,7 +66,7 @@ impl AgentsOptions {
             return Err(Exit::BadInput.because("--cluster: only the machines' own agents are asked"));
         }
         let url = if machine.contains("://") { machine.into() } else { format!("https://{machine}") };
-        self.reach(Some(url.as_ref()))
+        self.reach(Some(url.as_ref())).map(Agents::only_these)
     }
 
     fn urls(&self, target: Option<&OsStr>) -> Vec<String> {
@@ -77,9 +77,11 @@ impl AgentsOptions {
 
     fn of_folder(&self, folder: &Folder, engine: &Engine) -> anyhow::Result<Option<Agents>> {
         match engine {
-            Engine::Cluster { urls, credentials, .. } => {
+            Engine::Cluster { urls, known, credentials, .. } => {
                 let urls = [&self.access.cluster[..], urls].concat();
-                self.access.cluster_agents(&urls, &self.access.credentials(Some(credentials))?).map(Some)
+                self.access
+                    .recorded_agents(&urls, known.as_ref(), &self.access.credentials(Some(credentials))?)
+                    .map(Some)
             }
             _ if !self.access.cluster.is_empty() => {
                 Err(Exit::BadInput.because("--cluster: this folder's run is not on a cluster"))
@@ -95,6 +97,8 @@ pub enum Place {
     Agents(Run),
     /// A folder with no agents to ask: its run is sequential, or has ended.
     Folder(Folder),
+    /// A folder whose command is at work, and has yet to make its run known to the agents.
+    Submitting(Folder),
 }
 
 /// What to do if no run is named, and the cluster may have several that could be meant.
@@ -121,7 +125,7 @@ impl Target {
 
     pub async fn find(&self, doubt: Doubt) -> anyhow::Result<Place> {
         match self.folder() {
-            Some(folder) => self.find_through(folder),
+            Some(folder) => self.find_through(folder).await,
             None => self.find_by_url(doubt).await.map(Place::Agents),
         }
     }
@@ -170,7 +174,7 @@ impl Target {
         self.agents.access.wait
     }
 
-    fn find_through(&self, folder: Folder) -> anyhow::Result<Place> {
+    async fn find_through(&self, folder: Folder) -> anyhow::Result<Place> {
         let engine = Request::load(&folder)?.engine;
         if let Some(id) = self.run.filter(|_| self.names_another_run(&engine)) {
             return Ok(Place::Agents(Run { agents: self.agents.reach(self.target.as_deref())?, id }));
@@ -178,10 +182,20 @@ impl Target {
         if matches!(engine, Engine::Cluster { .. }) && is_finished(&folder)? {
             return Ok(Place::Folder(folder));
         }
-        Ok(match self.agents.of_folder(&folder, &engine)?.zip(engine.job()) {
-            Some((agents, job)) => Place::Agents(Run { agents, id: job.run }),
-            None => Place::Folder(folder),
-        })
+        let Some((agents, job)) = self.agents.of_folder(&folder, &engine)?.zip(engine.job()) else {
+            return Ok(Place::Folder(folder));
+        };
+        let run = Run { agents, id: job.run };
+        if folder.is_in_use()? {
+            match run.status().await {
+                Err(Error::NotFound(_)) => return Ok(Place::Submitting(folder)),
+                Err(silence @ Error::Unanswered(_)) if folder.is_in_use()? => {
+                    return Err(from_client(silence));
+                }
+                _ => {}
+            }
+        }
+        Ok(Place::Agents(run))
     }
 
     async fn find_by_url(&self, doubt: Doubt) -> anyhow::Result<Run> {

@@ -81,6 +81,7 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.connection.flushed.notify_waiters();
         Pin::new(&mut self.stream).poll_flush(context)
     }
 

@@ -71,12 +71,23 @@ pub(super) async fn rows(
     let (position, heartbeat) = (start.from, start.heartbeat);
     // The first rows wait for no allowance.
     let admission = JoinSet::from_iter([async { None }]);
-    let mut reader =
-        Reader { api, table, schema, published, news, position, heartbeat, ready, admission, ending: None };
+    let mut reader = Reader {
+        api,
+        handle,
+        table,
+        schema,
+        published,
+        news,
+        position,
+        heartbeat,
+        ready,
+        admission,
+        ending: None,
+    };
     // What can be foreseen is better said by a status than by a cut connection.
     reader.take_saved().await?;
     reader.admission = JoinSet::new();
-    handle.demote();
+    reader.handle.demote();
     let messages =
         futures_util::stream::unfold(reader, async |mut reader| Some((reader.next().await?, reader)));
     let headers =
@@ -133,6 +144,7 @@ enum Ending {
 
 struct Reader {
     api: Arc<Api>,
+    handle: ConnectionHandle,
     table: usize,
     schema: SchemaRef,
     published: Published,
@@ -154,8 +166,8 @@ impl Reader {
                 (Some(message), _) => return Some(Ok(message)),
                 (None, Some(Ending::Clean)) => return None,
                 (None, Some(Ending::Cut)) => {
-                    // The server drops what it has not yet written when a body fails, so it is given time to write.
-                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    // The server drops what it has not yet written when a body fails.
+                    self.handle.connection.flushed.notified().await;
                     return Some(Err(io::ErrorKind::ConnectionAborted.into()));
                 }
                 (None, None) => {}

@@ -235,7 +235,7 @@ impl Home {
         vacate(&*left, &own, self.cluster);
         // What the folder kept of this cluster's earlier time has been recalled.
         folder.names_about(self.cluster).for_each(|name| _ = self.delete(name));
-        PieceStore(self).remove_runs(&files::read(self)?.catalog.tombstones())
+        PieceStore(self).remove_runs(&files::read(self)?.catalog.tombstones()).map(drop)
     }
 
     /// If the folder was once this cluster's, what this cluster had deleted holds again, unless the id has been used since.

@@ -154,11 +154,11 @@ async fn an_etcd_is_never_filled_whether_its_quota_is_found_stated_or_unknown() 
                 Ok(_) => count += 1,
                 Err(error) => refusals += usize::from(error.to_string().contains(&lack.to_string())),
             }
-            refusals == 10
+            // What etcd counts as in use goes up and down by a few pages, so one look may find room.
+            refusals >= 10 && register.lack().await == Some(lack)
         })
         .await;
         assert_eq!(count > 100, lack == Lack::Room, "{count} writes");
-        assert_eq!(register.lack().await, Some(lack));
         assert!(put().await, "its other user can still write");
     }
 }

@@ -113,3 +113,14 @@ fn deleting_a_run_spares_a_users_files_that_are_named_after_it() {
     PieceStore(&files).remove_runs(&[Tombstone { run, copies: 2 }].into_iter().collect()).unwrap();
     assert_eq!(files.list().unwrap(), theirs);
 }
+
+#[test]
+fn a_deletion_that_the_disk_refuses_is_left_to_do() {
+    let files = disk_with(&[&manifest(2, 50)]);
+    let deleted = [Tombstone { run: HISTORY.run, copies: 2 }].into_iter().collect();
+    for refuses in [true, false] {
+        files.refuses_deletions.set(refuses);
+        assert_eq!(PieceStore(&files).remove_runs(&deleted).unwrap().contains(HISTORY.run), refuses);
+    }
+    assert!(files.list().unwrap().is_empty());
+}

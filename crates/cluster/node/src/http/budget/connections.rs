@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
 use super::{OnDrop, guarded};
@@ -74,6 +74,8 @@ impl Connections {
 pub(in crate::http) struct Connection {
     activity: Mutex<Activity>,
     is_cut: watch::Sender<bool>,
+    /// Wakes its waiters whenever the socket has been given all that HTTP and TLS had buffered.
+    pub(in crate::http) flushed: Notify,
 }
 
 struct Activity {
@@ -113,7 +115,11 @@ impl Connection {
             written_bytes: 0,
             moved_at: now,
         };
-        Arc::new(Self { activity: activity.into(), is_cut: watch::Sender::new(false) })
+        Arc::new(Self {
+            activity: activity.into(),
+            is_cut: watch::Sender::new(false),
+            flushed: Notify::new(),
+        })
     }
 
     /// The connection is at work until the result is dropped.

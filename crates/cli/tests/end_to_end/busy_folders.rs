@@ -1,0 +1,88 @@
+//! What other commands say of a folder while its own is starting, stopping or looking for its cluster.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::json;
+use tidewarp_results::{Folder, Writer};
+
+use crate::cluster::Machines;
+use crate::rig::{PHOLD, Rig, SLOWLY};
+
+#[test]
+fn a_run_that_is_yet_to_be_submitted_is_at_work() {
+    let rig = Rig::new();
+    let (expected, machines) = (rig.sequential(PHOLD), Machines::start(&rig));
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} {} --out out", machines.through(0)));
+    rig.wait_for_parts(&mut run, "out", 1);
+    run.process().signal(Signal::KILL);
+    run.wait();
+    let id = rig.json("out/run.json")["engine"]["cluster"]["job"]["run"].clone();
+    rig.edit("out/run.json", |it| {
+        it["engine"]["cluster"]["job"]["run"] = json!(tidewarp_checkpoint::RunId(7))
+    });
+    let command = Writer::reopen(&rig.path("out")).unwrap();
+    assert_eq!(rig.status("out")["state"], "running");
+    let mut follower = rig.start("follow out");
+    sleep(Duration::from_secs(1));
+    let mut request = rig.json("out/run.json");
+    request["engine"]["cluster"]["job"]["run"] = id;
+    command.write("run.json", request.to_string().as_bytes()).unwrap();
+    assert!(follower.exits_with(0).stdout == expected.tables[0]);
+}
+
+#[test]
+fn cancel_returns_once_the_folder_can_be_resumed() {
+    let rig = Rig::new();
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --out out"));
+    rig.wait_for_parts(&mut run, "out", 1);
+    rig.ok("cancel out");
+    assert!(!Folder::at(rig.path("out")).is_in_use().unwrap());
+    assert_eq!(rig.json("out/summary.json")["state"], "stopped");
+}
+
+#[test]
+fn a_signal_that_comes_twice_at_once_stops_the_run_in_order() {
+    let rig = Rig::new();
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --out out"));
+    rig.wait_for_parts(&mut run, "out", 1);
+    run.process().signal(Signal::TERM);
+    sleep(Duration::from_millis(2));
+    run.process().signal(Signal::TERM);
+    run.exits_with(3);
+    assert_eq!(rig.json("out/summary.json")["state"], "stopped");
+}
+
+#[test]
+fn a_host_that_has_gone_to_another_cluster_is_passed_over() {
+    let rig = Rig::new();
+    let (expected, mut machines) = (rig.sequential(PHOLD), Machines::start(&rig));
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} {} --out out", machines.through(0)));
+    rig.wait_for_parts(&mut run, "out", 1);
+    run.interrupt();
+    machines.agents[0].process().signal_family(Signal::KILL);
+    machines.agents[0].wait();
+    let host = &machines.hosts[0];
+    let _stranger =
+        rig.start(&format!("agent --hosts {host} --credentials keys --address {host} --data other"));
+    rig.ok(&format!("runs {}", machines.through(0)));
+    rig.ok("resume out");
+    rig.assert_results("out", &expected);
+}
+
+#[test]
+fn one_agent_that_can_only_name_the_hosts_is_enough() {
+    let rig = Rig::new();
+    let (mut machines, _etcd) = Machines::with_operators_etcd(&rig);
+    rig.ok(&format!("run {PHOLD} {} --out out", machines.through(0)));
+    machines.agents[2].process().signal_family(Signal::KILL);
+    machines.agents[2].wait();
+    let (hosts, host) = (machines.hosts.join(","), &machines.hosts[2]);
+    let _cut_off = rig.start(&format!(
+        "agent --hosts {hosts} --credentials keys --address {host} --data {host} --etcd http://{host}:2379"
+    ));
+    for command in ["runs", "status"] {
+        assert!(rig.ok(&format!("{command} {} --wait 30s", machines.through(2))).contains("finished"));
+    }
+}
