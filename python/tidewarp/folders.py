@@ -126,7 +126,7 @@ class Results:
                 break
         if not files:
             raise KeyError(f"{self.path} has no table {name!r}, but has {self.tables}")
-        is_chained = (self.path.parent / "chain.json").exists()
+        is_chained = any((folder / "chain.json").exists() for folder in (self.path, self.path.parent))
 
         def source(file: Path) -> str | pa.Buffer:
             if file == self.path / name / parts.TAIL:

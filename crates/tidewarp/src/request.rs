@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use tidewarp_checkpoint::{HistoryId, Lineage, RunId, Settings};
-use tidewarp_client::KnownCluster;
+use tidewarp_client::{KnownCluster, SettingsPatch};
 use tidewarp_model::Scenario;
 use tidewarp_results::{Folder, Needs, Writer, hex};
 
@@ -63,6 +63,17 @@ pub struct Job {
     pub run: RunId,
     #[serde(with = "tidewarp_format::tolerant")]
     pub settings: Settings,
+    /// Whether this command decides them: it was given `--copies`, or the agents are its own.
+    #[serde(skip)]
+    pub asks_for_copies: bool,
+}
+
+impl Job {
+    /// For a resumption. The run may have been given more copies by other ways than its folder.
+    pub fn patch(&self) -> SettingsPatch {
+        let all = SettingsPatch::of(&self.settings);
+        if self.asks_for_copies { all } else { all.without_copies() }
+    }
 }
 
 impl Engine {

@@ -86,3 +86,33 @@ fn one_agent_that_can_only_name_the_hosts_is_enough() {
         assert!(rig.ok(&format!("{command} {} --wait 30s", machines.through(2))).contains("finished"));
     }
 }
+
+#[test]
+fn a_plain_resume_leaves_the_copies_that_the_run_has_been_given() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --copies 3 {} --out out", machines.through(0)));
+    rig.wait_for_parts(&mut run, "out", 1);
+    run.interrupt();
+    rig.edit("out/run.json", |it| it["engine"]["cluster"]["job"]["settings"]["copies"] = json!(2));
+    rig.ok("resume out");
+    assert_eq!(rig.json("out/run.json")["engine"]["cluster"]["job"]["settings"]["copies"], 3);
+}
+
+#[test]
+fn a_run_that_was_never_submitted_outlasts_a_resume_that_fails() {
+    let rig = Rig::new();
+    let hosts = Machines::new_hosts();
+    rig.ok("credentials keys");
+    let options = format!("--cluster https://{}:7400 --credentials keys --copies 3 --patience 2s", hosts[0]);
+    let mut run = rig.start(&format!("run {PHOLD} --workers 3 {options} --out out"));
+    run.wait_until("the request is saved", || rig.path("out/run.json").exists().then_some(()));
+    drop(run);
+    let start = |at: usize| rig.start(&crate::hosting::agent_line(&hosts, at, &hosts[at]));
+    let mut agents = Vec::from([0, 1, 2].map(start));
+    crate::rig::poll(|| rig.start("runs out").wait().stderr.is_empty().then_some(())).unwrap();
+    agents.pop();
+    rig.start("resume out").exits_with(3);
+    agents.push(start(2));
+    rig.ok("resume out --patience 60s");
+}

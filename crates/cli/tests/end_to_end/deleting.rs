@@ -44,7 +44,10 @@ fn a_finished_folder_that_has_since_been_harmed_keeps_every_named_run() {
         [&|| fs::remove_file(&parts[2]).unwrap(), &|| _ = fs::copy(&parts[0], &parts[1]).unwrap(), &|| {
             fs::remove_file(rig.path("out/summary.json")).unwrap()
         }];
-    for harm in harms {
+    let edit = |key: &str, value: serde_json::Value| rig.edit("out/summary.json", |it| it[key] = value);
+    let edits: [&dyn Fn(); 2] =
+        [&|| edit("digest", "0123456789abcdef".into()), &|| edit("rows", serde_json::json!({"events": 7}))];
+    for harm in harms.into_iter().chain(edits) {
         harm();
         rig.start("delete whole out").exits_with(2).says("tidewarp resume out");
         rig.ok("resume out");
@@ -115,4 +118,22 @@ fn tombstones_that_cannot_be_read_are_filled_anew_but_only_while_others_have_the
     spoil();
     rig.start(&line).exits_with(1).says("cannot read the file `catalog-");
     assert!(segments().iter().all(|file| file.is_dir()));
+}
+
+#[test]
+fn a_stopped_run_is_not_given_up_while_a_host_that_may_have_more_is_unheard() {
+    let rig = Rig::new();
+    let mut machines = Machines::start(&rig);
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --copies 3 {} --out out", machines.through(0)));
+    rig.wait_for_parts(&mut run, "out", 1);
+    run.interrupt();
+    machines.agents.iter().for_each(|agent| agent.process().signal_family(Signal::KILL));
+    machines.agents.clear();
+    let start = |at: usize| rig.start(&crate::hosting::agent_line(&machines.hosts, at, &machines.hosts[at]));
+    let _two = [0, 1].map(start);
+    rig.start("delete out").exits_with(2).says("has not been heard from");
+    let _third = start(2);
+    poll(|| (!rig.start("runs out").wait().stderr.contains("has not been heard from")).then_some(()))
+        .unwrap();
+    rig.ok("delete out");
 }

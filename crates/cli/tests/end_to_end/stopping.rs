@@ -64,7 +64,10 @@ fn ctrl_c_as_a_study_is_resumed_does_not_pass_over_its_run_on_the_cluster() {
     let rig = Rig::new();
     rig.ok("example town");
     rig.ok(&format!("{STUDY} --workers 2 --out out"));
-    rig.edit("out/chain-record.json", |record| record["runs"] = json!([]));
+    rig.edit("out/chain-record.json", |record| {
+        let first = record["runs"][0]["name"].as_str().unwrap().to_owned();
+        (record["runs"], record["begun"]) = (json!([]), json!({ first: tidewarp_checkpoint::RunId(7) }));
+    });
     let _silent = with_a_silent_cluster(&rig, "chain.json");
     // The first two files are its request, and by the third it watches for signals.
     let mut strace = Command::new("strace");

@@ -52,6 +52,18 @@ impl SettingsPatch {
         Self::of(&Settings::default()).0.keys().all(|key| self.0.contains_key(key))
     }
 
+    /// The same, but it may leave out `copies`.
+    pub fn is_whole_but_for_copies(&self) -> bool {
+        Self::of(&Settings::default()).without_copies().0.keys().all(|key| self.0.contains_key(key))
+    }
+
+    /// Leaves the run as many copies as it has.
+    #[must_use]
+    pub fn without_copies(mut self) -> Self {
+        self.0.remove("copies");
+        self
+    }
+
     pub fn laid_over(&self, settings: &Settings) -> serde_json::Result<Settings> {
         let Self(mut all) = Self::of(settings);
         all.extend(self.0.clone());

@@ -15,7 +15,7 @@ mod watch;
 pub use agents::{Agents, KnownCluster, Trust};
 pub use collect::collect;
 pub use run::{Run, RunList};
-pub use tidewarp_api::{Adoption, AgentStatus, ForeignRun, RunStatus, UNLABELLED};
+pub use tidewarp_api::{Adoption, AgentStatus, ForeignRun, RunStatus, SettingsPatch, UNLABELLED};
 pub use watch::{SavedRows, Watch};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]

@@ -106,7 +106,12 @@ impl Run {
     }
 
     /// `dead` names hosts whose etcd members are gone for good.
-    pub async fn resume(&self, settings: &Settings, recompute: bool, dead: &[String]) -> Result<(), Error> {
+    pub async fn resume(
+        &self,
+        settings: SettingsPatch,
+        recompute: bool,
+        dead: &[String],
+    ) -> Result<(), Error> {
         if !dead.is_empty() {
             self.agents.check_none_answers(dead).await?;
             let body = serde_json::to_vec(&Declaration { dead: dead.into() }).map_err(Error::local)?;
@@ -119,11 +124,7 @@ impl Run {
             };
             self.ask_if_known(&question).await?;
         }
-        self.post(
-            "/resume",
-            &Resumption { settings: Some(SettingsPatch::of(settings)), recompute, dead: dead.into() },
-        )
-        .await
+        self.post("/resume", &Resumption { settings: Some(settings), recompute, dead: dead.into() }).await
     }
 
     /// Leaves a finished run that was [held](Settings::held) to the agents' `--keep`.

@@ -6,10 +6,24 @@ use tidewarp_model::{ModelSpec, Table};
 use tidewarp_rows::{PartSizes, RowDigest, RowsError, count_rows_in, encode_part, read_words};
 
 use crate::reading::tail_of;
-use crate::{Error, Folder, State, Summary, is_plain_name, part_name};
+use crate::{Error, Folder, State, Summary, Writer, is_plain_name, part_name};
 
 /// Their names have six digits.
 const MOST_PARTS: usize = 1_000_000;
+
+impl Writer {
+    /// For parts that make up the summary's digest. If it miscounts their rows, it is mended, and its file is withdrawn.
+    pub fn recount(&self, tables: &[Table], summary: &mut Summary) -> Result<(), Error> {
+        for Table { name, .. } in tables {
+            let rows = self.rows_of(name)?;
+            if let Some(counted) = summary.rows.get_mut(name).filter(|counted| **counted != rows) {
+                *counted = rows;
+                self.withdraw_summary()?;
+            }
+        }
+        Ok(())
+    }
+}
 
 impl Folder {
     /// The parts and tails that the folder lacks, of those that a summary counts or that lie before a later part or

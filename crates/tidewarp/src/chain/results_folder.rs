@@ -136,8 +136,10 @@ pub(super) fn run_into(
         && summary.digest == run.digest
         && folder.append_finished_parts(&spec.tables, summary)?
     {
+        let mut summary = summary.clone();
+        folder.recount(&spec.tables, &mut summary)?;
         let is_stale = set_aside_stale_report(&folder, models.hooks(&request.scenario).report_files())?;
-        unless_stopped(complete(&folder, &spec, summary.clone())?)?;
+        unless_stopped(complete(&folder, &spec, summary)?)?;
         if is_stale {
             report_on(&folder, ruled, spec);
         }

@@ -7,7 +7,7 @@ use tidewarp_results::{Audit, Folder, State, Summary, hex};
 
 use crate::Chain;
 use crate::audit::lacking;
-use crate::distributed::block_on;
+use crate::distributed::{block_on, summarise};
 use crate::exit::{Exit, from_client};
 use crate::options::{AgentsOptions, run_in_url};
 use crate::progress::say;
@@ -64,7 +64,12 @@ async fn check_nothing_is_lost(run: &Run, folder: &Folder) -> anyhow::Result<()>
         Ok(manifest) if manifest.outcome == Outcome::Running => {
             return Err(Exit::BadInput.because(format!("run {id} is running or queued; cancel it first")));
         }
-        Ok(manifest) => lack_by_manifest(folder, &manifest, finished.is_some()),
+        Ok(manifest) => match doubt_of(run, &manifest).await? {
+            None => lack_by_manifest(folder, &manifest, finished.as_ref()),
+            Some(doubt) => {
+                finished.as_ref().map_or(Ok(Some(doubt)), |summary| lack_by_summary(folder, summary))
+            }
+        },
         Err(error) if run.is_deleted_by(&error) => return Ok(()),
         Err(Error::Stopped(reason) | Error::NotFound(reason)) => match &finished {
             Some(summary) => lack_by_summary(folder, summary),
@@ -93,11 +98,21 @@ async fn check_nothing_is_lost(run: &Run, folder: &Folder) -> anyhow::Result<()>
     )))
 }
 
+/// Why a later checkpoint than this one may have been saved.
+async fn doubt_of(run: &Run, manifest: &Manifest) -> anyhow::Result<Option<String>> {
+    if manifest.outcome == Outcome::Finished {
+        return Ok(None);
+    }
+    let unheard = run.agents.runs().await.map_err(from_client)?.unheard;
+    Ok(unheard
+        .map(|hosts| format!("rows may be missing that only {hosts} has, which has not been heard from")))
+}
+
 /// Reads every file, since afterwards there is no other copy to mend one from.
 fn lack_by_manifest(
     folder: &Folder,
     manifest: &Manifest,
-    has_totals: bool,
+    finished: Option<&Summary>,
 ) -> anyhow::Result<Option<String>> {
     if let Some(name) = lacking(folder, &manifest.spec, Some(manifest))?.first() {
         return Ok(Some(format!("{name} is missing or damaged")));
@@ -106,7 +121,13 @@ fn lack_by_manifest(
     if let Some(name) = folder.audit(manifest.spec.tables.iter().map(|table| &table.name))?.strays.first() {
         return Ok(Some(format!("{name} is not known to be the run's")));
     }
-    Ok((manifest.outcome == Outcome::Finished && !has_totals).then(|| "the run's totals are missing".into()))
+    let saved = summarise(manifest, folder, None)?;
+    let results = |it: &Summary| (it.digest_of_all().to_owned(), it.digest.clone(), it.rows.clone());
+    let totals = |it: &Summary| (it.event_digest.clone(), it.events_committed, it.model.clone());
+    let has_totals =
+        finished.is_some_and(|own| results(own) == results(&saved) && totals(own) == totals(&saved));
+    Ok((manifest.outcome == Outcome::Finished && !has_totals)
+        .then(|| "the run's totals are missing or changed".into()))
 }
 
 /// The cluster may have the only other copy. `offered` is the fingerprint of that.

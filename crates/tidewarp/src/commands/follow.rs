@@ -262,7 +262,8 @@ fn stop(
     table: &Table,
 ) -> anyhow::Result<anyhow::Error> {
     let lacks = lacking(folder, spec, None)?;
-    let is_in_doubt = folder.summary()?.is_some_and(|summary| summary.lacks_last_manifest());
+    let is_in_doubt = folder.summary()?.is_some_and(|summary| summary.lacks_last_manifest())
+        || LocalCheckpoints::beyond_the_summary(folder)?.is_incomplete;
     Ok(Exit::Stopped.because(match lacks.iter().find(|name| Path::new(name).starts_with(&table.name)) {
         Some(name) if has_printed_all => {
             format!("{reason}; {name} is missing, so its rows were read from the checkpoints")

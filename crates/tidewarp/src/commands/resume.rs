@@ -170,7 +170,7 @@ fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow
         spec: spec.clone(),
     };
     let reviewer = Reviewer { models, scenario: &run.scenario };
-    if let Some(summary) = whole {
+    if let Some(mut summary) = whole {
         // New copies are recorded only once they are made, or a second try would take them for the run's own.
         if !options.access.cluster.is_empty() && !has_new_copies {
             request.save(&folder, models)?;
@@ -179,6 +179,7 @@ fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow
             // The command was killed just before it wrote them.
             folder.write_timeline(&[])?;
         }
+        folder.recount(&spec.tables, &mut summary)?;
         if options.report.no_report {
             set_aside_stale_report(&folder, models.hooks(&run.scenario).report_files())?;
         }
@@ -287,11 +288,13 @@ impl Options {
             Engine::Sequential => self.engine.check_sequential()?,
             Engine::Local { machines, job } => {
                 job.settings = self.engine.settings(&job.settings)?;
+                job.asks_for_copies = true;
                 let with_data = local_files::agents_with_data(folder).map_err(Exit::BadInput.mark())?;
                 *machines = self.engine.machines_again(&mut job.settings, *machines, with_data)?;
             }
             Engine::Cluster { urls, known, credentials, job } => {
                 job.settings = self.engine.cluster_settings(&job.settings)?;
+                job.asks_for_copies = self.engine.copies.is_some();
                 *credentials = access.credentials(Some(credentials))?;
                 if !access.cluster.is_empty() {
                     urls.clone_from(&access.cluster);

@@ -127,7 +127,16 @@ impl Cluster {
     pub fn attend(&self, id: RunId, order: Order) -> anyhow::Result<Summary> {
         let run = Run { agents: self.agents.clone(), id };
         let Self { job: Job { settings, .. }, engine, advice, folder: home, .. } = self;
-        let follower = RunFollower { run, engine, settings, order, advice, home };
+        let follower = RunFollower {
+            run,
+            engine,
+            settings,
+            patch: self.job.patch(),
+            order,
+            advice,
+            home,
+            is_new: false.into(),
+        };
         self.work_on(id, follower.attend())
     }
 
@@ -146,7 +155,7 @@ impl Cluster {
     pub fn look_after(&self, recompute: bool, dead: &[String], interrupt: &Interrupt) -> anyhow::Result<()> {
         let run = Run { agents: self.agents.clone(), id: self.job.run };
         let errand = async {
-            match run.resume(&self.job.settings, recompute, dead).await {
+            match run.resume(self.job.patch(), recompute, dead).await {
                 // The hosts are declared dead before the run is looked for.
                 Err(Error::NotFound(_)) if !recompute => Ok(()),
                 Ok(()) if recompute => Watch::start(&run).await?.end().await,
@@ -161,7 +170,7 @@ impl Cluster {
         let run = Run { agents: self.agents.clone(), id };
         // That key is then left out, so the run keeps its own.
         let settings = Settings { held: false, ..self.job.settings.clone() };
-        self.run_errand(run.resume(&settings, false, &[]), interrupt)
+        self.run_errand(run.resume(tidewarp_client::SettingsPatch::of(&settings), false, &[]), interrupt)
     }
 
     pub fn delete(&self, id: RunId, interrupt: &Interrupt) -> Result<(), Error> {

@@ -64,6 +64,9 @@ pub struct Order<'a> {
 pub struct RunFollower<'a> {
     pub run: Run,
     pub engine: &'a Engine,
+    pub patch: tidewarp_client::SettingsPatch,
+    /// Whether this command has found that the run had never begun.
+    pub is_new: Cell<bool>,
     pub settings: &'a Settings,
     pub order: Order<'a>,
     /// What to tell a user whose command has lost touch with the run.
@@ -103,19 +106,22 @@ impl RunFollower<'_> {
     }
 
     async fn begin(&self, has_asked: &Cell<bool>) -> Result<Watch, Error> {
-        let Self { run, settings, .. } = self;
+        let Self { run, patch, .. } = self;
         // Until some agent has answered, nothing can have been started.
         run.agents.agent().await?;
         has_asked.set(true);
         match &self.order.start {
             Start::Submit => self.submit(true).await?,
             Start::Resume { recompute, dead, is_replacement, .. } => {
-                match run.resume(settings, *recompute, dead).await {
+                match run.resume(patch.clone(), *recompute, dead).await {
                     Err(Error::NotFound(message)) if !is_replacement && self.may_have_saved() => {
                         return Err(Error::Stopped(format!("every checkpoint is lost: {message}")));
                     }
                     // It was stopped before its submission was answered.
-                    Err(Error::NotFound(_)) => self.submit(false).await?,
+                    Err(Error::NotFound(_)) => {
+                        self.is_new.set(true);
+                        self.submit(false).await?;
+                    }
                     other => other?,
                 }
             }
@@ -157,7 +163,8 @@ impl RunFollower<'_> {
         let is_final = is_lost || matches!(failure, Error::Stopped(_)) && !self.order.interrupt.is_raised();
         let reason = self.explain(failure);
         let mut summary = self.earlier().cloned().unwrap_or_default().stopped(&reason);
-        if !matches!(self.order.start, Start::Submit) && self.withdrawn().is_none() {
+        let never_began = self.is_new.get() && is_final && !is_lost;
+        if !matches!(self.order.start, Start::Submit) && !never_began && self.withdrawn().is_none() {
             // Nothing shows how far the killed command had come. Unless the agents have stopped the run, the folder
             // stays as that left it.
             if !is_final {

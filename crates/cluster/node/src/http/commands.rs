@@ -234,7 +234,7 @@ impl Api {
             Ok(entry) => {
                 let settings = match entry.settings() {
                     Some(settings) => settings,
-                    None if patch.is_whole() => Settings::default(),
+                    None if patch.is_whole_but_for_copies() => Settings::default(),
                     None => match self.manifest(run, entry.manifest).await {
                         Ok(manifest) => manifest.settings.clone(),
                         Err(Absence::Proved) => Settings::default(),

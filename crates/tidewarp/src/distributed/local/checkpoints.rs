@@ -1,5 +1,7 @@
 //! Reads what a local run's agents have saved in its folder, without them.
 
+use std::io::ErrorKind::{NotADirectory, NotFound};
+
 use tidewarp_checkpoint::{Manifest, PieceStore};
 use tidewarp_client::SavedRows;
 use tidewarp_node::RealDisk;
@@ -12,19 +14,25 @@ use crate::request::Request;
 pub struct LocalCheckpoints {
     /// Those that can be read.
     pub manifests: Vec<Manifest>,
+    /// Whether some disk could not be listed, as by anyone but its owner.
+    pub is_incomplete: bool,
     disks: Vec<RealDisk>,
 }
 
 impl LocalCheckpoints {
     pub fn of(folder: &Folder) -> anyhow::Result<Self> {
-        let disks =
-            Vec::from_iter(folder.list(MACHINES)?.iter().map(|it| RealDisk::inside(folder.place(it))));
+        let names = folder.list(MACHINES);
+        let mut is_incomplete = names.is_err();
+        let disks = Vec::from_iter(names.iter().flatten().map(|it| RealDisk::inside(folder.place(it))));
         let (run, mut manifests) = (Request::load(folder)?.engine.job().map(|job| job.run), Vec::new());
         for store in disks.iter().map(|disk| PieceStore(disk)) {
-            let listed = run.and_then(|run| store.contents_of(run).ok()).unwrap_or_default().manifests;
+            let contents = run.map(|run| store.contents_of(run)).transpose();
+            is_incomplete |=
+                contents.as_ref().is_err_and(|it| ![NotFound, NotADirectory].contains(&it.kind()));
+            let listed = contents.ok().flatten().unwrap_or_default().manifests;
             manifests.extend(listed.into_iter().filter_map(|(run, id)| store.manifest(run, id).ok()));
         }
-        Ok(Self { manifests, disks })
+        Ok(Self { manifests, is_incomplete, disks })
     }
 
     /// None, unless the run's command has ended without a summary of the last manifest.
