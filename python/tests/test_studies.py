@@ -112,3 +112,10 @@ def test_the_notebook_shows_progress_and_judges_the_project(tmp_path, monkeypatc
     assert any(re.match("<progress.*iteration +2 ", html) for html in shown)
     assert sum("image/png" in output.get("data", {}) for output in outputs) == 4
     assert not any("ResultWarning" in output.get("text", "") for output in outputs)
+
+
+def test_a_dataset_keeps_its_rows_when_the_study_is_taken_further(town):
+    study = tidewarp.assign(town, out="study", iterations=2, gap=0, sequential=True)
+    iterations = study.dataset("iterations")
+    tidewarp.resume("study", iterations=4)
+    assert iterations.to_table().num_rows == 2

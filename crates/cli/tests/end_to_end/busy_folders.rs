@@ -116,3 +116,20 @@ fn a_run_that_was_never_submitted_outlasts_a_resume_that_fails() {
     agents.push(start(2));
     rig.ok("resume out --patience 60s");
 }
+
+#[test]
+fn follow_says_so_if_it_cannot_read_a_killed_runs_checkpoints() {
+    let rig = Rig::new();
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --out out"));
+    rig.wait_for_parts(&mut run, "out", 1);
+    run.process().signal_family(Signal::KILL);
+    run.wait();
+    // Permissions would not keep root out.
+    for machine in std::fs::read_dir(rig.path("out/machines")).unwrap() {
+        let saved = machine.unwrap().path().join("saved");
+        if std::fs::rename(&saved, saved.with_extension("away")).is_ok() {
+            std::os::unix::fs::symlink("saved", saved).unwrap();
+        }
+    }
+    rig.start("follow out").exits_with(3).says("saved");
+}

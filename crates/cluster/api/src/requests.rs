@@ -34,7 +34,7 @@ pub struct Resumption {
 }
 
 /// Some keys of [`Settings`]. A run keeps its own values of the others.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SettingsPatch(Map<String, Value>);
 
 impl SettingsPatch {

@@ -66,7 +66,8 @@ impl Recovery {
                 enrolment.take_inventory(from, inventory)
             }
             (ToCoordinator::Manifest(manifest), Step::Fetching { findings, awaited, .. }) => {
-                if manifest.history() == self.history && awaited.remove(&manifest.id) {
+                let was_awaited = manifest.history() == self.history && awaited.remove(&manifest.id);
+                if was_awaited {
                     findings.add_manifest(manifest);
                 }
             }
