@@ -4,7 +4,7 @@
     benchmarks/check-gap.py STUDY [TRIPS]
 
 It shares no code with the router. It exits with 1 unless the times of every sampled trip, or of TRIPS of them, are
-the study's to the millisecond, and the sample gives the study's gap.
+the study's to the millisecond, no trip is forgiven more than the reference allows, and the sample gives the study's gap.
 """
 
 import heapq
@@ -52,16 +52,17 @@ def leave(link, now, is_first):
 
 
 def fastest(origin, destination, depart):
-    settled, heap = set(), [(depart, origin)]
+    """Its time, and its links."""
+    settled, heap = set(), [(depart, origin, ())]
     while True:
-        now, node = heapq.heappop(heap)
+        now, node, links = heapq.heappop(heap)
         if node == destination:
-            return now - depart
+            return now - depart, links
         if node not in settled and (node == origin or node not in centroids):
             settled.add(node)
             for link, head in exits[node]:
                 if head not in settled:
-                    heapq.heappush(heap, (leave(link, now, node == origin), head))
+                    heapq.heappush(heap, (leave(link, now, node == origin), head, (*links, link)))
 
 
 def driven(links, depart):
@@ -74,18 +75,35 @@ def driven(links, depart):
 def best(origin, destination, depart, links):
     if origin != destination or not links:
         return fastest(origin, destination, depart)
-    before = fastest(origin, tails[links[-1]], depart)
-    return leave(links[-1], depart + before, before == 0) - depart
+    before, way = fastest(origin, tails[links[-1]], depart)
+    return leave(links[-1], depart + before, before == 0) - depart, (*way, links[-1])
+
+
+def is_close_call(links, depart):
+    """Whether it enters a link within a minute of the first moment at which a closure would catch it."""
+    for position, link in enumerate(links):
+        now, (times, values) = depart + driven(links[:position], depart), marks.get(link, ((), ()))
+        for mark in range(1, len(times)):
+            if times[mark] == times[mark - 1] + 1 and values[mark] > values[mark - 1] and abs(times[mark] - now) <= 60_000:
+                return True
+    return False
+
+
+def judged(trip, origin, destination, depart, links):
+    """Its two times, and the study's doubt of them if that is allowed."""
+    own, (least, way), doubt = driven(links, depart), best(origin, destination, depart, links), sample[trip][2]
+    is_allowed = doubt <= least // 100 or is_close_call(links, depart) or is_close_call(way, depart)
+    return own, least, min(doubt, own - least) if is_allowed else 0
 
 
 def gap(times):
-    return sum(own - best for own, best in times) / max(1, sum(best for _, best in times))
+    return sum(own - best - doubt for own, best, doubt in times) / max(1, sum(best for _, best, _ in times))
 
 
-sample = {trip: (own, best) for trip, own, best in rows("gap_sample.parquet", "trip", "own_ms", "best_ms")}
+sample = {row[0]: row[1:] for row in rows("gap_sample.parquet", "trip", "own_ms", "best_ms", "doubt_ms")}
 chosen = list(sample)[:: max(1, len(sample) // int(sys.argv[2])) if sys.argv[2:] else 1]
 routes = rows("routes", "trip", "origin", "destination", "depart", "links", filters=[("trip", "in", chosen)])
-found = {trip: (driven(links, depart), best(origin, goal, depart, links)) for trip, origin, goal, depart, links in routes}
+found = {route[0]: judged(*route) for route in routes}
 wrong = [trip for trip in chosen if found.get(trip) != sample[trip]]
 claimed = json.loads((study / "study.json").read_text())["gap"]
 print(f"{len(found)} trips give a gap of {gap(found.values()):.4%}; the study says {claimed:.4%}; {len(wrong)} trips differ")

@@ -25,3 +25,11 @@ With those plans left out, 50 of 60 converged, and none of them had a true gap o
 That is the price of counting everyone. The test first asked for nine in ten to converge, which was a guess, and now asks for eight.
 
 Near ties (171 of 200 converged) and tangles (41 of 60) are as they were.
+
+## What the first form of this broke
+
+The allowances were first folded into `own_ms` and `best_ms`, so `benchmarks/check-gap.py` could no longer find those from the study's files. They are now a column of their own, `doubt_ms`, which the script bounds trip by trip.
+
+A town with one bridge lost its verdict on a second. Its base has gaps of 11% to 34% from one iteration to the next, and 1,329 to 1,337 hours in all of them: routes decide only who is first in the queue.
+Steady hours cannot be the excuse, and nor can an effect that dwarfs the gap, since a stuck fork has both. What sets the town apart is that its gap moves widely and its hours do not follow.
+So the gap is weighed by that response, where the iterations show it. The interval still allows for all the hours that drivers could save: 1,232 ± 235.

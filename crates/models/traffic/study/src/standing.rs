@@ -36,7 +36,7 @@ pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -
     let gap = mean(all.iter().map(|iteration| iteration.gap));
     let unfinished = all.iter().map(|iteration| expanded(iteration.unfinished, expansion)).max().unwrap_or(0);
     let [least, most] = TOLERATED_GAPS;
-    let is_tolerated = gap <= (TOLERATED_GOALS * goal).clamp(least, most);
+    let is_tolerated = gap * bearing_of_routes(&all) <= (TOLERATED_GOALS * goal).clamp(least, most);
     // A large network blocks some new fork now and then, however long it goes on.
     let is_blocked =
         4 * all.iter().filter(|it| it.has_unchosen_queues() || it.breaks_bans()).count() > all.len();
@@ -63,6 +63,22 @@ pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -
         return None;
     };
     Some(Doubt { cause, case: Some(case.into()), text: format!("In the {case} case: {text}") })
+}
+
+/// The most that the hours change for each that drivers could still save. It is taken for 1, unless those differ so widely among the
+/// iterations as to show it. Before a town's only bridge it is nearly 0, since routes decide only who is first in the queue.
+/// Steady hours alone show nothing: routes that are stuck have them too.
+fn bearing_of_routes(iterations: &[&Iteration]) -> f64 {
+    let ends = |hours: fn(&Iteration) -> f64| {
+        [f64::min, f64::max].map(|end| iterations.iter().map(|it| hours(it)).reduce(end).unwrap_or(0.0))
+    };
+    let ([fewest, most], [least_excess, most_excess]) =
+        (ends(Iteration::vehicle_hours), ends(Iteration::excess_hours));
+    if most_excess > 2.0 * least_excess {
+        ((most - fewest) / (most_excess - least_excess)).min(1.0)
+    } else {
+        1.0
+    }
 }
 
 #[cfg(test)]
@@ -98,6 +114,18 @@ mod tests {
             step: 0,
             switched: 0,
         }
+    }
+
+    #[test]
+    fn a_large_gap_is_tolerated_only_if_the_hours_are_seen_not_to_follow_it() {
+        let is_doubted = |loadings: [(f64, u64); 2]| {
+            let case =
+                loadings.map(|(gap, hours)| Iteration { gap, travel_ms: hours * 3_600_000, ..iteration(0) });
+            doubt_of("base", 0.01, 1.0, &[&case]).is_some()
+        };
+        assert!(!is_doubted([(0.12, 1329), (0.33, 1337)]));
+        assert!(is_doubted([(0.12, 1329), (0.33, 1500)]));
+        assert!(is_doubted([(0.29, 1329), (0.30, 1329)]));
     }
 
     #[test]
