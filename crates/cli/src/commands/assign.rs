@@ -47,7 +47,7 @@ pub fn assign(options: &Options, models: &Models) -> anyhow::Result<()> {
     let read_counts = |path: &PathBuf| {
         let text =
             std::fs::read(path).with_context(|| format!("{}: cannot read the counts", path.display()))?;
-        Counts::read(&path.display().to_string(), &text, &scenario).and(Ok(text))
+        Counts::read(&path.display().to_string(), &text, &scenario).inspect(warn_of_counts).and(Ok(text))
     };
     let counts = options.counts.as_ref().map(read_counts).transpose().map_err(Exit::BadInput.mark())?;
     let project = options.project.as_ref().map(|path| Project::read(path, &scenario));
@@ -107,4 +107,8 @@ fn rule() -> impl TypedValueParser<Value = Rule> {
         |name: String| Rule::NAMES.into_iter().find(|(known, _)| *known == name).map(|(_, rule)| rule);
     PossibleValuesParser::new(Rule::NAMES.map(|(name, _)| name))
         .try_map(move |name| named(name).ok_or("no such rule"))
+}
+
+pub fn warn_of_counts(counts: &Counts) {
+    counts.warnings().for_each(|warning| tidewarp::note(format_args!("warning: {warning}")));
 }

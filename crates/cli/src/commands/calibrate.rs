@@ -42,7 +42,7 @@ pub fn calibrate(options: &Options, models: &Models) -> anyhow::Result<()> {
     let text = std::fs::read(&options.counts).with_context(|| format!("{file}: cannot read the counts"));
     let counts = text.and_then(|text| Counts::for_calibration(&file, &text, &scenario, options.holdout));
     let calibration = Calibration {
-        counts: counts.map_err(Exit::BadInput.mark())?,
+        counts: counts.inspect(super::assign::warn_of_counts).map_err(Exit::BadInput.mark())?,
         most_change: options.max_change,
         most_rounds: options.rounds,
         asked: asked.without_deadline(),

@@ -21,6 +21,19 @@ fn a_count_is_set_against_its_own_direction() {
         ("link_id,count\nmain,1\n", &[1000.0][..]),
         ("link_id,from_node_id,to_node_id,count\nmain,1,2,1\nmain,2,1,1\n", &[900.0, 100.0]),
         ("link_id,approach,lane,count\nmain,EB,1,1\nmain,EB,2,1\nmain,WB,1,1\n", &[900.0, 100.0]),
+        ("A,B,dir,count\n1,2,A to B,1\n1,2,reverse,1\n1,2,Both directions,1\n", &[900.0, 100.0, 1000.0]),
+        (
+            "screenline,link_id,direction,count\nriver,main,EB,\nriver,main,WB,\nriver,,WB,1\nriver,,,1\n",
+            &[100.0, 1000.0],
+        ),
+        ("screenline,link_id,direction,count\nriver,main,,\nriver,,Eastbound,1\n", &[900.0]),
+        ("screenline,A,B,direction,count\nring,1,2,in,\nring,2,1,out,\nring,,,out,1\n", &[100.0]),
+        ("link_id,Lane No,count\nmain,1,1\nmain,2,1\n", &[1000.0]),
+        ("link_id,date,weather,count\nmain,2030-05-01,dry,1\nmain,2030-05-02,wet,1\n", &[1000.0, 1000.0]),
+        (
+            "link_id,lane,period,count\nmain,1,7-8,1\nmain,2,7-8,1\nmain,1,0700_0715,1\nmain,2,0700_0715,n/a\nmain,1,0715_0730,1\n",
+            &[1000.0],
+        ),
         ("A,B,Volume\n2,1,1\n", &[100.0]),
         ("A,B,dir,count\n1,2,AB,1\n1,2,BA,1\n1,2,Two-way,1\n", &[900.0, 100.0, 1000.0]),
         ("link_id,direction,count\nmain,WB,1\nmain,Eastbound,1\nmain,both,1\n", &[100.0, 900.0, 1000.0]),
@@ -64,4 +77,38 @@ fn all_the_counts_that_cannot_be_placed_are_named_at_once() {
         .says("counts.csv:4: cannot tell which way")
         .says("counts.csv:5: the direction `wb` is against")
         .says("counts.csv:6: class is `truck`");
+}
+
+#[test]
+fn a_count_of_some_unknown_part_is_not_set_against_the_whole() {
+    let rig = study();
+    for (counts, says) in [
+        ("A,B,stunde,count\n1,2,7,1\n2,1,7,1\n", "`stunde` seems to say when"),
+        ("link_id,period,turn,count\nmain,7-8,left,1\nmain,7-8,right,1\n", "`turn` tells apart"),
+        ("link_id,period,spur,count\nmain,7-8,1,1\nmain,7-8,2,1\n", "`spur` tells apart"),
+        ("A,B,direction,count\n1,2,hin,1\n1,2,her,1\n", "cannot tell which way"),
+        ("screenline,link_id,direction,count\nring,main,,\nring,,inbound,1\n", "in this direction"),
+        ("link_id,count (veh/15 min)\nmain,1\n", "nothing says when"),
+    ] {
+        rig.write("study/counts.csv", counts);
+        rig.refuses("report study", says);
+    }
+}
+
+#[test]
+fn a_calibration_heeds_a_weight_of_zero_and_counts_car_pools_as_cars() {
+    let rig = Rig::new();
+    std::fs::create_dir(rig.path("files")).unwrap();
+    rig.write("files/node.csv", "node_id,x_coord,y_coord\n1,0,0\n2,1000,0\n");
+    rig.write("files/link.csv", "link_id,from_node_id,to_node_id,directed,length\nmain,1,2,false,1000\n");
+    rig.write("files/demand.csv", "origin,destination,car,hov2,truck\n1,2,500,100,50\n2,1,100,0,0\n");
+    rig.import("--period 07:00-08:00");
+    rig.assign("", "study");
+    rig.write("counts.csv", "A,B,class,weight,weather,count\n1,2,car,1,dry,600\n2,1,car,0,wet,50\n");
+    rig.start("calibrate study --counts counts.csv --out fitted")
+        .exits_with(0)
+        .says("not used: columns of counts.csv: `weather`");
+    let counts = &rig.json("fitted/calibration.json")["counts"];
+    assert!((counts[0]["before"].as_f64().unwrap() - 600.0).abs() < 1.0, "{counts}");
+    assert!(counts[0]["held_out"] == false && counts[1]["held_out"] == true, "{counts}");
 }

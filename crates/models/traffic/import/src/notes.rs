@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use crate::caveats::{Caveats, Guess, Unit};
 use crate::checks::Check;
+use crate::formats::table::{DecimalMark, Remainders};
 use crate::problem::{InputError, Located, Place, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -24,6 +25,9 @@ pub struct Notes {
     caveats: Caveats,
     tallies: Vec<Tally>,
     files_read: BTreeSet<PathBuf>,
+    /// These two are for every table of the import.
+    pub decimal_mark: Option<DecimalMark>,
+    pub remainders: Remainders,
 }
 
 #[derive(Debug)]
@@ -94,6 +98,7 @@ impl Notes {
 
     /// The remarks, and the rest.
     pub fn finish(mut self) -> (Vec<String>, Caveats) {
+        self.caveats.unused.splice(..0, self.remainders.take());
         for Tally { kind, what, count, first } in std::mem::take(&mut self.tallies) {
             let first = Place { path: file_name(&first.path).into(), ..first };
             let text = format!("{what}: {count} (such as {first})");

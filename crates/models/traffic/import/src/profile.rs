@@ -33,6 +33,10 @@ impl Profile {
         Ok(Self(parts.collect()))
     }
 
+    pub fn parts(&self) -> impl Iterator<Item = Period> {
+        self.0.iter().map(|&(part, _)| part)
+    }
+
     /// The part in which a trip leaves. Trips with consecutive numbers, such as a pair's, follow the weights closely.
     pub fn part_of(&self, trip: u64) -> Period {
         let draw = trip.wrapping_mul(GOLDEN_STEP);

@@ -16,6 +16,7 @@ const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
 /// A small gzipped file can hold a line, or a quotation of many lines, that fills any memory.
 const MOST_HELD_BYTES: u64 = 512 << 20;
+const FIELD_BYTES: usize = 16;
 
 /// The files of the folder being imported.
 pub struct Folder {
@@ -135,6 +136,8 @@ pub struct Input {
     line: u64,
     /// Since the reader last let go of what it had read.
     held_bytes: u64,
+    /// Whether its lines will be split into fields, each of which takes memory however short it is.
+    has_fields: bool,
 }
 
 impl Input {
@@ -160,7 +163,19 @@ impl Input {
             .strip_bom(true)
             .build(bytes);
         let source = Box::new(BufReader::new(text));
-        Ok(Self { path: path.into(), source, text: String::new(), consumed: 0, line: 0, held_bytes: 0 })
+        Ok(Self {
+            path: path.into(),
+            source,
+            text: String::new(),
+            consumed: 0,
+            line: 0,
+            held_bytes: 0,
+            has_fields: false,
+        })
+    }
+
+    pub fn with_fields(self) -> Self {
+        Self { has_fields: true, ..self }
     }
 
     /// Moves to the next line, and says whether there was one.
@@ -206,11 +221,15 @@ impl Input {
             };
             self.line += u64::from(bytes.is_empty() && length > 0);
             bytes.extend_from_slice(&rest[..length]);
+            let fields = if self.has_fields {
+                rest[..length].iter().filter(|byte| matches!(byte, b',' | b';' | b'|' | b'\t' | b' ')).count()
+            } else {
+                0
+            };
             self.source.consume(length);
-            self.held_bytes += length as u64;
+            self.held_bytes += (length + fields * FIELD_BYTES) as u64;
             if self.held_bytes >= MOST_HELD_BYTES {
-                let problem =
-                    format!("a line, row or element has not ended after {} MiB", MOST_HELD_BYTES >> 20);
+                let problem = format!("a line, row or element takes more than {} MiB", MOST_HELD_BYTES >> 20);
                 return Err(io::Error::other(problem));
             }
         }

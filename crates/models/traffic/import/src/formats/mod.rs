@@ -45,6 +45,7 @@ impl Factors {
 }
 
 pub fn read(options: &Options, notes: &mut Notes) -> Result<Dataset> {
+    notes.decimal_mark = options.decimal_mark;
     let extract = options.format == Format::Osm && options.path.is_file();
     let folder = if extract { Folder::around(&options.path)? } else { Folder::open(&options.path)? };
     unused::refuse_options(&folder, options)?;

@@ -17,6 +17,26 @@ pub enum Meaning {
     NoTraffic,
 }
 
+/// How a name stands for a class. Of several statements about a class, that of the earliest kind counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fit {
+    Name,
+    Synonym,
+    /// Such as car pools of three.
+    SmallPart,
+    /// Such as all car pools.
+    Part,
+    Kind,
+    /// It names some of the class, such as heavy trucks where the class is all trucks.
+    Overlap,
+    Traffic,
+}
+
+impl Fit {
+    pub const ALL: [Self; 7] =
+        [Self::Name, Self::Synonym, Self::SmallPart, Self::Part, Self::Kind, Self::Overlap, Self::Traffic];
+}
+
 /// The first line that has a whole name, or else one of its words, gives its meaning. A star stands for any ending.
 const USAGE: [(Meaning, &str); 9] = [
     (
@@ -35,15 +55,38 @@ const USAGE: [(Meaning, &str); 9] = [
         "taxi* tnc* ridehail* rideshar* motorcycle* motorbike* van vans lgv lcv commercial ev av cav",
     ),
     (Meaning::Cars, "auto autos automobile* car cars cardriver pc passenger passengers"),
-    (Meaning::MotorTraffic, "all any motor* vehicle vehicles drive driving driver gp general*"),
+    (Meaning::MotorTraffic, "all any total motor* vehicle vehicles drive driving driver gp general*"),
 ];
 
 /// A name with one of these may mean the opposite of its other words, or more than one of them.
 const NEGATIONS: [&str; 9] = ["no", "not", "non", "except", "but", "and", "or", "notruck", "notrucks"];
 
+/// Each line's names stand for the same vehicles. `truck` is every truck, where `light_truck` is one class.
+const SYNONYMS: [&str; 3] =
+    ["car cars auto autos automobile automobiles", "truck trucks trk hgv freight lorry lorries", "bus buses"];
+const RIDERS: [&str; 5] = ["passenger", "passengers", "pass", "pax", "psgr"];
+/// Beside the name of a vehicle, these say which ones, and leave it a vehicle that is driven all the way.
+const QUALIFIERS: &str = "a as of or and only drove alone free pay toll tolled notoll nontoll single shared pool ride hail share \
+    occupant occupants occupancy light medium med small large private personal company rental electric goods duty unit \
+    multi combination articulated rigid delivery service work business commute commuter commuting leisure other hbw hbo \
+    nhb low mid high income inc vot internal external through";
+
+pub fn words_of(name: &str) -> impl Iterator<Item = &str> + Clone {
+    name.split(|c: char| !c.is_alphanumeric())
+}
+
+fn are_synonyms(one: &str, other: &str) -> bool {
+    let [one, other] = [one, other].map(str::to_lowercase);
+    let is_plural = |long: &str, short: &str| short.len() > 2 && long.strip_suffix('s') == Some(short);
+    one == other
+        || is_plural(&one, &other)
+        || is_plural(&other, &one)
+        || SYNONYMS.iter().any(|line| [&one, &other].iter().all(|name| line.split(' ').any(|it| it == *name)))
+}
+
 fn usual_meaning(name: &str) -> Option<Meaning> {
     let name = name.to_lowercase();
-    let words = Vec::from_iter(name.split(|c: char| !c.is_alphanumeric()));
+    let words = Vec::from_iter(words_of(&name));
     let find = |words: &[&str]| {
         let fits = |pattern: &str| {
             words.iter().any(|word| {
@@ -130,6 +173,59 @@ impl Modes {
         if words.is_empty() { usual_meaning(name) } else { words.into_iter().find_map(usual_meaning) }
     }
 
+    /// How persons travel. Unlike [`Self::meaning`], it takes a name for traffic only if it understands every word.
+    pub fn of_travel(&self, name: &str) -> Option<Meaning> {
+        let (meaning, name) = (self.meaning(name)?, name.to_lowercase());
+        if self.defines(&name) || [Meaning::NoTraffic, Meaning::Buses].contains(&meaning) {
+            return Some(meaning);
+        }
+        let words = Vec::from_iter(words_of(&name));
+        // A `passenger car` is a car. Beside drivers, a `car passenger` makes no further one.
+        let rides = |at: usize| {
+            RIDERS.contains(&words[at]) && words.get(at + 1).is_none_or(|next| usual_meaning(next).is_none())
+        };
+        if (0..words.len()).any(rides) {
+            // A taxi has no row of its own driver.
+            let may_be_a_car = ["driv", "taxi", "tnc", "hail"].iter().any(|part| name.contains(part));
+            return (!may_be_a_car).then_some(Meaning::NoTraffic);
+        }
+        let is_known = |word: &&str| {
+            let stem = word.trim_end_matches(char::is_numeric);
+            stem.is_empty() || self.meaning(word).is_some() || QUALIFIERS.split(' ').any(|it| it == stem)
+        };
+        words.iter().all(is_known).then_some(meaning)
+    }
+
+    /// How closely a name fits a class, if the class is among those that it stands for.
+    pub fn fit(&self, name: &str, class: &Class) -> Option<Fit> {
+        let is_car = class.kind == VehicleKind::Car;
+        let persons = match self.meaning(&class.name) {
+            Some(Meaning::Pools(least)) => class.occupancy.max(least.into()),
+            // The mean of a whole table makes no car pool of it.
+            Some(_) => 1.0,
+            None => class.occupancy,
+        };
+        let is_any_truck = |name: &str| SYNONYMS[1].split(' ').any(|any| self.are_alike(name, any));
+        let (fits, fit) = match self.meaning(name) {
+            _ if self.are_alike(name, &class.name) => (true, Fit::Name),
+            _ if are_synonyms(name, &class.name) => (true, Fit::Synonym),
+            Some(Meaning::MotorTraffic) => (true, Fit::Traffic),
+            Some(Meaning::Cars) => (is_car, Fit::Kind),
+            Some(Meaning::LoneDrivers) => (is_car && persons < 2.0, Fit::Part),
+            Some(Meaning::Pools(least)) => {
+                (is_car && persons >= least.into(), if least > 2 { Fit::SmallPart } else { Fit::Part })
+            }
+            Some(Meaning::Trucks) if is_any_truck(name) => (class.kind == VehicleKind::Truck, Fit::Kind),
+            Some(Meaning::Trucks) => {
+                (class.kind == VehicleKind::Truck && is_any_truck(&class.name), Fit::Overlap)
+            }
+            Some(Meaning::Buses) => (class.kind == VehicleKind::Bus, Fit::Kind),
+            Some(Meaning::NoTraffic) => (class.kind == VehicleKind::Bus && name == "transit", Fit::Overlap),
+            Some(Meaning::SomeCars) | None => return None,
+        };
+        fits.then_some(fit)
+    }
+
     /// Whether trips by this mode are vehicles on the road. Trips by bus are its riders', unless it has a bus's size.
     pub fn is_driven(&self, name: &str) -> Option<bool> {
         let is_large = || self.definitions(name).iter().any(|it| it.size > Some(1.0));
@@ -139,8 +235,11 @@ impl Modes {
     }
 
     pub fn class(&self, name: &str) -> Result<Class, String> {
-        let definitions = self.definitions(name);
+        let mut definitions = self.definitions(name);
         let usual = Class::named(definitions.first().map_or(name, |first| &first.names[0]));
+        if definitions.iter().all(|it| it.size.or(it.occupancy).or(it.value_of_time).is_none()) {
+            definitions.extend(self.0.iter().filter(|it| are_synonyms(&it.names[0], name)));
+        }
         let (kind, persons) = match self.meaning(name) {
             Some(Meaning::Trucks) => (VehicleKind::Truck, 1),
             Some(Meaning::Buses) => (VehicleKind::Bus, 1),

@@ -32,6 +32,8 @@ fn turn_restrictions_are_obeyed() {
         (left, "restriction=no_left_turn", detour),
         (straight, "restriction=only_straight_on", detour),
         (left, "restriction=only_left_turn", shortest),
+        (left, "restriction=no_left_turn_on_red", shortest),
+        ("from=w10,via=n2,to=x11", "restriction=no_left_turn", shortest),
         (by_way, "restriction=no_u_turn", detour),
         ("from=w21,via=w11,to=w12", "restriction=no_u_turn", shortest),
         ("from=w10,via=w11,to=w22", "restriction=only_straight_on", "10-1 11-1 22-1"),
@@ -114,5 +116,59 @@ fn each_class_keeps_to_its_own_roads() {
         let demand = "origin,destination,depart,trip_mode\n1,2,07:00,car\n1,2,07:20,truck\n1,2,07:40,hov2\n";
         let trips = block(tags).with("demand.csv", demand).import(&["--day", "sunday"]).run("");
         assert_eq!(Vec::from_iter(trips.iter().map(|trip| &trip.route)), expected, "{tags}");
+    }
+}
+
+#[test]
+fn a_narrower_tag_overrules_only_what_it_speaks_of() {
+    for (tags, day, expected) in [
+        ("motor_vehicle=no,motor_vehicle:conditional=delivery @ (06:00-11:00)", "monday", ROUND),
+        ("motor_vehicle=no,motor_vehicle:conditional=perhaps @ (06:00-11:00)", "monday", ROUND),
+        ("oneway=-1,oneway:conditional=perhaps @ (06:00-11:00)", "monday", ROUND),
+        ("motor_vehicle:conditional=no @ (06:00-19:00; PH off)", "holiday", DIRECT),
+        ("motor_vehicle:conditional=no @ (06:00-19:00; PH off)", "sunday", ROUND),
+        ("motor_vehicle:conditional=no @ (PH)", "holiday", ROUND),
+        ("oneway=yes,lanes=2,hov=designated,hov:lanes=designated|yes", "monday", DIRECT),
+        ("oneway=yes,lanes=2,hov=designated,lanes:hov=1", "monday", DIRECT),
+        ("oneway=yes,lanes=2,hov=designated,lanes:hov=2", "monday", ROUND),
+    ] {
+        assert_eq!(block(tags).import(&["--day", day]).routes(), [expected], "{tags}");
+    }
+    let trucks = block("maxweight:conditional=3.5 @ (06:00-09:00)").with("demand.csv", "o,d,truck\n1,2,1\n");
+    assert_eq!(trucks.import(&[]).routes(), [ROUND]);
+}
+
+#[test]
+fn a_charge_is_paid_once_by_those_whom_it_is_for() {
+    for (tags, both_ways) in [
+        ("toll:forward=yes,toll:backward=no,charge=3 USD", 3.0),
+        ("toll:forward=yes,charge:forward=3 USD", 3.0),
+        ("toll:conditional=yes @ (16:00-19:00),charge=3 USD", 0.0),
+        ("toll:conditional=yes @ (06:00-09:00),charge=3 USD", 6.0),
+        ("toll:hgv=yes,charge=3 USD", 0.0),
+        ("charge=Rs.50", 100.0),
+        ("charge=$.50", 1.0),
+    ] {
+        assert_eq!(block(tags).import(&[]).tolls("07:00"), [both_ways], "{tags}");
+    }
+    assert_eq!(with_node("barrier=toll_booth,charge=2,direction=forward").import(&[]).tolls("07:00"), [2.0]);
+
+    let (street, toll) = ("highway=primary", "highway=primary,oneway=yes,toll=yes,charge=3 EUR");
+    for booth in ["", "barrier=toll_booth,charge=3 EUR"] {
+        let places =
+            [[0.0, 0.0], [500.0, 0.0], [1500.0, 0.0], [2000.0, 0.0], [1000.0, -20.0], [1000.0, 20.0]];
+        let nodes = Vec::from_iter(
+            (1..).zip(places).map(|(id, place)| (id, place, if id == 2 { booth } else { "" })),
+        );
+        let ways = [
+            (10, vec![1, 2], street),
+            (11, vec![2, 5], toll),
+            (12, vec![5, 3], toll),
+            (13, vec![3, 6, 2], toll),
+            (14, vec![3, 4], street),
+            (15, vec![1, 5], "highway=primary,oneway=yes"),
+        ];
+        // Each carriageway, and the ramp onto one of them.
+        assert_eq!(map(&nodes, &ways, "1,4").import(&[]).tolls("07:00"), [9.0], "{booth}");
     }
 }

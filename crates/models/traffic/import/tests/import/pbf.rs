@@ -52,7 +52,7 @@ pub fn with_relations(nodes: &[Node], ways: &[Way], relations: &[Relation]) -> V
             let id: i64 = member[1..].parse().unwrap();
             lists[0].push(roles.iter().position(|&known| known == role).unwrap() as u8);
             lists[1].extend(signed(id - std::mem::replace(&mut previous, id)));
-            lists[2].push(member.starts_with('w').into());
+            lists[2].push("nwr".find(&member[..1]).unwrap_or(7) as u8);
         }
         let members = (8..).zip(&lists).flat_map(|(number, list)| field(number, list)).collect();
         groups[2].extend(field(4, &[vec![0x08], varint(id), tags(text), members].concat()));

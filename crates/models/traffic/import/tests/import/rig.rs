@@ -9,6 +9,7 @@ use flate2::write::GzEncoder;
 use tempfile::TempDir;
 use tidewarp_import::{ImportedTraffic, InputError, Labels, Options, Summary, import};
 use tidewarp_model::{Model, Scenario, ScenarioError, Time, parse_clock};
+use tidewarp_traffic::rules::Rules;
 
 pub struct Files {
     format: &'static str,
@@ -107,6 +108,22 @@ pub struct Trip {
 impl Import {
     pub fn text(&self, name: &str) -> String {
         fs::read_to_string(self.folder.path().join("out").join(name)).unwrap()
+    }
+
+    pub fn compiled(&self) -> Vec<u8> {
+        fs::read(self.folder.path().join("out/network.bin")).unwrap()
+    }
+
+    pub fn rules(&self) -> Rules {
+        self.model("").unwrap().network.rules().clone()
+    }
+
+    /// What each class pays at a time, on all links together.
+    pub fn tolls(&self, clock: &str) -> Vec<f64> {
+        let rules = self.rules();
+        let due = rules.tolls.iter().filter(|toll| toll.hours.contains(at(clock)));
+        let of = |class| due.clone().filter(|toll| toll.classes.has(class)).map(|toll| toll.price).sum();
+        (0..rules.classes.len().max(1) as u8).map(of).collect()
     }
 
     /// The rows of `skipped_trips.csv`.

@@ -133,3 +133,21 @@ fn a_network_among_others_gets_its_own_nodes_and_trips() {
     let import = files.without("Corridor_node.tntp").import(&["--network", "Corridor_net.tntp"]);
     assert!(import.has_note("guess: the nodes are taken to lie where Avenue_node.tntp says"));
 }
+
+#[test]
+fn a_toll_is_in_the_unit_of_its_heading() {
+    let files = |unit: &str, toll: u32| {
+        let heading = format!("~\ttail\thead\tcapacity\tlength\ttime\tb\tpower\tspeed\ttoll ({unit})\t;");
+        Files::new("tntp")
+            .with(
+                "a_net.tntp",
+                format!(
+                    "<NUMBER OF ZONES> 2\n<END OF METADATA>\n{heading}\n1 2 1800 1 1 0.15 4 0 {toll} ;\n"
+                ),
+            )
+            .with("a_trips.tntp", "<END OF METADATA>\nOrigin 1\n2 : 1;\n")
+    };
+    assert_eq!(files("cents", 5).import(&[]).tolls("07:00"), [0.05]);
+    assert_eq!(files("$", 12).import(&[]).tolls("07:00"), [12.0]);
+    assert!(files("cents/mile", 5).refusal(&[]).contains("by distance"));
+}

@@ -106,3 +106,94 @@ fn only_the_modes_that_are_driven_make_traffic() {
         assert_eq!(with(demand).import(&[]).summary.trips, 5, "{demand}");
     }
 }
+
+#[test]
+fn a_mode_is_driven_only_if_all_its_words_say_so() {
+    let beside_drivers =
+        |mode| with(&format!("o,d,trip_mode_name,trips\nA,D,Vehicle driver,5\nA,D,{mode},2\n"));
+    for (mode, expected) in [
+        ("Vehicle passenger", 5),
+        ("Car as passenger", 5),
+        ("Car/van passenger", 5),
+        ("auto_pass", 5),
+        ("Passenger car", 7),
+        ("light truck", 7),
+    ] {
+        assert_eq!(beside_drivers(mode).import(&[]).summary.trips, expected, "{mode}");
+    }
+    for mode in ["Cable car", "DRIVE_LR", "drive_access", "Car driver/passenger"] {
+        assert!(beside_drivers(mode).refusal(&[]).contains(mode));
+    }
+}
+
+#[test]
+fn no_trip_is_counted_twice() {
+    for demand in [
+        "o,d,SOV,HOV2,Total auto,Truck\nA,D,40,12,52,6\n",
+        "o,d,SOV,HOV2,auto,Truck,All motor vehicles\nA,D,40,12,52,6,58\n",
+        "o,d,Total auto,Total truck\nA,D,52,6\n",
+        "o,d,auto,hov2,hov3\nA,D,40,12,6\n",
+        "o,d,car,truck,car_km,auto_occupancy,truck %,car (min)\nA,D,52,6,104,1.2,10,9\n",
+        "o,d,class,trips\nA,D,car,40\nA,D,truck,6\nA,D,total,46\nB,D,total,12\n",
+        "o,d,car_2045,truck_2045\nA,D,52,6\n",
+    ] {
+        assert_eq!(with(demand).import(&[]).summary.trips, 58, "{demand}");
+    }
+    for (demand, says) in [
+        ("o,d,car_2025,car_2045\nA,D,5,7\n", "2025 and for 2045"),
+        ("o,d,car_base,car_future\nA,D,5,7\n", "`car_base`"),
+        ("o,d,forecast_year,trips\nA,D,2025,5\nA,D,2045,7\n", "different cases"),
+        ("o,d,class,trips\nA,D,all,50\nA,D,truck,7\n", "not their sum"),
+        ("o,d,purpose,trips\nA,D,work,5\nA,D,other,2\nA,D,Total,7\n", "their total"),
+    ] {
+        assert!(with(demand).refusal(&[]).contains(says), "{demand}");
+    }
+}
+
+#[test]
+fn times_are_read_whole() {
+    assert_eq!(hours(&with("o,d,period,trips\nA,D,4:00 PM - 6:00,2\n"), &[]), [16, 17]);
+    assert!(with("o,d,start,end,trips\nA,D,0.2917,0.3333,9\n").refusal(&[]).contains("fractions of a day"));
+    assert!(with("o,d,start,end,trips\nA,D,7,8,9\n").import(&[]).has_note("read as hours"));
+    let weighted = with("o,d,depart,weight\nA,D,07:01,100\n").import(&[]);
+    assert!(weighted.has_note("leave within 400 s") && weighted.run("")[99].depart > at("07:07"));
+    let list =
+        |key| format!("periods = {{PM = '16:00-17:00'}}\n[[table]]\nfile = 'demand.csv'\n{key} = 'pm'\n");
+    let files = || with("o,d,am,pm\nA,D,2,1\n");
+    assert_eq!(hours(&files().with("demand.toml", list("column")), &[]), [16]);
+    assert!(
+        files().with("demand.toml", list("matrix")).refusal(&[]).contains("`matrix` would have no effect")
+    );
+}
+
+#[test]
+fn rounding_keeps_every_period_origin_and_pair_within_one_trip() {
+    let pairs = [["A", "B"], ["A", "C"], ["A", "D"], ["B", "D"], ["C", "D"]];
+    for seed in 0..12 {
+        // Half of the tables have the same fractions in every period.
+        let volume = |hour: u64, pair: u64| {
+            (tidewarp_model::hash::mix(1000 * seed + 10 * hour * (seed % 2) + pair) % 12) as f64 / 10.0
+        };
+        let cells = Vec::from_iter(
+            (1..21).flat_map(|hour| (0..).zip(pairs).map(move |(at, pair)| (hour, pair, volume(hour, at)))),
+        );
+        let rows = cells.iter().map(|(hour, [o, d], trips)| format!("{o},{d},{hour},{trips}\n"));
+        let trips = with(&format!("o,d,hour,trips\n{}", String::from_iter(rows))).import(&[]).run("");
+        for (hour, pair, _) in &cells {
+            for (is_timed, ends) in [(true, 0), (true, 1), (true, 2), (false, 0), (false, 1), (false, 2)] {
+                let is_meant = |other: u64, zones: [&str; 2]| {
+                    (!is_timed || other == *hour) && zones[..ends] == pair[..ends]
+                };
+                let given: f64 = cells.iter().filter(|it| is_meant(it.0, it.1)).map(|it| it.2).sum();
+                let made = trips
+                    .iter()
+                    .filter(|it| is_meant(it.depart / at("01:00"), [&it.origin, &it.destination]))
+                    .count();
+                assert!(
+                    (given - made as f64).abs() < 0.99,
+                    "seed {seed}: {made} for {given}, around {hour} {pair:?}"
+                );
+            }
+        }
+    }
+}

@@ -1,13 +1,14 @@
 //! The rows of a file of counts, in the user's ids.
 
 use std::collections::{HashMap, HashSet};
+use std::hash::Hash;
 use std::ops::Range;
 use std::path::Path;
 
 use tidewarp::Time;
 use tidewarp_import::{Column, Errors, InputError, Located, Place, Table, parse_span};
 
-use super::HOUR_MS;
+use super::{HOUR_MS, other_columns};
 
 const COUNTS: [&str; 9] =
     ["count", "counts", "volume", "obs_volume", "observed", "count_volume", "vehicles", "flow", "vol"];
@@ -22,13 +23,9 @@ const BOUNDS: [&str; 8] = ["nb", "sb", "eb", "wb", "northbound", "southbound", "
 const CLASSES: [&str; 8] =
     ["class", "vehicle_class", "veh_class", "vehicle_type", "veh_type", "mode", "mode_type", "agent_type"];
 const EVERY_CLASS: [&str; 5] = ["all", "any", "total", "all vehicles", "vehicles"];
-/// A heading may hold one of the first anywhere, and one of the second only as a word of its own.
-const PARTS_OF_TIME: [&str; 5] = ["time", "period", "hour", "minute", "interval"];
-const WORDS_OF_TIME: [&str; 9] = ["hr", "hh", "hhmm", "tod", "bin", "slot", "peak", "t", "t0"];
-/// These say when a count begins, or beside one of the places, where a link does.
-const BEGINNINGS: [&str; 3] = ["from", "start", "begin"];
+const LANES: [&str; 7] = ["lane", "lane_id", "lane_num", "lane_number", "lane_no", "lane_nr", "lane_index"];
+pub const BEGINNINGS: [&str; 3] = ["from", "start", "begin"];
 const ENDINGS: [&str; 3] = ["to", "end", "until"];
-const PLACES: [&str; 9] = ["node", "id", "name", "street", "road", "x", "y", "lon", "lat"];
 const DAY: Time = 86_400_000;
 
 #[derive(Clone)]
@@ -38,7 +35,7 @@ pub struct Row {
     /// The nodes that the counted vehicles drove from and to.
     pub ends: [Option<String>; 2],
     pub direction: Option<String>,
-    lane: Option<String>,
+    pub lane: Option<String>,
     pub period: Option<Range<Time>>,
     /// Only a link of a screenline may have none.
     pub vehicles: Option<f64>,
@@ -48,23 +45,31 @@ pub struct Row {
     pub weight: f64,
     pub is_held_out: Option<bool>,
     /// What the columns hold that were not read.
-    others: Vec<String>,
+    pub others: Vec<String>,
 }
 
 impl Row {
+    /// Where, when and which vehicles were counted, apart from the lane.
+    pub fn subject(&self) -> impl Eq + Hash + use<> {
+        let Self { link_id, ends, direction, period, class, screenline, .. } = self.clone();
+        (link_id, ends, direction, period, class, screenline)
+    }
+
     /// Otherwise it is for a whole screenline.
     pub fn has_site(&self) -> bool {
         self.screenline.is_none() || self.link_id.is_some() || self.ends != [None, None]
     }
 }
 
-/// The rows that can be read. The others add to `errors`, and one whose count is missing is passed over.
+/// The rows that can be read, and what was not used. The others add to `errors`, and one whose count is missing is
+/// passed over.
 pub fn read(
     file: &Path,
     text: &[u8],
     has_classes: bool,
+    lasts_a_day: bool,
     errors: &mut Errors,
-) -> Result<Vec<Row>, InputError> {
+) -> Result<(Vec<Row>, Vec<String>), InputError> {
     let mut table = Table::of_bytes(file, text, &COUNTS)?;
     let ends = ENDS.map(|names| table.column(names));
     let [link, count] = match ends {
@@ -74,22 +79,23 @@ pub fn read(
     let [direction, class] = [table.column(&DIRECTIONS), table.column(&CLASSES)];
     let [from, to] = [BEGINNINGS, ENDINGS].map(|words| {
         let bare = |heading: &str| heading.replace("time", "").replace("period", "").replace('_', "");
-        table.headings().position(|heading| words.contains(&bare(heading).as_str()))
+        let column = table.headings().position(|heading| words.contains(&bare(heading).as_str()));
+        table.take(column?)
     });
     let span = table.column(&["time_period", "period", "interval", "time"]).filter(|_| from.is_none());
-    let lane = table.column(&["lane", "lane_id", "lane_num", "lane_number"]);
+    let lane = table.column(&LANES);
     let [screenline, weight] = ["screenline", "weight"].map(|name| table.column(&[name]));
     let held_out = table.column(&["held_out", "holdout"]);
     let known =
-        [screenline, weight, held_out, lane, link, count, ends[0], ends[1], direction, class, to, span];
+        [screenline, weight, held_out, lane, link, count, ends[0], ends[1], direction, class, from, to, span];
     let others = Vec::from_iter((0..table.headings().count()).filter(|&at| !known.contains(&Some(at))));
 
-    let mut rows = Vec::new();
+    let (mut rows, rate, mut bounds) = (Vec::new(), table.hours_of_rate(count), HashSet::new());
     errors.keep(table.each_row(|row| {
         let is_missing = |text: &str| ["-", "n/a", "nan"].contains(&text.to_lowercase().as_str());
         let count = count.filter(|_| !row.text(count).is_some_and(is_missing));
         let vehicles = row.amount_in(count)?;
-        if vehicles.is_none() && row.id(screenline).is_none() {
+        if vehicles.is_none() && row.id(screenline).or(row.id(lane)).is_none() {
             return Ok(());
         }
         let own_class = row.text(class).filter(|class| !EVERY_CLASS.contains(&class.to_lowercase().as_str()));
@@ -99,16 +105,18 @@ pub fn read(
         }
         let id = |column| row.id(column).map(String::from);
         let period = period(row, [from, to], span)?;
-        let times = period.as_ref().zip(row.hours_of_rate(count));
+        let times = period.as_ref().zip(rate);
         let times = times.map(|(period, hours)| period.end.abs_diff(period.start) as f64 / HOUR_MS / hours);
         let is_bound = |&at: &usize| {
             row.text(Some(at)).is_some_and(|text| BOUNDS.contains(&text.to_lowercase().as_str()))
         };
-        rows.push(Row {
+        let direction = direction.or(others.iter().copied().find(is_bound));
+bounds.extend(direction);
+rows.push(Row {
             place: row.place(),
             link_id: id(link),
             ends: ends.map(id),
-            direction: id(direction.or(others.iter().copied().find(is_bound))),
+            direction: id(direction),
             lane: id(lane),
             period,
             vehicles: vehicles.map(|vehicles| vehicles * times.unwrap_or(1.0)),
@@ -121,36 +129,35 @@ pub fn read(
         Ok(())
     }));
 
-    // A count whose period was passed over would be set against the whole run.
-    let says_when = |&(other, &column): &(usize, &usize)| {
-        names_time(table.heading(Some(column)))
-            || rows.iter().any(|row| is_time_of_day(&row.others[other]))
-            || numbers_a_series(&rows, other)
-    };
-    if let Some((_, &column)) = others.iter().enumerate().find(says_when).filter(|_| from.is_none()) {
-        let problem = format!("the column `{}` seems to say when the counts were made", table.label(column));
-        if rows.iter().any(|row| row.period.is_none()) {
+    let has_no_period = |row: &Row| row.period.is_none() && row.vehicles.is_some();
+    bounds.into_iter().for_each(|at| _ = table.take(at));
+    let mut unused = table.remainder();
+    match rate.filter(|_| rows.iter().any(has_no_period)) {
+        Some(1.0) => unused.push(
+            "the unit of the hourly counts that have no from and to, which are set against the whole run"
+                .into(),
+        ),
+        Some(hours) if hours < 24.0 || !lasts_a_day => {
+            let problem = format!("the counts are for {hours} h, and nothing says when");
             return Err(table.heading_place().error(problem, "give that as the columns from and to"));
         }
+        _ => {}
     }
-    Ok(with_lanes_added(rows))
+    other_columns::check(&table, &others, &rows)?;
+    Ok((with_lanes_added(rows, &mut unused), unused))
 }
 
-/// Rows that differ only in their lane make one count. One for all lanes stays as it is.
-fn with_lanes_added(rows: Vec<Row>) -> Vec<Row> {
+/// Rows that differ only in their lane make one count, unless a lane has none. One for all lanes stays as it is.
+fn with_lanes_added(rows: Vec<Row>, unused: &mut Vec<String>) -> Vec<Row> {
     let (mut counts, mut sums) = (Vec::<Row>::new(), HashMap::<_, Vec<(usize, HashSet<String>)>>::new());
+    let mut all_lanes = HashMap::<_, HashSet<String>>::new();
+    let road = |row: &Row| Row { period: None, ..row.clone() }.subject();
     for row in rows {
         if let Some(lane) =
             row.lane.clone().filter(|lane| !EVERY_CLASS.contains(&lane.to_lowercase().as_str()))
         {
-            let site = (
-                row.link_id.clone(),
-                row.ends.clone(),
-                row.direction.clone(),
-                row.period.clone(),
-                row.class.clone(),
-            );
-            let sums = sums.entry(site).or_default();
+            all_lanes.entry(road(&row)).or_default().insert(lane.clone());
+            let sums = sums.entry(row.subject()).or_default();
             // A lane that comes again was counted on another day.
             if let Some(at) =
                 sums.iter_mut().find_map(|(at, lanes)| lanes.insert(lane.clone()).then_some(*at))
@@ -162,6 +169,13 @@ fn with_lanes_added(rows: Vec<Row>) -> Vec<Row> {
         }
         counts.push(row);
     }
+    let mut partial = 0;
+    for (at, lanes) in sums.into_values().flatten() {
+        if counts[at].vehicles.is_none() || lanes != all_lanes[&road(&counts[at])] {
+            (counts[at].vehicles, partial) = (None, partial + 1);
+        }
+    }
+    unused.extend((partial > 0).then(|| format!("counts that lack one of their road's lanes: {partial}")));
     counts
 }
 
@@ -176,27 +190,4 @@ fn period(row: &Table, [from, to]: [Column; 2], span: Column) -> Result<Option<R
         (None, None) => Ok(None),
         _ => Err(row.error("only one of from and to is given", "give both, or neither")),
     }
-}
-
-fn names_time(heading: &str) -> bool {
-    let has = |words: &[&str]| heading.split('_').any(|word| words.contains(&word));
-    if PARTS_OF_TIME.iter().any(|part| heading.contains(part)) {
-        return !has(&["travel", "factor"]);
-    }
-    has(&WORDS_OF_TIME) || (has(&BEGINNINGS) && !has(&PLACES))
-}
-
-/// Whether most links have several rows, which numbers in this column tell apart.
-fn numbers_a_series(rows: &[Row], other: usize) -> bool {
-    let sites = || rows.iter().map(|row| (&row.link_id, &row.ends, &row.direction));
-    let pairs = HashSet::<_>::from_iter(sites().zip(rows.iter().map(|row| &row.others[other])));
-    2 * pairs.len() > 3 * HashSet::<_>::from_iter(sites()).len()
-        && rows.iter().all(|row| row.others[other].parse::<f64>().is_ok())
-}
-
-/// Such as `07:15`, `0700_0715`, `7am` or `PM`.
-fn is_time_of_day(cell: &str) -> bool {
-    let shape = cell.to_lowercase().replace(|c: char| c.is_ascii_digit(), "0");
-    let word = shape.trim_matches(['0', ' ']);
-    shape.contains("0:0") || shape == "0000_0000" || shape == "00h00" || word == "am" || word == "pm"
 }

@@ -2,6 +2,7 @@
 
 mod file;
 mod fit;
+mod other_columns;
 mod sites;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,8 +19,8 @@ use tidewarp::{Folder, Scenario, Time};
 use tidewarp_import::{Errors, InputError};
 use tidewarp_model::format_clock;
 use tidewarp_report::Roads;
-use tidewarp_traffic::link_stats_table;
 use tidewarp_traffic::rules::{Class, Classes, VehicleKind};
+use tidewarp_traffic::{Link, link_stats_table};
 
 use crate::names::roads_of;
 
@@ -30,6 +31,9 @@ pub struct Counts {
     pub(crate) all: Vec<Count>,
     /// The real vehicles that each simulated one stands for.
     expansion: f64,
+    /// What the file holds and the counts do without.
+    #[serde(skip)]
+    unused: Vec<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -70,6 +74,10 @@ impl Counts {
     /// A study's report uses the file of this name in its folder.
     pub const NAME: &str = "counts.csv";
 
+    pub fn warnings(&self) -> impl Iterator<Item = String> {
+        self.unused.iter().map(|what| format!("not used: {what}"))
+    }
+
     /// For a study's report.
     pub fn read(file: &str, text: &[u8], scenario: &Scenario) -> Result<Self> {
         let tables = scenario.root()?.get("output").get("tables").or("[link_stats]").list()?;
@@ -96,7 +104,7 @@ impl Counts {
                 .into_iter()
                 .fold(0, u64::wrapping_add)
         };
-        let of_roads = |count: &&mut Count| !says_which && !count.link_id.is_empty();
+        let of_roads = |count: &&mut Count| !says_which && !count.link_id.is_empty() && count.weight > 0.0;
         let draws = BTreeSet::from_iter(counts.all.iter_mut().filter(of_roads).map(|count| draw(count)));
         let first_fitted = draws.iter().nth((holdout * draws.len() as f64) as usize);
         for count in counts.all.iter_mut().filter(of_roads) {
@@ -110,18 +118,24 @@ impl Counts {
     /// Says too whether any row says if it is held out.
     fn of(file: &str, text: &[u8], roads: &Roads, has_classes: bool) -> Result<(Self, bool)> {
         let mut errors = Errors::default();
-        let rows = file::read(file.as_ref(), text, has_classes, &mut errors)?;
+        let lasts_a_day = (roads.span.end - roads.span.start) as f64 >= 16.0 * HOUR_MS;
+        let (rows, unused) = file::read(file.as_ref(), text, has_classes, lasts_a_day, &mut errors)?;
         let sites = Sites::of(&rows, roads);
         let found = Vec::from_iter(
             rows.iter().map(|row| row.has_site().then(|| errors.keep(sites.find(row))).flatten()),
         );
-        let count = |row: &Row, site: &Option<(String, Vec<u32>)>, vehicles| {
-            let members = rows.iter().zip(&found).filter(|(other, _)| other.screenline == row.screenline);
-            let of_screenline = || {
-                BTreeSet::from_iter(members.flat_map(|(_, site)| site).flat_map(|(_, links)| links.clone()))
+        let counted =
+            BTreeSet::from_iter(rows.iter().filter_map(|row| Some(row.class.as_ref()?.to_lowercase())));
+        let count = |row: &Row, site: &Option<(String, Vec<Link>)>, vehicles| {
+            let (link_id, links) = match site {
+                Some((name, links)) => (name.clone(), Vec::from_iter(links.iter().map(|link| link.id))),
+                None => {
+                    let members =
+                        rows.iter().zip(&found).filter(|(other, _)| other.screenline == row.screenline);
+                    let members = members.filter_map(|(other, site)| Some((other, &site.as_ref()?.1)));
+                    (String::new(), sites.across(row, &Vec::from_iter(members))?)
+                }
             };
-            let (link_id, links) =
-                site.clone().unwrap_or_else(|| (String::new(), of_screenline().into_iter().collect()));
             if links.is_empty() {
                 let fix = "give each of its links a row with the same screenline, which needs no count";
                 return Err(row.place.clone().error("no row says which links this screenline crosses", fix));
@@ -129,7 +143,7 @@ impl Counts {
             check_period(row, roads)?;
             let Row { screenline, period, class, weight, is_held_out, .. } = row.clone();
             let (classes, is_held_out) =
-                (classes_of(row, roads)?, is_held_out == Some(true) || weight == 0.0);
+                (classes_of(row, &counted, roads)?, is_held_out == Some(true) || weight == 0.0);
             Ok(Count {
                 link_id,
                 screenline,
@@ -148,7 +162,10 @@ impl Counts {
             Vec::from_iter(placed.filter_map(|(row, site)| errors.keep(count(row, site, row.vehicles?))));
         errors.finish()?;
         ensure!(!all.is_empty(), "{file}: there are no counts in it");
-        Ok((Self { all, expansion: roads.expansion() }, rows.iter().any(|row| row.is_held_out.is_some())))
+        Ok((
+            Self { all, expansion: roads.expansion(), unused },
+            rows.iter().any(|row| row.is_held_out.is_some()),
+        ))
     }
 
     /// One for each screenline, period and class that links of it were counted in.
@@ -196,8 +213,8 @@ impl Counts {
     }
 }
 
-/// The class of that name, or else all of its kind.
-fn classes_of(row: &Row, roads: &Roads) -> Result<Classes, InputError> {
+/// All classes of that kind which the file has not `counted` apart, or else the class of that name.
+fn classes_of(row: &Row, counted: &BTreeSet<String>, roads: &Roads) -> Result<Classes, InputError> {
     let Some(name) = &row.class else { return Ok(Classes::ALL) };
     let kind = match name.to_lowercase().as_str() {
         "car" | "cars" | "auto" | "autos" => Some(VehicleKind::Car),
@@ -205,17 +222,17 @@ fn classes_of(row: &Row, roads: &Roads) -> Result<Classes, InputError> {
         "bus" | "buses" => Some(VehicleKind::Bus),
         _ => None,
     };
-    let tests: [&dyn Fn(&Class) -> bool; 2] =
-        [&|class| class.name.eq_ignore_ascii_case(name), &|class| Some(class.kind) == kind];
-    tests.into_iter().map(|test| roads.rules.classes_where(test)).find(|&it| it != Classes::NONE).ok_or_else(
-        || {
-            let names = Vec::from_iter(roads.rules.classes.iter().map(|class| class.name.as_str()));
-            row.place.clone().error(
-                format!("no trips are of the class `{name}`"),
-                format!("give one of {}, or all", names.join(", ")),
-            )
-        },
-    )
+    let is_meant = |class: &Class| {
+        class.name.eq_ignore_ascii_case(name)
+            || (Some(class.kind) == kind && !counted.contains(&class.name.to_lowercase()))
+    };
+    Some(roads.rules.classes_where(is_meant)).filter(|&it| it != Classes::NONE).ok_or_else(|| {
+        let names = Vec::from_iter(roads.rules.classes.iter().map(|class| class.name.as_str()));
+        row.place.clone().error(
+            format!("no trips are of the class `{name}`"),
+            format!("give one of {}, or all", names.join(", ")),
+        )
+    })
 }
 
 /// It must be made of whole bins.

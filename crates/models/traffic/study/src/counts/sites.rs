@@ -1,6 +1,6 @@
 //! Which links a count was made on: by an id, by their nodes, by a direction, or by several of these.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use tidewarp_import::{BadName, InputError};
 use tidewarp_report::Roads;
@@ -9,7 +9,21 @@ use tidewarp_traffic::Link;
 use super::file::Row;
 use crate::names::links_named;
 
-const BOTH_WAYS: [&str; 7] = ["both", "all", "total", "twoway", "2way", "bothways", "combined"];
+const BOTH_WAYS: [&str; 10] = [
+    "both",
+    "all",
+    "total",
+    "twoway",
+    "2way",
+    "bothways",
+    "combined",
+    "bothdirections",
+    "alldirections",
+    "bidirectional",
+];
+/// From the first of a row's nodes to the second, and back.
+const ALONG: [&str; 4] = ["ab", "atob", "forward", "fwd"];
+const AGAINST: [&str; 5] = ["ba", "btoa", "reverse", "rev", "backward"];
 /// A road that runs more than 60 degrees off a direction may be signed either way.
 const LEAST_COSINE: f64 = 0.5;
 const NODES_FIX: &str = "give the nodes that the vehicles drove from and to, as from_node_id and to_node_id";
@@ -17,8 +31,12 @@ const NODES_FIX: &str = "give the nodes that the vehicles drove from and to, as 
 pub struct Sites<'a> {
     roads: &'a Roads,
     by_id: HashMap<String, Result<Vec<Link>, BadName>>,
-    by_ends: HashMap<[Option<String>; 2], Vec<Link>>,
+    by_ends: HashMap<Ends, Vec<Link>>,
+    /// The single directions that the rows give for each id and pair of nodes.
+    directions: HashMap<(Option<String>, Ends), HashSet<String>>,
 }
+
+type Ends = [Option<String>; 2];
 
 impl<'a> Sites<'a> {
     pub fn of(rows: &[Row], roads: &'a Roads) -> Self {
@@ -29,11 +47,20 @@ impl<'a> Sites<'a> {
                 by_ends.entry(ends_of(&link, roads)).and_modify(|links| links.push(link));
             }
         }
-        Self { roads, by_id: links_named(roads, rows.iter().filter_map(|row| row.link_id.clone())), by_ends }
+        let mut directions = HashMap::<_, HashSet<_>>::new();
+        for row in rows {
+            directions.entry((row.link_id.clone(), row.ends.clone())).or_default().extend(one_way(row));
+        }
+        Self {
+            roads,
+            directions,
+            by_id: links_named(roads, rows.iter().filter_map(|row| row.link_id.clone())),
+            by_ends,
+        }
     }
 
     /// A name for the report, and the links.
-    pub fn find(&self, row: &Row) -> Result<(String, Vec<u32>), InputError> {
+    pub fn find(&self, row: &Row) -> Result<(String, Vec<Link>), InputError> {
         let road = match &row.link_id {
             Some(id) => {
                 self.by_id[id].as_ref().map_err(|bad| row.place.clone().error(bad, "correct the link_id"))?
@@ -56,11 +83,12 @@ impl<'a> Sites<'a> {
                 .clone()
                 .error(format!("no link{link} runs from {from} to {to}"), NODES_FIX));
         };
-        let direction = row.direction.as_ref().map(|text| text.to_lowercase().replace([' ', '-', '_'], ""));
+        let direction = direction_of(row);
         match direction.as_deref() {
             Some(both) if BOTH_WAYS.contains(&both) => links = self.either_way(&first, row, road),
             // The nodes only name the road then.
-            Some("ba") if row.ends != [None, None] => {
+            Some(along) if ALONG.contains(&along) && row.ends != [None, None] => {}
+            Some(back) if AGAINST.contains(&back) && row.ends != [None, None] => {
                 links = self.either_way(&first, row, road);
                 links.retain(|link| link.from != first.from);
             }
@@ -72,6 +100,11 @@ impl<'a> Sites<'a> {
                     let problem =
                         format!("the direction `{direction}` is against that of the link or its nodes");
                     return Err(row.place.clone().error(problem, format!("{NODES_FIX}, and no direction")));
+                } else if !heads(&first)
+                    && self.directions[&(row.link_id.clone(), row.ends.clone())].len() > 1
+                {
+                    // One link has one direction, so some of these rows are for another.
+                    links.clear();
                 }
             }
             None => {}
@@ -85,7 +118,38 @@ impl<'a> Sites<'a> {
             let name = self.roads.link_name(link);
             format!("{} from {} to {}", name.id, name.from, name.to)
         });
-        Ok((name, links.iter().map(|link| link.id).collect()))
+        Ok((name, links))
+    }
+
+    /// Those of a screenline's links that a row for all of it counts. `members` are the rows that name them.
+    pub fn across(&self, row: &Row, members: &[(&Row, &Vec<Link>)]) -> Result<Vec<u32>, InputError> {
+        let (wanted, mut links) = (one_way(row), BTreeSet::new());
+        let stated = BTreeSet::from_iter(members.iter().filter_map(|(member, _)| one_way(member)));
+        for (member, link) in
+            members.iter().flat_map(|&(member, links)| links.iter().map(move |link| (member, link)))
+        {
+            let is_counted = match (&wanted, one_way(member)) {
+                (None, _) => true,
+                (Some(wanted), Some(own))
+                    if stated.contains(wanted) && (own == *wanted || stated.len() == 2) =>
+                {
+                    own == *wanted
+                }
+                (Some(wanted), _) => {
+                    let problem = || {
+                        format!(
+                            "cannot tell whether link `{}` crosses the screenline in this direction",
+                            self.roads.link_name(link).id
+                        )
+                    };
+                    let fix = "give each of its links' rows one of the screenline's two directions";
+                    let cosine = self.cosine(link, wanted).filter(|it| it.abs() > LEAST_COSINE);
+                    cosine.ok_or_else(|| row.place.clone().error(problem(), fix))? > 0.0
+                }
+            };
+            links.extend(is_counted.then_some(link.id));
+        }
+        Ok(links.into_iter().collect())
     }
 
     /// A road's links, with those for the way back, which may have ids of their own.
@@ -112,6 +176,18 @@ impl<'a> Sites<'a> {
     }
 }
 
-fn ends_of(link: &Link, roads: &Roads) -> [Option<String>; 2] {
+fn direction_of(row: &Row) -> Option<String> {
+    row.direction.as_ref().map(|text| {
+        // Alone or before a number, a minus is a direction.
+        let has_letters = text.contains(char::is_alphabetic);
+        text.to_lowercase().replace(|letter| has_letters && " -_>→".contains(letter), "")
+    })
+}
+
+fn one_way(row: &Row) -> Option<String> {
+    direction_of(row).filter(|direction| !BOTH_WAYS.contains(&direction.as_str()))
+}
+
+fn ends_of(link: &Link, roads: &Roads) -> Ends {
     [link.from, link.to].map(|end| Some(roads.intersection_name(end)))
 }

@@ -5,7 +5,8 @@ use super::departures::Departures;
 use super::other_columns::OtherColumns;
 use super::vehicles::Vehicles;
 use super::volumes::{self, VOLUMES, Volume};
-use super::{DemandFile, square};
+use super::{DemandFile, overlaps, square};
+use crate::formats::modes::Meaning;
 use crate::formats::table::Table;
 use crate::notes::{Kind, Notes};
 use crate::od_table::{Group, OdTable};
@@ -34,14 +35,28 @@ pub struct Says {
 }
 
 pub fn read(file: &DemandFile, options: &Options, trips: &mut OdTable, notes: &mut Notes) -> Result<Says> {
-    let mut table = Table::open(&file.path, &ORIGINS, options.decimal_mark)?;
+    let mut table = Table::of_import(&file.path, &ORIGINS, notes)?;
     if table.column(&VOLUMES).is_none_or(|at| table.heading(Some(at)) == "total") && square::fits(&table) {
+        if file.column.is_some() {
+            return Err(table
+                .heading_place()
+                .error("`column` would have no effect on a matrix", "leave it out"));
+        }
         return square::read(table, trips).map(|()| Says::default());
     }
     let ends = table.required_columns([&ORIGINS, &DESTINATIONS])?;
     let mut departures = Departures::find(&mut table, &ends, file, options);
     let mut vehicles = Vehicles::find(&mut table, file, options);
-    let (volumes, lists_trips) = volumes::find(&mut table, file, departures.are_moments())?;
+    let (mut volumes, lists_trips) = volumes::find(&mut table, file, departures.are_moments())?;
+    // A column that the user names is driven, so its heading only tells the class.
+    if let Some(name) = volumes[0].mode.take_if(|_| file.column.is_some())
+        && file.class.is_none()
+        && file.modes.meaning(&name) != Some(Meaning::NoTraffic)
+    {
+        let class = file.class_named(&name, trips, &table.heading_place())?;
+        trips.set_class(class);
+    }
+    let rates = Vec::from_iter(volumes.iter().filter_map(|volume| table.hours_of_rate(volume.column)));
     if lists_trips {
         departures.expect_single_trips();
     }
@@ -78,13 +93,15 @@ pub fn read(file: &DemandFile, options: &Options, trips: &mut OdTable, notes: &m
     })?;
     let says = Says {
         when: departures.are_given(),
-        class: vehicles.are_given() || volumes[0].mode.is_some(),
+        class: vehicles.are_given() || volumes.iter().any(|volume| volume.mode.is_some()),
         one_trip: lists_trips,
     };
-    others.check(&table, &says, &file.modes)?;
-    let rate = volumes.iter().find_map(|volume| table.hours_of_rate(volume.column));
-    departures.settle(rate, trips, notes)?;
+    others.check(&table, &says, !lists_trips && trips.repeated_pairs() > 0, &file.modes)?;
+    departures.settle(rates.first().copied(), trips, notes)?;
     vehicles.finish(&table, notes)?;
-    table.note_unused(notes);
+    if says.class && !lists_trips {
+        overlaps::refuse_years(trips, &table.heading_place())?;
+        overlaps::drop_subtotals(trips, &file.modes, &table.heading_place(), notes)?;
+    }
     Ok(says)
 }

@@ -2,6 +2,7 @@
 //!
 //! What `7` means depends on the other rows, so each text gets a profile at once, and its times at the end.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 
 use tidewarp_model::Time;
@@ -29,6 +30,10 @@ const MINUTE: Time = HOUR / 60;
 /// More are not minutes, of a day and its night.
 const MOST_MINUTES: f64 = 2880.0;
 
+/// The vehicles of a row that gives a moment leave so far apart, at about half of what a lane passes, within a limit.
+const HEADWAY_MS: f64 = 4000.0;
+const LONGEST_SPREAD: Time = 15 * MINUTE;
+
 enum When {
     Span(Period),
     Named(String),
@@ -50,6 +55,8 @@ pub struct Departures<'a> {
     /// Each with its profile, and the first row that has it.
     times: Vec<(u32, When, Place)>,
     largest_volume: f64,
+    /// The largest end that is a plain number, in no stated unit.
+    largest_end: Cell<Option<f64>>,
 }
 
 impl<'a> Departures<'a> {
@@ -72,7 +79,7 @@ impl<'a> Departures<'a> {
             .filter(|_| span.is_none()));
         let column = start.or(span).and_then(|at| table.take(at));
         let heading = if column.is_some() { table.heading(column) } else { "the period" }.to_owned();
-        let stated = table.unit(column).or(heading.rsplit('_').next());
+        let stated = table.unit(column).or(table.unit(end)).or(heading.rsplit('_').next());
         let unit = options.depart_unit.or(stated.and_then(|unit| clap::ValueEnum::from_str(unit, true).ok()));
         let may_be_durations = heading == "time" && options.depart_unit.is_none();
         let (profiles, times, largest_volume) = Default::default();
@@ -88,6 +95,7 @@ impl<'a> Departures<'a> {
             profiles,
             times,
             largest_volume,
+            largest_end: Cell::default(),
         }
     }
 
@@ -169,7 +177,10 @@ impl<'a> Departures<'a> {
             [start, time(self.end)?].map(|when| match (when, self.unit) {
                 (When::Moment(time), _) => Ok(time),
                 (When::Number(number), Some(unit)) => self.in_unit(number, unit, row),
-                (When::Number(hours @ ..=24.0), None) => self.in_unit(hours, DepartUnit::Hours, row),
+                (When::Number(hours @ ..=24.0), None) => {
+                    self.largest_end.update(|largest| Some(hours.max(largest.unwrap_or(0.0))));
+                    self.in_unit(hours, DepartUnit::Hours, row)
+                }
                 (When::Number(clock @ 1000.0..=2400.0), None) if clock % 100.0 % 15.0 == 0.0 => {
                     self.in_unit(clock, DepartUnit::Clock, row)
                 }
@@ -201,6 +212,17 @@ impl<'a> Departures<'a> {
                 "the numbers headed `time` in {} (--depart-unit)",
                 file_name(&self.file.path)
             ));
+        }
+        if let Some(largest) = self.largest_end.get() {
+            let (heading, file) = (&self.heading, file_name(&self.file.path));
+            if largest < 2.0 {
+                let problem = format!(
+                    "`{heading}` and its ends are at most {largest}, so they may be hours or fractions of a day"
+                );
+                return Err(Place::whole(&self.file.path)
+                    .error(problem, "write times such as 07:30, or give --depart-unit hours"));
+            }
+            notes.guess(format!("`{heading}` of {file} is read as hours after midnight, since its largest end is {largest} (--depart-unit)"));
         }
         let (unit, mut errors) = (self.settle_unit(notes)?, Errors::default());
         let period = |(_, when, place): &(u32, When, Place)| match *when {
@@ -307,6 +329,14 @@ impl<'a> Departures<'a> {
                     self.heading
                 ));
                 step
+            }
+            _ if self.largest_volume >= 2.0 && moments().next().is_some() => {
+                let spread = ((self.largest_volume * HEADWAY_MS) as Time).min(LONGEST_SPREAD);
+                notes.guess(format!(
+"the trips of each row of {} leave within {} s of its `{}`, since a row has up to {:.0} and gives no end",
+file_name(&self.file.path), spread / 1000, self.heading, self.largest_volume
+));
+                spread
             }
             _ => 0,
         }

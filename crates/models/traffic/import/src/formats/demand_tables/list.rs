@@ -49,7 +49,7 @@ impl Entry {
         [self.pce, self.occupancy, self.vot]
     }
 
-    /// A table with figures of its own is a class of its own.
+    /// That of the rows which name none. With figures of its own, a table is a class of its own.
     fn class(&self) -> Option<String> {
         let stem = || plain_name(&self.file).split('.').next().map(String::from);
         let implied = || self.column.clone().or(self.matrix.clone()).or_else(stem);
@@ -108,7 +108,7 @@ pub fn read(path: &Path, notes: &mut Notes) -> Result<Vec<DemandFile>> {
         if list.table.iter().any(|other| other.span().start < start && entry.contradicts(other.as_ref())) {
             return Err(wrong("an earlier table gives this class another pce, occupancy or vot"));
         }
-        Ok(DemandFile {
+        let file = DemandFile {
             path: path.with_file_name("").join(&entry.file),
             matrix: entry.matrix.clone(),
             lookup: entry.lookup.clone(),
@@ -116,11 +116,24 @@ pub fn read(path: &Path, notes: &mut Notes) -> Result<Vec<DemandFile>> {
             period: entry.period.as_deref().map(|text| period(text, start)).transpose()?,
             profile: entry.profile.clone(),
             scale: entry.scale,
-            class: entry.class(),
+            class: entry.class.clone(),
+            implied_class: entry.class(),
+            figures: entry.figures(),
             modes: modes.clone(),
             periods: periods.clone(),
             ..DemandFile::default()
-        })
+        };
+        let takes_column = !file.is_omx() && !plain_name(&file.path).ends_with(".tntp");
+        let keys = [
+            ("matrix", &file.matrix, file.is_omx()),
+            ("lookup", &file.lookup, file.is_omx()),
+            ("column", &file.column, takes_column),
+        ];
+        if let Some((key, ..)) = keys.iter().find(|(_, value, has_effect)| value.is_some() && !has_effect) {
+            let fix = "give `matrix` and `lookup` for an OMX file, and `column` for a CSV file";
+            return Err(at(start).error(format!("`{key}` would have no effect on this file"), fix));
+        }
+        Ok(file)
     };
     list.table.iter().map(file).collect()
 }

@@ -5,6 +5,7 @@ mod departures;
 mod list;
 mod omx;
 mod other_columns;
+mod overlaps;
 mod square;
 mod vehicles;
 mod volumes;
@@ -12,7 +13,7 @@ mod volumes;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use tidewarp_traffic::rules::{Class, ClassId, Rules};
+use tidewarp_traffic::rules::{Class, ClassId, Rules, VehicleKind};
 
 use super::input::{Folder, plain_name};
 use super::modes::{Meaning, Modes};
@@ -40,6 +41,10 @@ pub struct DemandFile {
     pub profile: Vec<f64>,
     pub scale: Option<f64>,
     pub class: Option<String>,
+    /// For the trips whose class nothing else names.
+    pub implied_class: Option<String>,
+    /// The size, occupancy and value of time of its vehicles, whatever class its rows give them.
+    pub figures: [Option<f64>; 3],
     /// It is for a tool that passes over a row with no volume.
     pub may_have_gaps: bool,
     /// The settings list it under a mode that `--modes` names.
@@ -57,10 +62,24 @@ impl DemandFile {
     }
 
     fn class_named(&self, name: &str, trips: &mut OdTable, at: &impl Located) -> Result<ClassId> {
-        let class = self
+        let mut class = self
             .modes
             .class(name)
             .map_err(|problem| at.error(problem, "correct that where it is defined"))?;
+        let is_for_cars =
+            self.class.as_ref().is_some_and(|own| self.modes.meaning(own) == Some(Meaning::Cars));
+        if class.kind == VehicleKind::Car || !is_for_cars {
+            let [size, occupancy, value_of_time] = self.figures;
+            class.size = size.unwrap_or(class.size);
+            class.occupancy = occupancy.unwrap_or(class.occupancy);
+            class.value_of_time = value_of_time.or(class.value_of_time);
+        }
+        // Tables may give namesakes different figures.
+        let (plain, mut number) = (class.name.clone(), 1);
+        while trips.has_another(&class) {
+            number += 1;
+            class.name = format!("{plain}_v{number}");
+        }
         trips
             .class(class)
             .ok_or_else(|| at.error(format!("`{name}` is one class too many"), "merge some classes"))
@@ -153,8 +172,15 @@ fn add(file: &DemandFile, options: &Options, trips: &mut OdTable, notes: &mut No
     let (name, period) = (file_name(&file.path), file.period.or(options.period).unwrap_or(Period::MORNING));
     notes.mark_read(&file.path);
     trips.begin(file.profile_over(period, options)?, file.scale.unwrap_or(1.0), options);
+    let matrix = file.matrix.as_ref().or(options.matrix.as_ref()).filter(|name| {
+        file.is_omx() && matches!(file.modes.meaning(name), Some(Meaning::Trucks | Meaning::Pools(_)))
+    });
     let class = file.class_named(
-        file.class.as_deref().unwrap_or(file.modes.name_for_cars()),
+        file.class
+            .as_ref()
+            .or(file.implied_class.as_ref())
+            .or(matrix)
+            .map_or(file.modes.name_for_cars(), String::as_str),
         trips,
         &Place::whole(&file.path),
     )?;

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use super::columns::Says;
+use super::overlaps::names_a_sum;
 use crate::formats::modes::{Meaning, Modes};
-use crate::formats::table::{Table, parse_span, parse_time_of_day};
+use crate::formats::table::{Table, is_total, parse_span, parse_time_of_day};
 use crate::problem::{Errors, Result};
 
 /// So many different values are enough to tell what a column holds.
@@ -19,12 +20,15 @@ impl OtherColumns {
     }
 
     pub fn look_at(&mut self, row: &Table) {
-        for (at, values) in self.0.iter_mut().filter(|(_, values)| values.len() < MOST_VALUES) {
-            values.extend(row.text(Some(*at)).filter(|&text| !values.contains(text)).map(String::from));
+        for (at, values) in &mut self.0 {
+            let is_new =
+                |&text: &&str| (values.len() < MOST_VALUES || is_total(text)) && !values.contains(text);
+            values.extend(row.text(Some(*at)).filter(is_new).map(String::from));
         }
     }
 
-    pub fn check(self, table: &Table, says: &Says, modes: &Modes) -> Result<()> {
+    /// `has_twins` says whether some rows are told apart by nothing that was read.
+    pub fn check(self, table: &Table, says: &Says, has_twins: bool, modes: &Modes) -> Result<()> {
         let is_time = |text: &String| {
             ["am", "pm"].contains(&text.to_lowercase().as_str())
                 || (text.len() > 5 && parse_span(text).is_some())
@@ -33,17 +37,26 @@ impl OtherColumns {
         let mut errors = Errors::default();
         for (at, values) in self.0.into_iter().filter(|(_, values)| values.len() > 1) {
             let (heading, meanings) =
-                (table.heading(Some(at)), Vec::from_iter(values.iter().map(|it| modes.meaning(it))));
+                (table.heading(Some(at)), Vec::from_iter(values.iter().map(|it| modes.of_travel(it))));
             let is_duration = ["travel", "duration"].iter().any(|part| heading.contains(part));
+            let has_cars = meanings
+                .iter()
+                .flatten()
+                .any(|it| matches!(it, Meaning::Cars | Meaning::LoneDrivers | Meaning::MotorTraffic));
+            let has_others = meanings
+                .iter()
+                .flatten()
+                .any(|it| matches!(it, Meaning::NoTraffic | Meaning::Buses | Meaning::Trucks));
             let (what, fix) = if !says.when && !is_duration && values.iter().any(is_time) {
                 ("times", "head it time_period or depart, or delete it")
-            } else if !says.class
-                && [Meaning::Cars, Meaning::NoTraffic].iter().all(|it| meanings.contains(&Some(*it)))
-                && values.iter().any(|value| value.len() > 1)
-            {
+            } else if !says.class && has_cars && has_others && values.iter().any(|value| value.len() > 1) {
                 ("modes", "head it mode, or delete it")
-            } else if CASES.contains(&heading) {
+            } else if CASES.contains(&heading)
+                || heading.split('_').any(|word| CASES.contains(&word) && (has_twins || word != "year"))
+            {
                 ("cases", "keep the rows of one")
+            } else if has_twins && values.iter().any(|value| names_a_sum(value)) {
+                ("parts, and for their total", "delete the rows of totals")
             } else {
                 continue;
             };

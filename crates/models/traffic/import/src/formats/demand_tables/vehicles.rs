@@ -45,7 +45,11 @@ pub struct Vehicles<'a> {
 
 impl<'a> Vehicles<'a> {
     pub fn find(table: &mut Table, file: &'a DemandFile, options: &'a Options) -> Self {
-        let (mode, class) = (table.column(&MODES), table.column(&CLASSES));
+        let [mode, class] = [&MODES[..], &CLASSES].map(|names| {
+            table
+                .column(names)
+                .or_else(|| names.iter().find_map(|name| table.column(&[&format!("{name}_name")])))
+        });
         Self {
             file,
             mode,
@@ -73,14 +77,22 @@ impl<'a> Vehicles<'a> {
         if let Some(&kind) = self.known.get(mode).and_then(|classes| classes.get(class)) {
             return Ok(kind);
         }
-        let kind = self.work_out(row, mode, class, trips)?;
+        let kind = self.work_out(row, (mode, heading.is_some()), class, trips)?;
         self.known.entry(mode.into()).or_default().insert(class.into(), kind);
         Ok(kind)
     }
 
-    fn work_out(&mut self, row: &Table, mode: &str, class: &str, trips: &mut OdTable) -> Result<Kind> {
+    fn work_out(
+        &mut self,
+        row: &Table,
+        (mode, is_a_heading): (&str, bool),
+        class: &str,
+        trips: &mut OdTable,
+    ) -> Result<Kind> {
         let modes = &self.file.modes;
-        let is_driven = match modes.meaning(mode) {
+        // Whatever else a row says of its trucks, they are driven. A heading may be of their loads or their share.
+        let of_trucks = modes.meaning(mode).filter(|&it| it == Meaning::Trucks && !is_a_heading);
+        let is_driven = match modes.of_travel(mode).or(of_trucks) {
             _ if !self.driven.is_empty() => {
                 self.driven.iter().any(|name| modes.are_alike(name, mode) || modes.are_alike(name, class))
             }
@@ -93,13 +105,16 @@ impl<'a> Vehicles<'a> {
             // Beside drivers, passengers make no further cars.
             _ if mode.eq_ignore_ascii_case("passenger") => modes.defines(mode),
             Some(meaning) => ![Meaning::NoTraffic, Meaning::Buses].contains(&meaning),
-            None => modes.is_driven(mode).unwrap_or_else(|| self.doubt(mode, row)),
+            None => {
+                modes.is_driven(mode).filter(|_| modes.defines(mode)).unwrap_or_else(|| self.doubt(mode, row))
+            }
         };
         if !is_driven {
             return Ok((None, 1.0));
         }
         let listed = self.file.class.as_deref().unwrap_or_default();
-        let names = if modes.meaning(listed) == Some(Meaning::Cars) {
+        let is_truck = |name| modes.meaning(name) == Some(Meaning::Trucks);
+        let names = if modes.meaning(listed) == Some(Meaning::Cars) || (is_truck(mode) && !is_truck(listed)) {
             [class, mode, listed]
         } else {
             [class, listed, mode]
@@ -107,8 +122,8 @@ impl<'a> Vehicles<'a> {
         let name = names.into_iter().find(|name| !name.is_empty()).unwrap_or_default().to_lowercase();
         let class = self.file.class_named(&name, trips, row)?;
         // An activity-based model lists the trip of each person in a car.
-        let shares_a_car =
-            row.heading(self.mode) == MODES[0] && matches!(modes.meaning(mode), Some(Meaning::Pools(_)));
+        let shares_a_car = row.heading(self.mode).starts_with(MODES[0])
+            && matches!(modes.meaning(mode), Some(Meaning::Pools(_)));
         let persons = modes.class(mode).ok().filter(|_| shares_a_car && self.driven.is_empty());
         Ok((Some(class), 1.0 / persons.map_or(1.0, |pool| pool.occupancy.max(1.0))))
     }

@@ -1,6 +1,7 @@
 //! Which of a table's columns count trips.
 
 use super::DemandFile;
+use super::overlaps::may_include;
 use crate::formats::table::{Column, Table, parse_span};
 use crate::problem::Result;
 
@@ -13,9 +14,8 @@ const WEIGHTS: [&str; 4] = ["weight", "trip_weight", "expansion_factor", "trexpf
 const TRIP_IDS: [&str; 5] = ["trip_id", "trip_num", "agent_id", "person_id", "vehicle_id"];
 const PERIODS: [&str; 9] = ["ea", "am", "md", "pm", "nt", "op", "midday", "evening", "night"];
 /// With any of these, a heading that names a mode counts no trips.
-#[rustfmt::skip]
-const MEASURES: [&str; 12] =
-    ["id", "type", "class", "mode", "time", "dist", "distance", "cost", "toll", "share", "pct", "ownership"];
+const MEASURES: &str = "id type class mode time dist distance cost toll share pct percent ownership km miles vmt vkt vht \
+    min mins minutes hours speed occ occupancy pce factor rate ratio tons tonnes fare name";
 
 /// A column of trips, with the mode and the period that its heading names.
 #[derive(Default)]
@@ -29,16 +29,26 @@ pub struct Volume {
 /// The columns, and whether each row is a trip of its own.
 pub fn find(table: &mut Table, file: &DemandFile, has_departures: bool) -> Result<(Vec<Volume>, bool)> {
     let only = |column| vec![Volume { column, ..Volume::default() }];
+    // Among periods `ev` is the evening, and among modes an electric car.
+    let has_periods = table.headings().any(|heading| heading.split('_').any(|word| is_period(word, file)));
     if let Some(name) = &file.column {
         let name = name.to_lowercase().replace([' ', '-'], "_");
-        return Ok((only(table.required_columns([&[&name]])?[0]), false));
+        let [column] = table.required_columns([&[&name]])?;
+        let mut volume =
+            column.and_then(|at| by_its_heading(table, at, file, has_periods)).unwrap_or_default();
+        // A table that says nothing of its time leaves in the morning anyway.
+        volume
+            .period
+            .take_if(|name| file.period.is_some() || (name == "am" && !file.periods.contains_key("am")));
+        return Ok((vec![Volume { column, ..volume }], false));
     }
     // ActivitySim's `trip_count` is that of the tour.
     if TRIP_IDS.map(|name| table.column(&[name])).iter().any(Option::is_some) {
         return Ok((only(table.column(&WEIGHTS).or_else(|| table.column(&["volume", "trips"]))), true));
     }
-    let named =
-        Vec::from_iter((0..table.headings().count()).filter_map(|at| by_its_heading(table, at, file)));
+    let mut named = Vec::from_iter(
+        (0..table.headings().count()).filter_map(|at| by_its_heading(table, at, file, has_periods)),
+    );
     let seems_to_count =
         |heading: &str| heading.split('_').any(|word| VOLUMES.contains(&word) || word == "amount");
     match table.column(&VOLUMES) {
@@ -47,6 +57,7 @@ pub fn find(table: &mut Table, file: &DemandFile, has_departures: bool) -> Resul
         }
         _ if !named.is_empty() => {
             named.iter().flat_map(|volume| volume.column).for_each(|at| _ = table.take(at));
+            mark_totals(&mut named, table, file);
             Ok((named, false))
         }
         _ if let weight @ Some(_) = table.column(&WEIGHTS) => Ok((only(weight), has_departures)),
@@ -58,20 +69,35 @@ pub fn find(table: &mut Table, file: &DemandFile, has_departures: bool) -> Resul
     }
 }
 
+fn is_period(word: &str, file: &DemandFile) -> bool {
+    PERIODS.contains(&word) || file.periods.contains_key(word)
+}
+
+/// `total_auto` is the class `auto`, unless there are other columns that it may add up.
+fn mark_totals(volumes: &mut [Volume], table: &Table, file: &DemandFile) {
+    let says_total = |volume: &Volume| table.heading(volume.column).split('_').any(|word| word == "total");
+    let parts = volumes.iter().filter(|it| !says_total(it)).filter_map(|it| it.mode.as_ref());
+    let parts = Vec::from_iter(parts.map(|mode| file.modes.meaning(mode)));
+    for volume in volumes.iter_mut().filter(|it| says_total(it)) {
+        let meaning = volume.mode.as_ref().and_then(|mode| file.modes.meaning(mode));
+        if parts.iter().any(|&part| may_include(meaning, part)) {
+            volume.mode = Some(volume.mode.as_ref().map_or("total".into(), |mode| format!("total_{mode}")));
+        }
+    }
+}
+
 /// Such as `truck`, `am_car_trips` or `07:00-08:00`.
-fn by_its_heading(table: &Table, at: usize, file: &DemandFile) -> Option<Volume> {
+fn by_its_heading(table: &Table, at: usize, file: &DemandFile, has_periods: bool) -> Option<Volume> {
     if parse_span(table.label(at)).is_some() {
         return Some(Volume { column: Some(at), mode: None, period: Some(table.label(at).into()) });
     }
-    let is_period = |word: &&str| PERIODS.contains(word) || file.periods.contains_key(*word);
-    // Among periods it is the evening, and among modes an electric car.
-    let has_periods = || table.headings().any(|heading| heading.split('_').any(|word| is_period(&word)));
     let words = table.heading(Some(at)).split('_').filter(|word| !VOLUMES.contains(word));
-    let (mut period, mut mode): (Vec<_>, Vec<_>) = words.partition(is_period);
-    if period.is_empty() && has_periods() {
+    let (mut period, mut mode): (Vec<_>, Vec<_>) = words.partition(|word| is_period(word, file));
+    if period.is_empty() && has_periods {
         period.extend(mode.extract_if(.., |word| *word == "ev"));
     }
-    let is_measure = mode.iter().any(|word| MEASURES.contains(word));
+    let is_measure =
+        mode.iter().any(|word| MEASURES.split(' ').any(|it| it == *word)) || table.is_a_measure(at);
     let [period, mode] = [period, mode].map(|words| Some(words.join("_")).filter(|name| !name.is_empty()));
     let is_known =
         mode.as_ref().map_or(period.is_some(), |mode| mode.len() > 1 && file.modes.meaning(mode).is_some());

@@ -18,6 +18,8 @@ use crate::units::HOUR;
 const DAYS: [&str; 8] =
     ["sunday", "monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "holiday"];
 const SET_IDS: [&str; 2] = ["timeday_id", "time_set_id"];
+const TIMES: [&str; 2] = ["start_time", "end_time"];
+const DAY: Time = 24 * HOUR;
 const LAST_MINUTE: Range<Time> = 24 * HOUR - 60_000..24 * HOUR;
 
 type TimeSet = ([bool; 8], Range<Time>);
@@ -32,11 +34,21 @@ impl Calendar {
         let mut sets = HashMap::<_, Vec<_>>::new();
         if let Some(mut table) = open_table(folder, "time_set_definition", &SET_IDS, options, notes)? {
             let [id, times @ ..] = table.required_columns([&SET_IDS, &["start_time"], &["end_time"]])?;
-            let columns = DAYS.map(|day| table.column(&[day]));
+            let columns = DAYS.map(|day| {
+                table.column(&[day, &day[..3], &day[..4], &day[..5], &day[..2], &format!("{day}s")])
+            });
+            // A table that says nothing of days is for all of them.
+            let is_daily =
+                columns == [None; 8] && table.unread_columns().all(|at| table.label(at).is_empty());
+            let today = options.day.unwrap_or(Day::Wednesday) as usize;
+            if !is_daily && columns[today].is_none() {
+                let fix = "give a column for each day from monday to sunday, and for holiday";
+                return Err(table.heading_place().error(format!("there is no column {}", DAYS[today]), fix));
+            }
             table.each_row(|row| {
                 let mut days = [false; 8];
                 for (day, column) in days.iter_mut().zip(columns) {
-                    *day = row.flag_in(column)?.unwrap_or(column.is_none());
+                    *day = row.flag_in(column.or(columns[today]))?.unwrap_or(is_daily);
                 }
                 let [start, end] = times.map(|column| row.time_in(column)?.ok_or_else(|| row.empty(column)));
                 sets.entry(row.required_id(id)?.into()).or_default().push((days, start?..end?));
@@ -46,20 +58,30 @@ impl Calendar {
         Ok(Self { day: options.day, sets })
     }
 
-    pub fn columns(table: &mut Table) -> [Column; 2] {
-        [table.column(&["time_day"]), table.column(&SET_IDS)]
+    pub fn columns(table: &mut Table) -> [Column; 4] {
+        let [own, set] = [table.column(&["time_day"]), table.column(&SET_IDS)];
+        let has_times =
+            own.or(set).is_none() && TIMES.iter().all(|name| table.headings().any(|it| it == *name));
+        let [start, end] = TIMES.map(|name| has_times.then(|| table.column(&[name])).flatten());
+        [own, set, start, end]
     }
 
     /// `None` if the row does not say, and no hours if it is for other days.
     pub fn hours(
         &self,
         row: &Table,
-        [own, set]: [Column; 2],
+        [own, set, start, end]: [Column; 4],
         notes: &mut Notes,
     ) -> Result<Option<Vec<Hours>>> {
         let fix = "write a digit for each day from Sunday, one for holidays, and two times, as in 01111100_0700_0900";
         let sets = match (row.text(own), row.id(set)) {
-            (None, None) => return Ok(None),
+            (None, None) => match (row.time_in(start)?, row.time_in(end)?) {
+                (None, None) => return Ok(None),
+                (from, to) => vec![(
+                    [true; 8],
+                    from.ok_or_else(|| row.empty(start))?..to.ok_or_else(|| row.empty(end))?,
+                )],
+            },
             (Some(text), _) => time_day(text)
                 .map(|it| vec![it])
                 .or(self.sets.get(text).cloned())
@@ -77,14 +99,29 @@ impl Calendar {
                 row,
             );
         }
-        let today = sets.into_iter().filter(|(days, _)| days[self.day.unwrap_or(Day::Wednesday) as usize]);
-        let daily = |Range { start, end }| {
-            Hours::daily(start as u32, if LAST_MINUTE.contains(&end) { 0 } else { end as u32 })
-        };
-        Ok(Some(today.flat_map(|(_, span)| daily(span)).collect()))
+        Ok(Some(sets.into_iter().flat_map(|set| self.in_the_run(set)).collect()))
     }
 
-    pub fn required_hours(&self, row: &Table, columns: [Column; 2], notes: &mut Notes) -> Result<Vec<Hours>> {
+    /// On a run's first two days. A night belongs to the day on which it begins.
+    fn in_the_run(&self, (days, Range { start, end }): TimeSet) -> Vec<Hours> {
+        let today = self.day.unwrap_or(Day::Wednesday);
+        let (start, end) = (start % DAY, if LAST_MINUTE.contains(&end) { 0 } else { end % DAY });
+        if start == end {
+            return Vec::from_iter(days[today as usize].then_some(Hours::ALWAYS));
+        }
+        // These count from the day before.
+        let holds = |&day: &Time| {
+            days[if today == Day::Holiday { today as usize } else { (today as usize + 6 + day as usize) % 7 }]
+        };
+        let on = |day: Time| {
+            let [from, to] = [start, if end < start { end + DAY } else { end }]
+                .map(|time| (time + day * DAY).saturating_sub(DAY) as u32);
+            Hours { from, to }
+        };
+        (0..3).filter(holds).map(on).filter(|hours| hours.from < hours.to).collect()
+    }
+
+    pub fn required_hours(&self, row: &Table, columns: [Column; 4], notes: &mut Notes) -> Result<Vec<Hours>> {
         let missing = || row.error("the row does not say when it holds", "give a time_day or a timeday_id");
         self.hours(row, columns, notes)?.ok_or_else(missing)
     }

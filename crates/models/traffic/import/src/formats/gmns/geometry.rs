@@ -9,7 +9,7 @@ use crate::problem::{Located, Result};
 use crate::roads::Point;
 
 pub fn read_geometry(path: &Path, notes: &mut Notes) -> Result<HashMap<String, Vec<Point>>> {
-    let (mut table, mut shapes) = (Table::open(path, &["geometry_id"], None)?, HashMap::new());
+    let (mut table, mut shapes) = (Table::of_import(path, &["geometry_id"], notes)?, HashMap::new());
     let [id, geometry] = table.required_columns([&["geometry_id"], &["geometry"]])?;
     table.each_row(|table| {
         if let Some(text) = table.text(geometry)

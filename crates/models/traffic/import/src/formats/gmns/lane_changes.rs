@@ -82,6 +82,5 @@ pub fn read<'a>(
         }
         Ok(())
     })?;
-    table.note_unused(notes);
     Ok(())
 }

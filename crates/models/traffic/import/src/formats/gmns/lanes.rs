@@ -58,7 +58,6 @@ pub fn read(
         }
         Ok(())
     })?;
-    table.note_unused(notes);
 
     let mut lists = BTreeMap::<_, Vec<_>>::new();
     for link in &*links {
@@ -97,7 +96,14 @@ impl Layout {
         let lane = |(place, row): (usize, &LaneRow)| {
             let (number, uses) = row.at(time)?;
             let (purpose, admitted) = uses.unwrap_or((Purpose::Traffic, Classes::ALL));
-            Ok(Lane { number, row: Some(place), purpose, admitted, width: f64::from(number >= self.first) })
+            let is_dropped = number == 0 && row.number != 0;
+            Ok(Lane {
+                number,
+                row: Some(place),
+                purpose,
+                admitted,
+                width: f64::from(number >= self.first && !is_dropped),
+            })
         };
         Ok(Section::new(self.rows.iter().enumerate().map(lane).collect::<Result<_>>()?, traffic))
     }
@@ -124,7 +130,15 @@ impl LinkRow {
         };
         if unlisted < 0.0 {
             let least = if is_usual { 0.0 } else { section.general().min(1.0) };
-            section.set_general((section.general() + unlisted).max(least));
+            // The lanes that `link.csv` does not count are the same ones at every time.
+            let all = self.layout.listed(None, self.admitted)?;
+            let mut counted = all.clone();
+            counted.set_general((all.general() + unlisted).max(0.0));
+            for (place, width) in counted.lanes.iter().filter_map(|lane| Some((lane.row?, lane.width))) {
+                let lane = &mut section.lanes[place];
+                lane.width = (lane.width - (all.lanes[place].width - width)).max(0.0);
+            }
+            section.set_general(section.general().max(least));
         }
         let mut free = (1..i8::MAX).filter(|&number| self.layout.rows.iter().all(|row| row.number != number));
         while unlisted > 0.0 {

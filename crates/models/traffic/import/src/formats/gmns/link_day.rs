@@ -3,13 +3,13 @@
 use tidewarp_traffic::rules::{Ban, Classes, Hours, Rules, Toll, Variation};
 
 use super::calendar::{holding, joined, spells};
-use super::link_rules::{LinkRules, Tolls};
+use super::link_rules::LinkRules;
 use super::links::LinkRow;
 use super::queues::{self, Queue};
 use super::section::Side;
 use super::stretches::{Stretch, Stretches};
 use super::units::Units;
-use crate::notes::Notes;
+use crate::notes::{Kind, Notes};
 use crate::options::CapacityPer;
 use crate::problem::{Located, Result};
 use crate::roads::{LANE_CAPACITY, Link};
@@ -39,9 +39,19 @@ impl<'a> LinkDay<'a> {
         notes: &mut Notes,
     ) -> Result<Self> {
         let stretches = Stretches::of(row, &link, units, notes)?;
+        if rules.uses.classes().iter().any(|class| row.tolls.are_in_doubt(class, rules)) {
+            notes.tally(
+                Kind::Guess,
+                "links with several tolls that fit one class, which pays the highest",
+                row,
+            );
+        }
         let at = |time| {
-            let own = own_stretch(row, &link, units, time)?;
+            let mut own = own_stretch(row, &link, units, time)?;
             let mut all = stretches.at(time, &own)?;
+            if stretches.cover_the_link() {
+                own.widen_to_the_narrowest(&all);
+            }
             let narrows = holding(&row.changes, time, |it| Some(()).filter(|()| it.narrows()))?.is_some();
             all.extend((narrows || own.capacity == 0.0 || !stretches.cover_the_link()).then(|| own.clone()));
             let problem = "lanes for different classes merge within this link";
@@ -53,9 +63,10 @@ impl<'a> LinkDay<'a> {
             let factor =
                 holding(&row.changes, time, |it| Some(it.speed? / usual_speed).filter(|it| it.is_normal()))?;
             let toll = |class| {
-                let of = |tolls: &Tolls| rules.price(tolls, class);
-                let own = holding(&row.changes, time, |it| of(&it.tolls))?.or(of(&row.tolls));
-                stretches.toll(time, own.unwrap_or(0.0), of)
+                let own = rules.price(class, &row.tolls, &row.changes, time, |it| &it.tolls)?;
+                stretches.toll(own.unwrap_or(0.0), |it| {
+                    rules.price(class, &it.usual.tolls, &it.changes, time, |it| &it.tolls)
+                })
             };
             Ok(Moment {
                 queues,
@@ -199,5 +210,5 @@ fn own_stretch(row: &LinkRow, link: &Link, units: &Units, time: Option<u32>) -> 
     if let Some(admitted) = admitted.filter(|&it| is_usual && it != row.admitted) {
         section.open_to(admitted, count.unwrap_or(link.lanes));
     }
-    Ok(Stretch { section, admitted: admitted.unwrap_or(row.admitted), capacity, gained: 0.0 })
+    Ok(Stretch { section, admitted: admitted.unwrap_or(row.admitted), capacity, gained: 0.0, pockets: 0.0 })
 }

@@ -1,15 +1,16 @@
 //! A link's allowed uses and tolls, and how other tables change those and its figures through the day.
 
+use std::cell::RefCell;
 use std::collections::HashMap;
 
 use tidewarp_traffic::rules::{Class, Classes, Hours};
 
-use super::calendar::{Calendar, Timed};
+use super::calendar::{Calendar, Timed, holding};
 use super::links::LinkRow;
 use super::uses::Uses;
-use crate::formats::modes::{Meaning, Modes};
+use crate::formats::modes::{Fit, Meaning, Modes};
 use crate::formats::table::{Column, Price, Table};
-use crate::notes::Notes;
+use crate::notes::{Kind, Notes};
 use crate::problem::{Located, Result};
 
 /// The toll for every class, and those for single modes, which DTALite heads `toll_truck`.
@@ -63,14 +64,16 @@ impl Tolls {
         }
     }
 
-    fn of(&self, class: &Class, modes: &Modes) -> Option<Price> {
-        let kind = |name: &str| {
-            modes.meaning(name).map(|it| if it == Meaning::LoneDrivers { Meaning::Cars } else { it })
-        };
-        let own = self.by_mode.iter().find(|(mode, _)| modes.are_alike(mode, &class.name));
-        let akin =
-            || self.by_mode.iter().find(|(mode, _)| kind(mode).is_some() && kind(mode) == kind(&class.name));
-        own.or_else(akin).map(|&(_, price)| price).or(self.for_all)
+    /// Those whose columns fit a class in just this way.
+    fn of(&self, class: &Class, fit: Fit, rules: &LinkRules) -> impl Iterator<Item = Price> {
+        let own = self.by_mode.iter().filter(move |(mode, _)| rules.fit(mode, class) == Some(fit));
+        own.map(|&(_, price)| price).chain(self.for_all.filter(|_| fit == Fit::Traffic))
+    }
+
+    /// Whether the columns that fit a class best give it different prices.
+    pub fn are_in_doubt(&self, class: &Class, rules: &LinkRules) -> bool {
+        let mut prices = Fit::ALL.into_iter().map(|fit| Vec::from_iter(self.of(class, fit, rules)));
+        prices.find(|all| !all.is_empty()).is_some_and(|all| all.iter().any(|price| *price != all[0]))
     }
 }
 
@@ -96,17 +99,55 @@ pub struct LinkRules<'a> {
     bans_by_type: Vec<(String, Classes, Hours)>,
     /// In the currency of values of time.
     toll_unit: f64,
+    /// By the names of a toll's mode and of a class. Every link asks for the same few.
+    fits: RefCell<Vec<(String, String, Option<Fit>)>>,
 }
 
 impl<'a> LinkRules<'a> {
     pub fn new(uses: &'a Uses, bans_by_type: Vec<(String, Classes, Hours)>, tolls_are_cents: bool) -> Self {
-        Self { uses, bans_by_type, toll_unit: if tolls_are_cents { 0.01 } else { 1.0 } }
+        Self {
+            uses,
+            bans_by_type,
+            toll_unit: if tolls_are_cents { 0.01 } else { 1.0 },
+            fits: RefCell::default(),
+        }
     }
 
-    /// `periods` are the hours of the settings' periods, in order.
-    pub fn change_by_period(&self, links: &mut [LinkRow], periods: &[Hours]) -> Result<()> {
+    fn fit(&self, mode: &str, class: &Class) -> Option<Fit> {
+        let mut fits = self.fits.borrow_mut();
+        fits.iter()
+            .find(|known| known.0 == mode && known.1 == class.name)
+            .map(|known| known.2)
+            .unwrap_or_else(|| {
+                // Whoever may use a lane for two may be more, but a price for two is for two.
+                let is_larger =
+                    mode.ends_with('2') && self.uses.modes.meaning(&class.name) == Some(Meaning::Pools(3));
+                let fit = self.uses.modes.fit(mode, class).filter(|&fit| fit != Fit::Part || !is_larger);
+                fits.push((mode.into(), class.name.clone(), fit));
+                fit
+            })
+    }
+
+    /// `periods` are the numbers and hours of the settings' periods.
+    pub fn change_by_period(
+        &self,
+        links: &mut [LinkRow],
+        periods: &[(usize, Hours)],
+        notes: &mut Notes,
+    ) -> Result<()> {
         for link in links {
-            for ((uses, tolls), &hours) in std::mem::take(&mut link.by_period).into_iter().zip(periods) {
+            for ((uses, tolls), number) in std::mem::take(&mut link.by_period).into_iter().zip(1..) {
+                let Some(&(_, hours)) = periods.iter().find(|period| period.0 == number) else {
+                    let mut prices = tolls.by_mode.iter().map(|&(_, price)| price).chain(tolls.for_all);
+                    if uses.is_some() || prices.any(|price| price.amount > 0.0) {
+                        notes.tally(
+                            Kind::Unused,
+                            "links' tolls and uses for periods that have no trips",
+                            link,
+                        );
+                    }
+                    continue;
+                };
                 let admitted = uses.map(|list| self.uses.admitted(&list, link)).transpose()?;
                 let value = Change { admitted, tolls, ..Change::default() };
                 link.changes.push(Timed { place: link.place(), hours: vec![hours], value });
@@ -147,15 +188,26 @@ impl<'a> LinkRules<'a> {
             }
             Ok(())
         })?;
-        table.note_unused(notes);
         Ok(())
     }
 
-    /// In the currency of values of time.
-    pub fn price(&self, tolls: &Tolls, class: &Class) -> Option<f64> {
-        tolls
-            .of(class, &self.uses.modes)
-            .map(|price| price.amount * if price.is_in_cents { 0.01 } else { self.toll_unit })
+    /// What a class pays at a time, in the currency of values of time. A change replaces only the columns that it has.
+    pub fn price<Change>(
+        &self,
+        class: &Class,
+        usual: &Tolls,
+        changes: &[Timed<Change>],
+        time: Option<u32>,
+        tolls_of: impl Fn(&Change) -> &Tolls,
+    ) -> Result<Option<f64>> {
+        let money = |price: Price| {
+            price.amount * price.is_in_cents.map_or(self.toll_unit, |is| if is { 0.01 } else { 1.0 })
+        };
+        let by_fit = |fit| {
+            let of = |tolls: &Tolls| tolls.of(class, fit, self).map(money).reduce(f64::max);
+            holding(changes, time, |change| of(tolls_of(change))).map(|price| price.or(of(usual))).transpose()
+        };
+        Fit::ALL.into_iter().find_map(by_fit).transpose()
     }
 
     pub fn bans_by_type(&self, row: &LinkRow) -> impl Iterator<Item = (Hours, Classes)> {

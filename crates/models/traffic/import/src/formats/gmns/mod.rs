@@ -46,7 +46,7 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let mut settings = Settings::read(folder, notes)?;
     roads.crs = roads.crs.take().or(settings.crs.clone());
     let no_nodes = || Place::whole(&folder.path).error("found no node.csv", "give a folder of GMNS tables");
-    let junctions = read_nodes(&table_named(folder, "node").ok_or_else(no_nodes)?, options, roads, notes)?;
+    let junctions = read_nodes(&table_named(folder, "node").ok_or_else(no_nodes)?, roads, notes)?;
     roads.sort();
 
     let mut uses = Uses::read(folder, settings.modes()?, options, notes)?;
@@ -77,13 +77,13 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     evidence.mark(options.centroids, roads, notes);
 
     let units = Units::settle(&links, &Place::whole(&path), &settings, options, roads, notes)?;
-    let periods = Periods::new(trips.starts(), options);
+    let periods = Periods::new(trips.spans(), options);
     let rules = LinkRules::new(&uses, settings.bans_by_type(&uses, &periods)?, settings.tolls_are_cents);
-    rules.change_by_period(&mut links, &settings.hours_of_periods(&periods))?;
+    rules.change_by_period(&mut links, &settings.hours_of_periods(&periods), notes)?;
     if let Some(table) = open_table(folder, "link_tod", &["link_id"], options, notes)? {
-        rules.read_changes(table.with_speeds_in(units.speed), &mut links, &calendar, notes)?;
+        rules.read_changes(units.apply_to(table), &mut links, &calendar, notes)?;
     }
-    segments::read(folder, &mut links, (&uses, &calendar, units.speed), options, roads, notes)?;
+    segments::read(folder, &mut links, (&uses, &calendar, &units), options, roads, notes)?;
     links::add(&links, &units, &rules, roads, notes)?;
     roads.sort();
     settings.add_events(&periods, roads, notes)?;
@@ -105,13 +105,10 @@ fn open_table(
     folder: &Folder,
     name: &str,
     keys: &'static [&'static str],
-    options: &Options,
+    _options: &Options,
     notes: &mut Notes,
 ) -> Result<Option<Table>> {
-    let path = table_with_rows(folder, name);
-    path.inspect(|path| notes.mark_read(path))
-        .map(|path| Table::open(&path, keys, options.decimal_mark))
-        .transpose()
+    table_with_rows(folder, name).map(|path| Table::of_import(&path, keys, notes)).transpose()
 }
 
 fn table_with_rows(folder: &Folder, name: &str) -> Option<PathBuf> {
@@ -125,14 +122,8 @@ fn table_named(folder: &Folder, table: &str) -> Option<PathBuf> {
 }
 
 /// Gives the ids of those that are said to be no centroids.
-fn read_nodes(
-    path: &Path,
-    options: &Options,
-    roads: &mut Roads,
-    notes: &mut Notes,
-) -> Result<HashSet<String>> {
-    let mut table = Table::open(path, &["node_id"], options.decimal_mark)?;
-    notes.mark_read(path);
+fn read_nodes(path: &Path, roads: &mut Roads, notes: &mut Notes) -> Result<HashSet<String>> {
+    let mut table = Table::of_import(path, &["node_id"], notes)?;
     let [id] = table.required_columns([&["node_id"]])?;
     let x = table.column(&["x_coord", "x", "longitude", "lon"]);
     let y = table.column(&["y_coord", "y", "latitude", "lat"]);
@@ -143,7 +134,7 @@ fn read_nodes(
             (table.text(kind).unwrap_or_default().to_lowercase(), table.flag_in(is_centroid)?);
         let node = Node {
             id: table.required_id(id)?.into(),
-            position: table.number_in(x)?.zip(table.number_in(y)?).map(Into::into),
+            position: table.coordinate_in(x)?.zip(table.coordinate_in(y)?).map(Into::into),
             centroid: is_centroid.unwrap_or(kind.contains("centroid") && !kind.starts_with("no")),
             zone: table.id(zone).map(String::from),
         };
@@ -152,6 +143,5 @@ fn read_nodes(
         }
         roads.add_node(node, table, notes)
     })?;
-    table.note_unused(notes);
     Ok(junctions)
 }

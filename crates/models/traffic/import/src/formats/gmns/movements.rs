@@ -99,7 +99,6 @@ impl Movements {
             movements.ids.entry(id.into()).or_default().extend(turns);
             Ok(())
         })?;
-        table.note_unused(notes);
         Ok(movements)
     }
 
@@ -141,7 +140,6 @@ impl Movements {
             }
             Ok(())
         })?;
-        table.note_unused(notes);
         Ok(())
     }
 

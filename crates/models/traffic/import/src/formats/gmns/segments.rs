@@ -10,6 +10,7 @@ use super::lanes::BOTH_WAYS_FIX;
 use super::link_rules::{TollColumns, Tolls};
 use super::links::LinkRow;
 use super::open_table;
+use super::units::Units;
 use super::uses::Uses;
 use crate::formats::input::Folder;
 use crate::formats::table::{Column, Table};
@@ -17,14 +18,14 @@ use crate::notes::Notes;
 use crate::options::Options;
 use crate::problem::{Located, Place, Result};
 use crate::roads::Roads;
-use crate::units::SpeedUnit;
 
 pub struct Segment {
     pub place: Place,
     id: String,
-    /// Where it begins and ends, and whether that is measured from its link's downstream end.
+    /// Where it begins and ends, in metres, and whether that is measured from its link's downstream end.
     pub span: Option<[f64; 2]>,
     pub is_reversed: bool,
+    pub is_unit_stated: bool,
     pub usual: Terms,
     pub changes: Vec<Timed<Terms>>,
     pub lanes: Vec<LaneRow>,
@@ -47,6 +48,8 @@ pub struct Width {
     pub lanes: f64,
     /// On the left and on the right.
     pub dropped: [f64; 2],
+    /// Those that it adds on the left, which are for turning.
+    pub pockets: f64,
 }
 
 struct Columns([Column; 6], TollColumns);
@@ -72,8 +75,11 @@ impl Columns {
             return Err(row.error(NARROWS_BOTH_WAYS, BOTH_WAYS_FIX));
         }
         Ok(Terms {
-            width: lanes
-                .map(|lanes| Width { lanes, dropped: added.map(|added| (-added.unwrap_or(0.0)).max(0.0)) }),
+            width: lanes.map(|lanes| Width {
+                lanes,
+                dropped: added.map(|added| (-added.unwrap_or(0.0)).max(0.0)),
+                pockets: added[0].unwrap_or(0.0).max(0.0),
+            }),
             capacity,
             speed: row.speed_in(speed)?,
             admitted: row.text(list).map(|list| uses.admitted(list, row)).transpose()?,
@@ -91,18 +97,18 @@ struct Segments(Vec<(usize, Segment)>, HashMap<String, Vec<usize>>);
 pub fn read(
     folder: &Folder,
     links: &mut [LinkRow],
-    (uses, calendar, speed_unit): (&Uses, &Calendar, SpeedUnit),
+    (uses, calendar, units): (&Uses, &Calendar, &Units),
     options: &Options,
     roads: &Roads,
     notes: &mut Notes,
 ) -> Result<()> {
     let Some(table) = open_table(folder, "segment", &["link_id"], options, notes)? else { return Ok(()) };
-    let mut segments = Segments::read(table.with_speeds_in(speed_unit), links, uses, roads, notes)?;
+    let mut segments = Segments::read(units.apply_to(table), links, uses, units, roads)?;
     if let Some(table) = open_table(folder, "segment_tod", &["segment_id"], options, notes)? {
-        segments.read_changes(table.with_speeds_in(speed_unit), links, uses, calendar, notes)?;
+        segments.read_changes(units.apply_to(table), links, uses, calendar, notes)?;
     }
     if let Some(table) = open_table(folder, "segment_lane", &["segment_id"], options, notes)? {
-        segments.read_lanes(table, links, uses, notes)?;
+        segments.read_lanes(table, links, uses)?;
     }
     if let Some(table) = open_table(folder, "segment_lane_tod", &["segment_lane_id"], options, notes)? {
         let rows = segments.0.iter_mut().flat_map(|(_, Segment { id, lanes, .. })| {
@@ -116,17 +122,14 @@ pub fn read(
 }
 
 impl Segments {
-    fn read(
-        mut table: Table,
-        links: &[LinkRow],
-        uses: &Uses,
-        roads: &Roads,
-        notes: &mut Notes,
-    ) -> Result<Self> {
+    fn read(mut table: Table, links: &[LinkRow], uses: &Uses, units: &Units, roads: &Roads) -> Result<Self> {
         let [link_id] = table.required_columns([&["link_id"]])?;
         let [id, node, start, end] =
             ["segment_id", "ref_node_id", "start_lr", "end_lr"].map(|name| table.column(&[name]));
         let columns = Columns::find(&mut table, uses);
+        let stated = [[start, end], [end, start]]
+            .map(|[own, other]| table.length_unit(own).or(table.length_unit(other)));
+        let [start_m, end_m] = stated.map(|unit| unit.unwrap_or(units.short_length).metres());
         let mut by_link = HashMap::<_, Vec<_>>::new();
         links.iter().enumerate().for_each(|(at, link)| by_link.entry(link.id.as_str()).or_default().push(at));
         let mut all = Self(Vec::new(), HashMap::new());
@@ -139,17 +142,20 @@ impl Segments {
             let any_has = namesakes.iter().any(|at| has_node(&at));
             for &at in namesakes.iter().filter(|at| has_node(at) || !any_has) {
                 let (link, mut usual) = (&links[at], columns.read(row, &links[at], uses)?);
-                // What only repeats its link changes with it. Tools write a capacity of 0 for one that is unknown.
-                usual.capacity.take_if(|it| *it == 0.0 || Some(*it) == link.capacity);
-                usual.speed.take_if(|it| Some(*it) == link.speed);
-                usual.admitted.take_if(|it| *it == link.admitted);
+                // Tools write a capacity of 0 for one that is unknown.
+                usual.capacity.take_if(|it| *it == 0.0);
                 usual.tolls.forget_if_those_of(&link.tolls);
                 let id = row.id(id).unwrap_or_default().to_owned();
                 all.1.entry(id.clone()).or_default().push(all.0.len());
                 let segment = Segment {
                     place: row.place(),
                     id,
-                    span: row.number_in(start)?.zip(row.number_in(end)?).map(|(a, b)| [a.min(b), a.max(b)]),
+                    span: row
+                        .number_in(start)?
+                        .zip(row.number_in(end)?)
+                        .map(|(a, b)| (a * start_m, b * end_m))
+                        .map(|(a, b)| [a.min(b), a.max(b)]),
+                    is_unit_stated: units.is_short_length_stated || stated[0].is_some(),
                     is_reversed: node == Some(link.ends[1]) && link.ends[0] != link.ends[1],
                     usual,
                     changes: Vec::new(),
@@ -160,7 +166,6 @@ impl Segments {
             }
             Ok(())
         })?;
-        table.note_unused(notes);
         Ok(all)
     }
 
@@ -200,17 +205,10 @@ impl Segments {
             }
             Ok(())
         })?;
-        table.note_unused(notes);
         Ok(())
     }
 
-    fn read_lanes(
-        &mut self,
-        mut table: Table,
-        links: &[LinkRow],
-        uses: &Uses,
-        notes: &mut Notes,
-    ) -> Result<()> {
+    fn read_lanes(&mut self, mut table: Table, links: &[LinkRow], uses: &Uses) -> Result<()> {
         let [id, number] = table.required_columns([&["segment_id"], NUMBER])?;
         let [own_id, parent_id] = ["segment_lane_id", "parent_lane_id"].map(|name| table.column(&[name]));
         let terms = LaneTerms::columns(&mut table);
@@ -237,7 +235,6 @@ impl Segments {
             }
             Ok(())
         })?;
-        table.note_unused(notes);
         Ok(())
     }
 }

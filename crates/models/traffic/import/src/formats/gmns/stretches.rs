@@ -1,10 +1,12 @@
-//! What segments make of their link at one time. One that lies within another prevails, and inherits the rest.
+//! What segments make of their link at one time.
+//!
+//! The link is cut at the ends of all of them. On each piece, every figure is that of the innermost segment that states
+//! it, and the link's own only if none does.
 
 use tidewarp_traffic::rules::Classes;
 
 use super::calendar::holding;
 use super::lanes::BOTH_WAYS_FIX;
-use super::link_rules::Tolls;
 use super::links::LinkRow;
 use super::section::{Lane, Section, Side};
 use super::segments::{NARROWS_BOTH_WAYS, Segment, Terms, Width};
@@ -23,6 +25,22 @@ pub struct Stretch {
     pub capacity: f64,
     /// The lanes that `segment_tod.csv` adds. Any others beyond the link's own are for turning.
     pub gained: f64,
+    /// Those of its general lanes that are for turning left.
+    pub pockets: f64,
+}
+
+impl Stretch {
+    /// A lane that all of a link's stretches add runs from end to end, so it is no pocket.
+    pub fn widen_to_the_narrowest(&mut self, stretches: &[Self]) {
+        let through = stretches.iter().map(|it| it.section.general() - it.pockets).reduce(f64::min);
+        if let Some(lanes) =
+            through.filter(|&lanes| lanes > self.section.general() && self.section.general() > 0.0)
+        {
+            // A reserved lane that they open to all is no further one.
+            let motors = stretches.iter().map(|it| it.section.motors()).fold(f64::MAX, f64::min);
+            self.section.set_general(lanes.min(motors - self.section.reserved()).max(self.section.general()));
+        }
+    }
 }
 
 /// In metres from the link's upstream end.
@@ -34,8 +52,12 @@ impl Span {
         self.1 - self.0
     }
 
+    fn includes(self, other: Self) -> bool {
+        self.0 <= other.0 && other.1 <= self.1
+    }
+
     fn encloses(self, other: Self) -> bool {
-        self.0 <= other.0 && other.1 <= self.1 && self != other
+        self.includes(other) && self != other
     }
 
     /// Whether these cover it, but for rounding.
@@ -73,14 +95,14 @@ impl Segment {
             return Ok(());
         }
         let (unit, slack_m) = (units.short_length, 10.0 + 0.1 * length_m);
-        let problem = match self.span.map(|span| span.map(|end| end * unit.metres())) {
+        let problem = match self.span {
             None => "the segment has a speed, but no start_lr and end_lr".into(),
             Some([start, end])
                 if start < -slack_m || end > length_m + slack_m || end - start < slack_m.min(2.0) =>
             {
                 format!("the segment runs from {start:.1} m to {end:.1} m of a link of {length_m:.0} m")
             }
-            Some(_) if units.is_short_length_stated => return Ok(()),
+            Some(_) if self.is_unit_stated => return Ok(()),
             Some(_) => {
                 let what = "segments with a speed, taken to be measured in metres, or in feet beside miles (short_length)";
                 notes.tally(Kind::Guess, what, &self.place);
@@ -97,7 +119,7 @@ impl<'a> Stretches<'a> {
         let mut segments = Vec::new();
         for (segment, count) in row.segments.iter().zip(1..) {
             segment.check_length(link.length_m, units, notes)?;
-            let span = match segment.span.map(|span| span.map(|end| end * units.short_length.metres())) {
+            let span = match segment.span {
                 Some([start, end]) if segment.is_reversed => Span(link.length_m - end, link.length_m - start),
                 Some([start, end]) => Span(start, end),
                 // It is somewhere, and apart from all others.
@@ -105,6 +127,8 @@ impl<'a> Stretches<'a> {
             };
             segments.push((span, segment));
         }
+        // On one stretch, a count of lanes includes what rows say of single ones.
+        segments.sort_by_key(|(_, segment)| segment.usual.width.is_some());
         segments.sort_by(|(one, _), (other, _)| other.length().total_cmp(&one.length()));
         Ok(Self { row, link, units, segments })
     }
@@ -118,44 +142,113 @@ impl<'a> Stretches<'a> {
         self.whole().is_covered_by(self.segments.iter().map(|&(span, _)| span))
     }
 
-    /// Those of the segments. `own` is the link's.
-    pub fn at(&self, time: Option<u32>, own: &Stretch) -> Result<Vec<Stretch>> {
-        let spans = || self.segments.iter().map(|&(span, _)| span);
-        let shows =
-            |(span, _): &&(Span, &Segment)| !span.is_covered_by(spans().filter(|&it| span.encloses(it)));
-        let stretch = |&(span, segment): &(Span, &Segment)| {
-            let outer = self.segments.iter().filter(|(other, _)| other.encloses(span)).map(|&(_, it)| it);
-            outer.chain([segment]).try_fold(own.clone(), |outer, inner| self.apply(inner, time, outer, own))
-        };
-        self.segments.iter().filter(shows).map(stretch).collect()
+    /// The parts between the segments' ends. A segment of no length is one too.
+    fn pieces(&self) -> Vec<Span> {
+        let spans = self.segments.iter().map(|&(span, _)| span);
+        let mut edges = Vec::from_iter(spans.clone().flat_map(|span| [span.0, span.1]));
+        edges.sort_by(f64::total_cmp);
+        edges.dedup();
+        edges
+            .windows(2)
+            .map(|ends| Span(ends[0], ends[1]))
+            .chain(spans.filter(|span| span.length() == 0.0))
+            .collect()
     }
 
-    fn apply(
+    fn over(&self, piece: Span) -> impl Iterator<Item = (Span, &'a Segment)> {
+        self.segments.iter().copied().filter(move |(span, _)| span.includes(piece))
+    }
+
+    /// The statements of a figure on a piece that have no other within them. One that only repeats the link's `usual`
+    /// figure prevails like any other, and is then left out, so that it follows the link's changes.
+    fn prevailing<Value: Copy + PartialEq>(
         &self,
-        segment: &Segment,
+        piece: Span,
         time: Option<u32>,
-        mut stretch: Stretch,
-        own: &Stretch,
-    ) -> Result<Stretch> {
-        let (stated, width) = (self.link.lanes, segment.at(time, |terms| terms.width)?);
-        let is_timed = holding(&segment.changes, time, |terms| terms.width)?.is_some();
-        if let Some(capacity) = segment.at(time, |terms| terms.capacity)? {
-            stretch.capacity = self.units.for_a_lane(capacity, width.map_or(stated, |width| width.lanes));
+        usual: Option<Value>,
+        field: impl Fn(&Terms) -> Option<Value>,
+    ) -> Result<Vec<(Span, &'a Segment, Value)>> {
+        let mut stated = Vec::new();
+        for (span, segment) in self.over(piece) {
+            stated.extend(segment.at(time, &field)?.map(|value| (span, segment, value)));
         }
-        if let Some(admitted) = segment.at(time, |terms| terms.admitted)? {
+        let mut innermost = Vec::new();
+        for &(span, segment, value) in &stated {
+            let repeats = Some(value) == usual && holding(&segment.changes, time, &field)?.is_none();
+            if !repeats && !stated.iter().any(|other| span.encloses(other.0)) {
+                innermost.push((span, segment, value));
+            }
+        }
+        Ok(innermost)
+    }
+
+    /// Those of the segments. `own` is the link's.
+    pub fn at(&self, time: Option<u32>, own: &Stretch) -> Result<Vec<Stretch>> {
+        // Rounded ends leave slivers.
+        let shows = |piece: &Span| self.over(*piece).any(|(span, _)| piece.length() >= 0.01 * span.length());
+        self.pieces().into_iter().filter(shows).map(|piece| self.stretch(piece, time, own)).collect()
+    }
+
+    /// Where segments differ, and neither lies within the other, the stricter holds.
+    fn stretch(&self, piece: Span, time: Option<u32>, own: &Stretch) -> Result<Stretch> {
+        let (mut stretch, stated) = (own.clone(), self.link.lanes);
+        let admitted = self.prevailing(piece, time, Some(self.row.admitted), |terms| terms.admitted)?;
+        if let Some(admitted) = admitted.into_iter().map(|it| it.2).reduce(Classes::among) {
             stretch.admitted = admitted;
             stretch.section.open_to(admitted, stated);
         }
+        let widths = self.prevailing(piece, time, None, |terms| terms.width)?;
+        let narrowest = widths.into_iter().min_by_key(|(_, segment, Width { lanes, dropped, pockets })| {
+            (
+                *lanes == stated,
+                lanes.to_bits(),
+                *dropped == [0.0; 2],
+                *pockets == 0.0,
+                segment.lanes.is_empty(),
+            )
+        });
+        for (span, segment) in self.over(piece) {
+            let counts =
+                narrowest.is_some_and(|(inner, it, _)| std::ptr::eq(it, segment) || span.encloses(inner));
+            let width = segment.at(time, |terms| terms.width)?.filter(|_| counts);
+            let has_rows = self.over(piece).any(|(other, it)| other == span && !it.lanes.is_empty());
+            self.lay_lanes(segment, time, (width, has_rows), &mut stretch, own)?;
+        }
+        let lanes = narrowest.map(|(.., width)| width.lanes);
+        let capacities = self.prevailing(piece, time, self.row.capacity, |terms| terms.capacity)?;
+        let is_shut = lanes == Some(0.0) || stretch.capacity < own.capacity;
+        stretch.capacity = match capacities.into_iter().map(|it| it.2).reduce(f64::min) {
+            _ if is_shut => 0.0,
+            Some(capacity) => self.units.for_a_lane(capacity, lanes.unwrap_or(stated)),
+            None => own.capacity,
+        };
+        Ok(stretch)
+    }
+
+    fn lay_lanes(
+        &self,
+        segment: &Segment,
+        time: Option<u32>,
+        (width, has_rows): (Option<Width>, bool),
+        stretch: &mut Stretch,
+        own: &Stretch,
+    ) -> Result<()> {
+        let stated = self.link.lanes;
+        let is_timed = holding(&segment.changes, time, |terms| terms.width)?.is_some();
         let (section, uncounted) = (&mut stretch.section, self.row.layout.uncounted);
         let (before, unnamed) = (section.general(), change_lanes(segment, time, width, section)?);
         let motors = match width {
             Some(Width { lanes, .. }) if is_timed || lanes < stated => lanes + uncounted,
             // One that drops no lane widens with its link.
-            Some(Width { lanes, .. }) => section.motors().max(own.section.motors() + lanes - stated),
+            Some(Width { lanes, .. }) => {
+                let of_outer =
+                    if has_rows { 0.0 } else { (section.general() - own.section.general()).max(0.0) };
+                (section.motors() - of_outer).max(own.section.motors() + lanes - stated)
+            }
             None => section.motors() - unnamed,
         };
         // A count may leave out the special lanes that the segment's own rows tell of.
-        let fits_rows = !segment.lanes.is_empty() && width.is_some_and(|it| section.general() <= it.lanes);
+        let fits_rows = has_rows && width.is_some_and(|it| section.general() <= it.lanes);
         let is_doubtful =
             |lane: &Lane| lane.is_for_motors() && lane.number >= 0 && !section.is_general()(lane);
         if motors > uncounted
@@ -171,36 +264,28 @@ impl<'a> Stretches<'a> {
         }
         let least = if fits_rows { section.general() } else { section.general().min(1.0) };
         section.set_general((motors - section.reserved()).max(least));
-        if self.row.may_run_both_ways() && section.general() < before {
+        if self.row.may_run_both_ways() && section.general() < before.min(own.section.general()) {
             return Err(segment.place.clone().error(NARROWS_BOTH_WAYS, BOTH_WAYS_FIX));
         }
-        if width.map_or(unnamed > 0.0 && motors <= 0.0, |width| width.lanes == 0.0) {
+        if width.is_none() && unnamed > 0.0 && motors <= 0.0 {
             stretch.capacity = 0.0;
         }
         let usual = segment.usual.width.map_or(stated, |width| width.lanes.max(stated));
         stretch.gained = width.map_or(stretch.gained, |width| (width.lanes - usual).max(0.0));
-        Ok(stretch)
+        let listed = stretch.section.width(|lane| lane.number < 0);
+        stretch.pockets = width
+            .map_or(stretch.pockets, |width| if is_timed { 0.0 } else { (width.pockets - listed).max(0.0) });
+        Ok(())
     }
 
     /// The time to drive the link, which would be `own_s` with no segments.
     pub fn seconds(&self, time: Option<u32>, own_s: f64) -> Result<f64> {
-        let mut timed = Vec::new();
-        for &(span, segment) in &self.segments {
-            timed.extend(segment.at(time, |terms| terms.speed)?.map(|speed| (span, segment, speed)));
-        }
-        let length_m = self.link.length_m;
-        let mut edges = Vec::from_iter(
-            timed.iter().flat_map(|(span, ..)| [span.0, span.1]).map(|it| it.clamp(0.0, length_m)),
-        );
-        edges.sort_by(f64::total_cmp);
-        let mut seconds = own_s;
-        for piece in edges.windows(2).map(|ends| Span(ends[0], ends[1])).filter(|piece| piece.length() > 0.0)
-        {
-            let mut over = timed.iter().filter(|(span, ..)| span.0 <= piece.0 && piece.1 <= span.1);
-            let Some(&(inner, segment, speed)) = over.next_back() else { continue };
-            if let Some((_, other, _)) =
-                over.find(|&&(span, _, other)| other != speed && !span.encloses(inner))
-            {
+        let (length_m, mut seconds) = (self.link.length_m, own_s);
+        for piece in self.pieces() {
+            let metres = piece.1.min(length_m) - piece.0.max(0.0);
+            let speeds = self.prevailing(piece, time, self.row.speed, |terms| terms.speed)?;
+            let Some(&(_, segment, speed)) = speeds.last().filter(|_| metres > 0.0) else { continue };
+            if let Some((_, other, _)) = speeds.iter().find(|other| other.2 != speed) {
                 let problem = format!(
                     "the segment overlaps that of line {}, with another speed",
                     other.place.line.unwrap_or(0)
@@ -210,17 +295,16 @@ impl<'a> Stretches<'a> {
                     .clone()
                     .error(problem, "let one lie within the other, or apart from it"));
             }
-            seconds +=
-                piece.length() * (1.0 / (speed * self.units.speed.metres_a_second()) - own_s / length_m);
+            seconds += metres * (1.0 / (speed * self.units.speed.metres_a_second()) - own_s / length_m);
         }
         Ok(seconds)
     }
 
     /// What a class pays from end to end, which would be `own` with no segments. `of` gives its price.
-    pub fn toll(&self, time: Option<u32>, own: f64, of: impl Fn(&Tolls) -> Option<f64>) -> Result<f64> {
+    pub fn toll(&self, own: f64, of: impl Fn(&Segment) -> Result<Option<f64>>) -> Result<f64> {
         let mut paid = vec![(Span(f64::MIN, f64::MAX), own)];
         for &(span, segment) in &self.segments {
-            let Some(price) = segment.at(time, |terms| of(&terms.tolls))? else { continue };
+            let Some(price) = of(segment)? else { continue };
             match paid
                 .iter()
                 .position(|&(outer, price)| price > 0.0 && (outer == span || outer.encloses(span)))

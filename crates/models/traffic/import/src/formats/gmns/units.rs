@@ -11,6 +11,7 @@ use crate::checks::map::{MapScale, Weight};
 use crate::checks::readings::{MOST_USUAL, Readings};
 use crate::checks::speed::USUAL_KPH;
 use crate::checks::{Check, Sample, capacity};
+use crate::formats::table::{Table, Term};
 use crate::notes::Notes;
 use crate::options::{CapacityPer, Options};
 use crate::problem::{Place, Result};
@@ -75,11 +76,21 @@ impl Units {
                 short_length.metres()
             })
         });
-        let capacity_per =
-            options.capacity_per.map_or_else(|| capacity_per(&rows, settings, options, place, notes), Ok)?;
+        let capacity_per = options
+            .capacity_per
+            .or(settings.capacity_per)
+            .map_or_else(|| capacity_per(&rows, settings, options, place, notes), Ok)?;
         let (is_short_length_stated, capacity_scale) =
             (settings.short_length.is_some(), options.capacity_scale.unwrap_or(1.0));
         Ok(Self { length, short_length, is_short_length_stated, speed, map_m, capacity_per, capacity_scale })
+    }
+
+    /// For a table whose figures stand in for those of `link.csv`. Its capacities must be of the same kind.
+    pub fn apply_to(&self, mut table: Table) -> Table {
+        let capacity = table.column(&["capacity"]);
+        table.states(capacity, Term::Per(self.capacity_per));
+        table.is_daily(capacity.filter(|_| self.capacity_scale != 1.0));
+        table.with_speeds_in(self.speed)
     }
 
     /// `capacity` is as a file gives it for a road of so many lanes.

@@ -13,8 +13,6 @@ use crate::notes::{Kind, Notes};
 use crate::options::Options;
 use crate::problem::{Errors, Located, Result};
 
-/// These stand for every truck, where `light_truck` stands for one class.
-const ANY_TRUCK: [&str; 6] = ["truck", "trucks", "trk", "hgv", "freight", "lorry"];
 /// Beside another word, these are part of its name.
 const QUALIFIED: [&str; 8] =
     ["vehicle", "vehicles", "passenger", "parking", "ferry", "heavy", "motor", "all"];
@@ -69,12 +67,14 @@ impl Uses {
                     description: row.text(description).unwrap_or_default().into(),
                     size: row.amount_in(pce)?,
                     occupancy: row.amount_in(persons)?,
-                    value_of_time: row.hourly_in(vot)?.filter(|&money| money > 0.0),
+                    value_of_time: row
+                        .hourly_in(vot)?
+                        .filter(|&money| money > 0.0)
+                        .map(|money| if row.is_in_cents(vot) == Some(true) { money / 100.0 } else { money }),
                     is_driven: Definition::is_driven_by_size(row.amount_in(pce)?),
                 });
                 Ok(())
             })?;
-            table.note_unused(notes);
         }
         if let Some(mut table) = open_table(folder, "use_group", &["use_group"], options, notes)? {
             let [name, members] = table.required_columns([&["use_group"], &["uses"]])?;
@@ -285,29 +285,13 @@ impl Uses {
     }
 
     fn admits(&self, name: &str, class: &Class) -> bool {
-        let is_car = class.kind == VehicleKind::Car;
-        let persons = match self.modes.meaning(&class.name) {
-            Some(Meaning::Pools(least)) => class.occupancy.max(least.into()),
-            // The mean of a whole table makes no car pool of it.
-            Some(_) => 1.0,
-            None => class.occupancy,
-        };
-        let is_any_truck = |name: &str| ANY_TRUCK.iter().any(|any| self.modes.are_alike(name, any));
-        self.modes.are_alike(name, &class.name)
-            || match self.modes.meaning(name) {
-                Some(Meaning::MotorTraffic) => {
-                    !self.groups.contains_key(name) || !self.modes.defines(&class.name)
-                }
-                _ if self.groups.contains_key(name) => false,
-                Some(Meaning::Cars) => is_car || self.auto_is_all_traffic,
-                Some(Meaning::LoneDrivers) => is_car && persons < 2.0,
-                Some(Meaning::Pools(least)) => is_car && persons >= least.into(),
-                Some(Meaning::Trucks) => {
-                    class.kind == VehicleKind::Truck && (is_any_truck(name) || is_any_truck(&class.name))
-                }
-                Some(Meaning::Buses) => class.kind == VehicleKind::Bus,
-                Some(Meaning::NoTraffic) => class.kind == VehicleKind::Bus && name == "transit",
-                Some(Meaning::SomeCars) | None => false,
+        match self.modes.meaning(name) {
+            _ if self.modes.are_alike(name, &class.name) => true,
+            meaning if self.groups.contains_key(name) => {
+                meaning == Some(Meaning::MotorTraffic) && !self.modes.defines(&class.name)
             }
+            Some(Meaning::Cars) if self.auto_is_all_traffic => true,
+            _ => self.modes.fit(name, class).is_some(),
+        }
     }
 }

@@ -64,8 +64,10 @@ pub fn read(
             let shape = row.text(outline).unwrap_or_default();
             let rings = shape.split(')').filter(|ring| ring.contains('(')).map(|ring| line_string(ring, row));
             let rings: Vec<_> = rings.collect::<Result<_>>()?;
-            nodes = map
-                .nodes_at(row.number_in(centre[0])?.zip(row.number_in(centre[1])?).map(Into::into), &rings);
+            nodes = map.nodes_at(
+                row.coordinate_in(centre[0])?.zip(row.coordinate_in(centre[1])?).map(Into::into),
+                &rings,
+            );
             match namesake.filter(|node| nodes.contains(node)) {
                 Some(node) => nodes = vec![node],
                 None if nodes.is_empty() => {}

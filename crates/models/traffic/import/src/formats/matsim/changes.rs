@@ -26,7 +26,8 @@ struct Change {
 }
 
 pub fn read(path: &Path, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
-    let (mut xml, mut by_link) = (Xml::open(path)?, BTreeMap::<usize, Vec<Change>>::new());
+    let (mut xml, mut by_link) =
+        (Xml::within(path, "networkChangeEvents")?, BTreeMap::<usize, Vec<Change>>::new());
     let (mut time, mut links, mut changes) = (0, Vec::<usize>::new(), Vec::new());
     while let Some(tag) = xml.next_tag()? {
         match tag {

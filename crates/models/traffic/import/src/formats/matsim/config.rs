@@ -121,7 +121,9 @@ impl Config {
     /// When the simulation runs. Nobody leaves before it starts.
     pub fn day(&self) -> Result<Range<Time>> {
         let time = |name| {
-            let stated = self.parameter("qsim", name).filter(|(text, _)| text != "undefined");
+            let stated = self
+                .parameter("qsim", name)
+                .filter(|(text, _)| !["undefined", "-Infinity", "Infinity"].contains(&text.as_str()));
             let read = |(text, place): &Parameter| {
                 parse_time(text).ok_or_else(|| {
                     place.error(format!("{name} is `{text}`"), "write a time, such as 07:30:00")

@@ -56,7 +56,7 @@ impl Fleet {
     }
 
     fn read(&mut self, path: &Path) -> Result<()> {
-        let (mut xml, mut id) = (Xml::open(path)?, String::new());
+        let (mut xml, mut id) = (Xml::within(path, "vehicleDefinitions")?, String::new());
         while let Some(tag) = xml.next_tag()? {
             let Tag::Open(name) = tag else { continue };
             match (name.as_str(), self.types.get_mut(&id), &mut self.vehicles) {

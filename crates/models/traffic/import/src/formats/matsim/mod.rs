@@ -70,8 +70,11 @@ pub fn read(
         *factors = sample::sample(&configs, &plans, are_alone, notes)?;
     }
     // Activities mostly have places of their own, and one that has none is refused.
-    let facilities =
-        config.file(["facilities", "inputFacilitiesFile"], "facilities", MISSING_FIX, notes).ok().flatten();
+    let facilities = config.file(["facilities", "inputFacilitiesFile"], "facilities", MISSING_FIX, notes);
+    let facilities = facilities
+        .inspect_err(|error| notes.unused(format!("the facilities: {}", error.problem)))
+        .ok()
+        .flatten();
     let facilities = facilities.map(|path| plans::read_facilities(&path)).transpose()?.unwrap_or_default();
     let mut legs = legs::Legs::new(roads, config, &mut fleet, &uses, notes)?;
     let crs = plans::read(&plans, &facilities, |plan| legs.add(plan))?;

@@ -124,7 +124,7 @@ pub fn read(
 pub type Facilities = HashMap<String, (Option<String>, Option<Point>)>;
 
 pub fn read_facilities(path: &Path) -> Result<Facilities> {
-    let (mut xml, mut facilities) = (Xml::open(path)?, Facilities::new());
+    let (mut xml, mut facilities) = (Xml::within(path, "facilities")?, Facilities::new());
     while let Some(tag) = xml.next_tag()? {
         if matches!(tag, Tag::Open(name) if name == "facility") {
             facilities

@@ -47,6 +47,18 @@ impl Xml {
         })
     }
 
+    /// Just inside the outermost element, which must have this name.
+    pub fn within(path: &Path, root: &str) -> Result<Self> {
+        let mut xml = Self::open(path)?;
+        match xml.next_tag()? {
+            Some(Tag::Open(name)) if name.eq_ignore_ascii_case(root) => Ok(xml),
+            _ => Err(xml.error(
+                format!("the file holds no <{root}>"),
+                "name the right file, or export or copy it again",
+            )),
+        }
+    }
+
     /// The name of a file's outermost element, if it is XML.
     pub fn root(path: &Path) -> Option<String> {
         match Self::open(path).ok()?.next_tag() {

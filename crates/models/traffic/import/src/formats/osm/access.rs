@@ -77,13 +77,33 @@ pub fn admits(class: &Class, tags: &Tags, side: usize) -> Option<bool> {
     let modes = modes_of(class, tags);
     let is_too_heavy =
         class.kind == VehicleKind::Truck && tonnes.iter().flatten().any(|&most| most <= HEAVIEST_VAN_T);
-    let is_alone = tag("hov") == Some("designated") && !["hov", "bus"].contains(&modes[0]);
+    // What is said of single lanes is more specific than what is said of the way.
+    let count = |key| tag(key)?.parse::<f64>().ok();
+    let has_other_lanes = tag("hov:lanes")
+        .is_some_and(|list| list.split('|').any(|it| it.trim() != "designated"))
+        || count("lanes:hov").zip(count("lanes")).is_some_and(|(own, all)| own < all);
+    let is_alone =
+        tag("hov") == Some("designated") && !has_other_lanes && !["hov", "bus"].contains(&modes[0]);
     if is_too_heavy || is_alone {
         return Some(
             modes.iter().take(if is_too_heavy { 1 } else { modes.len() - 1 }).find_map(rule) == Some(true),
         );
     }
     modes.iter().find_map(rule)
+}
+
+/// False for a rule of access or direction that is not understood, or is for only some of its key's vehicles.
+pub fn speaks_for_all(key: &str, value: &str) -> bool {
+    match key.split(':').next().unwrap_or(key) {
+        "oneway" => directions(value).is_some(),
+        mode if MODES.contains(&mode) || ["hgv", "hov", "bus", "psv"].contains(&mode) => {
+            key.contains("lanes")
+                || value == "none"
+                || value.parse::<u8>().is_ok()
+                || Access::of(value) <= Access::Barred
+        }
+        _ => true,
+    }
 }
 
 /// Whether a node has a barrier that a class cannot pass. A gate is open unless its tags say otherwise.

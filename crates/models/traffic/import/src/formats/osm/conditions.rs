@@ -2,10 +2,13 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use opening_hours_syntax::rules::day::{DaySelector, WeekDayRange};
+use opening_hours_syntax::rules::day::{DaySelector, HolidayKind, WeekDayRange};
 use opening_hours_syntax::rules::time::{Time, TimeSpan};
 use opening_hours_syntax::rules::{RuleKind, RuleOperator};
 use tidewarp_traffic::rules::Hours;
+
+use super::access;
+use crate::options::Day;
 
 const MINUTES_A_DAY: usize = 24 * 60;
 /// Hours are worked out for so many days of a run.
@@ -22,12 +25,14 @@ pub struct Timetable<'a> {
 }
 
 impl<'a> Timetable<'a> {
-    /// The run begins on `weekday`, counted from Sunday. Only the keys that are `wanted` change.
+    /// The run begins on `weekday`, a [`Day`]. Only the keys that are `wanted` change.
     pub fn of(tags: &Tags<'a>, weekday: u32, wanted: impl Fn(&str) -> bool) -> Self {
         let (mut rules, mut has_other_conditions) = (Vec::new(), false);
         for (key, list) in tags {
             let Some(key) = key.strip_suffix(":conditional").filter(|key| wanted(key)) else { continue };
             for clause in clauses(list) {
+                // A value for only some vehicles, such as `delivery`, leaves the plain one in force for the rest.
+                let clause = clause.filter(|(value, _)| access::speaks_for_all(key, value));
                 match clause.and_then(|(value, condition)| Some((key, value, hours(condition, weekday)?))) {
                     Some(rule) => rules.push(rule),
                     None => has_other_conditions = true,
@@ -80,7 +85,9 @@ pub fn hours(text: &str, weekday: u32) -> Option<Vec<Hours>> {
     for day in 0..=DAYS {
         let mut own = [false; 2 * MINUTES_A_DAY];
         for rule in &rules {
-            if !includes(&rule.day_selector, (weekday + 6 + day as u32) % 7)? {
+            // A holiday is a Sunday too.
+            let is_holiday = weekday == Day::Holiday as u32 && day == 1;
+            if !includes(&rule.day_selector, (weekday + 6 + day as u32) % 7, is_holiday)? {
                 continue;
             }
             // Mappers write `07:00-09:00; 16:00-18:00` and mean both.
@@ -110,10 +117,11 @@ pub fn hours(text: &str, weekday: u32) -> Option<Vec<Hours>> {
     })
 }
 
-/// The day is no holiday. `None` if it takes a date to tell.
+/// `None` if it takes a date to tell.
 fn includes(
     DaySelector { year, monthday, week, weekday: ranges }: &DaySelector,
     weekday: u32,
+    is_holiday: bool,
 ) -> Option<bool> {
     let has = |range: &WeekDayRange| match range {
         WeekDayRange::Fixed { range, nth_from_start: [true, true, true, true, true], .. } => {
@@ -121,7 +129,9 @@ fn includes(
             Some((weekday + 7 - first) % 7 <= (last + 7 - first) % 7)
         }
         WeekDayRange::Fixed { .. } => None,
-        WeekDayRange::Holiday { .. } => Some(false),
+        WeekDayRange::Holiday { kind, offset } => {
+            Some(is_holiday && *kind == HolidayKind::Public && *offset == 0)
+        }
     };
     (year.is_empty() && monthday.is_empty() && week.is_empty()).then_some(())?;
     ranges.iter().try_fold(ranges.is_empty(), |any, range| Some(any | has(range)?))

@@ -143,7 +143,7 @@ impl WayNode {
         };
         let barred =
             joined(timetable.periods.iter().map(stopped).filter(|(_, classes)| *classes != Classes::NONE));
-        let (charges, mut unused) = (Charges::of(&timetable, drivers), unused::of_tags(tags, drivers));
+        let (charges, mut unused) = (Charges::of(&timetable, drivers), unused::of_tags(&timetable, drivers));
         unused.retain(|&what| what != unused::GATES || barred.is_empty());
         unused.extend(charges.lack_a_price.then_some(unused::UNPRICED));
         unused.extend(timetable.has_other_conditions.then_some(unused::OTHER_CONDITIONS));

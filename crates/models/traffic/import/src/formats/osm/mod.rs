@@ -35,8 +35,7 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
 
     let trips = demand_tables::read(&tables, options, &mut roads.rules, notes)?;
 
-    // A holiday has the rules of a Sunday.
-    let weekday = options.day.unwrap_or(Day::Wednesday) as u32 % 7;
+    let weekday = options.day.unwrap_or(Day::Wednesday) as u32;
     let extract = Extract::read(&path, Drivers { rules: &roads.rules, weekday })?;
     roads.crs = standard_crs("4326");
     let links = streets::add(&extract, &Place::whole(&path), roads, notes)?;

@@ -1,6 +1,7 @@
 //! Turn restrictions: relations that lead from one way, by a node or by other ways, to another.
 
 use std::collections::{BTreeMap, HashMap};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use osmpbf::{RelMemberType, Relation};
 use tidewarp_traffic::rules::{Ban, Classes, Hours};
@@ -13,6 +14,9 @@ use super::unused;
 use crate::roads::Roads;
 
 const UNCLEAR: &str = "turn restrictions that are unclear, or lead off the roads that were kept";
+const DAMAGED: &str = "turn restrictions whose members are damaged";
+/// What may follow `no_` or `only_`. Anything else, such as `right_turn_on_red`, forbids no turn.
+const TURNS: [&str; 6] = ["left_turn", "right_turn", "straight_on", "u_turn", "entry", "exit"];
 /// Far more than any real restriction has. It bounds the search through a tangle of ways.
 const MOST_PATHS: usize = 10_000;
 
@@ -28,6 +32,7 @@ pub struct Restriction {
     banned: Vec<(Hours, Classes)>,
     obliged: Vec<(Hours, Classes)>,
     has_other_conditions: bool,
+    is_damaged: bool,
 }
 
 impl Restriction {
@@ -44,7 +49,9 @@ impl Restriction {
                     let modes = modes_of(class, tags);
                     let names = |list: &str| list.split(';').any(|mode| modes.contains(&mode.trim()));
                     let own = modes.iter().find_map(|mode| tags.get(format!("restriction:{mode}").as_str()));
-                    own.or(tags.get("restriction")).is_some_and(|value| value.starts_with(start))
+                    own.or(tags.get("restriction"))
+                        .and_then(|value| value.strip_prefix(start))
+                        .is_some_and(|turn| known_turn(turn).is_some())
                         && kind.strip_prefix("restriction:").is_none_or(names)
                         && !tags.get("except").is_some_and(|list| names(list))
                 });
@@ -55,9 +62,12 @@ impl Restriction {
             });
             joined(periods.filter(|(hours, classes)| hours.from < hours.to && *classes != Classes::NONE))
         };
+        // The library panics at a kind of member that the format lacks, and offers no way to look first.
+        let all = catch_unwind(AssertUnwindSafe(|| Vec::from_iter(relation.members())));
         let members = |role, kind| {
-            let members = relation
-                .members()
+            let members = all
+                .iter()
+                .flatten()
                 .filter(|member| member.member_type == kind && member.role().ok() == Some(role));
             Vec::from_iter(members.map(|member| member.member_id))
         };
@@ -68,13 +78,14 @@ impl Restriction {
             via_ways: members("via", RelMemberType::Way),
             to: members("to", RelMemberType::Way),
             turn: values
-                .filter_map(|(_, value)| Some(value.split_once('_')?.1))
+                .filter_map(|(_, value)| known_turn(value.split_once('_')?.1))
                 .min()
                 .unwrap_or_default()
                 .into(),
             banned: subjects("no_"),
             obliged: subjects("only_"),
             has_other_conditions: timetable.has_other_conditions || limits.is_none(),
+            is_damaged: all.is_err(),
         })
     }
 
@@ -119,6 +130,11 @@ impl Restriction {
     }
 }
 
+/// The turn that a value begins with, before any condition or further value.
+fn known_turn(text: &str) -> Option<&str> {
+    text.split([' ', '@', ';']).next().filter(|turn| TURNS.contains(turn))
+}
+
 type Numbered<'a> = &'a (u32, Stretch<'a>);
 
 #[derive(Default)]
@@ -144,6 +160,7 @@ pub fn add(restrictions: &[Restriction], links: &[(u32, Stretch)], roads: &mut R
     for restriction in restrictions {
         let is_kept = |ways: &[i64]| ways.iter().any(|way| map.of_way.contains_key(way));
         let Restriction { from, to, banned, obliged, turn, has_other_conditions, .. } = restriction;
+        unused.extend(restriction.is_damaged.then_some(DAMAGED));
         // A turn that cannot be made needs no ban.
         if !is_kept(from) || obliged.is_empty() && !is_kept(to) {
             continue;

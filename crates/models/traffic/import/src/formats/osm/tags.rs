@@ -35,7 +35,7 @@ const CLASSES: [(&str, f64, f64, f64); 14] = [
 pub struct Drivers<'a> {
     /// With all their classes.
     pub rules: &'a Rules,
-    /// Counted from Sunday.
+    /// Counted from Sunday. A holiday is 7.
     pub weekday: u32,
 }
 
@@ -55,8 +55,10 @@ impl Drivers<'_> {
     /// The tags of a road or a barrier through the day.
     pub fn timetable<'t>(self, tags: &Tags<'t>) -> Timetable<'t> {
         let others = ["hgv", "hov", "bus", "psv", "busway", "oneway", "lanes", "maxspeed", "toll", "charge"];
+        let limits = ["maxweight", "maxweightrating", "maxheight", "maxlength", "maxwidth"];
+        let others = others.iter().chain(limits.iter().filter(|_| self.have_trucks()));
         let is_wanted =
-            |key: &str| MODES.iter().chain(&others).any(|&start| key.split(':').next() == Some(start));
+            |key: &str| MODES.iter().chain(others.clone()).any(|&start| key.split(':').next() == Some(start));
         Timetable::of(tags, self.weekday, is_wanted)
     }
 }
@@ -154,7 +156,8 @@ impl Road {
             ),
             (charges.lack_a_price, unused::UNPRICED),
         ];
-        let mut unused = if directions == [None, None] { Vec::new() } else { unused::of_tags(tags, drivers) };
+        let mut unused =
+            if directions == [None, None] { Vec::new() } else { unused::of_tags(&timetable, drivers) };
         unused.extend(doubts.into_iter().filter(|&(holds, _)| holds).map(|(_, what)| what));
         Some(Self {
             street: tag("name").or(tag("ref")).unwrap_or_default().into(),

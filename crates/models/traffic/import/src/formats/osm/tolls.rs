@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use tidewarp_traffic::rules::{Class, Classes, Hours, Toll};
 
-use super::access::modes_of;
+use super::access::{SIDES, modes_of};
 use super::conditions::{Tags, Timetable};
 use super::extract::Extract;
 use super::streets::Stretch;
@@ -14,10 +14,13 @@ use crate::roads::Roads;
 
 #[derive(Default, PartialEq)]
 pub struct Charges {
-    list: Vec<(Hours, Classes, Price)>,
+    /// Along a way's nodes, and against them.
+    sides: [Vec<Charge>; 2],
     /// It has a toll for someone, and does not say how much.
     pub lack_a_price: bool,
 }
+
+type Charge = (Hours, Classes, Price);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Price {
@@ -34,14 +37,25 @@ impl Charges {
         for (hours, tags) in timetable.periods.iter().filter(|(_, tags)| tags.iter().any(speaks_of_tolls)) {
             let cars = [Class::named("car")];
             let classes = if drivers.rules.classes.is_empty() { &cars[..] } else { &drivers.rules.classes };
-            for (id, class) in (0..).zip(classes) {
-                let modes = modes_of(class, tags);
-                match (most_specific("toll", &modes, tags), price(&modes, tags)) {
-                    (Some("no"), _) => {}
-                    (_, Some(price)) => charges.list.push((*hours, Classes::from_iter([id]), price)),
-                    (toll, None) => {
-                        charges.lack_a_price |=
-                            toll.is_some() || !tags.keys().any(|key| key.starts_with("toll:"))
+            // Where tags say who pays, or when or in which direction, nobody else does.
+            let is_for_some =
+                tags.iter().any(|(key, value)| key.starts_with("toll:") && value.starts_with("yes"));
+            let faced = SIDES
+                .iter()
+                .position(|side| tags.contains_key("barrier") && tags.get("direction") == Some(side));
+            for side in (0..2).filter(|&side| faced.is_none_or(|faced| faced == side)) {
+                for (id, class) in (0..).zip(classes) {
+                    let modes = modes_of(class, tags);
+                    match (most_specific("toll", &modes, side, tags), price(&modes, side, tags)) {
+                        (Some("no"), _) => {}
+                        (None, Some((_, false))) if is_for_some => {}
+                        (_, Some((price, _))) => {
+                            charges.sides[side].push((*hours, Classes::from_iter([id]), price))
+                        }
+                        (toll, None) => {
+                            charges.lack_a_price |=
+                                toll.is_some() || !tags.keys().any(|key| key.starts_with("toll:"))
+                        }
                     }
                 }
             }
@@ -50,15 +64,24 @@ impl Charges {
     }
 }
 
-fn most_specific<'a>(key: &str, modes: &[&str], tags: &Tags<'a>) -> Option<&'a str> {
-    modes.iter().find_map(|mode| tags.get(format!("{key}:{mode}").as_str())).or(tags.get(key)).copied()
+fn most_specific<'a>(key: &str, modes: &[&str], side: usize, tags: &Tags<'a>) -> Option<&'a str> {
+    let mut keys = modes.iter().map(|mode| format!("{key}:{mode}")).chain([key.into()]);
+    keys.find_map(|key| {
+        tags.get(format!("{key}:{}", SIDES[side]).as_str()).or(tags.get(key.as_str())).copied()
+    })
 }
 
-/// From a list such as `2.50 EUR/motorcar; 0.20 EUR/hgv/km`.
-fn price(modes: &[&str], tags: &Tags) -> Option<Price> {
+/// From a list such as `2.50 EUR/motorcar; 0.20 EUR/hgv/km`. Says too whether a key of its own gives it.
+fn price(modes: &[&str], side: usize, tags: &Tags) -> Option<(Price, bool)> {
     let read = |entry: &str| {
         let mut parts = entry.split('/').map(str::trim);
-        let amount = parts.next()?.trim_matches(|letter: char| !letter.is_ascii_digit() && letter != '.');
+        let text = parts.next()?;
+        let (currency, amount) = text.split_at(text.find(|letter: char| letter.is_ascii_digit())?);
+        // The point of `Rs.50` ends a word, and that of `$.50` begins a number.
+        let is_a_fraction =
+            currency.strip_suffix('.').is_some_and(|rest| !rest.ends_with(char::is_alphabetic));
+        let amount = amount.trim_end_matches(|letter: char| !letter.is_ascii_digit());
+        let amount = format!("{}{amount}", if is_a_fraction { "." } else { "" });
         let amount = amount.parse::<f64>().ok().filter(|amount| *amount < 1e9)?;
         parts.try_fold((modes.len(), Price::Once(amount)), |(rank, price), unit| match unit {
             "km" => Some((rank, Price::AMetre(amount / 1000.0))),
@@ -67,39 +90,73 @@ fn price(modes: &[&str], tags: &Tags) -> Option<Price> {
             unit => Some((modes.iter().position(|&mode| mode == unit)?, price)),
         })
     };
-    let entries = most_specific("charge", modes, tags)?.split(';').filter_map(read);
-    entries.min_by_key(|&(rank, _)| rank).map(|(_, price)| price)
+    let list = most_specific("charge", modes, side, tags)?;
+    let (_, price) = list.split(';').filter_map(read).min_by_key(|&(rank, _)| rank)?;
+    Some((price, tags.get("charge") != Some(&list)))
 }
 
-/// Each piece of a toll road bears the charge for the whole, so that is paid where the road begins.
+impl Stretch<'_> {
+    fn charges(&self) -> &[Charge] {
+        &self.way.road.charges.sides[self.side]
+    }
+
+    /// Whether it leads back where the other came from, as the opposite carriageway does.
+    fn turns_back_from(&self, before: &Self) -> bool {
+        let ([x, y], [east, north]) = (before.heading_into(before.shape.len() - 1), self.heading_into(1));
+        let is_sharp = x * east + y * north < -0.5 * libm::hypot(x, y) * libm::hypot(east, north);
+        self.ends()[1] == before.ends()[0] || (self.is_one_way() && before.is_one_way() && is_sharp)
+    }
+}
+
+/// Each piece of a toll road bears the charge for the whole, so that is paid where a vehicle joins the road.
 pub fn add(links: &[(u32, Stretch)], extract: &Extract, roads: &mut Roads, notes: &mut Notes) {
-    let mut entering = HashMap::<i64, Vec<&Stretch>>::new();
-    for (_, stretch) in links.iter().filter(|(_, stretch)| !stretch.way.road.charges.list.is_empty()) {
+    let [mut leaving, mut entering] = [(); 2].map(|()| HashMap::<i64, Vec<&Stretch>>::new());
+    for (_, stretch) in links {
+        leaving.entry(stretch.ends()[0]).or_default().push(stretch);
         entering.entry(stretch.ends()[1]).or_default().push(stretch);
     }
-    let mut continued = 0;
+    let is_once = |charge: &&Charge| matches!(charge.2, Price::Once(_));
+    let continues = |stretch: &Stretch| {
+        let mut before = entering.get(&stretch.nodes[0]).into_iter().flatten();
+        stretch.charges().iter().any(|it| is_once(&it))
+            && before.any(|before| before.charges() == stretch.charges() && !stretch.turns_back_from(before))
+    };
+    let mut free_entries = 0;
     for (link, stretch) in links {
-        let own = &stretch.way.road.charges.list;
-        let leads_here =
-            |before: &&Stretch| before.way.road.charges.list == *own && !before.is_reverse_of(stretch);
-        let has_paid = entering.get(&stretch.nodes[0]).is_some_and(|before| before.iter().any(leads_here));
-        let booths = stretch.nodes[1..]
-            .iter()
-            .filter(|_| own.is_empty())
-            .flat_map(|node| &extract.nodes[node].charges.list);
-        for &(hours, classes, price) in own.iter().chain(booths) {
+        let (own, has_paid) = (stretch.charges(), continues(stretch));
+        let mut due = Vec::from_iter(own.iter().filter(|charge| !(has_paid && is_once(charge))));
+        if own.is_empty() {
+            let exits = leaving.get(&stretch.ends()[1]).into_iter().flatten();
+            let exits = Vec::from_iter(exits.filter(|exit| !exit.is_reverse_of(stretch)));
+            let booths =
+                stretch.nodes[1..].iter().map(|node| &extract.nodes[node].charges.sides[stretch.side]);
+            due.extend(
+                booths
+                    .filter(|&booth| !exits.iter().any(|exit| exit.charges() == booth && !continues(exit)))
+                    .flatten(),
+            );
+            if let Some(road) = exits.iter().find(|exit| continues(exit)).filter(|_| due.is_empty()) {
+                if exits.iter().all(|exit| exit.charges() == road.charges() && continues(exit)) {
+                    due.extend(road.charges().iter().filter(is_once));
+                } else {
+                    free_entries += 1;
+                }
+            }
+        }
+        for &(hours, classes, price) in due {
             let price = match price {
                 Price::AMetre(price) => price * stretch.length_m,
-                Price::Once(_) if has_paid => {
-                    continued += 1;
-                    continue;
-                }
                 Price::Once(price) => price,
             };
             roads.rules.tolls.push(Toll { link: *link, classes, hours, price });
         }
     }
-    if continued > 0 {
-        notes.guess("a charge that ways repeat one after the other is paid once, on the first of them");
+    if links.iter().any(|(_, stretch)| continues(stretch)) {
+        notes.guess("a charge that ways repeat one after the other is paid once, on the first of them or on a road that joins them");
+    }
+    if free_entries > 0 {
+        notes.unused(format!(
+            "the charge for joining a toll road midway, from links that lead elsewhere too: {free_entries}"
+        ));
     }
 }

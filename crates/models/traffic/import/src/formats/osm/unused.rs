@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::access::{self, Access, MODES, ONE_WAY_KEYS, SIDES};
-use super::conditions::Tags;
+use super::conditions::Timetable;
 use super::tags::Drivers;
 use super::{signals, speeds};
 use crate::notes::Notes;
@@ -13,7 +13,7 @@ pub const UNPRICED: &str = "tolls with no price";
 pub const OTHER_CONDITIONS: &str = "rules for certain dates, weather or vehicles";
 
 /// What each tag of a road or of one of its nodes stands for, if it bears on these drivers and is not used.
-pub fn of_tags(tags: &Tags, drivers: Drivers) -> Vec<&'static str> {
+pub fn of_tags(timetable: &Timetable, drivers: Drivers) -> Vec<&'static str> {
     let meaning = |(&key, &value): (&&str, &&str)| match (key, value) {
         (_, "no" | "none") => None,
         ("barrier", "kerb" | "entrance" | "toll_booth" | "cattle_grid") => None,
@@ -46,7 +46,8 @@ pub fn of_tags(tags: &Tags, drivers: Drivers) -> Vec<&'static str> {
         ("hov", "lane") => Some("lanes for car pools, which are opened to all"),
         _ => None,
     };
-    let mut meanings = Vec::from_iter(tags.iter().filter_map(meaning));
+    let mut meanings =
+        Vec::from_iter(timetable.periods.iter().flat_map(|(_, tags)| tags).filter_map(meaning));
     meanings.sort_unstable();
     meanings.dedup();
     meanings

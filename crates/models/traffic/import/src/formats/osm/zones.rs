@@ -27,7 +27,7 @@ pub fn place_trips(trips: OdTable, folder: &Folder, roads: &Roads, notes: &mut N
             notes.guess(format!(
                 "each zone's trips start and end at the {NODES_OF_A_ZONE} nodes nearest to its centre"
             ));
-            read(Table::open(path, &["zone_id"], None)?, roads)?
+            read(Table::of_import(path, &["zone_id"], notes)?, roads)?
         }
         None => Zone::for_each_node(roads),
     };
@@ -57,7 +57,7 @@ fn read(mut table: Table, roads: &Roads) -> Result<Vec<Zone>> {
 
     let (mut zones, mut ids) = (Vec::new(), HashSet::new());
     table.each_row(|table| {
-        let [x, y] = columns.map(|column| table.number_in(column)?.ok_or_else(|| table.empty(column)));
+        let [x, y] = columns.map(|column| table.coordinate_in(column)?.ok_or_else(|| table.empty(column)));
         let nearest = nodes.nearest_neighbor_iter_with_distance_2(flat([x?, y?])).take(NODES_OF_A_ZONE);
         let nearest = nearest.filter(|(_, squared)| *squared <= FARTHEST_ROAD_M.powi(2));
         let zone =

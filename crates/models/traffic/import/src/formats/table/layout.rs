@@ -1,9 +1,11 @@
 //! Where a table lies in its file: the separator, the heading, and the rows that hold no data.
 
+use std::cell::Cell;
 use std::io::{Chain, Cursor, Read};
 
 use csv::{Reader, ReaderBuilder, StringRecord};
 
+use super::stated_units::StatedUnit;
 use crate::formats::input::{Input, Source};
 use crate::problem::{Located, Place, Result};
 
@@ -13,25 +15,33 @@ const SEPARATORS: [u8; 4] = *b"|\t;,";
 const SPACE: u8 = b' ';
 /// The heading is sought among so many lines.
 const MOST_TITLE_LINES: usize = 50;
+/// More than any matrix has zones. Each column takes memory, however short it is in the file.
+const MOST_COLUMNS: usize = 1 << 16;
+/// Any more in brackets is a shape or a remark.
+const LONGEST_UNIT: usize = 200;
 const TOTALS: [&str; 6] = ["total", "totals", "grand total", "grand_total", "subtotal", "sum"];
 
 pub struct Heading {
     pub label: String,
     pub name: String,
-    pub unit: Option<String>,
+    pub unit: Option<StatedUnit>,
+    /// Whether a number other than 0 has been read from its column.
+    pub has_figures: Cell<bool>,
 }
 
 impl Heading {
-    fn new(label: &str) -> Self {
+    pub fn new(label: &str) -> Self {
         let lower = label.trim().to_lowercase();
         let (name, unit) = lower.split_once(['(', '[']).unwrap_or((&lower, ""));
         let words = name.split(|c: char| !c.is_alphanumeric() && c != '+').filter(|word| !word.is_empty());
-        Self { label: label.trim().into(), name: Vec::from_iter(words).join("_"), unit: plain_unit(unit) }
+        let unit = StatedUnit::new(&unit[..unit.floor_char_boundary(LONGEST_UNIT)]);
+        Self {
+            label: label.trim().into(),
+            name: Vec::from_iter(words).join("_"),
+            unit,
+            has_figures: false.into(),
+        }
     }
-}
-
-fn plain_unit(text: &str) -> Option<String> {
-    Some(text.trim_matches(['(', ')', '[', ']', ' ', '-']).to_lowercase()).filter(|unit| !unit.is_empty())
 }
 
 /// `FromNodeID` is `from_node_id`.
@@ -63,7 +73,7 @@ pub struct Rows {
 
 impl Rows {
     pub fn open(source: &Source, keys: &[&str]) -> Result<Self> {
-        let (mut input, mut lines) = (source.open()?, Vec::new());
+        let (mut input, mut lines) = (source.open()?.with_fields(), Vec::new());
         let key_in = |headings: &[Heading]| {
             // A lettered zone's row of a matrix is no heading.
             let has_numbers = headings.iter().any(|heading| heading.label.parse::<f64>().is_ok());
@@ -87,6 +97,11 @@ impl Rows {
             return Err(input.error("the file is empty", "export or copy it again"));
         };
         let ((headings, lacks_corner), below) = (headings_of(&lines[line..], separator), &lines[line + 1..]);
+        if headings.len() > MOST_COLUMNS {
+            let problem = format!("the heading has more than {MOST_COLUMNS} columns");
+            return Err(Place::line(source.path(), line as u64 + 1)
+                .error(problem, "delete those that are not needed"));
+        }
         let line_ends = below.iter().scan(0, |end, line| {
             *end += line.len() as u64;
             Some(*end)
@@ -114,7 +129,7 @@ impl Rows {
             }
             if self.width.is_none() && self.gives_units() {
                 for (heading, unit) in self.headings.iter_mut().zip(&self.row) {
-                    heading.unit = plain_unit(unit).or(heading.unit.take());
+                    heading.unit = Heading::new(&format!("({unit}")).unit.or(heading.unit.take());
                 }
             } else if self.holds_data() {
                 let named = self.headings.iter().rposition(|it| !it.label.is_empty()).map_or(0, |at| at + 1);
@@ -153,7 +168,8 @@ impl Rows {
 
     /// Such a row has no numbers, and nothing for the first column or that which names the rows.
     fn gives_units(&self) -> bool {
-        let is_no_name = |text: &str| plain_unit(text).is_none() || text.starts_with(['(', '[']);
+        let is_no_name =
+            |text: &str| text.trim_matches([')', ']', ' ', '-']).is_empty() || text.starts_with(['(', '[']);
         self.has_key
             && is_no_name(self.field(self.key))
             && (is_no_name(self.field(0)) || self.field(0).to_lowercase().contains("unit"))
@@ -228,8 +244,13 @@ fn spaced_headings(lines: &[String]) -> impl DoubleEndedIterator<Item = usize> {
 fn split(line: &str, separator: u8) -> Vec<Heading> {
     let is_field = |field: &&str| separator != SPACE || !field.trim().is_empty();
     if !line.contains('"') {
-        return line.split(char::from(separator)).filter(is_field).map(Heading::new).collect();
+        return line
+            .split(char::from(separator))
+            .filter(is_field)
+            .take(MOST_COLUMNS + 1)
+            .map(Heading::new)
+            .collect();
     }
     let row = builder(separator).from_reader(line.as_bytes()).records().flatten().next();
-    row.iter().flatten().filter(is_field).map(Heading::new).collect()
+    row.iter().flatten().filter(is_field).take(MOST_COLUMNS + 1).map(Heading::new).collect()
 }

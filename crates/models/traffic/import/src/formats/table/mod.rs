@@ -2,6 +2,7 @@
 
 mod layout;
 mod numbers;
+mod remainder;
 mod stated_units;
 mod times;
 
@@ -13,41 +14,16 @@ use bytes::Bytes;
 use tidewarp_model::Time;
 
 use crate::formats::input::{Input, Source};
-use crate::notes::{Notes, file_name};
+use crate::notes::Notes;
 use crate::problem::{Errors, InputError, Located, Place, Result};
 use crate::units::SpeedUnit;
 use layout::Rows;
-pub use layout::{is_total, same_name};
+pub use layout::{Heading, is_total, same_name};
 pub use numbers::DecimalMark;
 use numbers::{Evidence, Number};
-pub use stated_units::Price;
+pub use remainder::{Remainders, unused_columns};
+pub use stated_units::{Price, Term};
 pub use times::{parse_span, parse_time_of_day};
-
-/// Parts of the headings of columns that name, draw or describe, or that hold another program's results.
-const HARMLESS: [&str; 22] = [
-    "name",
-    "geometry",
-    "wkt",
-    "_coord",
-    "osm_",
-    "parent_",
-    "note",
-    "comment",
-    "jurisdiction",
-    "row_width",
-    "bike_",
-    "ped_",
-    "ref_volume",
-    "obs_",
-    "cell_type",
-    "poi_",
-    "is_boundary",
-    "is_link",
-    "from_biway",
-    "intersection_id",
-    "activity_type",
-    "unnamed",
-];
 
 pub struct Table {
     source: Source,
@@ -64,6 +40,9 @@ pub struct Table {
     date: OnceCell<String>,
     /// For each column that no reader has asked for, the rows so far in which it is neither blank nor zero.
     unread: BTreeMap<usize, u64>,
+    remainders: Remainders,
+    /// Whether `rows` is at a row that has not been given out yet.
+    has_row: bool,
 }
 
 /// A column's position, if the table has it.
@@ -75,16 +54,23 @@ impl Table {
         Self::new(Source::File(path.into()), keys, mark)
     }
 
+    /// The same for a table of an import, which has its decimal mark, and is told of all that is not used.
+    pub(crate) fn of_import(path: &Path, keys: &'static [&'static str], notes: &mut Notes) -> Result<Self> {
+        notes.mark_read(path);
+        Ok(Self { remainders: notes.remainders.clone(), ..Self::open(path, keys, notes.decimal_mark)? })
+    }
+
     /// The same for a file that has been read already.
     pub fn of_bytes(name: &Path, bytes: &[u8], keys: &'static [&'static str]) -> Result<Self> {
         Self::new(Source::Memory(name.into(), Bytes::copy_from_slice(bytes)), keys, None)
     }
 
     fn new(source: Source, keys: &'static [&'static str], stated_mark: Option<DecimalMark>) -> Result<Self> {
-        let rows = Rows::open(&source, keys)?;
-        let may_matter = |name: &str| !name.is_empty() && !HARMLESS.iter().any(|part| name.contains(part));
-        let columns = 0..rows.headings.len();
-        let unread = columns.clone().filter(|&at| may_matter(&rows.headings[at].name)).map(|at| (at, 0));
+        let mut rows = Rows::open(&source, keys)?;
+        // A row of units comes before the first row of data.
+        let (has_row, columns) = (rows.advance()?, 0..rows.headings.len());
+        let may_matter = |&at: &usize| !remainder::only_describes(at, &rows.headings[at].name);
+        let unread = columns.clone().filter(may_matter).map(|at| (at, 0));
         let (unread, marks) = (unread.collect(), columns.map(|_| OnceCell::new()).collect());
         Ok(Self {
             source,
@@ -96,6 +82,8 @@ impl Table {
             speed_unit: None,
             date: OnceCell::new(),
             unread,
+            remainders: Remainders::default(),
+            has_row,
         })
     }
 
@@ -113,9 +101,8 @@ impl Table {
         &self.rows.headings[column].label
     }
 
-    /// The unit in brackets after a heading, or in a row below it, in lower case.
-    pub fn unit(&self, column: Column) -> Option<&str> {
-        self.rows.headings[column?].unit.as_deref()
+    pub(crate) fn separator(&self) -> u8 {
+        self.rows.separator
     }
 
     /// Whether the heading begins above the second column.
@@ -160,27 +147,23 @@ impl Table {
         Input::open(path).is_ok_and(|input| !has_rows(input))
     }
 
-    /// Calls `read` at each row of data, and gathers the errors of them all.
+    /// Calls `read` at each row of data, and gathers the errors of them all. Then it accounts for what was not read.
     pub fn each_row(&mut self, mut read: impl FnMut(&Self) -> Result<()>) -> Result<()> {
         let mut errors = Errors::default();
-        while self.rows.advance()? {
+        while self.has_row {
             for (&column, rows) in &mut self.unread {
                 *rows += u64::from(says_something(self.rows.field(column)));
             }
             errors.keep(self.rows.check_width().and_then(|()| read(self)));
+            self.has_row = self.rows.advance()?;
         }
-        errors.finish()
+        errors.finish()?;
+        self.account_for_the_rest()
     }
 
     /// Those that may matter, and that no reader has asked for.
     pub fn unread_columns(&self) -> impl Iterator<Item = usize> {
         self.unread.keys().copied()
-    }
-
-    /// Lists the columns that hold something and were never asked for, once every row has been read.
-    pub(crate) fn note_unused(&self, notes: &mut Notes) {
-        let columns = self.unread.iter().map(|(&column, &rows)| (self.heading(Some(column)), rows));
-        note_unused_columns(self.source.path(), columns, notes);
     }
 
     pub fn text(&self, column: Column) -> Option<&str> {
@@ -225,10 +208,9 @@ impl Table {
             }
             Number { with_point, with_comma } => with_point.or(with_comma),
         };
-        let multiple = self.unit(column).map_or(1.0, stated_units::multiple);
-        number
-            .map(|number| Some(number * multiple))
-            .ok_or_else(|| self.wrong(column, "write a number such as 12.5, under 1e15"))
+        let number = number.ok_or_else(|| self.wrong(column, "write a number such as 12.5, under 1e15"))?;
+        self.rows.headings[at].has_figures.update(|has| has || number != 0.0);
+        Ok(Some(number * self.multiple(column)))
     }
 
     /// A number that is not negative.
@@ -308,18 +290,4 @@ fn is_blank(text: &str) -> bool {
 pub fn says_something(text: &str) -> bool {
     let denies = ["none", "no", "false", "nan", "unknown"].iter().any(|word| text.eq_ignore_ascii_case(word));
     !(is_blank(text) || denies || text.parse() == Ok(0.0))
-}
-
-/// Each column comes with the number of rows in which it says something.
-pub fn note_unused_columns<'a>(
-    file: &Path,
-    columns: impl Iterator<Item = (&'a str, u64)>,
-    notes: &mut Notes,
-) {
-    let describe =
-        |(name, rows): (&str, u64)| format!("`{name}` ({rows} {})", if rows == 1 { "row" } else { "rows" });
-    let columns = Vec::from_iter(columns.filter(|&(_, rows)| rows > 0).map(describe));
-    if !columns.is_empty() {
-        notes.unused(format!("columns of {}: {}", file_name(file), columns.join(", ")));
-    }
 }

@@ -1,67 +1,219 @@
 //! Figures in the unit that their column's heading states, such as `Penalty (min)` or `Trips (000s)`.
+//!
+//! A unit is taken apart into terms, and each term remembers whether a reader has heeded it.
+
+use std::cell::Cell;
 
 use clap::ValueEnum;
 
 use super::{Column, Table};
+use crate::options::CapacityPer;
 use crate::problem::{Located, Result};
 use crate::units::{LengthUnit, SpeedUnit};
+
+const DAY_S: f64 = 86_400.0;
+/// These words change no figure.
+const PLAIN: &str = "in of x # no number count total veh vehs vehicle vehicles trip trips pcu pcus pce pc car cars lanes \
+                     dir direction deg degree degrees ° hh mm ss hhmm";
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Price {
     pub amount: f64,
-    pub is_in_cents: bool,
+    /// `None` if it is in the currency of the settings.
+    pub is_in_cents: Option<bool>,
 }
 
-fn words(unit: &str) -> impl Iterator<Item = &str> {
-    unit.split(|c: char| c.is_whitespace() || "/'’".contains(c)).map(|word| word.trim_matches([',', '.']))
+#[derive(Clone, Copy, PartialEq)]
+pub enum Term {
+    /// What a 1 stands for.
+    Multiple(f64),
+    Seconds(f64),
+    Length(LengthUnit),
+    Speed(SpeedUnit),
+    Money {
+        is_cents: bool,
+    },
+    Percent,
+    PerSeconds(f64),
+    PerLength,
+    Per(CapacityPer),
+    Unknown,
 }
 
-/// What a 1 stands for.
-pub fn multiple(unit: &str) -> f64 {
-    let of = |word: &str| match word.trim_start_matches(['x', '×']).trim_end_matches('s') {
-        "thousand" | "000" | "1000" | "1,000" => 1e3,
-        "million" => 1e6,
-        _ => 1.0,
-    };
-    words(unit.split('/').next().unwrap_or(unit)).map(of).product()
+impl Term {
+    /// Those of a unit in lower case.
+    pub fn all_in(unit: &str) -> Vec<Self> {
+        let unit = format!(" {unit}").replace(" per ", "/").replace(" an ", "/").replace(" a ", "/");
+        let mut terms = Vec::new();
+        for (place, part) in unit.split('/').enumerate() {
+            let words = part.split(|c: char| c.is_whitespace() || "'’()[]-_:;".contains(c));
+            let words = words.map(|word| word.trim_matches([',', '.'])).filter(|word| !word.is_empty());
+            let mut words = words.peekable();
+            while let Some(word) = words.next() {
+                let (count, name) = word.split_at(word.find(char::is_alphabetic).unwrap_or(word.len()));
+                let count = count
+                    .parse::<f64>()
+                    .ok()
+                    .filter(|&count| count > 0.0 && word != "1000s" && word != "100s");
+                let is_its_name = |next: &&str| count.is_some() && name.is_empty() && seconds(next).is_some();
+                match count.zip(seconds(words.next_if(is_its_name).unwrap_or(name))) {
+                    Some((count, each)) => terms.push(Self::PerSeconds(count * each)),
+                    None => terms.extend(Self::of_word(word, place > 0)),
+                }
+            }
+        }
+        if let [Self::Length(length), Self::PerSeconds(seconds)] = terms[..] {
+            let is_it = |unit: &&SpeedUnit| unit.metres_a_second() == length.metres() / seconds;
+            return SpeedUnit::value_variants().iter().find(is_it).map_or(terms, |&it| vec![Self::Speed(it)]);
+        }
+        terms
+    }
+
+    fn of_word(word: &str, divides: bool) -> Vec<Self> {
+        vec![match word {
+            "vphpl" | "pcphpl" => return vec![Self::PerSeconds(3600.0), Self::Per(CapacityPer::Lane)],
+            "vph" | "pcph" | "hourly" => Self::PerSeconds(3600.0),
+            "vpd" | "daily" | "adt" | "aadt" => Self::PerSeconds(DAY_S),
+            "lane" | "ln" if divides => Self::Per(CapacityPer::Lane),
+            "link" if divides => Self::Per(CapacityPer::Link),
+            "%" | "percent" | "pct" => Self::Percent,
+            "c" | "¢" | "ct" | "cent" | "cents" | "p" | "pence" => Self::Money { is_cents: true },
+            "$" | "€" | "£" | "usd" | "eur" | "gbp" | "dollars" | "euros" | "pounds" => {
+                Self::Money { is_cents: false }
+            }
+            _ if PLAIN.split(' ').any(|plain| plain == word) => return Vec::new(),
+            _ if let Some(each) = seconds(word) => {
+                if divides {
+                    Self::PerSeconds(each)
+                } else {
+                    Self::Seconds(each)
+                }
+            }
+            _ if let Ok(unit) = LengthUnit::from_str(word, true) => {
+                if divides {
+                    Self::PerLength
+                } else {
+                    Self::Length(unit)
+                }
+            }
+            _ if let Ok(unit) = SpeedUnit::from_str(word, true) => Self::Speed(unit),
+            _ => match word.trim_start_matches(['x', '×']).trim_end_matches('s') {
+                "ten" => Self::Multiple(10.0),
+                "hundred" | "100" => Self::Multiple(100.0),
+                "00" if word == "00s" => Self::Multiple(100.0),
+                "thousand" | "000" | "1000" | "1,000" | "k" => Self::Multiple(1e3),
+                "million" => Self::Multiple(1e6),
+                _ => Self::Unknown,
+            },
+        }]
+    }
 }
 
-/// Of `min` or `15 minutes`.
-fn seconds(unit: &str) -> Option<f64> {
-    let (count, name) = unit.split_at(unit.find(char::is_alphabetic)?);
-    let each = match words(name).next()? {
-        "ms" => 0.001,
-        "s" | "sec" | "secs" | "second" | "seconds" => 1.0,
-        "min" | "mins" | "minute" | "minutes" => 60.0,
-        "h" | "hr" | "hrs" | "hour" | "hours" => 3600.0,
-        _ => return None,
-    };
-    Some(each * count.trim_matches([' ', '-']).parse().unwrap_or(1.0)).filter(|&seconds| seconds > 0.0)
+fn seconds(name: &str) -> Option<f64> {
+    match name {
+        "ms" => Some(0.001),
+        "s" | "sec" | "secs" | "second" | "seconds" => Some(1.0),
+        "min" | "mins" | "minute" | "minutes" => Some(60.0),
+        "h" | "hr" | "hrs" | "hour" | "hours" => Some(3600.0),
+        "d" | "day" | "days" => Some(DAY_S),
+        "week" => Some(7.0 * DAY_S),
+        "yr" | "annum" => Some(365.0 * DAY_S),
+        _ => None,
+    }
+}
+
+/// What stands in brackets after a heading, or in a row below it.
+pub struct StatedUnit {
+    pub text: String,
+    terms: Vec<(Term, Cell<bool>)>,
+}
+
+impl StatedUnit {
+    pub fn new(text: &str) -> Option<Self> {
+        let text = text.trim_matches(['(', ')', '[', ']', ' ', '-']);
+        let text = (!text.is_empty()).then(|| text.to_lowercase())?;
+        Some(Self { terms: Term::all_in(&text).into_iter().map(|term| (term, false.into())).collect(), text })
+    }
+
+    pub fn unheeded(&self) -> impl Iterator<Item = Term> {
+        self.terms.iter().filter(|(_, is_heeded)| !is_heeded.get()).map(|&(term, _)| term)
+    }
 }
 
 impl Table {
-    /// `veh/h/lane` has `h` and `lane`.
-    fn divisors(&self, column: Column) -> impl Iterator<Item = &str> {
-        let unit = self.unit(column).map_or("", |unit| if unit.starts_with("vph") { "/h" } else { unit });
-        unit.split('/')
-            .flat_map(|part| part.split("per "))
-            .flat_map(|part| part.split(" an "))
-            .skip(1)
-            .map(str::trim)
+    /// What `read` makes of the first term of a column's unit that it knows. The caller answers for that term.
+    pub(crate) fn heed<T>(&self, column: Column, read: impl Fn(Term) -> Option<T>) -> Option<T> {
+        let terms = &self.rows.headings[column?].unit.as_ref()?.terms;
+        terms.iter().find_map(|(term, is_heeded)| read(*term).inspect(|_| is_heeded.set(true)))
+    }
+
+    /// A column's unit, in lower case. The caller answers for all of it.
+    pub fn unit(&self, column: Column) -> Option<&str> {
+        let unit = self.rows.headings[column?].unit.as_ref()?;
+        unit.terms.iter().for_each(|(_, is_heeded)| is_heeded.set(true));
+        Some(&unit.text)
+    }
+
+    /// Whether its unit shows that a column counts nothing.
+    pub(crate) fn is_a_measure(&self, column: usize) -> bool {
+        let mut terms = self.rows.headings[column].unit.iter().flat_map(StatedUnit::unheeded);
+        self.label(column).contains('%')
+            || terms.any(|it| {
+                matches!(
+                    it,
+                    Term::Seconds(_) | Term::Length(_) | Term::Speed(_) | Term::Money { .. } | Term::Percent
+                )
+            })
+    }
+
+    pub(super) fn multiple(&self, column: Column) -> f64 {
+        self.heed(column, |term| if let Term::Multiple(times) = term { Some(times) } else { None })
+            .unwrap_or(1.0)
+    }
+
+    pub(crate) fn length_unit(&self, column: Column) -> Option<LengthUnit> {
+        self.heed(column, |term| if let Term::Length(unit) = term { Some(unit) } else { None })
+    }
+
+    pub(crate) fn speed_unit(&self, column: Column) -> Option<SpeedUnit> {
+        self.heed(column, |term| if let Term::Speed(unit) = term { Some(unit) } else { None })
+    }
+
+    fn seconds_under(&self, limit_s: f64, column: Column) -> Option<f64> {
+        self.heed(column, |term| match term {
+            Term::Seconds(seconds) | Term::PerSeconds(seconds) if seconds < limit_s => Some(seconds),
+            _ => None,
+        })
     }
 
     /// The hours that each of a column's figures is for, if it is a rate.
     pub fn hours_of_rate(&self, column: Column) -> Option<f64> {
-        self.divisors(column).find_map(seconds).map(|seconds| seconds / 3600.0)
+        self.seconds_under(f64::MAX, column).map(|seconds| seconds / 3600.0)
     }
 
+    /// A day's figure does not tell an hour's.
     pub fn hourly_in(&self, column: Column) -> Result<Option<f64>> {
-        Ok(self.amount_in(column)?.map(|amount| amount / self.hours_of_rate(column).unwrap_or(1.0)))
+        let hours = self.seconds_under(DAY_S, column).map_or(1.0, |seconds| seconds / 3600.0);
+        Ok(self.amount_in(column)?.map(|amount| amount / hours))
+    }
+
+    pub(crate) fn is_daily(&self, column: Column) -> bool {
+        self.states(column, Term::PerSeconds(DAY_S))
+    }
+
+    pub(crate) fn states(&self, column: Column, term: Term) -> bool {
+        self.heed(column, |own| (own == term).then_some(())).is_some()
     }
 
     /// What a column's durations must be multiplied by, to be in units of so many seconds.
     pub fn factor_to(&self, unit_s: f64, column: Column) -> f64 {
-        self.unit(column).and_then(seconds).map_or(1.0, |seconds| seconds / unit_s)
+        self.seconds_under(f64::MAX, column).map_or(1.0, |seconds| seconds / unit_s)
+    }
+
+    /// The unit of a map is settled by the lengths of its links.
+    pub(crate) fn coordinate_in(&self, column: Column) -> Result<Option<f64>> {
+        self.length_unit(column);
+        self.number_in(column)
     }
 
     /// Its speeds stand in for those of another table, which has this unit.
@@ -71,10 +223,16 @@ impl Table {
 
     /// A speed of 0 is none.
     pub fn speed_in(&self, column: Column) -> Result<Option<f64>> {
-        let stated = self.unit(column).and_then(|unit| SpeedUnit::from_str(unit, true).ok());
         let ratio = |(own, wanted): (SpeedUnit, SpeedUnit)| own.metres_a_second() / wanted.metres_a_second();
-        let factor = stated.zip(self.speed_unit).map_or(1.0, ratio);
+        let factor = self.speed_unit(column).zip(self.speed_unit).map_or(1.0, ratio);
         Ok(self.amount_in(column)?.filter(|&speed| speed > 0.0).map(|speed| speed * factor))
+    }
+
+    /// Whether the column is in cents, if it says.
+    pub(crate) fn is_in_cents(&self, column: Column) -> Option<bool> {
+        self.states(column, Term::Money { is_cents: true })
+            .then_some(true)
+            .or(self.states(column, Term::Money { is_cents: false }).then_some(false))
     }
 
     /// An amount, perhaps with the sign of a currency.
@@ -85,16 +243,12 @@ impl Table {
         else {
             return Ok(None);
         };
-        if amount > 0.0 && self.divisors(column).any(|unit| LengthUnit::from_str(unit, true).is_ok()) {
+        if self.states(column, Term::PerLength) && amount > 0.0 {
             let problem = format!("{} is a price by distance", self.heading(column));
             return Err(
                 self.error(problem, "multiply it by the length, and take the unit out of the heading")
             );
         }
-        let is_cent = |word| ["c", "¢", "ct", "cent", "cents", "p", "pence"].contains(&word);
-        Ok(Some(Price {
-            amount,
-            is_in_cents: self.unit(column).is_some_and(|unit| words(unit).any(is_cent)),
-        }))
+        Ok(Some(Price { amount, is_in_cents: self.is_in_cents(column) }))
     }
 }

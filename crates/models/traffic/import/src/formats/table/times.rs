@@ -49,7 +49,12 @@ pub fn parse_span(text: &str) -> Option<Range<Time>> {
     {
         return (start < end).then(|| start * HOUR..end * HOUR);
     }
-    let end = parse_time_of_day(to)?;
+    // In `4:00 PM - 6:00`, the end is the next time that the clock shows that.
+    let next = parse_time_of_day(from).filter(|_| from.contains(['a', 'A', 'p', 'P'])).and_then(|start| {
+        let ends = ["am", "pm"].into_iter().filter_map(|half| parse_time_of_day(&format!("{to}{half}")));
+        ends.min_by_key(|end| (end + 24 * HOUR - 1 - start) % (24 * HOUR))
+    });
+    let end = next.or_else(|| parse_time_of_day(to))?;
     // In `5:00 - 6:00 PM` and `11 - 1 PM`, the start is the last time that the clock showed that.
     let halves = ["am", "pm"].into_iter().filter(|_| to.contains(['a', 'A', 'p', 'P']));
     let starts = halves.filter_map(|half| parse_time_of_day(&format!("{from}{half}")));

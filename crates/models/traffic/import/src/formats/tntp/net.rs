@@ -8,7 +8,7 @@ use tidewarp_traffic::rules::{Classes, Hours, Rules, Toll};
 use super::columns::{Columns, FIXED};
 use super::rows::{Rows, node_number};
 use crate::checks::{Sample, capacity};
-use crate::formats::table::{note_unused_columns, says_something};
+use crate::formats::table::{Term, says_something, unused_columns};
 use crate::notes::{Kind, Notes};
 use crate::options::{CapacityPer, Centroids, Options};
 use crate::problem::{Located, Place, Result};
@@ -121,11 +121,12 @@ impl Net {
         let filled = |at: usize| {
             rows.iter().filter(|row| row.rest.get(at).is_some_and(|text| says_something(text))).count()
         };
-        note_unused_columns(
-            path,
-            columns.unused().map(|(at, name)| (name.as_str(), filled(at) as u64)),
-            notes,
-        );
+        let unused = columns.unused().map(|(at, name)| (name.clone(), filled(at) as u64));
+        unused_columns(path, unused).into_iter().for_each(|line| notes.unused(line));
+        if toll_terms(&file.headers).contains(&Term::PerLength) && rows.iter().any(|row| row.toll > 0.0) {
+            let fix = "multiply it by the length, and take the unit out of the heading";
+            return Err(Place::whole(path).error("the toll is a price by distance", fix));
+        }
         if file.declared("DISTANCE FACTOR").is_some_and(|factor| factor != 0.0) {
             notes.unused("<DISTANCE FACTOR>, since drivers weigh nothing but time and tolls");
         }
@@ -213,10 +214,16 @@ impl Net {
         Ok(per)
     }
 
-    /// The money in a unit of the tolls, which the format does not state.
+    /// Whether the tolls are in cents, if their heading says.
+    fn are_cents(&self) -> Option<bool> {
+        let terms = toll_terms(&self.file.headers);
+        [true, false].into_iter().find(|&is_cents| terms.contains(&Term::Money { is_cents }))
+    }
+
+    /// The money in a unit of the tolls, which the format leaves open.
     fn toll_unit(&self) -> f64 {
         let tolls = Sample::of(self.rows.iter().map(|row| row.toll));
-        if tolls.is_some_and(|tolls| tolls.median() >= 10.0) { 0.01 } else { 1.0 }
+        if self.are_cents().unwrap_or(tolls.is_some_and(|tolls| tolls.median() >= 10.0)) { 0.01 } else { 1.0 }
     }
 
     /// `<TOLL FACTOR>` is the time that a unit of toll is worth, in a unit of so many seconds.
@@ -237,7 +244,7 @@ impl Net {
             }
             None => {}
         }
-        if self.toll_unit() != 1.0 && !rules.tolls.is_empty() {
+        if self.are_cents().is_none() && self.toll_unit() != 1.0 && !rules.tolls.is_empty() {
             notes.guess("tolls are read as cents, since most are 10 or more");
         }
     }
@@ -277,4 +284,13 @@ impl Net {
         }
         Ok(())
     }
+}
+
+/// The unit in a heading such as `toll (cents)`.
+fn toll_terms(headers: &str) -> Vec<Term> {
+    let unit = headers
+        .split("toll")
+        .skip(1)
+        .find_map(|rest| rest.trim_start_matches(' ').strip_prefix('(')?.split_once(')'));
+    unit.map_or(Vec::new(), |(unit, _)| Term::all_in(unit))
 }

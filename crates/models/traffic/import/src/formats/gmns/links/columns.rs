@@ -12,6 +12,7 @@ use crate::formats::modes::Modes;
 use crate::formats::table::{Column, Table, plain_id};
 use crate::problem::{Located, Result};
 use crate::roads::{Curve, Point, Roads};
+use crate::units::{LengthUnit, SpeedUnit};
 
 /// A shapefile cuts headings off after ten letters.
 pub const FROM_NODE: [&str; 2] = ["from_node_id", "from_node"];
@@ -34,7 +35,7 @@ pub struct Columns {
     miles: Column,
     mph: Column,
     minutes: Column,
-    link_capacity: Column,
+    pub link_capacity: Column,
     curve: [Column; 2],
     types: [Column; 3],
     geometry: Column,
@@ -87,6 +88,10 @@ impl Columns {
         }
         // The specification has no such columns, so what cannot be read in them is not an error.
         let extra = |column| row.amount_in(column).ok().flatten();
+        let to_miles = row.length_unit(self.miles).map_or(1.0, |it| it.metres() / LengthUnit::Miles.metres());
+        let to_mph = row
+            .speed_unit(self.mph)
+            .map_or(1.0, |it| it.metres_a_second() / SpeedUnit::Mph.metres_a_second());
         let lower = |column| row.id(column).unwrap_or_default().to_lowercase();
         let barred_nodes =
             row.text(self.barred_nodes).unwrap_or_default().split([';', ' ']).filter(|id| !id.is_empty());
@@ -119,8 +124,8 @@ impl Columns {
             lanes: row.amount_in(self.lanes)?,
             layout: Layout::default(),
             segments: Vec::new(),
-            miles: extra(self.miles),
-            mph: extra(self.mph).filter(|&mph| mph > 0.0),
+            miles: extra(self.miles).map(|length| length * to_miles),
+            mph: extra(self.mph).filter(|&mph| mph > 0.0).map(|speed| speed * to_mph),
             minutes: extra(self.minutes).map(|time| time * row.factor_to(60.0, self.minutes)),
             link_capacity: row.hourly_in(self.link_capacity).ok().flatten(),
             curve: match self.curve.map(extra) {

@@ -17,7 +17,7 @@ use super::segments::Segment;
 use super::settings::Settings;
 use super::units::Units;
 use crate::formats::modes::Modes;
-use crate::formats::table::{Column, Table};
+use crate::formats::table::{Column, Table, Term};
 use crate::notes::{Kind, Notes};
 use crate::options::{CapacityPer, Options};
 use crate::problem::{Errors, Located, Place, Result};
@@ -90,17 +90,21 @@ pub fn read(
     notes: &mut Notes,
 ) -> Result<Vec<LinkRow>> {
     let shapes = geometry.map(|path| read_geometry(path, notes)).transpose()?.unwrap_or_default();
-    let (mut table, mut rows) = (Table::open(path, &FROM_NODE, options.decimal_mark)?, Vec::new());
+    let (mut table, mut rows) = (Table::of_import(path, &FROM_NODE, notes)?, Vec::new());
     let columns = Columns::find(&mut table, modes)?;
-    table.each_row(|table| columns.row(table, &shapes, roads).map(|row| rows.push(row)))?;
-    settings.long_length = stated_unit(&table, columns.length).or(settings.long_length);
-    settings.speed = stated_unit(&table, columns.speed).or(settings.speed);
-    if table.unit(columns.capacity).is_some_and(|unit| unit.contains("da") || unit.contains("pd"))
-        && options.capacity_scale.is_none()
-    {
+    settings.long_length =
+        table.length_unit(columns.length).or(unit_in_name(&table, columns.length)).or(settings.long_length);
+    settings.speed =
+        table.speed_unit(columns.speed).or(unit_in_name(&table, columns.speed)).or(settings.speed);
+    settings.capacity_per =
+        table.heed(columns.capacity, |term| if let Term::Per(what) = term { Some(what) } else { None });
+    table.states(columns.link_capacity, Term::Per(CapacityPer::Link));
+    let [is_daily, whole_is_daily] = [columns.capacity, columns.link_capacity].map(|it| table.is_daily(it));
+    if (is_daily || whole_is_daily && columns.capacity.is_none()) && options.capacity_scale.is_none() {
         let fix = "give the --capacity-scale that makes them vehicles an hour";
         return Err(table.heading_place().error("the capacities are for a day", fix));
     }
+    table.each_row(|table| columns.row(table, &shapes, roads).map(|row| rows.push(row)))?;
     if settings.flags_turn_links {
         let listed: HashSet<[usize; 2]> = rows.iter().map(|row| row.ends).collect();
         for row in
@@ -110,7 +114,6 @@ pub fn read(
             row.ends.reverse();
         }
     }
-    table.note_unused(notes);
     // Of rows that repeat an id and its ends, the one that is kept must not depend on their order.
     let figures =
         |row: &LinkRow| [row.length, row.speed, row.capacity, row.lanes].map(|n| n.map(f64::to_bits));
@@ -125,9 +128,9 @@ pub fn read(
     Ok(rows)
 }
 
-/// As in `length (km)` or `length_km`.
-fn stated_unit<Unit: ValueEnum>(table: &Table, column: Column) -> Option<Unit> {
-    Unit::from_str(table.unit(column).or(table.heading(column).rsplit('_').next())?, true).ok()
+/// As in `length_km`.
+fn unit_in_name<Unit: ValueEnum>(table: &Table, column: Column) -> Option<Unit> {
+    Unit::from_str(table.heading(column).rsplit('_').next()?, true).ok()
 }
 
 pub fn add(

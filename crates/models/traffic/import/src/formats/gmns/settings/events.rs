@@ -8,38 +8,57 @@ use super::{Record, Settings};
 use crate::demand::Period;
 use crate::formats::gmns::uses::Uses;
 use crate::formats::table::{parse_span, says_something};
-use crate::notes::{Kind, Notes};
+use crate::notes::{Kind, Notes, file_name};
 use crate::options::Options;
 use crate::problem::{Errors, Located, Result};
 use crate::roads::{Link, Roads};
 
+/// Those that are read, or that only name an event.
+const EVENT_KEYS: &str = "link_id from_node_id to_node_id capacity_ratio reduction_ratio final_lanes capacity dtm_type \
+    dtm_id name time_period time_window period demand_period activate enable scenario_index_vector";
+
 /// When the trips leave.
 pub struct Periods {
-    starts: BTreeSet<u32>,
+    spans: BTreeSet<Period>,
     /// The user has moved them all into one period.
     are_moved: bool,
 }
 
 impl Periods {
-    pub fn new(starts: BTreeSet<u32>, options: &Options) -> Self {
-        Self { starts, are_moved: options.period.is_some() }
+    pub fn new(mut spans: BTreeSet<Period>, options: &Options) -> Self {
+        spans.extend(options.gravity.map(|_| options.period.unwrap_or(Period::MORNING)));
+        Self { spans, are_moved: options.period.is_some() }
     }
 }
 
 impl Settings {
     /// What holds in a period holds for all its trips, however late they arrive. So it lasts until the next trips leave.
-    fn hours_of(&self, period: Period, Periods { starts, are_moved }: &Periods) -> Hours {
+    /// `None` if it has no trips.
+    fn hours_of(&self, period: Period, Periods { spans, are_moved }: &Periods) -> Option<Hours> {
         if *are_moved && self.periods().len() == 1 {
-            return Hours::ALWAYS;
+            return Some(Hours::ALWAYS);
         }
-        let from = if starts.first() < Some(&period.start) { period.start } else { 0 };
-        Hours { from, to: starts.range(period.start + period.length..).next().copied().unwrap_or(u32::MAX) }
+        let next_trip = |time: u32| {
+            spans.iter().find(|it| it.start + it.length.max(1) > time).map(|it| it.start.max(time))
+        };
+        let end = period.start + period.length;
+        next_trip(period.start).filter(|&time| time < end)?;
+        let from = if next_trip(0) < Some(period.start) { period.start } else { 0 };
+        Some(Hours { from, to: next_trip(end).unwrap_or(u32::MAX) })
     }
 
-    /// With no periods, what holds in the first holds always.
-    pub fn hours_of_periods(&self, periods: &Periods) -> Vec<Hours> {
-        let hours = Vec::from_iter(self.periods().into_iter().map(|period| self.hours_of(period, periods)));
-        if hours.is_empty() { vec![Hours::ALWAYS] } else { hours }
+    /// Of those that have trips, each with its `demand_period_id` or else its place. With no periods, what holds in the
+    /// first holds always.
+    pub fn hours_of_periods(&self, periods: &Periods) -> Vec<(usize, Hours)> {
+        let numbered = |(period, place): (Period, usize)| {
+            let own = self.records.iter().filter(|record| record.period() == Some(period));
+            let id = own.filter_map(|record| record.id("demand_period_id")).find_map(|id| id.parse().ok());
+            Some((id.unwrap_or(place), self.hours_of(period, periods)?))
+        };
+        match self.periods() {
+            all if all.is_empty() => vec![(1, Hours::ALWAYS)],
+            all => all.into_iter().zip(1..).filter_map(numbered).collect(),
+        }
     }
 
     /// Each type of link that bars some classes, with those classes and the hours.
@@ -51,7 +70,7 @@ impl Settings {
                 list.map(|list| uses.admitted(list, &record.place)).transpose()
             };
             bans.extend(named("agent_type_blocklist")?.map(|classes| (kind.into(), classes, Hours::ALWAYS)));
-            for (hours, number) in self.hours_of_periods(periods).into_iter().zip(1..) {
+            for (number, hours) in self.hours_of_periods(periods) {
                 let barred =
                     named(&format!("allowed_uses_p{number}"))?.map(|classes| uses.all().without(classes));
                 bans.extend(barred.map(|classes| (kind.into(), classes, hours)));
@@ -70,6 +89,17 @@ impl Settings {
                     variations.push(variation);
                 }
             }
+        }
+        let events = self
+            .records
+            .iter()
+            .filter(|it| it.get(&["capacity_ratio", "reduction_ratio", "final_lanes", "dtm_type"]).is_some());
+        let unread = events.flat_map(|it| {
+            it.keys_besides(EVENT_KEYS).map(|key| format!("`{key}` of {}", file_name(&it.place.path)))
+        });
+        let unread = Vec::from_iter(BTreeSet::from_iter(unread));
+        if !unread.is_empty() {
+            notes.unused(format!("in the settings' events: {}", unread.join(", ")));
         }
         roads.rules.variations.extend(variations);
         errors.finish()
@@ -103,7 +133,9 @@ impl Settings {
                 Hours { from: span.start as u32, to: span.end as u32 }
             }
             (None, Some(name)) => {
-                self.hours_of(self.period_of(record).ok_or_else(|| unknown(name))?, periods)
+                let period = self.period_of(record).ok_or_else(|| unknown(name))?;
+                self.hours_of(period, periods)
+                    .unwrap_or(Hours { from: period.start, to: period.start + period.length })
             }
             (None, None) => Hours::ALWAYS,
         };

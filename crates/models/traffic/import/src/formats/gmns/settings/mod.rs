@@ -16,6 +16,7 @@ use crate::formats::input::Folder;
 use crate::formats::modes::{Definition, Modes};
 use crate::formats::table::{Column, Table};
 use crate::notes::Notes;
+use crate::options::CapacityPer;
 use crate::problem::Result;
 use crate::roads::standard_crs;
 use crate::units::{LengthUnit, SpeedUnit};
@@ -44,6 +45,8 @@ pub struct Settings {
     pub tolls_are_cents: bool,
     /// AequilibraE exports the capacity of a whole link under the specification's heading for that of a lane.
     pub capacities_are_links: bool,
+    /// What the heading of the capacities says that they are for.
+    pub capacity_per: Option<CapacityPer>,
     /// To DTALite, a `dir_flag` of -1 turns the link round, and not just its shape.
     pub flags_turn_links: bool,
     /// The values of `link_type` that stand for connectors, and those that stand for roads.
@@ -58,7 +61,7 @@ impl Settings {
     pub fn read(folder: &Folder, notes: &mut Notes) -> Result<Self> {
         let mut records = Vec::new();
         for path in FILES.iter().flat_map(|wanted| folder.named(|name| name == *wanted)) {
-            records::read(&path, &mut records)?;
+            records::read(&path, &mut records, notes)?;
             notes.mark_read(&path);
         }
         records.retain(|record| record.is_active() || record.get(&["vot"]).is_some());
@@ -95,7 +98,6 @@ impl Settings {
         settings.records = records;
         if let Some(path) = table_named(folder, "config") {
             settings.read_config(&path, notes)?;
-            notes.mark_read(&path);
         }
         Ok(settings)
     }
@@ -150,7 +152,7 @@ impl Settings {
             let parse = |text| Unit::from_str(text, true).map_err(|_| row.wrong(column, fix));
             row.text(column).map(parse).transpose()
         }
-        let (mut table, mut length, mut speed) = (Table::open(path, &[], None)?, None, None);
+        let (mut table, mut length, mut speed) = (Table::of_import(path, &[], notes)?, None, None);
         let [short, long, of_speed, crs, currency] =
             ["short_length", "long_length", "speed", "crs", "currency"].map(|name| table.column(&[name]));
         table.each_row(|row| {

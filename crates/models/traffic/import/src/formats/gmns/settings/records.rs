@@ -2,16 +2,18 @@
 //! and each record is recognised by its keys.
 
 use std::collections::HashMap;
-use std::io::{BufRead, Read};
+use std::io::Read;
 use std::path::Path;
 
 use tidewarp_model::Time;
-use yaml_rust2::{Yaml, YamlLoader};
+use yaml_rust2::parser::Parser;
+use yaml_rust2::{Event, ScanError, Yaml, YamlLoader};
 
 use crate::demand::Period;
 use crate::formats::input::{Input, plain_name};
 use crate::formats::modes::Definition;
-use crate::formats::table::{parse_span, plain_id};
+use crate::formats::table::{Heading, Table, Term, parse_span, plain_id, same_name, says_something};
+use crate::notes::{Notes, file_name};
 use crate::problem::{Located, Place, Result};
 use crate::units::HOUR;
 
@@ -19,6 +21,18 @@ use crate::units::HOUR;
 const INHERITED: [&str; 4] = ["period", "demand_period", "enable", "activate"];
 /// A mode that is no faster is no motor traffic, in either unit of speed.
 const FASTEST_CYCLING: f64 = 20.0;
+
+/// The heading of a table of settings has one of these.
+#[rustfmt::skip]
+const KEYS: [&str; 24] = [
+    "link_id", "from_node_id", "to_node_id", "final_lanes", "dtm_type", "file_name", "demand_file", "scale_factor",
+    "time_period", "demand_period", "demand_period_id", "demand_period_starting_hours", "demand_period_ending_hours",
+    "mode_type", "agent_type", "pce", "vot", "link_type", "departure_time_profile_no", "first_through_node_id",
+    "length_unit", "speed_unit", "number_of_iterations", "key",
+];
+/// Far beyond any real settings. An alias counts for all that it repeats.
+const MOST_YAML_BYTES: usize = 64 << 20;
+const DEEPEST_YAML: usize = 64;
 
 pub struct Record {
     pub place: Place,
@@ -39,6 +53,14 @@ impl Record {
 
     pub fn keys(&self) -> impl Iterator<Item = &String> {
         self.values.keys()
+    }
+
+    /// Those that say something, and are not in this list.
+    pub fn keys_besides(&self, known: &str) -> impl Iterator<Item = &String> {
+        let is_other = move |key: &&String| {
+            !key.is_empty() && !key.starts_with('[') && !known.split(' ').any(|it| it == *key)
+        };
+        self.keys().filter(is_other).filter(|&key| says_something(&self.values[key][0]))
     }
 
     /// In lower case.
@@ -101,7 +123,7 @@ impl Record {
 
     /// The period that it defines.
     pub fn period(&self) -> Option<Period> {
-        let hours = |key| Some((self.get(&[key])?.parse::<f64>().ok()? * HOUR as f64) as Time);
+        let hours = |key| Some((self.amount(&[key]).ok()?? * HOUR as f64) as Time);
         let span = match self.period_name().and(self.get(&["time_period"])) {
             Some(_) if self.names_a_link() => return None,
             Some(text) => parse_span(text)?,
@@ -112,9 +134,9 @@ impl Record {
     }
 }
 
-pub fn read(path: &Path, records: &mut Vec<Record>) -> Result<()> {
+pub fn read(path: &Path, records: &mut Vec<Record>, notes: &mut Notes) -> Result<()> {
     if plain_name(path).ends_with(".csv") {
-        return read_csv(path, records);
+        return read_csv(path, records, notes);
     }
     let (mut input, mut text) = (Input::open(path)?, String::new());
     input.read_to_string(&mut text).map_err(|error| input.unreadable(error))?;
@@ -122,7 +144,8 @@ pub fn read(path: &Path, records: &mut Vec<Record>) -> Result<()> {
         let fix = "correct it, or move the file out of the folder";
         Place::line(path, line as u64).error(format!("this cannot be read as YAML: {problem}"), fix)
     };
-    for document in YamlLoader::load_from_str(&text).map_err(|it| wrong(it.marker().line(), it.info()))? {
+    let documents = check_size(&text).and_then(|()| YamlLoader::load_from_str(&text));
+    for document in documents.map_err(|it| wrong(it.marker().line(), it.info()))? {
         if document.as_str().is_some() {
             let before =
                 text.lines().map(str::trim).take_while(|line| line.is_empty() || line.starts_with('#'));
@@ -133,14 +156,53 @@ pub fn read(path: &Path, records: &mut Vec<Record>) -> Result<()> {
     Ok(())
 }
 
-/// Such a file holds several tables. The first row is a heading, and so is any that starts a `[section]`.
-fn read_csv(path: &Path, records: &mut Vec<Record>) -> Result<()> {
-    let mut input = Input::open(path)?;
-    let separator = input.fill_buf().map(|line| line.iter().copied().find(|byte| b",;\t".contains(byte)));
-    let separator = separator.map_err(|error| input.unreadable(error))?.unwrap_or(b',');
+/// The loader copies what anchors name and aliases repeat, and recurses as deep as the text is nested.
+fn check_size(text: &str) -> std::result::Result<(), ScanError> {
+    let (mut parser, mut open, mut anchored, mut bytes) =
+        (Parser::new_from_str(text), Vec::new(), HashMap::new(), 0);
+    loop {
+        let ((event, marker), before) = (parser.next_token()?, bytes);
+        bytes += size_of::<Yaml>();
+        let mut ended = None;
+        match event {
+            Event::StreamEnd => return Ok(()),
+            Event::SequenceStart(anchor, _) | Event::MappingStart(anchor, _) => open.push((anchor, before)),
+            Event::SequenceEnd | Event::MappingEnd => ended = open.pop(),
+            Event::Scalar(text, _, anchor, _) => {
+                (bytes, ended) = (bytes + text.len(), Some((anchor, before)))
+            }
+            Event::Alias(anchor) => bytes += anchored.get(&anchor).unwrap_or(&0),
+            _ => {}
+        }
+        if let Some((anchor @ 1.., start)) = ended {
+            anchored.insert(anchor, bytes - start);
+            bytes += bytes - start;
+        }
+        if bytes > MOST_YAML_BYTES || open.len() > DEEPEST_YAML {
+            return Err(ScanError::new(marker, "it is too large, or nested too deeply"));
+        }
+    }
+}
+
+/// A key with a unit that would change its figures is none that is known.
+fn key_of(label: &str) -> String {
+    let Heading { name, unit, .. } = Heading::new(label);
+    let is_usual = |term| [Term::PerSeconds(3600.0), Term::Money { is_cents: false }].contains(&term);
+    if label.starts_with('[') || !unit.iter().flat_map(|unit| unit.unheeded()).all(is_usual) {
+        return label.into();
+    }
+    KEYS.iter().find(|key| same_name(key, &name)).map_or(name, |&key| key.into())
+}
+
+/// Such a file may hold several tables. The first row with a known key is a heading, and so is any that starts a `[section]`.
+fn read_csv(path: &Path, records: &mut Vec<Record>, notes: &mut Notes) -> Result<()> {
+    if Table::is_empty(path) {
+        return Ok(());
+    }
+    let (separator, input) = (Table::of_import(path, &KEYS, notes)?.separator(), Input::open(path)?);
     let mut reader =
         csv::ReaderBuilder::new().has_headers(false).flexible(true).delimiter(separator).from_reader(input);
-    let (mut heading, mut row) = (csv::StringRecord::new(), csv::StringRecord::new());
+    let (mut heading, mut row) = (Vec::new(), csv::StringRecord::new());
     while reader.read_record(&mut row).map_err(|error| reader.get_ref().unreadable(error))? {
         // A quote that is left open swallows the rows below it, up to the next quote or the file's end.
         let (text, place) = (row.as_slice(), reader.get_ref().place());
@@ -150,11 +212,24 @@ fn read_csv(path: &Path, records: &mut Vec<Record>) -> Result<()> {
             let line = place.line.map(|last| last.saturating_sub(text.lines().count() as u64 - 1));
             return Err(Place { line, ..place }.error("a quote is never closed", "close it, or delete it"));
         }
-        if heading.get(0).is_none_or(|first| first == "sep=") || row[0].starts_with('[') {
-            heading = row.clone();
+        let filled = || row.iter().filter(|field| !field.trim().is_empty());
+        if row[0].starts_with('#')
+            && (heading.is_empty() || filled().count() == 1 || row.len() != heading.len())
+        {
+            continue;
+        }
+        let has_key = || filled().any(|field| KEYS.contains(&key_of(field).as_str()));
+        // A title may be a key too, but stands alone.
+        if row[0].starts_with('[')
+            || (heading.iter().filter(|key: &&String| !key.is_empty()).count() < 2 && has_key())
+        {
+            heading = row.iter().map(key_of).collect();
         } else {
             records.push(Record::new(place, heading.iter().zip(&row)));
         }
+    }
+    if heading.is_empty() {
+        notes.unused(format!("{}, which has no heading that is known", file_name(path)));
     }
     Ok(())
 }

@@ -1,18 +1,22 @@
 //! How the cells of origin-destination tables become whole trips, whatever their order.
 
+mod rounding;
+mod sums;
+
 use std::collections::{BTreeSet, HashMap};
 
 use rayon::prelude::*;
 use tidewarp_model::hash::mix;
 use tidewarp_traffic::rules::{Class, ClassId, Classes};
 
-use crate::demand::{Demand, Journey, Reason, Target, Trip};
+use crate::demand::{Demand, Journey, Period, Reason, Target, Trip};
 use crate::options::Options;
 use crate::problem::{Errors, InputError, Located, Place, Result};
 use crate::profile::Profile;
 use crate::reach::Reach;
 use crate::roads::{Roads, id_order};
 use crate::zoning::{ZoneOrder, Zoning};
+pub use sums::Agreement;
 
 /// Far beyond any real demand; it turns a wrong column into an error instead of exhausted memory.
 const MOST_TRIPS: f64 = 500e6;
@@ -114,6 +118,12 @@ impl OdTable {
         Some(known.unwrap_or(self.classes.len() - 1)).filter(|&at| at < Classes::MOST).map(|at| at as ClassId)
     }
 
+    /// Whether a class of this name has other figures.
+    pub fn has_another(&self, class: &Class) -> bool {
+        let differs = |known: &Class| *known != Class { name: known.name.clone(), ..class.clone() };
+        self.classes.iter().any(|known| known.name.eq_ignore_ascii_case(&class.name) && differs(known))
+    }
+
     /// Numbers the classes that have trips by their names, once every table has been added, and gives them.
     pub fn settle_classes(&mut self) -> Vec<Class> {
         let with_trips = Classes::from_iter(self.cells.iter().filter_map(|cell| cell.group.class));
@@ -132,11 +142,11 @@ impl OdTable {
         self.cells.iter().any(|cell| cell.group.class.is_some())
     }
 
-    /// When each period that has vehicles begins.
-    pub fn starts(&self) -> BTreeSet<u32> {
+    /// The times in which vehicles leave.
+    pub fn spans(&self) -> BTreeSet<Period> {
         let driven =
             self.cells.chunk_by(|a, b| a.group == b.group).filter(|cells| cells[0].group.class.is_some());
-        driven.map(|cells| self.profiles[cells[0].group.profile as usize].part_of(0).start).collect()
+        driven.flat_map(|cells| self.profiles[cells[0].group.profile as usize].parts()).collect()
     }
 
     /// The number for a zone's name.
@@ -241,6 +251,12 @@ impl OdTable {
             cell.ends = cell.ends.map(|zone| positions[zone as usize].expect("strays were refused"));
         }
         self.cells.par_sort_unstable();
+        self.cells.dedup_by(|later, cell| later.is_like(cell).then(|| cell.parts += later.parts).is_some());
+        for cells in self.cells.chunk_by_mut(|a, b| a.group.class == b.group.class) {
+            if cells[0].group != cells[cells.len() - 1].group {
+                rounding::round_across_periods(cells);
+            }
+        }
         let mut demand = whole_trips(&self.cells, &zones, &profiles, roads);
         demand.zoning = Zoning::of(zones, &positions.into_iter().flatten().collect(), self.order, roads);
         Ok(demand)
@@ -282,10 +298,10 @@ fn whole_trips(cells: &[Cell], zones: &[Zone], profiles: &[Profile], roads: &Roa
         let mut reach = of_class[0].group.class.filter(|_| has_choices).map(|class| Reach::of(roads, class));
         // Rounding the running total, and not each pair, keeps every origin right to within one trip.
         let mut running_total = PARTS / 2;
-        for alike in of_class.chunk_by(Cell::is_like) {
+        for Cell { group, ends, parts } in of_class {
             let first = running_total / PARTS;
-            running_total += alike.iter().map(|cell| cell.parts).sum::<u64>();
-            let (numbers, Cell { group, ends, .. }) = (first..running_total / PARTS, &alike[0]);
+            running_total += parts;
+            let numbers = first..running_total / PARTS;
             let [origin, destination] = ends.map(|zone| &zones[zone as usize]);
             match group.class {
                 Some(class) if ends[0] != ends[1] => demand.trips.extend(numbers.map(|number| {

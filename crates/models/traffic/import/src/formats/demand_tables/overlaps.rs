@@ -1,0 +1,95 @@
+//! Classes of one table that count the same trips: subtotals, and forecasts for different years. It makes no difference
+//! whether they are rows or columns.
+
+use std::collections::BTreeSet;
+
+use crate::formats::modes::{Meaning, Modes, words_of};
+use crate::formats::table::is_total;
+use crate::notes::{Notes, file_name};
+use crate::od_table::{Agreement, OdTable};
+use crate::problem::{Located, Place, Result};
+
+/// Such as `Total auto` or `All motor vehicles`.
+pub fn names_a_sum(name: &str) -> bool {
+    words_of(name).any(|word| is_total(word) || word.eq_ignore_ascii_case("all"))
+}
+
+/// Whether the vehicles of `part` may be among those of `whole`. A class whose name means nothing is of cars.
+pub fn may_include(whole: Option<Meaning>, part: Option<Meaning>) -> bool {
+    use Meaning::{Buses, Cars, MotorTraffic, NoTraffic, Pools, Trucks};
+    match whole {
+        None | Some(MotorTraffic) => true,
+        Some(Cars) => !matches!(part, Some(MotorTraffic | Trucks | Buses | NoTraffic)),
+        Some(Pools(_)) => matches!(part, Some(Pools(_))),
+        _ => whole == part,
+    }
+}
+
+pub fn refuse_years(trips: &OdTable, at: &Place) -> Result<()> {
+    let year = |name: &str| {
+        name.split(|c: char| !c.is_ascii_digit())
+            .filter_map(|it| it.parse().ok())
+            .find(|it| (1950..2200).contains(it))
+    };
+    let years = BTreeSet::<u32>::from_iter(trips.totals().iter().filter_map(|(_, name, _)| year(name)));
+    match Vec::from_iter(years)[..] {
+        [one, other, ..] => Err(at.error(
+            format!("it has trips for {one} and for {other}, which would be added up"),
+            "keep one year's, or name its `column` in demand.toml",
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// A class is a subtotal if its figures show that. One that is called so, and whose figures do not, is refused.
+pub fn drop_subtotals(trips: &mut OdTable, modes: &Modes, at: &Place, notes: &mut Notes) -> Result<()> {
+    let mut totals = trips.totals();
+    totals.sort_by(|one, other| one.2.total_cmp(&other.2));
+    for (class, name, total) in
+        totals.clone().into_iter().filter_map(|(class, name, total)| Some((class?, name, total)))
+    {
+        let (meaning, is_called_so) = (modes.meaning(&name), names_a_sum(&name));
+        let meaning_of =
+            |class: Option<_>, name: &str| class.map_or(Some(Meaning::NoTraffic), |_| modes.meaning(name));
+        let mut is_in_doubt = false;
+        // A sum may leave out those who do not drive, or taxis and vans.
+        for left_out in [None, Some(Meaning::NoTraffic), Some(Meaning::SomeCars)] {
+            let parts = totals.iter().filter(|(other, name, _)| {
+                let own = meaning_of(*other, name);
+                *other != Some(class) && may_include(meaning, own) && (own.is_none() || own != left_out)
+            });
+            let (parts, sums): (Vec<_>, Vec<f64>) = parts.map(|part| (part.0, part.2)).unzip();
+            let driven = parts.iter().flatten().count();
+            let adds_up =
+                meaning.is_some() && driven > 1 && (sums.iter().sum::<f64>() - total).abs() <= 0.002 * total;
+            if driven == 0 || !(is_called_so || adds_up) {
+                continue;
+            }
+            match trips.compare(class, &parts) {
+                Agreement { equal: 1.., unequal: 0, alone } if is_called_so || alone == 0 => {
+                    trips.drop_sum(class, &parts);
+                    totals.retain(|other| other.0 != Some(class) || alone > 0);
+                    let text =
+                        format!("`{name}` of {}, which only adds up other trips there", file_name(&at.path));
+                    if is_called_so {
+                        notes.remark(format!("passed over: {text}"))
+                    } else {
+                        notes.unused(text)
+                    }
+                    is_in_doubt = false;
+                    break;
+                }
+                Agreement { unequal, .. } => is_in_doubt |= is_called_so && unequal > 0,
+            }
+        }
+        if is_in_doubt {
+            let problem =
+                format!("`{name}` seems to be a total of other trips in the table, but is not their sum");
+            return Err(at.error(
+                problem,
+                "delete it, or keep only the trips that the others lack, under a name of their own",
+            ));
+        }
+    }
+    Ok(())
+}
