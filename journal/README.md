@@ -111,6 +111,8 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [stated-formats](stated-formats.md) | How are the rules in OpenStreetMap, MATSim and OMX files obeyed? |
 | [skim-zones](skim-zones.md) | What stands for a zone of many nodes in the skims? |
 | [study-commands](study-commands.md) | How is a study cancelled, and verified? |
+| [import-remainders](import-remainders.md) | How is input that is half understood kept from counting as understood? |
+| [import-precedence](import-precedence.md) | Which of several statements about a road or a class holds? |
 | [import-speed](import-speed.md) | How does a region import in seconds? |
 | [python-and-own-data](python-and-own-data.md) | How does a planner get in, with Python, OMX and OpenStreetMap? |
 | [compiled-networks](compiled-networks.md) | In what form does a real network reach the workers? |

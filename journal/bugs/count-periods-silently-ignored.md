@@ -14,5 +14,5 @@ refused. The fix also refused sound files with `start_node` or `travel_time`, wh
 numbers under a heading that gives no hint of time are still passed over.
 
 **Tried again.** A column `bin_id` was taken for a place, and hours under `stunde` were passed over. Both are refused now: the second
-because its numbers tell apart the rows of one link. With one row for each link, such a column is still passed over. The test was seen to fail with either
+because its numbers tell apart the rows of one link. With one row for each link, such a column was [mended later](counts-hour-under-an-unknown-heading-is-passed-over.md). The test was seen to fail with either
 of the two undone.

@@ -61,6 +61,9 @@ fn lanes_are_added_up_and_a_rate_is_for_its_period() {
     );
     rig.ok("report study");
     assert_eq!(rig.page("study")["counts"]["counts"][0]["counted"], 300.0);
+    rig.write("study/counts.csv", "link_id,volume,observed\nmain,1000,980\n");
+    rig.ok("report study");
+    assert_eq!(rig.page("study")["counts"]["counts"][0]["counted"], 980.0);
 }
 
 #[test]

@@ -172,3 +172,11 @@ fn a_charge_is_paid_once_by_those_whom_it_is_for() {
         assert_eq!(map(&nodes, &ways, "1,4").import(&[]).tolls("07:00"), [9.0], "{booth}");
     }
 }
+
+#[test]
+fn a_maps_zones_have_the_decimal_mark() {
+    let files = block("").with("zone.csv", "zone_id;longitude;latitude\n1;10.001;60.002\n2;10.017;60.001\n");
+    let files = files.edit("demand.csv", "1,2,1", "1,2,20");
+    assert!(files.refusal(&[]).contains("--decimal-mark"));
+    assert!(files.import(&["--decimal-mark", "point"]).summary.trips > 0);
+}

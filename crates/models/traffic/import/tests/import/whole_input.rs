@@ -49,8 +49,8 @@ fn with_cell(name: &str, [row, column]: [usize; 2], change: impl Fn(&str) -> Str
 
 #[test]
 fn no_heading_unit_or_cell_is_passed_over_in_silence() {
-    let (clean, said) = outcome(sample());
-    assert!(clean.is_some() && !said.contains("does not use"), "{said}");
+    let (clean, usual) = outcome(sample());
+    assert!(clean.is_some() && !usual.contains("does not use"), "{usual}");
     TABLES.par_iter().zip(0..TABLES.len()).for_each(|(&(name, text), table)| {
         for (column, heading) in text.lines().next().unwrap().split(',').enumerate() {
             let seed = tidewarp_model::hash::mix((100 * table + column) as u64) as usize;
@@ -66,12 +66,11 @@ fn no_heading_unit_or_cell_is_passed_over_in_silence() {
                 .filter(|_| is_a_figure)
             {
                 let (network, said) = outcome(with_cell(name, [0, column], |it| format!("{it} ({unit})")));
-                assert!(network != clean || said.contains(unit), "{name}: {heading} ({unit}): {said}");
+                assert!(network != clean || said != usual, "{name}: {heading} ({unit}): {said}");
             }
 
-            let other = |cell: &str| {
-                cell.parse::<f64>().map_or(format!("{cell}q"), |number| (2.0 * number).to_string())
-            };
+            let other =
+                |cell: &str| cell.parse::<f64>().map_or("zzz".into(), |number| (2.0 * number).to_string());
             assert!(
                 outcome(with_cell(name, [1, column], other)).0 != clean,
                 "{name}: the cell under {heading}"

@@ -10,8 +10,20 @@ use tidewarp_import::{Column, Errors, InputError, Located, Place, Table, parse_s
 
 use super::{HOUR_MS, other_columns};
 
-const COUNTS: [&str; 9] =
-    ["count", "counts", "volume", "obs_volume", "observed", "count_volume", "vehicles", "flow", "vol"];
+/// Beside one of the first, a `volume` is some model's.
+const COUNTS: [&str; 11] = [
+    "count",
+    "counts",
+    "obs_volume",
+    "observed",
+    "observed_volume",
+    "counted",
+    "count_volume",
+    "volume",
+    "vehicles",
+    "flow",
+    "vol",
+];
 const LINKS: [&str; 2] = ["link_id", "link"];
 const ENDS: [&[&str]; 2] = [
     &["from_node_id", "from_node", "start_node_id", "start_node", "a_node", "a", "i_node", "init_node"],

@@ -15,7 +15,7 @@ const PLACES: &str = "node id name street road x y lon lat";
 const OCCASIONS: &str = "date day weekday week month year season survey source station site counter";
 /// These say nothing of which vehicles were counted.
 const REMARKS: &str = "id no number index row record count unnamed 0 name note notes comment comments description speed \
-    mean avg occupancy quality status lanes";
+    mean avg occupancy quality status lanes volume flow model modelled modeled capacity length";
 
 fn has_word(heading: &str, words: &str) -> bool {
     heading.split('_').any(|word| words.split(' ').any(|it| it == word))

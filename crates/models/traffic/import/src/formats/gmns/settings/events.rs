@@ -82,7 +82,8 @@ impl Settings {
     /// Path4GMNS's special events, and DTALite's lane closures and scenarios of capacity.
     pub fn add_events(&self, periods: &Periods, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
         let (mut errors, mut variations) = (Errors::default(), Vec::new());
-        for record in self.records.iter().filter(|it| it.names_a_link() && it.get(&["sensor_id"]).is_none()) {
+        let is_an_event = |it: &&Record| it.names_a_link() && it.get(&["sensor_id"]).is_none();
+        for record in self.records.iter().filter(is_an_event) {
             for variation in errors.keep(self.event(record, periods, roads, notes)).into_iter().flatten() {
                 // Two tools' settings may describe one event.
                 if !variations.contains(&variation) {
@@ -90,10 +91,10 @@ impl Settings {
                 }
             }
         }
-        let events = self
-            .records
-            .iter()
-            .filter(|it| it.get(&["capacity_ratio", "reduction_ratio", "final_lanes", "dtm_type"]).is_some());
+        let events = self.records.iter().filter(|it| {
+            it.get(&["capacity_ratio", "reduction_ratio", "final_lanes", "dtm_type"]).is_some()
+                || is_an_event(it)
+        });
         let unread = events.flat_map(|it| {
             it.keys_besides(EVENT_KEYS).map(|key| format!("`{key}` of {}", file_name(&it.place.path)))
         });
