@@ -76,7 +76,7 @@ impl LinkChange {
         }
     }
 
-    pub(crate) fn applied_to(&self, link: Link) -> Link {
+    pub fn applied_to(&self, link: Link) -> Link {
         let Self { lanes, free_flow_ms, headway_ms, storage, .. } = *self;
         Link {
             lanes,

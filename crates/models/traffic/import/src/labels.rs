@@ -23,6 +23,8 @@ pub struct Labels {
     /// The zones of an origin-destination table. Empty for trips that came from plans.
     pub zoning: Zoning,
     pub provenance: Provenance,
+    /// The links that end at a signal plan.
+    planned: std::collections::HashSet<u32>,
     file: Compiled,
 }
 
@@ -93,7 +95,9 @@ impl Labels {
             LinkLabel { id, street, from, to, shape }
         };
         let links = file.link_ids()?.into_iter().zip(streets).zip(shapes).zip(0..).map(label).collect();
-        Ok(Self { crs, intersections, links, legs, zoning, provenance: Provenance::default(), file })
+        let movements = file.rules()?.signal_plans.into_iter().flat_map(|plan| plan.movements);
+        let planned = movements.map(|movement| movement.links[0]).collect();
+        Ok(Self { crs, intersections, links, legs, zoning, planned, provenance: Provenance::default(), file })
     }
 
     /// The names and contents of `intersections.csv`, `links.csv`, `persons.csv` for plans, and `classes.csv` for several classes. The first
@@ -115,7 +119,7 @@ impl Labels {
             capacity_per_hour: record.capacity,
             lanes: record.lanes,
             street: label.street.clone(),
-            signal: record.signal().is_some(),
+            signal: record.signal().is_some() || self.planned.contains(&link),
         }
     }
 

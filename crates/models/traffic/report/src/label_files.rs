@@ -46,6 +46,6 @@ fn changed_row(link: &Link, roads: &Roads, labels: &Labels, flow_factor: f64) ->
         capacity_per_hour: unchanged.unwrap_or(inverse(link.headway_ms.into()) as f32),
         lanes: link.lanes,
         street: roads.street(link.id).into(),
-        signal: link.signal.is_some(),
+        signal: roads.has_signal(link),
     }
 }

@@ -8,7 +8,7 @@ use serde::Serialize;
 use tidewarp_assign::{AddedNode, BaseNetwork, Changes, ChoosingLoading, DayLoading, Loading};
 use tidewarp_import::{Imported, Labels};
 use tidewarp_model::{LpId, Model, Scenario, Time};
-use tidewarp_traffic::rules::Rules;
+use tidewarp_traffic::rules::{Rulebook, Rules};
 use tidewarp_traffic::{City, Incident, Link, Network, Traffic, capacity_at};
 use tidewarp_web::report::Incomparable;
 
@@ -116,14 +116,32 @@ impl Roads {
         self.network.incidents_on(link)
     }
 
+    /// The plain link that this one is at `time`, with the lanes, speed and capacity that the rules then give it.
+    pub fn in_force(&self, link: &Link, time: Time) -> Link {
+        self.network.rules_in_use().map_or(*link, |rulebook| rulebook.of(link.id).in_force(link, time))
+    }
+
+    /// Whether it ends at a light at any time.
+    pub fn has_signal(&self, link: &Link) -> bool {
+        link.signal.is_some()
+            || self.network.rules_in_use().is_some_and(|rulebook| rulebook.has_plan(link.id))
+    }
+
     /// The simulated cars that a link could let out in a period, with its lights and incidents.
     pub fn capacity_in(&self, link: &Link, Range { start, end }: Range<Time>) -> f64 {
         let (incidents, mut open_ms, mut time) = (self.incidents(link), 0.0, start);
+        let planned = self.network.rules_in_use().filter(|rulebook| rulebook.has_plan(link.id));
         while time < end {
-            let (factor, until) = capacity_at(&incidents, time);
+            let (mut factor, mut until) = capacity_at(&incidents, time);
+            if let Some(rulebook) = planned {
+                let onward = link.onward(&self.network.links_at(link.to));
+                factor *= rulebook.green_share(link.id, link.lanes.into(), &onward, time);
+                until =
+                    rulebook.changes_at_end(link.id).filter(|&change| change > time).fold(until, Time::min);
+            }
             (open_ms, time) = (open_ms + factor * (until.min(end) - time) as f64, until);
         }
-        open_ms * self.network.green_share(link, start.midpoint(end)) / f64::from(link.mean_headway_ms())
+        open_ms / f64::from(link.mean_headway_ms())
     }
 
     /// On a flat map, in units that are equal on both axes.
@@ -242,7 +260,7 @@ trait AnyNetwork: Send + Sync {
     fn every_link(&self) -> Box<dyn Iterator<Item = Link> + '_>;
     fn links_at(&self, intersection: LpId) -> Vec<Link>;
     fn incidents_on(&self, link: &Link) -> Vec<Incident>;
-    fn green_share(&self, link: &Link, time: Time) -> f64;
+    fn rules_in_use(&self) -> Option<&Rulebook>;
     fn place(&self, intersection: LpId) -> Point;
     fn has_centroid_at(&self, intersection: LpId) -> bool;
     fn tile_position_of(&self, intersection: LpId) -> Option<[f32; 2]>;
@@ -261,8 +279,8 @@ impl<N: Network> AnyNetwork for N {
         self.incidents(link)
     }
 
-    fn green_share(&self, link: &Link, time: Time) -> f64 {
-        self.rulebook().map_or(1.0, |rulebook| rulebook.green_share(link.id, link.lanes.into(), time))
+    fn rules_in_use(&self) -> Option<&Rulebook> {
+        self.rulebook().map(|rulebook| &**rulebook)
     }
 
     fn place(&self, intersection: LpId) -> Point {

@@ -130,7 +130,7 @@ impl Start {
         if entry.is_banned {
             return None;
         }
-        let wait_ms = behind.last().map_or(0, |&last| rulebook.signal_wait_ms([last, link], now));
+        let wait_ms = behind.last().map_or(0, |&last| rulebook.signal_wait_ms([last, link], self.class, now));
         let turn_ms = if self.is_parked && so_far.elapsed_ms == 0 {
             0
         } else {

@@ -165,6 +165,10 @@ impl<N: BaseNetwork> Network for Day<N> {
     }
 
     /// A study's routes merely avoid a link that is closed for good. These do not, so it has to stop them.
+    fn rulebook_before_project(&self) -> Option<&Arc<Rulebook>> {
+        self.routed.rulebook_before_project()
+    }
+
     fn incidents(&self, link: &Link) -> Vec<Incident> {
         let is_closed = self.routed.roads.changes.get(&link.id).is_some_and(|change| change.closed);
         let closure = is_closed.then_some(Incident { from: 0, to: Hours::ALWAYS.to.into(), capacity: 0.0 });

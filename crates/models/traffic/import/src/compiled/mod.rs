@@ -25,9 +25,10 @@ pub type Route = [u32; 2];
 
 const MAGIC: [u8; 7] = *b"TWROADS";
 /// Of the layout and of the rules of the road, so that no run is begun under one set and resumed under another.
-/// It is a digit, and follows the magic in every version.
-const VERSION: u8 = b'9';
-/// Before 9 no file has rules, and before 8 no link is barred. They differ in nothing else.
+/// It is one character, and follows the magic in every version. This one stands for 10.
+const VERSION: u8 = b'X';
+/// Before 10 a signal's movements have no classes or lane sets, and no link has narrows. Before 9 no file has rules, and
+/// before 8 no link is barred.
 const EARLIEST_VERSION: u8 = b'6';
 
 #[derive(Clone, Copy)]

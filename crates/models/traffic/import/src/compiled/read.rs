@@ -6,7 +6,7 @@ use bytemuck::{Pod, pod_read_unaligned};
 use bytes::{Buf, Bytes};
 use tidewarp_model::LpId;
 use tidewarp_model::hash::mix;
-use tidewarp_traffic::rules::{ClassId, Rules};
+use tidewarp_traffic::rules::{ClassId, Green, Hours, Movement, Rules, SignalPlan};
 use tidewarp_traffic::{Departure, MAX_DEGREE};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,6 +24,7 @@ const DAMAGED: &str = "the file is damaged";
 
 #[derive(Clone)]
 pub struct Compiled {
+    version: u8,
     sections: [Bytes; Section::DepartureLinks as usize + 1],
 }
 
@@ -31,11 +32,10 @@ impl Compiled {
     pub fn open(file: Bytes) -> Result<Self, String> {
         let file = tidewarp_legacy::network::upgrade(file).ok_or(DAMAGED)?;
         match file.strip_prefix(&MAGIC) {
-            Some([EARLIEST_VERSION..=VERSION, ..]) => Self::check(file).ok_or_else(|| DAMAGED.into()),
+            Some([EARLIEST_VERSION..=b'9' | VERSION, ..]) => Self::check(file).ok_or_else(|| DAMAGED.into()),
             Some([other, ..]) => Err(format!(
-                "this network was compiled as version {}, and this build reads version {}",
-                other.escape_ascii(),
-                VERSION.escape_ascii()
+                "this network was compiled as version {}, and this build reads version 10",
+                other.escape_ascii()
             )),
             _ => Err("this is not a network compiled by Tidewarp".into()),
         }
@@ -53,10 +53,10 @@ impl Compiled {
         let mut sections = Vec::from(header.section_bytes.map(|bytes| file.split_to(bytes as usize)));
         for _ in Section::Rules as usize..=Section::DepartureLinks as usize {
             let bytes =
-                if header.version < VERSION && file.is_empty() { 0 } else { file.try_get_u64_le().ok()? };
+                if header.version < b'9' && file.is_empty() { 0 } else { file.try_get_u64_le().ok()? };
             sections.push((bytes <= file.len() as u64).then(|| file.split_to(bytes as usize))?);
         }
-        let compiled = Self { sections: sections.try_into().ok()? };
+        let compiled = Self { version: header.version, sections: sections.try_into().ok()? };
         (file.is_empty() && compiled.is_whole()).then_some(compiled)
     }
 
@@ -204,6 +204,9 @@ impl Compiled {
     pub fn rules(&self) -> Result<Rules, &'static str> {
         let rules = match self.section(Section::Rules) {
             [] => Rules::default(),
+            _ if self.version < VERSION => {
+                rules_of_version_9(&self.decompress(Section::Rules).ok_or(DAMAGED)?).ok_or(DAMAGED)?
+            }
             _ => postcard::from_bytes(&self.decompress(Section::Rules).ok_or(DAMAGED)?).or(Err(DAMAGED))?,
         };
         let last_class = self.section(Section::Classes).iter().copied().max();
@@ -245,4 +248,17 @@ impl Compiled {
         let (size, compressed) = lz4_flex::block::uncompressed_size(self.section(section)).ok()?;
         (size <= BEST_COMPRESSION * compressed.len()).then(|| lz4_flex::decompress(compressed, size))?.ok()
     }
+}
+
+fn rules_of_version_9(bytes: &[u8]) -> Option<Rules> {
+    type Plan = (Hours, u32, u32, Vec<([u32; 2], Option<f64>, Vec<Green>)>);
+    let (classes, tolls, bans, penalties, variations, plans): (_, _, _, _, _, Vec<Plan>) =
+        postcard::from_bytes(bytes).ok()?;
+    let plan = |(hours, cycle_ms, offset_ms, movements): Plan| {
+        let movements =
+            movements.into_iter().map(|(links, lanes, greens)| Movement::new(links, lanes, greens));
+        SignalPlan { hours, cycle_ms, offset_ms, movements: movements.collect() }
+    };
+    let signal_plans = plans.into_iter().map(plan).collect();
+    Some(Rules { classes, tolls, bans, penalties, variations, signal_plans, narrows: Vec::new() })
 }

@@ -4,7 +4,7 @@ use bytemuck::cast_slice;
 use rayon::prelude::*;
 use tidewarp_model::LpId;
 
-use super::write::{Streams, compress, put_route, seal};
+use super::write::{Streams, compress, put_route, rules_section, seal};
 use super::{Compiled, IntersectionRecord, Section};
 use crate::demand::Period;
 
@@ -59,7 +59,7 @@ impl Compiled {
             &compress(&(labels, zoning)),
         ];
         let [classes, departure_links] = [copied(Section::Classes, 1), copied(Section::DepartureLinks, 4)];
-        Ok(seal(sections, [self.section(Section::Rules), &classes, &departure_links]))
+        Ok(seal(sections, [&rules_section(&self.rules()?), &classes, &departure_links]))
     }
 
     /// The numbers of the links that these exits lead along.

@@ -98,7 +98,7 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
         &compress(&link_ids),
         &compress(&(labels, demand.zoning.renumbered(&graph.lps))),
     ];
-    let rules = if rules == Rules::default() { Vec::new() } else { compress(&rules) };
+    let rules = rules_section(&rules);
     let departure_links =
         Vec::from_iter(trips.iter().filter_map(|trip| Some(numbers[demand.departure_links[trip.leg?]])));
     Ok(seal(sections, [&rules, &classes, cast_slice(&departure_links)]))
@@ -218,6 +218,10 @@ pub(super) fn put_route(
         }
     }
     bytes.extend((bits > 0).then_some(pending as u8));
+}
+
+pub(super) fn rules_section(rules: &Rules) -> Vec<u8> {
+    if *rules == Rules::default() { Vec::new() } else { compress(rules) }
 }
 
 pub(super) fn compress(value: &impl Serialize) -> Vec<u8> {

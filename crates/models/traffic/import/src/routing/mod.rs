@@ -224,7 +224,7 @@ pub fn throughputs(roads: &Roads, demand: &Demand) -> Vec<f64> {
         .links
         .iter()
         .zip(0..)
-        .map(|(link, id)| link.throughput() * rulebook.green_share(id, link.lanes, time))
+        .map(|(link, id)| link.throughput() * rulebook.green_share(id, link.lanes, &[], time))
         .collect()
 }
 

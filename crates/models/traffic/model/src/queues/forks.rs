@@ -13,9 +13,8 @@ use tidewarp_model::{LpSet, Table, Time};
 use super::constants::{Approach, IncidentList, IncidentLists};
 use super::event::{Message, News, TRIP_ENDS, Vehicle, Waiting};
 use super::intersection::Intersection;
-use super::lanes::main_stop_line;
+use super::stop_lines::{StopLine, main_stop_line};
 use crate::incident::{capacity_at, next_opening};
-use crate::rules::Lights;
 use crate::{Edition, Network, Settings, Sight, WayLink};
 
 /// An intersection is blocked once its exits have kept so many vehicles from crossing.
@@ -67,10 +66,8 @@ impl Post {
         for way in network.ways(lps) {
             posts.resize_with(lps.len(), Self::default);
             if let Some(index) = lps.find(way.fork) {
-                let (link, lights) = network
-                    .rulebook()
-                    .map_or((way.link, Lights::NONE), |rulebook| main_stop_line(rulebook, &way.link));
-                let incidents = IncidentList::intern(network.incidents(&link), lights, incident_lists);
+                let StopLine { link, lights, incidents, .. } = main_stop_line(network, settings, &way.link);
+                let incidents = IncidentList::intern(incidents, &lights, incident_lists);
                 posts[index].ways.push((way, Approach::new(&link, incidents, settings, network.sample())));
             }
             if let Some(index) = lps.find(way.link.to) {
@@ -161,7 +158,7 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     /// The exit and the route of a vehicle that has come to the head of its approach.
     #[inline(always)]
     pub fn reconsider(&mut self, approach: u16, exit: u16, vehicle: Vehicle<N::Route>) -> (u16, N::Route) {
-        if self.split(approach).is_some() {
+        if self.has_chosen_lane(approach) {
             (exit, vehicle.route)
         } else {
             self.choose_at_fork(approach, exit, vehicle)
@@ -412,9 +409,8 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     /// Gives the part of the wait that was for the next link.
     fn count_hold_up(&mut self, approach: u16, exit: u16, waited_ms: u32, time: Time) -> u32 {
         let (road, arrived) = (self.approach(approach), time.saturating_sub(waited_ms.into()));
-        let last_exit =
-            self.outflow(approach).last_exit_from(time) + i64::from(waited_ms) + self.surcharge_ms(approach);
-        let held_ms = time.saturating_sub(self.next_crossing(road, arrived, last_exit));
+        let last_exit = self.outflow(approach).last_exit_from(time) + i64::from(waited_ms);
+        let held_ms = time.saturating_sub(self.next_leaving(approach, road, arrived, last_exit));
         if held_ms > 0 {
             self.sums_mut().lost_crossings += PARTS * held_ms / u64::from(road.headway_ms);
             if let Some(post) = self.fork()

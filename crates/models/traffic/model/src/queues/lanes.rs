@@ -1,118 +1,97 @@
 //! Approaches under a signal plan. Each lane group is an approach of its own, with its own queue, headway and lights, so a
 //! vehicle that waits for an arrow holds up nobody who has a green. They all share the link's storage and its rows.
 
-use std::collections::HashMap;
-
-use tidewarp_model::{LpId, LpSet, Time};
+use bytemuck::cast;
+use tidewarp_model::Time;
 
 use super::constants::Approach;
+use super::in_force::Meter;
 use super::intersection::Intersection;
-use crate::rules::{Ban, Classes, Hours, LaneGroup, Lights, Rulebook};
-use crate::{Link, MAX_DEGREE, Network};
-
-/// A lane group, as the link that it would be alone. The main one keeps the link's place among the approaches.
-pub struct StopLine {
-    pub link: Link,
-    pub lights: Lights,
-    /// `None` if it is the link's only one.
-    pub split: Option<Split>,
-}
-
-#[derive(Clone)]
-pub struct Split {
-    /// The approaches that the link has become, with the main one first.
-    pub approaches: Vec<u16>,
-    by_exit: Vec<u16>,
-}
-
-/// Those of the links that enter these intersections. `links` has all that touch them.
-pub fn stop_lines(rulebook: &Rulebook, lps: &LpSet, links: &[Link]) -> Vec<StopLine> {
-    let mut lit = Vec::from_iter(
-        links.iter().filter(|link| lps.contains(link.to) && !rulebook.lane_groups(link.id).is_empty()),
-    );
-    lit.sort_by_key(|link| (link.to, link.approach));
-    let mut around =
-        HashMap::<LpId, (u16, Vec<&Link>)>::from_iter(lit.iter().map(|link| (link.to, Default::default())));
-    for link in links {
-        around
-            .entry(link.to)
-            .and_modify(|(approaches, _)| *approaches = (*approaches).max(link.approach + 1));
-        around.entry(link.from).and_modify(|(_, exits)| exits.push(link));
-    }
-    let (mut stop_lines, unlit) = (Vec::new(), LaneGroup::default());
-    for link in lit {
-        let (groups, (taken, exits)) = (rulebook.lane_groups(link.id), around.entry(link.to).or_default());
-        let mut by_exit = vec![0; exits.iter().map(|exit| usize::from(exit.exit) + 1).max().unwrap_or(0)];
-        if usize::from(*taken) + groups.len() <= MAX_DEGREE {
-            exits.iter().for_each(|exit| by_exit[usize::from(exit.exit)] = group_for(rulebook, link, exit));
-        }
-        let others = by_exit.iter().copied().max().unwrap_or(0) as u16;
-        let approaches = Vec::from_iter(std::iter::once(link.approach).chain(*taken..*taken + others));
-        *taken += others;
-        let split =
-            Split { by_exit: by_exit.into_iter().map(|group| approaches[group]).collect(), approaches };
-        for (group, &approach) in groups.iter().chain([&unlit]).zip(&split.approaches) {
-            let link = if approach == link.approach {
-                main_stop_line(rulebook, link).0
-            } else {
-                Link { approach, ..with_lanes(link, group.lanes.unwrap_or(1.0)) }
-            };
-            stop_lines.push(StopLine {
-                link,
-                lights: group.lights.clone(),
-                split: (others > 0).then(|| split.clone()),
-            });
-        }
-    }
-    stop_lines
-}
-
-/// A link's main lane group, or the link itself if it has no plan.
-pub fn main_stop_line<'a>(rulebook: &'a Rulebook, link: &Link) -> (Link, &'a Lights) {
-    let all = f64::from(link.lanes);
-    match rulebook.lane_groups(link.id) {
-        [] => (*link, Lights::NONE),
-        [only] => (with_lanes(link, only.lanes.unwrap_or(all).max(all)), &only.lights),
-        [main, ..] => (with_lanes(link, main.lanes.unwrap_or(all)), &main.lights),
-    }
-}
-
-/// A plan takes the place of the link's own signal, with which it might never be green at once.
-fn with_lanes(link: &Link, lanes: f64) -> Link {
-    Link {
-        headway_ms: (f64::from(link.headway_ms) * f64::from(link.lanes) / lanes).round() as u32,
-        signal: None,
-        ..*link
-    }
-}
-
-/// The movements that have no light make one more group. Turning back does not, or it would be a way past every red.
-fn group_for(rulebook: &Rulebook, link: &Link, exit: &Link) -> usize {
-    let (groups, links) = (rulebook.lane_groups(link.id), vec![link.id, exit.id]);
-    let is_unused =
-        rulebook.of(exit.id).bans.contains(&Ban { links, classes: Classes::ALL, hours: Hours::ALWAYS });
-    let unlisted = if is_unused || exit.to == link.from { 0 } else { groups.len() };
-    groups.iter().position(|group| group.exits.contains(&exit.id)).unwrap_or(unlisted)
-}
-
-impl Split {
-    /// A trip that ends here is in the main group.
-    pub fn approach_for(&self, exit: u16) -> u16 {
-        self.by_exit.get(usize::from(exit)).copied().unwrap_or(self.approaches[0])
-    }
-}
+use super::stop_lines::Split;
+use crate::Network;
+use crate::rules::Lights;
 
 impl<'b, N: Network> Intersection<'_, 'b, N> {
-    /// `None` unless an approach's link has several lane groups.
+    /// `None` unless an approach's link ever has several lane groups.
+    #[inline(always)]
+    pub fn ever_split(&self, approach: u16) -> Option<&'b Split> {
+        self.model.network.rulebook().and_then(|_| self.lp.constants.split::<N>(self.span, approach))
+    }
+
+    /// `None` unless it has several now.
     #[inline(always)]
     pub fn split(&self, approach: u16) -> Option<&'b Split> {
-        self.model.network.rulebook().and_then(|_| self.lp.constants.split::<N>(self.span, approach))
+        self.ever_split(approach).filter(|split| !split.others.at(self.now()).is_empty())
+    }
+
+    /// The lane group of an approach's link that a trip now joins for an exit.
+    #[inline(always)]
+    pub fn lane_for(&self, approach: u16, exit: u16, trip: u32) -> u16 {
+        self.ever_split(approach)
+            .map_or(approach, |split| split.approach_for(exit, self.model.network.class_of(trip), self.now()))
     }
 
     /// Its link's place among the approaches.
     #[inline(always)]
     pub fn main_approach(&self, approach: u16) -> u16 {
-        self.split(approach).map_or(approach, |split| split.approaches[0])
+        self.ever_split(approach).map_or(approach, |split| split.approaches[0])
+    }
+
+    /// Whether an approach's first vehicle has joined its lane group by its exit, and so must keep to that.
+    #[inline(always)]
+    pub fn has_chosen_lane(&self, approach: u16) -> bool {
+        let (Some(split), now) = (self.ever_split(approach), self.now()) else { return false };
+        let waited_ms = self.lp.front(approach.into()).map_or(0, |first| { first.since }.age_at(now));
+        !split.others.at(now).is_empty() || Time::from(waited_ms) > now - split.others.since(now)
+    }
+
+    pub fn next_regrouping(&self, approach: u16) -> Time {
+        self.ever_split(approach).map_or(Time::MAX, |split| split.others.until(self.now()))
+    }
+
+    /// If a link's lane groups change now, those who stand on it join the new ones, in the order in which they came.
+    pub fn regroup(&mut self, main: u16) {
+        let now = self.now();
+        let is_due = |split: &&Split| split.approaches[0] == main && split.others.since(now) == now;
+        let Some(split) = self.ever_split(main).filter(is_due) else { return };
+        let mut standing = Vec::new();
+        for &approach in &split.approaches {
+            while let Some(waiting) = self.first_in_queue(approach) {
+                standing.push(waiting);
+                self.pop_first(approach);
+                self.outflow_mut(approach).owed = 0;
+            }
+            self.clear_refusal(approach);
+        }
+        standing.sort_by_key(|waiting| std::cmp::Reverse({ waiting.since }.age_at(now)));
+        for waiting in standing {
+            self.join_queue(self.lane_for(main, waiting.exit, waiting.vehicle.trip), waiting);
+        }
+    }
+
+    #[inline(always)]
+    fn meter(&self, approach: u16) -> Option<(Meter, usize)> {
+        Some((self.paces(approach)?.at(self.now()).meter?, self.meter_cell(self.main_approach(approach))))
+    }
+
+    /// The first moment at which the link's capacity lets one more vehicle out of any of its lane groups.
+    pub fn metered_time(&self, approach: u16) -> Time {
+        let Some((meter, cell)) = self.meter(approach) else { return 0 };
+        let [due, _]: [Time; 2] = cast(self.lp.cells()[cell]);
+        let headway_ms = (meter.flow * f64::from(self.in_force(approach).headway_ms)) as u32;
+        let saved_up_ms = self.model.network.sample().map_or(0, |sample| sample.most_saved_up_ms(headway_ms));
+        due.saturating_sub(Time::from(meter.red_ms) + Time::from(saved_up_ms))
+    }
+
+    /// For a vehicle of this size that leaves now.
+    #[inline(always)]
+    pub fn pass_meter(&mut self, approach: u16, size: f64) {
+        let Some((meter, cell)) = self.meter(approach) else { return };
+        let [due, _]: [Time; 2] = cast(self.lp.cells()[cell]);
+        let mut whole = *self.approach(approach);
+        whole.headway_ms = (size * meter.flow * f64::from(whole.headway_ms)).round() as u32;
+        let due = whole.next_crossing(self.incidents(whole.incidents), due.max(self.now()), 0);
+        *self.lp.cell_mut(cell) = cast([due, 0]);
     }
 
     #[inline(always)]

@@ -7,8 +7,8 @@ use tidewarp_model::Time;
 use super::constants::Approach;
 use super::event::Vehicle;
 use super::intersection::Intersection;
-use crate::Network;
 use crate::rules::{ClassId, ClassTotals, Entry, MONEY_PARTS, Rulebook};
+use crate::{Edition, Network};
 
 /// An intersection has these two cells for each class: for the trips that end there, and the vehicles that it sends on.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -37,11 +37,11 @@ impl<N: Network> Intersection<'_, '_, N> {
         let model = self.model;
         let Some(rulebook) = model.network.rulebook() else { return (1, 0) };
         let link = self.lp.constants.ruled_link(self.span, came_by, exit);
-        let extra_ms = link.map_or(0, |link| self.meet_rules(rulebook, came_by, (exit, link), trip, time));
-        (
-            if rulebook.has_sizes() { rulebook.class(model.network.class_of(trip)).places(trip) } else { 1 },
-            extra_ms,
-        )
+        let places =
+            if rulebook.has_sizes() { rulebook.class(model.network.class_of(trip)).places(trip) } else { 1 };
+        link.map_or((places, 0), |link| {
+            self.meet_rules(rulebook, came_by, (exit, link), (trip, places), time)
+        })
     }
 
     #[inline(never)]
@@ -50,9 +50,9 @@ impl<N: Network> Intersection<'_, '_, N> {
         rulebook: &Rulebook,
         came_by: Option<&Approach>,
         (exit, link): (u16, u32),
-        trip: u32,
+        (trip, places): (u32, u8),
         time: Time,
-    ) -> u32 {
+    ) -> (u8, u32) {
         let (class, free_flow_ms) = (self.model.network.class_of(trip), self.exit(exit).free_flow_ms);
         let Entry { is_banned, penalty_ms, toll } =
             rulebook.entry(came_by.map(|road| road.id).as_slice(), link, class, time, 0);
@@ -62,15 +62,20 @@ impl<N: Network> Intersection<'_, '_, N> {
             counted.bans_broken = counted.bans_broken.saturating_add(is_banned.into());
         }
         let drive_ms = rulebook.of(link).drive_ms(free_flow_ms, time + Time::from(penalty_ms));
-        drive_ms.saturating_sub(free_flow_ms).saturating_add(penalty_ms)
+        let borrows = penalty_ms > 0 && self.lends(exit, places, penalty_ms, time);
+        (if borrows { 0 } else { places }, drive_ms.saturating_sub(free_flow_ms).saturating_add(penalty_ms))
     }
 
     /// Makes the next vehicle wait for the rest of one that leaves an approach at `time`. Gives the places that it frees.
     #[inline(always)]
     pub fn clear_stop_line(&mut self, approach: u16, trip: u32, time: Time) -> u8 {
         let network = &self.model.network;
-        let Some(rulebook) = network.rulebook().filter(|rulebook| rulebook.has_sizes()) else { return 1 };
+        let Some(rulebook) = network.rulebook().filter(|rulebook| rulebook.has_sizes()) else {
+            self.pass_meter(approach, 1.0);
+            return 1;
+        };
         let (class, road) = (rulebook.class(network.class_of(trip)), self.approach(approach));
+        self.pass_meter(approach, class.size);
         if class.size != 1.0 {
             let headway_ms =
                 self.for_sample(road, time).headway_despite(self.incidents(road.incidents), time);
@@ -99,6 +104,9 @@ impl<N: Network> Intersection<'_, '_, N> {
     /// An exit's places, with the lanes that it has now.
     #[inline(always)]
     pub fn storage(&self, exit: u16) -> i32 {
+        if self.model.settings.edition >= Edition::Corrections {
+            return self.places(exit);
+        }
         let usual = self.exit(exit).storage;
         if let Some(rulebook) = self.model.network.rulebook()
             && let Some(link) = self.lp.constants.ruled_link(self.span, None, exit)
@@ -152,7 +160,7 @@ impl<N: Network> Intersection<'_, '_, N> {
 
     /// They follow the backlogs.
     #[inline(always)]
-    fn class_cell(&self, class: ClassId) -> usize {
+    pub fn class_cell(&self, class: ClassId) -> usize {
         3 * usize::from(self.layout.approaches)
             + usize::from(self.layout.exits)
             + CELLS_FOR_A_CLASS * usize::from(class)

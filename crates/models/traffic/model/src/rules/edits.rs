@@ -26,6 +26,12 @@ impl Scoped for super::Variation {
     }
 }
 
+impl Scoped for super::Narrows {
+    fn scope(&mut self) -> (Option<&mut Classes>, &mut Hours) {
+        (None, &mut self.hours)
+    }
+}
+
 impl Scoped for super::SignalPlan {
     fn scope(&mut self) -> (Option<&mut Classes>, &mut Hours) {
         (None, &mut self.hours)
@@ -64,6 +70,7 @@ impl Rules {
         self.bans.retain(|ban| is_kept(ban.link()));
         self.penalties.retain(|penalty| is_kept(penalty.links[1]));
         self.variations.retain(|variation| is_kept(variation.link));
+        self.narrows.retain(|narrows| is_kept(narrows.link));
         self.signal_plans.retain_mut(|plan| {
             plan.movements.retain(|movement| is_kept(movement.links[0]));
             !plan.movements.is_empty()
@@ -78,11 +85,12 @@ impl Rules {
     }
 
     /// Adds all but their classes.
-    pub fn extend(&mut self, Self { tolls, bans, penalties, variations, signal_plans, .. }: Self) {
+    pub fn extend(&mut self, Self { tolls, bans, penalties, variations, signal_plans, narrows, .. }: Self) {
         self.tolls.extend(tolls);
         self.bans.extend(bans);
         self.penalties.extend(penalties);
         self.variations.extend(variations);
         self.signal_plans.extend(signal_plans);
+        self.narrows.extend(narrows);
     }
 }

@@ -4,6 +4,8 @@ mod class;
 mod edits;
 mod rulebook;
 mod signals;
+mod stop_line;
+mod timeline;
 mod totals;
 
 pub use class::{Class, ClassId, Classes, VehicleKind};
@@ -11,7 +13,9 @@ pub use edits::{Scoped, lift};
 pub use rulebook::{Entry, LinkRules, MONEY_PARTS, Rulebook};
 use serde::{Deserialize, Serialize};
 pub use signals::{LaneGroup, Lights};
+pub use stop_line::GroupInForce;
 use tidewarp_model::Time;
+pub use timeline::Timeline;
 pub use totals::ClassTotals;
 
 const DAY_MS: u32 = 86_400_000;
@@ -25,6 +29,8 @@ pub struct Rules {
     pub penalties: Vec<Penalty>,
     pub variations: Vec<Variation>,
     pub signal_plans: Vec<SignalPlan>,
+    #[serde(default)]
+    pub narrows: Vec<Narrows>,
 }
 
 /// The moments with `from <= time < to`, in milliseconds since the first midnight.
@@ -73,6 +79,17 @@ pub struct Variation {
     pub lanes: f64,
 }
 
+/// A link whose capacity is that of its narrowest stretch. A signal at its end has the lanes that are there.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Narrows {
+    pub link: u32,
+    pub hours: Hours,
+    /// Over the link's.
+    pub lanes_at_end: f64,
+    /// What each of those lets through, over the link's capacity for one of its lanes.
+    pub lane_flow_at_end: f64,
+}
+
 /// A fixed-time plan for one intersection. Cycles begin `offset_ms` after the first midnight, and follow on from there.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SignalPlan {
@@ -89,6 +106,23 @@ pub struct Movement {
     /// The lanes at the stop line that it may use, turning bays included, if they are known.
     pub lanes: Option<f64>,
     pub greens: Vec<Green>,
+    /// Which lanes those are: movements of an approach that have a bit in common share a lane. Those with none share all.
+    #[serde(default)]
+    pub lane_set: u64,
+    /// Who has these greens. A class that has none for a turn takes those of the turn's first movement.
+    #[serde(default = "everyone")]
+    pub classes: Classes,
+}
+
+fn everyone() -> Classes {
+    Classes::ALL
+}
+
+impl Movement {
+    /// For every class.
+    pub fn new(links: [u32; 2], lanes: Option<f64>, greens: Vec<Green>) -> Self {
+        Self { links, lanes, greens, lane_set: 0, classes: Classes::ALL }
+    }
 }
 
 /// Effective green, counted from the beginning of the cycle. It may run on into the next.
@@ -246,6 +280,10 @@ impl Rules {
             && self.tolls.iter().all(|toll| toll.link < links && is_amount(&toll.price))
             && self.turns().all(|turn| turn.iter().max().is_some_and(|&link| link < links))
             && self.variations.iter().all(is_variation)
+            && self.narrows.iter().all(|it| {
+                let factors = [it.lanes_at_end, it.lane_flow_at_end];
+                it.link < links && factors.iter().all(|factor| (1e-6..=1e6).contains(factor))
+            })
     }
 
     /// Every link's number, wherever a rule has one.
@@ -255,6 +293,7 @@ impl Rules {
             .chain(self.bans.iter_mut().flat_map(|ban| &mut ban.links))
             .chain(self.penalties.iter_mut().flat_map(|penalty| &mut penalty.links))
             .chain(self.variations.iter_mut().map(|variation| &mut variation.link))
+            .chain(self.narrows.iter_mut().map(|narrows| &mut narrows.link))
             .chain(movements.flat_map(|movement| &mut movement.links))
     }
 }

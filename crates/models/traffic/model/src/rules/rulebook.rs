@@ -2,9 +2,9 @@
 
 use tidewarp_model::Time;
 
-use super::signals::{LaneGroup, lane_groups};
-use super::{Ban, Class, ClassId, Hours, Penalty, Rules, Toll, Variation};
-use crate::Incident;
+use super::signals::{LaneGroup, Lights, LitTurn, lane_groups, lit_turns};
+use super::{Ban, Class, ClassId, Hours, Narrows, Penalty, Rules, Toll, Variation};
+use crate::{Incident, Link};
 
 /// Money is summed in whole parts of the tolls' unit, because sums of fractions depend on their order.
 pub const MONEY_PARTS: f64 = 1e6;
@@ -16,6 +16,7 @@ pub struct Rulebook {
     starts: Vec<[u32; 4]>,
     /// By link, as far as any has a signal plan.
     lane_groups: Vec<Vec<LaneGroup>>,
+    lit_turns: Vec<Vec<LitTurn>>,
     has_sizes: bool,
     varying: Vec<bool>,
 }
@@ -67,7 +68,9 @@ impl Rulebook {
             varying.resize(variation.link as usize, false);
             varying.push(true);
         }
-        Self { has_sizes, varying, lane_groups: lane_groups(&rules.signal_plans), rules, starts }
+        rules.narrows.sort_by_key(|narrows| narrows.link);
+        let (lane_groups, lit_turns) = (lane_groups(&rules.signal_plans), lit_turns(&rules));
+        Self { has_sizes, varying, lane_groups, lit_turns, rules, starts }
     }
 
     pub fn rules(&self) -> &Rules {
@@ -110,19 +113,42 @@ impl Rulebook {
         self.lane_groups.get(link as usize).map_or(&[], Vec::as_slice)
     }
 
-    /// The share of a link's capacity that its plan leaves it at this time, if all its lane groups are busy.
-    pub fn green_share(&self, link: u32, lanes: f64, time: Time) -> f64 {
-        let usual_lanes = std::iter::once(lanes).chain(std::iter::repeat(1.0));
-        let groups = self.lane_groups(link).iter().zip(usual_lanes);
-        let open = groups.map(|(group, usual)| group.lanes.unwrap_or(usual) * group.lights.green_share(time));
-        open.reduce(|sum, lanes| sum + lanes).map_or(1.0, |open| (open / lanes).min(1.0))
+    /// Whether a signal plan gives a link's end a light at any time.
+    pub fn has_plan(&self, link: u32) -> bool {
+        !self.lit_turns(link).is_empty()
+    }
+
+    #[inline]
+    pub(super) fn lit_turns(&self, link: u32) -> &[LitTurn] {
+        self.lit_turns.get(link as usize).map_or(&[], Vec::as_slice)
+    }
+
+    fn narrows(&self, link: u32) -> impl Iterator<Item = &Narrows> {
+        let all = &self.rules.narrows;
+        all[all.partition_point(|it| it.link < link)..].iter().take_while(move |it| it.link == link)
+    }
+
+    pub(super) fn narrows_at(&self, link: u32, time: Time) -> Option<&Narrows> {
+        self.narrows(link).find(|narrows| narrows.hours.contains(time))
+    }
+
+    /// The moments at which a link or its lane groups may change, but for the bans of its turns.
+    pub fn changes_at_end(&self, link: u32) -> impl Iterator<Item = Time> {
+        (self.lit_turns(link).iter().flat_map(|turn| turn.lights.changes()))
+            .chain(self.narrows(link).flat_map(|it| [it.hours.from, it.hours.to]).map(Time::from))
+            .chain(self.of(link).changes())
+    }
+
+    #[inline]
+    pub fn lights(&self, [from, to]: [u32; 2], class: ClassId) -> &Lights {
+        let turn = self.lit_turns(from).iter().find(|turn| turn.exit == to && turn.classes.has(class));
+        turn.map_or(Lights::NONE, |turn| &turn.lights)
     }
 
     /// The mean wait of a lone vehicle for a turn's green.
     #[inline]
-    pub fn signal_wait_ms(&self, [from, to]: [u32; 2], time: Time) -> u32 {
-        let group = self.lane_groups(from).iter().find(|group| group.exits.contains(&to));
-        group.map_or(0, |group| group.lights.mean_wait_ms(time))
+    pub fn signal_wait_ms(&self, turn: [u32; 2], class: ClassId, time: Time) -> u32 {
+        self.lights(turn, class).mean_wait_ms(time)
     }
 
     /// For a vehicle that has just driven the links `behind`. A ban counts if it is in force within `caution_ms` of `time`.
@@ -200,7 +226,28 @@ impl LinkRules<'_> {
         self.changes().map(|time| self.factor_at(time, |variation| variation.speed).0).fold(1.0, f64::max)
     }
 
-    fn changes(self) -> impl Iterator<Item = Time> {
+    /// The plain link that this one is at `time`. A link that is shut keeps the figures that it would have if it were open.
+    pub fn in_force(self, link: &Link, time: Time) -> Link {
+        let capacity = self.capacity_if_open(time);
+        let speed = self.factor_at(time, |variation| variation.speed).0.clamp(Variation::LEAST_SPEED, 1.0);
+        let lanes = self.lanes_at(time);
+        Link {
+            lanes: (f64::from(link.lanes) * lanes) as f32,
+            free_flow_ms: (f64::from(link.free_flow_ms) / speed).round() as u32,
+            headway_ms: ((f64::from(link.headway_ms) / capacity).round() as u32).max(1),
+            // A third of 300 is to be 100.
+            storage: (f64::from(link.storage) * lanes + 1e-6) as u32,
+            ..*link
+        }
+    }
+
+    /// The factor on its capacity, but for closures.
+    pub(crate) fn capacity_if_open(self, time: Time) -> f64 {
+        self.factor_at(time, |variation| if variation.capacity > 0.0 { variation.capacity } else { 1.0 }).0
+    }
+
+    /// The moments at which [`Self::in_force`] may change.
+    pub fn changes(self) -> impl Iterator<Item = Time> {
         self.variations
             .iter()
             .flat_map(|variation| [variation.hours.from, variation.hours.to])

@@ -24,10 +24,8 @@ fn with_trucks(size: f64) -> Rules {
 
 /// Each movement with the start and the length of its one green, in seconds.
 fn plan(cycle_s: u32, offset_s: u32, movements: &[([u32; 2], [u32; 2])]) -> SignalPlan {
-    let movement = |&(links, [start, length]): &(_, [u32; 2])| Movement {
-        links,
-        lanes: None,
-        greens: vec![Green { start_ms: 1000 * start, length_ms: 1000 * length }],
+    let movement = |&(links, [start, length]): &(_, [u32; 2])| {
+        Movement::new(links, None, vec![Green { start_ms: 1000 * start, length_ms: 1000 * length }])
     };
     let movements = movements.iter().map(movement).collect();
     SignalPlan { hours: Hours::ALWAYS, cycle_ms: 1000 * cycle_s, offset_ms: 1000 * offset_s, movements }
@@ -165,7 +163,7 @@ fn a_plan_for_some_hours_takes_over_from_the_usual_one_at_once() {
     let rulebook = Rulebook::new(Rules { signal_plans, ..Rules::default() });
     let next_green = |second: u64| rulebook.lane_groups(0)[0].lights.next_green(1000 * second) / 1000;
     assert_eq!([0, 9, 10, 34, 35, 95, 179, 180, 215].map(next_green), [0, 9, 25, 34, 50, 170, 179, 210, 230]);
-    assert_eq!([0, 150_000].map(|time| rulebook.signal_wait_ms([0, 1], time)), [3750, 40_500]);
+    assert_eq!([0, 150_000].map(|time| rulebook.signal_wait_ms([0, 1], 0, time)), [3750, 40_500]);
 }
 
 #[test]

@@ -111,7 +111,11 @@ impl<'a> Causes<'a> {
             let taken = f64::from(volume) * (f64::from(travel_ms) + f64::from(exit.wave_ms)) / bin_ms as f64;
             // One that let nobody out, while others waited long, is blocked itself.
             let is_blocked = volume == 0 && is_unexplained && Time::from(wait_ms) > bin_ms;
-            if is_blocked { FULL } else { taken.max(queue.into()) / f64::from(exit.places()) }
+            if is_blocked {
+                FULL
+            } else {
+                taken.max(queue.into()) / f64::from(self.roads.in_force(exit, start.midpoint(end)).places())
+            }
         };
         let full = onward().map(|exit| (exit, fullness(exit))).filter(|&(_, fullness)| fullness >= FULL);
         full.max_by(|one, other| one.1.total_cmp(&other.1)).map(|(exit, _)| (exit, false))

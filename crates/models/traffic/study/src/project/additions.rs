@@ -111,7 +111,6 @@ pub fn link(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
         let new_ends = [from, to].into_iter().filter_map(|end| editor.added_node(end).cloned()).collect();
         let change = editor.change(&link);
         (change.added_as, change.new_ends) = (Some(id.clone()), new_ends);
-        editor.light_turns_into(&link);
         editor.links.push(link);
     }
     Ok(())

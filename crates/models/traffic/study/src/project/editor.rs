@@ -7,7 +7,7 @@ use tidewarp_assign::{AddedNode, Changes, LinkChange};
 use tidewarp_import::find_links;
 use tidewarp_report::Roads;
 use tidewarp_traffic::Link;
-use tidewarp_traffic::rules::{Classes, Movement, Rulebook, Rules};
+use tidewarp_traffic::rules::{Classes, Movement, Rulebook, Rules, SignalPlan};
 
 use super::figures::{HOUR_MS, whole_ms};
 use crate::guessed_units::GuessedUnits;
@@ -71,33 +71,61 @@ impl<'a> Editor<'a> {
         &mut self.rules
     }
 
-    /// The lanes that a signal plan gives to a link's movements follow the link's own.
+    /// As the project has left them so far.
+    pub fn rules(&self) -> &Rules {
+        &self.rules
+    }
+
+    /// The positions of those of a plan's movements that make a link's main lane group.
+    pub fn main_movements(&self, plan: &SignalPlan, link: &Link) -> Vec<usize> {
+        let is_own = |movement: &Movement| movement.links[0] == link.id;
+        if !plan.movements.iter().any(is_own) {
+            return Vec::new();
+        }
+        let alone = Rules {
+            classes: self.rules.classes.clone(),
+            signal_plans: vec![plan.clone()],
+            ..Rules::default()
+        };
+        let groups =
+            Rulebook::new(alone).lane_groups_at(link.id, self.lanes(link), &[], plan.hours.from.into());
+        let is_main = |it: &Movement| {
+            let mut turns = groups[0].turns.iter();
+            is_own(it)
+                && turns
+                    .any(|&(exit, classes)| exit == it.links[1] && classes.among(it.classes) != Classes::NONE)
+        };
+        (0..plan.movements.len()).filter(|&position| is_main(&plan.movements[position])).collect()
+    }
+
+    fn lanes(&self, link: &Link) -> f64 {
+        self.changes.get(&link.id).map_or(link.lanes, |change| change.lanes).into()
+    }
+
+    /// The lanes that a signal plan gives to a link's main lane group follow the link's own.
     pub fn scale_stop_line(&mut self, link: &Link, factor: f64) {
-        let movements = self.rules.signal_plans.iter_mut().flat_map(|plan| &mut plan.movements);
-        for lanes in
-            movements.filter(|it| it.links[0] == link.id && factor != 1.0).filter_map(|it| it.lanes.as_mut())
-        {
-            *lanes = (*lanes * factor).clamp(0.1, 100.0);
-            self.ruled.insert(link.id);
+        for plan in (0..self.rules.signal_plans.len()).filter(|_| factor != 1.0) {
+            for position in self.main_movements(&self.rules.signal_plans[plan], link) {
+                if let Some(lanes) = &mut self.rules.signal_plans[plan].movements[position].lanes {
+                    *lanes = (*lanes * factor).clamp(0.1, 100.0);
+                    self.ruled.insert(link.id);
+                }
+            }
         }
     }
 
-    /// Gives the turns into a new link the greens of each approach's main lane group, or they would be a way past the red.
-    pub fn light_turns_into(&mut self, new: &Link) {
-        for approach in self.links.iter().filter(|link| link.to == new.from) {
-            let own = Rulebook::new(self.rules.of_link(approach.id));
-            let Some(main) = own.lane_groups(approach.id).first() else { continue };
-            for plan in &mut self.rules.signal_plans {
-                let models =
-                    plan.movements.iter().filter(|movement| movement.links == [approach.id, main.exits[0]]);
-                let copies = Vec::from_iter(
-                    models.map(|model| Movement { links: [approach.id, new.id], ..model.clone() }),
-                );
-                plan.movements.extend(copies);
-            }
-            self.changes.entry(approach.id).or_insert_with(|| LinkChange::of(approach));
-            self.ruled.insert(approach.id);
+    /// A link's part of the lanes that are stated for these. Reserved lanes keep their own, and their road has the rest.
+    pub fn part_of_lanes(&self, lanes: f64, link: &Link, links: &[Link]) -> f64 {
+        if self.comes_with_its_road(link, links) {
+            return lanes.min(self.lanes(link));
         }
+        let is_reserved_part = |it: &&Link| {
+            it.from == link.from
+                && self.link_id(it) == self.link_id(link)
+                && self.comes_with_its_road(it, links)
+        };
+        let reserved: f64 = links.iter().filter(is_reserved_part).map(|it| self.lanes(it)).sum();
+        (lanes - reserved).max(lanes.min(self.lanes(link)))
     }
 
     pub fn link_id(&self, link: &Link) -> String {

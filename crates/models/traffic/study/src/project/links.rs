@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use tidewarp::{ScenarioError, Setting};
 use tidewarp_assign::LinkChange;
 use tidewarp_traffic::Link;
-use tidewarp_traffic::rules::{Classes, Hours, Variation, lift};
+use tidewarp_traffic::rules::{Classes, Hours, LinkRules, Timeline, Variation, lift};
 
 use super::editor::Editor;
 use super::figures::{CAPACITIES, SPEEDS, free_flow_ms, hours, one_of, speed, whole_ms};
@@ -17,10 +17,13 @@ pub fn close(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> 
     if table.get("lift").or(false).flag()? {
         return reopen(editor, table);
     }
-    edit_links(editor, table, editor.links_of(table)?, |_, link| {
-        link.closed = true;
-        Ok(())
-    })
+    for link in editor.links_of(table)? {
+        match hours(table)? {
+            Hours::ALWAYS => editor.change(&link).closed = true,
+            hours => editor.rules_of(&link).variations.push(Variation::closure(link.id, hours)),
+        }
+    }
+    Ok(())
 }
 
 fn reopen(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
@@ -70,6 +73,12 @@ pub fn change(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError>
             "{id:?} has reserved lanes; expected \"{id} general\" or \"{id} reserved\", to say which this is for"
         )));
     }
+    // A stated capacity is that of the whole link, up to its end.
+    for link in links.iter().filter(|_| table.get("capacity").optional().is_some()) {
+        if editor.rules().narrows.iter().any(|narrows| narrows.link == link.id) {
+            lift(&mut editor.rules_of(link).narrows, |it| it.link == link.id, Classes::ALL, hours(table)?);
+        }
+    }
     edit_links(editor, table, links, |editor, link| {
         lanes.into_iter().for_each(|lanes| set_lanes(link, lanes));
         if let Some(capacity) = number("capacity", CAPACITIES)? {
@@ -97,7 +106,7 @@ fn set_lanes(link: &mut LinkChange, lanes: f64) {
     link.lanes = lanes as f32;
 }
 
-/// Makes an edit to each of a table's links: for good, or else as a variation in the table's hours.
+/// Makes an edit to each of a table's links, as the link is at each moment of the table's hours. Closures stay.
 fn edit_links(
     editor: &mut Editor,
     table: &Setting,
@@ -106,30 +115,43 @@ fn edit_links(
 ) -> Result<(), ScenarioError> {
     let hours = hours(table)?;
     for link in links {
-        let usual = editor.change(&link).clone();
-        let mut edited = usual.clone();
-        edit(editor, &mut edited)?;
+        let is_own = |variation: &Variation| variation.link == link.id && variation.capacity > 0.0;
+        let variations = Vec::from_iter(editor.rules().variations.iter().copied().filter(is_own));
+        let rules = LinkRules { variations: &variations, ..LinkRules::default() };
+        let mut usual = editor.change(&link).clone();
+        let before = usual.applied_to(link);
         if hours == Hours::ALWAYS {
-            editor.scale_stop_line(&link, f64::from(edited.lanes) / f64::from(usual.lanes));
-            *editor.change(&link) = edited;
-            continue;
+            edit(editor, &mut usual)?;
+            editor.scale_stop_line(&link, f64::from(usual.lanes) / f64::from(before.lanes));
+            *editor.change(&link) = usual.clone();
+            if variations.is_empty() {
+                continue;
+            }
         }
-        if edited.free_flow_ms < usual.free_flow_ms {
-            return Err(table.error(format!(
-                "this makes `{}` faster for some hours; give it its best speed all day, and lower that in the others",
-                editor.link_id(&link)
-            )));
+        lift(&mut editor.rules_of(&link).variations, is_own, Classes::ALL, hours);
+        let day = Timeline::new(rules.changes(), |time| rules.in_force(&before, time));
+        for from in day.changes() {
+            let to = day.until(from).min(hours.to.into()) as u32;
+            let spell = Hours { from: hours.from.max(from as u32), to };
+            if spell.from >= spell.to {
+                continue;
+            }
+            let mut edited = LinkChange::of(day.at(from));
+            edit(editor, &mut edited)?;
+            // The link's times are rounded to milliseconds, each by itself.
+            if edited.free_flow_ms + 1 < usual.free_flow_ms {
+                return Err(table.error(format!(
+                    "this makes `{}` faster for some hours; give it its best speed all day, and lower that in the others",
+                    editor.link_id(&link)
+                )));
+            }
+            editor.rules_of(&link).variations.push(Variation {
+                capacity: f64::from(usual.headway_ms) / f64::from(edited.headway_ms),
+                speed: (f64::from(usual.free_flow_ms) / f64::from(edited.free_flow_ms)).min(1.0),
+                lanes: f64::from(edited.lanes) / f64::from(usual.lanes),
+                ..Variation::of(link.id, spell)
+            });
         }
-        editor.rules_of(&link).variations.push(Variation {
-            capacity: if edited.closed {
-                0.0
-            } else {
-                f64::from(usual.headway_ms) / f64::from(edited.headway_ms)
-            },
-            speed: f64::from(usual.free_flow_ms) / f64::from(edited.free_flow_ms),
-            lanes: f64::from(edited.lanes) / f64::from(usual.lanes),
-            ..Variation::of(link.id, hours)
-        });
     }
     Ok(())
 }

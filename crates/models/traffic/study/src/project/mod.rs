@@ -4,6 +4,7 @@ mod additions;
 mod editor;
 mod figures;
 mod links;
+mod opened_turns;
 mod rules;
 mod signals;
 
@@ -98,6 +99,7 @@ impl Project {
         let mut editor = Editor::new(&roads, guessed, trusts_lengths, factors);
         edits.iter().try_for_each(|(edit, table)| edit(&mut editor, table))?;
         additions::refuse_lone_nodes(&editor, &root.get("node").list()?)?;
+        opened_turns::light(&mut editor).map_err(|problem| root.error(problem))?;
         let changes = editor.finish();
         let name = name.unwrap_or_else(|| path.file_stem().unwrap_or_default().to_string_lossy().into());
         Ok(Self {

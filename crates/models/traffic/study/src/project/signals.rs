@@ -76,7 +76,7 @@ fn movements(
         Ok(links)
     };
     let mut movements = BTreeMap::new();
-    for table in greens.list()? {
+    for (table, number) in greens.list()?.into_iter().zip(0..) {
         let [from, to, start, length, lanes] = GREEN_KEYS.map(|key| table.get(key));
         let green = Green { start_ms: short_ms(&start)?, length_ms: short_ms(&length)? };
         if green.start_ms >= cycle_ms || !(1..=cycle_ms).contains(&green.length_ms) {
@@ -86,11 +86,15 @@ fn movements(
         }
         let lanes = lanes.optional().map(|lanes| lanes.number(0.5..=100.0)).transpose()?;
         let exits = to.optional().map_or(Ok(exits.into()), |to| at_node(&to, |link| link.from, "leave"))?;
-        for approach in at_node(&from, |link| link.to, "enter")? {
+        let approaches = at_node(&from, |link| link.to, "enter")?;
+        for approach in &approaches {
+            let lanes = lanes.map(|lanes| editor.part_of_lanes(lanes, approach, &approaches));
             for links in exits.iter().map(|exit| [approach.id, exit.id]) {
-                let movement =
-                    movements.entry(links).or_insert(Movement { links, lanes, greens: Vec::new() });
-                movement.lanes = movement.lanes.or(lanes);
+                let movement = movements.entry(links).or_insert(Movement::new(links, None, Vec::new()));
+                // The turns of one green share its lanes.
+                if movement.lanes.is_none() && lanes.is_some() {
+                    (movement.lanes, movement.lane_set) = (lanes, 1_u64.rotate_left(number));
+                }
                 movement.greens.push(green);
             }
         }
@@ -119,10 +123,6 @@ fn as_plan(Signal { cycle_s, offset_s, green_s }: Signal, approach: &Link, exits
     let [cycle_ms, offset_ms, length_ms] =
         [cycle_s, offset_s, green_s].map(|seconds| 1000 * u32::from(seconds));
     let greens = vec![Green { start_ms: 0, length_ms }];
-    let movements = exits.iter().map(|exit| Movement {
-        links: [approach.id, exit.id],
-        lanes: None,
-        greens: greens.clone(),
-    });
+    let movements = exits.iter().map(|exit| Movement::new([approach.id, exit.id], None, greens.clone()));
     SignalPlan { hours: Hours::ALWAYS, cycle_ms, offset_ms, movements: movements.collect() }
 }

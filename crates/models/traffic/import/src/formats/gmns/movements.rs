@@ -61,6 +61,13 @@ impl MovementRow {
         self.terms.penalty_s.is_some_and(|seconds| !(0.0..PROHIBITIVE_S).contains(&seconds))
     }
 
+    /// Who may make it at any time in these hours.
+    pub fn admitted(&self, hours: Hours) -> Result<Classes> {
+        let line = timeline(self.terms.admitted.unwrap_or(Classes::ALL), &self.changes, |it| it.admitted)?;
+        let within = line.into_iter().filter(|(own, _)| own.from < hours.to && hours.from < own.to);
+        Ok(within.fold(Classes::NONE, |all, (_, classes)| all.with(classes)))
+    }
+
     pub fn is_driven(&self) -> bool {
         self.terms.admitted != Some(Classes::NONE) || !self.changes.is_empty()
     }

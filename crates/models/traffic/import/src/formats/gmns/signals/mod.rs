@@ -3,9 +3,9 @@
 mod cycle;
 mod tables;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidewarp_traffic::rules::{Green, Hours, Movement, SignalPlan};
+use tidewarp_traffic::rules::{ClassId, Classes, Green, Hours, Movement, SignalPlan};
 
 use super::calendar::{Calendar, Timed, timeline};
 use super::movements::Movements;
@@ -16,16 +16,16 @@ use crate::options::Options;
 use crate::problem::{Errors, Located, Result};
 use crate::roads::{Roads, id_order};
 use cycle::{Cycle, Phase};
-use tables::{PHASE_ID, PLAN_ID, Plan};
+use tables::{PHASE_ID, PLAN_ID, Plan, Turns};
 
 /// The tables give yellow and all-red as one time, of which about this much is the latter.
 const ALL_RED_S: f64 = 1.0;
 
-/// What one plan does at one node: the cycle, and for each turn when its greens begin, turn yellow and have cleared.
-#[derive(Default)]
+/// What one plan does at one node: the cycle, and for each turn and movement when its greens begin, turn yellow and have cleared.
+#[derive(Default, PartialEq)]
 struct NodePlan {
     cycle_ms: u32,
-    greens: BTreeMap<[u32; 2], Vec<[u32; 3]>>,
+    greens: BTreeMap<[u32; 2], Vec<(String, [u32; 3])>>,
 }
 
 pub fn add(
@@ -57,10 +57,10 @@ pub fn add(
     offsets.map_or(Ok(()), |table| tables::read_offsets(table, &mut plans))?;
     let turns = tables::read_turns(turns, &plans, movements, notes)?;
 
-    let (mut by_node, mut errors) = (BTreeMap::<usize, Vec<Timed<SignalPlan>>>::new(), Errors::default());
+    let (mut by_node, mut errors) = (BTreeMap::<usize, Vec<Timed<NodePlan>>>::new(), Errors::default());
     for mut plan in plans.into_values().filter(|plan| !plan.hours.is_empty()) {
         for (node, at_node) in errors.keep(by_nodes(&mut plan, &turns, roads, notes)).into_iter().flatten() {
-            let value = at_node.finish(movements, roads, &plan.place, notes);
+            let value = at_node.complete(movements, &plan.place, notes);
             by_node.entry(node).or_default().push(Timed {
                 place: plan.place.clone(),
                 hours: plan.hours.clone(),
@@ -71,7 +71,8 @@ pub fn add(
     for plans in by_node.values() {
         for (hours, plan) in errors.keep(timeline(None, plans, |plan| Some(Some(plan)))).into_iter().flatten()
         {
-            roads.rules.signal_plans.extend(plan.map(|plan| SignalPlan { hours, ..plan.clone() }));
+            let plan = plan.and_then(|plan| errors.keep(plan.in_hours(hours, movements, roads)));
+            roads.rules.signal_plans.extend(plan);
         }
     }
     notes.remark(format!("nodes with signal plans: {}", by_node.len()));
@@ -80,7 +81,7 @@ pub fn add(
 
 fn by_nodes(
     plan: &mut Plan,
-    turns: &HashMap<String, Vec<[u32; 2]>>,
+    turns: &Turns,
     roads: &Roads,
     notes: &mut Notes,
 ) -> Result<BTreeMap<usize, NodePlan>> {
@@ -115,7 +116,7 @@ fn by_nodes(
         let ms = |seconds: f64| (seconds * 1000.0).round() as u32;
         for (phase, timing) in phases.iter().zip(timings).filter(|(_, it)| ms(it.yellow - it.green) > 0) {
             let start = ms((timing.green + shift).rem_euclid(length_s)) % ms(length_s);
-            for &turn in &turns[&phase.id] {
+            for (turn, id) in &turns[&phase.id] {
                 let node = nodes.entry(roads.links[turn[0] as usize].to).or_default();
                 if ![0, ms(length_s)].contains(&std::mem::replace(&mut node.cycle_ms, ms(length_s))) {
                     return Err(plan
@@ -125,7 +126,7 @@ fn by_nodes(
                 }
                 let times =
                     [timing.green, timing.yellow, timing.end].map(|time| start + ms(time - timing.green));
-                node.greens.entry(turn).or_default().push(times);
+                node.greens.entry(*turn).or_default().push((id.clone(), times));
             }
         }
     }
@@ -134,39 +135,80 @@ fn by_nodes(
 
 impl NodePlan {
     /// A turn that is in no phase goes with the others from its link, if any of those is in one.
-    fn finish(
-        self,
-        movements: &Movements,
-        roads: &Roads,
-        at: &impl Located,
-        notes: &mut Notes,
-    ) -> SignalPlan {
-        let mut plan =
-            SignalPlan { hours: Hours::ALWAYS, cycle_ms: self.cycle_ms, offset_ms: 0, movements: Vec::new() };
+    fn complete(mut self, movements: &Movements, at: &impl Located, notes: &mut Notes) -> Self {
         for link in BTreeSet::from_iter(self.greens.keys().map(|&[from, _]| from)) {
             let from_it = [link, 0]..=[link, u32::MAX];
-            for (&links, rows) in movements.turns.range(from_it.clone()) {
-                let rows = Vec::from_iter(rows.iter().filter(|row| row.is_driven()));
-                let greens = match self.greens.get(&links) {
-                    Some(greens) => greens.clone(),
-                    None if rows.is_empty() => continue,
-                    None => {
-                        notes.tally(
-                            Kind::Guess,
-                            "movements in no phase of a plan, given the greens of their approach",
-                            at,
-                        );
-                        self.greens.range(from_it.clone()).flat_map(|(_, greens)| greens).copied().collect()
-                    }
-                };
-                let lanes = BTreeSet::from_iter(rows.iter().flat_map(|row| &row.lanes));
-                let bays = lanes.iter().filter(|&&&lane| lane < 0).count() as f64;
-                let lanes = Some((lanes.len() as f64).min(roads.links[link as usize].lanes + bays))
-                    .filter(|&it| it > 0.0);
-                plan.movements.push(Movement { links, lanes, greens: joined(greens, self.cycle_ms) });
+            let all =
+                Vec::from_iter(self.greens.range(from_it.clone()).flat_map(|(_, own)| own).map(|it| it.1));
+            for (&turn, rows) in movements.turns.range(from_it) {
+                let driven = || rows.iter().filter(|row| row.is_driven());
+                if driven().next().is_some() && !self.greens.contains_key(&turn) {
+                    notes.tally(
+                        Kind::Guess,
+                        "movements in no phase of a plan, given the greens of their approach",
+                        at,
+                    );
+                    let greens = driven().flat_map(|row| all.iter().map(|&times| (row.id.clone(), times)));
+                    self.greens.insert(turn, greens.collect());
+                }
             }
         }
-        plan
+        self.greens.values_mut().for_each(|greens| greens.sort());
+        self
+    }
+
+    /// Each class has the lanes and the greens of those of a turn's rows that admit it.
+    fn in_hours(&self, hours: Hours, movements: &Movements, roads: &Roads) -> Result<SignalPlan> {
+        let mut plan = SignalPlan { hours, cycle_ms: self.cycle_ms, offset_ms: 0, movements: Vec::new() };
+        for &links in self.greens.keys() {
+            let first = plan.movements.len();
+            for class in 0..roads.rules.classes.len().max(1) as ClassId {
+                let Some(own) = self.movement(links, class, hours, movements, roads)? else { continue };
+                let is_alike = |it: &&mut Movement| **it == Movement { classes: it.classes, ..own.clone() };
+                match plan.movements[first..].iter_mut().find(is_alike) {
+                    Some(alike) => alike.classes = alike.classes.with(own.classes),
+                    None => plan.movements.push(own),
+                }
+            }
+            if let [only] = &mut plan.movements[first..] {
+                only.classes = Classes::ALL;
+            }
+        }
+        Ok(plan)
+    }
+
+    /// `None` if the class may not make the turn. One whose rows are in no phase goes with the approach's other turns.
+    fn movement(
+        &self,
+        links @ [link, _]: [u32; 2],
+        class: ClassId,
+        hours: Hours,
+        movements: &Movements,
+        roads: &Roads,
+    ) -> Result<Option<Movement>> {
+        let mut rows = Vec::new();
+        for row in &movements.turns[&links] {
+            rows.extend(row.admitted(hours)?.has(class).then_some(row));
+        }
+        let own = self.greens[&links].iter().filter(|(id, _)| rows.iter().any(|row| row.id == *id));
+        let mut greens = Vec::from_iter(own.map(|it| it.1));
+        if greens.is_empty() {
+            let others = self.greens.range([link, 0]..=[link, u32::MAX]).filter(|(turn, _)| **turn != links);
+            greens.extend(others.flat_map(|(_, greens)| greens).map(|it| it.1));
+        }
+        if greens.is_empty() {
+            greens.extend(self.greens[&links].iter().map(|it| it.1));
+        }
+        let used = BTreeSet::from_iter(rows.iter().flat_map(|row| &row.lanes).copied());
+        let bays = used.iter().filter(|&&lane| lane < 0).count() as f64;
+        let lanes = (used.len() as f64).min(roads.links[link as usize].lanes + bays);
+        Ok((!rows.is_empty()).then(|| Movement {
+            links,
+            lanes: Some(lanes).filter(|&it| it > 0.0 && rows.iter().all(|row| !row.lanes.is_empty())),
+            greens: joined(greens, self.cycle_ms),
+            lane_set: used.iter().fold(0, |set, lane| set | 1 << lane.rem_euclid(64)),
+            classes: Classes::from_iter([class]),
+        }))
     }
 }
 

@@ -32,6 +32,7 @@ pub struct Offset {
     pub seconds: f64,
 }
 
+pub type Turns = HashMap<String, Vec<([u32; 2], String)>>;
 pub type Plans = BTreeMap<String, Plan>;
 
 fn seconds(row: &Table, column: Column) -> Result<Option<f64>> {
@@ -122,19 +123,19 @@ pub fn read_offsets(mut table: Table, plans: &mut Plans) -> Result<()> {
     })
 }
 
-/// For each phase's id, the turns that have a green in it.
+/// For each phase's id, the turns that have a green in it, each with the id of its movement.
 pub fn read_turns(
     mut table: Table,
     plans: &Plans,
     movements: &Movements,
     notes: &mut Notes,
-) -> Result<HashMap<String, Vec<[u32; 2]>>> {
+) -> Result<Turns> {
     let [phase, movement] = table.required_columns([&[PHASE_ID[0], "signal_phase_num"], &["mvmt_id"]])?;
     // Earlier versions of the specification name a controller's phase, in all its plans.
     let (by_number, controller) = (table.column(PHASE_ID).is_none(), table.column(&["controller_id"]));
     let protection = table.column(&["protection"]);
     let phases = plans.values().flat_map(|plan| &plan.phases);
-    let mut turns = HashMap::from_iter(phases.map(|phase| (phase.id.clone(), Vec::new())));
+    let mut turns = Turns::from_iter(phases.map(|phase| (phase.id.clone(), Vec::new())));
     table.each_row(|row| {
         // The other rows are crossings for pedestrians.
         let Some(id) = row.id(movement) else { return Ok(()) };
@@ -165,8 +166,8 @@ pub fn read_turns(
                         row,
                     );
                 }
-                for &id in &phases {
-                    turns.entry(id.into()).or_default().push(turn);
+                for &phase in &phases {
+                    turns.entry(phase.into()).or_default().push((turn, id.into()));
                 }
             }
         }
