@@ -31,12 +31,19 @@ pub struct Meter {
 }
 
 impl Pace {
+    /// The moments at which [`Self::of_link`] may change.
+    pub fn changes(link: &Link, rules: LinkRules) -> impl Iterator<Item = Time> {
+        rules.changes().flat_map(|time| [time.saturating_sub(link.wave_ms.into()), time])
+    }
+
     pub fn of_link(link: &Link, rules: LinkRules, time: Time, on: (&Settings, Option<Sample>)) -> Self {
         let (now, (settings, sample)) = (rules.in_force(link, time), on);
         Self {
             free_flow_ms: now.free_flow_ms,
             headway_ms: now.headway_for(sample),
-            batch: batch_of(&now, settings),
+            // A large batch must be back before the link narrows, or it could be all the places that are left.
+            batch: batch_of(&now, settings)
+                .min(batch_of(&rules.in_force(link, time + Time::from(link.wave_ms)), settings)),
             usual_headway_ms: link.headway_for(sample),
             meter: None,
         }

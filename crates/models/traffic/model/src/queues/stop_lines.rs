@@ -111,16 +111,17 @@ fn plan_by_plan<N: Network>(
     let line = |place: usize| {
         let flows =
             Timeline::new(groups.changes(), |time| groups.at(time).get(place).map_or(1.0, |it| it.flow));
-        let first = *flows.at(settings.start);
+        // No rule for some hours has a part in this one, so none changes how the others' headways are rounded.
+        let usual = *flows.at(Time::MAX);
         let lights = Timeline::new(groups.changes(), |time| groups.at(time).get(place)?.light.clone());
-        let mut line = StopLine::new(network, with_flow(link, first), Lights::in_turn(&lights));
+        let mut line = StopLine::new(network, with_flow(link, usual), Lights::in_turn(&lights));
         let changes = flows.changes().map(|from| Incident {
             from,
             to: flows.until(from),
-            capacity: flows.at(from) / first,
+            capacity: flows.at(from) / usual,
         });
         line.incidents.extend(changes.filter(|change| change.capacity != 1.0));
-        line.paces = Some(Timeline::new(groups.changes().chain(rules.changes()), |time| {
+        line.paces = Some(Timeline::new(groups.changes().chain(Pace::changes(link, rules)), |time| {
             Pace::of_link(&whole, rules, time, (settings, network.sample())).of_group(groups.at(time), place)
         }));
         line

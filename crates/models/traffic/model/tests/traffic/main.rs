@@ -2,6 +2,8 @@
 
 mod by_hand;
 mod demand;
+mod drawn;
+mod in_force;
 mod mornings;
 mod output;
 mod refusals;
@@ -9,6 +11,7 @@ mod roads;
 mod rules;
 mod samples;
 mod speculation;
+mod stop_lines;
 mod streets;
 
 use tidewarp_model::{Model, Scenario, ScenarioError};

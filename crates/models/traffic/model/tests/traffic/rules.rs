@@ -49,8 +49,8 @@ fn a_link_holds_its_places_over_the_mean_size_and_follows_its_lanes() {
     for (size, lanes, held) in
         [(1.0, 1.0, STORAGE), (2.0, 1.0, 14), (5.0, 1.0, 8), (1.0, 0.5, 10), (1.0, 2.0, 42)]
     {
-        // Nobody leaves the second link for half an hour.
-        let mut roads = Roads::chain(&[2000; 3]);
+        // Nobody leaves the second link for half an hour. Nine places can carry its capacity.
+        let mut roads = Roads::chain(&[2000, 5000, 2000]);
         roads.add_stream(100, 2000, 0..3);
         roads.add_incident(2, 0..30 * u64::from(MINUTE), 0.0);
         let variations = vec![Variation { lanes, ..Variation::of(1, Hours { from: 0, to: 40 * MINUTE }) }];

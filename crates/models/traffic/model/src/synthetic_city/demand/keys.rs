@@ -2,7 +2,7 @@
 
 use tidewarp_model::{ScenarioError, Setting, Time, format_clock};
 
-use crate::Settings;
+use crate::{Edition, Settings};
 
 pub struct Curve<const N: usize>(Vec<(Time, [f64; N])>);
 
@@ -61,7 +61,7 @@ pub struct HotSpot {
 }
 
 impl HotSpot {
-    fn read(table: &Setting) -> Result<Self, ScenarioError> {
+    fn read(table: &Setting, settings: &Settings) -> Result<Self, ScenarioError> {
         let role =
             table.get("role").choice(&[("destination", Role::Destination), ("origin", Role::Origin)])?;
         let radius = table.get("radius").number(0.0..=1000.0)?;
@@ -79,6 +79,11 @@ impl HotSpot {
         if points.is_empty() {
             return Err(table.get("path").error("expected a list of { at, x, y, share } points"));
         }
+        if let [(_, only)] = points[..]
+            && settings.edition >= Edition::Corrections
+        {
+            points = vec![(settings.start, only), (settings.end, only)];
+        }
         Ok(Self { role, radius, path: Curve(points) })
     }
 
@@ -87,10 +92,11 @@ impl HotSpot {
     }
 }
 
-pub fn read_hot_spots(list: &Setting) -> Result<Vec<HotSpot>, ScenarioError> {
+pub fn read_hot_spots(list: &Setting, settings: &Settings) -> Result<Vec<HotSpot>, ScenarioError> {
     const ROUNDING: f64 = 1e-9;
     let tables = list.list()?;
-    let spots: Vec<HotSpot> = tables.iter().map(HotSpot::read).collect::<Result<_, _>>()?;
+    let spots: Vec<HotSpot> =
+        tables.iter().map(|table| HotSpot::read(table, settings)).collect::<Result<_, _>>()?;
     for span in spans(spots.iter().flat_map(|spot| spot.path.times())) {
         for (end, time) in span.into_iter().enumerate() {
             let mut sum = 0.0;
@@ -102,7 +108,8 @@ pub fn read_hot_spots(list: &Setting) -> Result<Vec<HotSpot>, ScenarioError> {
                     let problem = format!(
                         "the hot spots' shares come to {sum:.3} at {clock}; expected a sum of at most 1"
                     );
-                    return Err(table.get("path").list()?[point].get("share").error(problem));
+                    let path = table.get("path").list()?;
+                    return Err(path[point.min(path.len() - 1)].get("share").error(problem));
                 }
             }
         }

@@ -15,7 +15,7 @@ use tidewarp_model::{LpId, LpSet, Prefetcher, ScenarioError, Setting, Time};
 
 use super::lattice::{Lattice, Point, on_both_axes};
 use super::{KeyedRng, fraction};
-use crate::Settings;
+use crate::{Edition, Settings};
 use keys::{Curve, HotSpot, Role};
 use wave::{LOT, Origins, Pull, Timing, Wave};
 
@@ -44,7 +44,7 @@ impl Demand {
         let trips = demand.get("trips").integer(0..=u32::MAX)?;
         let reaches = reaches(demand.get("mean_links").or(50).number(1.0..=20_000.0)?, lattice.size());
         let profile = keys::read_profile(&demand.get("profile"), settings)?;
-        let spots = keys::read_hot_spots(&demand.get("hotspot"))?;
+        let spots = keys::read_hot_spots(&demand.get("hotspot"), settings)?;
 
         let planner = Planner { settings, lattice, reaches, profile };
         let mut groups: Vec<_> = spots.iter().map(|spot| planner.hot_spot_waves(spot)).collect();
@@ -207,8 +207,12 @@ impl Planner<'_> {
         radius: f64,
         timing: Timing,
     ) {
+        let is_by_last_band = centre[1] + radius > f64::from(self.lattice.full_rows)
+            && self.settings.edition >= Edition::Corrections;
         let mut add = |part: f64, deviation, pull| {
-            let origins = Origins::around(centre, deviation, &self.lattice);
+            let northern = is_by_last_band.then(|| Origins::with_last_band(centre, deviation, &self.lattice));
+            let origins =
+                northern.flatten().unwrap_or_else(|| Origins::around(centre, deviation, &self.lattice));
             waves.push((part * timing.weight(), Wave { trips: 0..0, timing, origins, pull }));
         };
         if role == Role::Origin {

@@ -69,11 +69,13 @@ pub struct Origins {
     bells: Option<[Bell; 2]>,
     /// Trips are dealt exactly to aligned runs of this many intersections, and by chance inside a run.
     grain: u32,
+    /// The part of the curve that lies on the city, with twice `WHOLE_BITS`, unless all does.
+    on_city: Option<u64>,
 }
 
 impl Origins {
     pub fn anywhere() -> Self {
-        Self { bells: None, grain: LOT }
+        Self { bells: None, grain: LOT, on_city: None }
     }
 
     pub fn around(centre: [f64; 2], deviation: [f64; 2], lattice: &Lattice) -> Self {
@@ -82,7 +84,18 @@ impl Origins {
         Self {
             bells: Some([bell(0, lattice.columns), bell(1, lattice.full_rows)]),
             grain: if is_flat { LOT } else { 1 },
+            on_city: None,
         }
+    }
+
+    /// The same with a last band that stops short. `None` if there is none, or if the centre lies far beyond its end.
+    pub fn with_last_band(centre: [f64; 2], deviation: [f64; 2], lattice: &Lattice) -> Option<Self> {
+        let mut origins = Self::around(centre, deviation, lattice);
+        origins.bells.as_mut()?[1] =
+            Bell::new(centre[1], deviation[1], lattice.full_rows + lattice.band_rows());
+        let on_city = origins.before(lattice, lattice.count);
+        (lattice.contains([0, lattice.full_rows]) && on_city >= 1 << (2 * WHOLE_BITS - 3))
+            .then_some(Self { on_city: Some(on_city), ..origins })
     }
 
     /// The part of the trips that start at intersections with lower numbers, with twice `WHOLE_BITS`.
@@ -123,7 +136,9 @@ impl Wave {
             return;
         }
         let first_trip_at = |lp: LpId| {
-            let scaled = u128::from(self.origins.before(lattice, lp)) * self.trips.len() as u128;
+            let before = u128::from(self.origins.before(lattice, lp));
+            let of_city = |on_city: u64| (before << (2 * WHOLE_BITS)) / u128::from(on_city);
+            let scaled = self.origins.on_city.map_or(before, of_city) * self.trips.len() as u128;
             self.trips.start
                 + ((scaled + u128::from(phase % (1 << (2 * WHOLE_BITS)))) >> (2 * WHOLE_BITS)) as u32
         };
