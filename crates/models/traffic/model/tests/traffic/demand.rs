@@ -110,3 +110,30 @@ fn hot_spots_may_be_points_or_wider_than_the_city_and_may_jump() {
         assert!(departures.iter().all(|(_, departure)| city.destination(departure.route) < 40_000));
     }
 }
+
+#[test]
+fn a_hot_spot_with_one_point_stays_there_all_through_the_run() {
+    let city = city_with_spot("origin", 0.05, "{ at = '07:20', x = 0.3, y = 0.6, share = 0.5 }");
+    assert_eq!(city.hot_spot_trips()[0], 0..20_000);
+}
+
+#[test]
+fn a_hot_spot_of_origins_reaches_a_last_band_that_stops_short() {
+    for (count, x) in [(1500, 0.2), (1500, 0.95), (5000, 0.1), (5003, 0.65)] {
+        let north = |role: &str| {
+            let path = format!("{{ at = '07:00', x = {x}, y = 0.98, share = 1 }}");
+            let spot = format!("demand.hotspot=[{{ role = '{role}', radius = 0.01, path = [{path}] }}]");
+            let size = format!("city.intersections={count}");
+            let city =
+                plain_city(&[&size, "city.aspect=1.0", "demand.trips=2000", "demand.mean_links=10", &spot])
+                    .network;
+            let ends = departures(&city)
+                .into_iter()
+                .map(|(lp, it)| if role == "origin" { lp } else { city.destination(it.route) });
+            let norths = Vec::from_iter(ends.map(|lp| city.location(lp)[1]));
+            assert_eq!(norths.len(), 2000);
+            moments(&norths).0
+        };
+        assert_near(north("origin"), north("destination"), 100.0);
+    }
+}

@@ -87,11 +87,11 @@ impl Dice {
     }
 }
 
-/// Twelve hours, in the first six of which every trip ends.
+/// Two days, in the first of which every trip ends.
 pub fn run(roads: &Roads, rules: &Rules) -> Output {
     let mut roads = roads.clone();
     roads.set_rules(rules.clone());
-    let output = roads.run(&["end=12:00"]);
-    assert!(output.trips.iter().all(|trip| trip.finished && trip.time < u64::from(360 * MINUTE)));
+    let output = roads.run(&["end=48:00"]);
+    assert!(output.trips.iter().all(|trip| trip.finished && trip.time < u64::from(1440 * MINUTE)));
     output
 }

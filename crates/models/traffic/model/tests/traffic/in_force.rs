@@ -11,10 +11,10 @@ fn rules_for_other_hours_or_for_nobody_change_no_row() {
         let dice = Dice::new(seed);
         let (mut roads, mut rules) = dice.junction();
         roads.put_off_trips((10 * MINUTE).into());
-        let busy = Hours { from: 5 * MINUTE, to: 400 * MINUTE };
+        let busy = Hours { from: 5 * MINUTE, to: 1500 * MINUTE };
         rules.extend(dice.rules(dice.pick(&[Hours::ALWAYS, busy])));
         let plain = run(&roads, &rules);
-        for [from, to] in [[0, 4], [420, 500], [800, 900]] {
+        for [from, to] in [[0, 4], [1520, 1600], [3000, 3100]] {
             rules.extend(dice.rules(Hours { from: from * MINUTE, to: to * MINUTE }));
         }
         rules.penalties.push(dice.penalty([6, 2], Hours::ALWAYS));
@@ -41,7 +41,7 @@ fn a_variation_that_spans_the_traffic_is_the_edited_link() {
         }
         let (mut edited, mut varied) = (roads.clone(), rules.clone());
         for link in &mut edited.links {
-            let variation = dice.variation(link.id, Hours { from: 5 * MINUTE, to: 400 * MINUTE });
+            let variation = dice.variation(link.id, Hours { from: 5 * MINUTE, to: 1500 * MINUTE });
             link.headway_ms = (f64::from(link.headway_ms) / variation.capacity) as u32;
             link.free_flow_ms = (f64::from(link.free_flow_ms) / variation.speed) as u32;
             link.storage = (f64::from(link.storage) * variation.lanes) as u32;
