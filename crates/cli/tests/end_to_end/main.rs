@@ -40,6 +40,7 @@ mod reserved_lanes;
 mod resuming;
 mod rig;
 mod road_rules;
+mod rules_in_force;
 mod salvaging;
 #[path = "../samples/mod.rs"]
 mod samples;

@@ -25,6 +25,15 @@ fn widening_a_road_adds_a_general_lane_unless_the_reserved_ones_are_named() {
 }
 
 #[test]
+fn a_signal_that_states_the_roads_lanes_leaves_the_reserved_one_reserved() {
+    let saving = |lanes| {
+        let greens = format!("[{{ from = ['main'], start = 0, length = 60{lanes} }}]");
+        studied().saving(&format!("[[signal]]\nnode = 3\ncycle = 90\ngreens = {greens}"), 2)
+    };
+    assert_eq!(saving(", lanes = 2"), saving(""));
+}
+
+#[test]
 fn a_count_of_lanes_must_say_which_it_is_for() {
     let rig = studied();
     rig.write("project.toml", "[[change]]\nlinks = ['main']\nlanes = 3");

@@ -23,7 +23,7 @@ fn cars_and_trucks() -> Rig {
 
 impl Rig {
     /// Compares `study` with a project, in place of any earlier one.
-    fn judge(&self, project: &str) -> Value {
+    pub fn judge(&self, project: &str) -> Value {
         std::fs::remove_dir_all(self.path("project")).ok();
         self.saving(project, 12);
         self.json("project/comparison.json")

@@ -78,3 +78,59 @@ fn each_plan_holds_in_its_own_hours() {
     };
     assert_eq!([waits(files(), 7), waits(files(), 9)], [[0, 0, 0, 3], [0, 38, 25, 3]]);
 }
+
+#[test]
+fn a_phase_may_be_served_twice_in_a_cycle() {
+    let rows = "p4,day,4,5,,5,2,1,1\np5,day,2,10,,5,3,1,1\np6,day,4,5,,5,4,1,1";
+    let files = signalled().edit("signal_timing_phase.csv", "p4,day,4,30,,5,2,1,1", rows);
+    assert_eq!(waits(files.edit("signal_phase_mvmt.csv", "p2,1", "p2,1\np5,1"), 7), [0, 13, 0, 3]);
+}
+
+#[test]
+fn a_phase_for_buses_is_not_for_cars() {
+    let rows =
+        "mvmt_id,node_id,ib_link_id,ob_link_id,allowed_uses\n1,B,west,bridge,all\n2,B,west,bridge,bus\n";
+    let files = signalled().with("movement.csv", rows).edit("signal_phase_mvmt.csv", "p2,1", "p2,1\np4,2");
+    let trips =
+        files.with("demand.csv", "o,d,depart,class\nA,D,7:00:55,car\nA,D,7:20:55,bus\n").import(&[]).run("");
+    assert_eq!(Vec::from_iter(trips.iter().map(|trip| trip.arrive - trip.depart)), [225_000, 200_000]);
+}
+
+#[test]
+fn a_lane_group_has_all_the_lanes_that_its_movements_use() {
+    let run = |lanes: [&str; 3]| {
+        let rows = (1..).zip(["bridge", "right", "left"]).zip(lanes);
+        let rows = String::from_iter(rows.map(|((id, to), lane)| format!("{id},B,west,{to},{lane}\n")));
+        let files = signalled()
+            .edit(
+                "link.csv",
+                "west,A,B,true,1,36,1800,1",
+                "right,B,E,true,2,36,1800,1,,\nleft,B,C,true,1,36,1800,1,,\nwest,A,B,true,1,36,1800,2",
+            )
+            .with("movement.csv", format!("mvmt_id,node_id,ib_link_id,ob_link_id,start_ib_lane\n{rows}"))
+            .edit("signal_phase_mvmt.csv", "p2,1", "p4,1\np4,2\np2,3")
+            .edit("demand.csv", "A,D,1", "A,D,700\nA,E,700");
+        Vec::from_iter(files.import(&["--period", "07:00-08:00"]).run("").iter().map(|trip| trip.arrive))
+    };
+    assert!(run(["1", "2", "-1"]) == run([""; 3]));
+}
+
+#[test]
+fn a_ban_for_trucks_is_not_for_cars() {
+    for rows in ["1,B,west,bridge,truck,9999\n", "1,B,west,bridge,truck,9999\n2,B,west,bridge,,\n"] {
+        let files = town()
+            .with(
+                "movement.csv",
+                format!("mvmt_id,node_id,ib_link_id,ob_link_id,allowed_uses,penalty\n{rows}"),
+            )
+            .with("demand.csv", "o,d,depart,class\nA,D,7:00,car\nA,D,7:20,truck\n");
+        assert_eq!(files.import(&[]).routes(), ["west bridge", "ring1 ring2"]);
+    }
+}
+
+#[test]
+fn a_link_that_ends_at_a_plan_is_listed_as_ending_at_a_signal() {
+    let labels = signalled().import(&[]).labels();
+    let rows = (0..labels.links.len() as u32).map(|link| labels.link_row(link));
+    assert_eq!(Vec::from_iter(rows.filter(|row| row.signal).map(|row| row.link_id)), ["west"]);
+}

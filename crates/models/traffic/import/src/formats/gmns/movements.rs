@@ -61,15 +61,18 @@ impl MovementRow {
         self.terms.penalty_s.is_some_and(|seconds| !(0.0..PROHIBITIVE_S).contains(&seconds))
     }
 
-    /// Who may make it at any time in these hours.
+    /// Who may make it at any time in these hours. A ban leaves that to the rules.
     pub fn admitted(&self, hours: Hours) -> Result<Classes> {
+        if self.is_a_ban() {
+            return Ok(Classes::ALL);
+        }
         let line = timeline(self.terms.admitted.unwrap_or(Classes::ALL), &self.changes, |it| it.admitted)?;
         let within = line.into_iter().filter(|(own, _)| own.from < hours.to && hours.from < own.to);
         Ok(within.fold(Classes::NONE, |all, (_, classes)| all.with(classes)))
     }
 
     pub fn is_driven(&self) -> bool {
-        self.terms.admitted != Some(Classes::NONE) || !self.changes.is_empty()
+        self.terms.admitted != Some(Classes::NONE) || !self.changes.is_empty() || self.is_a_ban()
     }
 }
 
@@ -95,13 +98,19 @@ impl Movements {
                 notes.tally(Kind::Unused, "movements' stop and give-way signs", row);
             }
             for &turn in &turns {
+                let names_uses = row.text(terms[0]).is_some_and(|list| !list.eq_ignore_ascii_case("none"));
                 let (lanes, terms) = (lanes.clone(), Terms::read(row, terms, uses)?);
-                movements.turns.entry(turn).or_default().push(MovementRow {
-                    id: id.into(),
-                    lanes,
-                    terms,
-                    changes: Vec::new(),
-                });
+                let mut own = MovementRow { id: id.into(), lanes, terms, changes: Vec::new() };
+                if own.is_a_ban() && !names_uses {
+                    own.terms.admitted = None;
+                } else if own.is_a_ban() && terms.admitted.is_some_and(|named| !named.include(uses.all())) {
+                    notes.tally(
+                        Kind::Guess,
+                        "banned movements with allowed_uses, taken to ban only those uses",
+                        row,
+                    );
+                }
+                movements.turns.entry(turn).or_default().push(own);
             }
             movements.ids.entry(id.into()).or_default().extend(turns);
             Ok(())
@@ -226,8 +235,13 @@ fn turns_of(row: &Table, columns: [Column; 2], node: Option<&str>, roads: &Roads
     Ok(turns)
 }
 
-/// A class may turn while any of the rows admits it, and takes the quickest of those.
+/// A class may turn while any of the rows admits it, and takes the quickest of those. A row that bans the uses that it
+/// names says nothing of the others, and prevails over a row for all.
 fn add_terms(links: [u32; 2], rows: &[MovementRow], uses: &Uses, roads: &mut Roads) -> Result<()> {
+    let bans = rows.iter().filter(|row| row.is_a_ban());
+    let named =
+        bans.clone().fold(Classes::NONE, |all, row| all.with(row.terms.admitted.unwrap_or(uses.all())));
+    let settled = if bans.count() == rows.len() { named.among(uses.all()) } else { uses.all() };
     let lines = |MovementRow { terms, changes, .. }: &MovementRow| {
         let admitted = timeline(terms.admitted.unwrap_or(uses.all()), changes, |it| it.admitted)?;
         Ok((admitted, timeline(terms.penalty_s.unwrap_or(0.0), changes, |it| it.penalty_s)?))
@@ -237,9 +251,14 @@ fn add_terms(links: [u32; 2], rows: &[MovementRow], uses: &Uses, roads: &mut Roa
     for hours @ Hours { from, .. } in spells(changes) {
         let mut ways =
             Vec::from_iter(lines.iter().map(|(admitted, seconds)| (at(admitted, from), at(seconds, from))));
-        ways.retain(|(_, seconds)| (0.0..PROHIBITIVE_S).contains(seconds));
+        let banned = ways.extract_if(.., |(_, seconds)| !(0.0..PROHIBITIVE_S).contains(seconds));
+        let banned =
+            banned.filter(|ban| !ban.0.include(uses.all())).fold(Classes::NONE, |all, ban| all.with(ban.0));
+        for (admitted, _) in ways.iter_mut().filter(|way| way.0.include(uses.all())) {
+            *admitted = admitted.without(banned.among(named));
+        }
         ways.sort_by(|one, other| one.1.total_cmp(&other.1));
-        let mut barred = uses.all();
+        let mut barred = settled;
         for (admitted, seconds) in ways {
             let (classes, ms) = (barred.among(admitted), (seconds * 1000.0).round() as u32);
             barred = barred.without(admitted);

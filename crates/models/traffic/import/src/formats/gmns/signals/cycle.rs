@@ -4,7 +4,7 @@ use crate::notes::{Kind, Notes};
 use crate::problem::{Located, Result};
 
 /// Phases that come this near to a stated cycle differ from it only by rounding.
-const ROUNDING_S: f64 = 1.5;
+pub const ROUNDING_S: f64 = 1.5;
 
 pub struct Phase {
     pub id: String,
@@ -39,11 +39,15 @@ impl Cycle {
             let is_stated = barrier.or(*ring).or(*position).is_some();
             is_stated.then(|| [*barrier, *ring, position.or(*number)].map(|it| it.unwrap_or(1)))
         });
+        // Numbers that repeat tell nothing of the order.
+        let repeats =
+            |phase: &Phase| phases.iter().any(|other| other.id != phase.id && other.number == phase.number);
+        let are_unique = !phases.iter().filter(|phase| phase.number.is_some()).any(repeats);
         let nema = by(&|phase| {
-            let number = phase.number?.checked_sub(1)?;
+            let number = phase.number.filter(|_| are_unique)?.checked_sub(1)?;
             Some(if number < 8 { [number / 2 % 2, number / 4, number] } else { [number, 0, 0] })
         });
-        let in_turn = by(&|phase| Some([0, 0, phase.number.unwrap_or(0)]));
+        let in_turn = by(&|phase| Some([0, 0, phase.number.filter(|_| are_unique).unwrap_or(0)]));
         let layouts = Vec::from_iter([&own, &nema, &in_turn].into_iter().flatten());
         let Some(stated_s) = stated_s else { return Ok(Self::lay_out(phases, layouts[0], 1.0)) };
 

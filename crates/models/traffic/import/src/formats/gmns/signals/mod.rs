@@ -99,6 +99,26 @@ fn by_nodes(
             None => controllers.push(vec![phase]),
         }
     }
+    // A phase that is served twice in a cycle begins no other controller.
+    let nodes_of = |phases: &[Phase]| {
+        BTreeSet::from_iter(
+            phases
+                .iter()
+                .flat_map(|phase| &turns[&phase.id])
+                .map(|(turn, _)| roads.links[turn[0] as usize].to),
+        )
+    };
+    controllers.dedup_by(|later, earlier| {
+        let [own, theirs] = [&*later, &*earlier].map(|phases| nodes_of(phases));
+        let length_s = later.iter().map(|phase| phase.green_s + phase.clearance_s).sum::<f64>();
+        let is_part =
+            plan.cycle_s.map_or(plan.offsets.len() < 2, |cycle_s| length_s + cycle::ROUNDING_S < cycle_s);
+        let is_same = if own.is_empty() || theirs.is_empty() { is_part } else { !own.is_disjoint(&theirs) };
+        if is_same {
+            earlier.append(later);
+        }
+        is_same
+    });
     let mut nodes = BTreeMap::<usize, NodePlan>::new();
     let serves_traffic = |phases: &[Phase]| phases.iter().any(|phase| !turns[&phase.id].is_empty());
     for (controller, phases) in controllers.iter().enumerate().filter(|(_, phases)| serves_traffic(phases)) {
