@@ -124,7 +124,8 @@ fn a_ban_for_trucks_is_not_for_cars() {
                 format!("mvmt_id,node_id,ib_link_id,ob_link_id,allowed_uses,penalty\n{rows}"),
             )
             .with("demand.csv", "o,d,depart,class\nA,D,7:00,car\nA,D,7:20,truck\n");
-        assert_eq!(files.import(&[]).routes(), ["west bridge", "ring1 ring2"]);
+        let routes = files.import(&[]).run("").into_iter().map(|trip| trip.route);
+        assert_eq!(Vec::from_iter(routes), ["west bridge", "ring1 ring2"]);
     }
 }
 
