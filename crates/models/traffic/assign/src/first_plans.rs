@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 use tidewarp_model::{
     Context, EarlierRun, LpId, LpSet, Model, ModelSpec, Scenario, ScenarioError, Time, Total, TotalFormat,
 };
-use tidewarp_traffic::{Departure, Settings};
+use tidewarp_traffic::{Departure, Edition, Settings};
 
 use crate::loading::is_study_run;
 use crate::plans::{Plan, Plans, emit_route, planning_spec, scattered};
@@ -22,6 +22,8 @@ pub struct FirstPlans<N> {
     routes: Option<EarlierRun>,
     /// Whether those are of other trips. Each trip then takes the route of the one to its destination that leaves nearest in time.
     of_a_sample: bool,
+    /// Whether they are of other trips or another study, so that each is borrowed only if the roads [admit](Graph::admits) it.
+    are_foreign: bool,
     graph: OnceLock<Graph>,
 }
 
@@ -53,7 +55,15 @@ impl<N: BaseNetwork> Model for FirstPlans<N> {
                 .transpose()?;
             let (settings, of_a_sample) =
                 (Settings::read(root)?, root.get("first_plans").get("of_a_sample").or(false).flag()?);
-            Ok(Self { roads: Roads::read(root, &settings)?, routes, of_a_sample, graph: OnceLock::new() })
+            let are_foreign = settings.edition >= Edition::Corrections
+                && (root.get("first_plans").get("of_another_study").or(false).flag()? || of_a_sample);
+            Ok(Self {
+                roads: Roads::read(root, &settings)?,
+                routes,
+                of_a_sample,
+                are_foreign,
+                graph: OnceLock::new(),
+            })
         })
     }
 
@@ -116,6 +126,9 @@ impl<N: BaseNetwork> Model for FirstPlans<N> {
             let is_open = |(plans, lender): &(&Plans, &&Plan)| {
                 let clock = |arc, elapsed_ms: u32| elapsed_ms.saturating_add(graph.arc(arc).empty_ms);
                 let start = self.roads.start(graph, origin, trip, time);
+                if self.are_foreign {
+                    return lender.route.destination == destination && graph.admits(start, lender, plans);
+                }
                 !self.of_a_sample
                     || graph.cost_of(start, graph.follow(origin, lender, plans), clock).is_some()
             };

@@ -132,6 +132,16 @@ impl Iteration {
             .is_ok_and(|trips| trips as f64 > MOST_FORBIDDEN * self.trips as f64)
     }
 
+    /// Those that meet a ban and have no other way. Earlier editions did not tell.
+    pub fn late_trips(&self) -> u64 {
+        self.replanning.total("late").unwrap_or(0)
+    }
+
+    /// Further iterations would not move them.
+    pub fn has_many_late(&self) -> bool {
+        self.late_trips() as f64 > MOST_FORBIDDEN * self.trips as f64
+    }
+
     pub fn has_unchosen_queues(&self) -> bool {
         let Ok(lost) = self.loading.total("newly_blocked") else {
             // As the builds without choice judged it, so that their records come out as they were.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tidewarp::{Chain, Exit, Folder, Scenario};
-use tidewarp_assign::{Equilibrium, FinishedRun, Rule};
+use tidewarp_assign::{Changes, Equilibrium, FinishedRun, Rule};
 use tidewarp_report::Roads;
 
 use crate::Purpose;
@@ -54,9 +54,11 @@ impl Lender {
         runner: &mut ChainRunner,
         scenario: &Scenario,
         rule: Rule,
+        project: Option<&Project>,
     ) -> Result<Equilibrium> {
         runner.chain.adopt(&Folder::at(&self.folder), &self.routes.id)?;
-        Equilibrium::start_from(runner, scenario, rule, &self.routes, self.has_other_trips)
+        let changes = project.map_or_else(Changes::new, |project| project.changes.clone());
+        Equilibrium::start_from(runner, scenario, rule, &self.routes, self.has_other_trips, &changes)
     }
 }
 

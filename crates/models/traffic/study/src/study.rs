@@ -185,7 +185,7 @@ impl Study {
         save(runner, history)?;
         Outlook { stage: "iteration 1".into(), ..Outlook::default() }.show();
         let mut equilibrium = match &self.from {
-            Some(lender) => lender.start(runner, &scenario, self.rule)?,
+            Some(lender) => lender.start(runner, &scenario, self.rule, self.project.as_deref())?,
             None => Equilibrium::start(runner, &scenario, self.rule)?,
         };
         if let Some(project) = &self.project {
@@ -281,7 +281,7 @@ impl Study {
         });
         let knife_edge = last.and_then(Iteration::knife_edge).map(|ends| ends.map(|hours| expansion * hours));
         let converged = last.is_some_and(|last| last.has_converged(self.goal))
-            && !last.is_some_and(Iteration::is_undecided);
+            && !last.is_some_and(|last| last.is_undecided() || last.has_many_late());
         let record = StudyRecord {
             state,
             reason,
@@ -347,6 +347,7 @@ impl Study {
             .into_iter()
             .chain(blocked)
             .chain(edge)
+            .chain(late_warning(last, expansion))
             .chain(unfinished_warning(last, expansion))
             .collect()
     }
@@ -375,6 +376,16 @@ pub fn unfinished_warning(loading: &Iteration, expansion: f64) -> Option<String>
     }
     (unfinished > 0).then(|| {
         format!("{unfinished} of {trips} trips were still under way at the end, and the vehicle-hours count them only until then. Set a later `end`.")
+    })
+}
+
+fn late_warning(loading: &Iteration, expansion: f64) -> Option<String> {
+    loading.has_many_late().then(|| {
+        format!(
+            "The study did not converge: {} trips come too late to keep clear of a ban's hours, have no other way, and drive on. \
+             More iterations are unlikely to help. Check those hours and the trips' departures.",
+            expanded(loading.late_trips(), expansion)
+        )
     })
 }
 

@@ -5,7 +5,7 @@ mod within;
 use anyhow::{Context, Result};
 use tidewarp_import::Provenance;
 use tidewarp_model::{Scenario, Time, format_clock};
-use tidewarp_traffic::{Settings, shows_gridlock};
+use tidewarp_traffic::{Edition, Settings, shows_gridlock};
 
 use crate::changes::Changes;
 use crate::iteration::{FinishedRun, Iteration};
@@ -87,15 +87,20 @@ impl Equilibrium {
     }
 
     /// Starts from the routes of another study of the same roads. If its trips are others, each borrows the route of one like it.
+    /// They must suit the roads as the changes will leave them.
     pub fn start_from(
         runner: &mut dyn Runner,
         scenario: &Scenario,
         rule: Rule,
         routes: &FinishedRun,
         has_other_trips: bool,
+        changes: &Changes,
     ) -> Result<Self> {
-        let borrowing =
+        let mut borrowing =
             with(scenario, [format!("first_plans={{routes='{}',of_a_sample={has_other_trips}}}", routes.id)]);
+        if Edition::number_for(scenario)? >= Edition::Corrections as u32 {
+            borrowing.overrides.extend(["first_plans.of_another_study=true".into(), project_key(changes)?]);
+        }
         Self::of_plans(scenario, rule, runner.run("first-plans", borrowing, &[routes])?)
     }
 
