@@ -14,10 +14,10 @@ source scripts/side-by-side.sh
 
 # A group's share of the cores, and its stages. Only the last may compile: cargo would make the others wait for it.
 groups=(
-    "9 blackbox"
+    "9 blackbox storm"
     "7 cluster s3 pages systemd"
-    "8 cargo networks known_bugs"
-    "8 scripts lint docs example python"
+    "8 cargo networks known_bugs sweep"
+    "8 scripts lint docs example python operations"
 )
 quick=(cluster cargo scripts lint docs)
 
@@ -73,6 +73,8 @@ prepare() {
 
 # The program and its tests are built once, on every core, before any stage that needs them.
 stage_build() {
+    # A copy without the history has no earlier releases, and the tests that need them are skipped.
+    ! git cat-file -e ca1633c 2>/dev/null || scripts/releases.sh 9ef12375 ca1633c || return
     cargo metadata --format-version 1 --no-deps --locked >"$CARGO_TARGET_DIR/crates.json" &&
         cargo-nextest nextest list --workspace --locked --list-type binaries-only --message-format json \
             >"$CARGO_TARGET_DIR/tests.json"
@@ -147,6 +149,18 @@ stage_blackbox() {
     pytest -q -p no:cacheprovider testing/blackbox/tests &&
         testing/blackbox/check.py --binary "$TIDEWARP"
 }
+
+stage_storm() { testing/blackbox/storm.py --binary "$TIDEWARP" --rounds 1; }
+
+stage_sweep() {
+    [ -x .tools/releases/9ef12375 ] || return $skipped
+    testing/blackbox/sweep.py --binary "$TIDEWARP" --earlier .tools/releases/9ef12375 --seeds {1..10}
+}
+
+stage_operations() (
+    [ ! -x .tools/releases/ca1633c ] || export TIDEWARP_EARLIER=$PWD/.tools/releases/ca1633c
+    pytest -q -p no:cacheprovider -rs --numprocesses "$(nproc)" --maxprocesses 8 testing/operations
+)
 
 stage_systemd() { testing/deployment/systemd.sh && testing/deployment/night.sh; }
 

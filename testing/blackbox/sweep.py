@@ -90,7 +90,8 @@ def results(folder):
 def holds(options, seed, folder):
     draws = random.Random(seed)
     scenario, how = draw_scenario(draws, options.earlier, folder), draw_options(draws)
-    words, began = ["run", scenario, "--no-report", "--out"], time.monotonic()
+    edition = ["--set", "queues.edition=4"] * (scenario.parent != folder)
+    words, began = ["run", scenario, *edition, "--no-report", "--out"], time.monotonic()
     subprocess.run([options.earlier, *words, folder / "right", "--sequential"], check=True, capture_output=True)
     subprocess.run([options.binary, *words, folder / "sequential", "--sequential"], check=False, capture_output=True)
     said = run_through_kills([options.binary, *words, folder / "parallel", *how], folder / "parallel", draws)

@@ -133,3 +133,23 @@ fn follow_says_so_if_it_cannot_read_a_killed_runs_checkpoints() {
     }
     rig.start("follow out").exits_with(3).says("saved");
 }
+
+#[test]
+fn cancel_stops_a_resume_that_is_only_starting() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    for (out, engine) in [("local", String::new()), ("remote", machines.through(0))] {
+        let mut run =
+            rig.start(&format!("run {PHOLD} {SLOWLY} --set phold.end=1000000000000 {engine} --out {out}"));
+        rig.wait_for_parts(&mut run, out, 1);
+        run.interrupt();
+        let mut resume = rig.start(&format!("resume {out}"));
+        while rig.path(out).join("summary.json").exists() && resume.process().is_alive() {}
+        resume.process().signal(Signal::STOP);
+        let mut cancel = rig.start(&format!("cancel {out}"));
+        sleep(Duration::from_secs(1));
+        resume.process().signal(Signal::CONT);
+        cancel.exits_with(0);
+        resume.exits_with(3);
+    }
+}

@@ -175,6 +175,9 @@ impl Folder {
                 return Err(Error::InUse(self.path().into()));
             }
             let mut index = saved.clone().unwrap_or_else(|| self.inherited_index());
+            // `report` may have written a file again since it was removed.
+            let is_back = |name: &PathBuf| self.checksum_of(name).is_ok_and(|it| index.proves(name, it));
+            amendments.retain(|it| !matches!(it, Amendment::Unlist(name) if is_back(name)));
             amendments.iter().for_each(|amendment| index.amend(amendment));
             change(&mut index);
             index.format = USUAL_VERSION;

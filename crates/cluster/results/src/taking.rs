@@ -240,6 +240,18 @@ mod tests {
     }
 
     #[test]
+    fn a_report_that_is_written_just_as_the_last_is_removed_stays_the_folders_own() {
+        let out = tempfile::tempdir().unwrap();
+        let run = Writer::create(out.path(), &[]).unwrap();
+        run.amend_later(Amendment::Unlist(Folder::REPORT.into()));
+        Folder::at(out.path())
+            .replace(Folder::REPORT, |out| out.write_all(b"page").map_err(run.failed("")))
+            .unwrap();
+        run.amend_now().unwrap();
+        run.check_free(Folder::REPORT).unwrap();
+    }
+
+    #[test]
     fn a_table_cannot_have_a_name_that_the_folder_needs() {
         let (out, needs) =
             (tempfile::tempdir().unwrap(), Needs { names: vec!["machines".into()], ..Needs::default() });

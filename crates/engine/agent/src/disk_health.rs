@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::Flaws;
+use tidewarp_checkpoint::{FileId, Flaws};
 use tidewarp_messages::DiskFault;
 use tidewarp_messages::timing::{DISK_RETRY, SCRUB_PASS};
 
+use crate::holdings::Holdings;
 use crate::task::Task;
 
 /// The first test after a fault waits at most this many times as long as after the disk's first.
 const GREATEST_BACKOFF: u32 = 12;
+const SAMPLES: usize = 3;
 
 pub struct DiskHealth {
     fault: Option<Fault>,
@@ -18,6 +20,8 @@ pub struct DiskHealth {
     /// No suspicion brings a test sooner than this.
     rests_until: Duration,
     is_being_tested: bool,
+    is_suspect: bool,
+    tests: usize,
 }
 
 struct Fault {
@@ -31,7 +35,15 @@ struct Fault {
 
 impl DiskHealth {
     pub fn new(now: Duration) -> Self {
-        Self { fault: None, faults: 0, test_at: now + SCRUB_PASS, rests_until: now, is_being_tested: false }
+        Self {
+            fault: None,
+            faults: 0,
+            test_at: now + SCRUB_PASS,
+            rests_until: now,
+            is_being_tested: false,
+            is_suspect: false,
+            tests: 0,
+        }
     }
 
     pub fn fault(&self) -> Option<DiskFault> {
@@ -66,7 +78,7 @@ impl DiskHealth {
     /// A read has failed, or is taking long.
     pub fn suspect(&mut self) {
         if self.fault.is_none() {
-            self.test_at = self.rests_until;
+            (self.test_at, self.is_suspect) = (self.rests_until, true);
         }
     }
 
@@ -84,14 +96,17 @@ impl DiskHealth {
         }
     }
 
-    pub fn test_due(&mut self, now: Duration, is_wanted: bool) -> Option<Task> {
+    pub fn test_due(&mut self, now: Duration, is_wanted: bool, holdings: &Holdings) -> Option<Task> {
         if self.is_being_tested || (now < self.test_at && !(is_wanted && self.fault.is_none())) {
             return None;
         }
         (self.is_being_tested, self.rests_until) = (true, now + DISK_RETRY);
         self.test_at = now + if self.fault.is_some() { DISK_RETRY } else { SCRUB_PASS };
         self.fault.iter_mut().for_each(|fault| fault.has_had_test = true);
-        Some(Task::TestDisk { bytes: self.fault.as_ref().map(|fault| fault.bytes) })
+        self.tests += 1;
+        let is_in_doubt = std::mem::take(&mut self.is_suspect) || self.fault.is_some();
+        let samples = if is_in_doubt { samples(holdings, self.tests) } else { Vec::new() };
+        Some(Task::TestDisk { bytes: self.fault.as_ref().map(|fault| fault.bytes), samples })
     }
 
     pub fn take_test(&mut self, now: Duration, result: Result<(), DiskFault>) {
@@ -99,10 +114,17 @@ impl DiskHealth {
         match (result, &mut self.fault) {
             (Ok(()), fault) => _ = fault.take_if(|fault| fault.has_had_test),
             (Err(reason), None) => self.note_fault(now, reason, 0),
-            (Err(reason), Some(fault)) if reason.voids_copies() || fault.reason == DiskFault::Hung => {
+            (Err(reason), Some(fault)) if reason.voids_copies() || fault.reason.voids_copies() => {
                 fault.reason = reason
             }
             (Err(_), Some(_)) => {}
         }
     }
+}
+
+/// Files that lie far apart, and others in each test.
+fn samples(holdings: &Holdings, test: usize) -> Vec<FileId> {
+    let files = holdings.expected_files().concat();
+    let step = files.len().div_ceil(SAMPLES).max(1);
+    files.into_iter().skip(test % step).step_by(step).collect()
 }

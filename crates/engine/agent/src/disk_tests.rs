@@ -20,6 +20,8 @@ struct Machine {
     disk: Files,
     now: Duration,
     hangs: bool,
+    /// Any task that reads more than a trial's one file never ends.
+    hangs_on_old_files: bool,
     tasks: Vec<BlockingTask>,
 }
 
@@ -35,7 +37,7 @@ impl Machine {
         manifest.pieces().for_each(|piece| PieceStore(&disk).keep_piece(piece.id, b"").unwrap());
         PieceStore(&disk).keep_manifest(&manifest).unwrap();
         let agent = Agent::new(config(), Saved::read(&disk, &"a".into()).unwrap(), Duration::ZERO);
-        Self { agent, disk, now: Duration::ZERO, hangs: false, tasks: Vec::new() }
+        Self { agent, disk, now: Duration::ZERO, hangs: false, hangs_on_old_files: false, tasks: Vec::new() }
     }
 
     /// Whether it then claims its copies, and whether it would take more.
@@ -52,7 +54,11 @@ impl Machine {
                 });
             }
             for task in self.tasks.extract_if(.., |_| !self.hangs) {
-                self.agent.handle(self.now, AgentInput::TaskDone(task.run(&self.disk, &catalog)));
+                self.disk.reads.set(0);
+                let done = task.run(&self.disk, &catalog);
+                if !self.hangs_on_old_files || self.disk.reads.get() <= 1 {
+                    self.agent.handle(self.now, AgentInput::TaskDone(done));
+                }
             }
         }
         let runs = self.agent.holdings.since(0, Vec::new()).runs;
@@ -78,6 +84,25 @@ fn a_disk_that_takes_writes_gets_no_copies_while_it_fails_its_reads() {
     (0..3).for_each(|_| assert_eq!(machine.claims_after(SCRUB_PASS), (false, false)));
     machine.disk.failing.set(None);
     assert_eq!(machine.claims_after(2 * SCRUB), (true, true));
+}
+
+#[test]
+fn a_disk_holds_no_copies_if_only_its_old_files_hang() {
+    let mut machine = Machine::new();
+    assert_eq!(machine.claims_after(SCRUB), (true, true));
+    machine.hangs_on_old_files = true;
+    assert_eq!(machine.claims_after(SCRUB_PASS + 3 * SCRUB + DISK_DEATH), (false, false));
+}
+
+#[test]
+fn a_disk_that_takes_no_writes_holds_copies_only_while_they_can_be_read() {
+    let mut machine = Machine::new();
+    machine.disk.is_read_only.set(true);
+    assert_eq!(machine.claims_after(SCRUB_PASS + SCRUB), (true, false));
+    machine.disk.failing.set(Some(""));
+    assert_eq!(machine.claims_after(2 * DISK_RETRY), (false, false));
+    machine.disk.failing.set(None);
+    assert_eq!(machine.claims_after(2 * SCRUB), (true, false));
 }
 
 #[test]

@@ -66,7 +66,7 @@ impl Agent {
                 }
             }
             None => {
-                if let Some(test) = self.disk.test_due(now, is_test_due) {
+                if let Some(test) = self.disk.test_due(now, is_test_due, &self.holdings) {
                     self.outbox.push(test.for_epoch(self.epoch));
                 }
             }

@@ -85,6 +85,8 @@ pub(crate) enum Task {
     TestDisk {
         /// The size of the write that it has refused, if it has a fault.
         bytes: Option<usize>,
+        /// Saved files to read, if it has a fault or is suspected of one.
+        samples: Vec<FileId>,
     },
     KeepCatalog {
         stored: Box<Stored>,
@@ -191,7 +193,7 @@ impl BlockingTask {
     pub fn bytes_to_write(&self) -> Option<usize> {
         match &self.task {
             Task::Keep { bytes, .. } => Some(bytes.len()),
-            Task::TestDisk { bytes } => Some(2 * bytes.unwrap_or(0)),
+            Task::TestDisk { bytes, .. } => Some(2 * bytes.unwrap_or(0)),
             Task::KeepEpoch | Task::KeepManifest(_) | Task::KeepCatalog { .. } => Some(0),
             Task::Tidy { .. } | Task::Discard(_) => Some(0),
             _ => None,
@@ -295,7 +297,7 @@ fn perform(
         Task::RemoveDeleted(runs) => {
             TaskOutput::DeletedRemoved { left: store.remove_runs(&runs).unwrap_or(runs) }
         }
-        Task::TestDisk { bytes } => TaskOutput::DiskTested(test_disk(store, bytes)),
+        Task::TestDisk { bytes, samples } => TaskOutput::DiskTested(test_disk(store, bytes, &samples)),
     })
 }
 
@@ -306,8 +308,16 @@ fn keep(store: PieceStore, piece: PieceId, bytes: &Parcel) -> Result<(), DiskFau
     if was_bad { store.read_through(piece, |_| ()).map_err(unreadable) } else { Ok(()) }
 }
 
-fn test_disk(store: PieceStore, refused_bytes: Option<usize>) -> Result<(), DiskFault> {
-    store.try_round_trip().map_err(refused)?.map_err(unreadable)?;
+/// What has just been written comes back from memory, so only the samples show that the disk gives what it holds.
+fn test_disk(store: PieceStore, refused_bytes: Option<usize>, samples: &[FileId]) -> Result<(), DiskFault> {
+    let reads = Vec::from_iter(samples.iter().map(|file| store.0.get_start(&file.to_string(), 1)));
+    let failure =
+        reads.iter().find_map(|it| it.as_ref().err().filter(|it| it.kind() != io::ErrorKind::NotFound));
+    let blame = |refusal| match failure.filter(|_| reads.iter().all(Result::is_err)) {
+        Some(failure) => DiskFault::Unreadable(format!("it can be neither written nor read: {failure}")),
+        None => refused(refusal),
+    };
+    store.try_round_trip().map_err(blame)?.map_err(unreadable)?;
     refused_bytes.map_or(Ok(()), |bytes| store.try_space(2 * bytes + SPARE_BYTES).map_err(refused))
 }
 

@@ -8,7 +8,7 @@ use crate::distributed::block_on;
 use crate::exit::{Exit, from_client};
 use crate::options::{Doubt, FOLDER_INTERVAL, Place, Target};
 use crate::progress::say;
-use crate::request::Request;
+use crate::request::{Engine, Request};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -30,7 +30,7 @@ pub fn cancel(options: &Options) -> anyhow::Result<()> {
             Place::Submitting(_) => Ok(None),
         }))?;
         match said {
-            Some(said) => return say(said + wait_for_command(&options.target)?),
+            Some(said) => return say(said + wait_for_command(options)?),
             None => std::thread::sleep(FOLDER_INTERVAL),
         }
     }
@@ -55,14 +55,27 @@ fn has_ended(folder: &Folder) -> anyhow::Result<bool> {
 }
 
 /// The run's command goes on to copy what was saved. Gives what to add if its folder is not free in time.
-fn wait_for_command(target: &Target) -> anyhow::Result<&'static str> {
+fn wait_for_command(options: &Options) -> anyhow::Result<&'static str> {
+    let target = &options.target;
     let (Some(folder), began) = (target.folder(), Instant::now()) else { return Ok("") };
-    let is_its_run = !target.names_another_run(&Request::load(&folder)?.engine);
-    while is_its_run && folder.is_in_use()? {
+    let engine = Request::load(&folder)?.engine;
+    let is_on_cluster = matches!(engine, Engine::Cluster { .. });
+    while !target.names_another_run(&engine) && folder.is_in_use()? {
         if began.elapsed() > target.patience() {
             return Ok(" A command is still at work on its folder.");
         }
         std::thread::sleep(FOLDER_INTERVAL);
+        // It may be a `resume` that had yet to reach its cluster. A local one had no agents to be told.
+        if is_on_cluster && folder.is_in_use()? {
+            block_on(async {
+                if let Place::Agents(run) = target.find(Doubt::Refuse).await?
+                    && run.status().await.is_ok_and(|it| matches!(&*it.state, "running" | "queued"))
+                {
+                    cancel_run(&run, options).await?;
+                }
+                anyhow::Ok(())
+            })?;
+        }
     }
     Ok("")
 }

@@ -119,7 +119,7 @@ fn a_deletion_that_the_disk_refuses_is_left_to_do() {
     let files = disk_with(&[&manifest(2, 50)]);
     let deleted = [Tombstone { run: HISTORY.run, copies: 2 }].into_iter().collect();
     for refuses in [true, false] {
-        files.refuses_deletions.set(refuses);
+        files.is_read_only.set(refuses);
         assert_eq!(PieceStore(&files).remove_runs(&deleted).unwrap().contains(HISTORY.run), refuses);
     }
     assert!(files.list().unwrap().is_empty());
