@@ -95,8 +95,10 @@ class Results:
     @property
     def summary(self) -> dict[str, Any]:
         """The folder's JSON record. Work that goes on, or was killed, may have none yet."""
-        file = self.path / self.RECORD
-        return dict(json.loads(file.read_bytes())) if file.exists() else {"state": "running"}
+        try:
+            return dict(json.loads((self.path / self.RECORD).read_bytes()))
+        except FileNotFoundError:
+            return {"state": "running"}
 
     @property
     def finished(self) -> bool:

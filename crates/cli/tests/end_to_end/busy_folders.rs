@@ -153,3 +153,19 @@ fn cancel_stops_a_resume_that_is_only_starting() {
         resume.exits_with(3);
     }
 }
+
+#[test]
+fn a_copy_relies_on_none_of_the_originals_runs() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    rig.ok(&crate::finished_studies::assign(2, &format!("--workers 2 {} --out study", machines.through(0))));
+    rig.copy("study", "copy");
+    let runs = || std::fs::read_dir(rig.path("copy/runs")).unwrap().count();
+    let (before, mut copy) = (runs(), rig.start("resume copy --iterations 4"));
+    while runs() == before && copy.process().is_alive() {}
+    copy.process().signal(Signal::STOP);
+    rig.ok("resume study --iterations 4");
+    copy.process().signal(Signal::CONT);
+    copy.exits_with(0);
+    assert_eq!(rig.json("copy/study.json")["digest"], rig.json("study/study.json")["digest"]);
+}

@@ -126,6 +126,8 @@ fn verify_goes_by_the_index() {
     fs::write(&rig.parts("study/final", "trips")[0], "decayed").unwrap();
     rig.ok("resume study");
     assert!(rig.path("study/final/set-aside").exists());
+    fs::remove_file(rig.path("study/final/run.json")).unwrap();
+    rig.ok("resume study");
     rig.ok("verify study");
     fs::remove_file(rig.path("study/routes/part-000000.parquet")).unwrap();
     rig.start("verify study").exits_with(4).says("routes/part-000000.parquet is missing");

@@ -56,7 +56,8 @@ impl Chain<'_> {
         let Some(&id) = self.record.begun.get(name) else { return Ok(Start::Submit) };
         match self.cluster()?.find(id, &self.interrupt)? {
             Found::Run(manifest) if manifest.history() != HistoryId::of(id, scenario) => {}
-            Found::Nothing => {}
+            // Its submission may still be on its way, so it is looked for again at the end.
+            Found::Nothing => _ = self.record.begun.insert(id.to_string(), id),
             Found::Run(_) | Found::RunWithoutManifest => {
                 return Ok(Start::Resume {
                     recompute: false,
@@ -81,7 +82,7 @@ impl Chain<'_> {
         self.record.forgotten.push(id);
     }
 
-    /// For a run that is about to be read. If the agents no longer have it, the folder's copy serves.
+    /// For a run that is about to be read. If the agents no longer have it, or another folder may delete it, the folder's copy serves.
     pub(super) fn confirm(&mut self, id: &str) -> anyhow::Result<()> {
         let position = self.record.position(id)?;
         if !self.unconfirmed.contains(id) || !self.record.runs[position].place.is_with_agents() {
@@ -90,7 +91,7 @@ impl Chain<'_> {
         let found = self.cluster()?.find(id.parse()?, &self.interrupt)?;
         let entry = &mut self.record.runs[position];
         match entry.place.hash() {
-            Some(hash) if !found.has_finished_with(&entry.run.digest) => {
+            Some(hash) if self.record.shared.contains(id) || !found.has_finished_with(&entry.run.digest) => {
                 entry.place = Place::Folder(hash.clone())
             }
             None if matches!(found, Found::Nothing) => {

@@ -134,8 +134,12 @@ pub(super) fn run_into(
     if let Some((run, summary)) = finished.as_ref().zip(earlier.as_ref())
         && summary.state == State::Finished
         && summary.digest == run.digest
+        && (folder.has(Folder::REQUEST)? || summary.scenario_fingerprint == Some(request.fingerprint()))
         && folder.append_finished_parts(&spec.tables, summary)?
     {
+        if !folder.has(Folder::REQUEST)? {
+            request.save(&folder, models)?;
+        }
         let mut summary = summary.clone();
         folder.recount(&spec.tables, &mut summary)?;
         let is_stale = set_aside_stale_report(&folder, models.hooks(&request.scenario).report_files())?;

@@ -223,6 +223,7 @@ impl<'a> Chain<'a> {
             if matches!(entry.place, Place::Folder(_)) {
                 let files = self.tables_of(entry)?;
                 let is_on_cluster = self.is_on_cluster()
+                    && !self.record.shared.contains(*input)
                     && files.values().map(|file| file.len()).sum::<usize>() > MOST_BYTES_SENT_ANYWAY
                     && self
                         .cluster()?
