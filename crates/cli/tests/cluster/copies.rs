@@ -139,24 +139,31 @@ fn is_all_repaired(cluster: &Cluster) -> bool {
 }
 
 #[test]
-fn a_join_starts_no_work_and_a_loss_is_mended_by_the_holders_before_the_metric_says_so() {
-    let mut cluster = Cluster::only_operators_etcd(4).booted();
-    let mut job = Job::submit(&cluster, &[], &settings());
+fn a_join_starts_no_work_and_a_loss_is_mended_by_a_few_machines_before_the_metric_says_so() {
+    let mut cluster = Cluster::only_operators_etcd(8).booted();
+    let mut job =
+        Job::submit(&cluster, &["phold.end=1_000_000"], &Settings { machines: Some(1), ..settings() });
     job.finish(&cluster);
     let settle =
         |cluster: &Cluster| eventually("no run to repair", || is_all_repaired(cluster).then_some(()));
+    let saved = |cluster: &Cluster| {
+        let on = |machine| PieceStore(&RealDisk::inside(cluster.data(machine))).contents().unwrap().manifests;
+        Vec::from_iter((0..8).map(on))
+    };
     settle(&cluster);
-    let manifest = job.manifest(&cluster);
-    cluster.boot(4);
-    cluster.wait_until_healthy(4);
+    let (manifest, before) = (job.manifest(&cluster), saved(&cluster));
+    cluster.boot(8);
+    cluster.wait_until_healthy(8);
     std::thread::sleep(Duration::from_secs(3));
     settle(&cluster);
-    assert_eq!(job.manifest(&cluster), manifest);
+    assert_eq!((job.manifest(&cluster), saved(&cluster)), (manifest.clone(), before.clone()));
 
     let coordinator = cluster.coordinator();
     let victim = holders(&cluster, &manifest.parts[0][0].piece).into_iter().find(|&it| it != coordinator);
     cluster.kill(victim.unwrap());
     settle(&cluster);
     assert!(has_two_copies_apart(&cluster, &job.manifest(&cluster)));
-    assert_eq!(PieceStore(&RealDisk::inside(cluster.data(4))).contents().unwrap().manifests.len(), 0);
+    let troubled = saved(&cluster).into_iter().zip(before).filter(|(now, before)| now != before).count();
+    // So many keep the scenario and the manifest.
+    assert!(troubled <= 5, "{troubled} machines took part");
 }

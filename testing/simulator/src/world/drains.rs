@@ -23,8 +23,8 @@ impl World<'_> {
             Some(DrainVerdict::Drained) => {
                 self.narrate(format_args!("m{} is drained", life.machine));
                 self.mark(Mark::Drained);
-                self.check_release(life.machine);
                 self.check_drained(life.machine);
+                self.check_release(life.machine);
                 self.lose_disk(life.machine, self.now, true);
                 self.note_lost_settings();
             }
