@@ -723,3 +723,13 @@ A model that made none of them read them at `6798991c`.
 | `speeds::`, which now runs alone (`06ef5310`) | Its demands and limit are the same. It had failed once on crowded cores, and is **looser** in that nothing now shows two remembered speeds coming together there |
 | `sim kills::` and `large_calls`, both new | They replace nothing, and their drafts were not seen. The first allows no machine out but the dead one. The second allows the budget over an idle worker, without the program and the inboxes, as the reference says |
 | `measuring.rs` (`bfde0959`, `7b7751cf`) | Stricter. Every figure is still demanded. The warning about chance is now demanded where there are no margins |
+
+## With the cures of folders, chains and copies
+
+| test | why it changed | what it demands now |
+|---|---|---|
+| `a_join_starts_no_work...` | A fifth machine now rightly gets a spare copy of the scenario | The older form is back, with eight machines, unchanged disks at a join, and a bound on those that a repair troubles. The bound is five, the keepers of the manifest, where it was four |
+| `a_killed_run_is_known_to_lack_its_last_file` | `follow` now reads the agents' checkpoints, which may be further on | The same, with those checkpoints removed |
+| `ctrl_c_as_a_study_is_resumed...` | Its made-up record named no run that could be going | The same, with such a run in the record |
+| `an_etcd_is_never_filled...` | etcd's bytes in use go up and down by a few pages, so one look could find room | Ten refusals, and then the lack is reported |
+| Growth of memory in `greed.rs` | It could compare two agents' peaks, if the coordinator changed | The same bounds, of every agent |

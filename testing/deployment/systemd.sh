@@ -9,4 +9,5 @@ sed -n '/^```ini/,/^```$/{/^```/d; s|/usr/local/bin/tidewarp|'"$(realpath "$TIDE
 # A key that systemd does not know is only a warning, so it must say nothing at all.
 complaints="$(systemd-analyze verify "$folder/tidewarp.service" 2>&1)" && [ -z "$complaints" ] ||
     { echo "$complaints" >&2; exit 1; }
+grep -qx KillMode=mixed "$folder/tidewarp.service" || { echo "A stop would signal the workers too." >&2; exit 1; }
 echo "The unit is sound."

@@ -157,3 +157,12 @@ fn the_guides_unit_outlives_late_name_service_and_a_worker_that_is_killed_for_me
     let (general, service) = unit.split("```").next().unwrap().split_once("[Service]").unwrap();
     assert!(general.contains("\nStartLimitIntervalSec=0\n") && service.contains("\nOOMPolicy=continue\n"));
 }
+
+#[test]
+fn an_agent_refuses_options_with_which_it_could_never_work() {
+    let rig = Rig::new();
+    for option in ["--memory 16384", "--memory 0MiB", "--port 0", &format!("--zone {}", "z".repeat(70_000))] {
+        let line = format!("agent --hosts 127.0.0.1 --credentials none --data data {option}");
+        rig.start(&line).exits_with(2).says("invalid value");
+    }
+}

@@ -176,6 +176,8 @@ fn a_killed_run_is_known_to_lack_its_last_file() {
     let rig = Rig::new();
     stop(&rig, &format!("run {PHOLD} {SLOWLY} {ENDLESS} --out out"), 2);
     fs::remove_file(rig.path("out/summary.json")).unwrap();
+    // Only the index is left to know. The agents may have had a later checkpoint than the one that was published.
+    fs::remove_dir_all(rig.path("out/machines")).unwrap();
     for file in [tail(&rig, "out"), part(&rig, "out", parts(&rig, "out") - 1)] {
         fs::remove_file(&file).unwrap();
         let name = file.file_name().unwrap().to_str().unwrap();

@@ -258,3 +258,12 @@ fn a_local_study_frees_only_what_its_agents_wrote() {
     let left = files(&rig.path("study/machines")).len() + files(&rig.path("study/local/register")).len();
     assert_eq!(left, names.len());
 }
+
+#[test]
+fn a_users_own_folder_named_runs_is_not_looked_into() {
+    let rig = Rig::new();
+    std::fs::create_dir_all(rig.path("out/runs/monday")).unwrap();
+    std::os::unix::fs::symlink("monday", rig.path("out/runs/latest")).unwrap();
+    std::os::unix::fs::symlink("..", rig.path("out/runs/monday/all")).unwrap();
+    rig.ok("run phold.toml --workers 2 --out out");
+}

@@ -28,13 +28,13 @@ pub struct AgentOptions {
     #[arg(long, env = "TIDEWARP_CREDENTIALS", value_name = "DIR")]
     pub credentials: PathBuf,
     /// The port of hosts that name none. A supervised etcd member takes the next two
-    #[arg(long, default_value_t = 7400)]
+    #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
     pub port: u16,
     /// This machine's name [default: the host that resolves to this machine]
     #[arg(long, value_name = "HOST[:PORT]")]
     pub address: Option<String>,
     /// Machines that may fail together, such as a rack, share a zone. Copies and etcd's members are spread over zones
-    #[arg(long, env = "TIDEWARP_ZONE", value_name = "NAME")]
+    #[arg(long, env = "TIDEWARP_ZONE", value_name = "NAME", value_parser = zone)]
     pub zone: Option<String>,
     /// The interface to listen on [default: all, unless the hosts are on loopback]
     #[arg(long, value_name = "IP")]
@@ -58,7 +58,7 @@ pub struct AgentOptions {
     #[arg(long, requires = "etcd")]
     pub etcd_compact: bool,
     /// The quota of the operator's etcd, if that does not tell it
-    #[arg(long, requires = "etcd", conflicts_with = "etcd_compact", value_name = "SIZE")]
+    #[arg(long, requires = "etcd", conflicts_with = "etcd_compact", value_name = "SIZE", value_parser = size)]
     pub etcd_quota: Option<bytesize::ByteSize>,
     /// How many workers to take when a run does not say [default: the cores]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
@@ -67,7 +67,7 @@ pub struct AgentOptions {
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(300..=6000))]
     pub machine_timeout: Option<u64>,
     /// What the agent itself may use, apart from its workers
-    #[arg(long, default_value_t = bytesize::ByteSize(USUAL_BUDGET), value_name = "SIZE")]
+    #[arg(long, default_value_t = bytesize::ByteSize(USUAL_BUDGET), value_name = "SIZE", value_parser = size)]
     pub memory: bytesize::ByteSize,
     /// Deletes runs that finished longer ago than this, such as 30d. Give every agent the same [default: none is deleted]
     #[arg(long, value_name = "DURATION", value_parser = age)]
@@ -141,6 +141,17 @@ impl AgentOptions {
         let cluster = ClusterId::of(&hosts, (!self.etcd.is_empty()).then_some(&self.etcd_name));
         Ok(Identity { address, hosts, cluster, listen: SocketAddr::new(ip, own.port()) })
     }
+}
+
+/// A bare number is bytes, so a small one was meant as megabytes or gigabytes.
+fn size(text: &str) -> Result<bytesize::ByteSize, &'static str> {
+    let least = if text.ends_with(|it: char| it.is_ascii_alphabetic()) { 1 } else { 1 << 22 };
+    text.parse().ok().filter(|it: &bytesize::ByteSize| it.0 >= least).ok_or("expected a size such as 512MiB")
+}
+
+/// Every heartbeat carries it.
+fn zone(text: &str) -> Result<String, &'static str> {
+    (text.len() <= 255).then(|| text.into()).ok_or("expected a name of at most 255 bytes")
 }
 
 /// A bare number would be milliseconds, and so delete every run as it finishes.

@@ -191,12 +191,15 @@ impl Drop for LocalCluster {
 fn agents_budget(folder: &Path) -> u64 {
     const BYTES_FOR_A_CORE: u64 = 64 << 20;
     fn bytes_under(path: &Path) -> u64 {
-        match std::fs::read_dir(path) {
-            Ok(entries) => entries.flatten().map(|entry| bytes_under(&entry.path())).sum(),
-            Err(_) => path.metadata().map_or(0, |file| file.len()),
+        match path.symlink_metadata() {
+            Ok(found) if found.is_dir() => {
+                path.read_dir().into_iter().flatten().flatten().map(|it| bytes_under(&it.path())).sum()
+            }
+            found => found.map_or(0, |file| file.len()),
         }
     }
-    let scenario = bytes_under(&folder.join(crate::request::FILES)) + bytes_under(&folder.join("runs"));
+    let tables = if folder.join(Folder::CHAIN).exists() { bytes_under(&folder.join("runs")) } else { 0 };
+    let scenario = bytes_under(&folder.join(crate::request::FILES)) + tables;
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
     let for_parts = (cores * BYTES_FOR_A_CORE).min(tidewarp_process::machine_bytes() / 8);
     tidewarp_node::USUAL_BUDGET.max(8 * scenario).max(for_parts)
