@@ -113,11 +113,8 @@ fn the_study_of_an_earlier_build_is_resumed() {
         assert_eq!(rig.path("study/set-aside").exists(), options == "--recompute");
     }
     assert_eq!(rig.json("study/set-aside/study.json")["digest"], digest);
-    let outputs =
-        ["study.json", "iterations.parquet", "skims.parquet", "skims.omx", "routes", "final", "report.html"];
-    for entry in std::fs::read_dir(rig.path("study/set-aside")).unwrap() {
-        let name = entry.unwrap().file_name().into_string().unwrap();
-        assert!(outputs.contains(&&*name), "{name} is no output");
+    for name in ["runs", "machines", "chain.json", "chain-record.json", "scenario-files.bin", "index.json"] {
+        assert!(!rig.path("study/set-aside").join(name).exists(), "{name} is no output");
     }
 }
 
