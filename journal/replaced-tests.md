@@ -733,3 +733,4 @@ A model that made none of them read them at `6798991c`.
 | `ctrl_c_as_a_study_is_resumed...` | Its made-up record named no run that could be going | The same, with such a run in the record |
 | `an_etcd_is_never_filled...` | etcd's bytes in use go up and down by a few pages, so one look could find room | Ten refusals, and then the lack is reported |
 | Growth of memory in `greed.rs` | It could compare two agents' peaks, if the coordinator changed | The same bounds, of every agent |
+| The black-box stories' wait for a study's end | Its 180 s spanned a hundred runs, and ran out on crowded cores | 180 s from one finished run to the next. That is **looser** about the whole time, and the same about a hang |

@@ -34,7 +34,7 @@ def outputs(folder):
 
 
 def record(study, kind, name):
-    wait_for("a study's command to end", lambda: not study.thread.is_alive())
+    study.await_end()
     facts = {"exit_code": study.command.exit_code, "said": study.command.said, "runs": study.finished_runs()}
     study.run.history.add(kind, study.began, name=name, outputs=outputs(study.folder), **facts)
 

@@ -42,8 +42,14 @@ class Study:
         assert self.thread.is_alive(), f"the study ended too soon: {self.command}"
         self.run.history.add("at work")
 
+    def await_end(self):
+        """It may have a hundred runs to go, so the limit is on the time from one to the next."""
+        while self.thread.is_alive():
+            done = len(self.finished_runs())
+            wait_for("a study to go on or end", lambda: len(self.finished_runs()) > done or not self.thread.is_alive())
+
     def record(self, kind):
-        wait_for("a study's command to end", lambda: not self.thread.is_alive())
+        self.await_end()
         summary = json.loads((self.folder / "study.json").read_text())
         facts = {"exit_code": self.command.exit_code, "said": self.command.said, "runs": self.finished_runs()}
         self.run.history.add(kind, self.began, summary={key: summary.get(key) for key in EXACT}, **facts)
