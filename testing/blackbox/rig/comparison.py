@@ -7,7 +7,6 @@ from hashlib import sha1
 from os import kill
 
 import pyarrow.parquet as pq
-from record.run import wait_for
 
 from . import ruled_town
 from .storm import Storm
