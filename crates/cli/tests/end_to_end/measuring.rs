@@ -9,6 +9,14 @@ use crate::rig::Rig;
 /// zone 4. The neck passes 600 an hour. All drive at 60 km/h.
 fn studied() -> Rig {
     let rig = Rig::new();
+    write_roads(&rig);
+    rig.write("files/demand.csv", "origin,destination,trips,class\n1,4,1200,car\n5,4,100,truck\n");
+    rig.import("");
+    rig.assign("", "study");
+    rig
+}
+
+fn write_roads(rig: &Rig) {
     fs::create_dir(rig.path("files")).unwrap();
     rig.write("files/config.csv", "long_length,speed,crs\nmeter,kph,3857\n");
     rig.write(
@@ -21,10 +29,6 @@ fn studied() -> Rig {
         "files/link.csv",
         &format!("link_id,from_node_id,to_node_id,length,capacity,free_speed,lanes\n{links}"),
     );
-    rig.write("files/demand.csv", "origin,destination,trips,class\n1,4,1200,car\n5,4,100,truck\n");
-    rig.import("");
-    rig.assign("", "study");
-    rig
 }
 
 impl Rig {
@@ -194,4 +198,42 @@ fn files_that_leave_a_doubt_are_refused() {
         rig.refuses(&format!("measure study --{option} file --out measures"), says);
     }
     rig.refuses("measure study --out files", "files is not empty");
+}
+
+#[test]
+fn zones_that_share_a_node_and_a_class_named_all_keep_their_own_trips() {
+    let rig = Rig::new();
+    write_roads(&rig);
+    rig.write("files/zone.csv", "zone_id,activity_nodes\n7,1\n8,1\n9,4\n");
+    rig.write("files/demand.csv", "o_zone_id,d_zone_id,trips,class\n7,9,100,all\n8,9,320,all\n");
+    rig.write("zones.csv", "zone_id,district\n7,West\n8,Centre\n");
+    rig.import("");
+    rig.assign("", "study");
+    rig.saving("[[change]]\nlinks = ['neck']\nspeed_factor = 2\n", 2);
+    for case in ["study", "project"] {
+        rig.ok(&format!("measure {case} --zone-data zones.csv --out of-{case}"));
+        for (file, keys, trips) in [
+            ("classes", "all,", 420.0),
+            ("zones", "7,all,", 100.0),
+            ("zones", "8,all,", 320.0),
+            ("districts", "Centre,all,", 320.0),
+        ] {
+            rig.has_figures(&format!("of-{case}/{file}.csv"), keys, &[("trips", trips)]);
+        }
+    }
+}
+
+#[test]
+fn cities_of_two_sizes_and_at_any_hour_are_compared_by_their_trips_alone() {
+    let rig = Rig::new();
+    let hours = "start = '100000000:00'\nend = '100000002:00'";
+    rig.write(
+        "city.toml",
+        &format!("model = 'traffic'\nseed = 1\n{hours}\ncity.intersections = 100\ndemand.trips = 50\n"),
+    );
+    rig.ok("run city.toml --sequential --out small");
+    rig.ok("run city.toml --sequential --set city.intersections=400 --set demand.trips=80 --out large");
+    rig.start("measure large --against small --out measures").exits_with(0).says("Links have no changes");
+    rig.has_figures("measures/classes.csv", "all,", &[("trips_change", 30.0)]);
+    assert!(!fs::read_to_string(rig.path("measures/links.csv")).unwrap().contains("_change"));
 }

@@ -66,6 +66,8 @@ pub struct Trip {
     pub route: Option<usize>,
     /// A position in [`Demand::legs`], for trips that come from plans.
     pub leg: Option<usize>,
+    /// Those that it leaves and goes to, as positions in [`Demand::zoning`], for trips that come from a table.
+    pub zones: Option<[u32; 2]>,
 }
 
 /// What a route must do.

@@ -53,4 +53,4 @@ pub use problem::{Errors, InputError, Located, Place};
 pub use provenance::Provenance;
 pub use reweighting::{ImportedTrip, ImportedTrips};
 pub use trip_counts::TripCounts;
-pub use zoning::{ZoneLabel, Zoning};
+pub use zoning::{TripZones, ZoneLabel, Zoning};

@@ -24,6 +24,8 @@ pub struct ImportedTrips {
 pub struct ImportedTrip {
     pub origin: LpId,
     pub destination: LpId,
+    /// Those that it leaves and goes to, as positions in [`crate::Zoning::zones`], where they are known.
+    pub zones: [Option<u32>; 2],
     pub class: ClassId,
     pub depart: Time,
     period: Period,
@@ -34,6 +36,7 @@ impl ImportedTrips {
     pub fn of(scenario: &Scenario) -> Result<Self, ScenarioError> {
         let root = scenario.root()?;
         let (file, seed) = (open(&root)?, Settings::read(&root)?.seed);
+        let zones = file.labels().map_err(|problem| file_error(&root, problem))?.1.trip_zones();
         let of_origin = |origin: LpId| {
             let mut trips = Vec::new();
             file.each_departure(
@@ -54,6 +57,7 @@ impl ImportedTrips {
                     trips.push(ImportedTrip {
                         origin,
                         destination: at,
+                        zones: zones.of(trip, [origin, at]),
                         class: file.class_of(trip),
                         depart: time,
                         period,

@@ -37,7 +37,7 @@ function showLinkMaps() {
   const loads = showMap("Volume over capacity", `In each link's busiest hour${FIRST_SEED}`, [LOADS, "0", "1"], (map) =>
     map.drawLines(([, , , , load]) => [LOADS.at(load), 0.6 + widest * Math.min(load, 1) ** 2]),
   );
-  if (!hasBase) return loads;
+  if (lines.every((line) => line[5] == null)) return loads;
   const change = (line) => unlessChance(line[5], line[6]);
   const most = lines.reduce((most, line) => Math.max(most, Math.abs(change(line))), 1);
   const strength = (line) => Math.sqrt(Math.abs(change(line)) / most);

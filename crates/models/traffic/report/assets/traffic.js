@@ -183,7 +183,7 @@ class TrafficReport {
       this.traffic,
       bottlenecks.map((row) => row.at),
     );
-    if (!this.baseline) return;
+    if (!worse) return;
 
     byId("changes").hidden = false;
     const lists = [

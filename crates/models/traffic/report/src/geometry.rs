@@ -26,25 +26,26 @@ const COLUMNS: [(&str, ColumnType); 12] = [
     ("expansion", ColumnType::Double),
 ];
 
-pub fn write(Morning { roads, links, .. }: &Morning, out: &mut dyn Write) -> Result<()> {
+pub fn write(morning @ Morning { roads, links, .. }: &Morning, out: &mut dyn Write) -> Result<()> {
     let mut layer = layer(roads, COLUMNS)?;
     for link in roads.links() {
         let (LinkName { id, from, to }, totals) = (roads.link_name(&link), links.totals(link.id));
+        let sum = |sum: u64| morning.has_link_stats().then_some(ColumnValue::Long(sum as i64));
         let values: [_; COLUMNS.len()] = [
-            ColumnValue::Long(link.id.into()),
-            ColumnValue::String(&id),
-            ColumnValue::String(&from),
-            ColumnValue::String(&to),
-            ColumnValue::String(roads.street(link.id)),
-            ColumnValue::Float(link.length_m),
-            ColumnValue::Long(link.free_flow_ms.into()),
-            ColumnValue::Long(totals.vehicles.into()),
-            ColumnValue::Long(totals.delay_ms as i64),
-            ColumnValue::Long(totals.worst_ms.into()),
-            ColumnValue::Long(totals.longest_queue.into()),
-            ColumnValue::Double(roads.expansion()),
+            Some(ColumnValue::Long(link.id.into())),
+            Some(ColumnValue::String(&id)),
+            Some(ColumnValue::String(&from)),
+            Some(ColumnValue::String(&to)),
+            Some(ColumnValue::String(roads.street(link.id))),
+            Some(ColumnValue::Float(link.length_m)),
+            Some(ColumnValue::Long(link.free_flow_ms.into())),
+            sum(totals.vehicles.into()),
+            sum(totals.delay_ms),
+            sum(totals.worst_ms.into()),
+            sum(totals.longest_queue.into()),
+            Some(ColumnValue::Double(roads.expansion())),
         ];
-        add(&mut layer, roads.shape(&link), COLUMNS.iter().map(|column| column.0).zip(values.map(Some)))?;
+        add(&mut layer, roads.shape(&link), COLUMNS.iter().map(|column| column.0).zip(values))?;
     }
     Ok(layer.write(out)?)
 }

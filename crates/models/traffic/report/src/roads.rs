@@ -6,7 +6,7 @@ use std::ops::Range;
 use anyhow::Result;
 use serde::Serialize;
 use tidewarp_assign::{AddedNode, BaseNetwork, Changes, ChoosingLoading, DayLoading, Loading};
-use tidewarp_import::{Imported, Labels};
+use tidewarp_import::{Imported, Labels, TripZones};
 use tidewarp_model::{LpId, Model, Scenario, Time};
 use tidewarp_traffic::rules::{Rulebook, Rules};
 use tidewarp_traffic::{City, Incident, Link, Network, Traffic, capacity_at};
@@ -91,6 +91,10 @@ impl Roads {
 
     pub fn labels(&self) -> Option<&Labels> {
         self.labels.as_ref()
+    }
+
+    pub fn trip_zones(&self) -> TripZones {
+        self.labels.as_ref().map(|labels| labels.zoning.trip_zones()).unwrap_or_default()
     }
 
     pub fn links(&self) -> impl Iterator<Item = Link> {
@@ -225,6 +229,10 @@ impl Roads {
         if self.bin_ms != other.bin_ms || !offset_ms.is_multiple_of(self.bin_ms) {
             return Err(Incomparable("they must have the same `output.bin`, and start whole bins apart"));
         }
+        self.check_links_match(other)
+    }
+
+    pub fn check_links_match(&self, other: &Self) -> Result<(), Incomparable> {
         // Generated cities number their intersections alike only if they have as many, in as many columns.
         let last_tile = |roads: &Self| {
             let generated = roads.intersections - roads.added_nodes.len() as u32;

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tidewarp_model::Time;
 use tidewarp_results::State;
+use tidewarp_traffic::link_stats_table;
 use tidewarp_web::report::{Run, join};
 
 use crate::class_tally::ClassTally;
@@ -92,7 +93,9 @@ impl Tallies {
         let mut json = json!({ "periods": subject.links.periods });
         json["map"] = map.to_json();
         json["mornings"] = self.mornings().map(|morning| morning.to_json(map)).collect();
-        if let Some(baseline) = baseline {
+        if let Some(baseline) = baseline
+            && self.mornings().all(Morning::has_link_stats)
+        {
             json["worse"] = bottlenecks::worse_than(subject, baseline, map).into();
             json["better"] = bottlenecks::worse_than(baseline, subject, map).into();
         }
@@ -121,6 +124,10 @@ impl Morning {
             trip_parts: Parts::new(&run.folder, "trips", &[TripTally::COLUMNS, of_class.as_slice()].concat()),
             roads,
         }
+    }
+
+    pub fn has_link_stats(&self) -> bool {
+        self.run.spec.tables.contains(&link_stats_table())
     }
 
     pub fn waits(&self) -> Option<&OriginWaits> {

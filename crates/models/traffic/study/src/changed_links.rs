@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewarp_assign::{Changes, LinkChange};
 use tidewarp_report::Roads;
 
-use crate::changed_rules::changed_rules;
+use crate::changed_rules::{changed_rules, link_id};
 
 /// A terminal gets no more. The page and `comparison.json` have them all.
 const MOST_LINES: usize = 12;
@@ -28,13 +28,14 @@ pub fn describe(changes: &Changes, roads: &Roads, flow_factor: f64) -> Vec<Chang
     let describe = |(&link, after): (&u32, &LinkChange)| {
         let before = after.added_as.is_none().then(|| roads.link(link, after.to)).flatten();
         let before = before.map(|before| LinkChange::of(&before));
-        let rules = after.rules.iter().flat_map(|rules| changed_rules(&touched.of_link(link), rules, roads));
+        let rules =
+            after.rules.iter().flat_map(|rules| changed_rules(&touched.of_link(link), rules, roads, changes));
         let mut words =
             Vec::from_iter(in_words(before.as_ref(), after, flow_factor).into_iter().chain(rules));
         words.extend(after.loses_signal.then(|| "no longer its usual signal".into()));
         ChangedLink {
             link,
-            link_id: after.added_as.clone().unwrap_or_else(|| roads.link_id(link)),
+            link_id: link_id(link, roads, changes),
             from: roads.intersection_name(after.from),
             to: roads.intersection_name(after.to),
             street: roads.street(link).into(),

@@ -1,16 +1,22 @@
 //! What a project does to a link's rules, in words.
 
+use tidewarp_assign::Changes;
 use tidewarp_model::format_clock;
 use tidewarp_report::Roads;
 use tidewarp_traffic::rules::{Classes, Hours, Rules, Variation};
 
-pub fn changed_rules(before: &Rules, after: &Rules, roads: &Roads) -> Vec<String> {
-    let [before, after] = [before, after].map(|rules| in_words(rules, roads));
+pub fn changed_rules(before: &Rules, after: &Rules, roads: &Roads, changes: &Changes) -> Vec<String> {
+    let [before, after] = [before, after].map(|rules| in_words(rules, roads, changes));
     let gone = before.iter().filter(|rule| !after.contains(rule)).map(|rule| format!("no longer {rule}"));
     after.iter().filter(|rule| !before.contains(rule)).cloned().chain(gone).collect()
 }
 
-fn in_words(rules: &Rules, roads: &Roads) -> Vec<String> {
+/// The user's id for a link of the base, or for one that the project adds.
+pub fn link_id(link: u32, roads: &Roads, changes: &Changes) -> String {
+    changes.get(&link).and_then(|it| it.added_as.clone()).unwrap_or_else(|| roads.link_id(link))
+}
+
+fn in_words(rules: &Rules, roads: &Roads, changes: &Changes) -> Vec<String> {
     let scope = |classes: Classes, hours: Hours| {
         let all = &roads.rules.classes;
         let names =
@@ -22,8 +28,9 @@ fn in_words(rules: &Rules, roads: &Roads) -> Vec<String> {
         String::from_iter([who, from, to].into_iter().flatten())
     };
     let after = |links: &[u32]| {
-        let ids =
-            Vec::from_iter(links[..links.len() - 1].iter().map(|&link| format!("`{}`", roads.link_id(link))));
+        let ids = Vec::from_iter(
+            links[..links.len() - 1].iter().map(|&link| format!("`{}`", link_id(link, roads, changes))),
+        );
         if ids.is_empty() { String::new() } else { format!(" after {}", ids.join(" and ")) }
     };
     let seconds = |ms: u32| f64::from(ms) / 1000.0;
@@ -48,7 +55,7 @@ fn in_words(rules: &Rules, roads: &Roads) -> Vec<String> {
                 .iter()
                 .map(|it| format!("{} s at {}", seconds(it.length_ms), seconds(it.start_ms)));
             let exits = Vec::from_iter(
-                alike.iter().map(|movement| format!("`{}`", roads.link_id(movement.links[1]))),
+                alike.iter().map(|movement| format!("`{}`", link_id(movement.links[1], roads, changes))),
             );
             let exits = if alike.len() < plan.movements.len() {
                 format!(" to {}", exits.join(" and "))

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use tidewarp::{EarlierRun, Scenario};
 use tidewarp_assign::Iteration;
+use tidewarp_import::{Labels, TripZones};
 use tidewarp_model::Table;
 use tidewarp_report::measures::TripGroup;
 use tidewarp_traffic::{link_stats_table, trips_table};
@@ -56,8 +57,12 @@ pub fn drive(
     }
     cases.discard_regions(runner)?;
 
-    let counted =
-        Vec::from_iter(counted.into_iter().flatten().map(|run| Counted { run, trips: trips.as_ref() }));
+    let zones = Labels::of(&loadings[0].2)?.map(|labels| labels.zoning.trip_zones()).unwrap_or_default();
+    let counted = Vec::from_iter(counted.into_iter().flatten().map(|run| Counted {
+        run,
+        trips: trips.as_ref(),
+        zones: &zones,
+    }));
     let (whole, by_seed) = counted.split_at(wholes.len() / 2);
     let (other_volumes, other_trips) =
         whole.first().map(|whole| whole.without(&by_seed[1])).unwrap_or_default();
@@ -98,6 +103,7 @@ fn count(
 struct Counted<'a> {
     run: EarlierRun,
     trips: Option<&'a Table>,
+    zones: &'a TripZones,
 }
 
 impl Counted<'_> {
@@ -120,7 +126,7 @@ impl Counted<'_> {
         let mut groups = BTreeMap::<_, TripGroup>::new();
         self.each_trip(|number, row| {
             if !left_out.contains(&number) {
-                let (trip, _) = TripGroup::of_trip(row);
+                let (trip, _) = TripGroup::of_trip(row, self.zones);
                 let group = groups.entry(trip.key()).or_insert(TripGroup { sums: [0; _], ..trip });
                 group.sums.iter_mut().zip(trip.sums).for_each(|(sum, own)| *sum += own);
             }

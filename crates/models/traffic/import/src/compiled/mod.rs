@@ -50,7 +50,7 @@ enum Section {
     Routes,
     /// The user's link ids, compressed. Workers read them only to find the links of incidents.
     LinkIds,
-    /// The user's other ids and coordinates, and then the zoning, compressed. Workers never read them.
+    /// The user's other ids and coordinates, the zoning, and from version 10 the trips' zones, compressed. Workers never read them.
     Labels,
     /// The rules of the road, compressed. From here on, each section follows its own length in 8 bytes.
     /// Earlier versions have none of them.

@@ -235,11 +235,16 @@ impl Compiled {
         let (mut labels, rest) = postcard::take_from_bytes::<StoredLabels>(&plain).or(Err(DAMAGED))?;
         let zoning = match rest {
             [] => Zoning::of_first_nodes(std::mem::take(&mut labels.first_nodes)),
-            rest => postcard::from_bytes(rest).or(Err(DAMAGED))?,
+            rest => match postcard::take_from_bytes::<Zoning>(rest).or(Err(DAMAGED))? {
+                (zoning, []) => zoning,
+                (zoning, rest) => Zoning { of_trips: postcard::from_bytes(rest).or(Err(DAMAGED))?, ..zoning },
+            },
         };
         let fits = labels.intersections.len() == self.intersections() as usize
             && labels.shapes.len() == self.links() as usize
             && labels.streets.len() == self.links() as usize
+            && [0, self.trips() as usize].contains(&zoning.of_trips.len())
+            && zoning.of_trips.iter().flatten().all(|&zone| (zone as usize) < zoning.zones.len())
             && zoning.zones.iter().flat_map(|zone| &zone.intersections).all(|&lp| lp < self.intersections());
         fits.then_some((labels, zoning)).ok_or(DAMAGED)
     }

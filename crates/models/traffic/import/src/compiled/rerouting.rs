@@ -26,6 +26,7 @@ impl Compiled {
                 journey: Journey { origin: origin as usize, class, target },
                 route: None,
                 leg: None,
+                zones: None,
             }
         };
         let (roads, mut demand) =

@@ -4,11 +4,11 @@ use bytemuck::cast_slice;
 use rayon::prelude::*;
 use tidewarp_model::LpId;
 
-use super::write::{Streams, compress, put_route, rules_section, seal};
+use super::write::{Streams, labels_section, put_route, rules_section, seal};
 use super::{Compiled, IntersectionRecord, Section};
 use crate::demand::Period;
 
-/// A trip with the origin, class and person of one that the file has.
+/// A trip with the origin, class, zones and person of one that the file has.
 pub struct TripCopy<'a> {
     pub of: u32,
     pub origin: LpId,
@@ -42,7 +42,9 @@ impl Compiled {
             first_trip += own_trips;
         }
 
-        let (mut labels, zoning) = self.labels()?;
+        let (mut labels, mut zoning) = self.labels()?;
+        zoning.of_trips =
+            trips.iter().filter_map(|trip| zoning.of_trips.get(trip.of as usize).copied()).collect();
         labels.legs = trips.iter().filter_map(|trip| labels.legs.get(trip.of as usize).cloned()).collect();
         let copied = |section, bytes: usize| {
             let own = |trip: &TripCopy| self.section(section).get(trip.of as usize * bytes..)?.get(..bytes);
@@ -56,7 +58,7 @@ impl Compiled {
             &streams.departures,
             &streams.routes,
             self.section(Section::LinkIds),
-            &compress(&(labels, zoning)),
+            &labels_section(&labels, &zoning),
         ];
         let [classes, departure_links] = [copied(Section::Classes, 1), copied(Section::DepartureLinks, 4)];
         Ok(seal(sections, [&rules_section(&self.rules()?), &classes, &departure_links]))

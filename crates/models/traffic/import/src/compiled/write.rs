@@ -16,6 +16,7 @@ use crate::demand::{Demand, Period, Trip};
 use crate::labels::{IntersectionLabel, StoredLabels};
 use crate::layout::Layout;
 use crate::roads::Roads;
+use crate::zoning::Zoning;
 
 /// The file for a network whose trips all have routes, or the limit that it passes.
 pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
@@ -96,7 +97,7 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
         &streams.departures,
         &streams.routes,
         &compress(&link_ids),
-        &compress(&(labels, demand.zoning.renumbered(&graph.lps))),
+        &labels_section(&labels, &demand.zoning.renumbered(&graph.lps, &trips)),
     ];
     let rules = rules_section(&rules);
     let departure_links =
@@ -224,7 +225,11 @@ pub(super) fn rules_section(rules: &Rules) -> Vec<u8> {
     if *rules == Rules::default() { Vec::new() } else { compress(rules) }
 }
 
-pub(super) fn compress(value: &impl Serialize) -> Vec<u8> {
+pub(super) fn labels_section(labels: &StoredLabels, zoning: &Zoning) -> Vec<u8> {
+    compress(&(labels, zoning, &zoning.of_trips))
+}
+
+fn compress(value: &impl Serialize) -> Vec<u8> {
     lz4_flex::compress_prepend_size(&postcard::to_stdvec(value).expect("writing to memory cannot fail"))
 }
 

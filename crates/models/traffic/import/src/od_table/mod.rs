@@ -258,7 +258,13 @@ impl OdTable {
             }
         }
         let mut demand = whole_trips(&self.cells, &zones, &profiles, roads);
+        let ids = Vec::from_iter(zones.iter().map(|zone| zone.id.clone()));
         demand.zoning = Zoning::of(zones, &positions.into_iter().flatten().collect(), self.order, roads);
+        let places = HashMap::<_, _>::from_iter(demand.zoning.zones.iter().map(|zone| &zone.id).zip(0..));
+        let places = Vec::from_iter(ids.iter().map(|id| places.get(id).copied()));
+        for zone in demand.trips.iter_mut().flat_map(|trip| &mut trip.zones).flatten() {
+            *zone = places[*zone as usize].expect("every zone that a table names is kept");
+        }
         Ok(demand)
     }
 
@@ -313,6 +319,7 @@ fn whole_trips(cells: &[Cell], zones: &[Zone], profiles: &[Profile], roads: &Roa
                         journey,
                         route: None,
                         leg: None,
+                        zones: Some(*ends),
                     }
                 })),
                 _ if numbers.is_empty() => {}

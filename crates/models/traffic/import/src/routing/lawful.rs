@@ -56,7 +56,8 @@ impl<'a> Lawful<'a> {
 
     /// Cuts each trip's period down to a part in which one route suits it throughout.
     pub fn shorten_periods(&self, trips: &mut [Trip]) {
-        let batches = trips.chunk_by_mut(|a, b| (a.journey, a.period) == (b.journey, b.period));
+        let batches =
+            trips.chunk_by_mut(|a, b| (a.journey, a.period, a.zones) == (b.journey, b.period, b.zones));
         for (batch, number) in
             batches.zip(0_u64..).filter(|(batch, _)| batch[0].period.length > SHORT_PERIOD_MS)
         {

@@ -1,5 +1,7 @@
 //! Which nodes a table's zones stand for, and when its trips leave.
 
+use tidewarp_import::ImportedTrips;
+
 use crate::rig::{Files, Import, at};
 
 /// Thirty nodes in a row. Zones 1, 2 and 3 are at the nodes 10, 20 and 30.
@@ -108,4 +110,21 @@ fn a_table_leaves_in_its_own_period_even_across_midnight() {
     let unlisted =
         with_night("1900_0600").with("other.csv", by_zones("3,1,1")).import(&["--demand", "other.csv"]);
     assert!(unlisted.has_note("guess: the trips of other.csv leave in 06:00:00-09:00:00"));
+}
+
+#[test]
+fn trips_keep_their_zones_where_those_share_a_node() {
+    let files =
+        street().edit("node.csv", "zone_id", "note").with("demand.csv", by_zones("1,3,100\n2,3,500\n3,2,7"));
+    let import = files.with("zone.csv", "zone_id,activity_nodes\n1,3\n2,3\n3,9\n").import(&[]);
+    let count = |trips: &ImportedTrips, before: &str| {
+        [[0, 2], [1, 2], [2, 1]].map(|pair| {
+            trips.all.iter().filter(|trip| trip.zones == pair.map(Some) && trip.depart < at(before)).count()
+        })
+    };
+    let trips = ImportedTrips::of(&import.scenario("")).unwrap();
+    assert_eq!(count(&trips, "08:00"), [100, 500, 7]);
+    assert_eq!(count(&trips, "07:30")[..2], [50, 250]);
+    let (doubled, _) = trips.reweighted(&vec![2.0; trips.all.len()], 1.0).unwrap();
+    assert_eq!(count(&ImportedTrips::of(&doubled).unwrap(), "08:00"), [200, 1000, 14]);
 }

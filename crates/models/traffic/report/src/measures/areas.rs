@@ -1,4 +1,4 @@
-//! The zones and the user's districts that intersections are in, and the zones' jobs.
+//! The zones and the user's districts that trips and links are in, and the zones' jobs.
 
 use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use proj4rs::Proj;
 use rayon::prelude::*;
 use serde_json::Value;
-use tidewarp_import::{Errors, Located, Outline, Place, Table};
+use tidewarp_import::{Errors, Located, Outline, Place, Table, TripZones};
 
 use crate::roads::{Point, Roads};
 
@@ -31,9 +31,11 @@ pub struct Areas {
     /// Their ids, and the middles of their nodes on the flat map.
     pub zones: Vec<(String, Option<Point>)>,
     pub districts: Vec<String>,
-    /// By intersection. They are empty if there are no zones, or no districts.
-    pub zone_at: Vec<Option<u32>>,
-    pub district_at: Vec<u32>,
+    pub of_trips: TripZones,
+    /// The zones whose trips cannot be told from another's.
+    pub unknown_zones: Vec<u32>,
+    /// By intersection if the districts are outlined, or else by zone. Empty if there are none.
+    district_of: Vec<u32>,
     /// Whether the districts cover the map, so that links are in them too.
     pub are_outlined: bool,
     /// By zone.
@@ -126,12 +128,16 @@ fn in_degrees([own, globe]: &[Proj; 2], [x, y]: Point) -> Option<Point> {
 }
 
 impl Areas {
+    /// That of a trip from this intersection and zone, or of a link that ends there.
+    pub fn district(&self, intersection: u32, zone: Option<u32>) -> Option<u32> {
+        self.district_of.get(if self.are_outlined { intersection } else { zone? } as usize).copied()
+    }
+
     pub fn new(roads: &Roads, data: Option<&ZoneData>, outlines: Option<&Districts>) -> Result<Self> {
         let zones = roads.labels().map_or(&[][..], |labels| &labels.zoning.zones);
-        let mut zone_at = vec![None; if zones.is_empty() { 0 } else { roads.intersections as usize }];
-        for (number, zone) in zones.iter().enumerate().rev() {
-            zone.intersections.iter().for_each(|&lp| zone_at[lp as usize] = Some(number as u32));
-        }
+        let of_trips = roads.trip_zones();
+        let is_unknown =
+            |zone: &u32| !of_trips.are_listed() && of_trips.shares_a_node(&zones[*zone as usize]);
         let numbers = HashMap::<_, _>::from_iter(
             zones.iter().zip(0_usize..).map(|(zone, number)| (zone.id.as_str(), number)),
         );
@@ -170,11 +176,10 @@ impl Areas {
                 );
                 names
             }
-            None if has_districts => {
-                zone_at.iter().map(|&zone| rows[zone? as usize]?.district.as_deref()).collect()
-            }
+            None if has_districts => rows.iter().map(|&row| row?.district.as_deref()).collect(),
             None => Vec::new(),
         };
+        let names = Vec::from_iter(names.into_iter().map(|name| name.filter(|&name| name != ELSEWHERE)));
         let districts = Vec::from_iter(BTreeSet::from_iter(names.iter().flatten().copied()));
         let number = |name: &Option<&str>| {
             name.map_or(districts.len(), |name| districts.partition_point(|&other| other < name)) as u32
@@ -187,13 +192,14 @@ impl Areas {
         };
         Ok(Self {
             zones: zones.iter().map(|zone| (zone.id.clone(), middle(&zone.intersections))).collect(),
-            district_at: names.iter().map(number).collect(),
+            district_of: names.iter().map(number).collect(),
             districts: districts
                 .iter()
                 .chain((!names.is_empty()).then_some(&ELSEWHERE))
                 .map(|&name| name.into())
                 .collect(),
-            zone_at,
+            unknown_zones: (0..zones.len() as u32).filter(is_unknown).collect(),
+            of_trips,
             are_outlined: outlines.is_some(),
             jobs: has_jobs.then(|| rows.iter().map(|row| row.map_or(0.0, |row| row.jobs)).collect()),
         })

@@ -122,7 +122,7 @@ impl LinkSums {
     pub fn within(&self, areas: &Areas, district: &str, expansion: f64, units: Units) -> Figures {
         let number = areas.districts.iter().position(|name| name == district).map(|number| number as u32);
         let own = self.links.iter().zip(&self.sums).filter_map(|(link, sums)| Some((link.as_ref()?, sums)));
-        let own = own.filter(|(link, _)| Some(areas.district_at[link.to as usize]) == number);
+        let own = own.filter(|(link, _)| areas.district(link.to, None) == number);
         let (metres, travel_ms) = own.fold((0.0, 0), |(metres, ms), (link, sums)| {
             (metres + sums.volume as f64 * f64::from(link.length_m), ms + sums.travel_ms)
         });

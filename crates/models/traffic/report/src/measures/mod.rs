@@ -25,6 +25,11 @@ use travel::Travel;
 use crate::geometry::write_sheet;
 use crate::roads::Roads;
 
+const UNKNOWN_ZONES: &str = "Zones that share a node have no figures, since this network does not say which trips are whose. \
+                             Import it again.";
+const UNLIKE_LINKS: &str =
+    "Links have no changes, since these are neither two imports nor generated cities of one size and shape.";
+
 /// What the user asked for.
 #[derive(clap::Args)]
 #[group(skip)]
@@ -138,7 +143,12 @@ pub fn measure(
         warnings.push("Jobs within reach are left out, since only a study or a comparison has the skims that they need.".into());
     }
     let [classes, zones, districts] = travel::sheets(&own, base.as_ref(), &rates, wishes);
-    let links = link_sums::sheet(&own, base.as_ref(), wishes.units);
+    if [&own].into_iter().chain(&base).any(|case| !case.areas.unknown_zones.is_empty()) {
+        warnings.push(UNKNOWN_ZONES.into());
+    }
+    let alike = base.as_ref().filter(|base| own.roads.check_links_match(&base.roads).is_ok());
+    warnings.extend((alike.is_some() != base.is_some()).then(|| UNLIKE_LINKS.into()));
+    let links = link_sums::sheet(&own, alike, wishes.units);
     let record = json!({ "name": name, "units": wishes.units.names(), "seeds": own.travel.seeds(), "totals": classes.record(0), "warnings": warnings });
     let mut layer = Vec::new();
     write_sheet(&own.roads, links.sheet.headings(), &links.links, links.sheet.rows(), &mut layer)?;

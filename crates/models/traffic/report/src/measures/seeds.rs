@@ -1,8 +1,10 @@
 //! What a comparison kept of one case's last loading under each seed, by which a change can be told from chance.
 
 use anyhow::{Context, Result};
-use arrow_array::RecordBatch;
 use arrow_array::cast::AsArray;
+use arrow_array::types::Int64Type;
+use arrow_array::{Array, RecordBatch};
+use tidewarp_import::TripZones;
 use tidewarp_results::Folder;
 
 use crate::parts::{batches, numbers};
@@ -10,10 +12,12 @@ use crate::parts::{batches, numbers};
 pub const TRIP_SUMS: &str = "trip_sums.parquet";
 pub const LINK_VOLUMES: &str = "link_volumes.parquet";
 
-/// Simulated trips of one class from one intersection, at about one speed.
+/// Simulated trips of one class from one intersection and zone, at about one speed.
 #[derive(Clone, Copy)]
 pub struct TripGroup {
     pub origin: u32,
+    /// A position among the network's.
+    pub zone: Option<u32>,
     pub class: u32,
     /// As in [`Self::SUMS`].
     pub sums: [u64; 5],
@@ -30,18 +34,24 @@ impl TripGroup {
     pub const SUMS: [&str; 5] = ["trips", "unfinished", "distance_m", "travel_ms", "delay_ms"];
 
     /// That of one row of `trips`, with its departure.
-    pub fn of_trip(row: &[u64]) -> (Self, u64) {
-        let &[time, _, _, origin, _, depart, _, metres, delay_ms, finished, ref class @ ..] = row else {
+    pub fn of_trip(row: &[u64], zones: &TripZones) -> (Self, u64) {
+        let &[time, _, trip, origin, destination, depart, _, metres, delay_ms, finished, ref class @ ..] =
+            row
+        else {
             unreachable!()
         };
         let sums = [1, 1 - finished, metres, time - depart, delay_ms];
-        (Self { origin: origin as u32, class: class.first().map_or(0, |&class| class as u32), sums }, depart)
+        let [zone, _] = zones.of(trip as u32, [origin as u32, destination as u32]);
+        (
+            Self { origin: origin as u32, zone, class: class.first().map_or(0, |&class| class as u32), sums },
+            depart,
+        )
     }
 
     /// The same for trips that can be summed without changing what they emit.
-    pub fn key(&self) -> [u32; 3] {
+    pub fn key(&self) -> (u32, Option<u32>, u32, u64) {
         let [_, _, metres, travel_ms, _] = self.sums;
-        [self.origin, self.class, (3600 * metres / travel_ms.max(1)) as u32]
+        (self.origin, self.zone, self.class, 3600 * metres / travel_ms.max(1))
     }
 }
 
@@ -55,13 +65,15 @@ impl Seeds {
         for batch in batches(comparison, TRIP_SUMS)? {
             let cases = batch.column_by_name("case").and_then(|array| array.as_string_opt::<i32>());
             let [seed, origin, class] = columns(&batch, ["seed", "origin", "class"])?;
+            let zones = batch.column_by_name("zone").and_then(|array| array.as_primitive_opt::<Int64Type>());
             let sums = columns(&batch, TripGroup::SUMS)?;
             for (row, _) in
                 (0..).zip(cases.context("the trips have no cases")?).filter(|it| it.1 == Some(case))
             {
                 let (origin, class) = (origin[row] as u32, class[row] as u32);
                 let sums = sums.each_ref().map(|column| column[row] as u64);
-                place(&mut trips, seed[row] - 1).push(TripGroup { origin, class, sums });
+                let zone = zones.filter(|zones| zones.is_valid(row)).map(|zones| zones.value(row) as u32);
+                place(&mut trips, seed[row] - 1).push(TripGroup { origin, zone, class, sums });
             }
         }
         for batch in batches(comparison, LINK_VOLUMES)? {

@@ -16,6 +16,7 @@ use crate::roads::Roads;
 
 const HOUR_MS: f64 = 3_600_000.0;
 const ALL: &str = "all";
+const CLASS_NAMED_ALL: &str = "class all";
 
 /// Of simulated vehicles.
 #[derive(Clone, Default)]
@@ -37,7 +38,7 @@ pub struct Travel {
     /// Under each seed.
     sums: Vec<ByOrigin>,
     /// By minute.
-    pub departures: Vec<u64>,
+    departures: BTreeMap<Time, u64>,
 }
 
 impl Sums {
@@ -57,10 +58,9 @@ impl Travel {
     pub fn read(case: &Case, roads: &Roads, areas: &Areas, rates: &Rates) -> Result<Self> {
         let curves = roads.rules.classes.iter().map(|class| rates.of(class)).collect::<Result<Vec<_>>>()?;
         let none = Sums { grams: vec![0.0; rates.pollutants.len()], ..Sums::default() };
-        let add = |sums: &mut ByOrigin, &TripGroup { origin, class, sums: more }: &TripGroup| {
-            let (origin, class) = (origin as usize, class as usize);
-            let key =
-                (areas.zone_at.get(origin).copied().flatten(), areas.district_at.get(origin).copied(), class);
+        let add = |sums: &mut ByOrigin, &TripGroup { origin, zone, class, sums: more }: &TripGroup| {
+            let (zone, class) = (zone.or_else(|| areas.of_trips.only_one_at(origin)), class as usize);
+            let key = (zone, areas.district(origin, zone), class);
             let (own, [trips, unfinished, metres, travel_ms, delay_ms]) =
                 (sums.entry(key).or_insert_with(|| none.clone()), more.map(|sum| sum as f64));
             own.trips += trips;
@@ -70,13 +70,11 @@ impl Travel {
             own.delay_ms += delay_ms;
             curves[class].inspect(|curve| curve.add(metres, travel_ms / 1000.0, &mut own.grams));
         };
-        let (mut of_run, mut departures) = (ByOrigin::new(), Vec::new());
+        let (mut of_run, mut departures) = (ByOrigin::new(), BTreeMap::new());
         case.read("trips", |row| {
-            let (trip, depart) = TripGroup::of_trip(row);
+            let (trip, depart) = TripGroup::of_trip(row, &areas.of_trips);
             add(&mut of_run, &trip);
-            let minute = (depart / 60_000) as usize;
-            departures.resize(departures.len().max(minute + 1), 0);
-            departures[minute] += 1;
+            *departures.entry(depart / 60_000).or_default() += 1;
         })?;
         let of_seed = |groups: &Vec<TripGroup>| {
             let mut sums = ByOrigin::new();
@@ -93,7 +91,7 @@ impl Travel {
     }
 
     pub fn departures_in(&self, [from, to]: [Time; 2]) -> u64 {
-        self.departures.iter().take((to / 60_000) as usize).skip((from / 60_000) as usize).sum()
+        self.departures.range(from / 60_000..to / 60_000).map(|(_, trips)| trips).sum()
     }
 }
 
@@ -105,20 +103,33 @@ enum Level {
 }
 
 impl Measured {
-    /// By the names of an area and of a class.
-    fn sums_by(&self, level: Level, of_seed: &ByOrigin) -> HashMap<(&str, &str), Sums> {
+    fn area(&self, level: Level, zone: Option<u32>, district: Option<u32>) -> Option<&str> {
+        match level {
+            Level::Region => Some(""),
+            Level::Zone => zone.map(|zone| self.areas.zones[zone as usize].0.as_str()),
+            Level::District => district.map(|district| self.areas.districts[district as usize].as_str()),
+        }
+    }
+
+    /// Whether an area has one of [`Areas::unknown_zones`].
+    fn has_unknown_trips(&self, level: Level, area: &str) -> bool {
+        let district = |zone| self.areas.district(0, Some(zone)).filter(|_| !self.areas.are_outlined);
+        let is_in_it = |&zone: &u32| self.area(level, Some(zone), district(zone)) == Some(area);
+        !matches!(level, Level::Region) && self.areas.unknown_zones.iter().any(is_in_it)
+    }
+
+    /// By the names of an area and of a class, which is `None` for all together.
+    fn sums_by(&self, level: Level, of_seed: &ByOrigin) -> HashMap<(&str, Option<&str>), Sums> {
         let mut all = HashMap::<_, Sums>::new();
         for (&(zone, district, class), sums) in of_seed {
-            let area = match level {
-                Level::Region => Some(""),
-                Level::Zone => zone.map(|zone| self.areas.zones[zone as usize].0.as_str()),
-                Level::District => district.map(|district| self.areas.districts[district as usize].as_str()),
-            };
-            let jobs =
-                self.jobs_in_reach.as_ref().zip(zone).map_or(0.0, |(jobs, zone)| jobs[zone as usize][class]);
-            for (area, class) in
-                area.into_iter().flat_map(|area| [(area, ALL), (area, &self.roads.rules.classes[class].name)])
-            {
+            let (area, name) =
+                (self.area(level, zone, district), self.roads.rules.classes[class].name.as_str());
+            let jobs = self
+                .jobs_in_reach
+                .as_ref()
+                .zip(zone)
+                .map_or(f64::NAN, |(jobs, zone)| jobs[zone as usize][class]);
+            for (area, class) in area.into_iter().flat_map(|area| [(area, None), (area, Some(name))]) {
                 all.entry((area, class)).or_default().add(sums, jobs);
             }
         }
@@ -154,9 +165,9 @@ impl Measured {
     }
 
     /// For a zone that has no trips to weigh its classes by.
-    fn jobs_of(&self, zone: &str, class: &str) -> Option<f64> {
+    fn jobs_of(&self, zone: &str, class: Option<&str>) -> Option<f64> {
         let (jobs, classes) = (self.jobs_in_reach.as_ref()?, &self.roads.rules.classes);
-        let class = classes.iter().position(|it| it.name == class).unwrap_or(0);
+        let class = classes.iter().position(|it| Some(it.name.as_str()) == class).unwrap_or(0);
         Some(jobs[self.areas.zones.iter().position(|(id, _)| id == zone)?][class])
     }
 }
@@ -173,27 +184,31 @@ pub fn sheets(own: &Measured, base: Option<&Measured>, rates: &Rates, wishes: &W
             case.map(|case| Vec::from_iter(case.travel.sums.iter().map(|it| case.sums_by(level, it))))
                 .unwrap_or_default()
         });
-        let singly = classes.iter().filter(|_| classes.len() > 1).map(|class| class.name.as_str());
+        let singly = classes.iter().filter(|_| classes.len() > 1).map(|class| Some(class.name.as_str()));
         for (area, class) in areas
             .iter()
-            .flat_map(|&area| [ALL].into_iter().chain(singly.clone()).map(move |class| (area, class)))
+            .flat_map(|&area| [None].into_iter().chain(singly.clone()).map(move |class| (area, class)))
         {
             let figures = |case: &Measured, sums: &[HashMap<_, Sums>]| {
                 let sums =
                     Vec::from_iter(sums.iter().map(|it| it.get(&(area, class)).cloned().unwrap_or_default()));
                 let jobs = matches!(level, Level::Zone).then(|| case.jobs_of(area, class)).flatten();
                 let mut figures = case.figures(&sums, jobs, rates, wishes);
+                if case.has_unknown_trips(level, area) {
+                    figures.iter_mut().for_each(|(_, values)| values.fill(f64::NAN));
+                }
                 if matches!(level, Level::District) && case.areas.are_outlined && own.areas.are_outlined {
                     let on_roads = case.links.within(&case.areas, area, case.roads.expansion(), wishes.units);
                     figures.extend(
-                        on_roads
-                            .into_iter()
-                            .map(|(name, figure)| (name, if class == ALL { figure } else { vec![f64::NAN] })),
+                        on_roads.into_iter().map(|(name, figure)| {
+                            (name, if class.is_none() { figure } else { vec![f64::NAN] })
+                        }),
                     );
                 }
                 figures
             };
-            let row = [area, class][2 - keys.len()..].iter().map(|&key| Value::from(key)).collect();
+            let label = class.map_or(ALL, |name| if name == ALL { CLASS_NAMED_ALL } else { name });
+            let row = [area, label][2 - keys.len()..].iter().map(|&key| Value::from(key)).collect();
             sheet.push(row, figures(own, &own_sums), base.map(|base| figures(base, &base_sums)));
         }
         sheet

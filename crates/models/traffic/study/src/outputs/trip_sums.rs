@@ -14,6 +14,7 @@ pub fn write_trip_sums(folder: &Writer, seeds: &[Seed]) -> Result<()> {
             column("seed", groups, |_| number),
             column("case", groups, |_| case),
             column("origin", groups, |it| it.origin),
+            column("zone", groups, |it| it.zone.map(i64::from)),
             column("class", groups, |it| it.class),
         ];
         let sums = TripGroup::SUMS.into_iter().enumerate();

@@ -267,6 +267,7 @@ impl<'a> Legs<'a> {
             journey,
             route,
             leg: Some(self.demand.legs.len()),
+            zones: None,
         });
         self.demand.legs.push(leg);
         self.demand.departure_links.push(first);
