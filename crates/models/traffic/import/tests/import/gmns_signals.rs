@@ -1,7 +1,7 @@
 //! Signal plans from the timing tables, as a lone car meets them.
 
 use crate::gmns::town;
-use crate::rig::Files;
+use crate::rig::{Files, at};
 
 /// A cycle of 60 s at B. The turn onto the bridge is green in phase 2, for the first 20 s, and phase 4 is another's.
 pub fn signalled() -> Files {
@@ -134,4 +134,22 @@ fn a_link_that_ends_at_a_plan_is_listed_as_ending_at_a_signal() {
     let labels = signalled().import(&[]).labels();
     let rows = (0..labels.links.len() as u32).map(|link| labels.link_row(link));
     assert_eq!(Vec::from_iter(rows.filter(|row| row.signal).map(|row| row.link_id)), ["west"]);
+}
+
+/// Two lanes that are green half the time pass 1,800 an hour, and one passes 900.
+#[test]
+fn a_narrow_segment_narrows_the_stop_line_only_if_it_reaches_it() {
+    for (span, an_hour) in [("100,300", 1800), ("800,1000", 900)] {
+        let files = signalled()
+            .edit("link.csv", "west,A,B,true,1,36,1800,1", "west,A,B,true,1,36,1800,2")
+            .with(
+                "segment.csv",
+                format!("segment_id,link_id,ref_node_id,start_lr,end_lr,lanes\n1,west,A,{span},1\n"),
+            )
+            .edit("signal_phase_mvmt.csv", "p2,1", "p4,1")
+            .edit("demand.csv", "A,D,1", "A,D,2500");
+        let trips = files.import(&["--period", "07:00-08:00"]).run("");
+        let arrived = trips.iter().filter(|trip| (at("07:20")..at("07:50")).contains(&trip.arrive));
+        assert_eq!(2 * arrived.count(), an_hour);
+    }
 }

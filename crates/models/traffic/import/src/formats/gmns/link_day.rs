@@ -1,6 +1,6 @@
 //! A row of `link.csv` through the day, with all that the other tables say of it, as links and their rules.
 
-use tidewarp_traffic::rules::{Ban, Classes, Hours, Rules, Toll, Variation};
+use tidewarp_traffic::rules::{Ban, Classes, Hours, Narrows, Rules, Toll, Variation};
 
 use super::calendar::{holding, joined, spells};
 use super::link_rules::LinkRules;
@@ -16,6 +16,8 @@ use crate::roads::{LANE_CAPACITY, Link};
 
 struct Moment {
     queues: Vec<Queue>,
+    /// [`Queue::at_end`], for each.
+    ends: Vec<Option<[f64; 2]>>,
     seconds: f64,
     /// By class.
     tolls: Vec<f64>,
@@ -68,7 +70,9 @@ impl<'a> LinkDay<'a> {
                     rules.price(class, &it.usual.tolls, &it.changes, time, |it| &it.tolls)
                 })
             };
+            let last = (!row.segments.is_empty()).then(|| stretches.last(time, &own)).transpose()?;
             Ok(Moment {
+                ends: queues.iter().map(|queue| queue.at_end(&own, last.as_ref()?)).collect(),
                 queues,
                 seconds: stretches.seconds(time, link.free_flow_s / factor.unwrap_or(1.0))?,
                 tolls: rules.uses.classes().iter().map(toll).collect::<Result<_>>()?,
@@ -158,6 +162,15 @@ impl<'a> LinkDay<'a> {
         let speeds = self.line(|it| if it.seconds > 0.0 { link.free_flow_s / it.seconds } else { 1.0 });
         let speeds = speeds.into_iter().map(|(hours, speed)| Variation { speed, ..of(hours) });
         rules.variations.extend(widths.chain(speeds).filter(|it| *it != of(it.hours)));
+        for (hours, end) in self.line(|moment| *moment.ends.get(place)?) {
+            let narrows = |[lanes_at_end, lane_flow_at_end]: [f64; 2]| Narrows {
+                link: number,
+                hours,
+                lanes_at_end,
+                lane_flow_at_end,
+            };
+            rules.narrows.extend(end.map(narrows));
+        }
     }
 
     fn line<Value: PartialEq>(&self, value: impl Fn(&Moment) -> Value) -> Vec<(Hours, Value)> {

@@ -13,6 +13,19 @@ pub struct Queue {
     pub capacity: f64,
 }
 
+impl Queue {
+    /// The lanes that it has on the link's last stretch and the capacity of each, over its own. `None` if they are the same.
+    pub fn at_end(&self, own: &Stretch, last: &Stretch) -> Option<[f64; 2]> {
+        let there = of(own, std::slice::from_ref(last))?.into_iter();
+        let there =
+            there.filter(|it| it.admitted.include(self.admitted)).min_by_key(|it| it.admitted.count())?;
+        let factors =
+            [there.capacity / last.capacity / self.lanes, last.capacity * self.lanes / self.capacity];
+        let differs = factors.iter().any(|factor| (factor - 1.0).abs() > 1e-9);
+        (differs && factors.iter().all(|factor| (1e-6..=1e6).contains(factor))).then_some(factors)
+    }
+}
+
 /// The general one is first, and there is none if no class can drive from end to end. `own` is the link apart from
 /// its segments. `None` if classes that are kept apart on one stretch have to share too little of another.
 pub fn of(own: &Stretch, stretches: &[Stretch]) -> Option<Vec<Queue>> {

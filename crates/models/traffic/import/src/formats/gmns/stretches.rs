@@ -184,9 +184,22 @@ impl<'a> Stretches<'a> {
 
     /// Those of the segments. `own` is the link's.
     pub fn at(&self, time: Option<u32>, own: &Stretch) -> Result<Vec<Stretch>> {
-        // Rounded ends leave slivers.
+        self.shown_pieces().map(|piece| self.stretch(piece, time, own)).collect()
+    }
+
+    /// The one at the link's downstream end.
+    pub fn last(&self, time: Option<u32>, own: &Stretch) -> Result<Stretch> {
+        let ends = |piece: &Span| piece.0 <= self.link.length_m && piece.1 >= 0.99 * self.link.length_m;
+        self.shown_pieces()
+            .filter(ends)
+            .last()
+            .map_or(Ok(own.clone()), |piece| self.stretch(piece, time, own))
+    }
+
+    /// Rounded ends leave slivers.
+    fn shown_pieces(&self) -> impl Iterator<Item = Span> {
         let shows = |piece: &Span| self.over(*piece).any(|(span, _)| piece.length() >= 0.01 * span.length());
-        self.pieces().into_iter().filter(shows).map(|piece| self.stretch(piece, time, own)).collect()
+        self.pieces().into_iter().filter(shows)
     }
 
     /// Where segments differ, and neither lies within the other, the stricter holds.
