@@ -125,7 +125,7 @@ impl Ways {
                 for (from, arc) in arcs.take(longest) {
                     let link = link_from(roads, from, graph.link(arc));
                     // One clock cannot stand for several queues.
-                    let is_split = roads.rulebook().is_some_and(|it| it.lane_groups(link.id).len() > 1);
+                    let is_split = roads.rulebook().is_some_and(|it| it.is_split_within(&link, &roads.span));
                     if is_split && last.is_some() && roads.edition >= Edition::Corrections {
                         break;
                     }

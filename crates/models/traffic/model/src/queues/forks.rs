@@ -277,7 +277,16 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         let others_ms = Time::from(next_way.link.places() - 1)
             * Time::from(next.headway_despite(its_incidents, crossing));
         let has_room = (leaves + Time::from(next.wave_ms)).saturating_sub(others_ms);
+        if self.is_plain_until(road, crossing.max(has_room)) {
+            return next_opening(its_incidents, crossing);
+        }
         next_opening(its_incidents, next_opening(incidents, crossing.max(has_room)))
+    }
+
+    /// Whether a link keeps its usual capacity from now until `time`.
+    fn is_plain_until(&self, road: &Approach, time: Time) -> bool {
+        let mut incidents = self.incidents(road.incidents).iter();
+        incidents.all(|it| self.has_corrected_clocks() && (it.to <= self.now() || time < it.from))
     }
 
     /// [`Sight::leaves`].
@@ -297,7 +306,7 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
             for (way, road) in stretch {
                 let (position, is_first) = (leaves.len(), way.link.from == way.fork);
                 time = self.by_clock(post, position, driver, if is_first { ready } else { time });
-                if (is_held || !is_first || are_alike) && self.incidents(road.incidents).is_empty() {
+                if (is_held || !is_first || are_alike) && self.is_plain_until(road, time) {
                     let (clock, heard): (Clock, Heard) =
                         (cast(cell(2 * position)), cast(cell(2 * position + 1)));
                     let ahead = if is_first { clock.sent.wrapping_sub(heard.count) } else { heard.count };
@@ -412,7 +421,7 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         let last_exit = self.outflow(approach).last_exit_from(time) + i64::from(waited_ms);
         let held_ms = time.saturating_sub(self.next_leaving(approach, road, arrived, last_exit));
         if held_ms > 0 {
-            self.sums_mut().lost_crossings += PARTS * held_ms / u64::from(road.headway_ms);
+            self.sums_mut().lost_crossings += PARTS * held_ms / u64::from(self.in_force(approach).headway_ms);
             if let Some(post) = self.fork()
                 && let Some(position) = post.ways.iter().position(|(way, _)| way.way == exit)
             {
@@ -451,7 +460,8 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     pub fn emit_volume(&mut self, approach: u16, mean_ms: u64) {
         let (road, volume) = (self.approach(approach), self.outflow(approach).volume());
         if N::CHOOSES
-            && (BUSY_PART * volume * u64::from(road.headway_ms) >= self.model.settings.bin_ms
+            && (BUSY_PART * volume * u64::from(self.in_force(approach).headway_ms)
+                >= self.model.settings.bin_ms
                 || mean_ms > u64::from(road.free_flow_ms) + u64::from(road.red_ms()) + 1000)
         {
             self.lp.emit(self.model.settings.choice_tables(), &[road.from.into(), road.exit.into(), volume]);

@@ -85,7 +85,14 @@ impl Rulebook {
         GroupInForce::total_flow(&self.lane_groups_at(link, lanes, onward, time)).min(1.0)
     }
 
-    pub fn anyone_may_turn(&self, [from, to]: [u32; 2], time: Time) -> bool {
+    /// Whether a link has several lane groups with lights at any moment of this span.
+    pub fn is_split_within(&self, link: &crate::Link, span: &std::ops::Range<Time>) -> bool {
+        let mut moments = self.changes_at_end(link.id).filter(|time| span.contains(time)).chain([span.start]);
+        self.has_plan(link.id)
+            && moments.any(|time| self.lane_groups_at(link.id, link.lanes.into(), &[], time).len() > 1)
+    }
+
+    fn anyone_may_turn(&self, [from, to]: [u32; 2], time: Time) -> bool {
         (0..self.rules().classes.len() as u8).any(|class| !self.entry(&[from], to, class, time, 0).is_banned)
     }
 }
