@@ -51,7 +51,9 @@ pub fn grouped<T: Pod>(keys: usize, items: &[(u32, T)]) -> (Vec<u32>, Vec<T>) {
 
 impl Loaded {
     pub fn read<N: BaseNetwork>(roads: &Roads<N>, loading: &EarlierRun) -> Self {
-        let graph = Graph::new(roads);
+        let mut graph = Graph::new(roads);
+        // That is long enough to send everyone round who can go. Longer waits, which nobody drives, would swamp the gap.
+        graph.end_closures_by(2 * roads.span.end - roads.span.start);
         let volumes = Volumes::read(loading, &graph);
         let (first_bin, times) = (roads.span.start / BIN_MS, TravelTimes::read(loading, &graph));
         Self {
