@@ -734,3 +734,7 @@ A model that made none of them read them at `6798991c`.
 | `an_etcd_is_never_filled...` | etcd's bytes in use go up and down by a few pages, so one look could find room | Ten refusals, and then the lack is reported |
 | Growth of memory in `greed.rs` | It could compare two agents' peaks, if the coordinator changed | The same bounds, of every agent |
 | The black-box stories' wait for a study's end | Its 180 s spanned a hundred runs, and ran out on crowded cores | 180 s from one finished run to the next. That is **looser** about the whole time, and the same about a hang |
+## Awaiting a second reader: the figures in force
+
+`a_link_holds_its_places_over_the_mean_size_and_follows_its_lanes` demanded 10 places of a link whose capacity needs 21, which no plain link has. Its link now has a
+capacity that 9 places carry. The numbers that it demands are the same.
