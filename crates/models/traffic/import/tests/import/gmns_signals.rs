@@ -142,6 +142,7 @@ fn a_narrow_segment_narrows_the_stop_line_only_if_it_reaches_it() {
     for (span, an_hour) in [("100,300", 1800), ("800,1000", 900)] {
         let files = signalled()
             .edit("link.csv", "west,A,B,true,1,36,1800,1", "west,A,B,true,1,36,1800,2")
+            .edit("link.csv", "bridge,B,D,true,1,36,1800,1", "bridge,B,D,true,1,36,1800,2")
             .with(
                 "segment.csv",
                 format!("segment_id,link_id,ref_node_id,start_lr,end_lr,lanes\n1,west,A,{span},1\n"),
