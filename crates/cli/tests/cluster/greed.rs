@@ -268,12 +268,13 @@ fn the_coordinator_does_not_hold_the_scenarios_of_runs_at_work() {
 #[test]
 fn a_stopped_runs_last_rows_reach_readers_that_pause() {
     let cluster = Cluster::start(3);
-    let job = Job::submit(&cluster, &[crate::job::SLOW, "phold.end=400_000_000"], &settings());
-    let saved = || job.manifest(&cluster).digests()[0].rows;
+    let (path, endless) = ("/runs/0000000000000001", ["phold.work_ns=1000", "phold.end=4_000_000_000_000"]);
+    command(&cluster, Method::PUT, path, crate::job::submission(&endless, &settings()));
+    let saved = || eventually("the run", || cluster.api.json(0, path)?["tables"][0]["rows"].as_u64());
     eventually("many rows", || (saved() > 200_000).then_some(()));
-    job.order(&cluster, "cancel", json!({"reason": "lunch"}));
+    command(&cluster, Method::POST, &format!("{path}/cancel"), br#"{"reason": "lunch"}"#.into());
     // What matters is how much is left when the socket is full.
-    let open = |row| begin(&cluster, &format!("GET {}/tables/events?from={row}", job.path), 0);
+    let open = |row| begin(&cluster, &format!("GET {path}/tables/events?from={row}"), 0);
     let readers = Vec::from_iter((saved() - 200_000..saved()).step_by(1000).map(open));
     std::thread::sleep(Duration::from_secs(2));
     for mut reader in readers {

@@ -1,7 +1,7 @@
 //! What other commands say of a folder while its own is starting, stopping or looking for its cluster.
 
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -47,9 +47,15 @@ fn a_signal_that_comes_twice_at_once_stops_the_run_in_order() {
     let rig = Rig::new();
     let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --out out"));
     rig.wait_for_parts(&mut run, "out", 1);
-    run.process().signal(Signal::TERM);
-    sleep(Duration::from_millis(2));
-    run.process().signal(Signal::TERM);
+    let began = Instant::now();
+    // Signals that are pending together count as one, so the first must have been taken.
+    while began.elapsed() < Duration::from_millis(30) {
+        run.process().signal(Signal::TERM);
+    }
+    if began.elapsed() > Duration::from_millis(100) {
+        // This test was itself held up between them.
+        return a_signal_that_comes_twice_at_once_stops_the_run_in_order();
+    }
     run.exits_with(3);
     assert_eq!(rig.json("out/summary.json")["state"], "stopped");
 }
@@ -160,9 +166,8 @@ fn a_copy_relies_on_none_of_the_originals_runs() {
     let machines = Machines::start(&rig);
     rig.ok(&crate::finished_studies::assign(2, &format!("--workers 2 {} --out study", machines.through(0))));
     rig.copy("study", "copy");
-    let runs = || std::fs::read_dir(rig.path("copy/runs")).unwrap().count();
-    let (before, mut copy) = (runs(), rig.start("resume copy --iterations 4"));
-    while runs() == before && copy.process().is_alive() {}
+    let mut copy = rig.start("resume copy --iterations 4");
+    while !rig.path("copy/runs/003-loading").exists() && copy.process().is_alive() {}
     copy.process().signal(Signal::STOP);
     rig.ok("resume study --iterations 4");
     copy.process().signal(Signal::CONT);
