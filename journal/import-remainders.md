@@ -21,6 +21,7 @@ columns need no separate rules.
 **Wrong guesses.** Rows that only an unread column tells apart cannot all be refused: trips by `purpose` are rightly added up. So demand refuses only
 times, modes, cases and totals, while counts refuse all but dates and stations. A lower limit of 64 MiB on a table's rows bounded memory, but broke
 two tests of the limit of 512 MiB. Each field now counts 16 bytes towards that limit instead.
+Units were first split at hyphens too, which would have multiplied `Trips (0700-1000)` by a thousand.
 
 **What is left.** Settings are records with sections, so they share the tables' separator and spelling of headings but keep their own loop, and only
 their events list unread keys. A bare number under an unknown heading of counts is taken for an hour only by its range.

@@ -11,4 +11,5 @@ only have favoured one period instead.
 
 **The test.** `rounding_keeps_every_period_origin_and_pair_within_one_trip`, in `crates/models/traffic/import/tests/import/trip_lists.rs`.
 
-**The cost.** Tables of several periods with fractions give other trips than before.
+**The cost.** Tables of several periods with fractions give other trips than before. One of 3 million fractions in 12 periods took 6.7 s to
+import, against 3.7 s, in one run of each with development builds on a busy machine.

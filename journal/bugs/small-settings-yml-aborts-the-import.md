@@ -10,4 +10,6 @@
 
 **The test.** `small_files_cannot_fill_the_memory`, in `crates/models/traffic/import/tests/import/whole_input.rs`.
 
+**A mistake.** The test first had eleven anchors. Run without the fix, it took 95 GB. It now has seven.
+
 **The cost.** None is known.

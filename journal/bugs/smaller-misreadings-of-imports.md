@@ -14,3 +14,4 @@ Independent testing of the importer saw these, and wrote no reproducers. None of
 | `4:00 PM - 6:00` lasted 14 hours | The end was read alone | It is the next time that the clock shows | `times_are_read_whole` |
 | `volume` won over `observed` | The order of the headings | Those that say counted come first | `lanes_are_added_up_and_a_rate_is_for_its_period` |
 | Counts of `car` missed `hov2` | A class's name came before its kind | The kind counts, less what is counted apart | `a_calibration_heeds_a_weight_of_zero_and_counts_car_pools_as_cars` |
+| An unknown `coord_ref_to` meant the start of green | It was the last arm of a match | It is refused | `an_offset_of_an_unknown_moment_is_refused` |

@@ -121,6 +121,8 @@ pub struct Definition {
     pub value_of_time: Option<f64>,
     /// What its figures state, for when its names mean nothing.
     pub is_driven: Option<bool>,
+    /// It is that of one table of demand, so its figures are not for its synonyms.
+    pub is_a_tables: bool,
 }
 
 impl Definition {
@@ -237,8 +239,9 @@ impl Modes {
     pub fn class(&self, name: &str) -> Result<Class, String> {
         let mut definitions = self.definitions(name);
         let usual = Class::named(definitions.first().map_or(name, |first| &first.names[0]));
-        if definitions.iter().all(|it| it.size.or(it.occupancy).or(it.value_of_time).is_none()) {
-            definitions.extend(self.0.iter().filter(|it| are_synonyms(&it.names[0], name)));
+        if definitions.iter().all(|it| it.is_a_tables) {
+            definitions
+                .extend(self.0.iter().filter(|it| !it.is_a_tables && are_synonyms(&it.names[0], name)));
         }
         let (kind, persons) = match self.meaning(name) {
             Some(Meaning::Trucks) => (VehicleKind::Truck, 1),

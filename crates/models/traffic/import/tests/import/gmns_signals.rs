@@ -154,3 +154,9 @@ fn a_narrow_segment_narrows_the_stop_line_only_if_it_reaches_it() {
         assert_eq!(2 * arrived.count(), an_hour);
     }
 }
+
+#[test]
+fn an_offset_of_an_unknown_moment_is_refused() {
+    let offsets = "timing_plan_id,coord_phase,coord_ref_to,offset\nday,2,force_off,20\n";
+    assert!(signalled().with("signal_coordination.csv", offsets).refusal(&[]).contains("force_off"));
+}

@@ -135,6 +135,10 @@ fn no_trip_is_counted_twice() {
         "o,d,auto,hov2,hov3\nA,D,40,12,6\n",
         "o,d,car,truck,car_km,auto_occupancy,truck %,car (min)\nA,D,52,6,104,1.2,10,9\n",
         "o,d,class,trips\nA,D,car,40\nA,D,truck,6\nA,D,total,46\nB,D,total,12\n",
+        "o,d,07:00-08:00,08:00-09:00,Total cars\nA,D,52,6,58\n",
+        "o,d,Trips (0700-1000)\nA,D,58\n",
+        "o,d,Trips (O/D)\nA,D,58\n",
+        "zone (hundreds),B,D\nA,0.5,0.08\n",
         "o,d,car_2045,truck_2045\nA,D,52,6\n",
     ] {
         assert_eq!(with(demand).import(&[]).summary.trips, 58, "{demand}");

@@ -94,6 +94,7 @@ fn other_words_for_the_same_give_the_same() {
         ),
         ("demand.csv", "trips\nA,D,truck,07:00,08:00,20", "Trips (hundreds)\nA,D,truck,07:00,08:00,0.2"),
         ("demand.csv", "class", "class_name"),
+        ("demand.csv", "truck", "truck."),
         (
             "time_set_definitions.csv",
             "wednesday,start_time,end_time\npeak,1,07:00,09:00",
@@ -114,8 +115,9 @@ fn other_words_for_the_same_give_the_same() {
 
 #[test]
 fn small_files_cannot_fill_the_memory() {
+    // These would take under a gigabyte without the limit.
     let anchors =
-        String::from_iter((1..12).map(|n| format!("a{n}: &a{n} [{}]\n", format!("*a{}, ", n - 1).repeat(9))));
+        String::from_iter((1..8).map(|n| format!("a{n}: &a{n} [{}]\n", format!("*a{}, ", n - 1).repeat(9))));
     for (name, text, says) in [
         ("settings.yml", format!("a0: &a0 x\n{anchors}"), "too large"),
         ("settings.yml", "- ".repeat(50_000), "too deeply"),

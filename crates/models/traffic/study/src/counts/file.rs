@@ -11,13 +11,12 @@ use tidewarp_import::{Column, Errors, InputError, Located, Place, Table, parse_s
 use super::{HOUR_MS, other_columns};
 
 /// Beside one of the first, a `volume` is some model's.
-const COUNTS: [&str; 11] = [
+const COUNTS: [&str; 10] = [
     "count",
     "counts",
     "obs_volume",
     "observed",
     "observed_volume",
-    "counted",
     "count_volume",
     "volume",
     "vehicles",

@@ -64,6 +64,7 @@ impl Entry {
             occupancy,
             value_of_time,
             is_driven: Some(true),
+            is_a_tables: true,
             ..Definition::default()
         })
     }

@@ -30,8 +30,10 @@ pub fn fits(table: &Table) -> bool {
 
 pub fn read(mut table: Table, trips: &mut OdTable) -> Result<()> {
     let columns = (1..table.headings().count()).map(|at| (at, plain_id(table.label(at)).to_owned()));
-    let (columns, ids): (Vec<_>, Vec<_>) = columns.filter(|(_, id)| !id.is_empty() && !is_total(id)).unzip();
-    columns.iter().for_each(|&at| _ = table.take(at));
+    let columns = Vec::from_iter(columns.filter(|(_, id)| !id.is_empty()));
+    columns.iter().for_each(|&(at, _)| table.take_without_unit(at));
+    let (columns, ids): (Vec<_>, Vec<_>) = columns.into_iter().filter(|(_, id)| !is_total(id)).unzip();
+    let corner = table.take(0);
     let mut destinations = HashSet::new();
     if let Some(id) = ids.iter().find(|&id| !destinations.insert(id.clone())) {
         return Err(table.heading_place().error(format!("two columns are for the zone `{id}`"), IDS_FIX));
@@ -46,7 +48,11 @@ pub fn read(mut table: Table, trips: &mut OdTable) -> Result<()> {
         let origin = trips.zone(id);
         for (&column, &destination) in columns.iter().zip(&zones) {
             let cell = Some(column).filter(|&column| row.text(Some(column)) != Some("-"));
-            trips.add([origin, destination], row.amount_in(cell)?.unwrap_or(0.0), row)?;
+            trips.add(
+                [origin, destination],
+                row.amount_in(cell)?.unwrap_or(0.0) * row.multiple(corner),
+                row,
+            )?;
         }
         Ok(())
     })?;

@@ -120,7 +120,7 @@ impl<'a> Vehicles<'a> {
             [class, listed, mode]
         };
         let name = names.into_iter().find(|name| !name.is_empty()).unwrap_or_default().to_lowercase();
-        let class = self.file.class_named(&name, trips, row)?;
+        let class = self.file.class_named(name.trim_end_matches('.'), trips, row)?;
         // An activity-based model lists the trip of each person in a car.
         let shares_a_car = row.heading(self.mode).starts_with(MODES[0])
             && matches!(modes.meaning(mode), Some(Meaning::Pools(_)));

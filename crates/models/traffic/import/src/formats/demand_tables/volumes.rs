@@ -2,6 +2,7 @@
 
 use super::DemandFile;
 use super::overlaps::may_include;
+use crate::formats::modes::Meaning;
 use crate::formats::table::{Column, Table, parse_span};
 use crate::problem::Result;
 
@@ -49,6 +50,18 @@ pub fn find(table: &mut Table, file: &DemandFile, has_departures: bool) -> Resul
     let mut named = Vec::from_iter(
         (0..table.headings().count()).filter_map(|at| by_its_heading(table, at, file, has_periods)),
     );
+    // Beside `car_am` and `car_pm`, a column of cars with no period is for the whole day.
+    let meaning = |volume: &Volume| volume.mode.as_ref().and_then(|mode| file.modes.meaning(mode));
+    let timed = Vec::from_iter(
+        named.iter().filter(|it| it.period.is_some()).map(|it| meaning(it).unwrap_or(Meaning::Cars)),
+    );
+    named.retain(|it| {
+        it.period.is_some()
+            || !meaning(it).is_some_and(|own| {
+                timed.iter().any(|&part| [part, Meaning::MotorTraffic].contains(&own))
+                    || (says_total(it, table) && timed.iter().any(|&part| may_include(Some(own), Some(part))))
+            })
+    });
     let seems_to_count =
         |heading: &str| heading.split('_').any(|word| VOLUMES.contains(&word) || word == "amount");
     match table.column(&VOLUMES) {
@@ -73,12 +86,15 @@ fn is_period(word: &str, file: &DemandFile) -> bool {
     PERIODS.contains(&word) || file.periods.contains_key(word)
 }
 
+fn says_total(volume: &Volume, table: &Table) -> bool {
+    table.heading(volume.column).split('_').any(|word| word == "total")
+}
+
 /// `total_auto` is the class `auto`, unless there are other columns that it may add up.
 fn mark_totals(volumes: &mut [Volume], table: &Table, file: &DemandFile) {
-    let says_total = |volume: &Volume| table.heading(volume.column).split('_').any(|word| word == "total");
-    let parts = volumes.iter().filter(|it| !says_total(it)).filter_map(|it| it.mode.as_ref());
+    let parts = volumes.iter().filter(|it| !says_total(it, table)).filter_map(|it| it.mode.as_ref());
     let parts = Vec::from_iter(parts.map(|mode| file.modes.meaning(mode)));
-    for volume in volumes.iter_mut().filter(|it| says_total(it)) {
+    for volume in volumes.iter_mut().filter(|it| says_total(it, table)) {
         let meaning = volume.mode.as_ref().and_then(|mode| file.modes.meaning(mode));
         if parts.iter().any(|&part| may_include(meaning, part)) {
             volume.mode = Some(volume.mode.as_ref().map_or("total".into(), |mode| format!("total_{mode}")));

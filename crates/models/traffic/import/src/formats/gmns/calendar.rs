@@ -32,7 +32,7 @@ pub struct Calendar {
 impl Calendar {
     pub fn read(folder: &Folder, options: &Options, notes: &mut Notes) -> Result<Self> {
         let mut sets = HashMap::<_, Vec<_>>::new();
-        if let Some(mut table) = open_table(folder, "time_set_definition", &SET_IDS, options, notes)? {
+        if let Some(mut table) = open_table(folder, "time_set_definition", &SET_IDS, notes)? {
             let [id, times @ ..] = table.required_columns([&SET_IDS, &["start_time"], &["end_time"]])?;
             let columns = DAYS.map(|day| {
                 table.column(&[day, &day[..3], &day[..4], &day[..5], &day[..2], &format!("{day}s")])

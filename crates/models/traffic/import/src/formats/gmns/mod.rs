@@ -49,7 +49,7 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let junctions = read_nodes(&table_named(folder, "node").ok_or_else(no_nodes)?, roads, notes)?;
     roads.sort();
 
-    let mut uses = Uses::read(folder, settings.modes()?, options, notes)?;
+    let mut uses = Uses::read(folder, settings.modes()?, notes)?;
     settings.capacities_are_links = uses.are_lettered();
     let candidates = Vec::from_iter(table_named(folder, "link"));
     let path = folder.choose(options.network.as_deref(), candidates, "link.csv", "--network", notes)?;
@@ -61,8 +61,8 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let mut trips = demand_tables::read(&files, options, &mut roads.rules, notes)?;
     uses.apply(&roads.rules.classes, &mut links, notes)?;
     let calendar = Calendar::read(folder, options, notes)?;
-    if let Some(table) = open_table(folder, "lane", &["link_id"], options, notes)? {
-        let changes = open_table(folder, "lane_tod", &["lane_id"], options, notes)?;
+    if let Some(table) = open_table(folder, "lane", &["link_id"], notes)? {
+        let changes = open_table(folder, "lane_tod", &["lane_id"], notes)?;
         lanes::read(table, changes, &mut links, &mut uses, &calendar, notes)?;
     }
     let listed = zones::listed(folder, &files, &mut trips, &links, options, roads, notes)?;
@@ -80,20 +80,20 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let periods = Periods::new(trips.spans(), options);
     let rules = LinkRules::new(&uses, settings.bans_by_type(&uses, &periods)?, settings.tolls_are_cents);
     rules.change_by_period(&mut links, &settings.hours_of_periods(&periods), notes)?;
-    if let Some(table) = open_table(folder, "link_tod", &["link_id"], options, notes)? {
+    if let Some(table) = open_table(folder, "link_tod", &["link_id"], notes)? {
         rules.read_changes(units.apply_to(table), &mut links, &calendar, notes)?;
     }
-    segments::read(folder, &mut links, (&uses, &calendar, &units), options, roads, notes)?;
+    segments::read(folder, &mut links, (&uses, &calendar, &units), roads, notes)?;
     links::add(&links, &units, &rules, roads, notes)?;
     roads.sort();
     settings.add_events(&periods, roads, notes)?;
-    if let Some(table) = open_table(folder, "movement", &["ib_link_id"], options, notes)? {
+    if let Some(table) = open_table(folder, "movement", &["ib_link_id"], notes)? {
         let mut movements = Movements::read(table, &uses, roads, notes)?;
-        if let Some(table) = open_table(folder, "movement_tod", &["mvmt_id"], options, notes)? {
+        if let Some(table) = open_table(folder, "movement_tod", &["mvmt_id"], notes)? {
             movements.read_changes(table, &uses, &calendar, notes)?;
         }
         movements.add_rules(&uses, roads, notes)?;
-        signals::add(folder, &movements, &calendar, options, roads, notes)?;
+        signals::add(folder, &movements, &calendar, roads, notes)?;
         movements.note_signals_without_plans(roads, notes);
     }
     zones::keep_best_nodes(&mut zones, roads);
@@ -105,7 +105,6 @@ fn open_table(
     folder: &Folder,
     name: &str,
     keys: &'static [&'static str],
-    _options: &Options,
     notes: &mut Notes,
 ) -> Result<Option<Table>> {
     table_with_rows(folder, name).map(|path| Table::of_import(&path, keys, notes)).transpose()

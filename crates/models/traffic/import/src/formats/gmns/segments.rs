@@ -15,7 +15,6 @@ use super::uses::Uses;
 use crate::formats::input::Folder;
 use crate::formats::table::{Column, Table};
 use crate::notes::Notes;
-use crate::options::Options;
 use crate::problem::{Located, Place, Result};
 use crate::roads::Roads;
 
@@ -98,19 +97,18 @@ pub fn read(
     folder: &Folder,
     links: &mut [LinkRow],
     (uses, calendar, units): (&Uses, &Calendar, &Units),
-    options: &Options,
     roads: &Roads,
     notes: &mut Notes,
 ) -> Result<()> {
-    let Some(table) = open_table(folder, "segment", &["link_id"], options, notes)? else { return Ok(()) };
+    let Some(table) = open_table(folder, "segment", &["link_id"], notes)? else { return Ok(()) };
     let mut segments = Segments::read(units.apply_to(table), links, uses, units, roads)?;
-    if let Some(table) = open_table(folder, "segment_tod", &["segment_id"], options, notes)? {
+    if let Some(table) = open_table(folder, "segment_tod", &["segment_id"], notes)? {
         segments.read_changes(units.apply_to(table), links, uses, calendar, notes)?;
     }
-    if let Some(table) = open_table(folder, "segment_lane", &["segment_id"], options, notes)? {
+    if let Some(table) = open_table(folder, "segment_lane", &["segment_id"], notes)? {
         segments.read_lanes(table, links, uses)?;
     }
-    if let Some(table) = open_table(folder, "segment_lane_tod", &["segment_lane_id"], options, notes)? {
+    if let Some(table) = open_table(folder, "segment_lane_tod", &["segment_lane_id"], notes)? {
         let rows = segments.0.iter_mut().flat_map(|(_, Segment { id, lanes, .. })| {
             let id = id.as_str();
             lanes.iter_mut().map(move |row| (id, row))

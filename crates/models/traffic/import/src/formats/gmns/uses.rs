@@ -10,7 +10,6 @@ use super::open_table;
 use crate::formats::input::Folder;
 use crate::formats::modes::{Definition, Meaning, Modes};
 use crate::notes::{Kind, Notes};
-use crate::options::Options;
 use crate::problem::{Errors, Located, Result};
 
 /// Beside another word, these are part of its name.
@@ -52,9 +51,9 @@ pub struct Uses {
 
 impl Uses {
     /// `modes` are those of the settings.
-    pub fn read(folder: &Folder, modes: Modes, options: &Options, notes: &mut Notes) -> Result<Self> {
+    pub fn read(folder: &Folder, modes: Modes, notes: &mut Notes) -> Result<Self> {
         let mut uses = Self { modes, ..Self::default() };
-        if let Some(mut table) = open_table(folder, "use_definition", &["use"], options, notes)? {
+        if let Some(mut table) = open_table(folder, "use_definition", &["use"], notes)? {
             let [name] = table.required_columns([&["use", "mode_name"]])?;
             let [persons, pce, vot, description, letter] =
                 ["persons_per_vehicle", "pce", "vot", "description", "mode_id"]
@@ -71,12 +70,13 @@ impl Uses {
                         .hourly_in(vot)?
                         .filter(|&money| money > 0.0)
                         .map(|money| if row.is_in_cents(vot) == Some(true) { money / 100.0 } else { money }),
+                    is_a_tables: false,
                     is_driven: Definition::is_driven_by_size(row.amount_in(pce)?),
                 });
                 Ok(())
             })?;
         }
-        if let Some(mut table) = open_table(folder, "use_group", &["use_group"], options, notes)? {
+        if let Some(mut table) = open_table(folder, "use_group", &["use_group"], notes)? {
             let [name, members] = table.required_columns([&["use_group"], &["uses"]])?;
             table.each_row(|row| {
                 let group = uses.groups.entry(row.required_id(name)?.to_lowercase()).or_default();

@@ -34,7 +34,7 @@ pub fn listed(
     let mut on_roads = vec![false; roads.nodes.len()];
     links.iter().filter(|link| link.for_cars).flat_map(|link| link.ends).for_each(|end| on_roads[end] = true);
     for name in names {
-        let Some(table) = open_table(folder, name, &zone_file::IDS, options, notes)? else { continue };
+        let Some(table) = open_table(folder, name, &zone_file::IDS, notes)? else { continue };
         let zones = zone_file::read(table, &wanted, &on_roads, roads, notes)?;
         if !zones.is_empty() {
             notes.remark(format!("{name}.csv gives the nodes of {} zones (--zones)", zones.len()));

@@ -14,7 +14,7 @@ use crate::units::{LengthUnit, SpeedUnit};
 const DAY_S: f64 = 86_400.0;
 /// These words change no figure.
 const PLAIN: &str = "in of x # no number count total veh vehs vehicle vehicles trip trips pcu pcus pce pc car cars lanes \
-                     dir direction deg degree degrees ° hh mm ss hhmm";
+                     dir direction deg degree degrees ° od";
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Price {
@@ -44,9 +44,10 @@ impl Term {
     /// Those of a unit in lower case.
     pub fn all_in(unit: &str) -> Vec<Self> {
         let unit = format!(" {unit}").replace(" per ", "/").replace(" an ", "/").replace(" a ", "/");
+        let unit = unit.replace("o/d", "od").replace("o-d", "od").replace("-min", " min").replace("-h", " h");
         let mut terms = Vec::new();
         for (place, part) in unit.split('/').enumerate() {
-            let words = part.split(|c: char| c.is_whitespace() || "'’()[]-_:;".contains(c));
+            let words = part.split(|c: char| c.is_whitespace() || "'’()[]_;".contains(c));
             let words = words.map(|word| word.trim_matches([',', '.'])).filter(|word| !word.is_empty());
             let mut words = words.peekable();
             while let Some(word) = words.next() {
@@ -97,6 +98,7 @@ impl Term {
                 }
             }
             _ if let Ok(unit) = SpeedUnit::from_str(word, true) => Self::Speed(unit),
+            _ if divides => Self::Unknown,
             _ => match word.trim_start_matches(['x', '×']).trim_end_matches('s') {
                 "ten" => Self::Multiple(10.0),
                 "hundred" | "100" => Self::Multiple(100.0),
@@ -154,6 +156,12 @@ impl Table {
         Some(&unit.text)
     }
 
+    /// Its heading is an id, whatever that has in brackets.
+    pub(crate) fn take_without_unit(&mut self, column: usize) {
+        self.rows.headings[column].unit = None;
+        self.take(column);
+    }
+
     /// Whether its unit shows that a column counts nothing.
     pub(crate) fn is_a_measure(&self, column: usize) -> bool {
         let mut terms = self.rows.headings[column].unit.iter().flat_map(StatedUnit::unheeded);
@@ -166,7 +174,7 @@ impl Table {
             })
     }
 
-    pub(super) fn multiple(&self, column: Column) -> f64 {
+    pub(crate) fn multiple(&self, column: Column) -> f64 {
         self.heed(column, |term| if let Term::Multiple(times) = term { Some(times) } else { None })
             .unwrap_or(1.0)
     }
@@ -188,7 +196,10 @@ impl Table {
 
     /// The hours that each of a column's figures is for, if it is a rate.
     pub fn hours_of_rate(&self, column: Column) -> Option<f64> {
-        self.seconds_under(f64::MAX, column).map(|seconds| seconds / 3600.0)
+        self.heed(column, |term| match term {
+            Term::Seconds(seconds @ 3600.0..) | Term::PerSeconds(seconds) => Some(seconds / 3600.0),
+            _ => None,
+        })
     }
 
     /// A day's figure does not tell an hour's.

@@ -122,6 +122,7 @@ impl Settings {
                 size: record.amount(&["pce"])?,
                 occupancy: record.amount(&["person_occupancy", "occ"])?,
                 value_of_time: record.amount(&["vot"])?.filter(|&money| money > 0.0),
+                is_a_tables: false,
                 is_driven: record.is_driven()?,
             };
             // The entry for a table only refers to its mode, unless it gives figures too.

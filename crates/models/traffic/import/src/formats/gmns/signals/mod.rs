@@ -12,7 +12,6 @@ use super::movements::Movements;
 use super::{open_table, table_with_rows};
 use crate::formats::input::Folder;
 use crate::notes::{Kind, Notes};
-use crate::options::Options;
 use crate::problem::{Errors, Located, Result};
 use crate::roads::{Roads, id_order};
 use cycle::{Cycle, Phase};
@@ -32,7 +31,6 @@ pub fn add(
     folder: &Folder,
     movements: &Movements,
     calendar: &Calendar,
-    options: &Options,
     roads: &mut Roads,
     notes: &mut Notes,
 ) -> Result<()> {
@@ -42,7 +40,7 @@ pub fn add(
     else {
         return Ok(());
     };
-    let mut open = |name, keys| open_table(folder, name, keys, options, notes);
+    let mut open = |name, keys| open_table(folder, name, keys, notes);
     let (Some(plans), Some(phases), Some(turns), offsets, _) = (
         open("signal_timing_plan", PLAN_ID)?,
         open("signal_timing_phase", PHASE_ID)?,

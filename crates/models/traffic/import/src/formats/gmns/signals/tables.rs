@@ -113,10 +113,14 @@ pub fn read_offsets(mut table: Table, plans: &mut Plans) -> Result<()> {
     let [controller, phase, part] =
         ["controller_id", "coord_phase", "coord_ref_to"].map(|name| table.column(&[name]));
     table.each_row(|row| {
+        let name = row.text(part).unwrap_or_default().to_lowercase().replace(' ', "_");
+        if !["", "begin_of_green", "begin_of_yellow", "begin_of_red"].contains(&name.as_str()) {
+            return Err(row.wrong(part, "write begin_of_green, begin_of_yellow or begin_of_red"));
+        }
         plan_of(row, plan, plans)?.offsets.push(Offset {
             controller: row.id(controller).unwrap_or_default().into(),
             phase: whole(row, phase)?,
-            part: row.text(part).unwrap_or_default().to_lowercase(),
+            part: name,
             seconds: row.number_in(offset)?.unwrap_or(0.0) * row.factor_to(1.0, offset),
         });
         Ok(())
