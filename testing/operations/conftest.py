@@ -110,6 +110,13 @@ class Cluster:
         until("a list of runs", lambda: self.ask("/runs")[0] == 200)
         return self
 
+    def await_one_coordinator(self):
+        def named(machine):
+            status, text = self.ask("/agent", machine=machine)
+            return status == 200 and self.ask("/health", machine=machine)[0] == 200 and json.loads(text)["coordinator"]
+
+        until("one coordinator", lambda: len(names := set(map(named, self.agents))) == 1 and all(names))
+
     def kill(self, *machines):
         agents = [self.agents.pop(machine) for machine in machines or list(self.agents)]
         self.site.note(f"kill {machines or 'all'}")
@@ -119,8 +126,8 @@ class Cluster:
             agent.wait()
         time.sleep(0.5)
 
-    def ask(self, path, method="GET", body=None, token=None):
-        address = self.site.address(random.choice(list(self.agents)))
+    def ask(self, path, method="GET", body=None, token=None, machine=None):
+        address = self.site.address(random.choice(list(self.agents)) if machine is None else machine)
         headers = {"Authorization": f"Bearer {token or self.site.token}", "Content-Type": "application/json"}
         try:
             with closing(http.client.HTTPSConnection(address, timeout=30, context=self.site.tls)) as link:

@@ -199,17 +199,6 @@ def test_a_local_runs_disks_are_adopted(site, before):
     assert cluster.gives(*cluster.states(), 1)
 
 
-def restarted(site, etcd):
-    """The first cluster, with a name of its own if it is told that another has taken its record."""
-    cluster = site.cluster([0, 1, 2], *etcd)
-    for machine in cluster.hosts:
-        cluster.boot(machine)
-    if "--etcd-name of its own" not in cluster.run("runs", "--wait", "15s", code=None).stderr:
-        return cluster
-    cluster.kill()
-    return site.cluster([0, 1, 2], *etcd, "--etcd-name", "first").start()
-
-
 def test_two_clusters_on_one_etcd_keep_apart(site, before):
     etcd = site.etcd()
     first = site.cluster([0, 1, 2], *etcd, program=before).start()
@@ -222,7 +211,7 @@ def test_two_clusters_on_one_etcd_keep_apart(site, before):
     assert run not in second.run("runs", "--wait", "5s", code=None).stdout
     second.run("delete", run, "--wait", "5s", code=None)
     second.kill()
-    assert restarted(site, etcd).gives(run, 1)
+    assert site.cluster([0, 1, 2], *etcd).start().gives(run, 1)
 
 
 def test_a_trial_on_copies_of_the_disks_leaves_the_cluster_alone(site, etcd):
@@ -235,7 +224,7 @@ def test_a_trial_on_copies_of_the_disks_leaves_the_cluster_alone(site, etcd):
     assert trial.gives(run, 1)
     trial.run("delete", run)
     trial.kill()
-    assert restarted(site, etcd).gives(run, 1)
+    assert site.cluster([0, 1, 2], *etcd).start().gives(run, 1)
 
 
 @pytest.mark.parametrize("harm", ["killed", "removed", "changed", "emptied", "swapped"])

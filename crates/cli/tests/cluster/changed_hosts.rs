@@ -83,7 +83,7 @@ fn a_cluster_that_began_with_copies_of_anothers_disks_does_not_take_its_later_de
     first.kill(2);
     move_disk((&first, 2), (&second, 2));
     second.boot(2);
-    eventually("it to be relabelled", || has_file(&second, 2, "heir-of").then_some(()));
+    eventually("its deletion to be refused", || second.log(2).contains("left untouched").then_some(()));
     finish(&second, OTHER);
     assert_serves_all_parts(&second, RUN);
 }
@@ -162,7 +162,7 @@ fn a_deletion_holds_for_disks_that_have_each_served_alone_and_are_adopted_back()
         let alone = cluster.beside(1);
         move_disk((&cluster, machine), (&alone, 0));
         let mut alone = alone.booted();
-        eventually("it to be relabelled", || has_file(&alone, 0, "heir-of").then_some(()));
+        eventually("it to be relabelled", || has_file(&alone, 0, "generation-1").then_some(()));
         let id = switch_off(&mut alone);
         move_disk((&alone, 0), (&cluster, machine));
         id

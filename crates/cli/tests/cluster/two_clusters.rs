@@ -138,13 +138,24 @@ fn nor_do_disks_with_no_label() {
 
 #[test]
 fn nor_do_they_delete_a_run_that_only_an_unlisted_machine_has_when_they_pass_for_the_parent() {
-    let (cluster, ..) = with_two_strangers();
+    let (cluster, _, digest) = with_two_strangers();
     move_disk((&cluster, 2), (&cluster, 3));
     let mut cluster = cluster.booted();
     assert_eq!(status_of(&cluster, KEPT), 200);
+    let before = files(&cluster.data(3).join("saved"));
     cluster.boot(3);
-    digest_of(&cluster, OTHER);
-    assert_serves_all_parts(&cluster, OTHER);
+    eventually("its runs to be named", || {
+        cluster.api.json(0, "/foreign").filter(|it| it.to_string().contains(OTHER))
+    });
+    finish(&cluster, "00000000000000dd");
+    assert!(files(&cluster.data(3).join("saved")) == before);
+    let (mut salvage, out) = (cluster.command("salvage"), cluster.path("out"));
+    salvage.args((0..4).map(|it| cluster.data(it))).args(["--run", OTHER, "--out"]).arg(&out);
+    assert!(salvage.output().unwrap().status.success());
+    assert_eq!(
+        serde_json::from_slice::<Value>(&fs::read(out.join("summary.json")).unwrap()).unwrap()["digest"],
+        digest
+    );
 }
 
 #[test]

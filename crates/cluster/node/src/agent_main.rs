@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
+use futures_util::future::OptionFuture;
 use tidewarp_agent::{Agent, AgentInput, Saved};
 use tidewarp_checkpoint::PieceStore;
 use tidewarp_credentials::Credentials;
@@ -28,11 +29,13 @@ use crate::agent::{
     AgentOptions, Builders, Coordination, Driver, Greeting, Handle, Identity, Io, Links, LogFormat, Reach,
     Site, Workers,
 };
-use crate::http::{Context, Server, provenance};
+use crate::http::{Context, Server};
 use crate::listener;
 use crate::os::spool::RealSpool;
 use crate::os::{SharedStorage, build, data_folder, room, speed};
-use crate::saved::{Home, open_volume, unreadable_catalog};
+use crate::saved::{
+    Descent, Generation, Home, Premises, Seat, Verdict, Volume, open_volume, unreadable_catalog,
+};
 use crate::transport::doors::Doors;
 use crate::transport::net;
 
@@ -66,14 +69,65 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         retry_while(io::ErrorKind::AddrInUse, || net::listen(identity.listen))
     };
     let listener = listener.with_context(|| format!("cannot listen on {}", identity.listen))?;
-    let coordination = Coordination::start(&options, &identity, &credentials)?;
+    let coordination = Coordination::start(&options, &identity, &credentials)?.into();
+    let volume = open_volume(&options.data, options.store.as_deref(), &identity.address)?;
+    let suffixes = volume.suffixes().unwrap_or_else(|_| vec![String::new()]);
+    suffixes.iter().filter_map(|it| volume.path_of(it)).for_each(|it| data_folder::make_private(&it));
+    // A local run's disks never leave it, and its ports differ at each launch.
+    let mut seat = first_seat(&volume, &identity).context(UNREADABLE)?.filter(|_| options.local.is_none());
+    let machine = Machine { options, identity, credentials, listener, coordination, volume, catalog };
+    loop {
+        seat = serve(&machine, seat)?;
+    }
+}
 
-    let (disk, home) = open_disk(&options, &identity)?;
+/// What the process keeps when its agent starts again for another generation. So its member of etcd lives on.
+struct Machine {
+    options: AgentOptions,
+    identity: Identity,
+    credentials: Credentials,
+    listener: std::net::TcpListener,
+    coordination: Arc<Coordination>,
+    volume: Arc<dyn Volume>,
+    catalog: Catalog,
+}
+
+/// By its own disk alone, since the other hosts may be dead.
+fn first_seat(volume: &Arc<dyn Volume>, identity: &Identity) -> io::Result<Option<Seat>> {
+    let own = Vec::from_iter(Premises::survey(volume)?.tenants.into_values());
+    let hosts = identity.first_hosts().iter().map(|host| (*host == identity.address).then(|| own.clone()));
+    Ok(match Verdict::of(identity.lineup, &Vec::from_iter(hosts), &own) {
+        Verdict::Serve(descent) => Some(Seat { descent, admitted: Default::default() }),
+        _ => None,
+    })
+}
+
+/// With no seat, a cluster's agent only waits for one. It returns the next, once all its work has ended.
+fn serve(machine: &Machine, seat: Option<Seat>) -> anyhow::Result<Option<Seat>> {
+    let Machine { options, identity, credentials, listener, coordination, volume, catalog } = machine;
+    let (is_local, is_waiting) = (options.local.is_some(), options.local.is_none() && seat.is_none());
+    let cores = std::thread::available_parallelism()?.get();
+    let first = Descent::first(identity.lineup).latest;
+    let generation = match &seat {
+        None if is_waiting => Generation { id: identity.lineup.id_while_waiting(), ..first },
+        seat => seat.as_ref().map_or(first, |it| it.descent.latest),
+    };
+    let home = seat.map(|seat| Home::open(volume.clone(), seat, identity.first_hosts()).map(Arc::new));
+    let home = home.transpose().context(UNREADABLE)?;
+    let premises = Arc::new(Premises::survey(volume).context(UNREADABLE)?);
+    let disk: SharedStorage = match &home {
+        Some(home) => home.clone(),
+        None if is_waiting => premises.vacancy.clone(),
+        None => volume.open(""),
+    };
     if home.is_some() {
-        unreadable_catalog::set_aside_if_others_serve(&*disk, &identity, &credentials).context(UNREADABLE)?;
+        unreadable_catalog::set_aside_if_others_serve(&*disk, identity, generation.cluster, credentials)
+            .context(UNREADABLE)?;
+    } else if is_waiting {
+        tracing::info!("the hosts may have changed; the saved runs wait for the word of the first five");
     }
     let saved = Saved::recover(&*disk, &identity.address).context(UNREADABLE)?;
-    let provenance = home.as_ref().map(|home| provenance(home, false)).transpose()?.unwrap_or_default();
+    let provenance = home.as_ref().map(|home| home.provenance()).transpose()?.unwrap_or_default();
     if provenance.has_foreign_runs {
         tracing::info!(
             "this machine holds runs that were saved under other hosts; `tidewarp runs` says more"
@@ -81,7 +135,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     }
     let config = AgentConfig {
         clock_origin: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
-        cluster: home.as_ref().map(|_| identity.cluster),
+        cluster: home.as_ref().map(|_| generation.id),
         address: identity.address.clone(),
         hosts: identity.hosts.clone(),
         incarnation: std::hash::RandomState::new().hash_one(Instant::now()),
@@ -101,7 +155,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         address: config.address.clone(),
         incarnation: config.incarnation,
         build: config.build,
-        cluster: identity.cluster,
+        cluster: generation.id,
     };
     let unreadable_runs = PieceStore(&*disk).contents()?.unreadable;
     for (run, unreadable) in &unreadable_runs {
@@ -129,7 +183,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
 
     let (handle, inbox) = Handle::new(RealSpool::new(&options.data, options.memory.as_u64())?);
     let links =
-        Links::new(greeting, handle.clone(), &credentials, main.handle().clone(), transfer.handle().clone());
+        Links::new(greeting, handle.clone(), credentials, main.handle().clone(), transfer.handle().clone());
     let position = identity.hosts.iter().position(|host| *host == identity.address).unwrap_or(0);
     let neighbours = tidewarp_messages::neighbours(&identity.hosts, position, 0);
     neighbours.iter().filter(|&host| *host != identity.address).for_each(|host| links.introduce(host));
@@ -139,16 +193,18 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         None => Reach::Relay(doors.clone(), links.clone()),
     };
     let register = coordination.register.clone();
-    tracing::info!(address = %identity.address, listen = %identity.listen, "agent started");
+    tracing::info!(address = %identity.address, listen = %identity.listen, generation = generation.number, "agent started");
 
     let context = Context {
-        identity,
+        identity: identity.clone(),
+        premises,
+        generation,
         agent: handle.clone(),
         disk: disk.clone(),
         room: room::watch(&options.data, options.store.as_deref())?,
         home: home.clone(),
         unreadable_runs,
-        coordination,
+        coordination: coordination.clone(),
         credentials: credentials.clone(),
         local: options.local.is_some(),
         cores: config.cores,
@@ -157,10 +213,15 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         background: background.handle().clone(),
     };
     let server = Arc::new(Server::new(context)?);
-    let site = Site { archive: server.archive(), transfer: transfer.handle().clone(), credentials, reach };
+    let site = Site {
+        archive: server.archive(),
+        transfer: transfer.handle().clone(),
+        credentials: credentials.clone(),
+        reach,
+    };
     transfer.block_on(async {
         tokio::spawn(listener::accept_all(
-            tokio::net::TcpListener::from_std(listener)?,
+            tokio::net::TcpListener::from_std(listener.try_clone()?)?,
             links.clone(),
             doors,
             server.clone(),
@@ -182,41 +243,36 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         io::Result::Ok(())
     })?;
     if home.is_some() {
-        transfer.spawn(server.clone().look_for_parent());
+        coordination.is_operators().then(|| transfer.spawn(server.clone().note_record()));
         transfer.spawn(speed::remember(handle.clone(), options.data.clone(), config.cores));
     }
     transfer.spawn(server.clone().look_for_leftovers());
+    let inquiry = (!is_local).then(|| transfer.spawn(server.find_other_seat(links.clone())));
     let mut agent = Agent::new(config, saved, Duration::ZERO);
+    agent.take_note(Duration::ZERO, AgentInput::Title(home.map(|it| it.title()).unwrap_or_default()));
     agent.handle(Duration::ZERO, AgentInput::Provenance(provenance));
-    main.block_on(async {
+    let next = main.block_on(async {
         let workers = Workers::new(handle.clone(), site)?;
-        let builders = Arc::new(Builders::new(options.local.is_some()));
+        let (builders, catalog) = (Arc::new(Builders::new(is_local)), catalog.clone());
         let (tasks, transfer) = (tasks.handle().clone(), transfer.handle().clone());
         let outputs = Io { handle, links, workers, builders, register, disk, catalog, tasks, transfer };
-        Driver::new(agent, outputs).run(inbox).await;
-        Ok(())
-    })
+        let driver = Driver::new(agent, outputs);
+        let work = async { if is_waiting { driver.stand_by(inbox).await } else { driver.run(inbox).await } };
+        tokio::select! {
+            () = work => unreachable!("the driver never ends"),
+            Some(next) = OptionFuture::from(inquiry) => anyhow::Ok(next?),
+        }
+    });
+    // Each waits for its work that blocks, so nothing of this generation writes to the disk afterwards. Their tasks wait
+    // only for those of later ones.
+    drop([background, main, transfer, tasks]);
+    next
 }
 
 /// The kernel's id for this boot, which its containers share. Agents that cannot read theirs count as on one computer.
 fn chassis() -> u128 {
     let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
     u128::from_str_radix(&id.trim().replace('-', ""), 16).unwrap_or(0)
-}
-
-fn open_disk(
-    options: &AgentOptions,
-    identity: &Identity,
-) -> anyhow::Result<(SharedStorage, Option<Arc<Home>>)> {
-    let volume = open_volume(&options.data, options.store.as_deref(), &identity.address)?;
-    let suffixes = volume.suffixes().unwrap_or_else(|_| vec![String::new()]);
-    suffixes.iter().filter_map(|it| volume.path_of(it)).for_each(|it| data_folder::make_private(&it));
-    // A local run's disks never leave it, and its ports differ at each launch.
-    if options.local.is_some() {
-        return Ok((volume.open(""), None));
-    }
-    let home = Arc::new(Home::open(volume, identity.cluster).context(UNREADABLE)?);
-    Ok((home.clone(), Some(home)))
 }
 
 fn start_logging(format: LogFormat) {

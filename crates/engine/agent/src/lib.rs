@@ -50,7 +50,7 @@ use tidewarp_checkpoint::{Address, EpochId, FileId, HistoryId, PieceId, PieceKin
 use tidewarp_coordinator::{Election, Holders, NoAnswer, Record, Swapped, UnusableRecord};
 use tidewarp_messages::{
     AgentConfig, AgentHeartbeat, Ailment, Broadcast, Command, DiskFault, LeaderHeartbeat, Message, Post,
-    Provenance, Refusal, Speed, ToAgent, ToCoordinator, timing, validation,
+    Provenance, Refusal, Speed, Title, ToAgent, ToCoordinator, timing, validation,
 };
 use tidewarp_model::WorkerId;
 use tidewarp_telemetry::{Overview, TileMap, TimelineRow, Trace};
@@ -65,6 +65,7 @@ use crate::task::{Task, TaskOutput};
 pub enum AgentInput {
     /// It replaces what was said before, and must come before the first tick.
     Provenance(Provenance),
+    Title(Title),
     /// From an earlier life, or from timing the machine.
     Speed(Speed),
     /// The machine is to be switched off. See [`tidewarp_messages::Draining`].
@@ -298,23 +299,15 @@ impl Agent {
             AgentInput::RegisterSwapped(result) => {
                 self.election.take_swap(now, result, &self.catalog.replica, outbox)
             }
-            AgentInput::Command {
-                request,
-                command: Command::Submit { history: HistoryId { run, .. }, .. },
-            } if self.provenance.retired.contains(&run)
-                && self.catalog.replica.catalog.get(run).is_none() =>
-            {
-                outbox.push(AgentOutput::Answer { request, result: Err(Refusal::Deleted(run)) })
-            }
             AgentInput::Command { request, command } => match self.election.coordinator_mut() {
                 Some(coordinator) => coordinator.command(now, request, command, outbox),
                 None => outbox.push(AgentOutput::Answer { request, result: Err(Refusal::NotCoordinator) }),
             },
             AgentInput::Provenance(provenance) => {
-                self.election.may_have_been_away = provenance.may_have_been_away;
-                (self.election.parent, self.provenance) = (provenance.parent, provenance);
+                self.provenance = provenance;
                 self.heartbeat.bring_forward(now);
             }
+            AgentInput::Title(title) => self.election.title = title,
             AgentInput::Speed(speed) => self.health.speed = speed,
             AgentInput::Drain { voters } => self.begin_drain(now, voters),
             AgentInput::Undrain => self.drain = drain::Drain::default(),
@@ -473,7 +466,7 @@ impl Agent {
             catalog: self.catalog.report(),
         };
         self.heartbeat.note_sent(now, &heartbeat, self.election.interval);
-        let coming = self.outbox.writes.manifests.iter().chain(&self.provenance.undecided);
+        let coming = self.outbox.writes.manifests.iter();
         let writing = coming.copied().filter(|&run| !self.catalog.is_deleted(run));
         let holdings = self.holdings.since(self.holdings_told, writing.collect());
         self.outbox.send(leader, Message::AgentHeartbeat(heartbeat, holdings));

@@ -10,13 +10,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewarp_catalog::Replica;
-use tidewarp_checkpoint::{Address, CheckpointId, ClusterId, Lineage};
-use tidewarp_messages::{AgentConfig, LeaderHeartbeat, Message, timing};
+use tidewarp_checkpoint::{Address, CheckpointId, Lineage};
+use tidewarp_messages::{AgentConfig, LeaderHeartbeat, Message, Title, timing};
 
 use crate::incumbent::Incumbent;
 use crate::outbox::Outbox;
 use crate::reach::Reach;
 use crate::{Census, Coordinator, Effect, Record, UnusableRecord};
+
+const RECLAIM_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub enum Swapped {
@@ -37,10 +39,9 @@ pub struct Election {
     next_request: Duration,
     /// Set while it asks the register in vain who coordinates.
     next_hail: Option<Duration>,
-    /// See [`tidewarp_messages::Provenance::parent`].
-    pub parent: Option<ClusterId>,
-    /// See [`tidewarp_messages::Provenance::may_have_been_away`].
-    pub may_have_been_away: bool,
+    pub title: Title,
+    /// Until then it leaves a stranger's record alone, since a coordinator has answered for that.
+    next_reclaim: Duration,
     /// The coordinator's patience with this agent, while there is an epoch and no challenge has been answered.
     patience: Option<Duration>,
     pub interval: timing::HeartbeatInterval,
@@ -114,8 +115,8 @@ impl Election {
             request: None,
             next_request: Duration::ZERO,
             next_hail: None,
-            parent: None,
-            may_have_been_away: false,
+            title: Title::default(),
+            next_reclaim: Duration::ZERO,
             patience: None,
             interval: Default::default(),
             is_feeble: false,
@@ -141,7 +142,7 @@ impl Election {
 
     /// Whether the record may be one that the cluster left behind, and no living coordinator answers for it.
     pub fn doubts(&self, record: &Record) -> bool {
-        self.may_have_been_away
+        self.title.may_be_outdated
             && ![self.config.incarnation, self.incumbent.incarnation].contains(&record.incarnation)
     }
 
@@ -380,10 +381,19 @@ impl Election {
             Ok(record) => record,
             Err(unknown) => return self.bar(unknown),
         };
-        if let Some(owner) =
-            record.cluster.filter(|&it| ![self.config.cluster, self.parent].contains(&Some(it)))
-        {
-            return self.bar(UnusableRecord::OfOtherCluster(owner));
+        let is_answered = matches!(&self.role, Role::Challenger { record: watched, .. } if *watched != bytes);
+        let stranger = record
+            .cluster
+            .filter(|it| Some(*it) != self.config.cluster && !self.title.ancestors.contains(it));
+        if let Some(stranger) = stranger {
+            if is_answered {
+                self.next_reclaim = now + RECLAIM_INTERVAL;
+            }
+            if now < self.next_reclaim
+                || !self.config.cluster.is_some_and(|own| self.title.may_reclaim(own, stranger))
+            {
+                return self.bar(UnusableRecord::OfOtherCluster(stranger));
+            }
         }
         if self.obstacle().is_some() {
             self.role = Role::Follower { heard_at: None };
@@ -395,12 +405,13 @@ impl Election {
         // It is first given a moment to be heard, if this agent has only now learnt of it.
         let is_known = self.leader() == Some((&record.coordinator, record.term));
         (self.leader, self.term) = (Some(record.coordinator.clone()), record.term);
-        if matches!(&self.role, Role::Challenger { record: watched, .. } if *watched != bytes) {
+        if is_answered {
             // The coordinator is alive, so one of the two is cut off, and there is no hurry.
             self.patience = None;
             self.reach.call_roll_if_due(now, &self.config, outbox);
         }
-        let reach = Some(self.reach.machines(now));
+        // Another cluster's coordinator is only asked for a sign of life.
+        let reach = Some(if stranger.is_some() { 0 } else { self.reach.machines(now) });
         // Whoever reaches the most has the first chance to take over.
         let wait = self.interval.stretch(timing::challenge(self.patience))
             * if reach < record.challenge { 2 } else { 1 };
@@ -438,6 +449,9 @@ impl Election {
     }
 
     fn claim(&mut self, now: Duration, expected: Option<Bytes>, old: Record, outbox: &mut Outbox) {
+        if self.doubts(&old) && old.tells_of_runs() {
+            return;
+        }
         // Once coordinators are being lost, one that has only just started may be an agent that keeps restarting.
         let is_second_loss = old.attempts.windows(2).any(|pair| pair[0].incarnation != pair[1].incarnation);
         // A guest is less likely to last than a host, and what a coordinator has learnt ends with it.

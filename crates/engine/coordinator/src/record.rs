@@ -132,12 +132,8 @@ impl Record {
         RECORD.pack(self).into()
     }
 
-    /// Whether it neither tells of a run, nor says that there is none.
-    pub fn is_blank(&self) -> bool {
-        self.census != Census::Complete
-            && self.floor == 0
-            && self.recent.is_empty()
-            && self.working.is_empty()
+    pub(crate) fn tells_of_runs(&self) -> bool {
+        self.floor > 0 || !self.recent.is_empty() || !self.working.is_empty()
     }
 
     pub fn lineage(&self) -> Lineage {

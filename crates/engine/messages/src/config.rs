@@ -8,7 +8,7 @@ use tidewarp_checkpoint::{Address, ClusterId};
 #[derive(Clone, Debug)]
 pub struct AgentConfig {
     pub address: Address,
-    /// `None` for the agents of a local run, whose record and disks never leave it.
+    /// Its generation's id. `None` for the agents of a local run, whose record and disks never leave it.
     pub cluster: Option<ClusterId>,
     /// The machines to expect. Others may join.
     pub hosts: Vec<Address>,

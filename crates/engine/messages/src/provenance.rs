@@ -1,4 +1,4 @@
-//! What a machine holds besides its own cluster's files.
+//! What a machine's folders show, besides its own cluster's runs.
 
 use std::collections::BTreeSet;
 
@@ -6,16 +6,28 @@ use tidewarp_checkpoint::{ClusterId, RunId};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Provenance {
-    /// The cluster that this one was, under an earlier list of hosts.
-    pub parent: Option<ClusterId>,
-    /// Runs that are this cluster's if theirs proves to be the parent. No list of runs is complete until that is known.
-    pub undecided: Vec<RunId>,
-    /// Whether the cluster may have gone on under another id since it last had this one, so that its record is stale.
-    pub may_have_been_away: bool,
-    /// The ids of runs that were deleted under earlier hosts. No new run may have one.
-    pub retired: BTreeSet<RunId>,
     /// Runs of which it has results that this cluster has not taken in, and so cannot copy.
     pub unadopted: Vec<RunId>,
     /// Whether there are runs that wait for an operator to adopt them.
     pub has_foreign_runs: bool,
+}
+
+/// An agent's right to the register. It believes only its own generation's record, whichever it may replace.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Title {
+    /// The generations before its own.
+    pub ancestors: BTreeSet<ClusterId>,
+    /// Whether most of the first hosts have just agreed on its generation.
+    pub is_confirmed: bool,
+    /// Whether nothing shows that its generation is the present one, so that its record may be one that was left behind.
+    pub may_be_outdated: bool,
+    /// Whether its generation has had its record in this register before.
+    pub has_had_record: bool,
+}
+
+impl Title {
+    /// Whether an agent of the generation `own` may replace a stranger's record, once nobody answers for that.
+    pub fn may_reclaim(&self, own: ClusterId, stranger: ClusterId) -> bool {
+        self.is_confirmed && (self.has_had_record || own.shares_hosts_with(stranger))
+    }
 }

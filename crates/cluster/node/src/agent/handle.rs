@@ -61,7 +61,6 @@ impl Handle {
     }
 
     pub(crate) async fn post(&self, event: Event) {
-        // The driver ends only with the process.
         self.events.send(event).await.ok();
     }
 
@@ -82,7 +81,8 @@ impl Handle {
     ) -> T {
         let (sender, answer) = oneshot::channel();
         self.post(Event::Inspect(Box::new(|agent| drop(sender.send(look(agent)))))).await;
-        answer.await.expect("the driver answers every question")
+        // If the driver has ended, so will the asker.
+        if let Ok(answer) = answer.await { answer } else { std::future::pending().await }
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use tidewarp_checkpoint::{Address, ClusterId};
+use tidewarp_checkpoint::{Address, Lineup};
 use tidewarp_messages::timing::{MACHINE_SILENCE, MEMBER_SILENCE};
 
 use crate::transport::net;
@@ -95,15 +95,19 @@ pub enum LogFormat {
 }
 
 /// Who this agent is, and who the others are.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Identity {
     pub address: Address,
     pub hosts: Vec<Address>,
-    pub cluster: ClusterId,
+    pub lineup: Lineup,
     pub listen: SocketAddr,
 }
 
 impl Identity {
+    pub(crate) fn first_hosts(&self) -> &[Address] {
+        &self.hosts[..self.hosts.len().min(Lineup::FIRST_HOSTS)]
+    }
+
     /// Finds a host as the operator names it, with or without its port.
     pub(crate) fn position_of(&self, host: &str) -> Option<usize> {
         self.hosts
@@ -138,8 +142,8 @@ impl AgentOptions {
             && resolved.iter().filter(|(_, host)| host.ip().is_loopback()).count() == hosts.len();
         let ip = self.listen.unwrap_or(if on_loopback { own.ip() } else { any_address(own) });
         ensure!(self.local.is_none() || on_loopback && ip.is_loopback(), "--local works on loopback only");
-        let cluster = ClusterId::of(&hosts, (!self.etcd.is_empty()).then_some(&self.etcd_name));
-        Ok(Identity { address, hosts, cluster, listen: SocketAddr::new(ip, own.port()) })
+        let lineup = Lineup::of(&hosts, (!self.etcd.is_empty()).then_some(&self.etcd_name));
+        Ok(Identity { address, hosts, lineup, listen: SocketAddr::new(ip, own.port()) })
     }
 }
 

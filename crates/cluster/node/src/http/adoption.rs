@@ -141,6 +141,7 @@ impl Api {
         let answers = stream::iter(machines).map(ask).buffered(MOST_ASKED_AT_ONCE).try_collect::<Vec<_>>();
         let (mut held, mut deleted) = (BTreeMap::<_, BTreeSet<u64>>::new(), BTreeSet::new());
         let (mut inherited, mut holders) = (Vec::new(), BTreeMap::<_, Vec<Address>>::new());
+        let mut retired = BTreeSet::new();
         for (machine, portions) in answers.await.map_err(Failure::unsure)? {
             // A run that lies beside its parent's tombstone is a later one with that id. Any other may have missed it.
             for (portion, parent) in portions.iter().filter_map(|it| Some((it, Some(it.parent?)))) {
@@ -150,6 +151,7 @@ impl Api {
                 );
             }
             for portion in portions {
+                retired.extend(portion.retired);
                 deleted.extend(portion.deleted.into_iter().map(|run| (portion.owner, run)));
                 for &run in BTreeSet::from_iter(portion.runs.keys().chain(&portion.with_pieces)) {
                     holders.entry((portion.owner, run)).or_default().push(machine.clone());
@@ -170,6 +172,7 @@ impl Api {
                 let is_same = |own: HistoryId| scenarios.iter().all(|&scenario| scenario == own.scenario);
                 let adoption = match agent.published(&record, run) {
                     Ok(entry) if is_same(entry.history) => Ok(Adoption::Adopted),
+                    Err(NoAnswer::UnknownRun) if retired.contains(&run) => Ok(Adoption::DeletedHere),
                     Err(NoAnswer::UnknownRun) if scenarios.len() <= 1 => Ok(Adoption::Waiting),
                     Ok(_) | Err(NoAnswer::UnknownRun) => Ok(Adoption::IdTaken),
                     Err(NoAnswer::Deleted) => Ok(Adoption::DeletedHere),
@@ -257,7 +260,7 @@ impl Api {
         };
         if let Some(gained) = self.at_home(adopt).await.map_err(Failure::unsure)? {
             self.context.agent.tell(AgentInput::Gained(gained.into())).await;
-            let left = self.at_home(|home| super::parentage::provenance(home, true)).await;
+            let left = self.at_home(Home::provenance).await;
             self.context.agent.tell(AgentInput::Provenance(left.map_err(Failure::unsure)?)).await;
         }
         Ok(())

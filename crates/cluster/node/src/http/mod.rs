@@ -7,10 +7,11 @@ mod budget;
 mod commands;
 mod drain;
 mod failure;
+mod folders;
+mod generation;
 mod ipc;
 mod leftovers;
 mod metrics;
-mod parentage;
 mod peers;
 mod pieces;
 mod published;
@@ -19,10 +20,12 @@ mod selections;
 mod server;
 mod socket;
 mod stream;
+mod waiting;
 mod watching;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use crate::os::SharedStorage;
 use axum::Router;
@@ -40,11 +43,10 @@ use tidewarp_format::Unreadable;
 use tokio::runtime::Handle as Runtime;
 
 use self::failure::Failure;
-pub(crate) use self::parentage::provenance;
 use self::server::ConnectionHandle;
 pub(crate) use self::server::Server;
 use crate::agent::{Coordination, Handle, Identity};
-use crate::saved::Home;
+use crate::saved::{Generation, Home, Premises};
 use tidewarp_api::CLUSTER_HEADER;
 
 /// What the API is given by its agent.
@@ -53,11 +55,13 @@ pub(crate) struct Context {
     pub agent: Handle,
     pub disk: SharedStorage,
     pub room: crate::os::room::Watch,
-    /// The same disk, unless the agent is a local run's.
+    /// The same disk, unless the agent is a local run's or is waiting.
     pub home: Option<Arc<Home>>,
+    pub premises: Arc<Premises>,
+    pub generation: Generation,
     /// Runs on that disk that were saved in a format which this build does not serve.
     pub unreadable_runs: BTreeMap<RunId, Unreadable>,
-    pub coordination: Coordination,
+    pub coordination: Arc<Coordination>,
     pub credentials: Credentials,
     /// Whether the whole cluster is on this machine's loopback, where the API has no TLS.
     pub local: bool,
@@ -77,6 +81,9 @@ struct Api {
     allowance: allowance::Allowance,
     open_streams: Gauge,
     input_bytes: Counter,
+    awaited: tokio::sync::watch::Sender<waiting::Awaited>,
+    /// Whether most of the first hosts have agreed on its generation.
+    was_confirmed: AtomicBool,
 }
 
 type Shared = State<Arc<Api>>;
@@ -94,6 +101,8 @@ impl Api {
             budget,
             open_streams: Gauge::default(),
             input_bytes: Counter::default(),
+            awaited: Default::default(),
+            was_confirmed: AtomicBool::default(),
             context,
         })
     }
@@ -123,9 +132,9 @@ fn router(api: Arc<Api>) -> Router {
         .route("/allowance", post(allowance::grant))
         .route("/foreign", get(adoption::list))
         .route("/foreign/{from}/adopt", post(adoption::adopt))
-        .route("/disk/origin", get(parentage::origin))
-        .route("/disk/foreign", get(parentage::portions))
-        .route("/disk/ids", get(parentage::used_ids))
+        .route("/disk/origin", get(folders::origin))
+        .route("/disk/foreign", get(folders::portions))
+        .route("/disk/ids", get(folders::used_ids))
         .route("/disk/kinship", get(adoption::kinships))
         .route("/disk/adopt", post(adoption::obey))
         .route("/drain", post(drain::begin).delete(drain::undo))
@@ -133,6 +142,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/metrics", get(metrics::scrape))
         .fallback(async || Failure::not_found("there is no such path"))
         .layer(middleware::from_fn_with_state(api.clone(), answering::blame_full_etcd))
+        .layer(middleware::from_fn_with_state(api.clone(), waiting::hold_back))
         .layer(middleware::from_fn_with_state(api.clone(), answering::count))
         .layer(middleware::from_fn_with_state(api.clone(), demand_own_cluster))
         .layer(middleware::from_fn_with_state(api.clone(), demand_token));
@@ -160,8 +170,10 @@ async fn demand_token(State(api): Shared, request: Request, next: Next) -> Respo
 
 /// A request that names another cluster was meant for an agent that had this address before.
 async fn demand_own_cluster(State(api): Shared, request: Request, next: Next) -> Response {
-    let own = HeaderValue::try_from(api.context.identity.cluster.to_string()).expect("it is hexadecimal");
-    let mut response = if request.headers().get(CLUSTER_HEADER).is_some_and(|named| *named != own) {
+    // Agents name the hosts, since they must ask each other before they know their cluster.
+    let [own, hosts] = [api.context.generation.cluster, api.context.identity.lineup.first_id()]
+        .map(|id| HeaderValue::try_from(id.to_string()).expect("it is hexadecimal"));
+    let mut response = if request.headers().get(CLUSTER_HEADER).is_some_and(|it| *it != own && *it != hosts) {
         Failure::unsure("this agent is of another cluster").into_response()
     } else {
         next.run(request).await

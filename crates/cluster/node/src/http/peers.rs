@@ -22,6 +22,8 @@ use super::{Api, Failure};
 const PASSED_ON: &str = "tidewarp-passed-on";
 const PATIENCE: Duration = Duration::from_secs(3);
 const LONGEST_SILENCE: Duration = Duration::from_secs(30);
+/// For a question about another machine's disk.
+pub(super) const ANSWER_LIMIT: Duration = Duration::from_secs(10);
 /// How long one agent may take before the next is asked as well.
 const HEAD_START: Duration = Duration::from_millis(300);
 /// Short, since a peer that lost its power does not close its end.
@@ -157,6 +159,16 @@ impl Api {
         Err(Failure::unsure(format!("{agent}: {problem}")))
     }
 
+    pub(super) async fn ask_peer<T: serde::de::DeserializeOwned + Send>(
+        &self,
+        machine: &Address,
+        path: &str,
+    ) -> Option<T> {
+        let fetch =
+            self.fetch_from_any(vec![machine.clone()], path, |body| serde_json::from_slice(&body).ok());
+        timeout(ANSWER_LIMIT, fetch).await.ok()?
+    }
+
     /// Gets `path` from the first of these agents whose answer passes `check`.
     pub(super) async fn fetch_from_any<T>(
         &self,
@@ -260,7 +272,7 @@ impl Api {
         let mut request = pool
             .request(original.method.clone(), self.url(agent, path))
             .bearer_auth(self.context.credentials.token().reveal())
-            .header(tidewarp_api::CLUSTER_HEADER, self.context.identity.cluster.to_string())
+            .header(tidewarp_api::CLUSTER_HEADER, self.context.identity.lineup.first_id().to_string())
             .header(PASSED_ON, "true");
         if let Some(content_type) = original.headers.get(header::CONTENT_TYPE) {
             request = request.header(header::CONTENT_TYPE, content_type);

@@ -117,7 +117,7 @@ impl Api {
         let bytes = bytes.ok_or_else(|| Failure::unsure("the cluster has no record yet"))?;
         let record = Record::decode(&bytes).map_err(Failure::unsure)?;
         match record.cluster {
-            _ if self.context.local || record.cluster == Some(self.context.identity.cluster) => Ok(record),
+            _ if self.context.local || record.cluster == Some(self.context.generation.id) => Ok(record),
             Some(owner) => Err(Failure::unsure(UnusableRecord::OfOtherCluster(owner))),
             None => Err(Failure::unsure("the cluster has yet to take over its record")),
         }

@@ -14,9 +14,12 @@ use tokio::sync::Notify;
 use tokio_rustls::TlsAcceptor;
 
 use super::budget::{Connection, Connections};
+use super::generation::Inquiry;
 use super::socket::Socket;
 use super::{Api, Context};
+use crate::agent::Links;
 use crate::os::courtesy;
+use crate::saved::Seat;
 use crate::transport::unauthenticated::Admission;
 
 /// Bounds a request's head, and so what a client without the token can make us hold.
@@ -93,8 +96,13 @@ impl Server {
         self.api.look_for_leftovers().await;
     }
 
-    pub(crate) async fn look_for_parent(self: Arc<Self>) {
-        self.api.look_for_parent().await;
+    /// See [`Inquiry::run`].
+    pub(crate) async fn find_other_seat(self: Arc<Self>, links: Arc<Links>) -> Option<Seat> {
+        Inquiry::new(&self.api, &links).run().await
+    }
+
+    pub(crate) async fn note_record(self: Arc<Self>) {
+        self.api.note_record().await;
     }
 
     pub(crate) async fn serve(&self, socket: TcpStream, admission: Arc<Admission>) -> io::Result<()> {

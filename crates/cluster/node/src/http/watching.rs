@@ -13,13 +13,22 @@ use super::budget::{Size, Source};
 use super::peers::BufferedRequest;
 use super::{Api, Failure, Run, Shared};
 
+const NO_COORDINATOR: &str = "this agent knows no coordinator";
+
 pub(super) async fn health(State(api): Shared) -> Result<&'static str, Failure> {
+    if let Some(awaited) = api.awaited() {
+        return if awaited.is_lasting {
+            Ok("ok, but it waits for other hosts")
+        } else {
+            Err(Failure::unsure(NO_COORDINATOR))
+        };
+    }
     let is_short = api.context.room.borrow().is_some_and(|room| room.is_short());
     let look = move |agent: &Agent| match (agent.is_led(), agent.obstacle()) {
         (true, _) if is_short => Ok("ok, but its disk is nearly full"),
         (true, _) => Ok("ok"),
         (false, Some(obstacle)) => Err(Failure::unsure(obstacle)),
-        (false, None) => Err(Failure::unsure("this agent knows no coordinator")),
+        (false, None) => Err(Failure::unsure(NO_COORDINATOR)),
     };
     api.context.agent.inspect(look).await
 }

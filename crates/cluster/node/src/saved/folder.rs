@@ -9,15 +9,15 @@ use tidewarp_catalog::files;
 use tidewarp_checkpoint::{ClusterId, Lineage, PieceStore, RunId, Tombstones, is_stores_name, run_of};
 use tidewarp_legacy::disk::{Translation, name_parts, translate};
 
-use super::{DataFolder, Volume, half_moved};
+use super::descent::{DELETED_BY, HEIR_OF, deleter};
+use super::{DataFolder, Descent, Generation, Tenant, UsedIds, Volume, half_moved};
 use crate::Bucket;
 use crate::os::SharedStorage;
 
-pub(super) const LABEL: &str = "cluster-";
-pub(super) const HEIR_OF: &str = "heir-of-";
-/// What a cluster had deleted when the folder stopped being its own. On a full disk, the files of its catalog are
-/// renamed to this, followed by a dot and the old name.
-pub(super) const DELETED_BY: &str = "tombstones-of-";
+/// With a generation's id, it names the file that lists its first hosts.
+pub(super) const HOSTS_OF: &str = "hosts-of-";
+/// Likewise an empty file, which says that the generation has had its record in the operator's etcd.
+pub(super) const RECORD_OF: &str = "record-of-";
 
 /// `None` for a folder with no label: a local run's, or one from before folders had any.
 pub type Owner = Option<ClusterId>;
@@ -25,6 +25,7 @@ pub type Owner = Option<ClusterId>;
 pub struct SavedFolder {
     pub storage: SharedStorage,
     pub owner: Owner,
+    pub(super) descent: Option<Descent>,
     pub(super) suffix: String,
     /// Of its files, when it was opened.
     pub(super) names: Vec<String>,
@@ -57,9 +58,29 @@ impl SavedFolder {
         // Runs that cannot be translated now are refused by name, as those of any unknown format are.
         let translation = translate(&storage, &names).ok().flatten().map(Arc::new);
         let storage = translation.clone().map_or(storage, |it| it as SharedStorage);
-        let mut folder = Self { names, storage, owner: None, suffix, translation };
-        folder.owner = folder.marks(LABEL).max();
-        Ok(folder)
+        let descent = Descent::read(&names);
+        Ok(Self {
+            names,
+            storage,
+            owner: descent.as_ref().map(|it| it.latest.cluster),
+            descent,
+            suffix,
+            translation,
+        })
+    }
+
+    pub(super) fn tenant(&self) -> Option<Tenant> {
+        let descent = self.descent.clone()?;
+        let name = Some(format!("{HOSTS_OF}{}", descent.latest.id)).filter(|it| self.names.contains(it));
+        let hosts =
+            name.and_then(|name| PieceStore(&*self.storage).read_checked(&name).ok()).unwrap_or_default();
+        let hosts = String::from_utf8_lossy(&hosts).lines().map(Into::into).collect();
+        Some(Tenant { descent, has_history: self.has_history(), hosts, is_confirmed: false })
+    }
+
+    /// The clusters whose disks its own began with.
+    pub fn forebears(&self) -> impl Iterator<Item = ClusterId> {
+        self.descent.iter().flat_map(Descent::ancestors).filter(|&it| Some(it) != self.owner)
     }
 
     /// Tells it the scenarios of some runs, which it needs to show their parts of format 0. Says whether it has any.
@@ -89,60 +110,57 @@ impl SavedFolder {
     /// What the folder knows that cluster to have deleted.
     pub fn deleted_by(&self, cluster: Owner) -> io::Result<Tombstones> {
         let is_retired = |name: &str| {
-            // A folder loses its label for a moment while its tombstones are set aside.
-            former_owner(name)
-                .is_some_and(|former| cluster == Some(former) || cluster.or(self.owner).is_none())
+            deleter(name).is_some_and(|former| cluster == Some(former) || cluster.or(self.owner).is_none())
         };
         let present =
             if cluster == self.owner { files::read(&*self.storage)? } else { Default::default() }.catalog;
-        // These are read last, since a relabelling moves tombstones there.
         let retired = files::read_where(&*self.storage, is_retired)?.catalog.tombstones();
-        // If the hosts have been changed back, an id may have been used again meanwhile.
+        // An earlier release may have let an id be used again.
         let standing = retired.iter().filter(|it| present.entry(it.run).is_none());
         Ok(standing.chain(present.tombstones().iter()).collect())
     }
 
-    /// Those with an entry or a manifest.
-    pub(super) fn living_runs(&self) -> io::Result<BTreeSet<RunId>> {
-        let (catalog, contents) =
-            (files::read(&*self.storage)?.catalog, PieceStore(&*self.storage).contents()?);
-        let entered = catalog.items().filter_map(|it| Some(it.entry()?.run()));
-        Ok(entered.chain(contents.manifests.into_iter().map(|(run, _)| run)).collect())
+    pub(super) fn used_ids(&self) -> io::Result<UsedIds> {
+        let catalog = files::read(&*self.storage)?.catalog;
+        let retired = files::read_where(&*self.storage, |name| deleter(name).is_some())?.catalog;
+        let saved = self.names.iter().filter(|it| it.ends_with(".manifest")).filter_map(|name| run_of(name));
+        Ok(UsedIds {
+            held: catalog.items().filter_map(|it| Some(it.entry()?.run())).chain(saved).collect(),
+            deleted: catalog.tombstones().iter().map(|it| it.run).collect(),
+            retired: retired.tombstones().iter().map(|it| it.run).collect(),
+        })
     }
 
-    /// The files that tell of the time when the folder was that cluster's.
-    pub(super) fn names_about(&self, former: ClusterId) -> impl Iterator<Item = &String> {
-        let mark = format!("{HEIR_OF}{former}");
-        self.names.iter().filter(move |&name| *name == mark || former_owner(name) == Some(former))
-    }
-
-    /// An object store renames a label in two steps.
-    pub(super) fn remove_parents_label(&self) -> io::Result<()> {
-        let mut stale = self.marks(LABEL).filter(|&it| Some(it) == self.parent());
-        stale.try_for_each(|parent| self.storage.delete(&format!("{LABEL}{parent}")))
+    /// They remain its present owner's when it gets another.
+    pub(super) fn note_deletions(&self, deleted: &Tombstones) -> io::Result<()> {
+        let keep =
+            |owner| PieceStore(&*self.storage).keep_tombstones_in(&format!("{DELETED_BY}{owner}"), deleted);
+        self.owner.map_or(Ok(()), keep)
     }
 
     /// Its owner, and the clusters whose deletions it has kept.
     pub(super) fn clusters_known(&self) -> impl Iterator<Item = Owner> {
-        self.names.iter().filter_map(|name| former_owner(name)).map(Some).chain([self.owner])
+        self.names.iter().filter_map(|name| deleter(name)).map(Some).chain([self.owner])
     }
 
     pub(super) fn parent(&self) -> Option<ClusterId> {
+        self.descent.as_ref().and_then(Descent::parent).or(self.former_id())
+    }
+
+    pub(super) fn former_id(&self) -> Option<ClusterId> {
         self.marks(HEIR_OF).find(|&parent| Some(parent) != self.owner)
     }
 
-    /// Whether its cluster has ever had a run, as far as the folder shows.
-    pub(super) fn has_history(&self) -> bool {
-        let shows_a_run = |it: &String| files::is_catalogs(it) || it.ends_with(".manifest");
-        self.parent().is_some() || self.names.iter().any(shows_a_run)
+    fn has_history(&self) -> bool {
+        self.names.iter().any(|name| shows_a_run(name))
     }
 
-    pub(super) fn is_unused(&self) -> bool {
-        self.owner.is_none() && !self.has_history() && !self.names.iter().any(|name| is_stores_name(name))
-    }
-
-    pub(super) fn mark_names(&self) -> Vec<String> {
-        self.marks(LABEL).map(|it| format!("{LABEL}{it}")).collect()
+    fn is_unused(&self) -> bool {
+        self.owner.is_none()
+            && !self
+                .names
+                .iter()
+                .any(|name| shows_a_run(name) || is_stores_name(name) || tells_of_forebear(name))
     }
 
     pub(super) fn marks<'a>(&'a self, kind: &'a str) -> impl Iterator<Item = ClusterId> + 'a {
@@ -150,28 +168,23 @@ impl SavedFolder {
     }
 }
 
-fn former_owner(name: &str) -> Option<ClusterId> {
-    let rest = name.strip_prefix(DELETED_BY)?;
-    ClusterId::parse(
-        rest.split_once('.').filter(|(_, old)| files::is_catalogs(old)).map_or(rest, |(id, _)| id),
-    )
+pub(super) fn shows_a_run(name: &str) -> bool {
+    files::is_catalogs(name) || name.ends_with(".manifest")
 }
 
-/// The cluster's own folder. If a relabelling was cut short it has two, and the relabelled one counts.
-pub(super) fn folder_of(folders: &[SavedFolder], cluster: ClusterId) -> Option<&SavedFolder> {
-    folders
-        .iter()
-        .filter(|it| it.owner == Some(cluster))
-        .max_by_key(|it| (it.parent().is_some(), it.has_history()))
+pub(super) fn tells_of_forebear(name: &str) -> bool {
+    deleter(name).is_some() || name.strip_prefix(HEIR_OF).and_then(ClusterId::parse).is_some()
 }
 
-/// The suffix of the cluster's own folder, or else of one that nobody uses.
-pub(super) fn suffix_for(folders: &[SavedFolder], cluster: ClusterId) -> String {
+/// The generation that a file of this name tells of.
+pub(super) fn generation_named(name: &str) -> Option<ClusterId> {
+    let noted = [HOSTS_OF, RECORD_OF].into_iter().find_map(|kind| ClusterId::parse(name.strip_prefix(kind)?));
+    noted.or(Generation::parse(name).map(|it| it.id))
+}
+
+pub(super) fn unused_suffix(folders: &[SavedFolder], cluster: ClusterId) -> String {
     let numbered = (2..).map(|number| format!("-{cluster}-{number}"));
     let mut choices = [String::new(), format!("-{cluster}")].into_iter().chain(numbered);
     let is_free = |suffix: &String| folders.iter().all(|it| it.suffix != *suffix || it.is_unused());
-    match folder_of(folders, cluster) {
-        Some(own) => own.suffix.clone(),
-        None => choices.find(is_free).expect("there is no end to them"),
-    }
+    choices.find(is_free).expect("there is no end to them")
 }

@@ -6,7 +6,8 @@ use std::io;
 
 use tidewarp_checkpoint::{ClusterId, HistoryId, Lineage, PieceStore, manifest_name};
 
-use super::folder::{LABEL, suffix_for};
+use super::descent::LABEL;
+use super::folder::unused_suffix;
 use super::{SavedFolder, Volume};
 
 /// `brought-RECORD-from-CLUSTER`: that record's manifests came from there.
@@ -22,7 +23,7 @@ fn shadowed_name(history: HistoryId) -> String {
 
 pub(super) fn origin_of(folder: &SavedFolder, record: Lineage) -> Option<ClusterId> {
     let mut marks = folder.names.iter().filter_map(|name| parse_brought(name));
-    marks.find(|&(of, from)| of == record && Some(from) != folder.parent()).map(|(_, from)| from)
+    marks.find(|&(of, from)| of == record && Some(from) != folder.former_id()).map(|(_, from)| from)
 }
 
 /// It may be cut short at any point, and is then done again.
@@ -49,7 +50,9 @@ pub(super) fn separate(volume: &dyn Volume, folder: &SavedFolder) -> io::Result<
         let Some(origin) = origin.or(last_served.filter(|_| shadow.is_some())) else { continue };
         let pieces = contents.pieces.iter().filter(|it| it.history == history).map(ToString::to_string);
         let files = Vec::from_iter(pieces.chain(manifests.iter().map(|&id| manifest_name(history.run, id))));
-        let suffix = suffix_for(&SavedFolder::all_on(volume)?, origin);
+        let folders = SavedFolder::all_on(volume)?;
+        let theirs = folders.iter().find(|it| it.owner == Some(origin));
+        let suffix = theirs.map_or_else(|| unused_suffix(&folders, origin), |it| it.suffix.clone());
         if suffix != folder.suffix {
             volume.open(&suffix).put(&format!("{LABEL}{origin}"), &[])?;
             volume.link(&folder.suffix, &suffix, &files)?;

@@ -1,21 +1,23 @@
 //! Whose the files on a machine are.
 //!
-//! A machine keeps one folder for each cluster that it has served, and an empty file in the folder names that cluster.
-//! An agent changes only its own cluster's folder, its [`Home`]. Runs get there from another folder in two ways:
+//! A machine keeps one folder for each cluster that it has served. Empty files there give its [`Descent`]: the cluster's
+//! id, which it keeps for life, and a [`Generation`] for each change of its hosts or its etcd. An agent changes only the
+//! folder of the generation that it serves, its [`Home`], and none while it waits to learn which that is.
 //!
-//! - If that cluster was this one under other hosts, its *parent*, the folder is relabelled and becomes the home.
-//! - An operator adopts them. Their files are then linked or copied, and the other folder stays as it was.
-//!
-//! In neither case does the other cluster's deletion become this one's. It only keeps that cluster's own run out,
-//! and a parent's keeps the id from being used again.
+//! - The first hosts' folders decide which generation is served: see [`Verdict`].
+//! - A folder of an earlier generation is the cluster's own, with all its runs and deletions, however late it comes.
+//! - New hosts that lack most of the old ones are an *offshoot*, since the old cluster may be carrying on. Its folders
+//!   join unless they would delete one of the offshoot's runs.
+//! - Any other folder stays as it is. An operator may adopt its runs, which links or copies their files.
 
 #[cfg(test)]
 mod adoption_tests;
+mod descent;
 mod folder;
 mod foreign;
 mod half_moved;
 mod home;
-mod parent;
+mod premises;
 #[cfg(test)]
 mod tests;
 mod unadopted;
@@ -23,12 +25,17 @@ mod uniting;
 #[cfg(test)]
 mod uniting_tests;
 pub(crate) mod unreadable_catalog;
+mod verdict;
+#[cfg(test)]
+mod verdict_tests;
 mod volume;
 mod whereabouts;
 
+pub(crate) use descent::{Descent, Generation};
 pub use folder::{Owner, SavedFolder};
 pub(crate) use foreign::{ForeignCopy, Kinship};
-pub(crate) use home::{Home, Portion, UsedIds};
-pub(crate) use parent::{Origin, Parentage};
+pub(crate) use home::{Home, Portion};
+pub(crate) use premises::{Premises, Seat};
+pub(crate) use verdict::{Tenant, UsedIds, Verdict};
 pub(crate) use volume::{AgentInBucket, DataFolder, Volume};
 pub(crate) use whereabouts::open_volume;

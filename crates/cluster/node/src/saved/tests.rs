@@ -10,7 +10,7 @@ use tidewarp_agent::Saved;
 use tidewarp_catalog::Item;
 use tidewarp_catalog::files::{self, Stored};
 use tidewarp_checkpoint::{
-    ClusterId, HistoryId, PieceId, PieceKind, PieceStore, RunId, Storage, Tombstone, Tombstones,
+    ClusterId, HistoryId, Lineup, PieceId, PieceKind, PieceStore, RunId, Storage, Tombstone, Tombstones,
 };
 
 use super::*;
@@ -75,13 +75,16 @@ impl Volume for Frail<DataFolder> {
     }
 }
 
-pub(super) fn home(data: &Path, cluster: ClusterId) -> Home {
-    Home::open(Box::new(DataFolder(data.into())), cluster).unwrap()
+pub(super) fn seat(cluster: ClusterId) -> Seat {
+    Seat { descent: Descent::first(Lineup(cluster.0)), admitted: BTreeSet::new() }
 }
 
-fn frail_home(data: &Path, is_full: bool, changes: usize) -> Home {
-    let volume = Frail { real: DataFolder(data.into()), is_full, changes_left: Arc::new(changes.into()) };
-    Home::open(Box::new(volume), HERE).unwrap()
+pub(super) fn home(data: &Path, cluster: ClusterId) -> Home {
+    Home::open(Arc::new(DataFolder(data.into())), seat(cluster), &[]).unwrap()
+}
+
+fn frail(data: &Path, is_full: bool, changes: usize) -> Arc<dyn Volume> {
+    Arc::new(Frail { real: DataFolder(data.into()), is_full, changes_left: Arc::new(changes.into()) })
 }
 
 pub(super) fn keep_piece(disk: &dyn Storage, run: u64) {
@@ -126,91 +129,28 @@ fn a_folder_that_is_anothers_or_has_no_label_is_left_as_it_was() {
 }
 
 #[test]
-fn an_inheritance_may_be_cut_short_anywhere_and_brings_no_deletion_even_on_a_full_disk() {
-    for (is_full, changes) in
-        [false, true].into_iter().flat_map(|it| (0..20).map(move |changes| (it, changes)))
-    {
+fn folders_that_join_a_generation_lose_no_run_and_no_deletion_wherever_that_is_cut_short() {
+    let cases = [false, true].into_iter().flat_map(|it| [(it, false), (it, true)]);
+    for ((is_full, is_continued), changes) in cases.flat_map(|it| (0..20).map(move |changes| (it, changes))) {
         let data = tempfile::tempdir().unwrap();
-        let parent = home(data.path(), THERE);
-        [1, 2, 5].into_iter().for_each(|run| keep_piece(&parent, run));
-        keep_deletions(&parent, &[3]);
-        PieceStore(&parent).keep_tombstones_in("tombstones", &tombstones(&[6])).unwrap();
-        parent.put("0000000000000004-2.deleted", b"").unwrap();
-        let own = home(data.path(), HERE);
-        [3, 4].into_iter().for_each(|run| keep_piece(&own, run));
-        keep_deletions(&own, &[5]);
+        let (old, new) = (home(data.path(), THERE), home(data.path(), HERE));
+        keep_piece(&old, 1);
+        keep_deletions(&old, &[3]);
+        old.put("0000000000000004-2.deleted", b"").unwrap();
+        keep_piece(&new, 2);
+        keep_deletions(&new, &[5]);
 
-        frail_home(data.path(), is_full, changes).inherit(THERE, &tombstones(&[2]), &BTreeSet::new()).ok();
-        let again = frail_home(data.path(), is_full, usize::MAX);
-        Saved::recover(&again, &"a".into()).unwrap();
-        again.inherit(THERE, &tombstones(&[2]), &BTreeSet::new()).unwrap();
-
-        let own = home(data.path(), HERE);
-        assert_eq!(runs_on(&own), [1, 3, 4], "{is_full} {changes}");
-        assert_eq!(runs_on(&RealDisk::inside(data.path())), [1, 3, 4]);
-        assert_eq!(deleted(&own), [5]);
-        assert_eq!(own.origin().unwrap().parent, Some(THERE));
-        assert!(
-            own.portions()
-                .unwrap()
-                .iter()
-                .any(|it| it.owner == Some(THERE) && it.deleted.contains(&RunId(3)))
-        );
-    }
-}
-
-#[test]
-fn an_inheritance_that_meets_an_error_is_finished_with_or_without_a_restart_and_hides_no_later_run() {
-    let cases = [ClusterId(1), THERE].into_iter().flat_map(|it| [(it, false), (it, true)]);
-    for ((parent, restarts), changes) in cases.flat_map(|it| (0..20).map(move |changes| (it, changes))) {
-        let data = tempfile::tempdir().unwrap();
-        keep_piece(&home(data.path(), parent), 1);
-        keep_piece(&home(data.path(), HERE), 2);
-        let changes_left = Arc::new(AtomicUsize::new(changes));
-        let volume = Frail {
-            real: DataFolder(data.path().into()),
-            is_full: false,
-            changes_left: changes_left.clone(),
+        let descent = old.descent().then(Lineup(HERE.0), is_continued);
+        let sound = frail(data.path(), false, usize::MAX);
+        let join = |volume| {
+            let admitted = Premises::survey(&sound).unwrap().tenants.into_keys().collect();
+            Home::open(volume, Seat { descent: descent.clone(), admitted }, &["a".into()]).unwrap()
         };
-        let mut own = Home::open(Box::new(volume), HERE).unwrap();
-        own.inherit(parent, &tombstones(&[]), &BTreeSet::new()).ok();
-        changes_left.store(usize::MAX, Relaxed);
-        keep_piece(&own, 3);
-        if restarts {
-            own = home(data.path(), HERE);
-        }
-        own.inherit(parent, &tombstones(&[]), &BTreeSet::new()).unwrap();
-        assert_eq!(runs_on(&own), [1, 2, 3], "{parent} {restarts} {changes}");
-        assert!(!own.list().unwrap().contains(&format!("cluster-{parent}")));
-        assert_eq!(runs_on(&home(data.path(), HERE)), [1, 2, 3]);
+        assert!(runs_on(&join(frail(data.path(), is_full, changes))).contains(&1));
+        let own = join(sound.clone());
+        assert_eq!((runs_on(&own), deleted(&own)), (vec![1, 2], vec![3, 4, 5]), "{is_full} {changes}");
+        assert_eq!(Premises::survey(&sound).unwrap().tenants, [own.tenant(false)].into());
     }
-}
-
-#[test]
-fn an_id_that_an_earlier_release_let_be_used_again_is_not_deleted_by_changing_the_hosts_back() {
-    let (data, none) = (tempfile::tempdir().unwrap(), tombstones(&[]));
-    keep_deletions(&home(data.path(), HERE), &[1, 2]);
-    let between = home(data.path(), THERE);
-    between.inherit(HERE, &none, &BTreeSet::new()).unwrap();
-    assert_eq!(between.used_ids().unwrap().retired, [RunId(1), RunId(2)].into());
-    keep_piece(&between, 1);
-
-    let back = home(data.path(), HERE);
-    back.inherit(THERE, &none, &[RunId(1)].into()).unwrap();
-    assert_eq!((runs_on(&back), deleted(&back)), (vec![1], vec![2]));
-    let third = home(data.path(), ClusterId(0xc));
-    third.inherit(HERE, &none, &BTreeSet::new()).unwrap();
-    assert_eq!(runs_on(&third), [1]);
-}
-
-#[test]
-fn a_folder_that_has_been_relabelled_is_not_taken_for_that_of_the_cluster_in_its_name() {
-    let (data, third) = (tempfile::tempdir().unwrap(), ClusterId(0xc));
-    keep_piece(&home(data.path(), third), 1);
-    keep_piece(&home(data.path(), THERE), 2);
-    home(data.path(), HERE).inherit(THERE, &tombstones(&[]), &BTreeSet::new()).unwrap();
-    keep_piece(&home(data.path(), THERE), 3);
-    assert_eq!([third, HERE, THERE].map(|cluster| runs_on(&home(data.path(), cluster))), [[1], [2], [3]]);
 }
 
 #[test]
@@ -227,42 +167,18 @@ fn a_label_that_vanishes_is_made_again() {
 fn a_users_file_is_no_mark() {
     let data = tempfile::tempdir().unwrap();
     let disk = RealDisk::inside(data.path());
-    for name in ["cluster-1", "heir-of-A", "brought-notes", "brought-7-from-0000000000000001", "my.shadowed"]
-    {
+    for name in [
+        "cluster-1",
+        "heir-of-A",
+        "generation-1-a-b",
+        "hosts-of-mine",
+        "brought-notes",
+        "brought-7-from-0000000000000001",
+        "my.shadowed",
+    ] {
         disk.put(name, b"mine").unwrap();
         let own = home(data.path(), HERE);
         assert_eq!(own.get(name).ok().as_deref(), Some(&b"mine"[..]), "{name}");
-        assert_eq!(own.origin().unwrap().parent, None);
-    }
-}
-
-#[test]
-fn a_parent_needs_most_of_the_first_hosts_and_the_word_of_all() {
-    use Parentage::*;
-    let from = |others: &[_]| Some(Origin { others: others.into(), ..Origin::default() });
-    let (old, new, typo) = (from(&[(THERE, true)]), from(&[]), from(&[(THERE, true), (ClusterId(1), false)]));
-    let (both, established) = (
-        from(&[(THERE, true), (ClusterId(1), true)]),
-        Some(Origin { has_history: true, ..Origin::default() }),
-    );
-    let heir = Some(Origin { parent: Some(THERE), has_history: true, ..Origin::default() });
-    let back = Some(Origin { heir: Some(THERE), ..old.clone().unwrap() });
-    let cases = [
-        ([&old, &old, &new], Parent(THERE)),
-        ([&typo, &typo, &new], Parent(THERE)),
-        ([&heir, &None, &established], Parent(THERE)),
-        ([&back, &back, &established], Parent(THERE)),
-        ([&back, &None, &established], Undecided),
-        ([&back, &established, &established], NoParent),
-        ([&old, &old, &None], Undecided),
-        ([&old, &None, &new], Undecided),
-        ([&None, &None, &new], Undecided),
-        ([&old, &old, &established], NoParent),
-        ([&old, &None, &established], NoParent),
-        ([&old, &new, &new], NoParent),
-        ([&both, &both, &both], NoParent),
-    ];
-    for (hosts, expected) in cases {
-        assert_eq!(Parentage::of(&hosts.map(Clone::clone)), expected, "{hosts:?}");
+        assert_eq!(Descent::read(&own.list().unwrap()), Some(seat(HERE).descent));
     }
 }

@@ -7,15 +7,15 @@ use tidewarp_catalog::files::{self, Stored, is_catalogs};
 use tidewarp_catalog::{Catalog, Item};
 use tidewarp_checkpoint::{PieceId, PieceStore, Storage, StoreError, is_stores_name, run_of};
 
-use super::{SavedFolder, Volume};
+use super::Volume;
+use super::folder::{generation_named, tells_of_forebear};
 
 const PROBE: &str = "tidewarp-uniting";
 
 /// Nothing is removed until the home is known to have all that is intact. It may be cut short at any point, since the
 /// other folder keeps its marks as long as it has any file.
-pub(super) fn unite(volume: &dyn Volume, other: &SavedFolder, home: &SavedFolder) -> io::Result<()> {
-    other.translation.iter().try_for_each(|it| it.apply())?;
-    let (source, target) = (&*volume.open(&other.suffix), &*volume.open(&home.suffix));
+pub(super) fn unite(volume: &dyn Volume, other: &str, home: &str) -> io::Result<()> {
+    let (source, target) = (&*volume.open(other), &*volume.open(home));
     source.put(PROBE, &[])?;
     let present = BTreeSet::from_iter(target.list()?);
     source.delete(PROBE)?;
@@ -23,10 +23,11 @@ pub(super) fn unite(volume: &dyn Volume, other: &SavedFolder, home: &SavedFolder
         return Err(io::Error::other("they are one folder under two names"));
     }
     let mut names = source.list()?;
-    names.retain(|name| is_stores_name(name));
+    let marks = Vec::from_iter(names.iter().filter(|it| generation_named(it).is_some()).cloned());
+    names.retain(|name| is_stores_name(name) || tells_of_forebear(name));
     let (shared, lacking): (Vec<_>, Vec<_>) =
         names.iter().filter(|it| !is_catalogs(it)).cloned().partition(|name| present.contains(name));
-    volume.link(&other.suffix, &home.suffix, &lacking)?;
+    volume.link(other, home, &lacking)?;
     for name in shared.iter().filter(|name| run_of(name).is_some() && read_intact(target, name).is_err()) {
         match read_intact(source, name) {
             Ok(bytes) => target.put(name, &bytes)?,
@@ -35,7 +36,7 @@ pub(super) fn unite(volume: &dyn Volume, other: &SavedFolder, home: &SavedFolder
         }
     }
     add_segment(target, files::read(source)?.catalog)?;
-    names.iter().chain(&other.mark_names()).try_for_each(|name| source.delete(name))
+    names.iter().chain(&marks).try_for_each(|name| source.delete(name))
 }
 
 fn read_intact(folder: &dyn Storage, name: &str) -> Result<bytes::Bytes, StoreError> {

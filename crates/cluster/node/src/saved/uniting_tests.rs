@@ -1,9 +1,10 @@
 use std::fs;
+use std::sync::Arc;
 
 use tidewarp_checkpoint::{FileId, PieceStore, Storage};
 use tidewarp_fixtures::{FINAL, manifest};
 
-use super::tests::{HERE, deleted, home, keep_piece, runs_on, tombstones};
+use super::tests::{HERE, deleted, home, keep_piece, runs_on, seat, tombstones};
 use super::{AgentInBucket, Home};
 use crate::{Bucket, RealDisk};
 
@@ -48,7 +49,7 @@ fn an_ipv6_agent_finds_its_folders_in_a_store_under_either_spelling() {
         let store = tempfile::tempdir().unwrap();
         (0..).zip(names).for_each(|(run, name)| keep_piece(&labelled(store.path().join(name)), run));
         let bucket = Bucket::open(&format!("file://{}", store.path().display())).unwrap();
-        let own = Home::open(Box::new(AgentInBucket(bucket, "[::1]:7400".into())), HERE).unwrap();
+        let own = Home::open(Arc::new(AgentInBucket(bucket, "[::1]:7400".into())), seat(HERE), &[]).unwrap();
         assert_eq!([runs_on(&own).len(), fs::read_dir(&store).unwrap().count()], [names.len(); 2]);
     }
 }

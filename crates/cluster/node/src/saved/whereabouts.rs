@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use tidewarp_checkpoint::{Address, Storage, run_of};
@@ -17,11 +18,11 @@ pub(crate) fn open_volume(
     data: &Path,
     store: Option<&str>,
     address: &Address,
-) -> anyhow::Result<Box<dyn Volume>> {
-    let open = |store: Option<&str>| -> anyhow::Result<Box<dyn Volume>> {
+) -> anyhow::Result<Arc<dyn Volume>> {
+    let open = |store: Option<&str>| -> anyhow::Result<Arc<dyn Volume>> {
         Ok(match store {
-            Some(url) => Box::new(AgentInBucket(Bucket::open(url).context("--store")?, address.clone())),
-            None => Box::new(DataFolder(data.into())),
+            Some(url) => Arc::new(AgentInBucket(Bucket::open(url).context("--store")?, address.clone())),
+            None => Arc::new(DataFolder(data.into())),
         })
     };
     let (volume, folder, note) = (open(store)?, RealDisk::at(data.into()), data.join(NOTE));

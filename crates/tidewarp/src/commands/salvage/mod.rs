@@ -44,6 +44,7 @@ pub struct Options {
 pub fn salvage(options: &Options, models: &Models) -> anyhow::Result<()> {
     let (mut doubts, mut unread_folders) = (Doubts::default(), Doubts::default());
     let mut disks = Disks::open(&options.data, &mut unread_folders)?;
+    disks.pass_over_deleted_runs(options.run, &mut unread_folders);
     let manifests = disks.manifests(options.run, &mut doubts, &unread_folders)?;
     let manifest = &manifests[0];
     disks.learn(manifest.history())?;
@@ -214,7 +215,6 @@ impl Disks {
         if disks.0.is_empty() && failures > 0 {
             return Err(Exit::BadInput.because("none of the data folders can be read"));
         }
-        disks.pass_over_deleted_runs(doubts);
         Ok(disks)
     }
 
@@ -229,16 +229,23 @@ impl Disks {
     }
 
     /// A disk may have missed a deletion, so each holds for all the folders of its cluster. One with no label may be any's.
-    fn pass_over_deleted_runs(&mut self, doubts: &mut Doubts) {
+    /// An offshoot's holds for its forebears' folders too, unless the run is `named`, since they may have carried on.
+    fn pass_over_deleted_runs(&mut self, named: Option<RunId>, doubts: &mut Doubts) {
         let (mut owners, mut deleted) = (BTreeSet::new(), BTreeSet::new());
         for (folder, contents) in &self.0 {
             owners.extend(contents.manifests.iter().map(|(_, id)| folder.owner_of(id.epoch.lineage)));
-            owners.insert(folder.owner);
+            owners.extend(folder.forebears().map(Some).chain([folder.owner]));
         }
         for (folder, _) in &self.0 {
             for &owner in &owners {
                 match folder.deleted_by(owner) {
-                    Ok(runs) => deleted.extend(runs.iter().flat_map(|it| [(owner, it.run), (None, it.run)])),
+                    Ok(runs) => {
+                        for run in runs.iter().map(|it| it.run) {
+                            let forebears =
+                                folder.forebears().filter(|_| owner == folder.owner && named != Some(run));
+                            deleted.extend(forebears.map(Some).chain([owner, None]).map(|of| (of, run)));
+                        }
+                    }
                     Err(error) => _ = doubts.0.insert("a catalog".into(), error.into()),
                 }
             }

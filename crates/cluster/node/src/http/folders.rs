@@ -1,0 +1,67 @@
+//! What agents ask each other about the folders on their disks.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::atomic::Ordering::SeqCst;
+
+use axum::Json;
+use axum::extract::State;
+use tidewarp_checkpoint::{Address, ClusterId};
+
+use super::budget::DiskJob;
+use super::{Api, Failure, Shared};
+use crate::saved::{Home, Portion, Tenant, UsedIds};
+
+pub(super) async fn origin(State(api): Shared) -> Json<Vec<Tenant>> {
+    Json(api.origin())
+}
+
+pub(super) async fn portions(State(api): Shared) -> Result<Json<Vec<Portion>>, Failure> {
+    api.at_home(Home::portions).await.map(Json).map_err(Failure::unsure)
+}
+
+pub(super) async fn used_ids(State(api): Shared) -> Result<Json<Vec<(ClusterId, UsedIds)>>, Failure> {
+    api.used_ids().await.map(Json).map_err(Failure::unsure)
+}
+
+impl Api {
+    /// It asks nothing of the disk, which may hang.
+    pub(super) fn tenants(&self) -> BTreeMap<String, Tenant> {
+        let mut tenants = self.context.premises.tenants.clone();
+        tenants.extend(self.context.home.as_ref().map(|home| home.tenant(self.was_confirmed.load(SeqCst))));
+        tenants
+    }
+
+    pub(super) fn origin(&self) -> Vec<Tenant> {
+        self.tenants().into_values().collect()
+    }
+
+    pub(super) async fn used_ids(&self) -> io::Result<Vec<(ClusterId, UsedIds)>> {
+        let premises = self.context.premises.clone();
+        self.survey(move || premises.used_ids()).await
+    }
+
+    pub(super) async fn portions_of(&self, machine: &Address) -> Result<Vec<Portion>, String> {
+        let portions = match *machine == self.context.identity.address {
+            true => self.at_home(Home::portions).await.ok(),
+            false => self.ask_peer(machine, "/disk/foreign").await,
+        };
+        portions.ok_or_else(|| format!("{machine} does not say what it holds of other clusters"))
+    }
+
+    pub(super) async fn at_home<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Home) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let home =
+            self.context.home.clone().ok_or_else(|| io::Error::other("these disks serve no cluster"))?;
+        self.survey(move || work(&home)).await
+    }
+
+    pub(super) async fn survey<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        self.budget.disk.run(DiskJob::Survey, work).await?
+    }
+}

@@ -1,0 +1,235 @@
+//! Finds out from the first hosts which generation this agent is to serve. See [`crate::saved`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use tidewarp_agent::{Agent, AgentInput};
+use tidewarp_checkpoint::{Address, ClusterId};
+use tidewarp_messages::Message;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Api;
+use crate::agent::Links;
+use crate::saved::{Descent, Home, Premises, Seat, Tenant, UsedIds, Verdict};
+
+const SHORT_PAUSE: Duration = Duration::from_millis(50);
+const LONG_PAUSE: Duration = Duration::from_secs(2);
+const FIRST_ANSWER_LIMIT: Duration = Duration::from_secs(2);
+/// How long an offshoot waits for the old hosts to tell what they have deleted.
+const GRACE: Duration = Duration::from_secs(3);
+/// Agents that are started together take less than this to hear each other.
+const BRIEF_WAIT: Duration = Duration::from_secs(1);
+const DISPUTE_INTERVAL: Duration = Duration::from_secs(10);
+const MOST_ASKED_AT_ONCE: usize = 16;
+
+type Origins = Vec<Option<Vec<Tenant>>>;
+
+pub(super) struct Inquiry<'a> {
+    api: &'a Api,
+    links: &'a Arc<Links>,
+    premises: &'a Arc<Premises>,
+    home: Option<&'a Arc<Home>>,
+    began: Instant,
+    was_confirmed: bool,
+    grace_ends: Option<Instant>,
+    disputed_at: Option<Instant>,
+}
+
+impl<'a> Inquiry<'a> {
+    pub(super) fn new(api: &'a Api, links: &'a Arc<Links>) -> Self {
+        let (premises, home, began) = (&api.context.premises, api.context.home.as_ref(), Instant::now());
+        Self { api, links, premises, home, began, was_confirmed: false, grace_ends: None, disputed_at: None }
+    }
+
+    /// Ends when the agent is to serve something else, or with `None` if it is to stop serving and wait.
+    pub(super) async fn run(mut self) -> Option<Seat> {
+        let (api, identity) = (self.api, &self.api.context.identity);
+        let (mut callers, mut last) = (self.links.callers(), vec![None; identity.first_hosts().len()]);
+        let (mut pause, mut limit) = (SHORT_PAUSE, FIRST_ANSWER_LIMIT);
+        loop {
+            let known = callers.borrow_and_update().clone();
+            let witnesses = self.witnesses(&known);
+            let (hosts, others) =
+                tokio::join!(self.origins(identity.first_hosts(), limit), self.origins(&witnesses, limit));
+            let asked = identity.first_hosts().iter().chain(&witnesses).zip(hosts.iter().chain(&others));
+            let heard = Vec::from_iter(asked.filter(|it| it.1.is_some()).map(|it| it.0.clone()));
+            // An old disk elsewhere must not keep the hosts from becoming another cluster's.
+            let later = others.into_iter().flatten().flatten().filter(|it| it.descent.latest.number > 0);
+            let later = later.filter(|it| identity.lineup.has(it.descent.latest.id));
+            let verdict = Verdict::of(identity.lineup, &hosts, &Vec::from_iter(later.chain(api.origin())));
+            let hears_most = 2 * hosts.iter().flatten().count() > hosts.len();
+            let is_agreed = matches!(&verdict, Verdict::Serve(it) if self.serves(it));
+            match &verdict {
+                Verdict::Serve(descent) => match self.admit(descent, &heard).await {
+                    Some(mut admitted) if !is_agreed || !admitted.is_empty() => {
+                        let is_kept =
+                            |it: &String| is_agreed && self.home.is_some_and(|home| home.has_admitted(it));
+                        admitted.extend(api.tenants().into_keys().filter(is_kept));
+                        return Some(Seat { descent: descent.clone(), admitted });
+                    }
+                    _ => {}
+                },
+                _ if self.home.is_some_and(|home| !self.was_confirmed || !home.has_history()) => return None,
+                Verdict::Succeed(last) => {
+                    if let Some(seat) = self.succeed(last, &known).await {
+                        return Some(seat);
+                    }
+                }
+                Verdict::Wait => {}
+            }
+            let unheard = identity.first_hosts().iter().filter(|it| !heard.contains(it)).cloned();
+            let is_lasting = hears_most && verdict == Verdict::Wait && self.began.elapsed() >= BRIEF_WAIT;
+            api.awaited.send_replace(super::waiting::Awaited { hosts: unheard.collect(), is_lasting });
+            self.confirm(is_agreed && hears_most).await;
+            self.hail_strangers(&hosts, &last);
+            pause = if hosts == last { LONG_PAUSE.min(pause * 5 / 4) } else { SHORT_PAUSE };
+            (last, limit) = (hosts, super::peers::ANSWER_LIMIT.min(2 * limit));
+
+            // A cluster at rest asks nothing.
+            let is_settled = is_agreed && hears_most && self.disputed_at.is_none();
+            sleep(SHORT_PAUSE).await;
+            while timeout(if is_settled { LONG_PAUSE } else { pause }, callers.changed()).await.is_err()
+                && is_settled
+                && api.context.agent.inspect(Agent::is_led).await
+            {}
+        }
+    }
+
+    fn serves(&self, descent: &Descent) -> bool {
+        self.home.is_some_and(|home| home.descent().latest.id == descent.latest.id)
+    }
+
+    /// A machine for each other generation that has called, since the first hosts may all be dead or have new disks.
+    fn witnesses(&self, callers: &BTreeMap<Address, ClusterId>) -> Vec<Address> {
+        let identity = &self.api.context.identity;
+        let known =
+            [identity.lineup.first_id(), identity.lineup.id_while_waiting(), self.api.context.generation.id];
+        let others = callers
+            .iter()
+            .filter(|(machine, id)| !known.contains(id) && !identity.first_hosts().contains(machine));
+        BTreeMap::from_iter(others.map(|(machine, id)| (id, machine.clone()))).into_values().collect()
+    }
+
+    async fn origins(&self, machines: &[Address], limit: Duration) -> Origins {
+        let ask = |machine: Address| async move {
+            match machine == self.api.context.identity.address {
+                true => Some(self.api.origin()),
+                false => timeout(limit, self.api.ask_peer(&machine, "/disk/origin")).await.ok().flatten(),
+            }
+        };
+        join_all(machines.iter().cloned().map(ask)).await
+    }
+
+    /// The greeting is refused, and makes that host ask again.
+    fn hail_strangers(&self, hosts: &Origins, before: &Origins) {
+        let identity = &self.api.context.identity;
+        for ((host, origin), before) in identity.first_hosts().iter().zip(hosts).zip(before) {
+            let is_stranger = origin.as_ref().is_some_and(|it| !it.iter().any(|it| self.serves(&it.descent)));
+            if is_stranger && origin != before && *host != identity.address {
+                self.links.send(host, Message::Hail);
+            }
+        }
+    }
+
+    async fn confirm(&mut self, is_confirmed: bool) {
+        let Some(home) = self.home else { return };
+        self.was_confirmed |= is_confirmed;
+        self.api.was_confirmed.store(self.was_confirmed, SeqCst);
+        let mut title = home.title();
+        (title.is_confirmed, title.may_be_outdated) =
+            (is_confirmed, title.may_be_outdated && !self.was_confirmed);
+        self.api.context.agent.tell(AgentInput::Title(title)).await;
+    }
+
+    /// The folders that are to join this generation, and have not. `None` if that cannot be told yet.
+    async fn admit(&mut self, served: &Descent, heard: &[Address]) -> Option<BTreeSet<String>> {
+        let (lineup, home) = (self.api.context.identity.lineup, self.home.filter(|_| self.serves(served)));
+        let mut folders = self.api.tenants();
+        folders.retain(|suffix, _| home.is_none_or(|home| !home.has_admitted(suffix)));
+        let (own, mut akin): (Vec<_>, Vec<_>) =
+            folders.into_iter().partition(|it| it.1.belongs_to(served, lineup));
+        let mut admitted = BTreeSet::from_iter(own.into_iter().map(|(suffix, _)| suffix));
+        akin.retain(|(_, it)| it.is_akin_to(served, lineup));
+        if akin.is_empty()
+            || (home.is_some() && self.disputed_at.is_some_and(|it| it.elapsed() < DISPUTE_INTERVAL))
+        {
+            return Some(admitted);
+        }
+        let is_news = self.disputed_at.replace(Instant::now()).is_none();
+        let (theirs, answered) = self.used_ids(heard.to_vec(), &[served.latest.id]).await;
+        for (suffix, folder) in akin {
+            let here = vec![self.api.context.identity.address.clone()];
+            let (own, read) = self.used_ids(here, &[folder.descent.latest.id]).await;
+            (answered.len() == heard.len() && !read.is_empty()).then_some(())?;
+            match folder.dispute(&own, served, &theirs) {
+                None => _ = admitted.insert(suffix),
+                Some(run) if is_news => tracing::warn!(
+                    "`saved{suffix}` and this cluster differ on whether run {run} was deleted, and may have been running \
+                     apart. That folder is left untouched; `tidewarp adopt` takes in its other runs"
+                ),
+                Some(_) => {}
+            }
+        }
+        Some(admitted)
+    }
+
+    /// An offshoot takes no deletion from a disk that comes later, so it first gathers those in reach.
+    async fn succeed(&mut self, last: &Tenant, callers: &BTreeMap<Address, ClusterId>) -> Option<Seat> {
+        let identity = &self.api.context.identity;
+        let (first, old) = (identity.first_hosts(), last.descent.latest.id);
+        let own = self.premises.tenants.iter().find(|(_, it)| it.descent.latest.id == old);
+        let suffix = own.filter(|_| first.contains(&identity.address))?.0.clone();
+        let descent = last.heir(identity.lineup, first);
+        if !descent.continues(&last.descent) {
+            let machines =
+                BTreeSet::from_iter(first.iter().chain(&last.hosts).chain(callers.keys()).cloned());
+            let is_early = Instant::now() < *self.grace_ends.get_or_insert(Instant::now() + GRACE);
+            let (ids, answered) = self.used_ids(Vec::from_iter(machines), &[old, descent.latest.id]).await;
+            let mut awaited = first.iter().chain(last.hosts.iter().filter(|_| is_early));
+            awaited.all(|host| answered.contains(host)).then_some(())?;
+            let (premises, suffix) = (self.premises.clone(), suffix.clone());
+            let settled = self.api.survey(move || premises.settle(&suffix, &ids.deleted)).await;
+            settled
+                .inspect_err(
+                    |error| tracing::warn!(%error, "cannot take over what the earlier hosts had saved"),
+                )
+                .ok()?;
+        }
+        let others =
+            self.api.tenants().into_iter().filter(|(_, it)| it.belongs_to(&descent, identity.lineup));
+        Some(Seat { admitted: others.map(|(suffix, _)| suffix).chain([suffix]).collect(), descent })
+    }
+
+    /// In the folders of these generations, with the machines that have answered.
+    async fn used_ids(&self, machines: Vec<Address>, generations: &[ClusterId]) -> (UsedIds, Vec<Address>) {
+        let ask = |machine: Address| async move {
+            let answer = match machine == self.api.context.identity.address {
+                true => self.api.used_ids().await.ok(),
+                false => self.api.ask_peer(&machine, "/disk/ids").await,
+            };
+            Some((answer?, machine))
+        };
+        let mut answers = stream::iter(machines).map(ask).buffer_unordered(MOST_ASKED_AT_ONCE);
+        let (mut all, mut answered) = (UsedIds::default(), Vec::new());
+        while let Some(answer) = answers.next().await {
+            let Some((folders, machine)) = answer else { continue };
+            folders.iter().filter(|(id, _)| generations.contains(id)).for_each(|(_, ids)| all.add(ids));
+            answered.push(machine);
+        }
+        (all, answered)
+    }
+}
+
+impl Api {
+    /// See [`Home::note_record`].
+    pub(super) async fn note_record(&self) {
+        while !self.context.agent.inspect(Agent::is_led).await {
+            sleep(2 * SHORT_PAUSE).await;
+        }
+        self.at_home(Home::note_record).await.ok();
+    }
+}

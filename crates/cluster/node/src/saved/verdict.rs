@@ -1,0 +1,140 @@
+//! Which generation a list of hosts serves, and which folders are its own. These are pure functions of what disks hold.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tidewarp_checkpoint::{Address, Lineup, RunId};
+
+use super::Descent;
+
+/// One folder that has a label.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Tenant {
+    pub descent: Descent,
+    /// Whether it shows any run, kept or deleted.
+    pub has_history: bool,
+    /// The first hosts of its latest generation. Earlier releases noted none.
+    pub hosts: Vec<Address>,
+    /// Whether its agent serves it, with the word of most of the first hosts.
+    pub is_confirmed: bool,
+}
+
+impl Tenant {
+    /// An agent with an empty disk makes such a folder before it has heard anyone.
+    fn is_blank(&self, lineup: Lineup) -> bool {
+        !self.has_history && self.descent == Descent::first(lineup)
+    }
+
+    /// The next generation. If it has most of this one's first hosts, this one cannot be going on elsewhere.
+    pub(crate) fn heir(&self, lineup: Lineup, first_hosts: &[Address]) -> Descent {
+        let kept = self.hosts.iter().filter(|host| first_hosts.contains(host)).count();
+        self.descent.then(lineup, 2 * kept > self.hosts.len())
+    }
+
+    /// Whether it is part of that generation, whatever either has deleted.
+    pub(crate) fn belongs_to(&self, served: &Descent, lineup: Lineup) -> bool {
+        let own = &self.descent;
+        own.latest.id == served.latest.id
+            || self.is_blank(lineup)
+            || served.continues(own)
+            || (own.continues(served) && lineup.has(own.latest.id))
+    }
+
+    /// Whether it may be part of that generation, or else of a cluster that has been running apart.
+    pub(crate) fn is_akin_to(&self, served: &Descent, lineup: Lineup) -> bool {
+        served.follows(&self.descent) || lineup.has(self.descent.latest.id)
+    }
+
+    /// A run that one side has deleted and the other may mean to keep. A folder that is akin joins if there is none.
+    pub(crate) fn dispute(&self, own: &UsedIds, served: &Descent, theirs: &UsedIds) -> Option<RunId> {
+        let is_disputed = |run: &RunId| match served.follows(&self.descent) {
+            true => served.was_formerly(&self.descent) && theirs.retired.contains(run),
+            false => theirs.deleted.contains(run),
+        };
+        own.living().find(is_disputed).or_else(|| theirs.living().find(|run| own.deleted.contains(run)))
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct UsedIds {
+    /// Those with an entry or a manifest.
+    pub held: BTreeSet<RunId>,
+    pub deleted: BTreeSet<RunId>,
+    /// Those that the cluster's forebears had deleted.
+    pub retired: BTreeSet<RunId>,
+}
+
+impl UsedIds {
+    pub(crate) fn add(&mut self, other: &Self) {
+        self.held.extend(&other.held);
+        self.deleted.extend(&other.deleted);
+        self.retired.extend(&other.retired);
+    }
+
+    pub(super) fn living(&self) -> impl Iterator<Item = RunId> {
+        self.held.difference(&self.deleted).copied()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Verdict {
+    Serve(Descent),
+    /// The hosts have changed, and one of them that has such a folder is to begin its next generation.
+    Succeed(Tenant),
+    /// A host that is unheard may decide it.
+    Wait,
+}
+
+impl Verdict {
+    /// `hosts` has the folders of each of the first hosts that is heard. `elsewhere` are some of other machines.
+    pub(crate) fn of(lineup: Lineup, hosts: &[Option<Vec<Tenant>>], elsewhere: &[Tenant]) -> Self {
+        let tells = |it: &&Tenant| !it.is_blank(lineup);
+        let is_present = |it: &Tenant| lineup.has(it.descent.latest.id);
+        let heard = Vec::from_iter(hosts.iter().flatten().map(|it| Vec::from_iter(it.iter().filter(tells))));
+        let (unheard, is_most) = (hosts.len() - heard.len(), |count| 2 * count > hosts.len());
+        let witnesses = elsewhere.iter().filter(tells).filter(|it| is_present(it));
+        let all = without(heard.iter().flatten().copied().chain(witnesses).collect(), Descent::continues);
+        let (present, mut rivals): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| is_present(it));
+
+        let holds = |folders: &[&Tenant], of: &Tenant| {
+            folders
+                .iter()
+                .any(|it| it.descent.latest.id == of.descent.latest.id || of.descent.continues(&it.descent))
+        };
+        let incumbent = without(present, Descent::follows).into_iter().max_by_key(|it| {
+            let (holders, latest) =
+                (heard.iter().filter(|folders| holds(folders, it)).count(), it.descent.latest);
+            (holders > 0, latest.number > 0, holders, latest, it.descent.ancestors().count())
+        });
+        rivals.retain(|rival| {
+            let is_loyal = |folders: &[&Tenant]| incumbent.is_some_and(|it| holds(folders, it));
+            // Where a cluster has been before, an empty disk is one of its own.
+            let backs = |folders: &&Vec<&Tenant>| {
+                (holds(folders, rival) && !is_loyal(folders))
+                    || (folders.is_empty() && rival.descent.has_had(lineup))
+            };
+            let overrules =
+                |it: &Tenant| rival.descent.follows(&it.descent) && !(it.is_confirmed && unheard > 0);
+            is_most(heard.iter().filter(backs).count() + unheard) && incumbent.is_none_or(overrules)
+        });
+        // A mistyped list of hosts leaves folders too, but no history.
+        let has_runs_at_stake = rivals.iter().any(|it| it.has_history);
+        rivals.retain(|it| it.has_history == has_runs_at_stake);
+        let rivals = without(rivals, Descent::follows);
+        let is_sole = |one: &&&Tenant| rivals.iter().all(|it| it.descent.latest.id == one.descent.latest.id);
+        let knows_too_little =
+            incumbent.is_none() && is_most(unheard) && elsewhere.iter().any(|it| it.has_history);
+        match rivals.iter().max_by_key(|it| (it.hosts.len(), it.descent.ancestors().count())).filter(is_sole)
+        {
+            Some(&rival) if unheard == 0 => Self::Succeed(rival.clone()),
+            _ if (has_runs_at_stake && unheard > 0) || knows_too_little => Self::Wait,
+            _ => Self::Serve(incumbent.map_or(Descent::first(lineup), |it| it.descent.clone())),
+        }
+    }
+}
+
+fn without(all: Vec<&Tenant>, outdates: fn(&Descent, &Descent) -> bool) -> Vec<&Tenant> {
+    let is_outdated =
+        |old: &Descent| all.iter().any(|it| outdates(&it.descent, old) && !outdates(old, &it.descent));
+    all.iter().copied().filter(|it| !is_outdated(&it.descent)).collect()
+}

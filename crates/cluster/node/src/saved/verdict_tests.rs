@@ -1,0 +1,154 @@
+use tidewarp_checkpoint::{Address, Lineup, RunId};
+use tidewarp_model::hash::mix;
+
+use super::{Descent, Tenant, UsedIds, Verdict};
+
+const PRESENT: Lineup = Lineup(1 << 32);
+const FORMER: Lineup = Lineup(2 << 32);
+const MISTYPED: Lineup = Lineup(3 << 32);
+
+fn tenant(descent: Descent, has_history: bool) -> Tenant {
+    Tenant { descent, has_history, hosts: Vec::new(), is_confirmed: false }
+}
+
+fn verdict(hosts: &[Option<&[&Tenant]>]) -> Verdict {
+    let hosts = hosts.iter().map(|host| host.map(|folders| folders.iter().copied().cloned().collect()));
+    Verdict::of(PRESENT, &Vec::from_iter(hosts), &[])
+}
+
+#[test]
+fn other_hosts_disks_are_taken_over_if_most_are_of_one_cluster_and_all_are_heard() {
+    let [own, old, third] = [PRESENT, FORMER, MISTYPED].map(|it| tenant(Descent::first(it), true));
+    let typo = tenant(Descent::first(MISTYPED), false);
+    let heir = tenant(old.descent.then(PRESENT, false), true);
+    let [away, offshoot] = [true, false].map(|it| tenant(own.descent.then(FORMER, it), true));
+    let confirmed = Tenant { is_confirmed: true, ..own.clone() };
+    let (serve, succeed) =
+        (|it: &Tenant| Verdict::Serve(it.descent.clone()), |it: &Tenant| Verdict::Succeed(it.clone()));
+
+    assert_eq!(verdict(&[Some(&[&old]), Some(&[&old]), Some(&[])]), succeed(&old));
+    assert_eq!(verdict(&[Some(&[&old, &typo]), Some(&[&old, &typo]), Some(&[])]), succeed(&old));
+    assert_eq!(verdict(&[Some(&[&old]), Some(&[&old]), None]), Verdict::Wait);
+    assert_eq!(verdict(&[Some(&[&old]), Some(&[]), None]), Verdict::Wait);
+    assert_eq!(verdict(&[Some(&[&heir]), None, Some(&[&own])]), serve(&heir));
+    assert_eq!(verdict(&[Some(&[&old]), Some(&[&old]), Some(&[&own])]), serve(&own));
+    assert_eq!(verdict(&[Some(&[&old]), None, Some(&[&own])]), serve(&own));
+    assert_eq!(verdict(&[Some(&[&old]), Some(&[]), Some(&[])]), serve(&own));
+    assert_eq!(verdict(&[Some(&[&old, &third]), Some(&[&old, &third])]), serve(&own));
+    assert_eq!(verdict(&[Some(&[]), None, None]), serve(&own));
+
+    assert_eq!(verdict(&[Some(&[&away]), Some(&[&own]), Some(&[&own])]), succeed(&away));
+    assert_eq!(verdict(&[Some(&[&away]), Some(&[])]), succeed(&away));
+    assert_eq!(verdict(&[Some(&[&offshoot]), Some(&[&offshoot]), Some(&[&own])]), succeed(&offshoot));
+    assert_eq!(verdict(&[Some(&[&offshoot]), Some(&[&own]), Some(&[&own])]), serve(&own));
+    assert_eq!(verdict(&[Some(&[&offshoot]), None, Some(&[&own])]), Verdict::Wait);
+    assert_eq!(verdict(&[Some(&[&offshoot]), None, Some(&[&confirmed])]), serve(&own));
+    assert_eq!(verdict(&[Some(&[&offshoot, &own]), None, None]), serve(&own));
+}
+
+#[test]
+fn a_late_disk_neither_deletes_nor_revives_a_run_whose_id_an_earlier_release_had_freed() {
+    let ids = |held: &[u64], deleted: &[u64], retired: &[u64]| {
+        let [held, deleted, retired] =
+            [held, deleted, retired].map(|it| it.iter().copied().map(RunId).collect());
+        UsedIds { held, deleted, retired }
+    };
+    let (own, former) = (PRESENT.first_id(), FORMER.first_id());
+    let names = [format!("cluster-{own}"), format!("cluster-{former}"), format!("heir-of-{former}")];
+    let (served, late) = (Descent::read(&names).unwrap(), tenant(Descent::first(FORMER), true));
+    assert_eq!(served.latest.cluster, own);
+    assert!(late.is_akin_to(&served, PRESENT) && !late.belongs_to(&served, PRESENT));
+    let cluster = ids(&[1, 3], &[], &[1, 2]);
+    let disks = [ids(&[3], &[1], &[]), ids(&[2, 3], &[], &[]), ids(&[3], &[2], &[])];
+    assert_eq!(
+        disks.map(|disk| late.dispute(&disk, &served, &cluster)),
+        [Some(RunId(1)), Some(RunId(2)), None]
+    );
+}
+
+struct Site {
+    disks: Vec<Vec<Tenant>>,
+    draws: u64,
+}
+
+impl Site {
+    fn draw(&mut self, below: usize) -> usize {
+        self.draws += 1;
+        mix(self.draws) as usize % below
+    }
+
+    fn shuffled(&mut self) -> Vec<usize> {
+        let mut machines = Vec::from_iter(0..self.disks.len());
+        machines.sort_by_cached_key(|_| self.draw(1 << 20));
+        machines
+    }
+
+    /// The machine hears some hosts, and acts on its verdict.
+    fn inquire(&mut self, machine: usize, hosts: &[usize], heard: &[usize]) {
+        let addresses = Vec::from_iter(hosts.iter().map(|it| Address::from(it.to_string())));
+        let lineup = Lineup::of(&addresses, None);
+        let origins =
+            hosts.iter().map(|it| (*it == machine || heard.contains(it)).then(|| self.disks[*it].clone()));
+        let (origins, disk) = (Vec::from_iter(origins), &mut self.disks[machine]);
+        let descent = match Verdict::of(lineup, &origins, disk) {
+            Verdict::Serve(descent) => descent,
+            Verdict::Succeed(last)
+                if hosts.contains(&machine) && disk.iter().any(|it| it.descent == last.descent) =>
+            {
+                last.heir(lineup, &addresses)
+            }
+            _ => return,
+        };
+        let own = Vec::from_iter(disk.extract_if(.., |it| it.belongs_to(&descent, lineup)));
+        disk.push(Tenant { hosts: addresses, ..tenant(descent, own.iter().any(|it| it.has_history)) });
+    }
+
+    /// One at a time, and each hears only some of the others at first.
+    fn start(&mut self, up: &[usize], hosts: &[usize]) {
+        for started in (1..=up.len()).flat_map(|it| [it; 3]) {
+            let heard = Vec::from_iter(up[..started].iter().copied().filter(|_| self.draw(3) > 0));
+            let machine = up[self.draw(started)];
+            self.inquire(machine, hosts, &heard);
+        }
+        up.repeat(2).into_iter().for_each(|machine| self.inquire(machine, hosts, up));
+        up.iter().for_each(|&machine| self.disks[machine][0].has_history = true);
+    }
+}
+
+#[test]
+fn a_cluster_keeps_its_id_and_every_disk_through_changes_absences_and_erasures_in_any_order_of_starting() {
+    for seed in 0..3000 {
+        let mut site = Site { disks: vec![Vec::new(); 8], draws: seed << 32 };
+        let mut lists = vec![vec![0, 1, 2]];
+        site.start(&[0, 1, 2, 3, 4], &lists[0]);
+        let cluster = site.disks[0][0].descent.latest.cluster;
+        for _ in 0..25 {
+            let hosts = match site.draw(3) {
+                0 => lists[site.draw(lists.len())].clone(),
+                _ => site.shuffled()[..=site.draw(5)].into(),
+            };
+            let (old, erased) = (lists.last().unwrap(), site.draw(24));
+            let with_disks = hosts.iter().filter(|&&it| it != erased && !site.disks[it].is_empty());
+            if 2 * with_disks.clone().filter(|it| old.contains(it)).count() <= old.len()
+                || 2 * with_disks.count() <= hosts.len()
+            {
+                continue;
+            }
+            site.disks.get_mut(erased).map(Vec::clear);
+            let up = Vec::from_iter(
+                site.shuffled().into_iter().filter(|it| hosts.contains(it) || site.draw(2) == 0),
+            );
+            site.start(&up, &hosts);
+            let served = site.disks[hosts[0]][0].clone();
+            assert_eq!(served.descent.latest.cluster, cluster, "seed {seed}");
+            assert!(
+                Lineup::of(&served.hosts, None).has(served.descent.latest.id)
+                    && served.hosts.len() == hosts.len()
+            );
+            up.iter().for_each(|&it| {
+                assert_eq!(site.disks[it], std::slice::from_ref(&served), "seed {seed}: {lists:?} {hosts:?}")
+            });
+            lists.push(hosts);
+        }
+    }
+}
