@@ -178,7 +178,9 @@ async fn demand_own_cluster(State(api): Shared, request: Request, next: Next) ->
     } else {
         next.run(request).await
     };
-    response.headers_mut().insert(CLUSTER_HEADER, own);
+    if api.awaited().is_none() {
+        response.headers_mut().insert(CLUSTER_HEADER, own);
+    }
     response
 }
 
