@@ -208,3 +208,16 @@ fn a_record_that_was_left_in_an_operators_etcd_is_not_believed_on_the_return() {
         assert_eq!([KEPT, RUN].map(|run| status_of(&cluster, run)), [200, 404]);
     }
 }
+
+#[test]
+fn a_run_that_is_submitted_while_a_host_is_late_joins_the_earlier_ones() {
+    let (mut cluster, id) = after_a_missed_deletion();
+    cluster.api.addresses.swap(0, 1);
+    (0..2).for_each(|machine| cluster.boot(machine));
+    finish(&cluster, OTHER);
+    cluster.boot(2);
+    assert_eq!([KEPT, RUN].map(|run| status_of(&cluster, run)), [200, 404]);
+    assert_eq!(status_of(&cluster, OTHER), 200);
+    [KEPT, OTHER].iter().for_each(|run| assert_serves_all_parts(&cluster, run));
+    assert_eq!(switch_off(&mut cluster), id);
+}

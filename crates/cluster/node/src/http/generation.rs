@@ -60,17 +60,21 @@ impl<'a> Inquiry<'a> {
             // An old disk elsewhere must not keep the hosts from becoming another cluster's.
             let later = others.into_iter().flatten().flatten().filter(|it| it.descent.latest.number > 0);
             let later = later.filter(|it| identity.lineup.has(it.descent.latest.id));
-            let verdict = Verdict::of(identity.lineup, &hosts, &Vec::from_iter(later.chain(api.origin())));
+            let interim =
+                api.is_pressed.load(SeqCst).then(|| Tenant::empty(Descent::interim(identity.lineup)));
+            let elsewhere = Vec::from_iter(later.chain(api.origin()).chain(interim));
+            let verdict = Verdict::of(identity.lineup, &hosts, &elsewhere);
             let hears_most = 2 * hosts.iter().flatten().count() > hosts.len();
             let is_agreed = matches!(&verdict, Verdict::Serve(it) if self.serves(it));
             match &verdict {
-                Verdict::Serve(descent) => match self.admit(descent, &heard).await {
+                Verdict::Serve(descent) => match self.admit(descent, descent.latest.id, &heard).await {
                     Some(mut admitted) if !is_agreed || !admitted.is_empty() => {
                         let is_kept =
                             |it: &String| is_agreed && self.home.is_some_and(|home| home.has_admitted(it));
                         admitted.extend(api.tenants().into_keys().filter(is_kept));
                         return Some(Seat { descent: descent.clone(), admitted });
                     }
+                    None if !is_agreed && self.home.is_some() => return None,
                     _ => {}
                 },
                 _ if self.home.is_some_and(|home| !self.was_confirmed || !home.has_history()) => return None,
@@ -90,7 +94,8 @@ impl<'a> Inquiry<'a> {
             (last, limit) = (hosts, super::peers::ANSWER_LIMIT.min(2 * limit));
 
             // A cluster at rest asks nothing.
-            let is_settled = is_agreed && hears_most && self.disputed_at.is_none();
+            let is_interim = self.home.is_some_and(|home| home.tenant(false).1.is_interim(identity.lineup));
+            let is_settled = is_agreed && hears_most && !is_interim && self.disputed_at.is_none();
             sleep(SHORT_PAUSE).await;
             while timeout(if is_settled { LONG_PAUSE } else { pause }, callers.changed()).await.is_err()
                 && is_settled
@@ -145,8 +150,13 @@ impl<'a> Inquiry<'a> {
         self.api.context.agent.tell(AgentInput::Title(title)).await;
     }
 
-    /// The folders that are to join this generation, and have not. `None` if that cannot be told yet.
-    async fn admit(&mut self, served: &Descent, heard: &[Address]) -> Option<BTreeSet<String>> {
+    /// The folders that are to join this generation, and have not, by its runs `as_of` that one. `None` if that cannot be told yet.
+    async fn admit(
+        &mut self,
+        served: &Descent,
+        as_of: ClusterId,
+        heard: &[Address],
+    ) -> Option<BTreeSet<String>> {
         let (lineup, home) = (self.api.context.identity.lineup, self.home.filter(|_| self.serves(served)));
         let mut folders = self.api.tenants();
         folders.retain(|suffix, _| home.is_none_or(|home| !home.has_admitted(suffix)));
@@ -160,7 +170,7 @@ impl<'a> Inquiry<'a> {
             return Some(admitted);
         }
         let is_news = self.disputed_at.replace(Instant::now()).is_none();
-        let (theirs, answered) = self.used_ids(heard.to_vec(), &[served.latest.id]).await;
+        let (theirs, answered) = self.used_ids(heard.to_vec(), &[as_of, served.latest.id]).await;
         for (suffix, folder) in akin {
             let here = vec![self.api.context.identity.address.clone()];
             let (own, read) = self.used_ids(here, &[folder.descent.latest.id]).await;
@@ -199,9 +209,9 @@ impl<'a> Inquiry<'a> {
                 )
                 .ok()?;
         }
-        let others =
-            self.api.tenants().into_iter().filter(|(_, it)| it.belongs_to(&descent, identity.lineup));
-        Some(Seat { admitted: others.map(|(suffix, _)| suffix).chain([suffix]).collect(), descent })
+        let mut admitted = self.admit(&descent, old, first).await?;
+        admitted.insert(suffix);
+        Some(Seat { admitted, descent })
     }
 
     /// In the folders of these generations, with the machines that have answered.

@@ -84,6 +84,8 @@ struct Api {
     awaited: tokio::sync::watch::Sender<waiting::Awaited>,
     /// Whether most of the first hosts have agreed on its generation.
     was_confirmed: AtomicBool,
+    /// Whether a run has been submitted while it waited.
+    is_pressed: AtomicBool,
 }
 
 type Shared = State<Arc<Api>>;
@@ -103,6 +105,7 @@ impl Api {
             input_bytes: Counter::default(),
             awaited: Default::default(),
             was_confirmed: AtomicBool::default(),
+            is_pressed: AtomicBool::default(),
             context,
         })
     }

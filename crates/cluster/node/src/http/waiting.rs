@@ -1,5 +1,7 @@
 //! What an agent answers while it does not know which generation it is to serve.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::Method;
@@ -36,6 +38,7 @@ pub(super) async fn hold_back(State(api): Shared, request: Request, next: Next) 
     if awaited.is_lasting && request.method() == Method::GET && request.uri().path() == "/runs" {
         return ([(INCOMPLETE_HEADER, awaited.hosts.join(","))], Json([(); 0])).into_response();
     }
+    api.is_pressed.fetch_or(awaited.is_lasting && request.method() == Method::PUT, SeqCst);
     awaited.failure().into_response()
 }
 

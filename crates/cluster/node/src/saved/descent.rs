@@ -59,6 +59,12 @@ impl Descent {
         }
     }
 
+    /// It takes the runs that are submitted while the hosts wait for one of their number, and then joins whichever
+    /// generation they prove to be.
+    pub(crate) fn interim(lineup: Lineup) -> Self {
+        Self::first(lineup).then(lineup, true)
+    }
+
     pub(super) fn read(names: &[String]) -> Option<Self> {
         let mut earlier = BTreeSet::from_iter(names.iter().filter_map(|name| Generation::parse(name)));
         let parents =

@@ -18,6 +18,8 @@ use crate::os::SharedStorage;
 pub(super) const HOSTS_OF: &str = "hosts-of-";
 /// Likewise an empty file, which says that the generation has had its record in the operator's etcd.
 pub(super) const RECORD_OF: &str = "record-of-";
+/// Likewise, that it has adopted runs.
+pub(super) const ADOPTIONS_OF: &str = "adoptions-of-";
 
 /// `None` for a folder with no label: a local run's, or one from before folders had any.
 pub type Owner = Option<ClusterId>;
@@ -75,7 +77,8 @@ impl SavedFolder {
         let hosts =
             name.and_then(|name| PieceStore(&*self.storage).read_checked(&name).ok()).unwrap_or_default();
         let hosts = String::from_utf8_lossy(&hosts).lines().map(Into::into).collect();
-        Some(Tenant { descent, has_history: self.has_history(), hosts, is_confirmed: false })
+        let has_adopted = self.marks(ADOPTIONS_OF).any(|id| id == descent.latest.id);
+        Some(Tenant { descent, has_adopted, has_history: self.has_history(), hosts, is_confirmed: false })
     }
 
     /// The clusters whose disks its own began with.
@@ -178,7 +181,9 @@ pub(super) fn tells_of_forebear(name: &str) -> bool {
 
 /// The generation that a file of this name tells of.
 pub(super) fn generation_named(name: &str) -> Option<ClusterId> {
-    let noted = [HOSTS_OF, RECORD_OF].into_iter().find_map(|kind| ClusterId::parse(name.strip_prefix(kind)?));
+    let noted = [HOSTS_OF, RECORD_OF, ADOPTIONS_OF]
+        .into_iter()
+        .find_map(|kind| ClusterId::parse(name.strip_prefix(kind)?));
     noted.or(Generation::parse(name).map(|it| it.id))
 }
 

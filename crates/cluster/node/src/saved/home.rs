@@ -13,7 +13,7 @@ use tidewarp_checkpoint::{Address, ClusterId, FileId, Parcel, PieceStore, RunId,
 use tidewarp_legacy::disk::part_named;
 use tidewarp_messages::{Provenance, Title};
 
-use super::folder::{HOSTS_OF, RECORD_OF, generation_named, shows_a_run, unused_suffix};
+use super::folder::{ADOPTIONS_OF, HOSTS_OF, RECORD_OF, generation_named, shows_a_run, unused_suffix};
 use super::uniting::unite;
 use super::{
     Descent, ForeignCopy, Generation, Owner, SavedFolder, Seat, Tenant, Volume, half_moved, unadopted,
@@ -31,6 +31,7 @@ pub(crate) struct Home {
     is_marked: AtomicBool,
     has_history: AtomicBool,
     has_had_record: AtomicBool,
+    has_adopted: AtomicBool,
 }
 
 /// What one machine holds or knows of another cluster.
@@ -57,7 +58,8 @@ impl Home {
         let mut own = Vec::from_iter(folders.iter().filter(|it| seat.admitted.contains(&it.suffix)));
         let shows =
             |test: &dyn Fn(&str) -> bool| own.iter().flat_map(|it| &it.names).any(|it| test(it)).into();
-        let (has_history, has_had_record) = (shows(&shows_a_run), shows(&|it| it == record_mark(latest)));
+        let (has_history, has_had_record) = (shows(&shows_a_run), shows(&|it| it == note(RECORD_OF, latest)));
+        let has_adopted = shows(&|it| it == note(ADOPTIONS_OF, latest));
         for folder in &own {
             half_moved::separate(&*volume, folder)?;
             if let Some(Err(error)) = folder.translation.as_ref().map(|it| it.apply()) {
@@ -69,8 +71,17 @@ impl Home {
             own.pop().map_or_else(|| unused_suffix(&folders, latest.cluster), |it| it.suffix.clone());
         volume.remove_half_written(&suffix);
         let (storage, first_hosts, is_marked) = (volume.open(&suffix), first_hosts.into(), false.into());
-        let home =
-            Self { seat, first_hosts, volume, suffix, storage, is_marked, has_history, has_had_record };
+        let home = Self {
+            seat,
+            first_hosts,
+            volume,
+            suffix,
+            storage,
+            is_marked,
+            has_history,
+            has_had_record,
+            has_adopted,
+        };
         if let Err(error) = home.marked() {
             tracing::warn!(%error, "cannot note on the disk which cluster it serves, so it takes no writes yet");
         }
@@ -98,7 +109,16 @@ impl Home {
     /// With its suffix.
     pub(crate) fn tenant(&self, is_confirmed: bool) -> (String, Tenant) {
         let (descent, hosts) = (self.descent().clone(), self.first_hosts.clone());
-        (self.suffix.clone(), Tenant { descent, has_history: self.has_history(), hosts, is_confirmed })
+        (
+            self.suffix.clone(),
+            Tenant {
+                descent,
+                has_adopted: self.has_adopted.load(SeqCst),
+                has_history: self.has_history(),
+                hosts,
+                is_confirmed,
+            },
+        )
     }
 
     /// As far as this disk alone shows it.
@@ -118,7 +138,7 @@ impl Home {
         if self.has_had_record.swap(true, SeqCst) {
             return Ok(());
         }
-        self.put(&record_mark(self.descent().latest), &[])
+        self.put(&note(RECORD_OF, self.descent().latest), &[])
     }
 
     pub(crate) fn provenance(&self) -> io::Result<Provenance> {
@@ -176,6 +196,8 @@ impl Home {
         runs: &BTreeMap<RunId, u64>,
         with_manifests: bool,
     ) -> io::Result<()> {
+        self.put(&note(ADOPTIONS_OF, self.descent().latest), &[])?;
+        self.has_adopted.store(true, SeqCst);
         for mut folder in self.other_folders()?.filter(|folder| folder.owner == from) {
             let copies = ForeignCopy::all_in(&mut folder, self, runs)?;
             let (present, storage) = (BTreeSet::from_iter(self.list()?), self.marked()?);
@@ -231,8 +253,8 @@ impl Home {
     }
 }
 
-fn record_mark(generation: Generation) -> String {
-    format!("{RECORD_OF}{}", generation.id)
+fn note(kind: &str, generation: Generation) -> String {
+    format!("{kind}{}", generation.id)
 }
 
 impl Storage for Home {

@@ -16,6 +16,7 @@ const PROBE: &str = "tidewarp-uniting";
 /// other folder keeps its marks as long as it has any file.
 pub(super) fn unite(volume: &dyn Volume, other: &str, home: &str) -> io::Result<()> {
     let (source, target) = (&*volume.open(other), &*volume.open(home));
+    target.delete(PROBE).ok();
     source.put(PROBE, &[])?;
     let present = BTreeSet::from_iter(target.list()?);
     source.delete(PROBE)?;

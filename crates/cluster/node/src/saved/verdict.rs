@@ -13,6 +13,8 @@ pub(crate) struct Tenant {
     pub descent: Descent,
     /// Whether it shows any run, kept or deleted.
     pub has_history: bool,
+    /// Whether an operator has had it adopt runs, and so called it another cluster than theirs.
+    pub has_adopted: bool,
     /// The first hosts of its latest generation. Earlier releases noted none.
     pub hosts: Vec<Address>,
     /// Whether its agent serves it, with the word of most of the first hosts.
@@ -20,6 +22,14 @@ pub(crate) struct Tenant {
 }
 
 impl Tenant {
+    pub(crate) fn empty(descent: Descent) -> Self {
+        Self { descent, has_history: false, has_adopted: false, hosts: Vec::new(), is_confirmed: false }
+    }
+
+    pub(crate) fn is_interim(&self, lineup: Lineup) -> bool {
+        !self.has_adopted && self.descent == Descent::interim(lineup)
+    }
+
     /// An agent with an empty disk makes such a folder before it has heard anyone.
     fn is_blank(&self, lineup: Lineup) -> bool {
         !self.has_history && self.descent == Descent::first(lineup)
@@ -47,9 +57,11 @@ impl Tenant {
 
     /// A run that one side has deleted and the other may mean to keep. A folder that is akin joins if there is none.
     pub(crate) fn dispute(&self, own: &UsedIds, served: &Descent, theirs: &UsedIds) -> Option<RunId> {
-        let is_disputed = |run: &RunId| match served.follows(&self.descent) {
-            true => served.was_formerly(&self.descent) && theirs.retired.contains(run),
-            false => theirs.deleted.contains(run),
+        let is_under_own_hosts = self.descent.latest.id.shares_hosts_with(served.latest.id);
+        let is_disputed = |run: &RunId| match served.follows(&self.descent) && theirs.retired.contains(run) {
+            // The folder has missed its own cluster's deletion, which an earlier release did not hand on.
+            true => served.was_formerly(&self.descent),
+            false => is_under_own_hosts && theirs.deleted.contains(run),
         };
         own.living().find(is_disputed).or_else(|| theirs.living().find(|run| own.deleted.contains(run)))
     }
@@ -88,7 +100,7 @@ pub(crate) enum Verdict {
 impl Verdict {
     /// `hosts` has the folders of each of the first hosts that is heard. `elsewhere` are some of other machines.
     pub(crate) fn of(lineup: Lineup, hosts: &[Option<Vec<Tenant>>], elsewhere: &[Tenant]) -> Self {
-        let tells = |it: &&Tenant| !it.is_blank(lineup);
+        let tells = |it: &&Tenant| !it.is_blank(lineup) && !it.is_interim(lineup);
         let is_present = |it: &Tenant| lineup.has(it.descent.latest.id);
         let heard = Vec::from_iter(hosts.iter().flatten().map(|it| Vec::from_iter(it.iter().filter(tells))));
         let (unheard, is_most) = (hosts.len() - heard.len(), |count| 2 * count > hosts.len());
@@ -115,7 +127,8 @@ impl Verdict {
             };
             let overrules =
                 |it: &Tenant| rival.descent.follows(&it.descent) && !(it.is_confirmed && unheard > 0);
-            is_most(heard.iter().filter(backs).count() + unheard) && incumbent.is_none_or(overrules)
+            let backers = heard.iter().filter(backs).count();
+            backers > 0 && is_most(backers + unheard) && incumbent.is_none_or(overrules)
         });
         // A mistyped list of hosts leaves folders too, but no history.
         let has_runs_at_stake = rivals.iter().any(|it| it.has_history);
@@ -127,7 +140,11 @@ impl Verdict {
         match rivals.iter().max_by_key(|it| (it.hosts.len(), it.descent.ancestors().count())).filter(is_sole)
         {
             Some(&rival) if unheard == 0 => Self::Succeed(rival.clone()),
-            _ if (has_runs_at_stake && unheard > 0) || knows_too_little => Self::Wait,
+            _ if (has_runs_at_stake && unheard > 0) || knows_too_little => {
+                let mut all = hosts.iter().flatten().flatten().chain(elsewhere);
+                let interim = all.find(|it| it.is_interim(lineup) && incumbent.is_none());
+                interim.map_or(Self::Wait, |it| Self::Serve(it.descent.clone()))
+            }
             _ => Self::Serve(incumbent.map_or(Descent::first(lineup), |it| it.descent.clone())),
         }
     }

@@ -8,7 +8,7 @@ const FORMER: Lineup = Lineup(2 << 32);
 const MISTYPED: Lineup = Lineup(3 << 32);
 
 fn tenant(descent: Descent, has_history: bool) -> Tenant {
-    Tenant { descent, has_history, hosts: Vec::new(), is_confirmed: false }
+    Tenant { has_history, ..Tenant::empty(descent) }
 }
 
 fn verdict(hosts: &[Option<&[&Tenant]>]) -> Verdict {
@@ -44,6 +44,13 @@ fn other_hosts_disks_are_taken_over_if_most_are_of_one_cluster_and_all_are_heard
     assert_eq!(verdict(&[Some(&[&offshoot]), None, Some(&[&own])]), Verdict::Wait);
     assert_eq!(verdict(&[Some(&[&offshoot]), None, Some(&[&confirmed])]), serve(&own));
     assert_eq!(verdict(&[Some(&[&offshoot, &own]), None, None]), serve(&own));
+
+    let interim = tenant(Descent::interim(PRESENT), true);
+    let adopter = Tenant { has_adopted: true, ..interim.clone() };
+    assert_eq!(verdict(&[Some(&[&old, &interim]), Some(&[&old]), None]), serve(&interim));
+    assert_eq!(verdict(&[Some(&[&old, &interim]), Some(&[&old, &interim]), Some(&[])]), succeed(&old));
+    assert_eq!(verdict(&[Some(&[&old, &interim]), Some(&[&old, &interim]), Some(&[&own])]), serve(&own));
+    assert_eq!(verdict(&[Some(&[&old, &adopter]), Some(&[&old, &interim]), Some(&[])]), serve(&adopter));
 }
 
 #[test]
