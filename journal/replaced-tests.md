@@ -738,3 +738,11 @@ A model that made none of them read them at `6798991c`.
 
 `a_link_holds_its_places_over_the_mean_size_and_follows_its_lanes` demanded 10 places of a link whose capacity needs 21, which no plain link has. Its link now has a
 capacity that 9 places carry. The numbers that it demands are the same.
+## With [generations](generations.md)
+
+| test | what changed |
+|---|---|
+| `nor_do_they_delete_a_run_that_only_an_unlisted_machine_has_when_they_pass_for_the_parent` | It demanded that the cluster serve a run under an id that it had deleted, which gave that id a second meaning. It now demands that the folder stay the same to the byte, that the run be named as foreign, and that `salvage` give its digest |
+| Two tests in `changed_hosts.rs` | They waited for a file `heir-of-ID`. One waits for the generation's file, and one for the refusal of the late deletion. Their demands are the same |
+| The unit tests of `inherit` and of the vote on a parent | They went with that code. `saved/tests.rs`, `saved/verdict_tests.rs` and `test_hosts.py` have their cases |
+| Two tests in `test_operations.py` | Stricter: the first cluster gets no other `--etcd-name` |

@@ -12,4 +12,4 @@
 
 **The cost.** A client that chooses its ids cannot use one twice. Agents keep those ids in memory.
 
-**What is left.** A coordinator whose disk is new to the cluster learns the barred ids from the first hosts just after it takes office, and could accept one in that moment.
+**Since then.** [Generations](../generations.md) keep the tombstones in the catalog, so a coordinator with a new disk has them before it takes a run. The second test is now `test_an_id_that_the_last_release_let_be_used_again_keeps_its_later_run` in `testing/operations/test_hosts.py`.

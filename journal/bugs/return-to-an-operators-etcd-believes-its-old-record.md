@@ -12,4 +12,4 @@
 
 **The cost.** A relabelling waits for the operator's etcd, and may cause one more election.
 
-**What is left.** By reading, an agent with an empty disk, or one that sat out the whole spell, still believes the old record if it is started first. Only an id that the cluster keeps for life can cure that.
+**Since then.** The record names its [generation](../generations.md), which also says why a machine that sat out the whole spell cannot know better while it is alone.

@@ -11,3 +11,5 @@
 **The test.** `an_inheritance_that_meets_an_error_is_finished_with_or_without_a_restart_and_hides_no_later_run` in `crates/cluster/node/src/saved/tests.rs` fails each step in turn, with the ids in either order.
 
 **The cost.** The runs wait until the store takes deletions.
+
+**Since then.** [Generations](../generations.md) rename no label. The test is now `folders_that_join_a_generation_lose_no_run_and_no_deletion_wherever_that_is_cut_short`.

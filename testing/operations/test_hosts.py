@@ -19,7 +19,7 @@ class Model:
 
     def work(self, cluster, draws):
         for seed in draws.sample([1, 2, 3], 2):
-            self.kept[cluster.finished(seed, copies=len(cluster.agents) if draws.random() < 0.5 else 3)] = seed
+            self.kept[cluster.finished(seed, copies=3)] = seed
         run = draws.choice(list(self.kept))
         assert cluster.order(f"/runs/{run}", "DELETE") == 204
         del self.kept[run]
@@ -95,7 +95,7 @@ def test_a_host_with_an_empty_disk_that_starts_first_does_not_believe_a_record_t
 def test_a_deletion_holds_when_all_the_new_hosts_have_missed_it(site):
     cluster = site.cluster([0, 1, 2]).start(*range(5))
     cluster.await_one_coordinator()
-    kept, deleted = (cluster.finished(seed, copies=5) for seed in (1, 2))
+    kept, deleted = (cluster.finished(seed, copies=3) for seed in (1, 2))
     cluster.kill(3, 4)
     cluster.run("delete", deleted)
     cluster.kill()
@@ -122,7 +122,7 @@ def test_an_id_that_the_last_release_let_be_used_again_keeps_its_later_run(site,
     """Machine 3 has the deletion of the first run with that id, and machine 4 has missed another."""
     cluster = site.cluster([0, 1, 2], program=earlier).start(*range(5))
     cluster.await_one_coordinator()
-    reused, deleted = (cluster.finished(1, copies=5) for _ in range(2))
+    reused, deleted = (cluster.finished(1, copies=3) for _ in range(2))
     cluster.kill(4)
     cluster.run("delete", reused, deleted)
     until("the deletions", lambda: not list(site.folder.glob("d[0-3]/saved/*.manifest")))

@@ -1,0 +1,44 @@
+# How does a cluster stay the same one under other hosts?
+
+## The problem
+
+A cluster's id was [a hash of its hosts](disk-identity.md). Each change made another cluster, which had to inherit the files and set the
+tombstones aside, and changing back made an old id new again, with its old record and its old disks. Eleven reproducers came of that.
+
+## The choice
+
+**A cluster keeps its id and its catalog. A change of hosts or etcd begins a generation, and only agents of one generation exchange anything or
+believe its record.**
+
+- A folder gains an empty file for each generation. Nothing is renamed, and no tombstone moves.
+- A generation's id is a hash of the last one's and the new hosts, so each host comes to the same with no vote.
+- One pure function of the first hosts' folders says which generation is served. An agent that learns of another ends all its work and starts
+  again within its process, so the state machines never see the id change, and its member of etcd lives on.
+- An old folder is the first generation of the cluster in its label. That is the whole migration.
+
+## What cannot be known
+
+- **A move from a copy.** New hosts with a cluster's disks see the same whether the old hosts are gone or carry on. If they carry on, their later
+  deletions must not destroy the copy's runs, and clients must tell the two apart. So the id is kept only if most of the old first hosts are among
+  the new, which leaves too few to carry on. Any other change makes an offshoot, and a late disk that disputes a deletion with it is left untouched.
+- **A spell elsewhere from a power cut.** A machine that was off while its cluster left an operator's etcd has a disk and a record that agree. Alone,
+  it sees just what it would if the others had died. Making it wait for them would end the use of a minority under an operator's etcd.
+- **Whether an earlier release used an id again.** So the tombstones that it set aside are never put back. They only keep disks and adoptions out.
+
+## What was weighed
+
+| option | why not |
+|---|---|
+| Draw the first id at random | Two hosts of three that lose their disks would draw another, and disown the third. So would a cluster whose backup is restored |
+| One id through every change, with all tombstones shared | Copy the disks, delete a run on the old cluster, then add its machines to the new: the run is destroyed |
+| Obey a late tombstone once most of the old hosts have joined | The same loss |
+| Start the process again | Most of etcd's members would die just after it had formed |
+| Take no run until all the first hosts are up | Built first. A kept test showed two hosts with strangers' disks unable to work without the third. Such runs now go to an interim generation, which joins whichever is decided |
+
+Two more wrong guesses were caught by tests. An offshoot's deletion first held for any older disk, and destroyed a run that had stayed at home when
+the other disks came back. And a probe that a cut-short union left behind made the next take two folders for one.
+
+## What it costs
+
+Each agent asks the first hosts a few times as it starts, and every 2 s while it has no coordinator. An agent with an empty disk starts twice in a cluster
+whose hosts have changed. An offshoot waits up to 3 s for the old hosts.
