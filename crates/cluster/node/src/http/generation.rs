@@ -23,6 +23,8 @@ const FIRST_ANSWER_LIMIT: Duration = Duration::from_secs(2);
 const GRACE: Duration = Duration::from_secs(3);
 /// Agents that are started together take less than this to hear each other.
 const BRIEF_WAIT: Duration = Duration::from_secs(1);
+/// After this an agent with an empty disk takes the other hosts for dead, since their runs must then be stopped.
+const LONGEST_DOUBT: Duration = Duration::from_secs(20);
 const DISPUTE_INTERVAL: Duration = Duration::from_secs(10);
 const MOST_ASKED_AT_ONCE: usize = 16;
 
@@ -145,8 +147,8 @@ impl<'a> Inquiry<'a> {
         self.was_confirmed |= is_confirmed;
         self.api.was_confirmed.store(self.was_confirmed, SeqCst);
         let mut title = home.title();
-        (title.is_confirmed, title.may_be_outdated) =
-            (is_confirmed, title.may_be_outdated && !self.was_confirmed);
+        title.is_confirmed = is_confirmed;
+        title.may_be_outdated &= !self.was_confirmed && self.began.elapsed() < LONGEST_DOUBT;
         self.api.context.agent.tell(AgentInput::Title(title)).await;
     }
 

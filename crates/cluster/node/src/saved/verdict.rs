@@ -58,10 +58,10 @@ impl Tenant {
     /// A run that one side has deleted and the other may mean to keep. A folder that is akin joins if there is none.
     pub(crate) fn dispute(&self, own: &UsedIds, served: &Descent, theirs: &UsedIds) -> Option<RunId> {
         let is_under_own_hosts = self.descent.latest.id.shares_hosts_with(served.latest.id);
-        let is_disputed = |run: &RunId| match served.follows(&self.descent) && theirs.retired.contains(run) {
-            // The folder has missed its own cluster's deletion, which an earlier release did not hand on.
-            true => served.was_formerly(&self.descent),
-            false => is_under_own_hosts && theirs.deleted.contains(run),
+        // An earlier release did not hand a deletion on, so nothing would carry it out on a disk that has missed it.
+        let is_disputed = |run: &RunId| {
+            (is_under_own_hosts && theirs.deleted.contains(run))
+                || (served.was_formerly(&self.descent) && theirs.retired.contains(run))
         };
         own.living().find(is_disputed).or_else(|| theirs.living().find(|run| own.deleted.contains(run)))
     }
