@@ -6,7 +6,7 @@
 
 **Cause.** The router's graph cut each closure at `end`, and searches run past that.
 
-**Fix.** The graph keeps whole closures. Route choice alone ends them one run's length after `end`, since waits of days would swamp the gap.
+**Fix.** The graph keeps whole closures, and skims have no way over a link that is shut for good. Route choice alone ends them one run's length after `end`, since waits of days would swamp the gap.
 
 **Test.** `skims_do_not_wait_for_a_closure_to_end_with_the_run`, in `crates/cli/tests/end_to_end/rules_in_force.rs`.
 

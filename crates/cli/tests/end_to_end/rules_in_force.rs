@@ -89,6 +89,17 @@ fn skims_do_not_wait_for_a_closure_to_end_with_the_run() {
 }
 
 #[test]
+fn skims_have_no_way_over_a_link_that_is_shut_for_good() {
+    let rig = one_road(50);
+    rig.write("files/demand.csv", "o_node_id,d_node_id,volume\n1,2,50\n3,4,50\n");
+    rig.study_files();
+    rig.judge("[[close]]\nlinks = ['main']\nfrom = '06:00'");
+    let times = rig.batches("project/project/skims.parquet");
+    let times = times.flat_map(|it| Vec::from_iter(it["time_s"].as_primitive::<Float32Type>()));
+    assert_eq!(times.flatten().fold(0.0, f32::max), 120.0);
+}
+
+#[test]
 fn measures_know_the_lanes_of_the_hour_and_of_the_plan() {
     let rig = one_road(2600);
     let links = std::fs::read_to_string(rig.path("files/link.csv")).unwrap();

@@ -121,7 +121,9 @@ fn a_hot_spot_with_one_point_stays_there_all_through_the_run() {
 fn a_hot_spot_of_origins_reaches_a_last_band_that_stops_short() {
     for (count, x) in [(1500, 0.2), (1500, 0.95), (5000, 0.1), (5003, 0.65)] {
         let north = |role: &str| {
-            let path = format!("{{ at = '07:00', x = {x}, y = 0.98, share = 1 }}");
+            let path = ["07:00", "08:00"]
+                .map(|at| format!("{{ at = '{at}', x = {x}, y = 0.98, share = 1 }}"))
+                .join(", ");
             let spot = format!("demand.hotspot=[{{ role = '{role}', radius = 0.01, path = [{path}] }}]");
             let size = format!("city.intersections={count}");
             let city =

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use tidewarp::{Folder, LpId, Time};
 use tidewarp_assign::{Reach, Search, Start};
 use tidewarp_results::Writer;
-use tidewarp_traffic::rules::ClassId;
+use tidewarp_traffic::rules::{ClassId, Hours};
 
 use super::last_loading::LastLoading;
 use super::omx::{Matrix, OmxFile};
@@ -141,7 +141,17 @@ fn skim(
             for (zone, (sums, ways)) in zones.iter().zip(&mut sums) {
                 // Trips within a zone are not driven.
                 let ends = if zone.id == origin.id { &[from][..] } else { &zone.intersections };
-                for way in ends.iter().filter_map(|&to| measure(loading, search, &mut metres, class, to)) {
+                // A link that is shut for good opens only when all hours end.
+                let arrives = |to: &&LpId| {
+                    search
+                        .reach(**to)
+                        .is_some_and(|it| depart + Time::from(it.elapsed_ms) < Hours::ALWAYS.to.into())
+                };
+                for way in ends
+                    .iter()
+                    .filter(arrives)
+                    .filter_map(|&to| measure(loading, search, &mut metres, class, to))
+                {
                     sums.iter_mut().zip(way).for_each(|(sum, figure)| *sum += f64::from(figure));
                     *ways += 1;
                 }
