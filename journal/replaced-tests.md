@@ -705,6 +705,12 @@ None of 400 attempts at each took its old path. All three situations still exist
 The planted bug `forget-a-cancel-at-the-finish` was caught only as a cluster that never rests: the check of cancels asked the members' disks, and the bug takes the cancel from those.
 `check_cancels_stay` now demands that no record drop a cancel, and fails 20 of the first 89 seeds with the bug.
 
+## The drivers who go round a closure
+
+`diversion::a_closure_costs_less_the_more_drivers_are_informed` demanded that 200 ± 15 of the 200 who meet a closure go round it. That held only because the driver's threshold
+was ignored at the barrier, which was [a bug](bugs/informed-drivers-go-round-into-a-known-jam.md). The way round takes 72 s more and the mean threshold is 105 s, so those of the
+last 177 s should wait, who are 20. It now demands 180 ± 10, and sees 182. Its demands on hours are unchanged.
+
 ## Changes that had had no second reader
 
 A model that made none of them read them at `6798991c`.

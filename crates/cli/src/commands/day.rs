@@ -1,8 +1,8 @@
 use std::path::PathBuf;
 
 use clap::{Arg, ArgMatches, value_parser};
-use tidewarp::{Exit, Folder, Models, RunOptions, say};
-use tidewarp_study::Day;
+use tidewarp::{Exit, Folder, Models, RunOptions, note, say};
+use tidewarp_study::{Day, UsualDay};
 
 pub fn arguments() -> Vec<Arg> {
     vec![
@@ -27,7 +27,20 @@ pub fn run(options: &RunOptions, own: &ArgMatches, models: &Models) -> Option<an
         let mut day =
             Day::of(&study, project, informed.unwrap_or(0.0), &options.set).map_err(Exit::BadInput.mark())?;
         options.launcher.run(std::mem::take(&mut day.scenario), &options.out, models)?;
-        Folder::at(&options.out).summary()?.map_or(Ok(()), |summary| say(day.closing_report(&summary)))
+        let Some(summary) = Folder::at(&options.out).summary()? else { return Ok(()) };
+        match &day.usual {
+            UsualDay::Study => say(day.closing_report(&summary, None)),
+            UsualDay::Itself => say(day.closing_report(&summary, Some(&summary))),
+            UsualDay::Driven(scenario) => {
+                let out = options.out.join("usual");
+                note(format_args!(
+                    "The study is no whole day under these rules, so a usual one is driven too"
+                ));
+                options.launcher.without_report().run((**scenario).clone(), &out, models)?;
+                let usual = Folder::at(&out).summary()?;
+                usual.map_or(Ok(()), |usual| say(day.closing_report(&summary, Some(&usual))))
+            }
+        }
     };
     Some(drive())
 }

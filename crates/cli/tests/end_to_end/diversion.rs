@@ -41,9 +41,10 @@ fn a_closure_costs_less_the_more_drivers_are_informed() {
     let [none, some, most, all] = ["0", "30%", "70%", "100%"].map(|share| rig.day(WORKS, share));
     assert_eq!(none, (plain, 0));
     // 200 meet the closure, and those who go round lose 72 s. The 13 who are on the link as it shuts wait half an hour.
+    // The last 20 wait too, since going round would save them less than their thresholds, whose mean is 105 s.
     let least = 200.0 * 72.0 / 3600.0 + 13.3 * 0.5;
     assert!(
-        (all.0 - usual - least).abs() < 1.0 && all.1.abs_diff(200) < 15,
+        (all.0 - usual - least).abs() < 1.0 && all.1.abs_diff(180) < 10,
         "{all:?} against {usual} + {least}"
     );
     for (share, (hours, _)) in [(0.3, some), (0.7, most)] {
@@ -125,4 +126,71 @@ fn a_day_needs_a_study_and_keeps_its_trips() {
     rig.refuses("run study --set end=07:30 --out day", "all the study's trips");
     rig.ok("run study --informed 100% --sequential --out day");
     assert_eq!(rig.summary("day").model["travel_ms"].as_f64().unwrap() / 3.6e6, usual);
+}
+
+#[test]
+fn a_day_has_its_studys_trips_and_is_set_against_one_as_long() {
+    let rig = fork(2000, 1200);
+    rig.write("files/link_tod.csv", "link_tod_id,link_id,time_day,lanes\n1,out,11111111_1600_1800,1\n");
+    rig.import("--period 07:00-10:00");
+    let trips = rig.assign("--set end=08:00", "study")["trips"].as_u64().unwrap();
+    let said = rig.ok("run study --set end=20:00 --sequential --no-report --out calm");
+    let warned = rig.json("calm/summary.json")["warnings"].to_string();
+    assert!(
+        said.contains(" 0.0 more than a usual day's") && warned.contains("after the study's `end`"),
+        "{said}"
+    );
+    assert!(!warned.contains("unfinished"), "{warned}");
+
+    rig.write("works.toml", "[[close]]\nlinks = ['out']\nfrom = '07:45'\nto = '08:30'");
+    let said = rig.ok("run study --project works.toml --workers 2 --out works");
+    let [works, usual, calm] = ["works", "works/usual", "calm"].map(|out| rig.summary(out).model);
+    let cost = (works["travel_ms"].as_f64().unwrap() - calm["travel_ms"].as_f64().unwrap()) / 3.6e6;
+    assert!(works["trips_finished"] == trips && usual["travel_ms"] == calm["travel_ms"]);
+    assert!(said.contains(&format!(" {cost:.1} more than a usual day's")), "{said}");
+    for command in [
+        "verify works",
+        "resume works",
+        "verify works/usual",
+        "measure works --against works/usual --out measures",
+    ] {
+        rig.ok(command);
+    }
+
+    rig.write("shut.toml", "[[close]]\nlinks = ['out']\nfrom = '07:45'");
+    let [plain, until_ten] = [("shut", ""), ("ten", "--set end=10:00")].map(|(out, end)| {
+        rig.ok(&format!("run study --project shut.toml {end} --sequential --no-report --out {out}"));
+        rig.summary(out).model["travel_ms"].clone()
+    });
+    assert_eq!(plain, until_ten);
+}
+
+#[test]
+fn an_unfinished_trip_is_never_at_a_news_desk() {
+    let rig = fork(2000, 1500);
+    rig.import("");
+    rig.assign("--set end=07:30", "study");
+    let [nobody, everyone] = ["0", "1"].map(|share| {
+        rig.ok(&format!(
+            "run study --informed {share} --set end=07:30 --sequential --no-report --out day{share}"
+        ));
+        rig.ok(&format!("follow day{share} --table trips"))
+    });
+    assert!(nobody == everyone && nobody.contains("false"));
+}
+
+/// The digests are those that release `9ef12375` gave.
+#[test]
+fn a_day_of_an_earlier_edition_comes_out_as_it_did() {
+    let (rig, earlier) = (Rig::new(), "--set queues.edition=4 --sequential --no-report");
+    rig.ok("example town");
+    rig.ok(&format!("assign town/scenario.toml --iterations 4 --skim-minutes 0 {earlier} --out study"));
+    rig.write(
+        "works.toml",
+        "[[close]]\nlinks = ['D2-E2']\nfrom = '07:30'\nto = '08:00'\n\
+         [[close]]\nlinks = ['C2-C3']\nfrom = '07:40'\n[[toll]]\nlinks = ['B2-C2']\nprice = 1",
+    );
+    rig.ok(&format!("run study --project works.toml --informed 50% {earlier} --out day"));
+    let summary = rig.json("day/summary.json");
+    assert_eq!([&summary["digest"], &summary["event_digest"]], ["ad721c34ee1a888e", "fc6d28976cec7abc"]);
 }

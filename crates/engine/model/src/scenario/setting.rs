@@ -161,6 +161,15 @@ impl<'a> Setting<'a> {
         super::Shelf::new(self.scenario, ignored)
     }
 
+    /// The scenario as it was before the override that gave this key, or all of it if none did.
+    pub fn scenario_before(&self) -> Scenario {
+        let mut scenario = self.scenario.clone();
+        if let Origin::Override(position) = self.origin() {
+            scenario.overrides.truncate(position);
+        }
+        scenario
+    }
+
     /// An error at this key, for rules of the model's own. The problem should say what is allowed.
     pub fn error(&self, problem: impl Display) -> ScenarioError {
         let separator = if self.key.is_empty() { "" } else { ": " };

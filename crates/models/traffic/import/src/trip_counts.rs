@@ -12,6 +12,8 @@ pub struct TripCounts {
     pub before: u64,
     pub within: u64,
     after: u64,
+    /// A day has the trips of its study, however long it goes on.
+    is_of_day: bool,
 }
 
 impl TripCounts {
@@ -19,6 +21,10 @@ impl TripCounts {
     pub fn of(scenario: &Scenario) -> Option<Self> {
         let root =
             scenario.root().ok().filter(|_| scenario.model == "traffic" && Imported::accepts(scenario))?;
+        if let Some(day) = root.get("day").optional().filter(|_| root.get("loading").optional().is_some()) {
+            let study = Some(day.scenario_before()).filter(|study| study.overrides != scenario.overrides)?;
+            return Some(Self { is_of_day: true, ..Self::of(&study)? });
+        }
         let (file, Settings { seed, start, end, .. }) = (open(&root).ok()?, Settings::read(&root).ok()?);
         let (clones, mut counts) = (Clones::read(&root, &file).ok()?, Self::default());
         for departure in (0..file.intersections()).flat_map(|origin| clones.departures(&file, origin, seed)) {
@@ -35,7 +41,11 @@ impl TripCounts {
         let all = self.before + self.within + self.after;
         let sides = [
             (self.before, "before `start`", "The roads start empty, without their queues."),
-            (self.after, "at or after `end`", "Set a later `end` to have them."),
+            if self.is_of_day {
+                (self.after, "at or after the study's `end`", "Make a study with a later one to have them.")
+            } else {
+                (self.after, "at or after `end`", "Set a later `end` to have them.")
+            },
         ];
         let warning = |(trips, when, advice)| {
             format!(

@@ -1,5 +1,7 @@
 //! Periods in which links are narrowed or closed.
 
+use std::ops::Range;
+
 use tidewarp_model::{ScenarioError, Setting, Time, format_clock};
 
 /// For `from <= time < to`, a link's flow capacity is multiplied by `capacity`. Zero closes both its ends.
@@ -54,6 +56,16 @@ pub fn capacity_at(incidents: &[Incident], time: Time) -> (f64, Time) {
             (factor, until)
         }
     })
+}
+
+pub(crate) fn time_shut(incidents: &[Incident], mut span: Range<Time>) -> Time {
+    let mut shut_ms = 0;
+    while !span.is_empty() {
+        let (capacity, until) = capacity_at(incidents, span.start);
+        shut_ms += if capacity == 0.0 { until.min(span.end) - span.start } else { 0 };
+        span.start = until;
+    }
+    shut_ms
 }
 
 /// The first moment from `time` on at which the link is not closed.

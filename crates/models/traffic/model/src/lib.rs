@@ -17,7 +17,7 @@ mod warnings;
 
 pub use choice::{Sight, Turn, WayLink};
 pub use edition::Edition;
-pub use guidance::{Bulletin, Bulletins, Call, Guidance, LinkPlace, Spot};
+pub use guidance::{Bulletin, Bulletins, Call, Guidance, Intent, LinkPlace, Spot};
 pub use incident::{Circle, Incident, capacity_at};
 pub use network::{Departure, Link, MAX_DEGREE, Network, RoadClass, Signal};
 pub use queues::{

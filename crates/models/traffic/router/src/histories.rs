@@ -19,6 +19,7 @@ pub struct Histories {
     heads: Vec<Vertex>,
     /// Those of the vertices after the intersections, in the order of their links.
     all: Vec<History>,
+    trails: HashMap<u32, Vec<Vertex>>,
 }
 
 struct History {
@@ -49,7 +50,16 @@ impl Histories {
             History { links: run.into(), at: arcs[last].to, goes_on }
         };
         let all = runs.iter().zip(intersections..).map(history).collect();
-        Self { intersections, heads, all }
+        let mut trails = HashMap::<_, Vec<_>>::new();
+        for (run, vertex) in runs.iter().zip(intersections..).filter(|(run, _)| run.len() > 1) {
+            trails.entry(run[run.len() - 1]).or_default().push(vertex);
+        }
+        Self { intersections, heads, all, trails }
+    }
+
+    /// The vertices whose histories have several links, of which this is the last.
+    pub fn trails(&self, link: u32) -> &[Vertex] {
+        self.trails.get(&link).map_or(&[], Vec::as_slice)
     }
 
     pub fn vertices(&self) -> u32 {

@@ -20,6 +20,8 @@ pub struct Start {
     pub depart: Time,
     /// The link at whose end the driver is, if that matters.
     pub came_by: Option<ArcId>,
+    /// Stands for the links before that one, as far as a ban begins with them. [`Roadmap::trail_after`] gives it.
+    pub trail: u16,
     /// Whether the trip begins there. Its first turn may then be banned, but takes no time.
     pub is_parked: bool,
     /// A ban counts if it is in force within this time of the moment at which the driver expects to meet it.
@@ -93,12 +95,22 @@ impl Start {
     pub const USUAL_CAUTION_MS: u32 = 60_000;
 
     pub fn new(origin: LpId, class: ClassId, depart: Time) -> Self {
-        Self { origin, class, depart, came_by: None, is_parked: false, caution_ms: Self::USUAL_CAUTION_MS }
+        Self {
+            origin,
+            class,
+            depart,
+            came_by: None,
+            trail: 0,
+            is_parked: false,
+            caution_ms: Self::USUAL_CAUTION_MS,
+        }
     }
 
     fn vertex(self, ruled: Option<&Ruled>) -> Vertex {
-        let after =
-            |(arc, ruled): (ArcId, &Ruled)| ruled.histories.next(self.origin, arc, ruled.links[arc as usize]);
+        let after = |(arc, Ruled { histories, links, .. }): (ArcId, &Ruled)| match usize::from(self.trail) {
+            0 => histories.next(self.origin, arc, links[arc as usize]),
+            trail => histories.trails(links[arc as usize])[trail - 1],
+        };
         self.came_by.zip(ruled).map_or(self.origin, after)
     }
 
@@ -155,6 +167,18 @@ impl Journey {
 }
 
 impl Roadmap {
+    /// The [`Start::trail`] at the end of an arc that is driven from a start.
+    pub fn trail_after(&self, start: Start, arc: ArcId) -> u16 {
+        let Some(ruled @ Ruled { histories, links, .. }) = &self.ruled else { return 0 };
+        let vertex = histories.next(start.vertex(Some(ruled)), arc, links[arc as usize]);
+        histories.trails(links[arc as usize]).binary_search(&vertex).map_or(0, |place| place as u16 + 1)
+    }
+
+    /// The links that were driven just before a start, as far as any rule begins with them.
+    pub fn behind(&self, start: Start) -> &[u32] {
+        self.ruled.as_ref().map_or(&[], |ruled| ruled.histories.links(start.vertex(Some(ruled))))
+    }
+
     /// What a route takes, unless it is closed or banned. Each of its arcs must begin where the last one ended.
     #[inline]
     pub fn cost_of(

@@ -2,20 +2,37 @@
 
 use anyhow::{Context, Result};
 use tidewarp::{Chain, Folder, Scenario, Summary, Time};
-use tidewarp_import::TripCounts;
-use tidewarp_model::format_clock;
+use tidewarp_assign::DAYS_OVERTIME_MS;
+use tidewarp_model::{ModelVersion, format_clock};
+use tidewarp_traffic::{Edition, Incident};
 
 use crate::changed_links::listing;
 use crate::project::Project;
 use crate::study::{StudyRecord, expanded};
 
-/// A day goes on at least this long after the study's end and the project's last closure, so that its queues can clear.
-const OVERTIME_MS: Time = 2 * 3_600_000;
-
 pub struct Day {
     study: StudyRecord,
-    /// It holds the study's routes, so its results stand alone.
+    /// It holds the study's routes, so its results stand alone. The overrides before `day` are the study's.
     pub scenario: Scenario,
+    pub usual: UsualDay,
+}
+
+/// What a day is set against.
+pub enum UsualDay {
+    /// All its trips arrived, under the day's rules.
+    Study,
+    /// The day has no surprise.
+    Itself,
+    /// The day without its surprise, which has to be driven too.
+    Driven(Box<Scenario>),
+}
+
+fn key_of(setting: &str) -> &str {
+    setting.split(['=', '.']).next().unwrap_or_default().trim()
+}
+
+fn incidents_of(scenario: &Scenario) -> Result<Vec<Incident>> {
+    Ok(scenario.root()?.get("incident").list()?.iter().map(Incident::read).collect::<Result<_, _>>()?)
 }
 
 impl Day {
@@ -29,54 +46,67 @@ impl Day {
         let (study, mut scenario) = (StudyRecord::of_base(folder)?, Chain::scenario_in(folder)?);
         Chain::purpose_in::<crate::Purpose>(folder)?.check_scenario(folder)?;
         let last = study.history.last().context("the study has no iteration")?;
+        let (studys_end, studys_edition) =
+            (scenario.root()?.get("end").clock()?, Edition::number_for(&scenario)?);
+        scenario.model_version = ModelVersion::Latest;
         let project = project.map(|path| Project::read(path, &scenario)).transpose()?;
-        let studys_end = scenario.root()?.get("end").clock()?;
-        let mut end = studys_end;
+        scenario.overrides.extend([
+            format!("day={{usual='{}',informed={informed:?}}}", last.loading.id),
+            format!("loading={{plans='{}',storage_percent={}}}", last.plans.id, last.storage_percent),
+            "output.delays=true".into(),
+        ]);
+        let mut usual = Chain::with_runs_of(folder, &[&last.plans.id, &last.loading.id], scenario)?;
+        let mut scenario = usual.clone();
         if let Some(Project { changes, changed_links, .. }) = &project {
             tidewarp::note(format_args!("The project changes {}", listing(changed_links)));
             scenario
                 .overrides
                 .push(format!("project={}", serde_json::to_string(&serde_json::to_string(changes)?)?));
-            let rules = changes.values().filter_map(|change| change.rules.as_deref());
-            let ends =
-                rules.flat_map(|rules| &rules.variations).map(|it| it.hours.to).filter(|&to| to < u32::MAX);
-            end = ends.map(Time::from).fold(end, Time::max);
         }
-        let mut longer = scenario.clone();
-        longer.overrides.push(format!("end='{}'", format_clock(end + OVERTIME_MS)));
-        // The study has no routes for trips that leave after its own end.
-        if TripCounts::of(&longer).map(|it| it.within) == TripCounts::of(&scenario).map(|it| it.within) {
-            scenario = longer;
-        }
-        scenario.overrides.extend([
-            format!("loading={{plans='{}',storage_percent={}}}", last.plans.id, last.storage_percent),
-            format!("day={{usual='{}',informed={informed:?}}}", last.loading.id),
-            "output.delays=true".into(),
-        ]);
         for setting in overrides {
-            let key = setting.split(['=', '.']).next().unwrap_or_default().trim();
             anyhow::ensure!(
-                ["end", "output", "queues", "incident"].contains(&key),
+                ["end", "output", "queues", "incident"].contains(&key_of(setting)),
                 "--set {setting}: a day has the study's roads and trips; expected end, output, queues or incident"
             );
             scenario.overrides.push(setting.clone());
+            usual.overrides.extend((key_of(setting) != "incident").then(|| setting.clone()));
+        }
+        let sets = |key| overrides.iter().any(|setting| key_of(setting) == key);
+        if !sets("end") {
+            let known = incidents_of(&usual)?;
+            let ends = incidents_of(&scenario)?.into_iter().filter(|it| !known.contains(it)).map(|it| it.to);
+            let last = ends.chain(project.iter().map(|it| it.last_hour)).fold(studys_end, Time::max);
+            for scenario in [&mut scenario, &mut usual] {
+                scenario.overrides.push(format!("end='{}'", format_clock(last + DAYS_OVERTIME_MS)));
+            }
         }
         anyhow::ensure!(
             scenario.root()?.get("end").clock()? >= studys_end,
             "--set end: a day has all the study's trips; expected {} or later",
             format_clock(studys_end)
         );
-        let scenario = Chain::with_runs_of(folder, &[&last.plans.id, &last.loading.id], scenario)?;
-        Ok(Self { study, scenario })
+        let usual =
+            if last.unfinished == 0 && !sets("queues") && Edition::number_for(&usual)? == studys_edition {
+                UsualDay::Study
+            } else if usual.overrides == scenario.overrides {
+                UsualDay::Itself
+            } else {
+                UsualDay::Driven(usual.into())
+            };
+        Ok(Self { study, scenario, usual })
     }
 
-    /// What the day came to, against a usual one.
-    pub fn closing_report(&self, summary: &Summary) -> String {
-        let total = |name: &str| summary.model.get(name).and_then(|total| total.as_u64()).unwrap_or(0);
-        let StudyRecord { expansion, vehicle_hours: usual, .. } = self.study;
+    /// What the day came to, against a usual one, or else against the study.
+    pub fn closing_report(&self, summary: &Summary, usual: Option<&Summary>) -> String {
+        let total_of =
+            |run: &Summary, name: &str| run.model.get(name).and_then(|it| it.as_u64()).unwrap_or(0);
+        let (total, expansion) = (|name| total_of(summary, name), self.study.expansion);
+        let hours_of = |run| expansion * total_of(run, "travel_ms") as f64 / 3.6e6;
+        let (whose, usual) = usual
+            .map_or(("the study's", self.study.vehicle_hours), |usual| ("a usual day's", hours_of(usual)));
         let (all, informed) =
             (self.study.history.last().map_or(0, |last| last.trips), total("informed_trips"));
-        let hours = expansion * total("travel_ms") as f64 / 3.6e6;
+        let hours = hours_of(summary);
         let minutes = |ms: u64, trips: u64| match trips {
             0 => "none".into(),
             _ => format!(
@@ -86,7 +116,7 @@ impl Day {
             ),
         };
         format!(
-            "The day takes {hours:.1} vehicle-hours, {:.1} {} than the study's {usual:.1}\n  \
+            "The day takes {hours:.1} vehicle-hours, {:.1} {} than {whose} {usual:.1}\n  \
              informed  {}\n  the rest  {}\n  diverted  {} times",
             (hours - usual).abs(),
             if hours < usual { "fewer" } else { "more" },

@@ -41,7 +41,7 @@ use cases::BASE;
 pub use cases::Terms;
 pub use comparison::{Comparison, ComparisonRecord};
 pub use counts::Counts;
-pub use day::Day;
+pub use day::{Day, UsualDay};
 pub use lender::Lender;
 pub use names::roads_of;
 pub use project::Project;

@@ -1,21 +1,20 @@
-//! Which route a driver takes, from the times of a usual day, the changes that have begun, and the news.
+//! Which route a driver takes. Drivers act on a route's cost today less its usual cost, so that only what is unusual
+//! moves anybody, and never the study's own gap.
 
 use std::cell::Cell;
-use std::collections::HashMap;
 use std::sync::{Mutex, PoisonError};
 
-use fixedbitset::FixedBitSet;
-use tidewarp_model::{EarlierRun, LpId, Time};
-use tidewarp_traffic::rules::{ClassId, Rules};
-use tidewarp_traffic::{Bulletins, Link};
+use tidewarp_model::Time;
+use tidewarp_traffic::Bulletins;
 
-use super::route::{DayRoute, Prospect, Step, straight_on};
-use crate::changes::LinkChange;
-use crate::roads::{BaseNetwork, Roads};
-use crate::router::{ArcId, Graph, Journey, Landmarks, NEVER, Router, Search, Start, TravelTimes};
+use super::outlook::{Outlook, View};
+use super::route::{DayRoute, LOOK_EVERY_MS, Prospect, Step};
+use crate::router::{ArcId, BIN_MS, Graph, Journey, Landmarks, NEVER, Search, Start};
 
-/// A link's time is news if it is over its usual one by this much.
+/// A link's delay is news if it is over its usual one by this much, or by one part in so many of the link's usual time. So a
+/// queue is news however short the links are that it stands on.
 const NEWS_MS: u32 = 60_000;
+const NEWS_ONE_IN: u32 = 4;
 /// Each driver diverts for a saving of their own, between these. If all had the same, they would all turn at once.
 const SAVINGS_MS: [u32; 2] = [30_000, 180_000];
 /// A delay's level is the square root of its number of these.
@@ -23,145 +22,34 @@ const LEVEL_MS: u32 = 15_000;
 /// A driver who has a way gives up after so many. A long delay that no route avoids would otherwise have the whole city tried.
 const MOST_LINKS_TRIED: u32 = 100_000;
 
-pub struct Adviser {
-    /// The project's roads, with the times of a usual day.
-    router: Router,
+pub fn least_saving_ms(draw: u16) -> u32 {
+    let [least, most] = SAVINGS_MS;
+    least + ((u64::from(most - least) * u64::from(draw)) >> u16::BITS) as u32
+}
+
+pub fn level_of(delay_ms: u32) -> u8 {
+    u8::try_from((delay_ms / LEVEL_MS).isqrt()).unwrap_or(u8::MAX)
+}
+
+pub struct Finder {
     landmarks: Landmarks,
-    /// By arc: those that the project changes or that one of its bans runs through; and those that it may have made dearer
-    /// or better for a driver who is alone.
-    changed: FixedBitSet,
-    dearer: FixedBitSet,
-    bettered: FixedBitSet,
-    has_bettered: bool,
-    /// The intersections that those leave.
-    near_changes: FixedBitSet,
-    /// For each link that the project shuts: when that first becomes known, and from when it stays shut to the end.
-    closures: HashMap<ArcId, [Time; 2]>,
     search: Mutex<Search>,
 }
 
-impl Adviser {
-    pub fn new<N: BaseNetwork>(roads: &Roads<N>, usual: &EarlierRun) -> Self {
-        let graph = Graph::new(roads);
-        let [mut changed, mut dearer, mut bettered] =
-            [(); 3].map(|()| FixedBitSet::with_capacity(graph.arcs()));
-        let (mut near_changes, mut closures) =
-            (FixedBitSet::with_capacity(graph.intersections() as usize), HashMap::new());
-        let (base_rules, mut in_bans) = (roads.base.rules(), Vec::new());
-        for (&id, change) in &roads.changes {
-            let arc = graph.arc_id(change.from, change.exit);
-            let before = roads.in_base(&(change.to..change.to + 1).into()).map(|lps| roads.base.links(&lps));
-            let before = before.into_iter().flatten().find(|link| link.id == id);
-            let old = base_rules.of_link(id);
-            dearer.set(arc as usize, may_be_dearer(change, before, &old));
-            bettered.set(arc as usize, may_be_better(change, before, &old));
-            changed.insert(arc as usize);
-            near_changes.insert(change.from as usize);
-            let rules = change.rules.as_deref();
-            in_bans.extend(
-                rules
-                    .iter()
-                    .flat_map(|rules| &rules.bans)
-                    .filter(|ban| ban.links.len() > 2)
-                    .flat_map(|ban| &ban.links),
-            );
-            let is_new = |it: &&_| !base_rules.variations.contains(it);
-            for shut in rules
-                .iter()
-                .flat_map(|rules| &rules.variations)
-                .filter(|it| it.capacity == 0.0)
-                .filter(is_new)
-            {
-                let (from, [known, for_good]) =
-                    (Time::from(shut.hours.from), closures.entry(arc).or_insert([Time::MAX; 2]));
-                *known = from.min(*known);
-                *for_good =
-                    if Time::from(shut.hours.to) >= roads.span.end { from.min(*for_good) } else { *for_good };
-            }
-        }
-        for arc in (0..graph.arcs() as ArcId).take_while(|_| !in_bans.is_empty()) {
-            if graph.rules_for(arc).is_some_and(|(_, link)| in_bans.contains(&link)) {
-                changed.insert(arc as usize);
-                near_changes.insert(graph.tail(arc) as usize);
-            }
-        }
-        let (landmarks, times) = (graph.landmarks(), TravelTimes::read(usual, &graph));
-        let (router, has_bettered) = (Router { graph, times }, !bettered.is_clear());
-        Self {
-            router,
-            landmarks,
-            changed,
-            dearer,
-            bettered,
-            has_bettered,
-            near_changes,
-            closures,
-            search: Mutex::default(),
-        }
+impl Finder {
+    pub fn new(graph: &Graph) -> Self {
+        Self { landmarks: graph.landmarks(), search: Mutex::default() }
     }
 
-    #[inline]
-    pub fn graph(&self) -> &Graph {
-        &self.router.graph
-    }
-
-    #[inline]
-    pub fn is_near_a_change(&self, intersection: LpId) -> bool {
-        self.near_changes.contains(intersection as usize)
-    }
-
-    pub fn is_news(&self, arc: ArcId, travel_ms: u32, now: Time) -> bool {
-        let usual_ms = |entered| {
-            self.router.times.delayed_ms(arc, entered).unwrap_or(self.graph().alone_ms(arc, entered))
-        };
-        travel_ms >= usual_ms(now).max(usual_ms(now.saturating_sub(travel_ms.into()))).saturating_add(NEWS_MS)
-    }
-
-    pub fn start(&self, at: LpId, came_by: Option<ArcId>, class: ClassId, time: Time) -> Start {
-        Start { came_by, ..Start::new(at, class, time) }
-    }
-
-    fn clock<'a>(
-        &'a self,
-        start: Start,
-        news: Option<Bulletins<'a>>,
-    ) -> impl Fn(ArcId, u32) -> u32 + Copy + 'a {
-        self.clock_as_of(Some(start.depart), start, news)
-    }
-
-    /// A closure is unknown until it begins. From then on drivers are told how long it lasts. With no time, none is known.
-    fn clock_as_of<'a>(
-        &'a self,
-        now: Option<Time>,
-        start: Start,
-        news: Option<Bulletins<'a>>,
-    ) -> impl Fn(ArcId, u32) -> u32 + Copy + 'a {
-        let Router { graph, times } = &self.router;
-        move |arc, elapsed_ms| {
-            let entered = start.depart + Time::from(elapsed_ms);
-            let is_unforeseen = self.changed.contains(arc as usize)
-                && self.closures.get(&arc).is_some_and(|&[known, _]| now < Some(known));
-            let usual_ms = if is_unforeseen {
-                times.delayed_while_open_ms(arc, entered)
-            } else {
-                times.delayed_ms(arc, entered)
-            };
-            let travel_ms = usual_ms.max(news.and_then(|news| news(arc))).unwrap_or(0);
-            elapsed_ms.saturating_add(travel_ms.max(graph.alone_ms(arc, entered)))
-        }
-    }
-
-    fn cheapest(
+    pub fn cheapest(
         &self,
-        start: Start,
-        goal: LpId,
+        graph: &Graph,
+        journey: Journey,
         limit_ms: u32,
-        news: Option<Bulletins>,
+        clock: impl Fn(ArcId, u32) -> u32,
     ) -> Option<Vec<ArcId>> {
         // Each search starts afresh, so one that a panic cut short does no harm.
-        let mut search = self.search.lock().unwrap_or_else(PoisonError::into_inner);
-        let journey = Journey { start, goal, last: None };
-        let (graph, clock, tried) = (self.graph(), self.clock(start, news), Cell::new(0));
+        let (mut search, tried) = (self.search.lock().unwrap_or_else(PoisonError::into_inner), Cell::new(0));
         let within_budget = |arc, elapsed_ms| match tried.replace(tried.get() + 1) {
             MOST_LINKS_TRIED.. if limit_ms != NEVER => NEVER,
             _ => clock(arc, elapsed_ms),
@@ -169,115 +57,178 @@ impl Adviser {
         graph.cheapest(&mut search, &self.landmarks, journey, limit_ms, within_budget)?;
         Some(journey.route(&search)).filter(|arcs| !arcs.is_empty())
     }
+}
 
-    /// For an informed driver near the end of a link. Only what is unusual moves anybody, and never the study's own gap.
-    /// Says too whether the route is a new one.
-    pub fn look_ahead(
+/// A driver at an intersection, or about to reach it.
+#[derive(Clone, Copy)]
+pub struct Driver<'a> {
+    pub start: Start,
+    /// The next link, if the route has already given it.
+    pub next: Option<ArcId>,
+    pub route: DayRoute,
+    pub long_routes: &'a [u64],
+}
+
+impl Driver<'_> {
+    fn steps(self, graph: &Graph) -> impl Iterator<Item = Step> {
+        let later =
+            self.next.or(self.start.came_by).map(|arc| self.route.steps_after(arc, graph, self.long_routes));
+        self.next.map(|arc| (arc, self.route)).into_iter().chain(later.into_iter().flatten())
+    }
+
+    fn arcs(self, graph: &Graph) -> impl Iterator<Item = ArcId> {
+        self.steps(graph).map(|(arc, _)| arc)
+    }
+
+    /// It has yet to give its first exit.
+    fn by_way_of(self, other: &[ArcId], graph: &Graph) -> DayRoute {
+        self.route.by_way_of(other, &Vec::from_iter(self.steps(graph)), self.start, graph)
+    }
+}
+
+pub enum Decision {
+    Keeps(Prospect),
+    /// The route has yet to give its first exit.
+    Takes(DayRoute),
+}
+
+pub struct Adviser {
+    pub outlook: Outlook,
+    finder: Finder,
+}
+
+impl Adviser {
+    pub fn new(outlook: Outlook) -> Self {
+        Self { finder: Finder::new(&outlook.today), outlook }
+    }
+
+    pub fn is_news(&self, arc: ArcId, delay_ms: u32, now: Time) -> bool {
+        let alone_ms = self.outlook.today.alone_ms(arc, now);
+        let entered = now.saturating_sub(Time::from(alone_ms) + Time::from(delay_ms));
+        // The study's bins blur when its queues came and went.
+        let marks = (entered / BIN_MS..=now / BIN_MS + 1).map(|mark| mark * BIN_MS);
+        let usual_ms = marks.map(|mark| self.outlook.usual_delay_ms(arc, mark)).max().unwrap_or(0);
+        delay_ms.saturating_sub(usual_ms) > NEWS_MS.min(alone_ms.saturating_add(usual_ms) / NEWS_ONE_IN)
+    }
+
+    /// Whether an informed driver has a choice here, and either is due for a look or has had a link shut since the last.
+    #[inline]
+    pub fn wants_news(&self, driver @ Driver { start, route, .. }: Driver) -> bool {
+        let (outlook, looked, now) = (&self.outlook, route.last_look(), start.depart);
+        let has_shut = |arc| {
+            outlook.is_doubtful(arc)
+                && outlook.new_closures(arc).any(|it| looked < it.start && it.start <= now)
+        };
+        (route.wants_news_at(now)
+            || outlook.has_surprise(looked, now) && driver.arcs(&outlook.today).any(has_shut))
+            && outlook.today.leaving(start.origin).len() > 1
+    }
+
+    /// For an informed driver, whether moving, waiting or setting out.
+    pub fn look(
         &self,
-        start: Start,
-        route: DayRoute,
+        driver @ Driver { start, route, .. }: Driver,
         draw: u16,
         news: Option<Bulletins>,
-        long_routes: &[u64],
-    ) -> (DayRoute, bool) {
-        let (graph, prospect) = (self.graph(), route.prospect());
-        let is_idle = prospect == Prospect::CutShort || prospect == Prospect::Unchanged && news.is_none();
-        let Some(link) = start.came_by.filter(|&arc| !is_idle && !graph.is_inside_ban(arc)) else {
-            return (route, false);
-        };
-        let steps = || route.steps_after(link, graph, long_routes);
-        let is_unusual =
-            |arc: ArcId| self.changed.contains(arc as usize) || news.is_some_and(|news| news(arc).is_some());
-        let may_gain = self.has_bettered && prospect == Prospect::Unknown;
-        if !may_gain && !steps().any(|(arc, _)| is_unusual(arc)) {
-            return (route.with(Prospect::Unchanged), false);
+    ) -> Decision {
+        let (outlook, graph, today) = (&self.outlook, &self.outlook.today, View::Today(news));
+        let (prospect, saving_ms) = (route.prospect(), least_saving_ms(draw));
+        let may_gain = outlook.may_be_cheaper && prospect == Prospect::Unknown;
+        let is_unusual = |arc| outlook.is_doubtful(arc) || news.is_some_and(|news| news(arc).is_some());
+        if prospect == Prospect::Unchanged && news.is_none()
+            || !may_gain && !driver.arcs(graph).any(is_unusual)
+        {
+            return Decision::Keeps(Prospect::Unchanged);
         }
-        let own = Vec::from_iter(steps().map(|step| step.0));
-        let [least, most] = SAVINGS_MS;
-        let saving_ms = least + ((u64::from(most - least) * u64::from(draw)) >> u16::BITS) as u32;
-        let [own_ms, usual_ms] =
-            [self.clock_as_of(Some(start.depart), start, news), self.clock_as_of(None, start, None)]
-                .map(|clock| graph.cost_of(start, own.iter().copied(), clock).map(|reach| reach.cost_ms));
-        let delay_ms =
-            own_ms.zip(usual_ms).map_or(NEVER, |(own_ms, usual_ms)| own_ms.saturating_sub(usual_ms));
-        let level = u8::try_from((delay_ms / LEVEL_MS).isqrt()).unwrap_or(u8::MAX);
-        let bearable = if let Prospect::Bearable(level) = prospect { level } else { 0 };
-        let is_worse = delay_ms >= saving_ms && level > bearable
-            || prospect == Prospect::Unknown && own.iter().any(|&arc| self.dearer.contains(arc as usize));
+        let own = Vec::from_iter(driver.arcs(graph));
+        // Whoever comes near the hours of a ban every day is not put off by that.
+        let is_used_to_risk = outlook.cost_ms(start, &own, View::Usual).is_none();
+        let start = if is_used_to_risk { Start { caution_ms: 0, ..start } } else { start };
+        let costs_ms =
+            |route| [today, View::Usual, View::Calm].map(|view| outlook.cost_ms(start, route, view));
+        let [own_ms, own_before_ms @ ..] = costs_ms(&own);
+        let expected_ms = own_before_ms.into_iter().flatten().min().unwrap_or(NEVER);
+        let delay_ms = own_ms.map_or(NEVER, |own_ms| own_ms.saturating_sub(expected_ms));
+        let (level, bearable) =
+            (level_of(delay_ms), if let Prospect::Bearable(it) = prospect { it } else { 0 });
+        let is_worse = delay_ms >= saving_ms && level > bearable;
+        // It falls, so a way round that has cleared is found in a few looks.
+        let borne = if is_worse { level.saturating_add(1) } else { bearable.saturating_sub(1).min(level) };
+        let keeps = Decision::Keeps(Prospect::Bearable(borne));
         if !is_worse && !may_gain {
-            // So a way round that has cleared is found in a few looks.
-            return (route.with(Prospect::Bearable(bearable.saturating_sub(1))), false);
+            return keeps;
         }
+        // Only the beginning of a route that was cut short is known.
+        let own_ms = own_ms.filter(|_| !route.is_cut_short());
         let limit_ms = own_ms.map_or(NEVER, |own_ms| own_ms.saturating_sub(saving_ms));
-        let is_new = |arc: &ArcId| self.bettered.contains(*arc as usize) && !own.contains(arc);
-        match self.cheapest(start, route.destination(), limit_ms, news) {
-            Some(other) if is_worse || other.iter().any(is_new) => {
-                (route.by_way_of(&other, &Vec::from_iter(steps()), start, graph), true)
-            }
-            _ => (route.with(Prospect::Bearable(if is_worse { level.saturating_add(1) } else { 0 })), false),
+        let Some(other) = self.cheapest(Driver { start, ..driver }, &own, limit_ms, today) else {
+            return keeps;
+        };
+        let [other_ms, other_before_ms @ ..] = costs_ms(&other);
+        let saves_more_than = |(own_before_ms, other_before_ms)| {
+            let saved_ms = |own: Option<u32>, other: Option<u32>| {
+                i64::from(own.unwrap_or(NEVER)) - i64::from(other.unwrap_or(NEVER))
+            };
+            saved_ms(own_ms, other_ms) - saved_ms(own_before_ms, other_before_ms) >= saving_ms.into()
+        };
+        if other.starts_with(&own)
+            || own_ms.is_some() && !own_before_ms.into_iter().zip(other_before_ms).any(saves_more_than)
+        {
+            return keeps;
         }
+        let shared = own.iter().zip(&other).take_while(|(one, other)| one == other);
+        let shared_ms: Time = shared.map(|(&arc, _)| Time::from(graph.arc(arc).empty_ms)).sum();
+        // A queue may clear, so the choice is left to the last look before the two routes part.
+        let is_a_queue = || is_worse && outlook.cost_ms(start, &own, View::Today(None)) == Some(expected_ms);
+        if shared_ms > LOOK_EVERY_MS && is_a_queue() || shared_ms > 0 && !outlook.is_usual_fork(start.origin)
+        {
+            return Decision::Keeps(prospect);
+        }
+        Decision::Takes(driver.by_way_of(&other, graph))
     }
 
-    /// For a driver whose route has given this exit, or has run out. Anyone goes round a link that will not open again or
-    /// is banned, and an informed driver round one that is shut, if waiting would take longer.
-    pub fn way_round(
-        &self,
-        start: Start,
-        exit: Option<u16>,
-        route: DayRoute,
-        is_informed: bool,
-        long_routes: &[u64],
-    ) -> Option<(u16, DayRoute)> {
-        let graph = self.graph();
-        let mut own = Vec::<Step>::new();
-        if let Some(arc) = exit.map(|exit| graph.arc_id(start.origin, exit)) {
-            if !self.changed.contains(arc as usize) {
-                return None;
-            }
-            own.extend([(arc, route)].into_iter().chain(route.steps_after(arc, graph, long_routes)));
-            let near = own.iter().map(|step| step.0).take_while(|&arc| self.changed.contains(arc as usize));
-            let near = near
-                .enumerate()
-                .take_while(|&(place, _)| place == 0 || graph.is_inside_ban(own[place - 1].0));
-            let is_barred = graph
-                .cost_of(Start { caution_ms: 0, ..start }, near.map(|(_, arc)| arc), self.clock(start, None))
-                .is_none();
-            let is_shut = |&[known, for_good]: &[Time; 2]| {
-                let is_held = || {
-                    self.clock(start, None)(arc, 0)
-                        > graph.alone_ms(arc, start.depart).saturating_add(SAVINGS_MS[0])
-                };
-                start.depart >= for_good || (is_informed && start.depart >= known && is_held())
-            };
-            if !is_barred && !self.closures.get(&arc).is_some_and(is_shut) {
-                return None;
-            }
-        }
-        let other = self.cheapest(start, route.destination(), NEVER, None)?;
-        if other.iter().eq(own.iter().map(|step| &step.0)) {
+    fn cheapest(&self, driver: Driver, own: &[ArcId], limit_ms: u32, view: View) -> Option<Vec<ArcId>> {
+        let (start, graph, destination) = (driver.start, &self.outlook.today, driver.route.destination());
+        // A trip that comes back to its destination is bound for a place along its last link.
+        let last = own.last().copied().filter(|_| start.origin == destination);
+        let journey = Journey { start, goal: last.map_or(destination, |arc| graph.tail(arc)), last };
+        self.finder.cheapest(graph, journey, limit_ms, self.outlook.clock(start.depart, view))
+    }
+
+    /// For any driver whose next link is shut for good or leads only into a new ban, or whose route has run out. It has yet
+    /// to give its first exit.
+    pub fn way_round(&self, driver @ Driver { start, next, .. }: Driver) -> Option<DayRoute> {
+        let (outlook, graph, today) = (&self.outlook, &self.outlook.today, View::Today(None));
+        if next.is_some_and(|arc| !outlook.is_shut_for_good(arc, start.depart) && !self.sees_a_ban(driver)) {
             return None;
         }
-        let mut route = route.by_way_of(&other, &own, start, graph);
-        Some((route.next_exit(straight_on(start, graph), long_routes)?, route))
+        let own = Vec::from_iter(driver.arcs(graph));
+        let other = [start, Start { caution_ms: 0, ..start }].into_iter().find_map(|start| {
+            let own_ms = outlook.cost_ms(start, &own, today).filter(|_| !driver.route.is_cut_short());
+            self.cheapest(Driver { start, ..driver }, &own, own_ms.unwrap_or(NEVER), today)
+        });
+        // With no route at all, they drive on towards whatever is in the way.
+        let onwards = || next.is_none().then(|| self.cheapest(driver, &own, NEVER, View::Calm))?;
+        Some(driver.by_way_of(
+            &other.or_else(onwards).filter(|other| next.is_none() || !other.starts_with(&own))?,
+            graph,
+        ))
     }
-}
 
-/// Whether a project may have given anyone a reason to come. `before` is `None` for a link that it adds.
-fn may_be_better(change: &LinkChange, before: Option<Link>, old: &Rules) -> bool {
-    let lifts_a_rule = change.rules.as_deref().is_some_and(|new| {
-        old.tolls.iter().any(|it| !new.tolls.contains(it))
-            || old.bans.iter().any(|it| !new.bans.contains(it))
-            || old.penalties.iter().any(|it| !new.penalties.contains(it))
-            || old.variations.iter().any(|it| !new.variations.contains(it))
-    });
-    !change.closed && (lifts_a_rule || before.is_none_or(|before| change.free_flow_ms < before.free_flow_ms))
-}
-
-/// Closures and bans show in a route's cost, and a narrowing in the news.
-fn may_be_dearer(change: &LinkChange, before: Option<Link>, old: &Rules) -> bool {
-    let adds_a_rule = change.rules.as_deref().is_some_and(|new| {
-        (&new.tolls, &new.penalties) != (&old.tolls, &old.penalties)
-            || new.variations.iter().any(|it| it.speed < 1.0 && !old.variations.contains(it))
-    });
-    adds_a_rule || before.is_some_and(|before| change.free_flow_ms > before.free_flow_ms)
+    /// A ban of several links is posted at the end of its first.
+    fn sees_a_ban(&self, driver: Driver) -> bool {
+        let (graph, mut start) = (&self.outlook.today, driver.start);
+        for arc in driver.arcs(graph) {
+            if self.outlook.admission(start, arc) > start.depart {
+                return true;
+            }
+            if !graph.is_inside_ban(arc) {
+                break;
+            }
+            let depart = start.depart + Time::from(graph.alone_ms(arc, start.depart));
+            let (origin, trail) = (graph.arc(arc).to, graph.trail_after(start, arc));
+            start = Start { origin, came_by: Some(arc), trail, depart, ..start };
+        }
+        false
+    }
 }

@@ -2,6 +2,9 @@
 
 mod adviser;
 mod desks;
+mod earlier;
+mod guiding;
+mod outlook;
 mod route;
 
 use std::ops::Range;
@@ -9,22 +12,18 @@ use std::sync::{Arc, OnceLock};
 
 use adviser::Adviser;
 use desks::Desks;
+use outlook::Outlook;
 use route::DayRoute;
 use tidewarp_model::hash::mix;
 use tidewarp_model::{EarlierRun, LpId, LpSet, Prefetcher, Scenario, ScenarioError, Setting, Tiling, Time};
 use tidewarp_traffic::rules::{ClassId, Hours, Rulebook};
-use tidewarp_traffic::{
-    Bulletin, Bulletins, Call, Departure, Guidance, Incident, Link, LinkPlace, Network, Sample, Settings,
-    Spot, Traffic,
-};
+use tidewarp_traffic::{Departure, Edition, Guidance, Incident, Link, Network, Sample, Settings, Traffic};
 
 use crate::loading::{Guide, Routed, as_routed, is_study_run};
-use crate::roads::BaseNetwork;
+use crate::roads::{BaseNetwork, Roads};
 
-/// An informed driver looks at the news on the first link that is long enough, and then this often.
-const LOOK_EVERY_MS: Time = 120_000;
-/// A desk is asked this long before the link's end. With less, it would often be behind its askers and undo their work.
-const LEAD_MS: Range<u32> = 2000..15_000;
+/// A day goes on this long after the study's end and the last hours of its changes, so that its queues can clear.
+pub const DAYS_OVERTIME_MS: Time = 2 * 3_600_000;
 
 /// The model for a traffic scenario that has `day` beside `loading`.
 pub type DayLoading<N> = Traffic<Day<N>>;
@@ -33,16 +32,23 @@ pub struct Day<N> {
     pub routed: Routed<N>,
     /// The study's last loading, which has the times that drivers are used to.
     usual: EarlierRun,
+    /// `None` in earlier editions.
+    usual_roads: Option<Roads<N>>,
     /// A trip is informed if its draw is under this many 2^32nds.
     informed: u64,
     seed: u64,
     least_delay_ms: Time,
-    aids: OnceLock<(Adviser, Desks)>,
+    aids: OnceLock<(Advisers, Desks)>,
+}
+
+enum Advisers {
+    Present(Box<Adviser>),
+    Earlier(Box<earlier::Adviser>),
 }
 
 impl<N: BaseNetwork> Day<N> {
     #[inline]
-    fn aids(&self) -> &(Adviser, Desks) {
+    fn aids(&self) -> &(Advisers, Desks) {
         self.aids.get().expect("the first guide makes them")
     }
 
@@ -50,82 +56,6 @@ impl<N: BaseNetwork> Day<N> {
     #[inline]
     fn draw(&self, trip: u32) -> u64 {
         mix(self.seed ^ u64::from(trip))
-    }
-}
-
-impl<N: BaseNetwork> Guidance<DayRoute> for Day<N> {
-    #[inline]
-    fn informs_anyone(&self) -> bool {
-        self.informed > 0
-    }
-
-    #[inline]
-    fn is_informed(&self, trip: u32) -> bool {
-        self.draw(trip) >> u32::BITS < self.informed
-    }
-
-    #[inline]
-    fn is_desk(&self, intersection: LpId) -> bool {
-        Desks::of(intersection) == intersection
-    }
-
-    fn bulletin(&self, (from, exit): LinkPlace, travel_ms: u32, now: Time) -> Option<Bulletin<'_>> {
-        let (adviser, desks) = self.aids();
-        let link = adviser.graph().arc_id(from, exit);
-        adviser.is_news(link, travel_ms, now).then(|| Bulletin { link, desks: desks.near(from) })
-    }
-
-    #[inline]
-    fn call(
-        &self,
-        route: DayRoute,
-        (from, exit): LinkPlace,
-        to: LpId,
-        free_flow_ms: u32,
-        arrival: Time,
-    ) -> Option<Call<DayRoute>> {
-        let lead_ms =
-            (free_flow_ms / 2).min(LEAD_MS.end.max(self.least_delay_ms as u32)).min(u16::MAX.into());
-        let is_long_enough = lead_ms >= LEAD_MS.start.max(self.least_delay_ms as u32);
-        (route.wants_news_at(arrival) && is_long_enough && to != route.destination()).then(|| {
-            let route = route.calling(self.aids().0.graph().arc_id(from, exit), lead_ms as u16);
-            Call { to: Desks::of(to), lead_ms, route, has_diverted: false }
-        })
-    }
-
-    fn answer(
-        &self,
-        route: DayRoute,
-        trip: u32,
-        now: Time,
-        news: Option<Bulletins>,
-    ) -> Option<Call<DayRoute>> {
-        let ((link, lead_ms), adviser) = (route.calling_from()?, &self.aids().0);
-        let (to, arrival) = (adviser.graph().arc(link).to, now + Time::from(lead_ms));
-        let start = adviser.start(to, Some(link), self.class_of(trip), arrival);
-        let (route, has_diverted) =
-            adviser.look_ahead(start, route, self.draw(trip) as u16, news, self.routed.long_routes());
-        Some(Call { to, lead_ms, route: route.looking_again_at(arrival + LOOK_EVERY_MS), has_diverted })
-    }
-
-    #[inline]
-    fn turn_off(
-        &self,
-        Spot { at, came_by, trip, time }: Spot,
-        exit: Option<u16>,
-        route: DayRoute,
-    ) -> Option<(u16, DayRoute)> {
-        let adviser = &self.aids().0;
-        if !exit.map_or(route.is_cut_short(), |_| adviser.is_near_a_change(at)) {
-            return None;
-        }
-        let start = match came_by {
-            Some((from, exit)) => {
-                adviser.start(at, Some(adviser.graph().arc_id(from, exit)), self.class_of(trip), time)
-            }
-            None => self.routed.roads.start(adviser.graph(), at, trip, time),
-        };
-        adviser.way_round(start, exit, route, self.is_informed(trip), self.routed.long_routes())
     }
 }
 
@@ -142,12 +72,19 @@ impl<N: BaseNetwork> Network for Day<N> {
     }
 
     fn read(root: &Setting, settings: &Settings) -> Result<Self, ScenarioError> {
-        let (routed, keys) = (Routed::read(root, settings)?, root.get("day"));
+        let (routed, keys) = (Routed::<N>::read(root, settings)?, root.get("day"));
+        let (study, is_corrected) = (keys.scenario_before(), settings.edition >= Edition::Corrections);
         Ok(Self {
+            usual_roads: is_corrected.then(|| routed.roads.as_in(&study)).transpose()?,
             usual: keys.get("usual").earlier_run()?,
             informed: (keys.get("informed").number(0.0..=1.0)? * (1_u64 << u32::BITS) as f64) as u64,
             seed: mix(!settings.seed),
-            least_delay_ms: routed.least_delay_ms(),
+            // The shortest link too may be driven by way of a desk.
+            least_delay_ms: if is_corrected {
+                (routed.least_delay_ms() / 4).clamp(1, 2000)
+            } else {
+                routed.least_delay_ms()
+            },
             aids: OnceLock::new(),
             routed,
         })
@@ -159,8 +96,12 @@ impl<N: BaseNetwork> Network for Day<N> {
     }
 
     fn guide(&self, lps: &LpSet) -> Guide {
-        self.aids
-            .get_or_init(|| (Adviser::new(&self.routed.roads, &self.usual), Desks::new(&self.routed.roads)));
+        let roads = &self.routed.roads;
+        let advisers = || match &self.usual_roads {
+            Some(usual) => Advisers::Present(Adviser::new(Outlook::new([roads, usual], &self.usual)).into()),
+            None => Advisers::Earlier(earlier::Adviser::new(roads, &self.usual).into()),
+        };
+        self.aids.get_or_init(|| (advisers(), Desks::new(roads)));
         self.routed.guide(lps)
     }
 

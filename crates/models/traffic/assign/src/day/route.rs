@@ -6,6 +6,11 @@ use tidewarp_model::{LpId, Time};
 use crate::route::{Code, Encoded, Route, ShortRoute};
 use crate::router::{ArcId, Graph, Start};
 
+/// An informed driver looks at the news at the first fork, and then at the first after this long.
+pub const LOOK_EVERY_MS: Time = 120_000;
+/// A lead is a power of two, and these bits hold one more than its exponent.
+const LEAD_BITS: u32 = 4;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
 #[repr(C)]
 pub struct DayRoute {
@@ -13,8 +18,8 @@ pub struct DayRoute {
     detour: ShortRoute<16>,
     /// A [`Prospect`].
     prospect: u8,
-    /// It is 0 but on the way to a desk.
-    lead_ms: u16,
+    /// [`Start::trail`], above the lead, which is 0 but on the way to a desk. Earlier editions have only the lead, in ms.
+    trail_and_lead: u16,
     /// The second of the next look at the news; or on the way to a desk, the link that the vehicle is on.
     errand: u32,
 }
@@ -71,16 +76,47 @@ impl DayRoute {
         Time::from(self.errand) * 1000 <= time
     }
 
-    pub fn calling(self, link: ArcId, lead_ms: u16) -> Self {
-        Self { errand: link, lead_ms, ..self }
+    #[inline]
+    pub fn is_informed(&self) -> bool {
+        self.errand != u32::MAX
     }
 
-    pub fn calling_from(&self) -> Option<(ArcId, u32)> {
-        (self.lead_ms > 0).then_some((self.errand, self.lead_ms.into()))
+    #[inline]
+    pub fn last_look(&self) -> Time {
+        (Time::from(self.errand) * 1000).saturating_sub(LOOK_EVERY_MS)
+    }
+
+    #[inline]
+    pub fn trail(&self) -> u16 {
+        self.trail_and_lead >> LEAD_BITS
+    }
+
+    #[inline]
+    pub fn with_trail(self, trail: u16) -> Self {
+        Self { trail_and_lead: trail << LEAD_BITS, ..self }
+    }
+
+    /// The lead is 2 to this power, in milliseconds.
+    pub fn calling(self, link: ArcId, power: u32) -> Self {
+        Self { errand: link, trail_and_lead: self.trail_and_lead | (power + 1) as u16, ..self }
+    }
+
+    pub fn calling_without_trail(self, link: ArcId, lead_ms: u16) -> Self {
+        Self { errand: link, trail_and_lead: lead_ms, ..self }
+    }
+
+    /// For a vehicle that has come for news: its link, its lead, and its route, which is still due for a look.
+    pub fn at_desk(self, has_trail: bool) -> Option<(ArcId, u32, Self)> {
+        let (lead_ms, trail) = if has_trail {
+            ((1 << (self.trail_and_lead % (1 << LEAD_BITS))) / 2, self.trail())
+        } else {
+            (self.trail_and_lead.into(), 0)
+        };
+        (lead_ms > 0).then_some((self.errand, lead_ms, self.with_trail(trail).looking_again_at(0)))
     }
 
     pub fn looking_again_at(self, time: Time) -> Self {
-        Self { errand: (time / 1000) as u32, lead_ms: 0, ..self }
+        Self { errand: (time / 1000) as u32, ..self }
     }
 
     /// As [`Route::next_exit`].

@@ -5,16 +5,19 @@ use tidewarp_model::ColumnKind::U32;
 use tidewarp_model::hash::mix;
 use tidewarp_model::{LpId, Table, Time};
 
+use super::constants::Approach;
 use super::event::{Message, Stamp, TRIP_ENDS, Vehicle, Waiting};
 use super::intersection::Intersection;
-use crate::incident::next_opening;
-use crate::{Call, Guidance, Network, Spot};
+use crate::incident::{next_opening, time_shut};
+use crate::{Bulletins, Call, Edition, Guidance, Incident, Network, Spot};
 
 /// An intersection with a queue looks at it this often. What it finds takes a while to be heard, and holds until the next.
 const SURVEY_MS: Time = 60_000;
 const LAG_MS: Time = 30_000;
-/// A shorter wait is never news.
+/// In earlier editions a shorter wait is never news.
 const LEAST_WAIT_MS: u32 = 60_000;
+/// A vehicle that is booked to leave within this time, but for a red light, is in no queue worth a look.
+const BRIEF_WAIT_MS: Time = 10_000;
 /// A desk's bulletins are a hash table. Where a bucket is full, the quickest link is forgotten.
 const BUCKETS: usize = 256;
 const BUCKET: usize = 4;
@@ -52,7 +55,7 @@ struct Heard {
 }
 
 pub fn cells<Route>(guidance: &dyn Guidance<Route>, lp: LpId) -> usize {
-    2 + if guidance.is_desk(lp) { BUCKETS * BUCKET } else { 0 }
+    2 + if guidance.desk_of(lp) == lp { BUCKETS * BUCKET } else { 0 }
 }
 
 impl<'a, N: Network> Intersection<'a, '_, N> {
@@ -63,8 +66,13 @@ impl<'a, N: Network> Intersection<'a, '_, N> {
 
     /// With nobody informed, queues are just those of any other run.
     #[inline(always)]
-    fn informing(&self) -> Option<&'a dyn Guidance<N::Route>> {
+    pub fn informing(&self) -> Option<&'a dyn Guidance<N::Route>> {
         self.guidance().filter(|guidance| guidance.informs_anyone())
+    }
+
+    #[inline(always)]
+    pub fn has_corrected_days(&self) -> bool {
+        self.model.settings.edition >= Edition::Corrections
     }
 
     fn tally_mut(&mut self) -> &mut Tally {
@@ -84,38 +92,59 @@ impl<'a, N: Network> Intersection<'a, '_, N> {
         (first..first + BUCKET).map(|cell| (cell, cast(self.lp.cells()[cell])))
     }
 
-    /// Holds those who stand on an approach because a link is shut. They keep their places on it.
+    /// Holds those who stand on an approach because a link is shut or banned. They keep their places on it. The one
+    /// after the last approach's has the trips that start here, and whose first link is banned.
     pub fn lay_by(&self, approach: u16) -> usize {
         usize::from(self.origin_queue(self.span.exits)) + usize::from(approach)
     }
 
     /// Where a vehicle that is due at an exit's end after `delay` is sent, and after how long.
     #[inline(always)]
-    pub fn next_stop(&self, exit: u16, vehicle: &mut Vehicle<N::Route>, delay: Time) -> (LpId, Time) {
-        let (road, link) = (self.exit(exit), (self.lp.id(), exit));
-        let call = |it: &dyn Guidance<_>| {
-            it.call(vehicle.route, link, road.to, road.free_flow_ms, self.now() + delay)
+    pub fn next_stop(
+        &self,
+        came_by: Option<&Approach>,
+        exit: u16,
+        vehicle: &mut Vehicle<N::Route>,
+        delay: Time,
+    ) -> (LpId, Time) {
+        let (road, at) = (self.exit(exit), self.lp.id());
+        let Some(guidance) = self.guidance() else { return (road.to, delay) };
+        let here =
+            Spot { at, came_by: came_by.map(|it| (it.from, it.exit)), trip: vehicle.trip, time: self.now() };
+        vehicle.route = guidance.enter(here, exit, vehicle.route);
+        let arrival = Spot { at: road.to, came_by: Some((at, exit)), time: self.now() + delay, ..here };
+        // A trip that is unfinished gets its row wherever it was last sent.
+        let is_in_time = |call: &Call<_>| {
+            arrival.time - Time::from(call.lead_ms) < self.model.settings.end || !self.has_corrected_days()
         };
-        let Some(Call { to, lead_ms, route, .. }) = self.guidance().and_then(call) else {
+        let call = guidance.call(arrival, vehicle.route, road.free_flow_ms).filter(is_in_time);
+        let Some(Call { to, lead_ms, route, .. }) = call else {
             return (road.to, delay);
         };
         vehicle.route = route;
         (to, delay - Time::from(lead_ms))
     }
 
-    /// Says whether the vehicle came only for news, and has been sent on.
+    /// At a desk.
     #[inline(always)]
-    pub fn answer_call(&mut self, approach: u16, crowded: bool, vehicle: &Vehicle<N::Route>) -> bool {
-        let Some(guidance) = self.guidance().filter(|it| it.is_desk(self.lp.id())) else { return false };
+    pub fn with_news<T>(&self, read: impl FnOnce(Option<Bulletins>) -> T) -> T {
         let now = self.now();
         let news = |link| {
             self.bucket(link)
                 .find(|(_, it)| it.link == link && it.until > now)
                 .map(|(_, heard)| heard.travel_ms)
         };
-        let news = (self.timers().news_until > now).then_some(&news as _);
+        read((self.timers().news_until > now).then_some(&news))
+    }
+
+    /// Says whether the vehicle came only for news, and has been sent on.
+    #[inline(always)]
+    pub fn answer_call(&mut self, approach: u16, crowded: bool, vehicle: &Vehicle<N::Route>) -> bool {
+        let Some(guidance) = self.guidance().filter(|it| it.desk_of(self.lp.id()) == self.lp.id()) else {
+            return false;
+        };
         let Some(Call { to, lead_ms, route, has_diverted }) =
-            guidance.answer(vehicle.route, vehicle.trip, now, news)
+            self.with_news(|news| guidance.answer(vehicle.route, vehicle.trip, self.now(), news))
         else {
             return false;
         };
@@ -148,29 +177,65 @@ impl<'a, N: Network> Intersection<'a, '_, N> {
     }
 
     #[inline(always)]
-    fn spot(&self, approach: Option<u16>, trip: u32, time: Time) -> Spot {
+    pub fn spot(&self, approach: Option<u16>, trip: u32, time: Time) -> Spot {
         let came_by = approach.map(|approach| self.approach(approach)).map(|road| (road.from, road.exit));
         Spot { at: self.lp.id(), came_by, trip, time }
     }
 
-    fn count_diversion(&mut self, trip: u32, at: LpId) {
+    pub fn count_diversion(&mut self, trip: u32, at: LpId) {
         self.tally_mut().diversions += 1;
         self.lp.emit(self.model.settings.choice_tables(), &[trip.into(), at.into()]);
     }
 
-    fn opening_of(&self, exit: u16, time: Time) -> Time {
-        if exit == TRIP_ENDS { time } else { next_opening(self.incidents(self.exit(exit).incidents), time) }
+    fn exits_incidents(&self, exit: u16) -> &[Incident] {
+        if exit == TRIP_ENDS { &[] } else { self.incidents(self.exit(exit).incidents) }
+    }
+
+    /// See [`Guidance::admission`].
+    #[inline(always)]
+    pub fn admission(
+        &self,
+        approach: Option<u16>,
+        trip: u32,
+        (exit, route): (u16, N::Route),
+        time: Time,
+    ) -> Time {
+        let exit = (exit != TRIP_ENDS).then_some(exit);
+        self.guidance().map_or(time, |it| it.admission(self.spot(approach, trip, time), exit, route))
+    }
+
+    /// Until when, at least, a closure or a ban keeps a vehicle from its exit.
+    fn opening_for(
+        &self,
+        approach: u16,
+        Waiting { vehicle, exit, .. }: Waiting<N::Route>,
+        time: Time,
+    ) -> Time {
+        let admission = self.admission(Some(approach), vehicle.trip, (exit, vehicle.route), time);
+        next_opening(self.exits_incidents(exit), admission)
+    }
+
+    /// Says whether a trip has to wait for the end of a ban on its first link. It holds up nobody.
+    #[inline(always)]
+    pub fn stays_at_home(&mut self, waiting @ Waiting { vehicle, exit, .. }: Waiting<N::Route>) -> bool {
+        let (until, approach) =
+            (self.admission(None, vehicle.trip, (exit, vehicle.route), self.now()), self.span.approaches);
+        if until > self.now() {
+            self.lp.push_back(self.lay_by(approach), waiting);
+            self.remind_at(until, Message::Reopens { approach });
+        }
+        until > self.now()
     }
 
     /// Says whether a vehicle has joined those who wait for a shut link. An informed driver knows why they wait, and passes them.
     #[inline(always)]
     pub fn waits_aside(&mut self, approach: u16, waiting: Waiting<N::Route>) -> bool {
-        let Some(guidance) = self.informing().filter(|_| self.lp.front(self.lay_by(approach)).is_some())
+        let Some(guidance) = self.guidance().filter(|_| self.lp.front(self.lay_by(approach)).is_some())
         else {
             return false;
         };
         if guidance.is_informed(waiting.vehicle.trip)
-            && self.opening_of(waiting.exit, self.now()) == self.now()
+            && self.opening_for(approach, waiting, self.now()) == self.now()
         {
             return false;
         }
@@ -180,50 +245,99 @@ impl<'a, N: Network> Intersection<'a, '_, N> {
         true
     }
 
-    /// Says whether an approach's first vehicle, which would find its exit shut at `ready`, has turned off or pulled over.
+    /// Says whether an approach's first vehicle would find its exit shut or banned at `ready`, and has turned off or pulled over.
     #[inline(always)]
-    pub fn gives_way(&mut self, approach: u16, exit: u16, ready: Time) -> bool {
-        let Some(guidance) = self.guidance().filter(|_| self.opening_of(exit, ready) != ready) else {
-            return false;
-        };
-        let mut queue = Vec::from_iter(self.lp.queue(approach.into()).copied());
-        let has_turned = self.turn_off_in_queue(approach, &mut queue[0], ready);
-        if !has_turned && !guidance.informs_anyone() {
+    pub fn gives_way(&mut self, approach: u16, mut first: Waiting<N::Route>, ready: Time) -> bool {
+        let Some(guidance) = self.guidance() else { return false };
+        let opening = self.opening_for(approach, first, ready);
+        if opening == ready {
             return false;
         }
-        while self.lp.pop_front(approach.into()).is_some() {}
+        let is_only_shut = opening == next_opening(self.exits_incidents(first.exit), ready);
+        let has_turned = self.turn_off_in_queue(approach, &mut first, ready);
+        if !has_turned && is_only_shut && !guidance.informs_anyone() {
+            return false;
+        }
         if !has_turned {
-            self.remind_at(self.opening_of(exit, ready), Message::Reopens { approach });
+            self.remind_at(opening, Message::Reopens { approach });
         }
+        let (mut queue, mut in_other_lanes) = (self.take_queue(approach.into()), Vec::new());
+        queue[0] = first;
         for mut waiting in queue {
             let stays = has_turned
                 || (guidance.is_informed(waiting.vehicle.trip)
-                    && (self.opening_of(waiting.exit, ready) == ready
+                    && (self.opening_for(approach, waiting, ready) == ready
                         || self.turn_off_in_queue(approach, &mut waiting, ready)));
-            self.lp.push_back(if stays { approach.into() } else { self.lay_by(approach) }, waiting);
+            if stays && self.lane_of(approach, waiting) != approach {
+                in_other_lanes.push(waiting);
+            } else {
+                self.lp.push_back(if stays { approach.into() } else { self.lay_by(approach) }, waiting);
+            }
         }
+        in_other_lanes.into_iter().for_each(|waiting| self.rejoin(approach, waiting));
         true
     }
 
-    /// Says whether the driver has found an open exit.
+    /// Says whether the driver has found another way.
     fn turn_off_in_queue(&mut self, approach: u16, waiting: &mut Waiting<N::Route>, time: Time) -> bool {
         let (spot, route) = (self.spot(Some(approach), waiting.vehicle.trip, time), waiting.vehicle.route);
-        let other = self.guidance().and_then(|guidance| guidance.turn_off(spot, Some(waiting.exit), route));
-        let Some(other) = other.filter(|&(exit, _)| self.opening_of(exit, time) == time) else {
+        let exit = (waiting.exit != TRIP_ENDS).then_some(waiting.exit);
+        let other = self.guidance().and_then(|guidance| guidance.turn_off(spot, exit, route));
+        let is_open = |exit| next_opening(self.exits_incidents(exit), time) == time;
+        let Some(other) = other.filter(|&(exit, _)| self.has_corrected_days() || is_open(exit)) else {
             return false;
         };
         (waiting.exit, waiting.vehicle.route) = other;
-        self.count_diversion(spot.trip, spot.at);
+        if exit.is_some() {
+            self.count_diversion(spot.trip, spot.at);
+        }
         true
     }
 
+    /// The lane group of an approach's link for the exit that a vehicle now wants.
+    pub fn lane_of(&self, approach: u16, waiting: Waiting<N::Route>) -> u16 {
+        if self.has_corrected_days() {
+            self.lane_for(approach, waiting.exit, waiting.vehicle.trip)
+        } else {
+            approach
+        }
+    }
+
+    pub fn take_queue(&mut self, queue: usize) -> Vec<Waiting<N::Route>> {
+        std::iter::from_fn(|| self.lp.pop_front(queue)).collect()
+    }
+
+    #[inline(never)]
+    pub fn rejoin(&mut self, approach: u16, waiting: Waiting<N::Route>) {
+        let approach = self.lane_of(approach, waiting);
+        if !self.waits_aside(approach, waiting) {
+            self.join_queue(approach, waiting);
+        }
+    }
+
     pub fn leave_lay_by(&mut self, approach: u16) {
-        let lay_by = self.lay_by(approach);
-        for waiting in Vec::from_iter(std::iter::from_fn(|| self.lp.pop_front(lay_by))) {
-            if !self.waits_aside(approach, waiting) {
-                self.join_queue(approach, waiting);
+        for waiting in self.take_queue(self.lay_by(approach)) {
+            if approach < self.span.approaches {
+                self.rejoin(approach, waiting);
+            } else if !self.stays_at_home(waiting) {
+                self.wait_at_origin(waiting);
             }
         }
+    }
+
+    /// For a vehicle that is booked to leave at a later time.
+    #[inline(always)]
+    pub fn watch_booking(&mut self, road: &Approach, time: Time) {
+        if self.informing().is_some()
+            && self.has_corrected_days()
+            && time - self.now() > BRIEF_WAIT_MS + Time::from(self.red_ms(road))
+        {
+            self.watch_queues();
+        }
+    }
+
+    fn red_ms(&self, road: &Approach) -> u32 {
+        road.red_ms().max(self.lights(road).red_ms(self.now()))
     }
 
     /// For a vehicle that joins a queue.
@@ -239,28 +353,66 @@ impl<'a, N: Network> Intersection<'a, '_, N> {
     pub fn survey(&mut self) {
         let (Some(guidance), now) = (self.guidance(), self.now()) else { return };
         for approach in 0..self.span.approaches {
-            let (road, lay_by) = (self.approach(approach), self.lay_by(approach));
-            let waited_ms = |queue| self.lp.front(queue).map(|first| { first.since }.age_at(now));
-            let (queued_ms, aside_ms) = (waited_ms(approach.into()), waited_ms(lay_by));
-            if queued_ms.or(aside_ms).is_none() {
+            let (road, is_corrected) = (self.approach(approach), self.has_corrected_days());
+            let is_empty = |queue| self.lp.front(queue).is_none();
+            let has_booked = is_corrected && self.queue_length(approach) > 0;
+            if is_empty(approach.into()) && is_empty(self.lay_by(approach)) && !has_booked {
                 continue;
             }
-            let incidents = self.incidents(road.incidents);
-            let headway_ms =
-                if next_opening(incidents, now) == now { road.headway_despite(incidents, now) } else { 0 };
-            let to_clear_ms = headway_ms.saturating_mul(self.queue_length(approach) as u32);
-            let aside_ms = aside_ms.filter(|_| self.is_filled_by_lay_by(approach));
-            let wait_ms = to_clear_ms.max(queued_ms.max(aside_ms).unwrap_or(0));
             self.watch_queues();
-            let travel_ms = road.empty_ms().saturating_add(wait_ms);
-            if wait_ms >= LEAST_WAIT_MS
-                && let Some(bulletin) = guidance.bulletin((road.from, road.exit), travel_ms, now)
+            self.ask_for_queue(approach);
+            if let Some(travel_ms) = if is_corrected {
+                self.delay_in_queue_ms(approach)
+            } else {
+                self.time_with_queue_ms(approach)
+            } && let Some(bulletin) = guidance.bulletin((road.from, road.exit), travel_ms, now)
             {
                 let delay = LAG_MS.max(self.model.network.least_delay_ms());
                 let message = Message::Bulletin { link: bulletin.link, travel_ms }.pack();
                 bulletin.desks.iter().for_each(|&desk| self.lp.send(desk, delay, message));
             }
         }
+    }
+
+    /// Without a red light and closures, which drivers reckon with anyway.
+    fn delay_in_queue_ms(&self, approach: u16) -> Option<u32> {
+        let (road, now) = (self.approach(approach), self.now());
+        let waited_ms = self.lp.front(approach.into()).map_or(0, |&Waiting { since, exit, .. }| {
+            let shut_ms = |incidents| time_shut(incidents, now - Time::from(since.age_at(now))..now) as u32;
+            since.age_at(now)
+                - shut_ms(self.incidents(road.incidents)).max(shut_ms(self.exits_incidents(exit)))
+        });
+        let least_ms = waited_ms.max(self.time_through_full_exit_ms(approach).unwrap_or(0));
+        self.likely_wait_ms(approach, least_ms).checked_sub(self.red_ms(road))
+    }
+
+    /// For all in a queue who want the first one's exit. On a long link, the first one's wait lags far behind that.
+    fn time_through_full_exit_ms(&self, approach: u16) -> Option<u32> {
+        let exit =
+            Some(self.lp.front(approach.into())?.exit).filter(|&it| it != TRIP_ENDS && !self.has_room(it))?;
+        let vehicles = self.lp.queue(approach.into()).filter(|waiting| waiting.exit == exit).count();
+        Some(self.guidance()?.headway_ms((self.lp.id(), exit), self.now()).saturating_mul(vehicles as u32))
+    }
+
+    /// The figure of earlier editions.
+    fn time_with_queue_ms(&self, approach: u16) -> Option<u32> {
+        let wait_ms = self.likely_wait_ms(approach, self.firsts_wait_ms(approach.into()));
+        (wait_ms >= LEAST_WAIT_MS).then(|| self.approach(approach).empty_ms().saturating_add(wait_ms))
+    }
+
+    fn firsts_wait_ms(&self, queue: usize) -> u32 {
+        self.lp.front(queue).map_or(0, |first| { first.since }.age_at(self.now()))
+    }
+
+    /// For one more vehicle, if the first has waited so long.
+    fn likely_wait_ms(&self, approach: u16, waited_ms: u32) -> u32 {
+        let (road, now) = (self.approach(approach), self.now());
+        let incidents = self.incidents(road.incidents);
+        let headway_ms =
+            if next_opening(incidents, now) == now { road.headway_despite(incidents, now) } else { 0 };
+        let aside_ms = self.firsts_wait_ms(self.lay_by(approach));
+        let aside_ms = if aside_ms > 0 && self.is_filled_by_lay_by(approach) { aside_ms } else { 0 };
+        headway_ms.saturating_mul(self.queue_length(approach) as u32).max(waited_ms).max(aside_ms)
     }
 
     /// Whether they take most of the link's places, so that soon nobody will get past.

@@ -14,7 +14,7 @@ use super::constants::{Approach, IncidentList, IncidentLists};
 use super::event::{Message, News, TRIP_ENDS, Vehicle, Waiting};
 use super::intersection::Intersection;
 use super::stop_lines::{StopLine, main_stop_line};
-use crate::incident::{capacity_at, next_opening};
+use crate::incident::{next_opening, time_shut};
 use crate::{Edition, Network, Settings, Sight, WayLink};
 
 /// An intersection is blocked once its exits have kept so many vehicles from crossing.
@@ -503,17 +503,12 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
 
     /// For a vehicle that leaves at `time`. Route choice knows closures to the millisecond, and a bin's mean would only blur them.
     #[inline(always)]
-    pub fn less_time_shut(&self, road: &Approach, mut travel_ms: u32, time: Time) -> u32 {
+    pub fn less_time_shut(&self, road: &Approach, travel_ms: u32, time: Time) -> u32 {
         if !N::CHOOSES {
             return travel_ms;
         }
-        let (incidents, mut from) = (self.incidents(road.incidents), time.saturating_sub(travel_ms.into()));
-        while !incidents.is_empty() && from < time {
-            let (capacity, until) = capacity_at(incidents, from);
-            travel_ms -= if capacity == 0.0 { (until.min(time) - from) as u32 } else { 0 };
-            from = until;
-        }
         travel_ms
+            - time_shut(self.incidents(road.incidents), time.saturating_sub(travel_ms.into())..time) as u32
     }
 
     /// Turning back is none.

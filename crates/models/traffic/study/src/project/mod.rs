@@ -13,7 +13,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use editor::Editor;
 use serde::{Deserialize, Serialize};
-use tidewarp::{Scenario, ScenarioError, Setting};
+use tidewarp::{Scenario, ScenarioError, Setting, Time};
 use tidewarp_assign::Changes;
 use tidewarp_import::Provenance;
 
@@ -34,6 +34,9 @@ pub struct Project {
     /// The import's guesses that the project confirms, and that its results therefore do not warn of.
     #[serde(default)]
     pub confirmed: Vec<String>,
+    /// The latest `to` of its tables. Only a day needs it, which stores no project.
+    #[serde(skip)]
+    pub(crate) last_hour: Time,
 }
 
 type Edit = fn(&mut Editor, &Setting) -> Result<(), ScenarioError>;
@@ -102,7 +105,9 @@ impl Project {
         opened_turns::light(&mut editor).map_err(|problem| root.error(problem))?;
         let changes = editor.finish();
         let name = name.unwrap_or_else(|| path.file_stem().unwrap_or_default().to_string_lossy().into());
+        let ends = edits.iter().filter_map(|(_, table)| figures::hours(table).ok()).map(|hours| hours.to);
         Ok(Self {
+            last_hour: ends.filter(|&to| to < u32::MAX).max().unwrap_or(0).into(),
             name,
             cost,
             changed_links: changed_links::describe(&changes, &roads, factors[0]),
