@@ -62,15 +62,60 @@ fn draw(dice: &mut Rng, lights_ways: bool) -> Rig {
     rig
 }
 
-/// Two phases in a cycle of 90 s, each with its turns.
+/// The shorter way from `F` has an arrow that may not carry its traffic. Side roads to `E` may keep the fork from seeing the ways meet.
+fn draw_arrow(dice: &mut Rng) -> Rig {
+    let half = dice.u32(1700..3000);
+    let mut links = vec![("OF", 2000), ("FA", 1500), ("AM", 1500), ("FB", half), ("BM", half), ("MD", 1000)];
+    links.extend([("AE", 500), ("BE", 500)].iter().filter(|_| half % 2 == 0));
+    let links =
+        Vec::from_iter(links.iter().map(|&(id, metres)| (id, metres, if id == "OF" { 2400 } else { 3600 })));
+    let rig = network(&links, &[("OD", dice.u32(900..1400))]);
+    write_turns(&rig, &["OFA", "OFB"]);
+    add_signal(&rig, dice.u32(10..30), [&["OFA"], &["OFB"]]);
+    rig.import("--accept demand");
+    rig
+}
+
+/// A street with five signals, whose blocks take about a cycle, or half as long again. The bypass is a little slower than a green wave.
+fn draw_wave(dice: &mut Rng) -> Rig {
+    let block = dice.choice([1500, 1500, 1480, 2250]).unwrap();
+    let mut links = vec![("OF", 1000, 5400), ("MD", 1000, 5400), ("F1", 500, 5400), ("5M", 500, 5400)];
+    links.extend(["12", "23", "34", "45"].map(|id| (id, block, 5400)));
+    links.extend([("FB", 4 * block, 5400), ("BM", dice.u32(2000..2400), 5400)]);
+    let (rig, turns) = (network(&links, &[("OD", dice.u32(300..1200))]), ["F12", "123", "234", "345", "45M"]);
+    write_turns(&rig, &turns);
+    add_signals(&rig, 30, &Vec::from_iter(turns.chunks(1).map(|turn| [turn, &[]])));
+    rig.import("--accept demand");
+    rig
+}
+
+fn write_turns(rig: &Rig, turns: &[&str]) {
+    let rows = turns.iter().map(|id| format!("{id},{},{},{}", &id[1..2], &id[..2], &id[1..]));
+    write_table(rig, "movement", "mvmt_id,node_id,ib_link_id,ob_link_id", rows);
+}
+
 fn add_signal(rig: &Rig, first_s: u32, phases: [&[&str]; 2]) {
-    let plan = format!("day,{},90", &phases[0][0][1..2]);
-    write_table(rig, "signal_timing_plan", "timing_plan_id,controller_id,cycle_length", [plan]);
+    add_signals(rig, first_s, &[phases]);
+}
+
+/// Each has two phases in a cycle of 90 s, with their turns.
+fn add_signals(rig: &Rig, first_s: u32, signals: &[[&[&str]; 2]]) {
+    let (mut plans, mut greens, mut turns) = (Vec::new(), Vec::new(), Vec::new());
+    for phases in signals {
+        let node = &phases[0][0][1..2];
+        plans.push(format!("{node},{node},90"));
+        greens.extend([
+            format!("{node}0,{node},2,{first_s},0,1,1,1"),
+            format!("{node}1,{node},4,{},0,2,1,1", 90 - first_s),
+        ]);
+        for (id, own) in phases.iter().enumerate() {
+            turns.extend(own.iter().map(|turn| format!("{node}{id},{turn}")));
+        }
+    }
+    write_table(rig, "signal_timing_plan", "timing_plan_id,controller_id,cycle_length", plans);
     let heading = "timing_phase_id,timing_plan_id,signal_phase_num,min_green,clearance,barrier,ring,position";
-    let rows = [format!("0,day,2,{first_s},0,1,1,1"), format!("1,day,4,{},0,2,1,1", 90 - first_s)];
-    write_table(rig, "signal_timing_phase", heading, rows);
-    let rows = (0..).zip(phases).flat_map(|(id, turns)| turns.iter().map(move |turn| format!("{id},{turn}")));
-    write_table(rig, "signal_phase_mvmt", "timing_phase_id,mvmt_id", rows);
+    write_table(rig, "signal_timing_phase", heading, greens);
+    write_table(rig, "signal_phase_mvmt", "timing_phase_id,mvmt_id", turns);
 }
 
 fn true_gap(rig: &Rig) -> f64 {
@@ -89,19 +134,38 @@ fn true_gap(rig: &Rig) -> f64 {
 
 #[test]
 fn a_converged_study_has_a_small_true_gap() {
-    check_true_gaps(false);
+    check_true_gaps(60, |dice| draw(dice, false));
 }
 
 /// A known issue: a route counts a signal's mean wait, and the oracle's drivers meet its real phases.
 #[test]
 #[should_panic(expected = "over 5%")]
 fn so_should_one_with_a_signal_plan_on_a_forks_way() {
-    check_true_gaps(true);
+    check_true_gaps(60, |dice| draw(dice, true));
 }
 
-fn check_true_gaps(lights_ways: bool) {
-    let gaps = each_case(0..60, |seed, dice| {
-        let rig = draw(dice, lights_ways);
+#[test]
+fn so_has_one_with_an_overloaded_arrow() {
+    check_true_gaps(12, draw_arrow);
+}
+
+#[test]
+fn so_has_one_with_a_green_wave() {
+    check_true_gaps(12, draw_wave);
+}
+
+fn check_true_gaps(cases: u64, draw: impl Fn(&mut Rng) -> Rig + Sync) {
+    let gaps = each_case(0..cases, |seed, dice| {
+        let rig = draw(dice);
+        if let Ok(to) = std::env::var("KEEP") {
+            std::process::Command::new("cp")
+                .arg("-r")
+                .arg(rig.path(""))
+                .arg(format!("{to}{seed}"))
+                .status()
+                .unwrap();
+            return Some(0.0);
+        }
         let study = rig.assign("--set end=18:00 --no-report --skim-minutes 0", "study");
         let (gap, has_converged) = (true_gap(&rig), study["converged"] == true);
         println!(

@@ -256,4 +256,5 @@ impl Extent {
 
 fn has_queue(Loaded { router, .. }: &Loaded, arc: ArcId) -> bool {
     router.times.marks(arc).any(|(_, ms)| ms >= router.graph.arc(arc).empty_ms.saturating_add(QUEUE_MS))
+        || router.graph.turn_queues.longest_ms(arc) >= Some(QUEUE_MS)
 }

@@ -10,7 +10,7 @@ use crate::hidden_queues::Course;
 use crate::loaded::Loaded;
 use crate::proposals::{Proposal, Proposals};
 use crate::route::Encoded;
-use crate::router::{ArcId, Journey, Landmarks, NEVER, Search, Start};
+use crate::router::{ArcId, Journey, Landmarks, NEVER, Search, Start, Turn};
 use crate::switching::{Rule, Switching};
 
 /// Its searches may look at so many links for each that its trips drive. That keeps a desk about as dear as a loading of them.
@@ -42,18 +42,33 @@ pub struct Desk {
 struct Drive {
     arcs: Vec<ArcId>,
     bins: Vec<Option<u32>>,
+    /// Those that have queues of their own, each with the moment of coming to it.
+    turns: Vec<(Turn, Time)>,
 }
 
 impl Drive {
     /// Fills in the bins, and gives the cost, unless the route is closed or banned.
     fn by(&mut self, loaded: &Loaded, start: Start, clock: impl Fn(ArcId, u32) -> u32) -> Option<u32> {
         self.bins.clear();
-        let bins = RefCell::new(&mut self.bins);
+        self.turns.clear();
+        let (graph, notes) = (&loaded.router.graph, RefCell::new((&mut self.bins, &mut self.turns)));
         let noting = |arc, elapsed_ms| {
-            bins.borrow_mut().push(loaded.bin(start.depart + Time::from(elapsed_ms)).map(|bin| bin as u32));
-            clock(arc, elapsed_ms)
+            let ((bins, turns), after_ms) = (&mut *notes.borrow_mut(), clock(arc, elapsed_ms));
+            if graph.turn_queues.longest_ms(arc).is_some() {
+                turns.push((graph.turn(&self.arcs, bins.len(), start), start.depart + Time::from(after_ms)));
+            }
+            bins.push(loaded.bin(start.depart + Time::from(elapsed_ms)).map(|bin| bin as u32));
+            after_ms
         };
-        loaded.router.graph.cost_of(start, self.arcs.iter().copied(), noting).map(|reach| reach.cost_ms)
+        graph.cost_of(start, self.arcs.iter().copied(), noting).map(|reach| reach.cost_ms)
+    }
+
+    /// The same with the changes that are forecast, on links and at turns.
+    fn by_forecast(&mut self, loaded: &Loaded, start: Start, forecast: &Forecast) -> Option<u32> {
+        let cost_ms =
+            self.by(loaded, start, |arc, elapsed_ms| forecast.after(loaded, arc, start.depart, elapsed_ms))?;
+        let changes_ms = self.turns.iter().filter_map(|&turn| forecast.turns.change_ms(loaded, turn));
+        Some(changes_ms.fold(cost_ms, |ms, change_ms| ms.saturating_add_signed(change_ms).max(1)))
     }
 
     fn set(&mut self, arcs: impl IntoIterator<Item = ArcId>) {
@@ -123,6 +138,9 @@ impl Desk {
                 .moves(chosen, -1)
                 .chain(chosen.moves(&driven, 1))
                 .for_each(|it| self.forecast.add(loaded, it));
+            for (drive, trips) in [(&driven, -1.0), (chosen, 1.0)].into_iter().filter(|_| switches) {
+                drive.turns.iter().for_each(|&turn| self.forecast.turns.add(loaded, turn, trips));
+            }
             let code = switches.then(|| graph.encode(start.origin, other.arcs.iter().copied()));
             rulings.extend((switches || has_proposed).then_some((*proposal, code)));
         }
@@ -133,7 +151,10 @@ impl Desk {
     fn decide(&mut self, brief: &Brief, trip: u32, start: Start, own: &mut Drive, other: &mut Drive) -> bool {
         let (loaded, graph) = (brief.loaded, &brief.loaded.router.graph);
         let clock = |arc, elapsed_ms| self.forecast.after(loaded, arc, start.depart, elapsed_ms);
-        let (own_ms, other_ms) = (own.by(loaded, start, clock), other.by(loaded, start, clock));
+        let (own_ms, other_ms) = (
+            own.by_forecast(loaded, start, &self.forecast),
+            other.by_forecast(loaded, start, &self.forecast),
+        );
         let Some(own_ms) = own_ms else { return !other.arcs.is_empty() };
         let (to_beat_ms, mut other_ms) =
             (brief.switching.to_beat_ms(trip, own_ms, 0), other_ms.filter(|&ms| ms > 0).unwrap_or(NEVER));
@@ -151,8 +172,11 @@ impl Desk {
                 .is_some()
             {
                 other.set(journey.route(&self.search));
-                other_ms = other.by(loaded, start, clock).unwrap_or(NEVER);
+                other_ms = other.by_forecast(loaded, start, &self.forecast).unwrap_or(NEVER);
             }
+        }
+        if other_ms < NEVER {
+            other_ms = other_ms.saturating_add(graph.luck_ms(start, [&own.arcs, &other.arcs], clock));
         }
         // In a sample, what a vehicle adds to a queue can be more than it came to save. A slight delay shows a queue only now and then.
         let as_one_more = |arc, elapsed_ms| {

@@ -8,6 +8,7 @@ use tidewarp_model::Time;
 use crate::claims::Claims;
 use crate::loaded::Loaded;
 use crate::router::{ArcId, BIN_MS, Router};
+use crate::turn_forecast::TurnForecast;
 
 const BIN: f32 = BIN_MS as f32;
 /// What a link with no row of volume is taken to use of its capacity.
@@ -31,6 +32,7 @@ pub struct Move {
 }
 
 pub struct Forecast {
+    pub turns: TurnForecast,
     claims: Claims,
     /// By arc: one more than its place among those that any switch has touched, or 0.
     places: Vec<u32>,
@@ -48,9 +50,9 @@ pub struct Forecast {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Change {
+pub struct Change {
     /// In the link's time, and the part of that which is a queue, and so lasts.
-    travel_ms: f32,
+    pub travel_ms: f32,
     queue_ms: f32,
 }
 
@@ -58,6 +60,7 @@ impl Forecast {
     pub fn new(loaded: &Loaded, claims: Claims) -> Self {
         let arcs = loaded.router.graph.arcs();
         Self {
+            turns: TurnForecast::default(),
             claims,
             places: vec![0; arcs],
             added: Vec::new(),
@@ -126,6 +129,7 @@ impl Forecast {
     }
 
     pub fn update(&mut self, loaded: &Loaded) {
+        self.turns.update(loaded, &self.claims);
         let mut stale = std::mem::take(&mut self.stale);
         stale.sort_unstable();
         for arc in stale {
@@ -173,18 +177,18 @@ impl Forecast {
     }
 }
 
-/// A link in one bin of the loading.
-struct Driven {
+/// A link or a lane group in one bin of the loading.
+pub struct Driven {
     /// For those who entered as it began and as it ended.
-    delays_ms: [f32; 2],
-    origin_wait_ms: f32,
-    headway_ms: f32,
-    volume: f32,
+    pub delays_ms: [f32; 2],
+    pub origin_wait_ms: f32,
+    pub headway_ms: f32,
+    pub volume: f32,
 }
 
 impl Driven {
     /// At the bin's end, given that at its start and the vehicles that are added.
-    fn change(&self, before: Change, added: f32) -> Change {
+    pub fn change(&self, before: Change, added: f32) -> Change {
         let Self { delays_ms: [opening_ms, closing_ms], origin_wait_ms, headway_ms, volume } = *self;
         // A link with a long delay and capacity to spare is held up from beyond, and its true headway is what it achieved.
         let spare_ms = (BIN + closing_ms - opening_ms - volume * headway_ms).max(0.0);

@@ -10,7 +10,7 @@ use std::sync::{Mutex, OnceLock, PoisonError};
 use tidewarp_model::hash::mix;
 use tidewarp_model::{EarlierRun, LpId, LpSet, Time};
 use tidewarp_traffic::rules::ClassId;
-use tidewarp_traffic::{Sight, Turn, WayLink};
+use tidewarp_traffic::{Edition, Sight, Turn, WayLink};
 
 use crate::hidden_queues::FullExits;
 use crate::roads::{BaseNetwork, Roads};
@@ -68,6 +68,7 @@ pub struct Forks {
     /// By the place of a fork's first step, and then by position. A worker fills in only its own forks.
     in_sight: Vec<OnceLock<Box<[InSight]>>>,
     habits: Habits,
+    edition: Edition,
     search: Mutex<Search>,
 }
 
@@ -122,6 +123,7 @@ impl Forks {
             ways,
             twins,
             habits,
+            edition: roads.edition,
             search: Mutex::default(),
         })
     }
@@ -280,7 +282,12 @@ impl Forks {
                     let before =
                         place.checked_sub(1).filter(|&before| in_sight[before].way == in_sight[place].way);
                     let spared_ms = before.map_or(0, |before| seen_ms(before).saturating_sub(elapsed_ms));
-                    least_ms.max(seen_ms(place).saturating_sub(spared_ms))
+                    // The fork's one clock for a link cannot see the queue of a lane group.
+                    let is_split =
+                        graph.rules_for(arc).is_some_and(|(rules, link)| rules.lane_groups(link).len() > 1);
+                    let is_unseen = self.edition >= Edition::Corrections && is_split && !own.contains(&arc);
+                    let unseen_ms = if is_unseen { delay_ms().saturating_mul(WARINESS) } else { 0 };
+                    least_ms.saturating_add(unseen_ms).max(seen_ms(place).saturating_sub(spared_ms))
                 }
                 None if jam.contains(&arc) => least_ms.saturating_add(delay_ms()),
                 None if beyond.contains(&arc) => least_ms,

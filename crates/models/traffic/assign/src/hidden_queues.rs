@@ -109,9 +109,12 @@ impl FullExits {
 impl<'a> Course<'a> {
     pub fn new(loaded: &'a Loaded, start: Start, route: &[ArcId]) -> Self {
         let (router, mut elapsed_ms, mut queued_ms) = (&loaded.router, 0, 0_u32);
-        let step = |&arc: &ArcId| {
+        let step = |(place, &arc): (usize, &ArcId)| {
             let (entered, after_ms) =
                 (start.depart + Time::from(elapsed_ms), router.after(arc, start.depart, elapsed_ms));
+            let (turn, at_end) =
+                (router.graph.turn(route, place, start), start.depart + Time::from(after_ms));
+            let after_ms = after_ms.saturating_add(router.graph.turn_queues.wait_ms(turn, at_end));
             let delay_ms = (after_ms - elapsed_ms).saturating_sub(router.graph.alone_ms(arc, entered));
             let step = Step { arc, entered, delay_ms, queued_ms };
             (elapsed_ms, queued_ms) =
@@ -119,11 +122,15 @@ impl<'a> Course<'a> {
             step
         };
         let may_wait = |arc: &ArcId| {
-            router.times.is_ever_delayed(*arc) && !loaded.full_exits.of(router.graph.arc(*arc).to).is_empty()
+            router.is_ever_delayed(*arc) && !loaded.full_exits.of(router.graph.arc(*arc).to).is_empty()
         };
         Self {
             loaded,
-            steps: if route.iter().any(may_wait) { route.iter().map(step).collect() } else { Vec::new() },
+            steps: if route.iter().any(may_wait) {
+                route.iter().enumerate().map(step).collect()
+            } else {
+                Vec::new()
+            },
         }
     }
 

@@ -6,7 +6,7 @@ use tidewarp_traffic::choice_tables;
 
 use crate::hidden_queues::FullExits;
 use crate::roads::{BaseNetwork, Roads};
-use crate::router::{ArcId, BIN_MS, Graph, Router, TravelTimes};
+use crate::router::{ArcId, BIN_MS, Graph, Router};
 
 pub struct Loaded {
     pub router: Router,
@@ -55,10 +55,10 @@ impl Loaded {
         // That is long enough to send everyone round who can go. Longer waits, which nobody drives, would swamp the gap.
         graph.end_closures_by(2 * roads.span.end - roads.span.start);
         let volumes = Volumes::read(loading, &graph);
-        let (first_bin, times) = (roads.span.start / BIN_MS, TravelTimes::read(loading, &graph));
+        let first_bin = roads.span.start / BIN_MS;
         Self {
             full_exits: FullExits::read(loading, &graph),
-            router: Router { graph, times },
+            router: Router::read(loading, graph),
             first_bin,
             bins: (volumes.last_end.max(roads.span.start) / BIN_MS - first_bin) as usize + 2,
             volumes,

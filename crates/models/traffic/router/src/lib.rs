@@ -1,6 +1,6 @@
 //! Cheapest routes, by time-dependent A* with landmarks. Imports, studies and skims all search with it.
 //!
-//! A route's cost is its time, with turn penalties and the mean waits of signal plans, plus its tolls at its class's value of time. The caller supplies the
+//! A route's cost is its time, with turn penalties and the waits at signal plans, plus its tolls at its class's value of time. The caller supplies the
 //! links' times as a *clock*: a function from an arc, and the time since the departure on entering it, to that on
 //! leaving it. A clock never gives less than the empty arc would, and gives [`NEVER`] for an arc that is not to be used.
 
@@ -9,8 +9,10 @@ mod histories;
 mod landmarks;
 mod roadmap;
 mod search;
+mod stop_lines;
 
 pub use fan::{Entrances, FAN_ORIGINS, Fan, Wish};
 pub use landmarks::Landmarks;
 pub use roadmap::{Arc, ArcId, NEVER, Road, RoadArrays, Roadmap};
 pub use search::{Journey, Reach, Search, Start, Ties};
+pub use stop_lines::{Turn, TurnQueue};

@@ -8,6 +8,7 @@ use tidewarp_model::{Array, LpId, Time, prefetch};
 use tidewarp_traffic::rules::{Classes, Hours, LinkRules, Rulebook};
 
 use crate::histories::{Histories, Vertex};
+use crate::stop_lines::TurnQueue;
 
 /// A link's place in the roadmap: its exit, counted on from those of the intersections before.
 pub type ArcId = u32;
@@ -40,6 +41,7 @@ pub(crate) struct Ruled {
     pub rows: Vec<u32>,
     /// By arc, whether its speed changes through the day.
     is_slowed: Vec<bool>,
+    pub queue_ms: Option<TurnQueue>,
 }
 
 impl Ruled {
@@ -70,7 +72,16 @@ impl Ruled {
         }
         let inside_bans = rules.bans.iter().flat_map(|ban| ban.links.windows(3)).map(|run| run[1]).collect();
         let is_slowed = links.iter().map(|&link| rulebook.of(link).changes_speed()).collect();
-        Self { rulebook: rulebook.clone(), links, histories, inside_bans, turns, rows, is_slowed }
+        Self {
+            rulebook: rulebook.clone(),
+            links,
+            histories,
+            inside_bans,
+            turns,
+            rows,
+            is_slowed,
+            queue_ms: None,
+        }
     }
 }
 

@@ -26,6 +26,9 @@ pub struct Start {
     pub is_parked: bool,
     /// A ban counts if it is in force within this time of the moment at which the driver expects to meet it.
     pub caution_ms: u32,
+    /// Where routes [follow the lights](Roadmap::follow_lights): whether there are no queues at them, and how far all are put forward.
+    pub is_alone: bool,
+    pub lights_ahead_ms: i32,
 }
 
 /// What a route must do.
@@ -103,6 +106,8 @@ impl Start {
             trail: 0,
             is_parked: false,
             caution_ms: Self::USUAL_CAUTION_MS,
+            is_alone: false,
+            lights_ahead_ms: 0,
         }
     }
 
@@ -112,6 +117,18 @@ impl Start {
             trail => histories.trails(links[arc as usize])[trail - 1],
         };
         self.came_by.zip(ruled).map_or(self.origin, after)
+    }
+
+    /// A trip that ends at a signal waits there too.
+    #[inline(always)]
+    fn finish(self, ruled: Option<&Ruled>, (at, so_far): (Vertex, Reach)) -> Reach {
+        let now = self.depart + Time::from(so_far.elapsed_ms);
+        let ruled = ruled.filter(|_| so_far.elapsed_ms > 0);
+        let wait_ms = ruled.map_or(0, |ruled| ruled.stop_line_ms(self, ruled.histories.links(at), None, now));
+        Reach {
+            cost_ms: so_far.cost_ms.saturating_add(wait_ms),
+            elapsed_ms: so_far.elapsed_ms.saturating_add(wait_ms),
+        }
     }
 
     /// Drives an arc from a vertex, unless it is closed or banned. `head` is the intersection that it enters.
@@ -142,7 +159,7 @@ impl Start {
         if entry.is_banned {
             return None;
         }
-        let wait_ms = behind.last().map_or(0, |&last| rulebook.signal_wait_ms([last, link], self.class, now));
+        let wait_ms = ruled.stop_line_ms(self, behind, Some(link), now);
         let turn_ms = if self.is_parked && so_far.elapsed_ms == 0 {
             0
         } else {
@@ -189,7 +206,9 @@ impl Roadmap {
     ) -> Option<Reach> {
         let ruled = self.ruled.as_ref();
         let step = |here, arc| start.step(ruled, here, (arc, self.arc(arc).to), &clock);
-        arcs.into_iter().try_fold((start.vertex(ruled), Reach::default()), step).map(|(_, reach)| reach)
+        arcs.into_iter()
+            .try_fold((start.vertex(ruled), Reach::default()), step)
+            .map(|end| start.finish(ruled, end))
     }
 
     /// What a journey's cheapest route costs, if that is under the limit. A low limit ends most searches at once.
@@ -256,6 +275,8 @@ impl Roadmap {
                 }
                 let Some((to, reach)) = start.step(ruled, here, (id, arc.to), clock) else { continue };
                 let is_last = has_rules && goal == Goal::Arc(id);
+                let arrives = is_last || goal == Goal::Intersection(arc.to);
+                let reach = if arrives { start.finish(ruled, (to, reach)) } else { reach };
                 let to = if is_last { search.end() } else { to };
                 let (known, before) = (search.labels[to as usize], search.reach_of(to, has_rules));
                 let wins_tie = || search.ties == Ties::LowerArc && (id, from) < (known.arc, known.previous);
@@ -267,7 +288,6 @@ impl Roadmap {
                 if reach.cost_ms.saturating_add(remaining_ms) >= limit_ms {
                     continue;
                 }
-                let arrives = is_last || goal == Goal::Intersection(arc.to);
                 if arrives {
                     // The search goes on through ties, to find the lowest arcs.
                     limit_ms = reach.cost_ms + 1;

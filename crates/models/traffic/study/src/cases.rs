@@ -30,6 +30,8 @@ const MOST_TRIPS_OF_A_CHEAP_STUDY: u64 = 500_000;
 /// `journal/regions.md` sets regions against a whole network of about this size.
 const MOST_TRAVERSALS_JUDGED_WHOLE: u64 = 20_000_000;
 const USUAL_REACH_MINUTES: u32 = 4;
+/// In a region's test, all trips may change their routes so many times. A slight gain to each can cost others far more.
+const ONWARD_ITERATIONS: usize = 4;
 const FIRST_STEP: usize = 2;
 const STEP: usize = 5;
 /// How long loadings go on after the scenario's `end`. A trip that was counted only so far would hide a project's cost.
@@ -81,6 +83,8 @@ pub struct Branch {
     tippings: BTreeMap<usize, f64>,
     /// For a region's first seed: all trips with its last routes among them, if they have been driven.
     pub whole: Option<Box<Branch>>,
+    /// For such a whole: the iterations that followed, in which any trip could switch. Their runs are gone.
+    pub onward: Vec<Iteration>,
 }
 
 pub struct Cases<'a> {
@@ -245,14 +249,23 @@ impl<'a> Cases<'a> {
         Ok(())
     }
 
-    /// Drives each region's routes under the first seed among all other trips.
+    /// Drives each region's routes under the first seed among all other trips, and then lets all of them answer.
     fn put_back(&mut self, runner: &mut ChainRunner) -> Result<()> {
         let firsts = self.bases.iter_mut().chain(&mut self.projects).filter_map(|case| case.first_mut());
         let mut due =
             Vec::from_iter(firsts.filter(|it| it.equilibrium.cordon().is_some() && it.whole.is_none()));
         runner.side_by_side(&mut due, |runner, branch| {
             let whole = branch.equilibrium.put_back(runner, &self.starts[0])?;
-            branch.whole = Some(Branch::new(branch.label.clone(), whole).into());
+            let mut later = Branch::new(branch.label.clone(), whole.clone());
+            for _ in 0..ONWARD_ITERATIONS {
+                later.equilibrium.iterate(runner, later.equilibrium.damping(0))?;
+                if let [_, .., previous, last] = later.iterations() {
+                    runner.discard_iteration(previous, last)?;
+                }
+            }
+            runner.discard(later.last_runs(false))?;
+            let onward = later.iterations()[1..].into();
+            branch.whole = Some(Branch { onward, ..Branch::new(later.label, whole) }.into());
             Ok(())
         })?;
         Ok(())
@@ -298,7 +311,7 @@ pub fn naming(title: &str) -> impl FnOnce(anyhow::Error) -> anyhow::Error {
 
 impl Branch {
     fn new(label: String, equilibrium: Equilibrium) -> Self {
-        Self { label, equilibrium, tippings: BTreeMap::new(), whole: None }
+        Self { label, equilibrium, tippings: BTreeMap::new(), whole: None, onward: Vec::new() }
     }
 
     pub fn iterations(&self) -> &[Iteration] {

@@ -136,7 +136,7 @@ impl Case {
 }
 
 /// The hours by which a region's last iteration misses what its routes do among all trips: in the time that they save, and in
-/// what drivers could still gain. `None` until they have been driven there. Gridlock there leaves no figure to go by.
+/// what drivers could still gain, at once or when the others have answered. `None` until they have been driven there. Gridlock there leaves no figure to go by.
 fn miss_of_region(base: &Branch, project: &Branch, expansion: f64) -> Option<f64> {
     let between = |[base, project]: [&Branch; 2]| {
         Difference::by_iteration(base.iterations(), project.iterations(), expansion).pop()
@@ -145,7 +145,11 @@ fn miss_of_region(base: &Branch, project: &Branch, expansion: f64) -> Option<f64
     if wholes.iter().flat_map(|whole| whole.iterations()).any(|it| it.is_locked_up() || it.unfinished > 0) {
         return Some(f64::INFINITY);
     }
-    Some(between(wholes)?.distance_to(between([base, project])?))
+    let own = between([base, project])?;
+    let onward = Difference::by_iteration(&wholes[0].onward, &wholes[1].onward, expansion);
+    // What lasts is no swing of one iteration.
+    let lasting = later_half(&onward).iter().map(|it| it.distance_to(own)).reduce(f64::min)?;
+    Some(between(wholes)?.distance_to(own).max(lasting))
 }
 
 impl Verdict {

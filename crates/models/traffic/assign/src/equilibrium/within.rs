@@ -8,7 +8,6 @@ use tidewarp_model::Scenario;
 use super::{Equilibrium, Runner, project_key, with};
 use crate::changes::Changes;
 use crate::iteration::FinishedRun;
-use crate::schedule::{Damping, TRUE_STORAGE};
 
 #[derive(Clone)]
 pub struct RegionRuns {
@@ -74,8 +73,7 @@ impl Equilibrium {
         let joining = with(&scenario, [format!("cordon={{plans='{}',put_back='{}'}}", all.id, own.id)]);
         let plans = runner.run(&format!("{prefix}plans"), joining, &[all, own])?;
         let mut search = Self { scenario, prefix, plans, outset: self.outset, ..whole.clone() };
-        // The least step, since only the routes as driven are wanted.
-        search.iterate(runner, Damping { step: 1, storage_percent: TRUE_STORAGE })?;
+        search.iterate(runner, search.damping(0))?;
         Ok(search)
     }
 

@@ -24,7 +24,7 @@ impl Router {
         journey: Journey,
         route: &[ArcId],
     ) -> Lawfulness {
-        let (graph, start) = (&self.graph, Start { caution_ms: 0, ..journey.start });
+        let (graph, start) = (&self.graph, Start { caution_ms: 0, is_alone: true, ..journey.start });
         let alone = graph.empty_clock(start.depart);
         if self.reach(journey.start, route.iter().copied()).is_some() {
             Lawfulness::Lawful

@@ -6,6 +6,7 @@ use bytemuck::{Pod, Zeroable};
 use tidewarp_model::{Array, EarlierRun, LpId, Table, Time};
 use tidewarp_traffic::delay_tables;
 
+use super::turn_queues::TurnQueues;
 use super::{ArcId, Graph, NEVER};
 use crate::loaded::grouped;
 use crate::region::Region;
@@ -53,7 +54,18 @@ pub struct Passage {
 }
 
 impl TravelTimes {
+    /// Without the queues that the graph charges to turns.
     pub fn read(loading: &EarlierRun, graph: &Graph) -> Self {
+        Self::without(&graph.turn_queues, loading, graph)
+    }
+
+    /// With each link's mean over all its turns.
+    pub fn means(loading: &EarlierRun, graph: &Graph) -> Self {
+        Self::without(&TurnQueues::default(), loading, graph)
+    }
+
+    fn without(turn_queues: &TurnQueues, loading: &EarlierRun, graph: &Graph) -> Self {
+        let name = if turn_queues.is_empty() { "times" } else { "times but for turns" };
         let mut shut = Vec::from_iter(graph.closures.keys().copied());
         shut.retain(|&arc| graph.arc(arc).empty_ms != NEVER);
         shut.sort_unstable();
@@ -63,13 +75,13 @@ impl TravelTimes {
                 profiles: vec![Profile::default()],
                 marks_ms: Vec::new(),
             };
-            draft.read_delays(loading, graph);
+            draft.read_delays(turn_queues, loading, graph);
             shut.iter().zip(1..).for_each(|(&arc, place)| draft.profile_mut(arc).shut = place);
             let origin_waits = draft.read_waits(loading, graph);
             (draft.places.into(), draft.profiles.into(), draft.marks_ms.into(), origin_waits.into())
         };
         let (places, profiles, marks_ms, origin_waits) =
-            graph.shelf.get("times", &Region::sources(graph.region.as_deref(), loading), make);
+            graph.shelf.get(name, &Region::sources(graph.region.as_deref(), loading), make);
         let times = Self { places, profiles, marks_ms, shut_links: Vec::new(), origin_waits };
         let shut_link = |arc: ArcId| {
             let open_ms =
@@ -153,7 +165,7 @@ impl Draft {
         &mut self.profiles[self.places[arc as usize] as usize]
     }
 
-    fn read_delays(&mut self, loading: &EarlierRun, graph: &Graph) {
+    fn read_delays(&mut self, turn_queues: &TurnQueues, loading: &EarlierRun, graph: &Graph) {
         let background = graph.region.as_ref().map(|region| &region.background);
         let replayed = background.filter(|&run| run != loading);
         for (run, is_replayed) in [(loading, false)].into_iter().chain(replayed.map(|run| (run, true))) {
@@ -161,7 +173,12 @@ impl Draft {
             read_any(run, &link_delays, |row| {
                 let &[_, to, from, exit, entered, travel_ms] = row else { unreachable!() };
                 let arc = graph.arc_id(from as LpId, exit as u16);
-                if !is_replayed || graph.excludes(to as LpId) {
+                let counts = if is_replayed {
+                    graph.excludes(to as LpId)
+                } else {
+                    turn_queues.longest_ms(arc).is_none()
+                };
+                if counts {
                     delays.push((arc, [entered, travel_ms]));
                 }
             });
@@ -217,7 +234,7 @@ fn add_sum(marks_ms: &mut Vec<u32>, both @ [one, other]: [Profile; 2], empty_ms:
 }
 
 /// A run that is no loading stands for empty roads.
-fn read_any(loading: &EarlierRun, table: &Table, visit: impl FnMut(&[u64])) {
+pub(super) fn read_any(loading: &EarlierRun, table: &Table, visit: impl FnMut(&[u64])) {
     if loading.has(table) {
         loading.read(table, EarlierRun::ALL_ROWS, visit);
     }
@@ -259,7 +276,7 @@ fn add_profile(marks_ms: &mut Vec<u32>, delayed: &[Passage], empty_ms: u32) -> P
 }
 
 /// Adds a passage with no delay on each side of every stretch of delayed bins. Entries rise strictly.
-fn with_empty_bins(delayed: &[Passage], empty_ms: u32) -> Vec<Passage> {
+pub(super) fn with_empty_bins(delayed: &[Passage], empty_ms: u32) -> Vec<Passage> {
     let left = |passage: &Passage| passage.entered + Time::from(passage.travel_ms);
     let empty = |entered| Passage { entered, travel_ms: empty_ms };
     let mut curve: Vec<Passage> = Vec::with_capacity(3 * delayed.len());

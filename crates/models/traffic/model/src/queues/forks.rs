@@ -190,9 +190,13 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         vehicle: Vehicle<N::Route>,
     ) -> (u16, N::Route) {
         let (road, Vehicle { trip, origin, links, route, .. }) = (self.approach(approach), vehicle);
-        let ready = self.ready_time(approach, road, exit);
+        let picks_lane = self.times_turns() && self.split(approach).is_some();
+        let ready = if picks_lane { self.now() } else { self.ready_time(approach, road, exit) };
+        let crosses = |exit| {
+            if picks_lane { self.after_queue(self.lane_for(approach, exit, trip), exit) } else { ready }
+        };
         let (fork, came_by, leaves) =
-            (self.lp.id(), (road.from, road.exit), &self.foresee(post, (trip, Some(road.id)), ready));
+            (self.lp.id(), (road.from, road.exit), &self.foresee(post, (trip, Some(road.id)), crosses));
         let waited_ms = self.lp.front(approach.into()).map_or(0, |first| { first.since }.age_at(ready));
         let turn = self.model.network.turn(
             &Sight {
@@ -217,6 +221,16 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
             Message::Turned { trip, links, skipped: turn.skipped, detour: turn.detour }.pack(),
         );
         (turn.exit, turn.route)
+    }
+
+    /// When a vehicle that joined a lane group now would cross, if no exit held anybody up.
+    fn after_queue(&self, group: u16, exit: u16) -> Time {
+        let (network, road) = (&self.model.network, self.approach(group));
+        self.lp.queue(group.into()).fold(self.ready_time(group, road, exit), |time, ahead| {
+            let size =
+                network.rulebook().map_or(1.0, |it| it.class(network.class_of(ahead.vehicle.trip)).size);
+            self.next_crossing(road, time, ((size - 1.0) * f64::from(road.headway_ms)) as i64)
+        })
     }
 
     /// For a vehicle that has chosen on arriving, and must wait as the first of its queue.
@@ -290,7 +304,7 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     }
 
     /// [`Sight::leaves`].
-    fn foresee(&self, post: &Post, driver: Driver, ready: Time) -> Vec<Time> {
+    fn foresee(&self, post: &Post, driver: Driver, crosses: impl Fn(u16) -> Time) -> Vec<Time> {
         let cell = |index| self.lp.cells()[self.post_cell(post, index)];
         let mut leaves = Vec::with_capacity(post.ways.len());
         // If each vehicle needs a whole headway, old news still tells what slight hold-ups have cost a standing queue.
@@ -298,13 +312,16 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         let are_alike = network.sample().is_none() && network.rulebook().is_none_or(|it| !it.has_sizes());
         let is_unbroken =
             |one: &WayLink, next: &WayLink| one.way == next.way && next.junction_after.is_none();
-        let mut time = ready;
+        let (mut ready, mut time) = (0, 0);
         for stretch in post.ways.chunk_by(|(one, _), (next, _)| is_unbroken(one, next)) {
             // The clocks know all about a link that only its own stretch holds up.
             let last: Heard = cast(cell(2 * (leaves.len() + stretch.len()) - 1));
             let is_held = last.held_ms > stretch[stretch.len() - 1].1.headway_ms / 10;
             for (way, road) in stretch {
                 let (position, is_first) = (leaves.len(), way.link.from == way.fork);
+                if is_first {
+                    ready = crosses(way.way);
+                }
                 time = self.by_clock(post, position, driver, if is_first { ready } else { time });
                 if (is_held || !is_first || are_alike) && self.is_plain_until(road, time) {
                     let (clock, heard): (Clock, Heard) =
@@ -313,8 +330,11 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
                     let headway_ms = road.headway_ms.saturating_add(if is_held { heard.held_ms } else { 0 });
                     time = time.max(heard.left + (Time::from(ahead) + 1) * Time::from(headway_ms));
                 }
-                // Routes charge the mean wait for a plan's green to the turn.
-                leaves.push(time.saturating_sub(self.lights(road).mean_wait_ms(time).into()).max(ready));
+                // Routes add a wait for green, which comes to nothing only if they find the very light that the clock has met.
+                let is_same_light = self.times_turns()
+                    && network.rulebook().is_none_or(|it| it.lane_groups(road.id).len() < 2);
+                let wait_ms = if is_same_light { 0 } else { self.lights(road).mean_wait_ms(time) };
+                leaves.push(time.saturating_sub(wait_ms.into()).max(ready));
             }
         }
         leaves

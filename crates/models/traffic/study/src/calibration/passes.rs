@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use anyhow::Result;
 use tidewarp::{EarlierRun, Model, Scenario, Time};
-use tidewarp_assign::{ArcId, Graph, Iteration, Loading, Plans, Router, Runner, Start, TravelTimes};
+use tidewarp_assign::{ArcId, Graph, Iteration, Loading, Plans, Router, Runner, Start};
 use tidewarp_import::{Imported, ImportedTrips};
 use tidewarp_traffic::link_stats_table;
 
@@ -31,7 +31,7 @@ pub fn read(
     chain.fetch(&counted.id)?.read(&link_stats_table(), EarlierRun::ALL_ROWS, |row| volumes.add(row));
 
     let graph = Graph::new(&Loading::<Imported>::from_scenario(&loading)?.network.roads);
-    let router = Router { times: TravelTimes::read(&chain.fetch(&last.loading.id)?, &graph), graph };
+    let router = Router::read(&chain.fetch(&last.loading.id)?, graph);
     let plans = Plans::read(&chain.fetch(&last.plans.id)?, 0..roads.intersections);
     let mut on_link = HashMap::<u32, Vec<u32>>::new();
     for (count, number) in counts.all.iter().zip(0..) {

@@ -24,6 +24,7 @@ const LINKS_AT_A_TIME: usize = 1 << 16;
 pub struct LastLoading {
     pub roads: Roads,
     pub router: Router,
+    mean_times: TravelTimes,
     /// In the order of their numbers.
     pub links: Vec<Link>,
     /// By arc, a position among the links.
@@ -77,7 +78,7 @@ impl LastLoading {
         let read_router = || {
             let graph =
                 if roads.is_imported() { graph::<Imported>(scenario) } else { graph::<City>(scenario) }?;
-            anyhow::Ok(Router { times: TravelTimes::read(loading, &graph), graph })
+            anyhow::Ok((TravelTimes::means(loading, &graph), Router::read(loading, graph)))
         };
         let read_links = || {
             let mut links: Vec<Link> = roads.links().collect();
@@ -85,13 +86,13 @@ impl LastLoading {
             links
         };
         let (router, links) = rayon::join(read_router, read_links);
-        let router = router?;
+        let (mean_times, router) = router?;
         let graph = &router.graph;
         let mut positions = vec![0; graph.arcs()];
         (0..)
             .zip(&links)
             .for_each(|(position, link)| positions[graph.arc_id(link.from, link.exit) as usize] = position);
-        Ok(Self { roads, router, links, positions })
+        Ok(Self { roads, router, mean_times, links, positions })
     }
 
     pub fn link(&self, arc: u32) -> &Link {
@@ -134,7 +135,7 @@ impl LastLoading {
     }
 
     fn write_times(&self, folder: &Writer) -> Result<()> {
-        let times = &self.router.times;
+        let times = &self.mean_times;
         let marks =
             self.links.iter().flat_map(|link| times.marks(self.arc(link)).map(|mark| (link.id, mark)));
         let marks: Vec<_> = marks.collect();

@@ -135,9 +135,11 @@ fn skim(
     let row = |search: &mut Search, origin: &Zone| {
         let mut sums = vec![([0.0; MEASURES.len()], 0_u32); zones.len()];
         let mut metres = Vec::new();
-        for &from in &origin.intersections {
+        let starts =
+            |&from: &LpId| loading.router.graph.at_each_phase(Start::new(from, class, depart), u32::MAX);
+        for start @ Start { origin: from, .. } in origin.intersections.iter().flat_map(starts) {
             metres.clear();
-            loading.router.cheapest_to_all(search, Start::new(from, class, depart));
+            loading.router.cheapest_to_all(search, start);
             for (zone, (sums, ways)) in zones.iter().zip(&mut sums) {
                 // Trips within a zone are not driven.
                 let ends = if zone.id == origin.id { &[from][..] } else { &zone.intersections };

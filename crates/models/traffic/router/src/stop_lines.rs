@@ -1,0 +1,43 @@
+//! The wait at the end of a link that has a signal plan.
+
+use tidewarp_model::Time;
+use tidewarp_traffic::rules::{ClassId, Lights};
+
+use crate::roadmap::{Roadmap, Ruled};
+use crate::search::Start;
+
+/// What a vehicle does at the end of a link. Links are named as in [`crate::Road::link`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Turn {
+    pub from: u32,
+    /// `None` if its trip ends there.
+    pub to: Option<u32>,
+    pub class: ClassId,
+}
+
+/// The time that other traffic costs a vehicle which comes to a turn at some moment, beyond what the clock charges to the link.
+pub type TurnQueue = Box<dyn Fn(Turn, Time) -> u32 + Send + Sync>;
+
+impl Roadmap {
+    /// Until this is called, a turn costs its light's mean wait. From then on a route meets these queues, and each light as it
+    /// will be, so that offsets count.
+    pub fn follow_lights(&mut self, queue_ms: TurnQueue) {
+        if let Some(ruled) = &mut self.ruled {
+            ruled.queue_ms = Some(queue_ms);
+        }
+    }
+}
+
+impl Ruled {
+    /// For a vehicle that has just driven the links `behind`, and is bound for the link `to`.
+    #[inline]
+    pub fn stop_line_ms(&self, start: Start, behind: &[u32], to: Option<u32>, now: Time) -> u32 {
+        let Some(&from) = behind.last() else { return 0 };
+        let Some(main) = self.rulebook.lane_groups(from).first() else { return 0 };
+        let lights = to.map(|to| self.rulebook.lights([from, to], start.class));
+        let Some(queue_ms) = &self.queue_ms else { return lights.unwrap_or(Lights::NONE).mean_wait_ms(now) };
+        let queue_ms = if start.is_alone { 0 } else { queue_ms(Turn { from, to, class: start.class }, now) };
+        let at_line = (now + Time::from(queue_ms)).saturating_add_signed(start.lights_ahead_ms.into());
+        queue_ms.saturating_add((lights.unwrap_or(&main.lights).next_green(at_line) - at_line) as u32)
+    }
+}
