@@ -44,7 +44,7 @@ fn draw_project(rig: &Rig, dice: &mut Rng, adds: bool) -> &'static str {
     if adds {
         let (y, metres) =
             (dice.choice([-6900, 100, 7900]).unwrap(), "length_m = 1000\nspeed_kph = 60\ncapacity = 5400");
-        project += &format!("[[node]]\nid = 'N'\nx = 3000\ny = {y}\n");
+        project += &format!("[confirm]\nlengths = true\n[[node]]\nid = 'N'\nx = 3000\ny = {y}\n");
         project += &format!(
             "[[add]]\nid = 'AN'\nfrom = 'A'\nto = 'N'\n{metres}\n[[add]]\nid = 'NB'\nfrom = 'N'\nto = 'B'\n{metres}\n"
         );

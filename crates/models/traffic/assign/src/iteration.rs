@@ -215,9 +215,10 @@ impl Iteration {
         self.replanning.total("replayed_ms").unwrap_or(0) as f64 / 3.6e6
     }
 
-    /// What drivers could still save, each by switching alone.
+    /// What drivers could still save, each by switching alone. The gap is a share of their tolls as well as of their time.
     pub fn excess_hours(&self) -> f64 {
-        self.vehicle_hours() * self.gap / (1.0 + self.gap)
+        let toll_hours = self.replanning.total("tolls_ms").unwrap_or(0) as f64 / 3.6e6;
+        (self.vehicle_hours() + toll_hours) * self.gap / (1.0 + self.gap)
     }
 
     /// The gap with the times really driven in place of the router's. Where the two differ much, travel

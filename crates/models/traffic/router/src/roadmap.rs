@@ -42,6 +42,7 @@ pub(crate) struct Ruled {
     /// By arc, whether its speed changes through the day.
     is_slowed: Vec<bool>,
     pub queue_ms: Option<TurnQueue>,
+    pub keeps_fronts: bool,
 }
 
 impl Ruled {
@@ -81,6 +82,7 @@ impl Ruled {
             rows,
             is_slowed,
             queue_ms: None,
+            keeps_fronts: false,
         }
     }
 }

@@ -36,8 +36,9 @@ impl Ruled {
         let Some(main) = self.rulebook.lane_groups(from).first() else { return 0 };
         let lights = to.map(|to| self.rulebook.lights([from, to], start.class));
         let Some(queue_ms) = &self.queue_ms else { return lights.unwrap_or(Lights::NONE).mean_wait_ms(now) };
+        let now = now.saturating_add_signed(start.lights_ahead_ms.into());
         let queue_ms = if start.is_alone { 0 } else { queue_ms(Turn { from, to, class: start.class }, now) };
-        let at_line = (now + Time::from(queue_ms)).saturating_add_signed(start.lights_ahead_ms.into());
+        let at_line = now + Time::from(queue_ms);
         queue_ms.saturating_add((lights.unwrap_or(&main.lights).next_green(at_line) - at_line) as u32)
     }
 }

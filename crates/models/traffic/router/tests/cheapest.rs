@@ -126,3 +126,56 @@ fn a_ban_holds_for_its_hours_with_a_margin_and_for_a_driver_under_way() {
         |came_by| map.cost_of(Start { came_by, ..Start::new(1, 0, 150_000) }, [1], clock).is_some();
     assert_eq!([None, Some(0)].map(is_allowed), [true, false]);
 }
+
+/// The cheapest of all routes with no loop that begin with these arcs.
+fn by_trying_all(
+    map: &Roadmap,
+    journey: Journey,
+    route: &mut Vec<u32>,
+    clock: &impl Fn(u32, u32) -> u32,
+) -> Option<u32> {
+    let (cost_ms, last) =
+        (map.cost_of(journey.start, route.clone(), clock)?.cost_ms, route.last().map(|&arc| map.arc(arc)));
+    let at = last.map_or(journey.start.origin, |arc| arc.to);
+    if at == journey.goal
+        || last.is_some_and(|arc| arc.enters_centroid)
+        || route.iter().any(|&arc| map.tail(arc) == at)
+    {
+        return (at == journey.goal).then_some(cost_ms);
+    }
+    let by = |arc| {
+        route.push(arc);
+        (by_trying_all(map, journey, route, clock), route.pop()).0
+    };
+    map.leaving(at).filter_map(by).min()
+}
+
+#[test]
+fn a_dearer_way_is_found_if_it_wins_later() {
+    let (mut search, mut misses) = (Search::default(), [0; 2]);
+    for (seed, weighs) in (0..100).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (roads, rules) = tangle(seed);
+        let rules = Rules { bans: Vec::new(), penalties: Vec::new(), ..rules };
+        let mut map = Roadmap::new(INTERSECTIONS, &roads, Some(&Rulebook::new(rules).into()));
+        if weighs {
+            map.weigh_tolls_against_time();
+        }
+        // Every third link is a ferry, which leaves every ten minutes.
+        let clock = |arc: u32, ms: u32| {
+            ms.next_multiple_of(if arc.is_multiple_of(3) { 600_000 } else { 1 }) + map.arc(arc).empty_ms
+        };
+        let landmarks = Landmarks::new(&map);
+        for (origin, goal) in
+            (0..INTERSECTIONS.pow(2)).map(|pair| (pair / INTERSECTIONS, pair % INTERSECTIONS))
+        {
+            let journey = Journey { start: Start::new(origin, 0, 0), goal, last: None };
+            let found = map.cheapest(&mut search, &landmarks, journey, NEVER, clock);
+            let driven = found.and_then(|_| map.cost_of(journey.start, journey.route(&search), clock));
+            map.cheapest_to_all(&mut search, journey.start, clock);
+            assert_eq!([driven.map(|it| it.cost_ms), search.cost_ms(goal)], [found; 2]);
+            misses[usize::from(weighs)] +=
+                u32::from(found != by_trying_all(&map, journey, &mut Vec::new(), &clock));
+        }
+    }
+    assert!(misses[0] > 0 && misses[1] == 0, "{misses:?}");
+}

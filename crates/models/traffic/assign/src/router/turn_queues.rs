@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use tidewarp_model::{EarlierRun, LpId, Time};
 use tidewarp_router::{Roadmap, Turn};
 use tidewarp_traffic::rules::ClassId;
-use tidewarp_traffic::turn_delays_table;
+use tidewarp_traffic::turn_tables;
 
 use super::travel_times::{read_any, with_empty_bins};
 use super::{ArcId, BIN_MS, Passage, interpolate};
@@ -13,6 +13,8 @@ use super::{ArcId, BIN_MS, Passage, interpolate};
 #[derive(Default)]
 pub struct TurnQueues {
     turns: HashMap<Turn, GroupQueue>,
+    /// By link and group: when each vehicle that waited had arrived, and when the next could follow it out. They are in order.
+    lines: HashMap<(ArcId, u16), Vec<[Time; 2]>>,
     /// For each such link that had traffic, the longest wait in any of its groups.
     longest_ms: HashMap<ArcId, u32>,
 }
@@ -37,8 +39,14 @@ struct GroupBin {
 
 impl TurnQueues {
     pub fn read(loading: &EarlierRun, roadmap: &Roadmap) -> Self {
-        let mut queues = Self::default();
-        read_any(loading, &turn_delays_table(), |row| {
+        let (mut queues, [turn_delays, group_waits]) = (Self::default(), turn_tables());
+        read_any(loading, &group_waits, |row| {
+            let &[_, _, from, exit, place, arrived, clears] = row else { unreachable!() };
+            let line =
+                queues.lines.entry((roadmap.arc_id(from as LpId, exit as u16), place as u16)).or_default();
+            line.push([arrived, line.last().map_or(clears, |ahead| clears.max(ahead[1]))]);
+        });
+        read_any(loading, &turn_delays, |row| {
             let &[end, at, from, from_exit, exit, class, place, queue_ms, entered, volume, headway_ms] = row
             else {
                 unreachable!()
@@ -82,6 +90,15 @@ impl TurnQueues {
         self.turns.get(&turn)
     }
 
+    /// How long one more vehicle would stand behind those that came before it. Where each green is just full, that is far more
+    /// than their mean.
+    pub fn in_line_ms(&self, turn: Turn, arrived: Time) -> u32 {
+        let line = self.of(turn).and_then(|queue| self.lines.get(&(queue.group.0, queue.bin(arrived).place)));
+        let ahead = line.and_then(|line| line[..line.partition_point(|it| it[0] < arrived)].last());
+        ahead.map_or(0, |[_, clears]| clears.saturating_sub(arrived) as u32)
+    }
+
+    /// The mean, beyond that for the light itself.
     #[inline]
     pub fn wait_ms(&self, turn: Turn, arrived: Time) -> u32 {
         self.of(turn).map_or(0, |queue| queue.wait_ms(arrived))
@@ -104,6 +121,10 @@ impl GroupQueue {
 
     /// The mean time between them at saturation, reds included.
     pub fn headway_ms(&self, time: Time) -> u32 {
-        self.bins[self.bins.partition_point(|bin| bin.end <= time).min(self.bins.len() - 1)].headway_ms
+        self.bin(time).headway_ms
+    }
+
+    fn bin(&self, time: Time) -> &GroupBin {
+        &self.bins[self.bins.partition_point(|bin| bin.end <= time).min(self.bins.len() - 1)]
     }
 }

@@ -1,5 +1,7 @@
 //! The search. It keeps the cheapest way to each vertex, which gives the cheapest route unless a dearer way would have
-//! come at a better time of day.
+//! come at a better time of day. Where tolls make that likely, it can keep several.
+
+mod fronts;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -26,7 +28,7 @@ pub struct Start {
     pub is_parked: bool,
     /// A ban counts if it is in force within this time of the moment at which the driver expects to meet it.
     pub caution_ms: u32,
-    /// Where routes [follow the lights](Roadmap::follow_lights): whether there are no queues at them, and how far all are put forward.
+    /// Where routes [follow the lights](Roadmap::follow_lights): whether there are no queues at them, and how far lights and queues are put forward.
     pub is_alone: bool,
     pub lights_ahead_ms: i32,
 }
@@ -62,7 +64,8 @@ pub enum Ties {
 pub struct Search {
     ties: Ties,
     first: Vertex,
-    /// By vertex. The last is for the end of a journey's last arc.
+    /// The label after those of the vertices, which is for the end of a journey's last arc.
+    end: Vertex,
     labels: Vec<Label>,
     reached: Vec<Vertex>,
     /// The least that a route through a vertex could cost, above the vertex.
@@ -176,9 +179,9 @@ impl Start {
 impl Journey {
     /// The route that a search for it has found.
     pub fn route(self, search: &Search) -> Vec<ArcId> {
-        match search.labels[search.end() as usize].cost_ms {
+        match search.labels[search.end as usize].cost_ms {
             NEVER => search.route(self.goal).into_iter().chain(self.last).collect(),
-            _ => search.route_to_vertex(search.end()),
+            _ => search.route_to_vertex(search.end),
         }
     }
 }
@@ -231,7 +234,7 @@ impl Roadmap {
         // The cheapest way to the goal may not be one from which the last arc can be entered.
         let ends = (start, last.map_or(Goal::Intersection(goal), Goal::Arc));
         self.explore(Some(ruled), search, ends, limit_ms, &clock, bound);
-        let end = if last.is_some() { search.end() } else { search.arrival(goal) };
+        let end = if last.is_some() { search.end } else { search.arrival(goal) };
         Some(search.labels[end as usize].cost_ms).filter(|&ms| ms != NEVER)
     }
 
@@ -263,6 +266,9 @@ impl Roadmap {
             search.improve(search.first, label, goal != Goal::Intersection(start.origin));
             search.note_arrival(has_rules, search.first, Some(start.origin), 0);
         }
+        if let Some(ruled) = ruled.filter(|ruled| ruled.keeps_fronts && !search.open.is_empty()) {
+            return self.explore_fronts(ruled, search, (start, goal), limit_ms, clock, &least_remaining_ms);
+        }
         while let Some(from) = search.settle_next(limit_ms) {
             let here = (from, search.reach_of(from, has_rules));
             for id in self.leaving(ruled.map_or(from, |ruled| ruled.histories.intersection(from))) {
@@ -277,7 +283,7 @@ impl Roadmap {
                 let is_last = has_rules && goal == Goal::Arc(id);
                 let arrives = is_last || goal == Goal::Intersection(arc.to);
                 let reach = if arrives { start.finish(ruled, (to, reach)) } else { reach };
-                let to = if is_last { search.end() } else { to };
+                let to = if is_last { search.end } else { to };
                 let (known, before) = (search.labels[to as usize], search.reach_of(to, has_rules));
                 let wins_tie = || search.ties == Ties::LowerArc && (id, from) < (known.arc, known.previous);
                 if reach > before || (reach == before && !wins_tie()) {
@@ -354,10 +360,6 @@ impl Search {
         arcs
     }
 
-    fn end(&self) -> Vertex {
-        self.labels.len() as Vertex - 1
-    }
-
     #[inline]
     fn arrival(&self, intersection: LpId) -> Vertex {
         self.arrivals.get(intersection as usize).copied().unwrap_or(intersection)
@@ -379,6 +381,7 @@ impl Search {
             }
         }
         let vertices = ruled.map_or(intersections, |ruled| ruled.histories.vertices()) as usize + 1;
+        self.labels.truncate(std::mem::replace(&mut self.end, vertices as Vertex - 1) as usize + 1);
         self.labels.resize(vertices, Label::UNREACHED);
         self.elapsed_ms.resize(ruled.map_or(0, |_| vertices), 0);
         let arrivals = 0..ruled.map_or(0, |_| intersections);
