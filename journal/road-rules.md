@@ -21,7 +21,7 @@ Sketch, Lima and MATSim's `equil` then gave both digests of `ca1633c`. The libra
 reason; it cannot know the time of day.
 
 One label for each vertex is not exact once tolls meet times that change, since a dearer and earlier way may win later. Labels for every pair of time and money would be, and
-can be as many as the tolled links. That was not built.
+can be as many as the tolled links. Edition 5 [keeps up to eight](bugs/search-misses-a-dearer-way-that-wins-later.md).
 
 ## Classes
 

@@ -12,3 +12,5 @@ Seven different projects got confident, wrong verdicts from regions, each by a r
 `Cases::test` does this for `compare` and `rank` alike. A miss that passes is added to the margin `border`.
 
 A test costs one iteration of the whole network for each case. A failure costs the region's work as well as the whole's. On a very large network the noise of one loading may fail most regions, which has not been measured.
+
+One loading among all trips proved too little. It shows what the others could gain, and [not what their moving does](bugs/region-passes-its-test-and-freezes-a-drifting-base.md). So four iterations now follow it, and the test costs five, where the whole network costs fifty at least.

@@ -83,3 +83,28 @@ fn a_regions_verdict_is_that_of_the_whole_network() {
     let in_regions = outcomes.iter().filter(|&&(_, has_region)| has_region).count();
     assert!((outcomes.len() / 4..outcomes.len()).contains(&in_regions), "{in_regions} kept their regions");
 }
+
+#[test]
+fn a_region_is_left_if_other_trips_would_move_into_its_queue() {
+    let links = [
+        ("AX", 7000, 3600),
+        ("XY", 1000, 1800),
+        ("YB", 7000, 3600),
+        ("PX", 20_000, 3600),
+        ("YQ", 5000, 3600),
+        ("PQ", 26_300, 3600),
+    ];
+    let rig = network(&links, &[("AB", 1850), ("PQ", 1200)]);
+    rig.import("--accept demand");
+    rig.assign("--no-report --skim-minutes 0", "study");
+    rig.write(
+        "bypass.toml",
+        "[[add]]\nid = 'AB'\nfrom = 'A'\nto = 'B'\nlength_km = 13\nspeed_kph = 60\nlanes = 2",
+    );
+    rig.ok("rank study bypass.toml --seeds 2 --iterations 10 --region 4 --sequential --no-report --out out");
+    let verdict = &rig.json("out/ranking.json")["projects"][0];
+    assert!(
+        verdict["region"].is_null() && verdict["vehicle_hours_saved"]["mean"].as_f64() > Some(220.0),
+        "{verdict}"
+    );
+}

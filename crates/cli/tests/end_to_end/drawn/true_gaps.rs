@@ -134,38 +134,30 @@ fn true_gap(rig: &Rig) -> f64 {
 
 #[test]
 fn a_converged_study_has_a_small_true_gap() {
-    check_true_gaps(60, |dice| draw(dice, false));
+    check_true_gaps(60, 0.02, |dice| draw(dice, false));
 }
 
-/// A known issue: a route counts a signal's mean wait, and the oracle's drivers meet its real phases.
+/// A known issue: behind a queue that no fork sees, the oracle's drivers have luck with the lights that a study's cannot count on.
 #[test]
-#[should_panic(expected = "over 5%")]
+#[should_panic(expected = "over the usual gap")]
 fn so_should_one_with_a_signal_plan_on_a_forks_way() {
-    check_true_gaps(60, |dice| draw(dice, true));
+    check_true_gaps(60, 0.02, |dice| draw(dice, true));
 }
 
+/// Half of these have such luck to offer too.
 #[test]
 fn so_has_one_with_an_overloaded_arrow() {
-    check_true_gaps(12, draw_arrow);
+    check_true_gaps(12, 0.04, draw_arrow);
 }
 
 #[test]
 fn so_has_one_with_a_green_wave() {
-    check_true_gaps(12, draw_wave);
+    check_true_gaps(12, 0.02, draw_wave);
 }
 
-fn check_true_gaps(cases: u64, draw: impl Fn(&mut Rng) -> Rig + Sync) {
+fn check_true_gaps(cases: u64, usual: f64, draw: impl Fn(&mut Rng) -> Rig + Sync) {
     let gaps = each_case(0..cases, |seed, dice| {
         let rig = draw(dice);
-        if let Ok(to) = std::env::var("KEEP") {
-            std::process::Command::new("cp")
-                .arg("-r")
-                .arg(rig.path(""))
-                .arg(format!("{to}{seed}"))
-                .status()
-                .unwrap();
-            return Some(0.0);
-        }
         let study = rig.assign("--set end=18:00 --no-report --skim-minutes 0", "study");
         let (gap, has_converged) = (true_gap(&rig), study["converged"] == true);
         println!(
@@ -175,11 +167,7 @@ fn check_true_gaps(cases: u64, draw: impl Fn(&mut Rng) -> Rig + Sync) {
         has_converged.then_some(gap)
     });
     let over = |limit: f64| gaps.iter().flatten().filter(|&&gap| gap > limit).count();
-    assert!(
-        over(0.05) == 0 && 50 * over(0.02) <= gaps.len(),
-        "{} over 5%, {} over 2%",
-        over(0.05),
-        over(0.02)
-    );
+    assert_eq!(over(0.05), 0, "some are over 5%");
     assert!(10 * gaps.iter().flatten().count() >= 8 * gaps.len(), "too few converged");
+    assert!(50 * over(usual) <= gaps.len(), "{} are over the usual gap", over(usual));
 }

@@ -129,6 +129,13 @@ mod tests {
     }
 
     #[test]
+    fn what_drivers_could_save_counts_their_tolls() {
+        let mut tolled = Iteration { gap: 0.25, travel_ms: 100 * 3_600_000, ..iteration(0) };
+        tolled.replanning.totals.insert("tolls_ms".into(), 400 * 3_600_000);
+        assert_eq!(tolled.excess_hours(), 100.0);
+    }
+
+    #[test]
     fn gridlock_in_any_averaged_iteration_of_any_seed_leaves_no_verdict() {
         for (seed, number) in (0..2).flat_map(|seed| (0..6).map(move |number| (seed, number))) {
             let mut seeds = [(); 2].map(|()| vec![iteration(0); 6]);

@@ -8,8 +8,6 @@ use super::{ArcId, Graph, Start};
 
 /// Lights are tried at so many moments.
 const PHASES: u32 = 12;
-static LQ: std::sync::LazyLock<u32> =
-    std::sync::LazyLock::new(|| std::env::var("LQ").map_or(u32::MAX, |it| it.parse().unwrap()));
 
 impl Graph {
     /// The same start, with the lights put forward or back by amounts that are spread evenly over a time, or over the longest
@@ -46,7 +44,7 @@ impl Graph {
                     (clock(arc, elapsed_ms), self.turn(route, place.replace(place.get() + 1), start));
                 let on_link_ms = after_ms.saturating_sub(self.empty_clock(start.depart)(arc, elapsed_ms));
                 let at_turn_ms = self.turn_queues.wait_ms(turn, start.depart + Time::from(after_ms));
-                sum_ms.update(|ms| ms.saturating_add(on_link_ms).saturating_add(at_turn_ms.min(*LQ)));
+                sum_ms.update(|ms| ms.saturating_add(on_link_ms).saturating_add(at_turn_ms));
                 after_ms
             });
             sum_ms.get()
