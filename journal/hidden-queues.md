@@ -45,3 +45,11 @@ Eastern Massachusetts takes 7 iterations for 5. Chicago Sketch took from 19 to o
 Sioux Falls at half its demand converged at anything from 41,000 to 45,200 hours in those variants, so a gap of 1% does not pin its hours.
 
 On real networks the avoidable queues end at under 0.1% of the hours, against the limit of 0.5%.
+
+## Two cases looked at again
+
+Near tie 7162 converges at 1,348 hours, where `near_ties.py` gives 1,392. It is no tie: the full link takes 246 s and the way round 271. All 18 who go round leave in the first five minutes,
+while batched credits let the link fill beyond its steady state. With `queues.batch_credits=false` nobody does, and the study gives 1,392. So the fault is in the batches, and not in the choice of routes.
+
+Sioux Falls at half its demand stops in iteration 9 with 41,114 hours. It has 42,918 in iteration 20 and 43,913 in iteration 40, and is still rising at a gap of 0.39%.
+To demand steady hours over three iterations would stop that series at 42,323, in iteration 15. That costs two thirds more and pins nothing, so the rule stays.

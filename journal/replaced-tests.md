@@ -752,3 +752,11 @@ capacity that 9 places carry. The numbers that it demands are the same.
 | Two tests in `changed_hosts.rs` | They waited for a file `heir-of-ID`. One waits for the generation's file, and one for the refusal of the late deletion. Their demands are the same |
 | The unit tests of `inherit` and of the vote on a parent | They went with that code. `saved/tests.rs`, `saved/verdict_tests.rs` and `test_hosts.py` have their cases |
 | Two tests in `test_operations.py` | Stricter: the first cluster gets no other `--etcd-name` |
+
+## Routes and the gap
+
+| test | as strict? |
+|---|---|
+| `benchmarks/check-gap.py` | It still demands both times of each trip to the millisecond. It now also bounds the trip's `doubt_ms` by the reference's rules |
+| `a_penalty_or_a_red_is_borne_until_it_outweighs_the_detour` | It demanded that all 450 go round a light with a mean wait of 208 s, even those who find it green. It now demands that each goes by the real light, and that 129 ± 2 take it, as on paper |
+| The true gaps with signals on a fork's way | Stricter. It was expected to fail at 5%. It now demands that, and is expected to fail only at 2% |

@@ -115,7 +115,16 @@ fn a_penalty_or_a_red_is_borne_until_it_outweighs_the_detour() {
     assert_near(&rig.judge(&penalty(200))["vehicle_hours_saved"]["mean"], -450.0 * 72.0 / 3600.0, 0.1);
     let greens = "{ from = ['in'], to = ['main'], start = 0, length = 100 }, { from = ['in'], to = ['d1'], start = 0, length = 600 }";
     rig.judge(&format!("[[signal]]\nnode = 2\ncycle = '10m'\ngreens = [{greens}]"));
-    assert_eq!(rig.distances(), [([0, 7200], 300), ([1, 7200], 150)]);
+    // A trip reaches the light two minutes after it leaves, and the last 72 s of the red are worth the wait.
+    for [depart, distance_m] in rig.trips(["depart", "distance_m"]) {
+        match (depart / 1000 + 120) % 600 {
+            ..95 | 535.. => assert_eq!(distance_m, 6000, "{depart}"),
+            100..523 => assert_eq!(distance_m, 7200, "{depart}"),
+            _ => {}
+        }
+    }
+    let on_main: u32 = rig.distances().iter().filter(|it| it.0[1] == 6000).map(|it| it.1).sum();
+    assert!(on_main.abs_diff(450 * (100 + 72) / 600) <= 2, "{on_main}");
 }
 
 #[test]
