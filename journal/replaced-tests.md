@@ -760,3 +760,11 @@ capacity that 9 places carry. The numbers that it demands are the same.
 | `benchmarks/check-gap.py` | It still demands both times of each trip to the millisecond. It now also bounds the trip's `doubt_ms` by the reference's rules |
 | `a_penalty_or_a_red_is_borne_until_it_outweighs_the_detour` | It demanded that all 450 go round a light with a mean wait of 208 s, even those who find it green. It now demands that each goes by the real light, and that 129 ± 2 take it, as on paper |
 | The true gaps with signals on a fork's way | Stricter. It was expected to fail at 5%. It now demands that, and is expected to fail only at 2% |
+## When cancels lost their clock
+
+| change | why, and what it asks now |
+|---|---|
+| The checker's cancels and resumptions | They went by stamps, and now go by the true order of the register's writes. Stricter: a late resumption no longer excuses a run that goes again |
+| The checker, on a denial | It is judged as a list is. It now also counts the holders when the record was read, and no longer those of an entry that was made since (seed 1280012516) |
+| The checker, on a deleted run in a list | A tombstone counts only if the record owed its machine a hearing when it was read. A paused agent had been judged by a guest that booted later. Guests that the hosts' disks name are now owed one even while they are off |
+| `a_record_that_begins_again_waits_for_the_guests_that_it_knew` | The same demand. It now hears a guest and begins again, where it used to fill in the record by hand |

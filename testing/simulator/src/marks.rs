@@ -98,6 +98,7 @@ pub enum Mark {
     RecordRestored,
     /// It had not heard from every host.
     HostUnheard,
+    GuestUnheard,
     /// The record left some runs to the copies of the catalog.
     RunsLeftToDisks,
     /// A run was entered and copied between an agent's reading of the record and its answer.

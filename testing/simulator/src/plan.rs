@@ -21,6 +21,8 @@ pub const LAST_PINNED_SEED: u64 = 20_000;
 
 /// The plans from this seed on drain machine after machine, with runs in every state.
 pub const FIRST_SEED_OF_DRAINS: u64 = 1_000_000_000_001;
+/// From this one on, the machines' clocks are wrong, and only one plan in three has so many drains.
+pub const FIRST_SEED_OF_CLOCKS: u64 = 2_000_000_000_001;
 
 /// Lock-step takes a round for every lookahead, so it is drawn only if a typical delay has no more than this many.
 const MOST_LOCK_STEPS: u64 = 100;
@@ -268,7 +270,7 @@ impl Plan {
             plan.add_rarities(&mut Rng::new(seed.rotate_left(32) ^ 2));
             plan.add_drains(&mut Rng::new(seed.rotate_left(32) ^ 3));
         }
-        if seed >= FIRST_SEED_OF_DRAINS {
+        if seed >= FIRST_SEED_OF_DRAINS && (seed < FIRST_SEED_OF_CLOCKS || seed.is_multiple_of(3)) {
             plan.drain_often(&mut Rng::new(seed.rotate_left(32) ^ 4));
         }
         plan
@@ -369,6 +371,16 @@ impl Plan {
     /// Few plans have enough runs to outgrow a record of the usual size.
     pub fn changes_in_record(&self) -> usize {
         [128, 128, 1, 0][(self.seed / 4 % 4) as usize]
+    }
+
+    /// How far ahead the clock is in one life of a machine's agent. So it may have gone back since the last.
+    pub fn clock_error(&self, machine: usize, life: u32) -> Duration {
+        let mut rng = Rng::new(self.seed ^ ((machine as u64) << 48 | u64::from(life) << 32));
+        Duration::from_secs(if self.seed >= FIRST_SEED_OF_CLOCKS {
+            rng.pick(&[0, 5, 600, 86_400])
+        } else {
+            0
+        })
     }
 
     /// Neighbours in the list share one, and so do all the machines that join later.

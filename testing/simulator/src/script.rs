@@ -54,6 +54,11 @@ pub trait Script {
     /// Sees a message leave an agent.
     fn told(&mut self, _message: &Message) {}
 
+    /// How much longer than other tasks it takes to build a model.
+    fn time_to_build(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Every agent's own `--memory`.
     fn agent_budget(&self) -> u64 {
         512 << 20

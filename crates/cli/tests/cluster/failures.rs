@@ -152,6 +152,42 @@ fn an_agent_whose_coordinator_has_no_successor_is_not_healthy() {
 }
 
 #[test]
+fn a_resumption_with_no_date_lifts_no_cancel_that_came_since_its_connection_was_last_answered() {
+    let cluster = Cluster::start(3);
+    let job = Job::submit(&cluster, &[ENDLESS], &settings());
+    let send = |machine, verb| {
+        let answer =
+            cluster.api.request(Method::POST, machine, &format!("{}/{verb}", job.path)).send().unwrap();
+        (answer.status().as_u16(), answer.text().unwrap())
+    };
+    eventually("a connection", || (send(2, "resume").0 == 204).then_some(()));
+    eventually("a cancel", || (send(0, "cancel").0 == 204).then_some(()));
+    let (status, words) = send(2, "resume");
+    assert!(status == 503 && words.contains("has no `after`"), "{status} {words}");
+    assert_ne!(job.manifest(&cluster).outcome, Outcome::Running);
+    eventually("a resumption", || (send(2, "resume").0 == 204).then_some(()));
+}
+
+#[test]
+fn patches_that_come_together_all_take_effect() {
+    let cluster = Cluster::start(3);
+    let job = Job::submit(&cluster, &[ENDLESS], &settings());
+    job.order(&cluster, "cancel", serde_json::json!({}));
+    let seen = eventually("the cancels", || cluster.api.get(0, &format!("{}/cancels", job.path)));
+    let (api, path) =
+        (&cluster.api, &format!("{}/resume?after={}", job.path, String::from_utf8(seen).unwrap()));
+    std::thread::scope(|scope| {
+        for (machine, key) in ["lead", "cell", "runs_at_once"].into_iter().enumerate() {
+            let body = serde_json::json!({ "settings": { key: 7 } }).to_string();
+            let send = move || api.request(Method::POST, machine, path).body(body.clone()).send().ok();
+            scope.spawn(move || eventually("a resumption", || send().filter(|it| it.status() == 204)));
+        }
+    });
+    let settings = job.manifest(&cluster).settings;
+    assert_eq!([settings.lead, settings.cell, settings.runs_at_once], [Some(7); 3]);
+}
+
+#[test]
 fn a_command_that_is_held_up_undoes_no_later_one() {
     let cluster = Cluster::start(3);
     let job = Job::submit(&cluster, &[ENDLESS], &settings());

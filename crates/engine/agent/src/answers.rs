@@ -1,6 +1,6 @@
 //! What a client may be told of the runs. The record must come from a read that began after the client asked.
 
-use tidewarp_catalog::{Entry, Item, Place};
+use tidewarp_catalog::{Cancels, Date, Entry, Item, Place};
 use tidewarp_checkpoint::{Address, RunId};
 use tidewarp_coordinator::{Census, NoAnswer, Record};
 
@@ -10,7 +10,7 @@ use crate::Agent;
 pub struct RunList {
     /// Oldest first.
     pub entries: Vec<Entry>,
-    /// Hosts that may hold other runs.
+    /// Machines that may hold other runs.
     pub unheard: Vec<Address>,
 }
 
@@ -25,9 +25,24 @@ impl Agent {
             }
             _ if held.is_none() && !self.has_the_rest(record, own.is_some()) => Err(NoAnswer::CopyBehind),
             Some(Item::Run(entry)) => self.vouch_for(record, entry),
-            None if self.holdings.is_unentered(record, run) => Err(NoAnswer::CensusUnderWay),
-            None => Err(record.explain_absence()),
+            _ if self.holdings.is_unentered(record, run) => Err(NoAnswer::CensusUnderWay),
+            _ => Err(record.explain_absence()),
         }
+    }
+
+    /// Those that the record knows of.
+    pub fn cancels(&self, record: &Record, run: RunId) -> Result<Cancels, NoAnswer> {
+        let (held, own) = (record.held(run), self.catalog.replica.catalog.get(run));
+        match held.as_ref().or(own) {
+            _ if record.census == Census::NotTaken => Err(NoAnswer::CensusUnderWay),
+            _ if held.is_none() && !self.has_the_rest(record, own.is_some()) => Err(NoAnswer::CopyBehind),
+            item => Ok(item.and_then(Item::entry).map(|it| it.cancels.clone()).unwrap_or_default()),
+        }
+    }
+
+    /// The latest that it has heard of the register reaching.
+    pub fn date(&self) -> Date {
+        self.catalog.replica.position.map_or(Date::default(), |it| Date::new(it.lineage, it.revision))
     }
 
     pub fn all_published(&self, record: &Record) -> Result<RunList, NoAnswer> {

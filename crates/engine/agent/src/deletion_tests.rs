@@ -259,3 +259,11 @@ fn a_finish_that_only_the_manifests_show_is_kept_from_then_on_and_for_ever_if_it
         assert_eq!(deleted, [0, usize::from(!held)]);
     }
 }
+
+#[test]
+fn a_coordinator_whose_own_disk_gains_runs_lists_them() {
+    let mut cluster = Cluster::of(1);
+    cluster.wait(timing::LONG_GRACE);
+    cluster.add_runs([RunId(1)].into_iter());
+    assert_eq!(cluster.agents[0].all_published(&cluster.record()).unwrap().entries.len(), 1);
+}

@@ -73,6 +73,8 @@ pub enum AgentInput {
         voters: Vec<Address>,
     },
     Undrain,
+    /// The hosts that run etcd's members, before a command.
+    Voters(Vec<Address>),
     /// What the disk has gained, from its cluster's parent or by adoption.
     Gained(Box<Saved>),
     /// Scenarios that the disk had without a manifest, and the record as it was read since.
@@ -209,7 +211,7 @@ impl Agent {
             let late_by = now - std::mem::replace(&mut self.next_tick, now + timing::TICK);
             self.look_after_itself(now, late_by);
             self.prober.tick(now, &mut self.outbox);
-            self.members.values_mut().for_each(|member| member.tick(now));
+            self.members.values_mut().for_each(|member| member.tick(now, &mut self.outbox));
             if let Some(task) =
                 self.scrubber.next_task(now, &self.holdings, &self.catalog, self.config.incarnation)
             {
@@ -310,6 +312,11 @@ impl Agent {
             AgentInput::Title(title) => self.election.title = title,
             AgentInput::Speed(speed) => self.health.speed = speed,
             AgentInput::Drain { voters } => self.begin_drain(now, voters),
+            AgentInput::Voters(voters) => {
+                if let Some(coordinator) = self.election.coordinator_mut() {
+                    coordinator.note_voters(voters);
+                }
+            }
             AgentInput::Undrain => self.drain = drain::Drain::default(),
             AgentInput::Gained(gained) => self.take_in(now, *gained),
             AgentInput::Leftovers { scenarios, record } => self.discard_leftovers(&scenarios, &record),

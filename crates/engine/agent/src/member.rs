@@ -1,13 +1,15 @@
 //! An agent's part in one epoch.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, Completeness, EpochId, HistoryId, Manifest, PieceId, PieceKind};
 use tidewarp_messages::validation::{Verdict, require};
 use tidewarp_messages::{
     Arrivals, Audience, Broadcast, Message, Poll, Post, Tally, ToAgent, ToCoordinator, Tree, Trouble,
-    TroubleSource,
+    TroubleSource, timing,
 };
 use tidewarp_model::WorkerId;
 use tidewarp_worker::{Notice, RelayFailure};
@@ -35,6 +37,9 @@ pub struct Member {
     tally: Option<Tally>,
     arrivals: Arrivals,
     pub copier: Copier,
+    /// Whether its inventory has got on since the coordinator was last told so, and when that may be told again.
+    has_read: Arc<AtomicBool>,
+    next_headway: Option<Duration>,
 
     /// The checkpoint being made.
     parts: Option<Parts>,
@@ -68,6 +73,8 @@ impl Member {
             tally: None,
             arrivals: Arrivals::default(),
             copier: Copier::default(),
+            has_read: Arc::default(),
+            next_headway: None,
             parts: None,
             manifest: None,
         }
@@ -77,9 +84,13 @@ impl Member {
     pub fn start_inventory(&mut self, has_disk_fault: bool, outbox: &mut Outbox) {
         if matches!(self.state, State::Enrolled) {
             self.state = State::Active;
-            let task = if has_disk_fault { Task::TakeInventory(self.history) } else { Task::KeepEpoch };
+            let task = if has_disk_fault { self.inventory() } else { Task::KeepEpoch };
             outbox.push(task.for_epoch(self.epoch));
         }
+    }
+
+    fn inventory(&self) -> Task {
+        Task::TakeInventory(self.history, self.has_read.clone())
     }
 
     pub fn leave(&mut self, outbox: &mut Outbox) {
@@ -115,7 +126,13 @@ impl Member {
         }
     }
 
-    pub fn tick(&mut self, now: Duration) {
+    pub fn tick(&mut self, now: Duration, outbox: &mut Outbox) {
+        if now >= *self.next_headway.get_or_insert(now + timing::ARRIVAL_NEWS)
+            && self.has_read.swap(false, Relaxed)
+        {
+            self.next_headway = None;
+            self.tell_coordinator(ToCoordinator::Headway, outbox);
+        }
         if let Some(reason) = self.local_workers.as_ref().and_then(|local_workers| local_workers.overdue(now))
         {
             self.complain_of_silence(reason);
@@ -237,8 +254,9 @@ impl Member {
             | TaskOutput::ModelInfo(_)
             | TaskOutput::Plan(_)
             | TaskOutput::Tidied { .. } => {}
-            TaskOutput::EpochKept(_) => outbox.push(Task::TakeInventory(self.history).for_epoch(self.epoch)),
+            TaskOutput::EpochKept(_) => outbox.push(self.inventory().for_epoch(self.epoch)),
             TaskOutput::Inventory { inventory, .. } => {
+                self.has_read.store(false, Relaxed);
                 self.tell_coordinator(ToCoordinator::Inventory(inventory), outbox)
             }
             TaskOutput::ForCoordinator(news) => self.tell_coordinator(news, outbox),
@@ -263,7 +281,7 @@ impl Member {
             }
             // A copy of an earlier one may name pieces here that are not.
             TaskOutput::ManifestKept(manifest) if manifest.id.epoch != self.epoch => {
-                outbox.push(Task::TakeInventory(self.history).for_epoch(self.epoch))
+                outbox.push(self.inventory().for_epoch(self.epoch))
             }
             TaskOutput::ManifestKept(manifest) => {
                 self.tell_coordinator(ToCoordinator::ManifestKept(manifest.id), outbox)

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tidewarp_catalog::files::{self, Stored, Written};
 use tidewarp_checkpoint::{
@@ -46,7 +48,8 @@ pub(crate) enum Task {
         segments: Vec<String>,
         begins_a_pass: bool,
     },
-    TakeInventory(HistoryId),
+    /// It raises the flag whenever it has read more. It ends early once its epoch's member has let go of that.
+    TakeInventory(HistoryId, Arc<AtomicBool>),
     Plan(PlanRequest),
     BuildModel(ModelOrder),
     ReadManifest {
@@ -238,7 +241,11 @@ fn perform(
         |piece| -> Result<_, StoreError> { Ok(store.read_through(piece, |bytes| spool.take_all(bytes))??) };
     Ok(match task {
         Task::KeepEpoch => TaskOutput::EpochKept(store.keep_epoch(epoch).map_err(|error| error.to_string())),
-        Task::TakeInventory(history) => take_inventory(store, history),
+        Task::TakeInventory(history, has_read) => {
+            take_inventory(store, history, &|| has_read.store(true, Relaxed), &|| {
+                Arc::strong_count(&has_read) > 1
+            })
+        }
         Task::Scrub { files, unread, bytes, in_doubt, segments, begins_a_pass } => {
             scrub(store, &files, unread, bytes, in_doubt, (segments, begins_a_pass))
         }
@@ -359,7 +366,12 @@ fn scrub(
 
 /// Reads the run's manifests, and any of its pieces that are unchecked. A file that cannot be read is left out, so that the
 /// coordinator has it copied again.
-fn take_inventory(store: PieceStore, history: HistoryId) -> TaskOutput {
+fn take_inventory(
+    store: PieceStore,
+    history: HistoryId,
+    note_step: &dyn Fn(),
+    is_wanted: &dyn Fn() -> bool,
+) -> TaskOutput {
     let contents = match store.contents_of(history.run) {
         Ok(contents) => contents,
         Err(error) => {
@@ -374,10 +386,13 @@ fn take_inventory(store: PieceStore, history: HistoryId) -> TaskOutput {
     let ids = contents.manifests.into_iter();
     let manifests: Vec<_> =
         ids.filter_map(|(run, id)| flaws.sift(FileId::Manifest(run, id), store.manifest(run, id))).collect();
-    let pieces = contents.pieces.into_iter().filter(|piece| piece.history == history);
+    let pieces =
+        contents.pieces.into_iter().filter(|piece| piece.history == history).take_while(|_| is_wanted());
     let inventory = Inventory {
         manifests: manifests.iter().map(Manifest::summary).collect(),
-        pieces: pieces.filter(|&it| flaws.sift(FileId::Piece(it), store.vouch_for(it)).is_some()).collect(),
+        pieces: pieces
+            .filter(|&it| flaws.sift(FileId::Piece(it), store.vouch_by_steps(it, note_step)).is_some())
+            .collect(),
         disk_fault: None,
         losses: 0,
         is_exhaustive: flaws.in_doubt.is_empty() && contents.unreadable.is_empty(),

@@ -11,8 +11,10 @@ use tidewarp_checkpoint::{
 use tidewarp_format::tolerant;
 use tidewarp_model::Time;
 
+use crate::Cancels;
+
 /// A reading of a hybrid logical clock: the Unix time in milliseconds, or more if a later stamp is known already.
-/// It orders changes, and never measures an age.
+/// It orders changes, but never measures an age or lifts a cancel.
 pub type Stamp = u64;
 
 /// It is packed without the names of its fields, so any change to them needs new versions of the catalog and the record.
@@ -62,44 +64,17 @@ pub enum Standing {
     CatchingUp,
 }
 
-/// A resumption lifts only the cancels that its client had seen. Any other holds, whichever disk shows it and however late.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Cancels {
-    /// The last, with the user's words.
-    pub last: (Stamp, String),
-    lifted: Stamp,
-}
-
-impl Cancels {
-    pub fn is_in_force(&self) -> bool {
-        self.last.0 > self.lifted
-    }
-
-    /// Whether a command has been overtaken, if its client had read the clock at `seen`.
-    pub fn are_newer_than(&self, seen: Stamp) -> bool {
-        self.last.0 > seen
-    }
-
-    /// New settings count as a cancel that is lifted at once, so that a late copy of an earlier command cannot undo them.
-    pub fn lift(&mut self, seen: Stamp, has_settings: bool) {
-        let last = (if has_settings { seen } else { 0 }, String::new());
-        self.merge(&Self { last, lifted: seen });
-    }
-
-    pub fn merge(&mut self, other: &Self) {
-        self.last = (&self.last).max(&other.last).clone();
-        self.lifted = self.lifted.max(other.lifted);
-    }
-}
-
 /// Version 1 of the catalog and version 5 of the record had only the first two, and so are read as they are.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Detail {
     None,
     /// Of a run that has work left.
     Settings(SavedSettings),
-    /// Of one that has finished.
-    Retention(Retention),
+    /// Of one that has finished, or that only its manifests tell of. An earlier release noted no patience.
+    Kept {
+        retention: Retention,
+        patience: Option<Duration>,
+    },
 }
 
 /// What `--keep` goes by.
@@ -143,7 +118,10 @@ impl Entry {
             lineage: Lineage::UNKNOWN,
             outcome: manifest.decision.clone(),
             cancels: Cancels::default(),
-            detail: if manifest.is_held { Detail::Retention(Retention::Held) } else { Detail::None },
+            detail: Detail::Kept {
+                retention: if manifest.is_held { Retention::Held } else { Retention::NEW },
+                patience: Some(manifest.patience),
+            },
             demand: manifest.demand,
             turn: Turn::Queued,
             standing: Standing::CatchingUp,
@@ -163,17 +141,32 @@ impl Entry {
         if let Detail::Settings(settings) = &self.detail { settings.open() } else { None }
     }
 
+    /// `None` leaves it to the run's manifests.
+    pub fn patience(&self) -> Option<Duration> {
+        match self.detail {
+            Detail::Kept { patience, .. } => patience,
+            _ => self.settings().map(|it| it.patience),
+        }
+    }
+
+    /// See [`Settings::held`]. No manifest overrules it, since one may be older than the entry.
+    pub fn is_held(&self) -> bool {
+        self.cancels.is_held()
+            || matches!(self.detail, Detail::Kept { retention: Retention::Held, .. })
+            || self.settings().is_some_and(|it| it.held)
+    }
+
     /// `None` unless the run has finished.
     pub fn retention(&self) -> Option<Retention> {
         (self.outcome == Outcome::Finished).then(|| match self.detail {
-            Detail::Retention(retention) => retention,
-            _ if self.settings().is_some_and(|it| it.held) => Retention::Held,
+            _ if self.is_held() => Retention::Held,
+            Detail::Kept { retention, .. } => retention,
             _ => Retention::NEW,
         })
     }
 
     pub fn latest_stamp(&self) -> Stamp {
-        self.submitted.max(self.decided).max(self.changed).max(self.cancels.last.0)
+        self.submitted.max(self.decided).max(self.changed)
     }
 
     pub fn is_queued(&self) -> bool {
@@ -196,8 +189,10 @@ impl Entry {
         if self.lineage != present && self.outcome != Outcome::Finished {
             (self.standing, self.turn) = (Standing::CatchingUp, Turn::Queued);
         }
-        if self.outcome == Outcome::Running && self.cancels.is_in_force() {
-            self = self.after_stopping(StopReason::Cancelled(self.cancels.last.1.clone()));
+        if self.outcome == Outcome::Running
+            && let Some(words) = self.cancels.in_force()
+        {
+            self = self.after_stopping(StopReason::Cancelled(words.into()));
         }
         self
     }
@@ -246,13 +241,14 @@ impl Entry {
         };
         let (id, gvt) = kept.map_or((manifest.id, manifest.gvt), |old| (old.manifest, old.gvt));
         let summary = manifest.summary();
-        let detail = match old.and_then(Self::retention) {
-            _ if manifest.outcome != Outcome::Finished => {
-                Detail::Settings(SavedSettings::of(&manifest.settings))
-            }
-            _ if manifest.settings.held => Detail::Retention(Retention::Held),
-            Some(age @ Retention::Aged(_)) => Detail::Retention(age),
-            Some(Retention::Held) | None => Detail::Retention(Retention::NEW),
+        let retention = match old.and_then(Self::retention) {
+            _ if manifest.settings.held => Retention::Held,
+            Some(age @ Retention::Aged(_)) => age,
+            Some(Retention::Held) | None => Retention::NEW,
+        };
+        let detail = match manifest.outcome {
+            Outcome::Finished => Detail::Kept { retention, patience: Some(manifest.settings.patience) },
+            _ => Detail::Settings(SavedSettings::of(&manifest.settings)),
         };
         Self {
             outcome: manifest.outcome.clone(),

@@ -3,9 +3,12 @@
 //! Usually they carry only a digest, and the latest changes. If the digests still differ, the agent sends one for each
 //! bucket. The coordinator answers with its items in some buckets that differ, and the agent with what those lack.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{Lineage, RunId};
 
+use crate::table::key;
 use crate::{Catalog, Item};
 
 /// About 100 kB.
@@ -70,11 +73,15 @@ pub struct Comparison {
 }
 
 impl Comparison {
-    /// The first page of the buckets whose digests are not `theirs`.
-    pub fn of(catalog: &Catalog, theirs: &[u64]) -> Self {
+    /// The first page of the buckets whose digests are not `theirs`. Those of the runs that are about to change are left for
+    /// later, or the two sides would compare them again and again.
+    pub fn of(catalog: &Catalog, theirs: &[u64], changing: impl IntoIterator<Item = RunId>) -> Self {
+        let waiting = BTreeSet::from_iter(
+            changing.into_iter().take_while(|_| !theirs.is_empty()).map(|run| key(run).0),
+        );
         let mut page = Self::default();
         for ((bucket, own), other) in (0..=u8::MAX).zip(*catalog.digests).zip(theirs) {
-            if own != *other && page.items.len() < PAGE {
+            if own != *other && !waiting.contains(&bucket) && page.items.len() < PAGE {
                 page.buckets.push(bucket);
                 page.items.extend(catalog.bucket(bucket).cloned());
             }

@@ -1,4 +1,4 @@
-//! A run's entry or its deletion, and how two accounts of one run become one.
+//! A run's entry, its deletion or a guest, and how two accounts of one become one.
 
 use std::sync::Arc;
 
@@ -6,12 +6,13 @@ use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{Outcome, RunId, Tombstone};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Cancels, Entry};
+use crate::{Cancels, Entry, Guest};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Item {
     Run(Arc<Entry>),
     Deleted(Tombstone),
+    Guest(Guest),
 }
 
 impl From<Entry> for Item {
@@ -25,6 +26,7 @@ impl Item {
         match self {
             Self::Run(entry) => entry.run(),
             Self::Deleted(tombstone) => tombstone.run,
+            Self::Guest(guest) => Guest::key(&guest.address),
         }
     }
 
@@ -43,6 +45,8 @@ impl Item {
             _ if self == other => self.clone(),
             (Self::Deleted(one), Self::Deleted(other)) => Self::Deleted(*one.max(other)),
             (deleted @ Self::Deleted(_), _) | (_, deleted @ Self::Deleted(_)) => deleted.clone(),
+            (Self::Guest(one), Self::Guest(other)) => Self::Guest(one.max(other).clone()),
+            (run, Self::Guest(_)) | (Self::Guest(_), run) => run.clone(),
             (Self::Run(one), Self::Run(other)) => {
                 let (winner, loser) = if rank(one) >= rank(other) { (one, other) } else { (other, one) };
                 let mut merged = Entry::clone(winner);

@@ -1,4 +1,4 @@
-//! The catalog: one small [`Item`] for each run that a cluster has ever had. Manifests hold facts, and it holds decisions.
+//! The catalog: one small [`Item`] for each run and each guest that a cluster has ever had. Manifests hold facts, and it holds decisions.
 //!
 //! Every agent keeps a copy, in memory and on its disk. These invariants make that safe:
 //!
@@ -9,13 +9,17 @@
 //!    order, an old disk loses to any later one, and nothing undoes a deletion.
 //! 4. **Vouched for.** A copy answers clients only from a [`Position`], which it earns by matching the coordinator's.
 
+mod cancels;
 mod entry;
 mod exchange;
 pub mod files;
+mod guest;
 mod item;
 mod table;
 
-pub use entry::{Cancels, Detail, Entry, Retention, SavedSettings, Stamp, Standing, Turn};
+pub use cancels::{Cancels, Date};
+pub use entry::{Detail, Entry, Retention, SavedSettings, Stamp, Standing, Turn};
 pub use exchange::{Comparison, News, Position, Replica, Report};
+pub use guest::Guest;
 pub use item::Item;
 pub use table::{Catalog, Place};

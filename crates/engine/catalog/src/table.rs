@@ -3,10 +3,10 @@
 use std::ops::Bound;
 
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
-use tidewarp_checkpoint::{Outcome, RunId, Tombstones};
+use tidewarp_checkpoint::{Address, Outcome, RunId, Tombstones};
 use tidewarp_model::hash::mix;
 
-use crate::{Entry, Item, Stamp};
+use crate::{Entry, Guest, Item, Stamp};
 
 /// Two copies are compared bucket by bucket.
 pub(crate) const BUCKETS: usize = 1 << u8::BITS;
@@ -37,7 +37,7 @@ impl PartialEq for Catalog {
     }
 }
 
-fn key(run: RunId) -> (u8, RunId) {
+pub(crate) fn key(run: RunId) -> (u8, RunId) {
     (mix(run.0) as u8, run)
 }
 
@@ -64,6 +64,21 @@ impl Catalog {
 
     pub fn is_deleted(&self, run: RunId) -> bool {
         matches!(self.get(run), Some(Item::Deleted(_)))
+    }
+
+    pub fn guest(&self, address: &Address) -> Guest {
+        match self.get(Guest::key(address)) {
+            Some(Item::Guest(guest)) => guest.clone(),
+            _ => Guest::stranger(address),
+        }
+    }
+
+    /// Those that belong. It looks at every item.
+    pub fn guests(&self) -> impl Iterator<Item = &Address> {
+        self.items().filter_map(|item| match item {
+            Item::Guest(guest) if guest.belongs() => Some(&guest.address),
+            _ => None,
+        })
     }
 
     pub fn items(&self) -> impl Iterator<Item = &Item> {

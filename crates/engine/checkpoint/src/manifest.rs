@@ -1,5 +1,7 @@
 //! The description of a checkpoint: all the state at one cut, and all the output before it.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tidewarp_format::tolerant;
 use tidewarp_model::{ModelSpec, ModelVersion, TileId, Time};
@@ -93,6 +95,7 @@ impl Manifest {
         ManifestSummary {
             has_moved: false,
             is_held: self.settings.held,
+            patience: self.settings.patience,
             history: self.history(),
             id: self.id,
             submitted: if self.submitted_at > 0 {
@@ -189,6 +192,8 @@ pub struct ManifestSummary {
     pub has_moved: bool,
     /// See [`Settings::held`].
     pub is_held: bool,
+    /// See [`Settings::patience`].
+    pub patience: Duration,
 }
 
 /// What a run asks of the cluster, as far as the queue must know it.

@@ -164,13 +164,14 @@ impl PieceStore<'_> {
         id: PieceId,
         read: impl FnOnce(&mut dyn BufRead) -> T,
     ) -> Result<T, StoreError> {
-        self.stream(id, read).map(|(made, _)| made)
+        self.stream(id, &|| (), read).map(|(made, _)| made)
     }
 
     /// Gives the piece's size too.
     fn stream<T>(
         self,
         id: PieceId,
+        note_step: &dyn Fn(),
         read: impl FnOnce(&mut dyn BufRead) -> T,
     ) -> Result<(T, usize), StoreError> {
         let name = id.to_string();
@@ -178,7 +179,9 @@ impl PieceStore<'_> {
             let file = Hashed { file, hasher: Xxh3Default::new(), bytes: 0 };
             let mut reader = BufReader::with_capacity(READ_BYTES, file);
             let made = read(&mut reader);
-            io::copy(&mut reader, &mut io::sink())?;
+            while io::copy(&mut io::Read::take(&mut reader, READ_BYTES as u64), &mut io::sink())? > 0 {
+                note_step();
+            }
             let Hashed { hasher, bytes, .. } = reader.get_ref();
             if hasher.digest128() == id.hash {
                 Ok((made, *bytes))
@@ -192,7 +195,15 @@ impl PieceStore<'_> {
 
     /// Reads a piece only if this process has not found it intact since it was last written to.
     pub fn vouch_for(self, id: PieceId) -> Result<(), StoreError> {
-        if self.0.last_check(&id.to_string()) == Some(true) { Ok(()) } else { self.read_through(id, |_| ()) }
+        self.vouch_by_steps(id, || ())
+    }
+
+    /// The same, with a call for each portion that it reads.
+    pub fn vouch_by_steps(self, id: PieceId, note_step: impl Fn()) -> Result<(), StoreError> {
+        if self.0.last_check(&id.to_string()) == Some(true) {
+            return Ok(());
+        }
+        self.stream(id, &note_step, |_| ()).map(drop)
     }
 
     /// Of `files` it reads only those that are not listed or have been written to. It takes about so many bytes of
@@ -224,7 +235,7 @@ impl PieceStore<'_> {
     /// Gives the file's size.
     pub fn verify(self, file: FileId) -> Result<usize, StoreError> {
         match file {
-            FileId::Piece(piece) => self.stream(piece, |_| ()).map(|((), bytes)| bytes),
+            FileId::Piece(piece) => self.stream(piece, &|| (), |_| ()).map(|((), bytes)| bytes),
             FileId::Manifest(..) => self.read(&file.to_string(), has_checksum).map(|bytes| bytes.len()),
         }
     }

@@ -1,4 +1,4 @@
-//! Holds the catalog against the manifests that earlier records saved, and notes which hosts have yet to be heard.
+//! Holds the catalog against the manifests that earlier records saved, and notes which machines have yet to be heard.
 //!
 //! An old disk cannot be told from a current one, so no number of disks can prove how far a run had got. An unfinished
 //! run therefore catches up in silence, unless enough disks show that it had reached its end.
@@ -19,9 +19,14 @@ impl Coordinator {
             self.repairs.note_change(run);
             self.hold_against_manifests(run);
         }
+        let (hosts, runs) = (self.roster.hosts(), &self.record.runs);
+        let belongs = |machine| hosts.contains(machine) || runs.guest(machine).belongs();
         let awaited = match &self.record.census {
-            Census::NotTaken => &self.roster.hosts().iter().chain(&self.record.guests).cloned().collect(),
-            Census::Incomplete { unheard } => unheard,
+            Census::Incomplete { unheard } if unheard.iter().all(belongs) => unheard,
+            // If the hosts have been given other names, any of them may be the one that was unheard.
+            Census::NotTaken | Census::Incomplete { .. } => {
+                &hosts.iter().chain(runs.guests().filter(|it| !hosts.contains(it))).cloned().collect()
+            }
             Census::Complete => return,
         };
         let unheard = self.roster.unheard(awaited, &self.record);

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use tidewarp_catalog::{Entry, Stamp, Standing};
-use tidewarp_checkpoint::{Address, CheckpointId, HistoryId, Outcome, RunId, Settings, StopReason};
+use tidewarp_catalog::{Date, Entry, Stamp, Standing};
+use tidewarp_checkpoint::{CheckpointId, HistoryId, Outcome, RunId, Settings, StopReason};
 use tidewarp_messages::{Command, Refusal};
 
 use super::confirmation::Kind;
-use super::job::{Intent, Job};
+use super::job::{Intent, Job, Reception};
 use super::{Coordinator, attempts, queue, submissions};
 use crate::outbox::Outbox;
 use crate::{Census, Effect, NoAnswer};
@@ -44,11 +44,12 @@ impl Coordinator {
                 let standing = if is_first_life { Standing::Current } else { Standing::CatchingUp };
                 (history.run, self.submit(now, history, Intent::Submit { scenario, settings, standing }))
             }
-            Command::Resume { run, settings, recompute, dead, after } => {
-                self.declare_dead(&dead);
-                // Nobody can have read a time that the clock has yet to reach.
-                let after = after.min(self.record.clock);
-                (run, self.resume(now, run, after, Intent::Resume { settings, recompute, after }))
+            Command::Resume { run, settings, settings_as_of, recompute, dead, after } => {
+                dead.iter().for_each(|machine| self.write_off(machine));
+                // Nobody can have read a date that the record has yet to reach.
+                let after = if after.follows(self.record.date()) { Date::default() } else { after };
+                let intent = Intent::Resume { settings, recompute, after };
+                (run, self.resume(now, run, (after, settings_as_of), intent))
             }
             Command::Cancel { run, reason, after } => (run, self.cancel(run, after, reason, outbox)),
             Command::Delete { run } => {
@@ -59,13 +60,7 @@ impl Coordinator {
             Ok(Accepted::Done) => self.answers.push((self.record.revision, request, Ok(()))),
             Ok(Accepted::AwaitsJob) => self.await_job(run, request),
             Ok(Accepted::AwaitsDisks(kind)) => self.await_disks(now, request, run, kind),
-            Err(refusal) => {
-                // The write shows that this record is still the cluster's, so that no newer one has the run, or has dated the command.
-                if matches!(refusal, Refusal::UnknownRun(_) | Refusal::Overtaken(_)) {
-                    self.record.change();
-                }
-                self.answers.push((self.record.revision, request, Err(refusal)))
-            }
+            Err(refusal) => self.refuse(request, refusal),
         }
     }
 
@@ -80,15 +75,6 @@ impl Coordinator {
 
     fn is_unreadable(&self, run: RunId) -> bool {
         self.roster.holdings(run).any(|(.., held)| held.is_some_and(|it| it.is_unreadable))
-    }
-
-    fn declare_dead(&mut self, dead: &[Address]) {
-        if let Census::Incomplete { unheard } = &self.record.census
-            && unheard.iter().any(|host| dead.contains(host))
-        {
-            let unheard = unheard.iter().filter(|host| !dead.contains(host)).cloned().collect();
-            self.record.change().census = Census::Incomplete { unheard };
-        }
     }
 
     fn submit(&mut self, now: Duration, history: HistoryId, intent: Intent) -> Result<Accepted, Refusal> {
@@ -111,12 +97,15 @@ impl Coordinator {
         &mut self,
         now: Duration,
         run: RunId,
-        after: Stamp,
+        (after, settings_as_of): (Date, Option<Stamp>),
         intent: Intent,
     ) -> Result<Accepted, Refusal> {
-        let mut entry = self.known(run)?.clone();
-        if entry.cancels.are_newer_than(after) {
+        let (mut entry, present) = (self.known(run)?.clone(), self.record.lineage());
+        if entry.cancels.may_be_newer_than(after, present) {
             return Err(Refusal::Overtaken(run));
+        }
+        if settings_as_of.is_some_and(|it| it != entry.decided) {
+            return Err(Refusal::NotYet("the run's settings may just have changed".into()));
         }
         if !self.jobs.get(&run).is_some_and(|job| job.has_done(&intent)) {
             let is_new_here = entry.is_at_work() && self.jobs.get(&run).is_none_or(Job::is_repair);
@@ -126,14 +115,14 @@ impl Coordinator {
                 self.queue.start(run, entry.demand, &queue::settings_of(&entry), None, Vec::new());
             }
             // The job that takes it on may have entered an earlier resumption already, and will enter no other.
-            if !matches!(entry.outcome, Outcome::Stopped { .. }) && entry.lineage == self.record.lineage() {
-                entry.cancels.lift(after, false);
+            if !matches!(entry.outcome, Outcome::Stopped { .. }) && entry.lineage == present {
+                entry.cancels.lift(after, false, present);
                 self.record.decide(entry);
             }
             return Ok(accepted);
         }
         // A disk that is yet to be heard may show a cancel or a stop.
-        entry.cancels.lift(after, intent.settings().is_some());
+        entry.cancels.lift(after, intent.settings().is_some(), present);
         self.record.decide(entry);
         Ok(Accepted::AwaitsDisks(Kind::Resumption))
     }
@@ -142,14 +131,22 @@ impl Coordinator {
         if let Some(Err(reason)) = intent.settings().map(Settings::check) {
             return Err(Refusal::BadInput(reason.into()));
         }
-        if !self.jobs.get_mut(&history.run).is_some_and(|job| job.takes_on(&intent)) {
-            self.answer(
-                history.run,
-                Err(Refusal::NotYet("a later command has taken this one's place".into())),
-            );
-            let mut job = Job::new(now, history, intent);
-            job.may_be_saved |= attempts::unconfirmed(&self.record).contains(&history.run);
-            self.start_run(now, job);
+        let (run, present) = (history.run, self.record.lineage());
+        match self.jobs.get_mut(&run).map_or(Reception::GivesWay, |job| job.receive(&intent, present)) {
+            Reception::TakesOn => {}
+            Reception::IsBusy => {
+                return Err(Refusal::NotYet("another command for the run is being carried out".into()));
+            }
+            Reception::HasLater => return Err(Refusal::Overtaken(run)),
+            Reception::GivesWay => {
+                // The answer is final, or two clients would take each other's place for ever. Any job saves a submission.
+                if !self.jobs.get(&run).is_some_and(Job::is_submission) {
+                    self.refuse_all(run, &Refusal::Overtaken(run));
+                }
+                let mut job = Job::new(now, history, intent);
+                job.may_be_saved |= attempts::unconfirmed(&self.record).contains(&run);
+                self.start_run(now, job);
+            }
         }
         Ok(Accepted::AwaitsJob)
     }
@@ -158,12 +155,14 @@ impl Coordinator {
     fn cancel(
         &mut self,
         run: RunId,
-        after: Stamp,
+        after: Date,
         note: String,
         outbox: &mut Outbox,
     ) -> Result<Accepted, Refusal> {
-        let is_repeat = self.record.entry(run).is_some_and(|entry| entry.cancels.are_newer_than(after));
-        let is_lifted = self.record.entry(run).is_some_and(|entry| !entry.cancels.is_in_force());
+        let present = self.record.lineage();
+        let is_repeat =
+            self.record.entry(run).is_some_and(|entry| entry.cancels.are_newer_than(after, present));
+        let is_lifted = self.record.entry(run).is_some_and(|entry| entry.cancels.in_force().is_none());
         if is_repeat && (is_lifted || self.jobs.get(&run).is_some_and(|job| !job.is_repair())) {
             return Err(Refusal::Overtaken(run));
         }
@@ -178,8 +177,11 @@ impl Coordinator {
         }
         if let Some(job) = job {
             let (refusal, last_epoch) = (job.refusal(reason.clone(), &self.record), job.last_epoch);
+            if is_listed && job.is_submission() {
+                self.confirm(run, Kind::Submission);
+            }
             self.end_job(run);
-            self.answer(run, Err(refusal));
+            self.refuse_all(run, &refusal);
             if !is_listed {
                 self.abandoned.extend(last_epoch);
                 // The write shows that no successor has taken another try of the submission.
@@ -195,10 +197,13 @@ impl Coordinator {
             entry = Entry { settled, ..entry.after_stopping(reason) };
         }
         if !is_repeat {
-            entry.cancels.last = (self.record.stamp(), note);
+            entry.cancels.add(self.record.change().date(), note);
         }
-        if self.record.entry(run) != Some(&entry) {
-            self.record.decide(entry);
+        match self.record.entry(run) {
+            Some(old) if *old == entry => {}
+            // Nothing is decided anew, so it goes on ageing.
+            _ if entry.outcome == Outcome::Finished => self.record.amend(entry),
+            _ => self.record.decide(entry),
         }
         Ok(Accepted::AwaitsDisks(Kind::Cancel))
     }

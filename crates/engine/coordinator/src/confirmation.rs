@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidewarp_catalog::Item;
 use tidewarp_checkpoint::{Address, Outcome, RunId};
-use tidewarp_messages::{AgentHeartbeat, Refusal, RunHoldings, timing};
+use tidewarp_messages::{AgentHeartbeat, Ailment, Refusal, RunHoldings, timing};
 
 use super::Coordinator;
 use crate::outbox::Outbox;
@@ -33,11 +33,22 @@ pub enum Kind {
 }
 
 impl Coordinator {
+    pub fn note_voters(&mut self, voters: Vec<Address>) {
+        self.voters = voters;
+    }
+
     pub(super) fn await_disks(&mut self, now: Duration, request: u64, run: RunId, kind: Kind) {
         // The next command that its client gives is then dated later than this one.
-        self.record.stamp();
+        self.record.change();
         let (revision, deadline) = (self.record.revision, now + timing::CONFIRMATION);
         self.confirmations.push(Confirmation { request, run, kind, revision, deadline });
+    }
+
+    /// For the commands that wait for this run's job, once the record shows that they are carried out.
+    pub(super) fn confirm(&mut self, run: RunId, kind: Kind) {
+        for (_, request) in Vec::from_iter(self.requests.extract_if(.., |&mut (of, _)| of == run)) {
+            self.await_disks(self.now, request, run, kind);
+        }
     }
 
     pub(super) fn drop_confirmations(&mut self) {
@@ -91,7 +102,7 @@ impl Coordinator {
         match self.record.runs.get(run) {
             Some(Item::Run(entry)) => entry.demand.copies as usize,
             Some(Item::Deleted(tombstone)) => tombstone.copies as usize,
-            None => 0,
+            Some(Item::Guest(_)) | None => 0,
         }
     }
 
@@ -114,7 +125,8 @@ impl Coordinator {
             if let Outcome::Stopped { reason } = &entry.outcome
                 && disks < copies
             {
-                return Err(Refusal::Stopped(reason.clone()));
+                let refusal = if kind == Kind::Submission { Refusal::Unconfirmed } else { Refusal::Stopped };
+                return Err(refusal(reason.clone()));
             }
         }
         let what = match kind {
@@ -128,11 +140,19 @@ impl Coordinator {
         let able = if self.roster.is_complete(self.now, timing::BRIEF_GRACE) { able } else { usize::MAX };
         let most_voters = self.roster.hosts().len().min(MOST_VOTERS).div_ceil(2);
         let wanted = able.min(most_voters).max(matches!(kind, Kind::Submission | Kind::Deletion).into());
+        // Most voters are up, since the register has taken the change. If they are out of reach, another agent must coordinate.
+        let cannot_write = |it: &AgentHeartbeat| {
+            it.catalog.is_failing || it.disk_fault.is_some() || it.ailment == Some(Ailment::DiskHangs)
+        };
+        let voters = self.voters.iter().filter_map(|voter| self.roster.heartbeat(voter));
+        let lacks_voters = 2 * voters.filter(|it| has_written(it) || cannot_write(it)).count()
+            <= self.voters.len()
+            && !self.voters.is_empty();
         let lack = if disks < copies {
             format!("on only {disks} of {copies} disks")
         } else if !hosts().any(has_written) && wanted > 0 {
             "on no listed host's disk".into()
-        } else if hosts().filter(|it| has_written(it)).count() < wanted {
+        } else if hosts().filter(|it| has_written(it)).count() < wanted || lacks_voters {
             "on too few listed hosts' disks".into()
         } else {
             return Ok(());

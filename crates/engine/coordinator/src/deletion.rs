@@ -35,7 +35,7 @@ impl Coordinator {
     pub(super) fn forget_deleted(&mut self, run: RunId) {
         self.end_job(run);
         attempts::forget(&mut self.record, run);
-        self.answer(run, Err(Refusal::Deleted(run)));
+        self.refuse_all(run, &Refusal::Deleted(run));
         self.repairs.forget(run);
         self.roster.forget(run);
         self.telemetry.remove(&run);

@@ -469,8 +469,7 @@ impl Election {
         if now >= *self.deferring_since.get_or_insert(now) + deference {
             // Only its own record is believed, since another's deletions would destroy runs here.
             let is_believed = old.cluster == self.config.cluster && !self.doubts(&old);
-            let mut old = if is_believed { old } else { self.fresh_record(now) };
-            old.clock = old.clock.max((self.config.clock_origin + now).as_millis() as u64);
+            let old = if is_believed { old } else { self.fresh_record(now) };
             self.write_claim(expected, old, outbox);
         }
     }

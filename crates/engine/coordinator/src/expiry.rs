@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidewarp_catalog::{Detail, Entry, Item, Retention, Stamp};
 use tidewarp_checkpoint::RunId;
 
-use super::Coordinator;
+use super::{Census, Coordinator};
 
 /// The runs are looked over, and their ages written down, about so often in the time for which they are kept.
 const LOOKS: u32 = 1024;
@@ -43,6 +43,9 @@ impl Coordinator {
         else {
             return;
         };
+        // A machine that is unheard may know of a hold, and no deletion can be undone.
+        let may_delete = self.record.census == Census::Complete;
+        let has_expired = |age| may_delete && age >= keep;
         let (earlier, mut due) = (std::mem::take(&mut self.expiry.sightings), Vec::new());
         for entry in self.record.runs.items().filter_map(Item::entry) {
             let Some(Retention::Aged(written)) = entry.retention() else { continue };
@@ -52,7 +55,9 @@ impl Coordinator {
             let watched = now.saturating_sub(first.at);
             let age = first.age.saturating_add(watched);
             // A coordinator that is lost, however soon, takes little more than half of what it has counted with it.
-            if age >= keep || age.saturating_sub(written) > (watched / 2).min(keep / WRITES) {
+            if has_expired(age)
+                || (written < keep && age.saturating_sub(written) > (watched / 2).min(keep / WRITES))
+            {
                 due.push((entry, age));
             }
         }
@@ -60,12 +65,13 @@ impl Coordinator {
         let is_behind = due.len() > MOST_CHANGES_AT_ONCE;
         self.expiry.next_look =
             now + if is_behind { shortest } else { (keep / LOOKS).clamp(shortest, longest) };
-        due.sort_by_key(|&(_, age)| age < keep);
+        due.sort_by_key(|&(_, age)| !has_expired(age));
         let due =
             Vec::from_iter(due.into_iter().take(MOST_CHANGES_AT_ONCE).map(|(it, age)| (it.clone(), age)));
         for (entry, age) in due {
-            if age < keep {
-                self.record.push(Entry { detail: Detail::Retention(Retention::Aged(age)), ..entry }.into());
+            if !has_expired(age) {
+                let detail = Detail::Kept { retention: Retention::Aged(age), patience: entry.patience() };
+                self.record.push(Entry { detail, ..entry }.into());
             } else if self.delete(entry.run()).is_ok() {
                 tracing::info!(run = %entry.run(), "deleting a finished run that is older than --keep");
             }

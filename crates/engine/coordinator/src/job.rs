@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewarp_catalog::Stamp;
+use tidewarp_catalog::Date;
 use tidewarp_checkpoint::{
-    Address, CheckpointId, Demand, EpochId, HistoryId, Outcome, RunId, Settings, StopReason,
+    Address, CheckpointId, Demand, EpochId, HistoryId, Lineage, Outcome, RunId, Settings, StopReason,
 };
 use tidewarp_messages::{Ailment, Refusal, TroubleSource, timing};
 use tidewarp_model::Scenario;
@@ -34,6 +34,9 @@ const MOST_EXCUSES: usize = 32;
 /// By then a run has shunned a machine that alone lacks the memory.
 const FAILURES_IN_A_CROWD: u32 = 3;
 
+/// A command that has met with so many failures keeps no other waiting.
+const FAILURES_OF_A_STUCK_COMMAND: u32 = 3;
+
 /// What the job is to do that is not yet in a saved manifest.
 #[derive(Clone, PartialEq)]
 pub enum Intent {
@@ -45,7 +48,7 @@ pub enum Intent {
     Resume {
         settings: Option<Settings>,
         recompute: bool,
-        after: Stamp,
+        after: Date,
     },
     /// Nothing but to go on.
     Continue,
@@ -70,6 +73,17 @@ impl Intent {
     pub fn unsaved_bytes(&self) -> Option<u64> {
         if let Self::Submit { scenario, .. } = self { Some(scenario.bytes() as u64) } else { None }
     }
+}
+
+/// What a job makes of a further command.
+pub enum Reception {
+    /// It is already doing what is asked.
+    TakesOn,
+    /// It is getting on with another, which goes first.
+    IsBusy,
+    /// It is held up with one that was given later.
+    HasLater,
+    GivesWay,
 }
 
 pub struct Job {
@@ -194,24 +208,41 @@ impl Job {
             && !self.stage.active().is_some_and(Epoch::keeps_everything)
     }
 
-    /// Says whether it is already doing what is asked. A resumption then lifts what either client had seen.
-    pub fn takes_on(&mut self, intent: &Intent) -> bool {
+    pub fn is_submission(&self) -> bool {
+        matches!(self.intent, Intent::Submit { .. })
+    }
+
+    /// A resumption that it takes on lifts what either client had seen.
+    pub fn receive(&mut self, intent: &Intent, present: Lineage) -> Reception {
+        let is_stuck =
+            self.setbacks.short_since.is_some() || self.setbacks.failures >= FAILURES_OF_A_STUCK_COMMAND;
         match (&mut self.intent, intent) {
             (
                 Intent::Resume { settings, recompute, after },
                 Intent::Resume { settings: new, recompute: anew, after: since },
             ) if (&*settings, &*recompute) == (new, anew) => {
-                *after = *since.max(after);
-                true
+                if since.is_later_than(*after, present) {
+                    *after = *since;
+                }
+                Reception::TakesOn
             }
-            (own, _) => own == intent,
+            (own, _) if own == intent => Reception::TakesOn,
+            (Intent::Continue | Intent::Repair { .. }, _) => Reception::GivesWay,
+            _ if !is_stuck => Reception::IsBusy,
+            (Intent::Resume { after, .. }, Intent::Resume { after: since, .. })
+                if after.is_later_than(*since, present) =>
+            {
+                Reception::HasLater
+            }
+            _ => Reception::GivesWay,
         }
     }
 
     /// For the entry of a manifest that it has saved. Says whether that was at a user's command.
-    pub fn carry_out_command(&self, entry: &mut Entry) -> bool {
+    pub fn carry_out_command(&self, entry: &mut Entry, present: Lineage) -> bool {
         if let Intent::Resume { settings, after, .. } = &self.intent {
-            entry.cancels.lift(*after, settings.is_some());
+            entry.cancels.lift(*after, settings.is_some(), present);
+            settings.iter().for_each(|it| entry.cancels.set_held(it.held, present));
         }
         matches!(self.intent, Intent::Submit { .. } | Intent::Resume { .. })
     }
@@ -315,6 +346,7 @@ impl Job {
                     let Some((scenario, info)) =
                         self.model.advance(findings, base.manifest.as_deref(), entry.is_some(), context)?
                     else {
+                        recovery.await_model(context);
                         return Ok(());
                     };
                     // A run that a new record has found, and that nobody has stopped, was interrupted if it ever had workers.
@@ -414,8 +446,10 @@ impl Job {
         }
     }
 
-    fn patience(&self) -> Duration {
-        self.settings.as_ref().map_or(Settings::default().patience, |settings| settings.patience)
+    fn patience(&self, context: &JobContext) -> Duration {
+        self.settings
+            .as_ref()
+            .map_or_else(|| patience_of(self.run(), context.record, context.roster), |it| it.patience)
     }
 
     /// Whether it keeps failing for want of memory that other runs share. Something else may have taken what was reserved.
@@ -428,7 +462,7 @@ impl Job {
 
     /// How long to wait before the next epoch, or why there is to be none.
     fn rest_after(&mut self, end: EpochEnd, context: &mut JobContext) -> Result<Duration, StopReason> {
-        let (now, patience, setbacks) = (context.now, self.patience(), &mut self.setbacks);
+        let (now, patience, setbacks) = (context.now, self.patience(context), &mut self.setbacks);
         setbacks.short_since.take_if(|_| !matches!(end, EpochEnd::Shortage(_)));
         match end {
             EpochEnd::Join(_) | EpochEnd::Leave(_) => Ok(Duration::ZERO),
@@ -500,7 +534,7 @@ impl Job {
         if self.stage.members().is_none_or(|it| it.sickness(context).is_none()) {
             context.events.push(JobEvent::Failed);
         }
-        let (now, patience, roster) = (context.now, self.patience(), context.roster);
+        let (now, patience, roster) = (context.now, self.patience(context), context.roster);
         let mut troubles = Vec::new();
         for (machine, trouble) in self.stage.epoch().into_iter().flat_map(|epoch| roster.troubles_in(epoch)) {
             if trouble.source == TroubleSource::Input {
@@ -547,7 +581,7 @@ impl Job {
         let why = format!("the run could not be repaired, because {end}");
         context.telemetry.note_ending(context.now, self.run(), self.stage.epoch(), why);
         context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
-        let deadline = lost_since.unwrap_or(context.now) + self.patience();
+        let deadline = lost_since.unwrap_or(context.now) + self.patience(context);
         let reason = match &end {
             EpochEnd::Shortage(reason)
                 if reason.is_loss() && !self.stage.bears_shortage(deadline, context) =>
@@ -583,13 +617,24 @@ impl Job {
         }
         let settled = CheckpointId { epoch, sequence: u32::MAX };
         context.events.extend(stopped.map(|entry| JobEvent::Stopped(Entry { settled, ..entry })));
+        // A submission that has an entry has been carried out, whatever has become of the run since.
+        let is_saved = self.is_submission() && context.record.entry(self.run()).is_some();
+        context.events.extend(is_saved.then_some(JobEvent::Opened(Kind::Submission)));
         context.events.push(JobEvent::GaveUp(match reason {
-            StopReason::BadScenario(problem) if matches!(self.intent, Intent::Submit { .. }) => {
-                Refusal::BadInput(problem)
-            }
+            StopReason::BadScenario(problem) if self.is_submission() => Refusal::BadInput(problem),
             reason => self.refusal(reason, context.record),
         }));
     }
+}
+
+/// For when no manifest is at hand. The roster remembers those of the machines that have gone.
+pub fn patience_of(run: RunId, record: &Record, roster: &Roster) -> Duration {
+    let told = || roster.manifests(run).max_by_key(|it| it.id).map(|it| it.patience);
+    record
+        .entry(run)
+        .and_then(Entry::patience)
+        .or_else(told)
+        .map_or(Settings::default().patience, |it| it.min(Settings::LONGEST_INTERVAL))
 }
 
 #[cfg(test)]

@@ -26,6 +26,7 @@ mod expiry;
 #[cfg(test)]
 mod fixtures;
 mod foresight;
+mod guests;
 mod gvt;
 mod holdups;
 mod incumbent;
@@ -108,6 +109,8 @@ pub struct Coordinator {
     /// Commands that wait for a job.
     requests: Vec<(RunId, u64)>,
     confirmations: Vec<Confirmation>,
+    /// The hosts that run etcd's members. An operator's etcd has none.
+    voters: Vec<Address>,
     replication: Replication,
     expiry: expiry::Expiry,
     /// As of the last input.
@@ -156,6 +159,7 @@ impl Coordinator {
             repairs: Repairs::default(),
             requests: Vec::new(),
             confirmations: Vec::new(),
+            voters: Vec::new(),
             answers: Vec::new(),
             succession: succession::Succession::default(),
             suspects_turn_ends: now,
@@ -187,9 +191,9 @@ impl Coordinator {
     }
 
     pub fn holders(&self, run: RunId) -> Holders {
-        let patience = self.record.entry(run).map(|entry| queue::settings_of(entry).patience);
         let lost_since = self.repairs.sought_in_vain_since(run);
-        let has_lost_pieces = lost_since.zip(patience).is_some_and(|(since, it)| self.now >= since + it);
+        let has_lost_pieces = lost_since
+            .is_some_and(|since| self.now >= since + job::patience_of(run, &self.record, &self.roster));
         self.roster.holders(self.now, run, has_lost_pieces)
     }
 
@@ -256,7 +260,11 @@ impl Coordinator {
                 let buckets = std::mem::take(&mut heartbeat.catalog.buckets);
                 let refusal = self.refuse_drain(now, from, &mut heartbeat);
                 self.hear_agent(now, from, heartbeat, holdings);
-                self.send_heartbeat(from, &buckets, refusal.or(self.judge_drain(now, from)), outbox);
+                let verdict = refusal.or(self.judge_drain(now, from));
+                if verdict == Some(DrainVerdict::Drained) {
+                    self.write_off(from);
+                }
+                self.send_heartbeat(from, &buckets, verdict, outbox);
             }
             Message::Hail => self.send_heartbeat(from, &[], None, outbox),
             Message::Probed { probe, unreachable } => {
@@ -406,6 +414,7 @@ impl Coordinator {
         if !self.roster.present_guests(now).eq(&self.record.guests) {
             self.record.change().guests = self.roster.present_guests(now).cloned().collect();
         }
+        self.enter_guests();
         self.serve_queue(now);
         let between_epochs = self.jobs.iter().filter(|(_, job)| job.stage.members().is_none());
         Vec::from_iter(between_epochs.map(|(&run, _)| run)).into_iter().for_each(|run| self.settle(run));
@@ -546,8 +555,13 @@ impl Coordinator {
                 }
                 entry.turn =
                     if entry.outcome == Outcome::Running { self.queue.turn(run) } else { Turn::Queued };
-                if self.jobs.get(&run).is_some_and(|job| job.carry_out_command(&mut entry)) {
+                if self
+                    .jobs
+                    .get(&run)
+                    .is_some_and(|job| job.carry_out_command(&mut entry, self.record.lineage()))
+                {
                     self.record.decide(entry);
+                    self.enter_guests();
                 } else {
                     self.record.enter(entry);
                 }
@@ -569,9 +583,7 @@ impl Coordinator {
             JobEvent::Resign => self.succession.is_resigning = true,
             JobEvent::Opened(kind) => {
                 self.succession.is_short = false;
-                for (_, request) in Vec::from_iter(self.requests.extract_if(.., |&mut (of, _)| of == run)) {
-                    self.await_disks(now, request, run, kind);
-                }
+                self.confirm(run, kind);
             }
             JobEvent::Advanced => {
                 self.roster.detector.failures = 0;
@@ -608,7 +620,7 @@ impl Coordinator {
                     self.roster.detector.failures = 0;
                 }
                 self.repairs.note_end(now, run, None);
-                self.answer(run, Err(refusal));
+                self.refuse_all(run, &refusal);
             }
             JobEvent::Discard(epoch) => self.tell_all(epoch, &ToAgent::Discard, outbox),
             JobEvent::Dismiss(epoch) => self.tell_all(epoch, &ToAgent::Broadcast(Broadcast::Dismiss), outbox),
@@ -629,9 +641,20 @@ impl Coordinator {
         self.jobs.values_mut().find(|job| job.stage.epoch() == Some(epoch))
     }
 
-    /// Answers the commands that wait for this run's job.
-    fn answer(&mut self, run: RunId, result: Result<(), Refusal>) {
-        let waiting = self.requests.extract_if(.., |&mut (of, _)| of == run);
-        self.answers.extend(waiting.map(|(_, request)| (self.record.revision, request, result.clone())));
+    /// Refuses the commands that wait for this run's job.
+    fn refuse_all(&mut self, run: RunId, refusal: &Refusal) {
+        for (_, request) in Vec::from_iter(self.requests.extract_if(.., |&mut (of, _)| of == run)) {
+            self.refuse(request, refusal.clone());
+        }
+    }
+
+    /// A final answer that a successor could have made untrue waits for a write, which shows that there is none.
+    fn refuse(&mut self, request: u64, refusal: Refusal) {
+        match refusal {
+            Refusal::NotCoordinator | Refusal::NotYet(_) | Refusal::BadInput(_) | Refusal::Deleted(_) => {}
+            Refusal::OtherScenario(run) if self.record.entry(run).is_some() => {}
+            _ => _ = self.record.change(),
+        }
+        self.answers.push((self.record.revision, request, Err(refusal)));
     }
 }

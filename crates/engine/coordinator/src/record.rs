@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewarp_catalog::{Catalog, Entry, Item, Position, Stamp};
+use tidewarp_catalog::{Catalog, Date, Entry, Item, Position, Stamp};
 use tidewarp_checkpoint::{Address, ClusterId, EpochId, Lineage, Machines, RunId};
 use tidewarp_format::{RECORD, Unreadable};
 
@@ -35,9 +35,9 @@ pub struct Record {
     pub epoch: EpochId,
     pub census: Census,
     pub attempts: Vec<Attempt>,
-    /// The unlisted machines that are up, and that a successor is to wait for.
+    /// The unlisted machines that are up, and that a successor gives time to speak.
     pub guests: BTreeSet<Address>,
-    /// No stamp that the record knows of is later. A client quotes it with every try of a cancel or a resumption.
+    /// No stamp that the record knows of is later.
     pub clock: Stamp,
     /// The catalog's latest changes with their revisions, oldest first, and one for each run.
     pub recent: Vec<(u64, Item)>,
@@ -138,6 +138,11 @@ impl Record {
 
     pub fn lineage(&self) -> Lineage {
         self.epoch.lineage
+    }
+
+    /// A client quotes it with every try of a cancel or a resumption.
+    pub fn date(&self) -> Date {
+        Date::new(self.lineage(), self.revision)
     }
 
     /// What the record itself has of a run, which overrides any copy of the catalog.

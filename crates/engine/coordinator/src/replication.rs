@@ -1,9 +1,10 @@
 //! Keeps the coordinator's copy of the catalog, the agents' copies and the record in step.
 //!
 //! What it decides reaches its copy only through the register, and the agents only from its copy. What agents offer
-//! was decided under some record already, and so goes the other way.
+//! was decided under some record already, and so goes the other way. Once clients are answered, that waits for the register
+//! too, or one agent's list would have what the next one's lacks.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tidewarp_catalog::{Catalog, Comparison, Entry, Item, News, Position, Replica, Report, Standing};
@@ -22,6 +23,8 @@ const CHANGES_REMEMBERED: usize = 4096;
 
 pub struct Replication {
     pub copy: Catalog,
+    /// What disks have brought, each with the revision that the register must hold before the copy takes it.
+    unrecorded: BTreeMap<RunId, (u64, Item)>,
     /// The runs that have lately changed in it, each with a revision that no copy can have reached without that.
     changes: VecDeque<(u64, RunId)>,
     /// The last revision whose changes the copy has taken.
@@ -41,6 +44,7 @@ impl Replication {
         }
         Self {
             copy,
+            unrecorded: BTreeMap::new(),
             changes: record.recent.iter().map(|(revision, item)| (*revision, item.run())).collect(),
             recorded: record.revision,
             is_whole: false,
@@ -57,6 +61,16 @@ impl Replication {
             self.changes.push_back((self.recorded + 1, item.run()));
         }
         is_news
+    }
+
+    fn latest(&self, run: RunId) -> Option<Item> {
+        let accounts = self.unrecorded.get(&run).map(|(_, item)| item).into_iter().chain(self.copy.get(run));
+        accounts.cloned().reduce(|one, other| one.merge(&other))
+    }
+
+    fn merge_recorded(&mut self, revision: u64) {
+        let due = Vec::from_iter(self.unrecorded.extract_if(.., |_, (of, _)| *of <= revision));
+        due.into_iter().for_each(|(_, (_, item))| _ = self.merge(&item));
     }
 
     /// What a copy is likely to lack.
@@ -95,6 +109,19 @@ impl Coordinator {
     }
 
     pub(super) fn take_found(&mut self, item: &Item) {
+        if self.record.census == Census::NotTaken || !self.replication.is_whole {
+            return self.take_into_copy(item);
+        }
+        let (run, known) = (item.run(), self.replication.latest(item.run()));
+        let merged = known.as_ref().unwrap_or(item).merge(item);
+        if known.as_ref() != Some(&merged) {
+            self.replication.unrecorded.insert(run, (u64::MAX, merged.clone()));
+            self.reconcile(run);
+            self.replication.unrecorded.insert(run, (self.record.revision, merged));
+        }
+    }
+
+    fn take_into_copy(&mut self, item: &Item) {
         if self.replication.merge(item) && self.replication.is_whole {
             self.reconcile(item.run());
         }
@@ -102,9 +129,12 @@ impl Coordinator {
 
     /// Brings the record up to date with what the copy has of a run.
     fn reconcile(&mut self, run: RunId) {
-        let (Some(item), present) = (self.replication.copy.get(run).cloned(), self.record.lineage()) else {
+        let (Some(item), present) = (self.replication.latest(run), self.record.lineage()) else {
             return;
         };
+        if let Item::Guest(guest) = item {
+            return self.take_found_guest(guest);
+        }
         let takes_rows_back = |own: &Entry, found: &Entry| {
             (self.record.census != Census::NotTaken && own.gvt > found.gvt && found.changed > 0)
                 || takes_gvt_back(own, found)
@@ -133,19 +163,20 @@ impl Coordinator {
     /// Any job of the run was begun on what the record said before.
     pub(super) fn note_found(&mut self, run: RunId) {
         self.end_job(run);
-        self.answer(run, Err(Refusal::NotCoordinator));
+        self.refuse_all(run, &Refusal::NotCoordinator);
         self.repairs.forget(run);
     }
 
     pub(super) fn take_recorded(&mut self, recorded: &Record, outbox: &mut Outbox) {
         let before = self.replication.recorded;
+        self.replication.merge_recorded(recorded.revision);
         if recorded.revision == before {
             return;
         }
         let new = Vec::from_iter(
             recorded.recent.iter().filter(|&&(revision, _)| revision > before).map(|(_, item)| item),
         );
-        new.iter().for_each(|item| self.take_found(item));
+        new.iter().for_each(|item| self.take_into_copy(item));
         self.replication.recorded = recorded.revision;
         self.record.trim(self.replication.changes_in_record, recorded.revision);
         self.ask_for_receipts(before, new.into_iter().map(Item::run), outbox);
@@ -157,6 +188,7 @@ impl Coordinator {
             self.note_found(run);
         }
         let lineage = Lineage::draw(self.record.incarnation ^ now.as_nanos() as u64);
+        self.replication.merge_recorded(u64::MAX);
         self.record.begin_again(lineage, &self.replication.copy);
         self.replication.is_whole = true;
         self.roster.forget_census();
@@ -168,8 +200,12 @@ impl Coordinator {
         let (lineage, digest) = (self.record.lineage(), self.replication.copy.digest());
         let behind = self.roster.heartbeat(machine).map(|it| &it.catalog).filter(|it| it.digest != digest);
         let recent = behind.map_or(Vec::new(), |it| self.replication.changes_since(it.position, lineage));
-        let Replication { copy, recorded, is_whole, items_sent, .. } = &mut self.replication;
-        let comparison = Comparison::of(copy, if *items_sent < ITEMS_IN_A_TICK { buckets } else { &[] });
+        let Replication { copy, unrecorded, recorded, is_whole, items_sent, .. } = &mut self.replication;
+        let comparison = Comparison::of(
+            copy,
+            if *items_sent < ITEMS_IN_A_TICK { buckets } else { &[] },
+            unrecorded.keys().copied(),
+        );
         *items_sent += comparison.items.len();
         News {
             digest,
@@ -193,7 +229,7 @@ fn revise(own: &Entry, found: &Entry, present: Lineage) -> Option<Entry> {
         || (found.outcome == Outcome::Finished && !takes_gvt_back(own, &found))
     {
         found.clone()
-    } else if own.outcome == Outcome::Finished {
+    } else if own.outcome == Outcome::Finished || own.cancels.were_lifted_under(present) {
         Entry { decided: found.decided, ..own.clone() }
     } else {
         let standing = if found.gvt > own.gvt { Standing::CatchingUp } else { own.standing };
@@ -201,7 +237,7 @@ fn revise(own: &Entry, found: &Entry, present: Lineage) -> Option<Entry> {
         Entry { decided, outcome, detail, demand, standing, ..own.clone() }
     };
     revised.cancels.merge(&own.cancels);
-    revised.cancels.merge(&found.cancels);
+    revised.cancels.merge_earlier(&found.cancels, present);
     (is_later || revised != *own).then_some(revised)
 }
 

@@ -48,7 +48,7 @@ impl Stage {
     pub fn receive(&mut self, now: Duration, from: &Address, body: ToCoordinator) {
         match self {
             Self::Waiting { .. } => {}
-            Self::Recovering(recovery) => recovery.receive(from, body),
+            Self::Recovering(recovery) => recovery.receive(now, from, body),
             Self::Active(epoch) => epoch.receive(now, from, body),
         }
     }

@@ -39,7 +39,7 @@ impl Coordinator {
             });
             let Some((.., run)) = stuck.max() else { return false };
             self.end_job(run);
-            self.answer(run, Err(busy()));
+            self.refuse_all(run, &busy());
         }
     }
 }

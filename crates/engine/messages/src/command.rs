@@ -1,7 +1,7 @@
 //! What clients ask of the coordinator.
 
 use serde::{Deserialize, Serialize};
-use tidewarp_catalog::Stamp;
+use tidewarp_catalog::{Date, Stamp};
 use tidewarp_checkpoint::{Address, HistoryId, Lineage, RunId, Settings, StopReason};
 use tidewarp_model::Scenario;
 
@@ -23,18 +23,20 @@ pub enum Command {
         run: RunId,
         /// `None` keeps those of the last checkpoint.
         settings: Option<Settings>,
+        /// If some of the settings are the run's own, [`tidewarp_catalog::Entry::decided`] when those were read.
+        settings_as_of: Option<Stamp>,
         /// Whether to compute again any pieces that have no copy left.
         recompute: bool,
         /// Machines that are gone for good, with whatever runs they held.
         dead: Vec<Address>,
-        /// The catalog's clock before the client first sent this. It is refused if there has been a cancel since.
-        after: Stamp,
+        /// From before the client first sent this. It is refused if there may have been a cancel since.
+        after: Date,
     },
     Cancel {
         run: RunId,
         reason: String,
         /// If there has been another cancel since, this is taken for a repeat of it.
-        after: Stamp,
+        after: Date,
     },
     /// Frees the disk space of a run that is finished or stopped, on every machine that is there or ever returns.
     Delete { run: RunId },
@@ -56,7 +58,7 @@ pub enum Refusal {
     OtherScenario(RunId),
     #[error("run {0} exists already, in a format that this build does not read")]
     OtherFormat(RunId),
-    #[error("a later command has overtaken this one, and run {0} is left as that one wanted it")]
+    #[error("another command has overtaken this one, or may have, and run {0} is left as that one wanted it")]
     Overtaken(RunId),
     #[error("the cluster knows of no run {0}")]
     UnknownRun(RunId),

@@ -113,7 +113,7 @@ pub const LONGEST_RETEST: Duration = ms(80_000);
 
 /// A machine is left out of an epoch if it has not joined this long after the probe's timeout.
 pub const JOINING: Duration = ms(1500);
-/// A machine that has joined is left out if it takes longer than this to read its files.
+/// A machine that has joined is left out if it gets no further with reading its files for this long.
 pub const INVENTORY: Duration = ms(120_000);
 /// The same for one that is sick, unless the run has been found to need it. A newcomer has this much longer than the rest.
 pub const SICK_INVENTORY: Duration = ms(200);

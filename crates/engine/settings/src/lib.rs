@@ -74,6 +74,9 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// No interval or timeout may be longer.
+    pub const LONGEST_INTERVAL: Duration = Duration::from_secs(86_400);
+
     /// The more machines there are, the likelier it is that one is held up for a step, and a longer lead rides that out.
     pub fn lead_on(&self, machines: usize) -> u32 {
         self.lead.unwrap_or(if machines >= 32 { 3 } else { 2 })
@@ -87,7 +90,6 @@ impl Settings {
 
     /// Says what is wrong, if anything is.
     pub fn check(&self) -> Result<(), &'static str> {
-        let day = Duration::from_secs(86_400);
         let durations = [
             self.checkpoint_interval.unwrap_or_default(),
             self.worker_timeout,
@@ -105,7 +107,10 @@ impl Settings {
             (self.copies >= 2, "copies must be at least 2"),
             (self.step != Some(0), "step must be at least 1"),
             (self.lead != Some(0), "lead must be at least 1"),
-            (durations.iter().all(|&duration| duration <= day), "no interval or timeout may pass a day"),
+            (
+                durations.iter().all(|&duration| duration <= Self::LONGEST_INTERVAL),
+                "no interval or timeout may pass a day",
+            ),
             ((0.0..=1.0).contains(&self.churn), "churn must be 0 to 1"),
             (self.cell.is_none_or(|side| (1..=1000).contains(&side)), "a cell must be 1 to 1000 tiles wide"),
         ];

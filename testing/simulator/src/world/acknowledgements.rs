@@ -3,7 +3,7 @@
 use tidewarp_agent::RunList;
 use tidewarp_catalog::Item;
 use tidewarp_checkpoint::{Address, Lineage, Manifest, RunId, manifest_name};
-use tidewarp_coordinator::{NoAnswer, Record};
+use tidewarp_coordinator::{Census, NoAnswer, Record};
 use tidewarp_messages::{Command, Refusal};
 
 use super::World;
@@ -38,8 +38,8 @@ impl World<'_> {
         };
         let shows = |item: &Item| {
             item.entry().is_none_or(|entry| match *command {
-                Command::Cancel { after, .. } => entry.cancels.are_newer_than(after),
-                Command::Resume { after, .. } => entry.decided > after,
+                Command::Cancel { after, .. } => self.has_cancel_since(&entry.cancels, after),
+                Command::Resume { after, .. } => self.register.was_decided_since(entry, after),
                 _ => true,
             })
         };
@@ -67,6 +67,17 @@ impl World<'_> {
             shown >= sound.min(hosts.len().min(5).div_ceil(2)).max(least),
             "a command was confirmed that only {shown} listed hosts know of"
         );
+        for guest in self.machines[hosts.len()..]
+            .iter()
+            .filter(|it| hears_all && self.is_settled() && self.is_sound(it))
+        {
+            let is_named = self.register.record.iter().all(|it| it.runs.guest(&guest.address).belongs());
+            assert!(
+                is_named || self.ledger.released.contains(&machine_at(&guest.address)),
+                "the catalog lacks {}",
+                guest.address
+            );
+        }
         if let Command::Cancel { after, .. } = *command {
             self.note_acknowledged_cancel(run, after);
         }
@@ -114,8 +125,7 @@ impl World<'_> {
             }
             let was_true = holders.iter().all(|(of, holder)| *of != run || list.unheard.contains(holder));
             let is_true = self.witnesses(run, record).all(|machine| list.unheard.contains(&machine.address));
-            let is_entered_since = record.entry(run).is_none()
-                && self.register.record.as_ref().is_some_and(|latest| latest.entry(run).is_some());
+            let is_entered_since = self.is_entered_since(run, record);
             assert!(
                 was_true && (is_true || is_entered_since),
                 "a list omits run {run}, and does not say why"
@@ -124,9 +134,21 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn check_denial(&self, why: &NoAnswer, run: RunId, record: &Record) {
+    fn is_entered_since(&self, run: RunId, record: &Record) -> bool {
+        record.entry(run).is_none() && self.register.entry_of(run).is_some()
+    }
+
+    /// It is judged as a list is.
+    pub(super) fn check_denial(
+        &self,
+        why: &NoAnswer,
+        run: RunId,
+        record: &Record,
+        holders: &[(RunId, Address)],
+    ) {
         assert_ne!(*why, NoAnswer::Deleted, "an agent says that run {run} was deleted");
-        let is_denied = *why == NoAnswer::UnknownRun && self.witnesses(run, record).next().is_some();
+        let is_held = || self.witnesses(run, record).next().is_some() && !self.is_entered_since(run, record);
+        let is_denied = *why == NoAnswer::UnknownRun && (holders.iter().any(|it| it.0 == run) || is_held());
         assert!(!is_denied, "an agent denied run {run}, which it had confirmed or published");
     }
 
@@ -155,12 +177,25 @@ impl World<'_> {
             .filter(move |it| is_taken_on || Some(it.submitted_in.lineage) != lineage)
     }
 
-    /// The machines that this record had to ask, whether or not it can reach them. It cannot know of one that is not
-    /// listed, or that has been given another disk since, until that has had time to speak, and to a coordinator of its own build.
+    /// Whether all their disks did so when the record was made, and it has heard one of them. A drain may since have ended that.
+    fn is_named_by_the_hosts(&self, guest: &Machine, record: &Record) -> bool {
+        let (hosts, then) =
+            (&self.machines[..self.plan.cluster.machines], self.checker.epochs_before(record.lineage()));
+        let is_unheard = |host: &Machine| matches!(&record.census, Census::Incomplete { unheard } if unheard.contains(&host.address));
+        !self.ledger.released.contains(&machine_at(&guest.address))
+            && !hosts.iter().all(is_unheard)
+            && hosts.iter().all(|host| {
+                host.disk_changed_at <= self.checker.lineages[&record.lineage()]
+                    && host.disk.catalog_before(then).guest(&guest.address).belongs()
+            })
+    }
+
+    /// The machines that this record had to ask, whether or not it can reach them. It cannot know of one that neither
+    /// the list nor the hosts' disks name, or that has been given another disk since, until that has had time to speak, and to a coordinator of its own build.
     pub(super) fn owed_a_hearing(&self, record: &Record) -> impl Iterator<Item = &Machine> {
         let born = self.checker.lineages[&record.lineage()];
         let owed = (0..).zip(&self.machines).filter(move |&(id, machine)| {
-            let is_known = id < self.plan.cluster.machines;
+            let is_known = id < self.plan.cluster.machines || self.is_named_by_the_hosts(machine, record);
             let deaf_until = self.machines[machine_at(&record.coordinator)].other_build_until;
             let is_deaf = !deaf_until.is_zero() && self.now < deaf_until + SETTLING;
             let can_know = is_known || !is_deaf || record.guests.contains(&machine.address);

@@ -57,11 +57,12 @@ impl World<'_> {
             return self.after(hang, Event::BlockingTask(life));
         }
         let task = agent.tasks.swap_remove(ready[choice % ready.len()]);
+        let building = task.model_order().map_or(Duration::ZERO, |_| self.script.time_to_build());
         let result = self.run_task(life.machine, task);
         if self.deadly_run.take_strike() {
             return self.die_of_deadly_run(life.machine);
         }
-        let delay = self.rng.up_to(self.plan.cluster.task_time / 2);
+        let delay = building + self.rng.up_to(self.plan.cluster.task_time / 2);
         self.tell(delay, life, AgentInput::TaskDone(result));
     }
 

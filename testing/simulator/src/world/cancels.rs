@@ -1,6 +1,6 @@
 //! What an acknowledged cancel is owed: until a user asks for the run again, no disk that shows the cancel sees it go on.
 
-use tidewarp_catalog::Stamp;
+use tidewarp_catalog::{Cancels, Date};
 use tidewarp_checkpoint::{EpochId, RunId};
 use tidewarp_coordinator::Record;
 use tidewarp_messages::Command;
@@ -8,11 +8,11 @@ use tidewarp_messages::Command;
 use super::{RUN, World};
 use crate::Mark;
 
-/// A cancel is the last of a run's commands to have reached an agent.
+/// A cancel has reached an agent, and since then no resumption that could lift it.
 #[derive(Default)]
 pub struct StopWish {
     /// When it was dated, once it has been acknowledged.
-    after: Option<Stamp>,
+    after: Option<Date>,
 }
 
 impl World<'_> {
@@ -20,8 +20,11 @@ impl World<'_> {
     pub(super) fn note_wish(&mut self, command: &Command) {
         match *command {
             Command::Cancel { run, .. } => _ = self.checker.stop_wishes.entry(run).or_default(),
-            Command::Resume { run, .. } => {
-                self.checker.stop_wishes.remove(&run);
+            Command::Resume { run, after, .. } => {
+                let cancel = self.checker.stop_wishes.get(&run).and_then(|wish| wish.after);
+                if cancel.is_none_or(|it| self.register.place_of(it) < self.register.place_of(after)) {
+                    self.checker.stop_wishes.remove(&run);
+                }
                 self.checker.may_be_resumed.insert(run);
             }
             Command::Submit { history, .. } if self.register.entry_of(history.run).is_none() => {
@@ -31,7 +34,7 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn note_acknowledged_cancel(&mut self, run: RunId, after: Stamp) {
+    pub(super) fn note_acknowledged_cancel(&mut self, run: RunId, after: Date) {
         if let Some(wish) = self.checker.stop_wishes.get_mut(&run) {
             wish.after = Some(after);
             self.mark_times(Mark::CancelConfirmed, (run == RUN).into());
@@ -50,10 +53,20 @@ impl World<'_> {
     pub(super) fn check_cancels_stay(&self, record: &Record) {
         let before = self.register.record.iter().filter(|old| old.lineage() == record.lineage());
         for old in before.flat_map(|old| old.runs.entries()) {
-            let is_dropped =
-                record.entry(old.run()).is_some_and(|new| old.cancels.are_newer_than(new.cancels.last.0));
+            let is_dropped = record.entry(old.run()).is_some_and(|new| {
+                let mut both = old.cancels.clone();
+                both.merge(&new.cancels);
+                both != new.cancels
+            });
             assert!(!is_dropped, "the record has dropped a cancel of run {}", old.run());
         }
+    }
+
+    /// By the true order of the records, which no agent knows.
+    pub(super) fn has_cancel_since(&self, cancels: &Cancels, date: Date) -> bool {
+        let lineages = || self.checker.lineages.iter();
+        let first = lineages().find(|(it, _)| date.is_of(**it)).map(|(_, born)| born);
+        lineages().any(|(&lineage, born)| Some(born) >= first && cancels.are_newer_than(date, lineage))
     }
 
     /// Called as an epoch begins. If a member had the cancel when it enrolled, the epoch may only repair the run.
@@ -62,8 +75,8 @@ impl World<'_> {
         let Some(after) = self.checker.stop_wishes.get(&run).and_then(|wish| wish.after) else { return };
         let mut catalogs =
             self.checker.members[&epoch].iter().map(|&it| self.machines[it].disk.catalog_before(since));
-        let is_shown =
-            catalogs.any(|it| it.entry(run).is_some_and(|entry| entry.cancels.are_newer_than(after)));
+        let is_shown = catalogs
+            .any(|it| it.entry(run).is_some_and(|entry| self.has_cancel_since(&entry.cancels, after)));
         assert!(
             !is_shown || !has_work,
             "a cancelled run goes again, though a member's disk shows the cancel"

@@ -14,9 +14,12 @@ impl World<'_> {
         let mut now = self.machines[machine].disk.catalog();
         for item in now.items().filter(|&item| before.get(item.run()) != Some(item)) {
             let run = item.run();
-            let was_recorded = match item.entry() {
-                Some(entry) => entry.changed == 0 || self.checker.changes.contains(&(run, entry.changed)),
-                None => self.deletions.recorded.contains(&run),
+            let was_recorded = match item {
+                Item::Guest(guest) => self.register.guests.contains(guest),
+                Item::Run(entry) => {
+                    entry.changed == 0 || self.checker.changes.contains(&(run, entry.changed))
+                }
+                Item::Deleted(_) => self.deletions.recorded.contains(&run),
             };
             assert!(was_recorded, "m{machine} has a change to run {run} that no record has held");
             self.machines[machine].items_had.push((item.clone(), None));

@@ -65,10 +65,15 @@ impl World<'_> {
         );
     }
 
-    pub(super) fn read_for(&mut self, question: Question) {
+    pub(super) fn read_for(&mut self, mut question: Question) {
         if self.reaches_register(question.agent.machine) {
             let (delay, record) = (self.register_latency(), self.register.record.clone().map(Box::new));
             let holders = record.as_ref().map_or(Vec::new(), |record| self.unentered_holders(record));
+            // A paused agent answers long after, and owes nothing to a machine that no record could know of by now.
+            if let Some(record) = record.as_ref().filter(|_| !question.deleted.is_empty()) {
+                let owed = Vec::from_iter(self.owed_a_hearing(record).map(|it| machine_at(&it.address)));
+                question.deleted.retain(|(_, holder)| owed.contains(holder));
+            }
             self.after(delay, Event::Answer(Question { record, holders, ..question }));
         }
     }
@@ -84,7 +89,7 @@ impl World<'_> {
         match answer {
             Err(why) => {
                 if is_owed {
-                    self.check_denial(&why, RUN, &record);
+                    self.check_denial(&why, RUN, &record, &holders);
                 }
                 self.mark(Mark::AgentUnsure);
             }

@@ -19,7 +19,7 @@ pub struct Ledger {
     /// For each run, the checkpoint that was last offered and all that must be kept.
     runs: BTreeMap<RunId, (CheckpointId, BTreeSet<PieceId>)>,
     /// Their erasure was no fault, and excuses nothing.
-    released: BTreeSet<MachineId>,
+    pub released: BTreeSet<MachineId>,
 }
 
 impl World<'_> {

@@ -134,7 +134,7 @@ impl World<'_> {
             zone: self.plan.zone_of(id).map(|zone| zone.to_string().into()),
             machine_timeout: MEMBER_SILENCE,
             cluster: None,
-            clock_origin: self.now,
+            clock_origin: self.now + self.plan.clock_error(id, machine.lives),
 
             is_voter: id < VOTERS && self.plan.cluster.machines > VOTERS,
             memory_bytes: self.plan.cluster.memory_bytes,

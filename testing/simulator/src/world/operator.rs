@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewarp_agent::AgentInput;
-use tidewarp_catalog::Stamp;
+use tidewarp_catalog::Date;
 use tidewarp_checkpoint::{
     Address, HistoryId, Lineage, Manifest, Outcome, RunId, Settings, StopReason, manifest_name,
 };
@@ -32,13 +32,13 @@ const OTHER_RUN_REQUEST: u64 = 1 << 63;
 const REUSED_ID_REQUEST: u64 = OTHER_RUN_REQUEST - 1;
 pub const LATE_REQUEST: u64 = DEADLY_REQUEST - 1;
 
-pub const UNDATED: Stamp = Stamp::MAX;
+pub const UNDATED: Date = Date(u64::MAX);
 
 pub struct Operator {
     /// The commands that come before the faults begin. The last submits the run.
     errands: VecDeque<Command>,
     /// The date of a resumption that was confirmed, if no stop has been decided since.
-    pub resumed_by: Option<Stamp>,
+    pub resumed_by: Option<Date>,
     /// The copies that any of its commands has asked for, and those of the last one if it has been acknowledged.
     copies_given: BTreeSet<u32>,
     copies_confirmed: Option<u32>,
@@ -96,7 +96,7 @@ pub fn cancellation(run: RunId) -> Command {
 }
 
 pub fn resumption(run: RunId, settings: Option<Settings>, recompute: bool) -> Command {
-    Command::Resume { run, settings, recompute, dead: Vec::new(), after: UNDATED }
+    Command::Resume { run, settings, settings_as_of: None, recompute, dead: Vec::new(), after: UNDATED }
 }
 
 impl World<'_> {
@@ -219,7 +219,7 @@ impl World<'_> {
             && *after == UNDATED
         {
             let Some(record) = &self.register.record else { return };
-            *after = record.clock;
+            *after = record.date();
         }
         let Some(command) = self.operator.command.clone().filter(|_| self.now >= self.operator.next_send)
         else {
@@ -441,12 +441,16 @@ impl World<'_> {
     /// Resumes, then recomputes, and accepts defeat only if there is nothing to recompute from.
     fn resume_by_steps(&mut self) {
         let exists = |name: String| self.machines.iter().any(|machine| machine.disk.holds(&name));
-        let is_shown = |after: Stamp| {
-            self.machines
-                .iter()
-                .any(|it| it.disk.catalog().entry(RUN).is_some_and(|entry| entry.decided > after))
+        let is_shown = |after: Date| {
+            self.machines.iter().any(|it| {
+                it.disk
+                    .catalog()
+                    .entry(RUN)
+                    .is_some_and(|entry| self.register.was_decided_since(entry, after))
+            })
         };
-        let is_older = |after| self.register.entry().is_none_or(|entry| entry.decided <= after);
+        let is_older =
+            |after| self.register.entry().is_none_or(|entry| !self.register.was_decided_since(entry, after));
         let is_resumed = self.operator.resumed_by.is_some_and(|after| is_shown(after) && is_older(after));
         assert!(!is_resumed, "a stop from before the last resumption has come back");
         if self.operator.refusals < 2 {

@@ -74,7 +74,7 @@ impl World<'_> {
         if let Command::Cancel { after, .. } | Command::Resume { after, .. } = &mut user.commands[0]
             && *after == UNDATED
         {
-            *after = record.clock;
+            *after = record.date();
         }
         let (request, command) = (OTHER_USERS_REQUEST + self.other_users.requests, user.commands[0].clone());
         self.other_users.requests += 1;
@@ -124,7 +124,9 @@ impl World<'_> {
             }
             Err(Refusal::UnknownRun(_)) => {
                 let record = record.filter(|_| !self.deletions.recorded.contains(&run));
-                record.into_iter().for_each(|record| self.check_denial(&NoAnswer::UnknownRun, run, record));
+                record
+                    .into_iter()
+                    .for_each(|record| self.check_denial(&NoAnswer::UnknownRun, run, record, &[]));
             }
             Err(Refusal::NotYet(_)) => {}
             Err(refusal) => panic!("a good command was refused: {refusal}"),

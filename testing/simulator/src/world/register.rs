@@ -1,10 +1,11 @@
 //! The register: one linearizable value, which may be out of reach, answer late, or be formed afresh.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidewarp_agent::AgentInput;
-use tidewarp_catalog::{Catalog, Entry, Stamp};
+use tidewarp_catalog::{Catalog, Date, Entry, Guest, Item, Stamp};
 use tidewarp_checkpoint::RunId;
 use tidewarp_coordinator::{Record, Swapped};
 
@@ -20,7 +21,12 @@ pub struct Register {
     /// With all the runs that it has ever held, whether or not it still does.
     pub record: Option<Record>,
     items: Catalog,
-    first_stamp: Stamp,
+    /// All that any record has said of them.
+    pub guests: BTreeSet<Guest>,
+    /// Each date that it has had, with its place among them all. That is the true order, whatever the clocks say.
+    dates: BTreeMap<u64, usize>,
+    /// The same for each decision about a run.
+    decisions: BTreeMap<(RunId, Stamp), usize>,
     bytes: Option<Bytes>,
     pub down_until: Duration,
     pub flaky_until: Duration,
@@ -51,8 +57,16 @@ impl Register {
     }
 
     /// Whether a command was dated under the record that it holds now.
-    pub fn has_dated(&self, after: Stamp) -> bool {
-        self.record.is_some() && after >= self.first_stamp
+    pub fn has_dated(&self, after: Date) -> bool {
+        self.record.as_ref().is_some_and(|record| after.is_of(record.lineage()))
+    }
+
+    pub fn place_of(&self, date: Date) -> usize {
+        self.dates[&date.0]
+    }
+
+    pub fn was_decided_since(&self, entry: &Entry, date: Date) -> bool {
+        self.decisions.get(&(entry.run(), entry.decided)).is_some_and(|&place| place > self.place_of(date))
     }
 
     pub fn troubled_until(&self) -> Duration {
@@ -101,12 +115,20 @@ impl World<'_> {
         }
         let register = &mut self.register;
         if register.record.is_none() {
-            (register.items, register.first_stamp) = (Catalog::default(), record.clock);
+            register.items = Catalog::default();
         }
         for (_, item) in &record.recent {
             register.items.put(item.clone());
+            if let Item::Guest(guest) = item {
+                register.guests.insert(guest.clone());
+            }
         }
         record.attach(&register.items);
+        let place = register.dates.len();
+        register.dates.entry(record.date().0).or_insert(place);
+        for entry in record.runs.entries() {
+            register.decisions.entry((entry.run(), entry.decided)).or_insert(place);
+        }
         self.mark_times(Mark::RunsLeftToDisks, (record.floor > 0).into());
     }
 

@@ -27,7 +27,8 @@ impl World<'_> {
                 Mark::FoundFinished,
                 is_final && is_found && old.is_none_or(|old| new.is_some_and(|new| new.gvt > old.gvt)),
             ),
-            (Mark::HostUnheard, !unheard.is_empty()),
+            (Mark::HostUnheard, unheard.iter().any(|it| machine_at(it) < self.plan.cluster.machines)),
+            (Mark::GuestUnheard, unheard.iter().any(|it| machine_at(it) >= self.plan.cluster.machines)),
             (Mark::EpochNumberReused, earlier.any(|epoch| epoch.number == record.epoch.number)),
         ];
         marks.into_iter().for_each(|(mark, is_so)| self.mark_times(mark, is_so.into()));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewarp_simulator::Fault::*;
 use tidewarp_simulator::{Mark, Story};
 
-use crate::wire::{Blow, finish_after};
+use crate::wire::{Blow, finish_after, finish_if_built_in};
 
 fn on_six_machines(seed: u64, blows: &[Blow]) -> Story {
     finish_after(seed, 6, blows, |plan| {
@@ -57,5 +57,19 @@ fn too_few_machines_still_get_as_many_copies_as_they_can_keep() {
             [(EmptyDisk, 0, start, 40_000), (EmptyDisk, 1, 0, 40_000), (EmptyDisk, 2, 30_000, 10_000)];
         let story = finish_after(seed, 4, &blows, |plan| plan.settings.copies = 3);
         assert!(!story.marks.contains_key(&Mark::Recomputing), "seed {seed} lost pieces");
+    }
+}
+
+/// Machines 0 and 2 keep copies together.
+#[test]
+fn copies_are_made_while_a_new_coordinator_builds_the_model() {
+    let restarts = [1, 2, 3].map(|machine| (PowerCut, machine, 0, 100));
+    let blows =
+        [&[(DestroyedMachine, 0, 30_000, 1)], &restarts[..], &[(DestroyedMachine, 2, 15_000, 1)]].concat();
+    for seed in 1..=4 {
+        let story = finish_if_built_in(Duration::from_secs(20), seed, 4, &blows, |plan| {
+            plan.settings.workers = Some(4)
+        });
+        assert!(!story.marks.contains_key(&Mark::LastCopyLost), "seed {seed} lost pieces");
     }
 }

@@ -97,8 +97,23 @@ pub type Blow = (Fault, usize, u64, u64);
 
 /// Deals these blows to a run of about half a minute, and demands the oracle's result.
 pub fn finish_after(seed: u64, machines: usize, blows: &[Blow], adjust: impl Fn(&mut Plan)) -> Story {
-    struct Aims<'a>(&'a [Blow]);
+    finish_if_built_in(Duration::ZERO, seed, machines, blows, adjust)
+}
+
+/// The same, for a model that takes so long to build.
+pub fn finish_if_built_in(
+    time: Duration,
+    seed: u64,
+    machines: usize,
+    blows: &[Blow],
+    adjust: impl Fn(&mut Plan),
+) -> Story {
+    struct Aims<'a>(&'a [Blow], Duration);
     impl Script for Aims<'_> {
+        fn time_to_build(&self) -> Duration {
+            self.1
+        }
+
         fn aim(&mut self, drawn: Aim, _coordinator: Option<usize>) -> Aim {
             let &(_, victim, _, length) = self.0.split_off_first().expect("each blow is dealt once");
             Aim { victim: Some(victim), length: Duration::from_millis(length), ..drawn }
@@ -115,7 +130,7 @@ pub fn finish_after(seed: u64, machines: usize, blows: &[Blow], adjust: impl Fn(
     };
     plan.faults = blows.iter().map(planned).collect();
     adjust(&mut plan);
-    finish(plan, &mut Aims(blows))
+    finish(plan, &mut Aims(blows, time))
 }
 
 pub fn needed_an_operator(story: &Story) -> bool {

@@ -77,7 +77,11 @@ impl Driver {
         let (mut events, mut cpu_reported) = (Vec::new(), (Duration::ZERO, 0, 0));
         let timer = tokio::time::sleep_until(self.began);
         tokio::pin!(timer);
+        let mut date = None;
         loop {
+            if date.replace(self.agent.date()) != date {
+                self.io.handle.date.advance(self.agent.date());
+            }
             tokio::select! {
                 biased;
                 _ = inbox.recv_many(&mut events, MOST_EVENTS) => self.take_all(events.drain(..)),

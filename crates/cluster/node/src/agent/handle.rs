@@ -1,10 +1,13 @@
 //! How the rest of the process reaches the agent's state machine.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use prometheus_client::metrics::counter::Counter;
 use tidewarp_agent::{Agent, AgentInput};
+use tidewarp_catalog::Date;
 use tidewarp_checkpoint::{EpochId, Manifest};
 use tidewarp_messages::{Command, Refusal};
 use tidewarp_model::WorkerId;
@@ -38,6 +41,7 @@ pub(crate) struct Handle {
     pub published: watch::Sender<Option<Arc<Manifest>>>,
     pub recent_parts: watch::Sender<RecentParts>,
     pub worker_pids: Pids,
+    pub date: PastDate,
     pub traffic: Arc<LinkCounters>,
     /// For the parcels of what it is told.
     pub spool: RealSpool,
@@ -53,6 +57,7 @@ impl Handle {
                 published,
                 recent_parts: watch::Sender::default(),
                 worker_pids: Pids::default(),
+                date: PastDate::default(),
                 traffic: Arc::default(),
                 spool,
             },
@@ -83,6 +88,20 @@ impl Handle {
         self.post(Event::Inspect(Box::new(|agent| drop(sender.send(look(agent)))))).await;
         // If the driver has ended, so will the asker.
         if let Ok(answer) = answer.await { answer } else { std::future::pending().await }
+    }
+}
+
+/// A date that the register is known to have reached.
+#[derive(Clone, Default)]
+pub(crate) struct PastDate(Arc<AtomicU64>);
+
+impl PastDate {
+    pub(crate) fn get(&self) -> Date {
+        Date(self.0.load(Relaxed))
+    }
+
+    pub(crate) fn advance(&self, to: Date) {
+        self.0.fetch_update(Relaxed, Relaxed, |known| (!Date(known).follows(to)).then_some(to.0)).ok();
     }
 }
 

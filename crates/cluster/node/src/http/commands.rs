@@ -7,13 +7,15 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tidewarp_agent::AgentInput;
 use tidewarp_api::{AgentStatus, Cancellation, Declaration, Resumption, SettingsPatch, Submission};
-use tidewarp_catalog::{Retention, Stamp};
+use tidewarp_catalog::Stamp;
 use tidewarp_checkpoint::{Address, HistoryId, RunId, Settings};
 use tidewarp_format::SUBMISSION;
 use tidewarp_messages::{Command, Refusal};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::dating::Dating;
 use super::peers::BufferedRequest;
 use super::published::{Absence, retry_while_unsure};
 use super::{Api, Failure, Run, Shared};
@@ -28,11 +30,6 @@ const LONGEST_QUOTED_STRING: usize = 64 << 10;
 #[derive(Deserialize)]
 pub(super) struct FirstTry {
     lineage: Option<String>,
-}
-
-#[derive(Deserialize)]
-pub(super) struct Seen {
-    after: Option<String>,
 }
 
 /// A patch may take many times its size once it is decoded, so it is first held to the keys and types of the settings.
@@ -78,11 +75,11 @@ pub(super) async fn submit(
 pub(super) async fn cancel(
     State(api): Shared,
     Run(run): Run,
-    Query(seen): Query<Seen>,
+    dating: Dating,
     mut request: BufferedRequest,
 ) -> Result<Response, Failure> {
     let Cancellation { reason } = json(&request.body)?;
-    let after = api.date(seen, &mut request).await?;
+    let after = api.date(run, dating, &mut request, |cancels| cancels.in_force().is_none()).await?;
     // The reason goes into the record, which must stay small.
     let reason = reason.as_deref().unwrap_or("cancelled").chars().take(500).collect();
     api.command(Command::Cancel { run, reason, after }, &request).await
@@ -99,7 +96,7 @@ pub(super) async fn delete(
 pub(super) async fn resume(
     State(api): Shared,
     Run(run): Run,
-    Query(seen): Query<Seen>,
+    dating: Dating,
     mut request: BufferedRequest,
 ) -> Result<Response, Failure> {
     json::<PatchShape>(&request.body)?;
@@ -108,16 +105,18 @@ pub(super) async fn resume(
     if !dead.is_empty() {
         retry_while_unsure(|| api.record()).await?;
     }
-    let after = api.date(seen, &mut request).await?;
+    let after = api.date(run, dating, &mut request, |_| true).await?;
     let attempt = || async {
         if let Some(response) = api.pass_on(&request).await? {
             return Ok(Some(response));
         }
-        let settings = match &patch {
+        let (settings, settings_as_of) = match &patch {
             Some(patch) => api.settings_with(run, patch).await?,
-            None => None,
+            None => (None, None),
         };
-        api.obey(Command::Resume { run, settings, recompute, dead: dead.clone(), after }).await.map(Some)
+        api.obey(Command::Resume { run, settings, settings_as_of, recompute, dead: dead.clone(), after })
+            .await
+            .map(Some)
     };
     Ok(search(&request, attempt).await.expect("every attempt gives an answer"))
 }
@@ -129,11 +128,6 @@ pub(super) async fn declare_dead(
 ) -> Result<StatusCode, Failure> {
     let Declaration { dead } = json(&request.body)?;
     api.declare_dead(dead, &request).await.map(|_| StatusCode::NO_CONTENT)
-}
-
-/// What a client quotes with every try of a cancel or a resumption.
-pub(super) async fn cancels(State(api): Shared, _: Run) -> Result<String, Failure> {
-    Ok(retry_while_unsure(|| api.record()).await?.clock.to_string())
 }
 
 /// Tries until the answer is not 503, or the search for a coordinator has lasted too long. An attempt may end it with no answer.
@@ -184,19 +178,6 @@ fn without_long_strings(json: &[u8]) -> Option<Vec<u8>> {
 }
 
 impl Api {
-    /// Gives the time after which a cancel overtakes the command. If the client names none, it is the record's now, and
-    /// is passed on with the request. There is no second try, since an agent that was cut off would then read too late.
-    async fn date(&self, seen: Seen, request: &mut BufferedRequest) -> Result<Stamp, Failure> {
-        if let Some(after) = seen.after {
-            return after
-                .parse()
-                .map_err(|_| Failure::bad_input("`after` must be an answer to GET /runs/RUN/cancels"));
-        }
-        let after = self.record().await?.clock;
-        request.uri = format!("{}?after={after}", request.uri.path()).parse().map_err(Failure::bad_input)?;
-        Ok(after)
-    }
-
     /// Tells etcd's supervisors, and gives the machines' addresses.
     async fn declare_dead(
         &self,
@@ -228,9 +209,13 @@ impl Api {
         Ok(dead.into_iter().map(address).collect())
     }
 
-    /// The run's own, with the patch laid over them. A run that is not there has none, and the coordinator says why.
-    async fn settings_with(&self, run: RunId, patch: &SettingsPatch) -> Result<Option<Settings>, Failure> {
-        let own = match self.entry(run).await {
+    /// The run's own, with the patch laid over them, and as of when. A run that is not there has none, and the coordinator says why.
+    async fn settings_with(
+        &self,
+        run: RunId,
+        patch: &SettingsPatch,
+    ) -> Result<(Option<Settings>, Option<Stamp>), Failure> {
+        let (own, as_of) = match self.entry(run).await {
             Ok(entry) => {
                 let settings = match entry.settings() {
                     Some(settings) => settings,
@@ -243,14 +228,16 @@ impl Api {
                         }
                     },
                 };
-                let held = entry.retention().map_or(settings.held, |it| it == Retention::Held);
-                Settings { copies: entry.demand.copies, held, ..settings }
+                (
+                    Settings { copies: entry.demand.copies, held: entry.is_held(), ..settings },
+                    Some(entry.decided),
+                )
             }
-            Err(_) if patch.is_whole() => Settings::default(),
+            Err(_) if patch.is_whole() => (Settings::default(), None),
             Err(failure) if failure.is_unsure() => return Err(failure),
-            Err(_) => return Ok(None),
+            Err(_) => return Ok((None, Some(Stamp::MAX))),
         };
-        patch.laid_over(&own).map(Some).map_err(Failure::bad_input)
+        patch.laid_over(&own).map(|it| (Some(it), as_of)).map_err(Failure::bad_input)
     }
 
     async fn command(&self, command: Command, request: &BufferedRequest) -> Result<Response, Failure> {
@@ -265,7 +252,17 @@ impl Api {
         self.obey(command.clone()).await
     }
 
+    pub(super) fn voters(&self) -> Vec<Address> {
+        self.context
+            .coordination
+            .voters()
+            .into_iter()
+            .map(|host| self.context.identity.hosts[host].clone())
+            .collect()
+    }
+
     async fn obey(&self, command: Command) -> Result<Response, Failure> {
+        self.context.agent.tell(AgentInput::Voters(self.voters())).await;
         let Err(refusal) = self.context.agent.command(command).await else {
             return Ok(StatusCode::NO_CONTENT.into_response());
         };

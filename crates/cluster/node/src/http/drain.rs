@@ -45,8 +45,7 @@ impl Api {
     /// Gives the last verdict, or `None` if the drain has been undone.
     async fn drain(&self, limit: Duration, is_worth_waiting: fn(DrainWait) -> bool) -> Option<DrainVerdict> {
         let (identity, agent) = (&self.context.identity, &self.context.agent);
-        let voters = self.context.coordination.voters().into_iter();
-        let mut voters = Vec::from_iter(voters.map(|host| identity.hosts[host].clone()));
+        let mut voters = self.voters();
         if !voters.contains(&identity.address) {
             voters.clear();
         }

@@ -5,6 +5,7 @@ mod allowance;
 mod answering;
 mod budget;
 mod commands;
+mod dating;
 mod drain;
 mod failure;
 mod folders;
@@ -118,7 +119,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/runs", get(results::list))
         .route("/runs/{run}", get(results::status).put(commands::submit).delete(commands::delete))
         .route("/runs/{run}/cancel", post(commands::cancel))
-        .route("/runs/{run}/cancels", get(commands::cancels))
+        .route("/runs/{run}/cancels", get(dating::cancels))
         .route("/runs/{run}/resume", post(commands::resume))
         .route("/runs/{run}/holders", get(results::holders))
         .route("/runs/{run}/manifest", get(results::manifest))

@@ -116,6 +116,7 @@ impl Api {
         let bytes = read.map_err(|error| Failure::unsure(self.context.coordination.explain(error)))?;
         let bytes = bytes.ok_or_else(|| Failure::unsure("the cluster has no record yet"))?;
         let record = Record::decode(&bytes).map_err(Failure::unsure)?;
+        self.context.agent.date.advance(record.date());
         match record.cluster {
             _ if self.context.local || record.cluster == Some(self.context.generation.id) => Ok(record),
             Some(owner) => Err(Failure::unsure(UnusableRecord::OfOtherCluster(owner))),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use futures_util::FutureExt;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
@@ -14,10 +15,11 @@ use tokio::sync::Notify;
 use tokio_rustls::TlsAcceptor;
 
 use super::budget::{Connection, Connections};
+use super::dating::SentAfter;
 use super::generation::Inquiry;
 use super::socket::Socket;
 use super::{Api, Context};
-use crate::agent::Links;
+use crate::agent::{Links, PastDate};
 use crate::os::courtesy;
 use crate::saved::Seat;
 use crate::transport::unauthenticated::Admission;
@@ -109,9 +111,12 @@ impl Server {
         let connection = Connection::new();
         let socket = Socket::new(socket, admission.clone(), connection.clone())?;
         let handle = ConnectionHandle { admission, demoted: Arc::default(), connection };
+        // A client sends nothing until the handshake has been answered.
+        let last_spoke = PastDate::default();
+        last_spoke.advance(self.api.context.agent.date.get());
         match &self.tls {
-            Some(tls) => self.serve_http(tls.accept(socket).await?, handle).await,
-            None => self.serve_http(socket, handle).await,
+            Some(tls) => self.serve_http(tls.accept(socket).await?, handle, last_spoke).await,
+            None => self.serve_http(socket, handle, last_spoke).await,
         }
     }
 
@@ -119,12 +124,16 @@ impl Server {
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         handle: ConnectionHandle,
+        last_spoke: PastDate,
     ) -> io::Result<()> {
         let (demoted, watched) = (handle.demoted.clone(), handle.connection.clone());
         let router = TowerToHyperService::new(self.router.clone());
+        let date = self.api.context.agent.date.clone();
         let service = service_fn(move |mut request: hyper::Request<_>| {
             request.extensions_mut().insert(handle.clone());
-            router.call(request)
+            request.extensions_mut().insert(SentAfter(last_spoke.get()));
+            let (last_spoke, date) = (last_spoke.clone(), date.clone());
+            router.call(request).inspect(move |_| last_spoke.advance(date.get()))
         });
         let mut http = hyper::server::conn::http1::Builder::new();
         let serving = http.max_buf_size(BUFFER_BYTES).serve_connection(TokioIo::new(stream), service);

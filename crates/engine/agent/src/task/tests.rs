@@ -89,7 +89,7 @@ fn saving_and_deleting_one_run_read_no_other_runs_files() {
     other.pieces_mut().for_each(|piece| piece.id.history.run = RunId(8));
     files.reads.set(0);
     PieceStore(&files).tidy(&other, Complete).unwrap();
-    take_inventory(PieceStore(&files), other.history());
+    take_inventory(PieceStore(&files), other.history(), &|| (), &|| true);
     PieceStore(&files).remove_runs(&[Tombstone { run: RunId(8), copies: 2 }].into_iter().collect()).unwrap();
     assert_eq!(files.reads.get(), 0);
 }
@@ -123,4 +123,15 @@ fn a_deletion_that_the_disk_refuses_is_left_to_do() {
         assert_eq!(PieceStore(&files).remove_runs(&deleted).unwrap().contains(HISTORY.run), refuses);
     }
     assert!(files.list().unwrap().is_empty());
+}
+
+#[test]
+fn an_inventory_tells_of_its_headway_even_within_one_piece() {
+    let (files, bytes, steps) = (Files::default(), vec![0; 8 << 20], std::cell::Cell::new(0));
+    let history = manifest(1, 0).history();
+    files
+        .put(&PieceId::of(history, tidewarp_checkpoint::PieceKind::Part, &bytes).to_string(), &bytes)
+        .unwrap();
+    take_inventory(PieceStore(&files), history, &|| steps.set(steps.get() + 1), &|| true);
+    assert!(steps.get() >= 4);
 }

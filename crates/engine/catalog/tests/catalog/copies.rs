@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use proptest::prelude::*;
 use tidewarp_catalog::files::{self, Stored};
-use tidewarp_catalog::{Catalog, Comparison, Entry, Item, News, Position, Replica, Standing};
+use tidewarp_catalog::{Catalog, Comparison, Date, Entry, Item, News, Position, Replica, Standing};
 use tidewarp_checkpoint::{HistoryId, Lineage, Outcome, RunId, Storage, Tombstone};
 use tidewarp_fixtures::{FINAL, Files, cancelled, entry, manifest};
 
@@ -22,8 +22,9 @@ fn item() -> impl Strategy<Value = Item> {
         let [decided, changed, gvt, cancel, lifted, scenario] = numbers;
         let history = HistoryId { run: RunId(1), scenario };
         let mut entry = Entry { history, decided, changed, gvt, outcome, ..finished(1) };
-        entry.cancels.last = (cancel, gvt.to_string());
-        entry.cancels.lift(lifted, false);
+        let [one, other] = [decided, changed].map(|it| Lineage(it as u32));
+        entry.cancels.add(Date::new(one, cancel), gvt.to_string());
+        entry.cancels.lift(Date::new(other, lifted), scenario == 0, other);
         entry.into()
     });
     prop_oneof![9 => run, 1 => (1..3u32).prop_map(|copies| Item::Deleted(Tombstone { run: RunId(1), copies }))]
@@ -45,9 +46,9 @@ proptest! {
 fn a_later_resumption_loses_to_a_cancel_that_its_client_had_not_seen() {
     let outcome = |seen| {
         let mut stopped = Entry { decided: 10, outcome: cancelled(), ..finished(1) };
-        stopped.cancels.last = (10, "lunch".into());
+        stopped.cancels.add(Date::new(Lineage(1), 10), "lunch".into());
         let mut resumed = Entry { decided: 20, outcome: Outcome::Running, ..finished(1) };
-        resumed.cancels.lift(seen, false);
+        resumed.cancels.lift(Date::new(Lineage(1), seen), false, Lineage(1));
         Item::from(stopped).merge(&resumed.into()).entry().unwrap().clone().under(Lineage(2)).outcome
     };
     assert_eq!([9, 10].map(outcome), [cancelled(), Outcome::Running]);
@@ -60,7 +61,7 @@ fn two_large_copies_come_level_in_small_messages_and_only_then_earn_a_position()
     for round in 0.. {
         let report = replica.report(None, false);
         report.offer.iter().for_each(|item| _ = coordinator.merge(item));
-        let comparison = Comparison::of(&coordinator, &report.buckets);
+        let comparison = Comparison::of(&coordinator, &report.buckets, []);
         assert!(report.offer.len().max(comparison.items.len()) < 1300 && round < 100);
         replica.take(&News {
             digest: coordinator.digest(),

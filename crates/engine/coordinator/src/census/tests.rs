@@ -1,4 +1,4 @@
-use tidewarp_catalog::Turn;
+use tidewarp_catalog::{Catalog, Date, Item, Turn};
 use tidewarp_checkpoint::{HistoryId, Lineage, Manifest, Share, StopReason};
 use tidewarp_fixtures::{FINAL, HISTORY, HOSTS, cancelled, config, entry, epoch, heartbeat, manifest};
 use tidewarp_messages::{AgentHeartbeat, Command, Refusal, RunHoldings};
@@ -142,10 +142,91 @@ fn a_run_is_denied_only_once_every_host_has_been_heard() {
 
 #[test]
 fn a_record_that_begins_again_waits_for_the_guests_that_it_knew() {
-    let record = Record { guests: ["guest".into()].into(), ..Record::new(NEW) };
-    let coordinator = in_office(record).after(&vec![both(manifest(2, 50)); 3]);
+    let (mut coordinator, mut outbox) = (census(&vec![both(manifest(2, 50)); 3]), Recorder::new("a".into()));
+    coordinator.roster.hear(Duration::ZERO, &"guest".into(), heartbeat(), None);
+    coordinator.review(LATER);
+    coordinator.take_recorded(&coordinator.record.clone(), &mut outbox);
+    coordinator.begin_again(LATER);
+    let coordinator = coordinator.after(&[]);
     let unheard = NoAnswer::HostsUnheard(["guest".into()].into_iter().collect());
     assert_eq!(coordinator.record.explain_absence(), unheard);
+}
+
+#[test]
+fn a_guest_that_any_disk_names_is_awaited_until_another_shows_that_it_left() {
+    let (mut coordinator, mut guest) =
+        (census(&vec![both(manifest(2, 50)); 3]), Catalog::default().guest(&"guest".into()));
+    for absence in [NoAnswer::HostsUnheard(["guest".into()].into_iter().collect()), NoAnswer::UnknownRun] {
+        guest = guest.moved();
+        coordinator.take_found(&Item::Guest(guest.clone()));
+        coordinator = coordinator.after(&[]);
+        assert_eq!(coordinator.record.explain_absence(), absence);
+    }
+}
+
+#[test]
+fn hosts_that_have_other_names_now_are_awaited_under_those() {
+    let absence = |disks| {
+        let record =
+            Record { census: Census::Incomplete { unheard: vec!["old".into()] }, ..Record::new(NEW) };
+        in_office(record).after(&vec![(None, None); disks]).record.explain_absence()
+    };
+    assert_eq!(
+        [2, 3].map(absence),
+        [NoAnswer::HostsUnheard(["c".into()].into_iter().collect()), NoAnswer::UnknownRun]
+    );
+}
+
+#[test]
+fn a_run_keeps_its_patience_once_it_has_finished_or_been_found() {
+    let mut last = manifest(2, FINAL);
+    last.settings.patience = LATER;
+    let finished =
+        Entry::after_saving(None, Current, &last, tidewarp_checkpoint::Completeness::Complete, None);
+    let of_version_1 = Entry { detail: tidewarp_catalog::Detail::None, ..finished.clone() };
+    for disk in [
+        (Some(finished), None),
+        (Some(Entry::found(&last.summary())), None),
+        (Some(of_version_1), Some(last)),
+    ] {
+        let Coordinator { record, roster, .. } = census(&[disk]);
+        assert_eq!(crate::job::patience_of(HISTORY.run, &record, &roster), LATER);
+    }
+}
+
+#[test]
+fn what_a_late_disk_brings_spreads_only_once_the_register_has_it() {
+    let (mut coordinator, found) = (census(&vec![(None, None); 3]), entry(&manifest(2, FINAL), Current));
+    coordinator.take_found(&found.into());
+    assert!(coordinator.replication.copy.is_empty());
+    coordinator.take_recorded(&coordinator.record.clone(), &mut Recorder::new("a".into()));
+    assert!(coordinator.replication.copy.entry(HISTORY.run).is_some());
+}
+
+#[test]
+fn nothing_expires_while_a_machine_is_unheard() {
+    let is_deleted = |disks| {
+        let mut coordinator = census(&vec![both(manifest(2, FINAL)); disks]);
+        coordinator.expiry = crate::expiry::Expiry::new(Some(LATER));
+        [LATER, 3 * LATER].into_iter().for_each(|now| coordinator.expire(now));
+        coordinator.record.runs.is_deleted(HISTORY.run)
+    };
+    assert_eq!([2, 3].map(is_deleted), [false, true]);
+}
+
+#[test]
+fn a_hold_outlasts_a_later_decision_that_did_not_know_of_it() {
+    let (mut held, settings) = (
+        entry(&manifest(2, FINAL), Current),
+        tidewarp_checkpoint::Settings { held: true, ..Default::default() },
+    );
+    let hold =
+        crate::Intent::Resume { settings: Some(settings), recompute: false, after: Date::new(Lineage(1), 1) };
+    crate::Job::new(Duration::ZERO, HISTORY, hold).carry_out_command(&mut held, Lineage(1));
+    let (held, later) = ((Some(held), None), both(manifest(9, FINAL)));
+    for coordinator in [census(&[held.clone(), later.clone()]), census(&[later]).after(&[held])] {
+        assert_eq!(coordinator.own().retention(), Some(tidewarp_catalog::Retention::Held));
+    }
 }
 
 #[test]
@@ -221,11 +302,11 @@ fn a_record_from_a_backup_is_no_better_than_a_new_one() {
 fn a_cancel_overrules_any_resumption_that_is_not_known_to_follow_it() {
     let resumed = |seen| {
         let mut entry = entry(&manifest(9, 50), Current);
-        entry.cancels.lift(seen, false);
+        entry.cancels.lift(Date::new(Lineage(1), seen), false, Lineage(1));
         (Some(entry), Some(manifest(9, 50)))
     };
     let mut cancel = both(stopped(3, 50));
-    cancel.0.as_mut().unwrap().cancels.last = (3, "lunch".into());
+    cancel.0.as_mut().unwrap().cancels.add(Date::new(Lineage(1), 3), "lunch".into());
     for (seen, expected) in [(2, cancelled()), (3, Running)] {
         assert_eq!(census(&[resumed(seen), cancel.clone()]).own().outcome, expected);
         let mut at_work = census(&[resumed(seen)]);
@@ -266,7 +347,7 @@ fn a_cancel_calls_off_a_submission_that_has_saved_nothing_and_waits_for_one_that
         let (scenario, settings) = Default::default();
         let submit = Command::Submit { history: HISTORY, scenario, settings, first_tried_under };
         let cancel =
-            Command::Cancel { run: HISTORY.run, reason: "lunch".into(), after: coordinator.record.clock };
+            Command::Cancel { run: HISTORY.run, reason: "lunch".into(), after: coordinator.record.date() };
         coordinator.command(Duration::ZERO, 1, submit, &mut outbox);
         coordinator.command(Duration::ZERO, 2, cancel, &mut outbox);
         (coordinator.answers.pop().unwrap().2, coordinator.jobs.len())

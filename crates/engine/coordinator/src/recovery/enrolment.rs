@@ -27,6 +27,8 @@ struct Candidate {
     cores: u32,
     memory_bytes: u64,
     inventory: Option<Inventory>,
+    /// When it was last known to be getting on with that.
+    headway_at: Duration,
     unreachable: Option<BTreeSet<Address>>,
 }
 
@@ -45,6 +47,7 @@ impl Enrolment {
                 memory_bytes: heartbeat.memory_bytes,
                 incarnation,
                 inventory: None,
+                headway_at: context.now,
                 unreachable: None,
             });
         }
@@ -80,6 +83,10 @@ impl Enrolment {
         if let Some(candidate) = self.candidate(from) {
             candidate.inventory = Some(inventory);
         }
+    }
+
+    pub fn note_headway(&mut self, now: Duration, from: &Address) {
+        self.candidate(from).into_iter().for_each(|candidate| candidate.headway_at = now);
     }
 
     pub fn take_probe(&mut self, from: &Address, probe: u64, unreachable: &[Address]) {
@@ -130,15 +137,19 @@ impl Enrolment {
         self.candidates.retain(|candidate| {
             let Candidate { address, incarnation, unreachable, .. } = candidate;
             let has_joined = unreachable.is_some() && roster.is_in(address, self.epoch);
-            let is_sick = (roles[address] == Role::Lends && context.ailment_of(address).is_some())
-                || roster.has_disk_fault(address)
+            let has_disk_fault = roster.has_disk_fault(address)
                 || candidate.inventory.as_ref().is_some_and(|it| it.disk_fault.is_some());
+            let is_sick =
+                has_disk_fault || (roles[address] == Role::Lends && context.ailment_of(address).is_some());
             let allowance = match (is_sick, has_joined) {
                 _ if are_others_late && candidate.inventory.is_none() && roles[address] != Role::Keeps => {
                     Duration::ZERO
                 }
                 (true, _) if !needs.their_pieces => timing::SICK_INVENTORY,
-                (false, true) => timing::INVENTORY,
+                // A disk that is busy with its inventory may seem to hang.
+                (_, true) if !has_disk_fault || candidate.headway_at > self.began => {
+                    candidate.headway_at - self.began + timing::INVENTORY
+                }
                 _ => self.probe_timeout + timing::JOINING,
             };
             roster.failure_of(address, *incarnation, self.epoch).is_none()
@@ -202,5 +213,41 @@ impl Enrolment {
 impl Candidate {
     fn has_answered(&self) -> bool {
         self.inventory.is_some() && self.unreachable.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_fixtures::{HISTORY, HOSTS, entry, epoch, heartbeat, manifest};
+    use tidewarp_messages::{AgentHeartbeat, ToCoordinator};
+
+    use super::*;
+    use crate::Standing;
+    use crate::fixtures::{Recorder, holdings, in_office, record_with};
+
+    #[test]
+    fn an_inventory_is_awaited_for_as_long_as_it_makes_headway() {
+        let is_awaited = |last_headway: u32| {
+            let mut coordinator = in_office(record_with(&[entry(&manifest(2, 50), Standing::Current)]));
+            let (outbox, epoch) = (&mut Recorder::new("a".into()), epoch(3));
+            for now in (0..6000).map(|tick| timing::TICK * tick) {
+                let beat = AgentHeartbeat { epochs: vec![(epoch, None)], ..heartbeat() };
+                let mut messages = vec![
+                    Message::AgentHeartbeat(beat, holdings(&[])),
+                    Message::Probed { probe: probe_number(epoch, 0), unreachable: Vec::new() },
+                ];
+                messages.extend(
+                    (now.as_secs() < last_headway.into())
+                        .then_some(Message::ToCoordinator { epoch, body: ToCoordinator::Headway }),
+                );
+                for host in HOSTS {
+                    messages.iter().for_each(|it| coordinator.receive(now, &host.into(), it.clone(), outbox));
+                }
+                coordinator.tick(now);
+                coordinator.advance(now, &coordinator.record.clone(), false, outbox);
+            }
+            coordinator.jobs.get(&HISTORY.run).is_some_and(|job| job.stage.epoch() == Some(epoch))
+        };
+        assert_eq!([100, 200].map(is_awaited), [false, true]);
     }
 }

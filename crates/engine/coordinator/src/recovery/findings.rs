@@ -136,7 +136,9 @@ impl Findings {
     pub fn settings(&self, entry: Option<&Entry>) -> Option<Settings> {
         let decided = entry.and_then(Entry::settings);
         let settings = decided.or_else(|| Some(self.latest()?.settings.clone()))?;
-        Some(Settings { copies: entry.map_or(settings.copies, |it| it.demand.copies), ..settings })
+        let (copies, held) =
+            entry.map_or((settings.copies, settings.held), |it| (it.demand.copies, it.is_held()));
+        Some(Settings { copies, held, ..settings })
     }
 
     pub fn choose_base(

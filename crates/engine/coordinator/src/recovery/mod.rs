@@ -36,6 +36,8 @@ pub struct Recovery {
     step: Step,
     /// Once it has met with a shortage.
     rescue: Option<Rescue>,
+    /// When to order the copies that are lacking, if the epoch is still waiting for its model.
+    copies_due: Option<Duration>,
 }
 
 enum Step {
@@ -57,14 +59,15 @@ impl Recovery {
         let number = context.record.epoch.max(context.roster.highest_epoch()).number.saturating_add(1);
         let epoch = EpochId { number, lineage: context.record.lineage() };
         context.events.push(JobEvent::Claim(epoch));
-        Self { epoch, history, needs, step: Step::Claiming, rescue: None }
+        Self { epoch, history, needs, step: Step::Claiming, rescue: None, copies_due: None }
     }
 
-    pub fn receive(&mut self, from: &Address, body: ToCoordinator) {
+    pub fn receive(&mut self, now: Duration, from: &Address, body: ToCoordinator) {
         match (body, &mut self.step) {
             (ToCoordinator::Inventory(inventory), Step::Enrolling(enrolment)) => {
                 enrolment.take_inventory(from, inventory)
             }
+            (ToCoordinator::Headway, Step::Enrolling(enrolment)) => enrolment.note_headway(now, from),
             (ToCoordinator::Manifest(manifest), Step::Fetching { findings, awaited, .. }) => {
                 let was_awaited = manifest.history() == self.history && awaited.remove(&manifest.id);
                 if was_awaited {
@@ -153,6 +156,14 @@ impl Recovery {
         Ok(awaited.is_empty().then_some(findings))
     }
 
+    /// A model may take minutes to build, and no piece must be left with one copy for so long.
+    pub fn await_model(&mut self, context: &mut JobContext) {
+        if context.now >= *self.copies_due.get_or_insert(context.now + timing::REPAIR_GAP) {
+            self.copies_due = Some(Duration::MAX);
+            self.findings().and_then(|findings| rescue::copy_pieces(findings, context));
+        }
+    }
+
     /// Ends the epoch. If the run is to wait for something that it lacks, it first makes what copies it can.
     pub fn end(&mut self, end: EpochEnd, context: &mut JobContext) -> Result<(), EpochEnd> {
         if let (EpochEnd::Shortage(_), Step::Fetching { findings, .. }) = (&end, &self.step)
@@ -201,7 +212,8 @@ mod tests {
             let needs = Needs { least_members: 2, copies: 2, most_working: usize::MAX, their_pieces: false };
             let findings = Findings::new(epoch(1), HISTORY, needs, vec![machine]).into();
             let step = Step::Fetching { findings, awaited: BTreeSet::new(), deadline: Duration::ZERO };
-            Recovery { epoch: epoch(1), history: HISTORY, needs, step, rescue: None }.left_out(&roster)
+            Recovery { epoch: epoch(1), history: HISTORY, needs, step, rescue: None, copies_due: None }
+                .left_out(&roster)
         };
         assert_eq!([full.clone(), None].map(left_out), [0, 1]);
     }

@@ -1,0 +1,58 @@
+//! Keeps the catalog's account of the machines that are not among the hosts.
+//!
+//! Any of them may come to hold the only trace of a command. So each disk names them all, and a new record awaits those that
+//! any disk in its reach names.
+
+use tidewarp_catalog::{Guest, Item};
+use tidewarp_checkpoint::Address;
+
+use crate::{Census, Coordinator};
+
+impl Coordinator {
+    /// A blank record leaves no trace on the disks, which may yet prove to be another cluster's.
+    pub(super) fn enter_guests(&mut self) {
+        if self.record.is_blank() {
+            return;
+        }
+        let staying = self
+            .record
+            .guests
+            .iter()
+            .filter(|it| self.roster.heartbeat(it).is_some_and(|it| !it.is_draining()));
+        let new = Vec::from_iter(staying.map(|it| self.record.runs.guest(it)).filter(|it| !it.belongs()));
+        new.into_iter().for_each(|guest| self.record.push(Item::Guest(guest.moved())));
+    }
+
+    /// For a machine that is drained or declared dead.
+    pub(super) fn write_off(&mut self, machine: &Address) {
+        let guest = self.record.runs.guest(machine);
+        if guest.belongs() {
+            self.record.push(Item::Guest(guest.moved()));
+        }
+        self.set_awaited(machine, false);
+    }
+
+    /// For a disk that knows more of a guest than the record does.
+    pub(super) fn take_found_guest(&mut self, found: Guest) {
+        if found > self.record.runs.guest(&found.address) {
+            if !self.roster.hosts().contains(&found.address) {
+                self.set_awaited(&found.address, found.belongs());
+            }
+            self.record.take_from_disks(Item::Guest(found));
+        }
+    }
+
+    fn set_awaited(&mut self, machine: &Address, is_awaited: bool) {
+        let mut unheard = match &self.record.census {
+            Census::NotTaken => return,
+            Census::Incomplete { unheard } => unheard.clone(),
+            Census::Complete => Vec::new(),
+        };
+        if unheard.contains(machine) != is_awaited {
+            unheard.retain(|it| it != machine);
+            unheard.extend(is_awaited.then(|| machine.clone()));
+            self.record.change().census = Census::Incomplete { unheard };
+            self.is_review_due = true;
+        }
+    }
+}
