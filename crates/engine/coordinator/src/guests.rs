@@ -11,7 +11,7 @@ use crate::{Census, Coordinator};
 impl Coordinator {
     /// A blank record leaves no trace on the disks, which may yet prove to be another cluster's.
     pub(super) fn enter_guests(&mut self) {
-        if self.record.is_blank() {
+        if self.record.census != Census::Complete && !self.record.tells_of_runs() {
             return;
         }
         let staying = self
