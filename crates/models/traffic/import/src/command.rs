@@ -90,7 +90,7 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     notes.extend(trial.warnings.iter().map(|warning| format!("a trial run warns: {warning}")));
     let end = start + (trial.length + 1).next_multiple_of(HOUR).min(LATEST);
 
-    let all_trips = demand.legs.is_empty().then(|| AllTrips::compile(options, trips, progress)).flatten();
+    let all_trips = demand.legs.is_empty().then(|| AllTrips::compile(options, &compiled, progress)).flatten();
 
     let summary = Summary { scenario, intersections, links, trips, skipped, notes, caveats };
     let comment = |line: &str| format!("# {}\n", line.replace(char::is_control, " "));

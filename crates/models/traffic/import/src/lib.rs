@@ -7,6 +7,7 @@
 mod all_trips;
 mod caveats;
 mod checks;
+mod clones;
 mod command;
 mod compiled;
 mod crs;

@@ -6,7 +6,7 @@ use tidewarp_model::{LpId, LpSet, Prefetcher, Scenario, ScenarioError, Setting, 
 use tidewarp_traffic::rules::{ClassId, Rulebook, Rules};
 use tidewarp_traffic::{Departure, Edition, Incident, Link, Network, RoadClass, Sample, Settings, Traffic};
 
-use crate::all_trips::Clones;
+use crate::clones::Clones;
 use crate::compiled::{Compiled, LinkRecord, Route};
 use crate::formats::Factors;
 use crate::incidents::Incidents;
@@ -76,7 +76,7 @@ impl Network for Imported {
             least_travel_ms: network.get("least_travel").or("100ms").duration(1..=HOUR)? as u32,
             incidents: Incidents::read(root, &file, settings.edition)?,
             thinning: 1,
-            clones: Clones::read(root, &file)?,
+            clones: Clones::read(root, &file, settings)?,
             tiles: file.tiles(),
             file,
         })
@@ -136,7 +136,7 @@ impl Network for Imported {
 
     fn guide(&self, lps: &LpSet) -> Timetable {
         let departures = |lp| {
-            let mut departures = self.clones.departures(&self.file, lp, self.seed);
+            let mut departures = self.clones.departures(&self.file, lp);
             departures.retain(|departure| {
                 departure.time >= self.start && departure.trip.is_multiple_of(self.thinning)
             });

@@ -3,7 +3,7 @@
 use tidewarp_model::Scenario;
 use tidewarp_traffic::{Network, Settings};
 
-use crate::all_trips::Clones;
+use crate::clones::Clones;
 use crate::network::{Imported, open};
 
 /// By the time at which they leave.
@@ -25,12 +25,12 @@ impl TripCounts {
             let study = Some(day.scenario_before()).filter(|study| study.overrides != scenario.overrides)?;
             return Some(Self { is_of_day: true, ..Self::of(&study)? });
         }
-        let (file, Settings { seed, start, end, .. }) = (open(&root).ok()?, Settings::read(&root).ok()?);
-        let (clones, mut counts) = (Clones::read(&root, &file).ok()?, Self::default());
-        for departure in (0..file.intersections()).flat_map(|origin| clones.departures(&file, origin, seed)) {
+        let (file, settings) = (open(&root).ok()?, Settings::read(&root).ok()?);
+        let (clones, mut counts) = (Clones::read(&root, &file, &settings).ok()?, Self::default());
+        for departure in (0..file.intersections()).flat_map(|origin| clones.departures(&file, origin)) {
             *match departure.time {
-                time if time < start => &mut counts.before,
-                time if time < end => &mut counts.within,
+                time if time < settings.start => &mut counts.before,
+                time if time < settings.end => &mut counts.within,
                 _ => &mut counts.after,
             } += 1;
         }

@@ -59,6 +59,8 @@ enum Section {
     Classes,
     /// For each trip, if they came from plans, the number of the link at whose end it starts.
     DepartureLinks,
+    /// In a whole table, the checksum of the sample that was thinned from it. Other files end before this section.
+    Sample,
 }
 
 /// Those whose lengths the header lists.

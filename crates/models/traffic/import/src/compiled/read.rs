@@ -25,7 +25,8 @@ const DAMAGED: &str = "the file is damaged";
 #[derive(Clone)]
 pub struct Compiled {
     version: u8,
-    sections: [Bytes; Section::DepartureLinks as usize + 1],
+    pub(super) checksum: u64,
+    sections: [Bytes; Section::Sample as usize + 1],
 }
 
 impl Compiled {
@@ -51,12 +52,13 @@ impl Compiled {
             return None;
         }
         let mut sections = Vec::from(header.section_bytes.map(|bytes| file.split_to(bytes as usize)));
-        for _ in Section::Rules as usize..=Section::DepartureLinks as usize {
+        for section in Section::Rules as usize..=Section::Sample as usize {
+ let is_optional = header.version < b'9' || section == Section::Sample as usize;
             let bytes =
-                if header.version < b'9' && file.is_empty() { 0 } else { file.try_get_u64_le().ok()? };
+                if is_optional && file.is_empty() { 0 } else { file.try_get_u64_le().ok()? };
             sections.push((bytes <= file.len() as u64).then(|| file.split_to(bytes as usize))?);
         }
-        let compiled = Self { version: header.version, sections: sections.try_into().ok()? };
+        let compiled = Self { version: header.version, checksum: header.checksum, sections: sections.try_into().ok()? };
         (file.is_empty() && compiled.is_whole()).then_some(compiled)
     }
 
@@ -112,6 +114,11 @@ impl Compiled {
     #[inline]
     pub(super) fn intersection(&self, lp: LpId) -> IntersectionRecord {
         self.record(Section::Intersections, lp)
+    }
+
+    /// Whether that sample was thinned from this whole table. `None` if both are from before version 10, which does not say.
+    pub fn names(&self, sample: &Self) -> Option<bool> {
+        (self.version.max(sample.version) >= VERSION).then(|| self.section(Section::Sample) == sample.checksum.to_le_bytes())
     }
 
     pub fn intersections(&self) -> u32 {

@@ -1,16 +1,19 @@
 //! A compiled file with other trips on the same roads.
 
-use bytemuck::cast_slice;
+use bytemuck::{bytes_of, cast_slice, pod_read_unaligned};
 use rayon::prelude::*;
 use tidewarp_model::LpId;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::write::{Streams, labels_section, put_route, rules_section, seal};
-use super::{Compiled, IntersectionRecord, Section};
+use super::{Compiled, Header, IntersectionRecord, Section};
 use crate::demand::Period;
 
 /// A trip with the origin, class, zones and person of one that the file has.
 pub struct TripCopy<'a> {
     pub of: u32,
+    /// The position in [`crate::ImportedTrips::all`] of that trip, or of its clone.
+    pub parent: u32,
     pub origin: LpId,
     pub destination: LpId,
     pub period: Period,
@@ -62,6 +65,15 @@ impl Compiled {
         ];
         let [classes, departure_links] = [copied(Section::Classes, 1), copied(Section::DepartureLinks, 4)];
         Ok(seal(sections, [&rules_section(&self.rules()?), &classes, &departure_links]))
+    }
+
+    /// The file of the whole table that this sample was thinned from, with a last section that says so.
+    pub fn named_in(&self, mut whole: Vec<u8>) -> Vec<u8> {
+        whole.extend([size_of::<u64>() as u64, self.checksum].map(u64::to_le_bytes).as_flattened());
+        let (header, rest) = whole.split_at_mut(size_of::<Header>());
+        let sealed = Header { checksum: xxh3_64(rest), ..pod_read_unaligned(header) };
+        header.copy_from_slice(bytes_of(&sealed));
+        whole
     }
 
     /// The numbers of the links that these exits lead along.

@@ -22,6 +22,7 @@ mod osm;
 mod osm_rules;
 mod pbf;
 mod precedence;
+mod recovering;
 mod repeated_ids;
 mod reproducibility;
 mod rig;

@@ -1,6 +1,7 @@
 //! The trips in groups that are scaled together, and what is asked of their factors.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
 
 use tidewarp::{LpId, Time};
 use tidewarp_import::{ImportedTrip, ImportedTrips};
@@ -13,7 +14,7 @@ use crate::counts::{Count, Counts};
 /// How far a demand may well be out, before any count is seen: as a whole, and by class, time, districts, zones and the pair of zones.
 /// A change that many cells share is cheap, so what the counts show is carried over to the roads that have none.
 const DOUBTS: [f64; CAUSES] = [0.5, 0.2, 0.1, 0.05, 0.05, 0.035, 0.22, 0.22, 0.1];
-/// Departures are adjusted in no shorter periods than this, whatever the counts'.
+/// Counts of shorter periods than this adjust departures together.
 const SHORTEST_SLICE_MS: Time = 1_800_000;
 /// Nodes that are in no zone are taken so many at a time, in the order of their numbers, which keeps neighbours together.
 const NODES_IN_A_ZONE: u32 = 16;
@@ -48,11 +49,26 @@ pub struct Cells {
     pub expansion: f64,
 }
 
+/// The rising times between which departures are adjusted together: where the counts' periods begin and end.
+fn cuts(periods: impl Iterator<Item = Range<Time>>) -> Vec<Time> {
+    let (long, short): (Vec<_>, Vec<_>) = periods.partition(|it| it.end - it.start >= SHORTEST_SLICE_MS);
+    let [mut cuts, close] =
+        [long, short].map(|periods| BTreeSet::from_iter(periods.iter().flat_map(|it| [it.start, it.end])));
+    for edge in close {
+        if cuts.iter().all(|cut| cut.abs_diff(edge) >= SHORTEST_SLICE_MS) {
+            cuts.insert(edge);
+        }
+    }
+    cuts.into_iter().collect()
+}
+
 impl Cells {
     /// The trips have the study's routes.
     pub fn new(trips: &ImportedTrips, roads: &Roads, counts: &Counts) -> Self {
         let (mut zones, mut groups, mut zone_at) = (Vec::new(), Vec::new(), HashMap::new());
+        let mut places_of_zones = Vec::new();
         for zone in roads.labels().iter().flat_map(|labels| &labels.zoning.zones) {
+            places_of_zones.push(zones.len() as u32);
             let Some(&first) = zone.intersections.first() else { continue };
             zone.intersections.iter().for_each(|&lp| _ = zone_at.entry(lp).or_insert(zones.len() as u32));
             zones.push(zone.id.clone());
@@ -65,13 +81,11 @@ impl Cells {
                 zones.len() as u32 - 1
             })
         };
-        let periods = counts.all.iter().filter_map(|count| count.period.as_ref());
-        let slice_ms =
-            periods.map(|it| (it.end - it.start).max(SHORTEST_SLICE_MS)).min().unwrap_or(Time::MAX);
+        let cuts = cuts(counts.all.iter().filter_map(|count| count.period.clone()));
         let (mut all, mut places) = (Vec::new(), HashMap::new());
         let cell_of = |trip @ &ImportedTrip { origin, destination, class, depart, .. }: &ImportedTrip| {
-            let slice = (roads.span.contains(&depart).then(|| depart - roads.span.start)? / slice_ms) as u32;
-            let zones = [origin, destination].map(&mut zone_of);
+            let slice = roads.span.contains(&depart).then(|| cuts.partition_point(|&cut| cut <= depart))? as u32;
+            let zones = [(trip.zones[0], origin), (trip.zones[1], destination)].map(|(zone, lp)| zone.map_or_else(|| zone_of(lp), |zone| places_of_zones[zone as usize]));
             let place = *places.entry((zones, class, slice)).or_insert_with(|| {
                 all.push(Cell { zones, class, slice, trips: 0.0, length_m: 0.0, band: 0 });
                 all.len() - 1
@@ -134,13 +148,13 @@ impl Cells {
         let shares = passing.chunk_by(|one, next| one == next);
         let mut terms =
             Vec::from_iter(shares.map(|alike| (alike[0], (self.expansion * alike.len() as f64) as f32)));
-        let variance =
-            |count: &Count| 10.0 + self.expansion * count.vehicles + (COUNT_DOUBT * count.vehicles).powi(2);
+        // A count's own figure cannot say how far to trust it, or a dead detector would be trusted most.
+        let variance = |vehicles: f64| 10.0 + self.expansion * vehicles + (COUNT_DOUBT * vehicles).powi(2);
         let target = |(count, modelled): (&Count, &f64)| {
             let weight = if count.is_fitted() { count.weight } else { 0.0 };
             Target {
                 value: count.vehicles - modelled,
-                per_unit: (weight / (LEAST_SCATTER * variance(count))).sqrt(),
+                per_unit: (weight / (LEAST_SCATTER * variance(count.vehicles.max(*modelled)))).sqrt(),
                 may_be_wrong: true,
             }
         };

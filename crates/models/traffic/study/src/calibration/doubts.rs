@@ -19,7 +19,8 @@ const WEIGHT_OF_THE_REST: f64 = 4.0;
 type Matrix = Vec<Vec<f64>>;
 
 impl Problem {
-    pub fn with_learnt_doubts(mut self) -> Self {
+    /// Gives the say that each target is left with: 1, or less for a count that nothing explains.
+    pub fn learn_doubts(&mut self) -> Vec<f64> {
         let numbers = self.sample();
         let (misses, terms) = self.misses_and_terms(&numbers);
         let covariances = Vec::from_par_iter(
@@ -58,13 +59,14 @@ impl Problem {
             }
             scatter = ((squares + WEIGHT_OF_THE_SCATTER) / (shown + WEIGHT_OF_THE_SCATTER)).max(1.0);
         }
-        numbers
-            .iter()
-            .zip(oddities)
-            .for_each(|(&number, oddity)| self.targets[number].per_unit /= oddity.sqrt());
+        let mut says = vec![1.0; self.targets.len()];
+        for (&number, oddity) in numbers.iter().zip(oddities) {
+            self.targets[number].per_unit /= oddity.sqrt();
+            says[number] /= oddity;
+        }
         self.doubts = variances.map(f64::sqrt);
         self.targets.iter_mut().filter(|it| it.may_be_wrong).for_each(|it| it.per_unit /= scatter.sqrt());
-        self
+        says
     }
 
     /// The numbers of some targets that are fitted counts.
@@ -148,7 +150,7 @@ mod tests {
         let mut targets = vec![Target { value: 0.0, per_unit: 1.0, may_be_wrong: true }; 60];
         terms.iter().for_each(|&([cell, count], _)| targets[count as usize].value += 10.0 * truth(cell));
         targets[0].value /= 2.0;
-        let problem = Problem {
+        let mut problem = Problem {
             terms,
             targets,
             shares: (60, Vec::new()),
@@ -162,7 +164,9 @@ mod tests {
         let error = |problem: &Problem| {
             (0..).zip(problem.solve()).map(|(cell, it)| (it - truth(cell)).abs()).sum::<f64>() / 1600.0
         };
-        let (before, after) = (error(&problem), error(&problem.with_learnt_doubts()));
+        let before = error(&problem);
+ problem.learn_doubts();
+ let after = error(&problem);
         assert!(before > 0.1 && after < 0.03, "{before} to {after}");
     }
 }

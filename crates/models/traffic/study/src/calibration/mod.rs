@@ -50,8 +50,19 @@ struct Round {
     last: Iteration,
     /// By count.
     modelled: Vec<f64>,
-    /// The root mean square GEH of the counts that are fitted.
+    /// The root mean square GEH of the counts that are fitted, each by the say that the latest round gave it.
     error: f64,
+}
+
+impl Round {
+    fn judge(&mut self, counts: &Counts, says: &[f64]) {
+        let (mut squares, mut weights) = (0.0, 0.0);
+        for ((count, &modelled), say) in counts.all.iter().zip(&self.modelled).zip(says) {
+            let weight = if count.is_fitted() { count.weight * say } else { 0.0 };
+            (squares, weights) = (squares + weight * count.geh(modelled).powi(2), weights + weight);
+        }
+        self.error = (squares / weights).sqrt();
+    }
 }
 
 /// Gives a round's runs names of their own.
@@ -84,7 +95,7 @@ impl Calibration {
             Round { scenario, factors, last, modelled, error: fit.rms_geh }
         };
 
-        let demand = (scenario, Vec::from_iter(0..trips.all.len() as u32));
+        let demand = (scenario, trips.positions());
         let modelled =
             passes::read(&mut InRound(&mut runner, 0), &demand, last, counts, &trips, &mut passes)?;
         let cells = Cells::new(&trips, &roads_of(&demand.0)?, counts);
@@ -94,13 +105,16 @@ impl Calibration {
                 outputs::save(self, &mut runner, &cells, &rounds, State::Running)?;
             }
             let (latest, runner) = (&rounds[number - 1], &mut InRound(&mut runner, number));
-            let problem = cells.problem(counts, &passes, &latest.modelled, &latest.factors, self.most_change);
-            let factors = problem.with_learnt_doubts().solve();
+            let mut problem = cells.problem(counts, &passes, &latest.modelled, &latest.factors, self.most_change);
+            if let Ok(path) = std::env::var("DUMP") { std::fs::write(format!("{path}-{number}.json"), serde_json::json!({"terms": problem.terms, "targets": Vec::from_iter(problem.targets.iter().map(|t| (t.value, t.per_unit, t.may_be_wrong))), "causes": problem.causes}).to_string())?; } // DUMP
+            let says = problem.learn_doubts();
+            let factors = problem.solve();
             let demand =
                 trips.reweighted(&cells.by_trip(&factors), flow_factor).map_err(anyhow::Error::msg)?;
             let last = self.equilibrium(runner, &demand.0)?;
             let modelled = passes::read(runner, &demand, &last, counts, &trips, &mut passes)?;
             rounds.push(judged(number, demand.0, factors, last, modelled));
+            rounds.iter_mut().for_each(|round| round.judge(counts, &says));
             let (earlier, last_two) = rounds.split_at(number.max(2) - 1);
             let least = |rounds: &[Round]| rounds.iter().map(|round| round.error).fold(f64::MAX, f64::min);
             if least(last_two) < CHANCE_GEH

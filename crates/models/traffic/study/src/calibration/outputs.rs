@@ -136,7 +136,7 @@ pub(super) fn save(
         wall_s: runner.chain.seconds(),
         cpu_s: runner.chain.cpu_seconds(),
     };
-    record.warnings.extend(asked.unsettled_warning(after).into_iter().chain(record.doubts()));
+    record.warnings.extend(asked.unsettled_warning(after).into_iter().chain(record.doubts(std::ptr::eq(before, after))));
 
     runner.chain.save_runs()?;
     let folder = runner.chain.folder();
@@ -181,7 +181,7 @@ impl CalibrationRecord {
         chain.finish(|_| write_page(&folder), &self.closing_report(&folder), &self.warnings)
     }
 
-    fn doubts(&self) -> Vec<String> {
+    fn doubts(&self, is_unchanged: bool) -> Vec<String> {
         if self.state != State::Finished {
             return vec![format!(
                 "The calibration is not finished. This is the best demand up to round {}.",
@@ -191,7 +191,7 @@ impl CalibrationRecord {
         let Self { before, after, at_bound, .. } = self;
         let held_out = before.held_out.as_ref().zip(after.held_out.as_ref());
         let doubts = [
-            (after.fitted.rms_geh >= before.fitted.rms_geh)
+            is_unchanged
                 .then(|| "No round fitted the counts better, so the demand is unchanged.".into()),
             held_out.filter(|(before, after)| after.rms_geh > before.rms_geh.max(1.0)).map(|_| {
                 "The counts that were held out fit worse than before. The fault may lie in the network or the counts, and not in the demand.".into()

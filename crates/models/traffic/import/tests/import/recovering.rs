@@ -1,0 +1,96 @@
+//! A known demand is thinned, and all its trips are then recovered.
+
+use std::collections::BTreeMap;
+
+use tidewarp_import::{AllTrips, ImportedTrips};
+use tidewarp_model::Scenario;
+use tidewarp_model::hash::mix;
+
+use crate::rig::{Files, Import};
+
+/// Each zone lies on a spoke of one hub. Each row of the demand has its own period.
+fn star(zones: u64, demand: &str) -> Files {
+    let nodes = (1..=zones).map(|zone| format!("{zone},{},1000\n", 100 * zone));
+    let links = (1..=zones).map(|zone| format!("in{zone},{zone},0,1000,4\nout{zone},0,{zone},1000,4\n"));
+    Files::new("gmns")
+        .with("node.csv", format!("node_id,x_coord,y_coord\n0,0,0\n{}", String::from_iter(nodes)))
+        .with("link.csv", format!("link_id,from_node_id,to_node_id,length,lanes\n{}", String::from_iter(links)))
+        .with("demand.csv", format!("origin,destination,trips,time_period\n{demand}"))
+}
+
+/// Two hours in quarters, of which two in a row have five times the trips.
+fn peaked([from, to]: [u64; 2], usual: u64, peak: u64) -> String {
+    let clock = |quarter: u64| format!("{:02}{:02}", 7 + quarter / 4, quarter % 4 * 15);
+    String::from_iter((0..8).map(|quarter| {
+        let trips = if (peak..peak + 2).contains(&quarter) { 5 * usual } else { usual };
+        format!("{from},{to},{trips},{}_{}\n", clock(quarter), clock(quarter + 1))
+    }))
+}
+
+/// The share of the trips that would have to move to another quarter of an hour, to make two demands alike.
+fn misplaced(scenarios: [&Scenario; 2], by_origin: bool) -> f64 {
+    let (mut excess, mut all) = (BTreeMap::<_, f64>::new(), 0.0);
+    for (scenario, sign) in scenarios.into_iter().zip([1.0, -1.0]) {
+        for trip in ImportedTrips::of(scenario).unwrap().all {
+            *excess.entry((by_origin.then_some(trip.origin), trip.depart / 900_000)).or_default() += sign;
+            all += 1.0;
+        }
+    }
+    excess.values().map(|it| it.abs()).sum::<f64>() / all
+}
+
+#[test]
+fn clones_have_the_peaks_of_the_whole_demand_and_of_its_busy_pairs() {
+    for seed in 0..12 {
+        let (peak, has_busy_pairs) = (|of: u64| mix(8 * seed + of) % 7, seed % 2 == 0);
+        let pairs = (1..=12).flat_map(|from| (1..=12).map(move |to| [from, to])).filter(|[a, b]| a != b);
+        let demand = match has_busy_pairs {
+            true => peaked([1, 2], 200, peak(0)) + &peaked([3, 4], 300, peak(1)),
+            false => pairs.map(|pair| peaked(pair, 3, peak(0))).collect(),
+        };
+        let (files, share) = (star(12, &demand), ["0.05", "0.1", "0.3"][mix(seed) as usize % 3]);
+        let sample = files.import(&["--sample", share]).scenario("");
+        let mut clones = AllTrips::of(&sample, None).unwrap().unwrap().scenario;
+        let whole = files.import(&[]).scenario("");
+        let now = misplaced([&whole, &clones], has_busy_pairs);
+        clones.overrides.push("queues.edition=4".into());
+        let once = misplaced([&whole, &clones], has_busy_pairs);
+        println!("{seed}: {once:.3} to {now:.3}");
+        assert!(now < 0.03 && once > 0.05, "{seed}: {once} to {now}");
+    }
+}
+
+#[test]
+fn a_whole_table_serves_only_the_sample_that_was_thinned_from_it() {
+    let import = |usual, peak| star(2, &peaked([1, 2], usual, peak)).import(&["--sample", "0.5"]);
+    let imports = [import(100, 0), import(140, 0), import(100, 4)];
+    let whole = |import: &Import| AllTrips::load(&import.scenario("")).unwrap().map(Into::into);
+    for (one, other) in (0..3).flat_map(|one| (0..3).map(move |other| (one, other))) {
+        let all = AllTrips::of(&imports[one].scenario(""), whole(&imports[other])).unwrap().unwrap();
+        assert_eq!(all.are_clones, one != other, "{one} {other}");
+    }
+}
+
+#[test]
+fn reweighting_rounds_once_for_each_pair_of_zones() {
+    let nodes = (1..=36).map(|node| format!("n{node},{},1000,{}\n", 10 * node, 1 + node % 6));
+    let links = (1..=36).map(|node| format!("in{node},n{node},hub,1000\nout{node},hub,n{node},1000\n"));
+    let pairs = (1..=6).flat_map(|from| (1..=6).filter(move |&to| to != from).map(move |to| format!("{from},{to},10\n")));
+    let files = Files::new("gmns")
+        .with("node.csv", format!("node_id,x_coord,y_coord,zone_id\nhub,0,0,\n{}", String::from_iter(nodes)))
+        .with("link.csv", format!("link_id,from_node_id,to_node_id,length\n{}", String::from_iter(links)))
+        .with("demand.csv", format!("o_zone_id,d_zone_id,volume\n{}", String::from_iter(pairs)));
+    let trips = ImportedTrips::of(&files.import(&[]).scenario("")).unwrap();
+    for seed in 0..20 {
+        let factor = |zones: [Option<u32>; 2]| {
+            0.5 + (mix(100 * seed + u64::from(6 * zones[0].unwrap() + zones[1].unwrap())) % 100) as f64 / 100.0
+        };
+        let factors = Vec::from_iter(trips.all.iter().map(|trip| factor(trip.zones)));
+        let mut by_pair = BTreeMap::<_, f64>::new();
+        for trip in ImportedTrips::of(&trips.reweighted(&factors, 1.0).unwrap().0).unwrap().all {
+            *by_pair.entry(trip.zones).or_default() += 1.0;
+        }
+        assert_eq!(by_pair.len(), 30);
+        assert!(by_pair.iter().all(|(&zones, trips)| (trips - 10.0 * factor(zones)).abs() <= 1.0), "{seed}");
+    }
+}
