@@ -36,6 +36,10 @@ fn a_converged_study_goes_on_only_to_a_smaller_gap() {
     let at_first = iterations();
     rig.start("resume study --iterations 99").exits_with(0).says("smaller --gap");
     assert!(iterations() == at_first && !rig.path("study/set-aside").exists());
+    let met = (100.0 * rig.json("study/study.json")["gap"].as_f64().unwrap() + 10.0) / 2.0;
+    rig.ok(&format!("resume study --gap {met}%"));
+    assert!(iterations() == at_first && rig.json("study/study.json")["goal"].as_f64().unwrap() < 0.1);
+    rig.ok("verify study");
     rig.ok("resume study --gap 0.2%");
     assert!(iterations() > at_first && rig.json("study/study.json")["gap"].as_f64() < Some(0.002));
     rig.ok("verify study");
@@ -84,4 +88,19 @@ fn a_study_of_a_project_has_the_hours_of_its_roads() {
     rig.write("cut.toml", "[[close]]\nlinks = ['out']\n");
     rig.refuses("assign roads/scenario.toml --project cut.toml --out out", "500 trips with no way");
     rig.assign("", "out");
+}
+
+#[test]
+fn a_resumed_study_keeps_every_digit_of_what_it_was_asked() {
+    let is_misread = |goal: &f64| serde_json::from_str::<f64>(&goal.to_string()).unwrap() != *goal;
+    let (rig, percent) =
+        (Rig::new(), (1..).map(|it| f64::from(it) / 997.0).find(|it| is_misread(&(it / 100.0))).unwrap());
+    let goal = || {
+        let record = fs::read_to_string(rig.path("study/chain-record.json")).unwrap();
+        record.split("\"goal\":").nth(1).unwrap().split(',').next().unwrap().to_owned()
+    };
+    rig.ok(&format!("assign {TOWN} --gap {percent}% --iterations 1 --sequential --out study"));
+    let asked = goal();
+    rig.ok("resume study --iterations 2");
+    assert_eq!(goal(), asked);
 }

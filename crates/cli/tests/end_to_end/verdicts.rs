@@ -151,6 +151,55 @@ fn an_estimate_on_a_sample_finds_the_benefit_of_ending_a_queue_that_blocks_other
 }
 
 #[test]
+fn an_estimate_on_a_sample_covers_the_cost_of_busy_signals() {
+    let streets = |text: &str| String::from_iter((0..8).map(|it| text.replace('#', &it.to_string())));
+    let signals = streets(
+        "[[signal]]\nnode = 'B#'\ncycle = 90\ngreens = [{ from = ['in#'], start = 0, length = 40 }]\n",
+    );
+    for (trips, share) in [(2000, 0.1), (3000, 0.1), (3000, 0.02), (3300, 0.1), (3300, 0.02)] {
+        let rig = Rig::new();
+        fs::create_dir(rig.path("files")).unwrap();
+        for (file, heading, rows) in [
+            ("node", "node_id,x_coord,y_coord", "A#,0,#000\nB#,500,#000\nC#,1000,#000\n"),
+            (
+                "link",
+                "link_id,from_node_id,to_node_id,length,free_speed,lanes,capacity",
+                "in#,A#,B#,500,60,2,1800\nout#,B#,C#,500,60,2,1800\n",
+            ),
+            ("demand", "origin,destination,trips", &format!("A#,C#,{trips}\n")),
+        ] {
+            rig.write(&format!("files/{file}.csv"), &format!("{heading}\n{}", streets(rows)));
+        }
+        rig.import(&format!("--period 07:00-09:00 --sample {share}"));
+        rig.assign("", "study");
+        let [whole, sample] =
+            ["", "--sample-only"].map(|it| Verdict::of(&rig, &signals, &format!("--iterations 2 {it}")));
+        println!("{trips} {share}: {} for {}", sample.0["vehicle_hours_saved"], whole.saved("mean"));
+        sample.assert_covers(whole.saved("mean"));
+        assert!(sample.saved("low") > 2.5 * whole.saved("mean"));
+        ["resume out", "verify out"].iter().for_each(|command| drop(rig.ok(command)));
+        assert_eq!(rig.json("out/comparison.json")["margins"], sample.0["margins"]);
+    }
+}
+
+#[test]
+fn a_project_that_connects_skipped_trips_is_not_judged_without_them() {
+    let links = ["in,A,B,3,60,1800", "bridge,B,C,3,60,900", "out,C,D,4.3,60,1800"];
+    for options in ["--accept routes", "--accept routes --sample 0.1"] {
+        let rig = study(&links, "A,C,600\nD,C,500", options);
+        let add = |from: &str| {
+            let project = format!(
+                "[[add]]\nid = 'new'\nfrom = '{from}'\nto = 'B'\nlength_m = 3000\nspeed_kph = 60\ntwo_way = false"
+            );
+            Verdict::of(&rig, &project, "--iterations 2")
+        };
+        let suburb = add("D");
+        suburb.assert_withheld("new_trips", None);
+        assert!(suburb.warns("a route to 500 trips") && add("A").0["effect"] != "unknown");
+    }
+}
+
+#[test]
 fn there_is_no_verdict_before_routes_have_settled_and_by_default_it_waits_for_that() {
     let rig = study(&["old,A,C,30,60,1800"], "A,C,600", "");
     let project = "[[add]]\nid = 'new'\nfrom = 'A'\nto = 'C'\nlength_m = 30000\nspeed_kph = 90";

@@ -2,6 +2,7 @@
 
 mod cancelling;
 mod custody;
+mod exact_json;
 mod going_on;
 mod in_process;
 mod lending;

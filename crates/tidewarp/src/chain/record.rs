@@ -55,6 +55,7 @@ impl ChainedRun {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Record {
+    #[serde(deserialize_with = "super::exact_json::deserialize")]
     pub purpose: Value,
     /// The fingerprint of the scenario that it is a record of. Earlier builds noted none.
     #[serde(default, skip_serializing_if = "Option::is_none")]

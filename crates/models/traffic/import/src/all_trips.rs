@@ -64,8 +64,9 @@ impl AllTrips {
             return Ok(None);
         }
         let own = open(&root)?;
-        let whole =
-            whole.filter(|bytes| Compiled::open(bytes.clone()).is_ok_and(|whole| is_whole_of(&whole, &own, share)));
+        let whole = whole.filter(|bytes| {
+            Compiled::open(bytes.clone()).is_ok_and(|whole| is_whole_of(&whole, &own, share))
+        });
         let [flow, storage] = ["flow_factor", "storage_factor"]
             .map(|key| root.get("network").get(key).or(1.0).number(Factors::RANGE));
         // Other tools give a sample more than its share of storage, to make up for its being one.
@@ -83,9 +84,9 @@ fn is_whole_of(whole: &Compiled, sample: &Compiled, share: f64) -> bool {
     // Chance decides how many of a sample's trips are skipped.
     let expected = share * f64::from(whole.trips());
     let has_its_share = (f64::from(sample.trips()) - expected).abs() <= 2.0 + 3.0 * expected.sqrt();
-    whole.names(sample).unwrap_or_else(|| {
-        has_its_share && has_roads_of(whole, sample) && whole.rules() == sample.rules()
-    })
+    whole
+        .names(sample)
+        .unwrap_or_else(|| has_its_share && has_roads_of(whole, sample) && whole.rules() == sample.rules())
 }
 
 /// If so, their routes' codes mean the same.

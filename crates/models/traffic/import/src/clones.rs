@@ -142,7 +142,8 @@ impl Profile {
 
     /// The moment by which as many clones should have left as have by this one, once they are spread.
     fn restore(&self, time: Time) -> Time {
-        let (second, part) = ((time / SECOND_MS) as usize, ((time % SECOND_MS) as f64 + 0.5) / SECOND_MS as f64);
+        let (second, part) =
+            ((time / SECOND_MS) as usize, ((time % SECOND_MS) as f64 + 0.5) / SECOND_MS as f64);
         let (spread, wanted) = (&self.once_spread, &self.wanted);
         let earlier = spread[second] + part * (spread[second + 1] - spread[second]);
         let second = wanted[1..wanted.len() - 1].partition_point(|&left| left <= earlier);

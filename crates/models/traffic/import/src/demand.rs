@@ -140,6 +140,8 @@ pub struct Demand {
     /// For each of those, the link at whose end it starts.
     pub departure_links: Vec<usize>,
     pub skipped: Vec<Skipped>,
+    /// Those of them that have no route.
+    pub unrouted: Vec<Trip>,
     /// The zones of an origin-destination table.
     pub zoning: Zoning,
 }

@@ -7,7 +7,7 @@ use tidewarp_traffic::rules::{ClassId, Rulebook, Rules};
 use tidewarp_traffic::{Departure, Edition, Incident, Link, Network, RoadClass, Sample, Settings, Traffic};
 
 use crate::clones::Clones;
-use crate::compiled::{Compiled, LinkRecord, Route};
+use crate::compiled::{Compiled, LinkRecord, Route, Unrouted};
 use crate::formats::Factors;
 use crate::incidents::Incidents;
 use crate::provenance::Provenance;
@@ -22,7 +22,6 @@ pub type ImportedTraffic = Traffic<Imported>;
 pub struct Imported {
     file: Compiled,
     tiles: u32,
-    seed: u64,
     /// Trips that leave before the run starts are no part of it.
     start: Time,
     factors: Factors,
@@ -69,7 +68,6 @@ impl Network for Imported {
         Ok(Self {
             rules_matter: rules.matter(),
             rulebook: Rulebook::new(rules).into(),
-            seed: settings.seed,
             start: if settings.edition <= Edition::First { 0 } else { settings.start },
             factors: Factors { flow: factor("flow_factor")?, storage: factor("storage_factor")? },
             sample: Sample::of(Provenance::read(root)?.sample).filter(|_| settings.edition >= Edition::First),
@@ -183,6 +181,12 @@ impl Imported {
     /// All that were imported, whether or not they leave within the run.
     pub fn trips(&self) -> u32 {
         self.clones.count(self.file.trips()).div_ceil(self.thinning)
+    }
+
+    /// Those that the import skipped for want of a route.
+    pub fn unrouted(&self) -> Vec<Unrouted> {
+        let all = self.file.unrouted(self.rules().classes.len().max(1));
+        all.map(|it| Unrouted { trips: self.clones.count(it.trips), ..it }).collect()
     }
 
     /// With its classes, even if no rule matters.

@@ -50,32 +50,39 @@ impl ImportedTrips {
         let (file, settings) = (open(&root)?, Settings::read(&root)?);
         let clones = Clones::read(&root, &file, &settings)?;
         let zones = file.labels().map_err(|problem| file_error(&root, problem))?.1.trip_zones();
-        let imported = |within: Range<Time>, Departure { time, trip: number, mut route }: Departure<Route>, origin| {
-            let (trip, slice, mut at) = (clones.original(&file, number), time - time % SLICE_MS, origin);
-            let step = || {
-                let exit = file.next_exit(at, &mut route)?;
-                at = file.link(file.follow(at, &[exit]).next()?).to;
-                Some(exit)
+        let imported =
+            |within: Range<Time>, Departure { time, trip: number, mut route }: Departure<Route>, origin| {
+                let (trip, slice, mut at) = (clones.original(&file, number), time - time % SLICE_MS, origin);
+                let step = || {
+                    let exit = file.next_exit(at, &mut route)?;
+                    at = file.link(file.follow(at, &[exit]).next()?).to;
+                    Some(exit)
+                };
+                let exits = std::iter::from_fn(step).collect();
+                ImportedTrip {
+                    number,
+                    origin,
+                    destination: at,
+                    zones: zones.of(trip, [origin, at]),
+                    class: file.class_of(trip),
+                    depart: time,
+                    period: Period::new(slice.max(within.start)..(slice + SLICE_MS).min(within.end)),
+                    exits,
+                }
             };
-            let exits = std::iter::from_fn(step).collect();
-            ImportedTrip {
-                number,
-                origin,
-                destination: at,
-                zones: zones.of(trip, [origin, at]),
-                class: file.class_of(trip),
-                depart: time,
-                period: Period::new(slice.max(within.start)..(slice + SLICE_MS).min(within.end)),
-                exits,
-            }
-        };
         let of_origin = |origin: LpId| {
             let mut trips = Vec::new();
             if clones.exist() {
-                trips.extend(clones.departures(&file, origin).into_iter().map(|it| imported(0..Time::MAX, it, origin)));
+                trips.extend(
+                    clones.departures(&file, origin).into_iter().map(|it| imported(0..Time::MAX, it, origin)),
+                );
             } else {
                 file.each_departure(origin, settings.seed, |Period { start, length }, departure| {
-                    trips.push(imported(start.into()..Time::from(start) + Time::from(length), departure, origin));
+                    trips.push(imported(
+                        start.into()..Time::from(start) + Time::from(length),
+                        departure,
+                        origin,
+                    ));
                 });
             }
             trips
@@ -108,10 +115,19 @@ impl ImportedTrips {
         let mut copies = Vec::new();
         for own in order.chunk_by(|one, next| one.0.0.ends()[0] == next.0.0.ends()[0]) {
             let mut due = (mix(own[0].0.0.origin.into()) % 1024) as f64 / 1024.0;
-            for &((&ImportedTrip { number, origin, destination, period, ref exits, .. }, factor), parent) in own {
- let of = self.clones.original(&self.file, number);
+            for &((&ImportedTrip { number, origin, destination, period, ref exits, .. }, factor), parent) in
+                own
+            {
+                let of = self.clones.original(&self.file, number);
                 due += factor;
-                copies.extend((0..due as u32).map(|_| TripCopy { of, parent, origin, destination, period, exits }));
+                copies.extend((0..due as u32).map(|_| TripCopy {
+                    of,
+                    parent,
+                    origin,
+                    destination,
+                    period,
+                    exits,
+                }));
                 due = due.fract();
             }
         }

@@ -19,6 +19,7 @@ use crate::names::roads_of;
 use crate::project::Project;
 use crate::regions;
 use crate::runner::{ChainRunner, SideRunner};
+use crate::sampled_signals::hidden_hours;
 use crate::study::{State, StudyRecord, describe, expanded, percent};
 use crate::time_left::Countdown;
 use crate::verdict::Verdict;
@@ -81,6 +82,8 @@ pub struct Branch {
     pub equilibrium: Equilibrium,
     /// By the iterations that it had then: how many more vehicle-hours it took when it was tipped one way than the other.
     tippings: BTreeMap<usize, f64>,
+    /// Likewise, for a sample's first seed: the real vehicle-hours at signals that it does not show.
+    hidden: BTreeMap<usize, f64>,
     /// For a region's first seed: all trips with its last routes among them, if they have been driven.
     pub whole: Option<Box<Branch>>,
     /// For such a whole: the iterations that followed, in which any trip could switch. Their runs are gone.
@@ -153,6 +156,10 @@ impl<'a> Cases<'a> {
         self.starts[0].trips() > MOST_TRIPS_OF_A_CHEAP_STUDY
     }
 
+    pub fn project(&self, project: usize) -> &Project {
+        self.named[project].1
+    }
+
     pub fn base(&self, project: usize) -> &[Branch] {
         &self.bases[self.base_of[project]]
     }
@@ -218,6 +225,7 @@ impl<'a> Cases<'a> {
     /// Makes the tests without which there is no verdict. A project whose region fails its test is left with no iterations.
     pub fn test(&mut self, runner: &mut ChainRunner) -> Result<()> {
         self.tip(runner)?;
+        self.count_at_signals(runner)?;
         self.put_back(runner)?;
         for project in 0..self.projects.len() {
             if Verdict::of(self, project).is_some_and(|verdict| verdict.outgrows_region) {
@@ -245,6 +253,16 @@ impl<'a> Cases<'a> {
         })?;
         for (branch, both) in branches.into_iter().zip(hours.chunks(2)) {
             branch.tippings.insert(branch.iterations().len(), self.expansion * (both[1] - both[0]));
+        }
+        Ok(())
+    }
+
+    fn count_at_signals(&mut self, runner: &mut ChainRunner) -> Result<()> {
+        for branch in self.bases.iter_mut().chain(&mut self.projects).filter_map(|case| case.first_mut()) {
+            let done = branch.iterations().len();
+            if self.expansion > 1.0 && done > 0 && branch.hidden_after(done).is_none() {
+                branch.hidden.insert(done, self.expansion * hidden_hours(runner, &branch.equilibrium)?);
+            }
         }
         Ok(())
     }
@@ -311,11 +329,22 @@ pub fn naming(title: &str) -> impl FnOnce(anyhow::Error) -> anyhow::Error {
 
 impl Branch {
     fn new(label: String, equilibrium: Equilibrium) -> Self {
-        Self { label, equilibrium, tippings: BTreeMap::new(), whole: None, onward: Vec::new() }
+        Self {
+            label,
+            equilibrium,
+            tippings: BTreeMap::new(),
+            hidden: BTreeMap::new(),
+            whole: None,
+            onward: Vec::new(),
+        }
     }
 
     pub fn iterations(&self) -> &[Iteration] {
         self.equilibrium.own_iterations()
+    }
+
+    pub fn hidden_after(&self, iterations: usize) -> Option<f64> {
+        self.hidden.get(&iterations).copied()
     }
 
     pub fn tipping_after(&self, iterations: usize) -> Option<f64> {

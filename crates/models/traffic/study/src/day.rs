@@ -61,7 +61,7 @@ impl Day {
             tidewarp::note(format_args!("The project changes {}", listing(changed_links)));
             scenario
                 .overrides
-                .push(format!("project={}", serde_json::to_string(&serde_json::to_string(changes)?)?));
+                .push(crate::project::as_override(changes)?);
         }
         for setting in overrides {
             anyhow::ensure!(

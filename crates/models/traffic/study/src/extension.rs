@@ -43,7 +43,10 @@ impl Purpose {
         }
         if last.is_some_and(|last| last.has_converged(new.goal)) {
             note(format_args!("The study has converged, so only a smaller --gap takes it further."));
-            return Ok(());
+            return match new.goal < old.goal {
+                true => chain.amend_purpose(&Self::Study(Study { goal: new.goal, ..old.clone() })),
+                false => Ok(()),
+            };
         }
         let begun = done + usize::from(last.is_none());
         if new.most_iterations <= begun && (last.is_some() || new.most_iterations != old.most_iterations) {

@@ -27,6 +27,7 @@ mod project;
 mod ranking;
 mod regions;
 mod runner;
+mod sampled_signals;
 mod standing;
 mod status;
 mod study;

@@ -17,6 +17,7 @@ pub enum Cause {
     LockedUp,
     UnfinishedTrips,
     NotSettled,
+    NewTrips,
     SampleOnly,
     CutShort,
 }

@@ -10,7 +10,7 @@ use crate::interval::{CONFIDENCE, Interval, mean};
 use crate::margins::{Difference, Estimate, Margins, later_half};
 use crate::standing::{Cause, Doubt, doubt_of};
 use crate::study::expanded;
-use crate::verdict_words::{border_warning, drift_warning, edge_warning, sample_warning};
+use crate::verdict_words::{border_warning, drift_warning, edge_warning, new_trips_warning, sample_warning};
 
 pub const PROJECT: &str = "project";
 /// An effect is on a knife's edge if the margin for that is over this share of it, and over the noise.
@@ -185,6 +185,15 @@ impl Verdict {
         };
         let is_close_enough = cases.are_dear() && margins.sum() <= CLOSE_ENOUGH * estimate.mean().abs();
         let has_settled = doubts.is_empty() && (estimate.has_settled() || is_close_enough);
+        let hidden =
+            [&cases.base(project)[0], &cases.projects[project][0]].map(|it| it.hidden_after(iterations));
+        margins.sample += hidden[0].zip(hidden[1]).map_or(0.0, |(base, project)| (base - project).abs());
+        let new_trips = cases.project(project).connected_trips;
+        doubts.extend((new_trips > 0).then(|| Doubt {
+            cause: Cause::NewTrips,
+            case: None,
+            text: new_trips_warning(new_trips),
+        }));
         doubts.extend((expansion > 1.0).then(|| Doubt {
             cause: Cause::SampleOnly,
             case: None,
@@ -242,6 +251,11 @@ impl Verdict {
     /// Whether there is a verdict, which more iterations would hardly move.
     pub fn is_final(&self) -> bool {
         self.has_settled && self.effect != Effect::Unknown
+    }
+
+    /// Whether its figures are a verdict, or would be one if the trips were no sample.
+    pub fn has_sound_figures(&self) -> bool {
+        self.effect != Effect::Unknown || matches!(self.doubts[..], [Doubt { cause: Cause::SampleOnly, .. }])
     }
 
     pub fn warnings(&self) -> impl Iterator<Item = String> {

@@ -38,6 +38,14 @@ pub fn sample_warning(margins: Margins) -> String {
     )
 }
 
+pub fn new_trips_warning(trips: u64) -> String {
+    format!(
+        "The project gives a route to {trips} trips that the import skipped for want of one. They have no time in the base to \
+         compare with, and these figures lack them and the delay that they would cause. Add the way that they take today \
+         to the network, however slow, and import it again."
+    )
+}
+
 pub fn drift_warning(Margins { drift, .. }: Margins, iterations: usize) -> String {
     format!(
         "The effect was still moving after {iterations} iterations, so the interval has been widened by {drift:.1} \
@@ -59,6 +67,7 @@ pub fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
         Effect::Unknown => {
             let why = match record.doubts.first().map(|doubt| doubt.cause) {
                 Some(Cause::SampleOnly) => "this is an estimate on a sample",
+                Some(Cause::NewTrips) => "it connects trips that the base cannot make",
                 Some(Cause::CutShort) => "the work was cut short",
                 Some(Cause::LockedUp) => "the network locks up",
                 Some(Cause::UnfinishedTrips) => "some trips never arrive",

@@ -11,6 +11,7 @@ mod read;
 mod rerouting;
 mod rewrite;
 mod tiles;
+mod unrouted;
 mod write;
 
 use bytemuck::{Pod, Zeroable};
@@ -18,6 +19,7 @@ use tidewarp_traffic::{Link, Signal};
 
 pub use read::Compiled;
 pub use rewrite::TripCopy;
+pub use unrouted::Unrouted;
 pub use write::compile;
 
 /// A bit's position in the routes, and the destination.
@@ -59,6 +61,8 @@ enum Section {
     Classes,
     /// For each trip, if they came from plans, the number of the link at whose end it starts.
     DepartureLinks,
+    /// [`Unrouted`] records. A file may end before this section, as those before version 10 do.
+    Unrouted,
     /// In a whole table, the checksum of the sample that was thinned from it. Other files end before this section.
     Sample,
 }

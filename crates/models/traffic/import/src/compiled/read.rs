@@ -53,12 +53,12 @@ impl Compiled {
         }
         let mut sections = Vec::from(header.section_bytes.map(|bytes| file.split_to(bytes as usize)));
         for section in Section::Rules as usize..=Section::Sample as usize {
- let is_optional = header.version < b'9' || section == Section::Sample as usize;
-            let bytes =
-                if is_optional && file.is_empty() { 0 } else { file.try_get_u64_le().ok()? };
+            let is_optional = header.version < b'9' || section >= Section::Unrouted as usize;
+            let bytes = if is_optional && file.is_empty() { 0 } else { file.try_get_u64_le().ok()? };
             sections.push((bytes <= file.len() as u64).then(|| file.split_to(bytes as usize))?);
         }
-        let compiled = Self { version: header.version, checksum: header.checksum, sections: sections.try_into().ok()? };
+        let compiled =
+            Self { version: header.version, checksum: header.checksum, sections: sections.try_into().ok()? };
         (file.is_empty() && compiled.is_whole()).then_some(compiled)
     }
 
@@ -118,7 +118,8 @@ impl Compiled {
 
     /// Whether that sample was thinned from this whole table. `None` if both are from before version 10, which does not say.
     pub fn names(&self, sample: &Self) -> Option<bool> {
-        (self.version.max(sample.version) >= VERSION).then(|| self.section(Section::Sample) == sample.checksum.to_le_bytes())
+        (self.version.max(sample.version) >= VERSION)
+            .then(|| self.section(Section::Sample) == sample.checksum.to_le_bytes())
     }
 
     pub fn intersections(&self) -> u32 {

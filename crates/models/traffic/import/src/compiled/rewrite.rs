@@ -64,7 +64,10 @@ impl Compiled {
             &labels_section(&labels, &zoning),
         ];
         let [classes, departure_links] = [copied(Section::Classes, 1), copied(Section::DepartureLinks, 4)];
-        Ok(seal(sections, [&rules_section(&self.rules()?), &classes, &departure_links]))
+        Ok(seal(
+            sections,
+            [&rules_section(&self.rules()?), &classes, &departure_links, self.section(Section::Unrouted)],
+        ))
     }
 
     /// The file of the whole table that this sample was thinned from, with a last section that says so.

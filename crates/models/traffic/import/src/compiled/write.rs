@@ -102,7 +102,8 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
     let rules = rules_section(&rules);
     let departure_links =
         Vec::from_iter(trips.iter().filter_map(|trip| Some(numbers[demand.departure_links[trip.leg?]])));
-    Ok(seal(sections, [&rules, &classes, cast_slice(&departure_links)]))
+    let unrouted = super::Unrouted::all(&demand.unrouted, roads, &graph.lps);
+    Ok(seal(sections, [&rules, &classes, cast_slice(&departure_links), cast_slice(&unrouted)]))
 }
 
 /// The roads under the numbers that the model uses.
@@ -233,7 +234,7 @@ fn compress(value: &impl Serialize) -> Vec<u8> {
     lz4_flex::compress_prepend_size(&postcard::to_stdvec(value).expect("writing to memory cannot fail"))
 }
 
-pub(super) fn seal(sections: [&[u8]; SECTIONS], later: [&[u8]; 3]) -> Vec<u8> {
+pub(super) fn seal(sections: [&[u8]; SECTIONS], later: [&[u8]; 4]) -> Vec<u8> {
     let mut body = sections.concat();
     for section in later {
         body.extend((section.len() as u64).to_le_bytes());

@@ -242,6 +242,7 @@ fn skip_unrouted(roads: &Roads, demand: &mut Demand) {
             Target::Link(link) => roads.links[link].to,
         };
         *counts.entry((trip.leg, [trip.journey.origin, destination])).or_default() += 1;
+        demand.unrouted.push(trip);
     }
     for ((leg, ends), trips) in counts {
         let leg = leg.map(|leg| demand.legs[leg].clone());

@@ -14,7 +14,10 @@ fn star(zones: u64, demand: &str) -> Files {
     let links = (1..=zones).map(|zone| format!("in{zone},{zone},0,1000,4\nout{zone},0,{zone},1000,4\n"));
     Files::new("gmns")
         .with("node.csv", format!("node_id,x_coord,y_coord\n0,0,0\n{}", String::from_iter(nodes)))
-        .with("link.csv", format!("link_id,from_node_id,to_node_id,length,lanes\n{}", String::from_iter(links)))
+        .with(
+            "link.csv",
+            format!("link_id,from_node_id,to_node_id,length,lanes\n{}", String::from_iter(links)),
+        )
         .with("demand.csv", format!("origin,destination,trips,time_period\n{demand}"))
 }
 
@@ -75,7 +78,8 @@ fn a_whole_table_serves_only_the_sample_that_was_thinned_from_it() {
 fn reweighting_rounds_once_for_each_pair_of_zones() {
     let nodes = (1..=36).map(|node| format!("n{node},{},1000,{}\n", 10 * node, 1 + node % 6));
     let links = (1..=36).map(|node| format!("in{node},n{node},hub,1000\nout{node},hub,n{node},1000\n"));
-    let pairs = (1..=6).flat_map(|from| (1..=6).filter(move |&to| to != from).map(move |to| format!("{from},{to},10\n")));
+    let pairs = (1..=6)
+        .flat_map(|from| (1..=6).filter(move |&to| to != from).map(move |to| format!("{from},{to},10\n")));
     let files = Files::new("gmns")
         .with("node.csv", format!("node_id,x_coord,y_coord,zone_id\nhub,0,0,\n{}", String::from_iter(nodes)))
         .with("link.csv", format!("link_id,from_node_id,to_node_id,length\n{}", String::from_iter(links)))
@@ -83,7 +87,8 @@ fn reweighting_rounds_once_for_each_pair_of_zones() {
     let trips = ImportedTrips::of(&files.import(&[]).scenario("")).unwrap();
     for seed in 0..20 {
         let factor = |zones: [Option<u32>; 2]| {
-            0.5 + (mix(100 * seed + u64::from(6 * zones[0].unwrap() + zones[1].unwrap())) % 100) as f64 / 100.0
+            0.5 + (mix(100 * seed + u64::from(6 * zones[0].unwrap() + zones[1].unwrap())) % 100) as f64
+                / 100.0
         };
         let factors = Vec::from_iter(trips.all.iter().map(|trip| factor(trip.zones)));
         let mut by_pair = BTreeMap::<_, f64>::new();

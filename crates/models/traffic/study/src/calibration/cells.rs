@@ -84,8 +84,10 @@ impl Cells {
         let cuts = cuts(counts.all.iter().filter_map(|count| count.period.clone()));
         let (mut all, mut places) = (Vec::new(), HashMap::new());
         let cell_of = |trip @ &ImportedTrip { origin, destination, class, depart, .. }: &ImportedTrip| {
-            let slice = roads.span.contains(&depart).then(|| cuts.partition_point(|&cut| cut <= depart))? as u32;
-            let zones = [(trip.zones[0], origin), (trip.zones[1], destination)].map(|(zone, lp)| zone.map_or_else(|| zone_of(lp), |zone| places_of_zones[zone as usize]));
+            let slice =
+                roads.span.contains(&depart).then(|| cuts.partition_point(|&cut| cut <= depart))? as u32;
+            let zones = [(trip.zones[0], origin), (trip.zones[1], destination)]
+                .map(|(zone, lp)| zone.map_or_else(|| zone_of(lp), |zone| places_of_zones[zone as usize]));
             let place = *places.entry((zones, class, slice)).or_insert_with(|| {
                 all.push(Cell { zones, class, slice, trips: 0.0, length_m: 0.0, band: 0 });
                 all.len() - 1

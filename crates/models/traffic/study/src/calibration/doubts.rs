@@ -165,8 +165,8 @@ mod tests {
             (0..).zip(problem.solve()).map(|(cell, it)| (it - truth(cell)).abs()).sum::<f64>() / 1600.0
         };
         let before = error(&problem);
- problem.learn_doubts();
- let after = error(&problem);
+        problem.learn_doubts();
+        let after = error(&problem);
         assert!(before > 0.1 && after < 0.03, "{before} to {after}");
     }
 }

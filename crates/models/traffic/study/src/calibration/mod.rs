@@ -105,8 +105,8 @@ impl Calibration {
                 outputs::save(self, &mut runner, &cells, &rounds, State::Running)?;
             }
             let (latest, runner) = (&rounds[number - 1], &mut InRound(&mut runner, number));
-            let mut problem = cells.problem(counts, &passes, &latest.modelled, &latest.factors, self.most_change);
-            if let Ok(path) = std::env::var("DUMP") { std::fs::write(format!("{path}-{number}.json"), serde_json::json!({"terms": problem.terms, "targets": Vec::from_iter(problem.targets.iter().map(|t| (t.value, t.per_unit, t.may_be_wrong))), "causes": problem.causes}).to_string())?; } // DUMP
+            let mut problem =
+                cells.problem(counts, &passes, &latest.modelled, &latest.factors, self.most_change);
             let says = problem.learn_doubts();
             let factors = problem.solve();
             let demand =
@@ -155,8 +155,10 @@ impl Calibration {
 /// The scenario that drives an iteration's routes again, and counts vehicles in the scenario's own bins.
 fn counted_loading(scenario: &Scenario, last: &Iteration, bin_ms: u64) -> Scenario {
     let mut loading = judged_loading(scenario, &last.plans, last.storage_percent);
-    let keys =
-        ["output.tables=[link_stats]".into(), "output.delays=false".into(), format!("output.bin={bin_ms}ms")];
-    loading.overrides.extend(keys);
+    loading.overrides.extend(counting_keys(bin_ms));
     loading
+}
+
+pub(crate) fn counting_keys(bin_ms: u64) -> [String; 3] {
+    ["output.tables=[link_stats]".into(), "output.delays=false".into(), format!("output.bin={bin_ms}ms")]
 }

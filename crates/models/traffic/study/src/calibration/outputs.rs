@@ -136,7 +136,9 @@ pub(super) fn save(
         wall_s: runner.chain.seconds(),
         cpu_s: runner.chain.cpu_seconds(),
     };
-    record.warnings.extend(asked.unsettled_warning(after).into_iter().chain(record.doubts(std::ptr::eq(before, after))));
+    record
+        .warnings
+        .extend(asked.unsettled_warning(after).into_iter().chain(record.doubts(std::ptr::eq(before, after))));
 
     runner.chain.save_runs()?;
     let folder = runner.chain.folder();

@@ -1,6 +1,7 @@
 //! A project file: changes to a network, in the user's own ids. `docs/reference/projects.md` describes it.
 
 mod additions;
+mod connections;
 mod editor;
 mod figures;
 mod links;
@@ -37,6 +38,14 @@ pub struct Project {
     /// The latest `to` of its tables. Only a day needs it, which stores no project.
     #[serde(skip)]
     pub(crate) last_hour: Time,
+    /// The trips that have a route only with it. No run has them, since the import skipped them.
+    #[serde(default)]
+    pub connected_trips: u64,
+}
+
+/// What gives a scenario's roads these changes.
+pub(crate) fn as_override(changes: &Changes) -> Result<String> {
+    Ok(format!("project={}", serde_json::to_string(&serde_json::to_string(changes)?)?))
 }
 
 type Edit = fn(&mut Editor, &Setting) -> Result<(), ScenarioError>;
@@ -111,6 +120,7 @@ impl Project {
             name,
             cost,
             changed_links: changed_links::describe(&changes, &roads, factors[0]),
+            connected_trips: connections::connected_trips(scenario, &changes)?,
             changes,
             confirmed,
         })

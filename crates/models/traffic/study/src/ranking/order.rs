@@ -19,8 +19,12 @@ pub enum Measure {
     HoursPerCost,
 }
 
-/// Each project's figure, if it has one yet.
-pub struct Order(Vec<Option<Interval>>);
+pub struct Order {
+    /// Each project's, if it has one yet.
+    figures: Vec<Option<Interval>>,
+    /// Whether each can be relied on. One from gridlock may be of any size.
+    are_sound: Vec<bool>,
+}
 
 impl Order {
     pub fn of(ranking: &Ranking, verdicts: &[Option<Verdict>]) -> Self {
@@ -31,30 +35,33 @@ impl Order {
                 Measure::HoursPerCost => per_cost(saved, project.cost),
             }
         });
-        Self(figures.collect())
+        let is_sound = |verdict: &Option<Verdict>| verdict.as_ref().is_some_and(Verdict::has_sound_figures);
+        Self { figures: figures.collect(), are_sound: verdicts.iter().map(is_sound).collect() }
     }
 
     /// Equal ones stay in the user's order, and those with no figure come last.
     pub fn best_first(&self) -> Vec<usize> {
-        let mean = |project: usize| self.0[project].map_or(f64::MIN, |figure| figure.mean + 0.0);
-        let mut projects = Vec::from_iter(0..self.0.len());
+        let mean = |project: usize| self.figures[project].map_or(f64::MIN, |figure| figure.mean + 0.0);
+        let mut projects = Vec::from_iter(0..self.figures.len());
         projects.sort_by(|&one, &other| mean(other).total_cmp(&mean(one)));
         projects
     }
 
     /// The best and the worst place, from 1, that a project can have if every figure is within its interval.
     pub fn places(&self, project: usize) -> [usize; 2] {
-        let Some(own) = self.0[project] else { return [1, self.0.len()] };
-        let better = self.0.iter().flatten().filter(|other| other.low > own.high).count();
-        let worse = self.0.iter().flatten().filter(|other| other.high < own.low).count();
-        [1 + better, self.0.len() - worse]
+        let Some(own) = self.figures[project] else { return [1, self.figures.len()] };
+        let better = self.figures.iter().flatten().filter(|other| other.low > own.high).count();
+        let worse = self.figures.iter().flatten().filter(|other| other.high < own.low).count();
+        [1 + better, self.figures.len() - worse]
     }
 
     /// Whether a narrower interval for this project would tell its user nothing.
     pub fn is_clear(&self, project: usize) -> bool {
-        let best = self.0.iter().flatten().map(|figure| figure.low).fold(0.0, f64::max);
+        let sound =
+            self.figures.iter().zip(&self.are_sound).filter_map(|(figure, &is)| figure.filter(|_| is));
+        let best = sound.map(|figure| figure.low).fold(0.0, f64::max);
         let [first, last] = self.places(project);
-        self.0[project].is_some_and(|own| {
+        self.figures[project].is_some_and(|own| {
             own.margin() <= SLIGHT_SHARE * best
                 || first == last && own.margin() <= CLOSE_SHARE * own.mean.abs()
         })
@@ -75,10 +82,12 @@ mod tests {
         let figures = [(500.0, 50.0), (1000.0, 100.0), (450.0, 20.0), (100.0, 40.0), (1.0, 5.0), (2.0, 5.0)];
         let around =
             |(mean, margin): (f64, f64)| Some(Interval { mean, low: mean - margin, high: mean + margin });
-        let order = Order(figures.map(around).into());
+        let mut order = Order { figures: figures.map(around).into(), are_sound: vec![true; 6] };
         assert_eq!(order.best_first(), [1, 0, 2, 3, 5, 4]);
         let projects = [0, 1, 2, 3, 4, 5];
         assert_eq!(projects.map(|it| order.places(it)), [[2, 3], [1, 1], [2, 3], [4, 4], [5, 6], [5, 6]]);
         assert_eq!(projects.map(|it| order.is_clear(it)), [false, true, false, false, true, true]);
+        order.are_sound[1] = false;
+        assert!(!order.is_clear(4) && !order.is_clear(5));
     }
 }

@@ -1,0 +1,49 @@
+//! The trips that were skipped for want of a route, which a project might give them.
+
+use std::collections::BTreeMap;
+
+use bytemuck::{Pod, Zeroable};
+use tidewarp_model::LpId;
+
+use super::{Compiled, Section};
+use crate::demand::Trip;
+use crate::roads::Roads;
+
+/// Trips that are alike. They are kept in the order of these fields.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct Unrouted {
+    pub origin: LpId,
+    pub class: u32,
+    /// The middle of their period.
+    pub depart: u32,
+    /// Both ends of the link that they end by driving, or else their destination twice.
+    pub goals: [LpId; 2],
+    pub trips: u32,
+}
+
+impl Unrouted {
+    /// `lps` has each node's number.
+    pub(super) fn all(trips: &[Trip], roads: &Roads, lps: &[LpId]) -> Vec<Self> {
+        let mut counts = BTreeMap::<_, u32>::new();
+        for Trip { period, journey, .. } in trips {
+            let (node, link) = journey.target.last_node_and_link(roads);
+            let goals = [node, link.map_or(node, |link| roads.links[link].to)].map(|node| lps[node]);
+            let depart = period.start + period.length / 2;
+            *counts.entry((lps[journey.origin], u32::from(journey.class), depart, goals)).or_default() += 1;
+        }
+        let alike = |((origin, class, depart, goals), trips)| Self { origin, class, depart, goals, trips };
+        counts.into_iter().map(alike).collect()
+    }
+}
+
+impl Compiled {
+    /// Without any that name a node that the file lacks, or a class beyond so many.
+    pub fn unrouted(&self, classes: usize) -> impl Iterator<Item = Unrouted> {
+        let all = (0..self.count::<Unrouted>(Section::Unrouted) as u32)
+            .map(|it| self.record(Section::Unrouted, it));
+        all.filter(move |&Unrouted { origin, class, goals: [one, other], .. }| {
+            origin.max(one).max(other) < self.intersections() && (class as usize) < classes
+        })
+    }
+}
