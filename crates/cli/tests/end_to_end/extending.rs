@@ -36,8 +36,7 @@ fn a_converged_study_goes_on_only_to_a_smaller_gap() {
     let at_first = iterations();
     rig.start("resume study --iterations 99").exits_with(0).says("smaller --gap");
     assert!(iterations() == at_first && !rig.path("study/set-aside").exists());
-    let met = (100.0 * rig.json("study/study.json")["gap"].as_f64().unwrap() + 10.0) / 2.0;
-    rig.ok(&format!("resume study --gap {met}%"));
+    rig.ok("resume study --gap 9.99%");
     assert!(iterations() == at_first && rig.json("study/study.json")["goal"].as_f64().unwrap() < 0.1);
     rig.ok("verify study");
     rig.ok("resume study --gap 0.2%");

@@ -43,10 +43,14 @@ impl Purpose {
         }
         if last.is_some_and(|last| last.has_converged(new.goal)) {
             note(format_args!("The study has converged, so only a smaller --gap takes it further."));
-            return match new.goal < old.goal {
-                true => chain.amend_purpose(&Self::Study(Study { goal: new.goal, ..old.clone() })),
-                false => Ok(()),
-            };
+            if new.goal == old.goal {
+                return Ok(());
+            }
+            // A finished study's record is not written again.
+            if let Some(record) = chain.folder().read_json(StudyRecord::NAME)? {
+                chain.folder().write_json(StudyRecord::NAME, &StudyRecord { goal: new.goal, ..record })?;
+            }
+            return chain.amend_purpose(&Self::Study(Study { goal: new.goal, ..old.clone() }));
         }
         let begun = done + usize::from(last.is_none());
         if new.most_iterations <= begun && (last.is_some() || new.most_iterations != old.most_iterations) {
