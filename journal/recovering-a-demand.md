@@ -13,6 +13,7 @@ mean over half an hour, and a sample's identity by its roads. The two files name
 | Variance from the count; rounds chosen by plain GEH | 3,063 | 4,201 |
 | **Variance from the larger of count and model; rounds chosen by each count's say** | 4,189 | 4,171 |
 
+With each of its eleven detectors dead in turn, the trips were within 1.4% of those without that detector in nine cases, and 3.0% and 4.4% fewer in two.
 The two changes were not measured apart. Dropping zeros was not tried: a closed road is a true 0, and a detector that misses nine in ten is as harmful.
 
 ## Clones
