@@ -59,9 +59,7 @@ impl Day {
         let mut scenario = usual.clone();
         if let Some(Project { changes, changed_links, .. }) = &project {
             tidewarp::note(format_args!("The project changes {}", listing(changed_links)));
-            scenario
-                .overrides
-                .push(crate::project::as_override(changes)?);
+            scenario.overrides.push(crate::project::as_override(changes)?);
         }
         for setting in overrides {
             anyhow::ensure!(
