@@ -78,3 +78,11 @@ The first was made before each count had its own scatter.
 
 Those in bold do not halve. These trials flatter the method, since their truth has our own routes. Against the network's published static volumes, the true demand went from 23.5 to 24.1,
 and four fifths of it from 33.5 to 24.6.
+
+## Another look at the trials that did not halve
+
+After [the changes to how counts are trusted](recovering-a-demand.md), two of the second draw's trials were made again. Destinations went from 25.1 to 7.8, and pairs from 8.7 to 7.4.
+Studies had changed too, so the gain cannot be put down to calibration alone.
+
+For pairs, the first round's linear problem was then solved with each of its 485 counts left out in turn. A prior that was told the true kind of error took 9.5 to 8.2, and so did the best
+of 72 mixtures of priors. So no tuning of the priors will halve that error: a few hundred counts say too little of single pairs.
