@@ -25,3 +25,9 @@ The first row shows that the times are right, and that drivers who chase phases 
 
 Of the 60 drawn forks with signals, 48 now converge where 52 did. None has a true gap of over 5%, where 7 had, and 3 have over 2%, where 13 had. The worst is 3.7%.
 A fork has one clock for a link, so it cannot see the groups at a way's end. A clock for each would let drivers claim that luck on the spot. It was not built.
+
+## What is left
+
+Of 45 fresh forks, from seed 1000, 40 converged. Seed 1036 did so with a true gap of 6.8%, and the next worst had 4.5%.
+
+A link with one lane group still has only its mean queue. With the arrow's green one node further on, the hours are right, but the gap of 4.36% withholds the verdict. The real line would probably cure that too.
