@@ -59,7 +59,7 @@ fn draw_project(rig: &Rig, dice: &mut Rng, adds: bool) -> &'static str {
 #[test]
 fn a_study_that_borrows_its_routes_ends_with_those_of_a_fresh_one() {
     let are_right = each_case(0..32, |seed, dice| {
-        let (rig, adds, keeps_roads) = (network(&[], &[]), seed % 2 == 0, seed % 4 < 2);
+        let (rig, adds, keeps_roads) = (network(&[], &[]), seed.is_multiple_of(2), seed % 4 < 2);
         let distances = |options: String, out: &str| {
             rig.assign(&format!("{QUICK} --gap 0 --iterations 4 {options}"), out);
             let totals = &rig.json(&format!("{out}/final/summary.json"))["model"];

@@ -66,7 +66,7 @@ fn draw(dice: &mut Rng, lights_ways: bool) -> Rig {
 fn draw_arrow(dice: &mut Rng) -> Rig {
     let half = dice.u32(1700..3000);
     let mut links = vec![("OF", 2000), ("FA", 1500), ("AM", 1500), ("FB", half), ("BM", half), ("MD", 1000)];
-    links.extend([("AE", 500), ("BE", 500)].iter().filter(|_| half % 2 == 0));
+    links.extend([("AE", 500), ("BE", 500)].iter().filter(|_| half.is_multiple_of(2)));
     let links =
         Vec::from_iter(links.iter().map(|&(id, metres)| (id, metres, if id == "OF" { 2400 } else { 3600 })));
     let rig = network(&links, &[("OD", dice.u32(900..1400))]);
