@@ -8,7 +8,7 @@ use crate::distributed::block_on;
 use crate::exit::{Exit, from_client};
 use crate::options::{Doubt, FOLDER_INTERVAL, Place, Target};
 use crate::progress::say;
-use crate::request::{Engine, Request};
+use crate::request::Request;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -59,23 +59,21 @@ fn wait_for_command(options: &Options) -> anyhow::Result<&'static str> {
     let target = &options.target;
     let (Some(folder), began) = (target.folder(), Instant::now()) else { return Ok("") };
     let engine = Request::load(&folder)?.engine;
-    let is_on_cluster = matches!(engine, Engine::Cluster { .. });
     while !target.names_another_run(&engine) && folder.is_in_use()? {
         if began.elapsed() > target.patience() {
             return Ok(" A command is still at work on its folder.");
         }
         std::thread::sleep(FOLDER_INTERVAL);
-        // It may be a `resume` that had yet to reach its cluster. A local one had no agents to be told.
-        if is_on_cluster && folder.is_in_use()? {
-            block_on(async {
-                if let Place::Agents(run) = target.find(Doubt::Refuse).await?
-                    && run.status().await.is_ok_and(|it| matches!(&*it.state, "running" | "queued"))
-                {
-                    cancel_run(&run, options).await?;
-                }
-                anyhow::Ok(())
-            })?;
-        }
+        // It may be a `resume` that had yet to reach the agents.
+        block_on(target.ask(Doubt::Refuse, async |place| {
+            if let Place::Agents(run) = place
+                && folder.is_in_use()?
+                && run.status().await.is_ok_and(|it| matches!(&*it.state, "running" | "queued"))
+            {
+                cancel_run(&run, options).await?;
+            }
+            Ok(())
+        }))?;
     }
     Ok("")
 }

@@ -117,6 +117,10 @@ impl RunFollower<'_> {
                     Err(Error::NotFound(message)) if !is_replacement && self.may_have_saved() => {
                         return Err(Error::Stopped(format!("every checkpoint is lost: {message}")));
                     }
+                    // A cancel has come first, which is no fault of the options.
+                    Err(Error::Refused(why)) if why.contains("has overtaken") => {
+                        return Err(Error::Stopped(why));
+                    }
                     // It was stopped before its submission was answered.
                     Err(Error::NotFound(_)) => {
                         self.is_new.set(true);
