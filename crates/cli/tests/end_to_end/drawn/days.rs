@@ -221,23 +221,53 @@ fn a_new_speed_counts_on_a_road_that_had_a_queue() {
     assert_eq!(day(&rig, "day", "[[change]]\nlinks = ['RE']\nspeed_factor = 8", "--informed 100%")[1], 40);
 }
 
+/// Those of a day with no surprise, on roads with a signal at `X`. Each of its two movements has a phase, with its green.
+fn diversions_at_a_signal(rig: &Rig, movements: [&str; 2], [first, second]: [u32; 2]) -> u64 {
+    let heading = "mvmt_id,node_id,ib_link_id,ob_link_id,type,start_ib_lane,end_ib_lane";
+    write_table(rig, "movement", heading, [format!("1,X,{}\n2,X,{}", movements[0], movements[1])]);
+    let phases = "timing_phase_id,timing_plan_id,signal_phase_num,min_green,clearance,ring,barrier,position";
+    for (name, heading, rows) in [
+        (
+            "signal_timing_plan",
+            "timing_plan_id,controller_id,cycle_length",
+            format!("1,1,{}", first + second + 10),
+        ),
+        ("signal_timing_phase", phases, format!("1,1,2,{first},5,1,1,1\n2,1,4,{second},5,1,2,1")),
+        ("signal_phase_mvmt", "signal_phase_mvmt_id,timing_phase_id,mvmt_id", "1,1,1\n2,2,2".into()),
+    ] {
+        write_table(rig, name, heading, [rows]);
+    }
+    rig.import("--accept demand");
+    rig.assign(QUICK, "study");
+    day(rig, "day", "", "--informed 100%")[1]
+}
+
 #[test]
 fn the_usual_wait_at_a_long_red_is_no_news() {
     let links =
         [("AB", 2000), ("BX", 2000), ("XE", 2000), ("BR", 2550), ("RE", 2550), ("SX", 900), ("XN", 900)];
     let rig = network(&links.map(|(id, metres)| (id, metres, 3600)), &[("AE", 600), ("SN", 600)]);
-    let phases = "timing_phase_id,timing_plan_id,signal_phase_num,min_green,clearance,ring,barrier,position";
-    for (name, heading, rows) in [
-        ("movement", "mvmt_id,node_id,ib_link_id,ob_link_id,type", "1,X,BX,XE,thru\n2,X,SX,XN,thru"),
-        ("signal_timing_plan", "timing_plan_id,controller_id,cycle_length", "1,1,180"),
-        ("signal_timing_phase", phases, "1,1,2,50,5,1,1,1\n2,1,4,120,5,1,2,1"),
-        ("signal_phase_mvmt", "signal_phase_mvmt_id,timing_phase_id,mvmt_id", "1,1,1\n2,2,2"),
-    ] {
-        write_table(&rig, name, heading, [rows.into()]);
-    }
+    assert_eq!(diversions_at_a_signal(&rig, ["BX,XE,thru,1,1", "SX,XN,thru,1,1"], [50, 120]), 0);
+}
+
+#[test]
+fn nor_is_the_usual_queue_for_an_arrow() {
+    let links = [("AB", 2000), ("BX", 2000), ("XE", 2000), ("XN", 800), ("BN", 4000)];
+    let rig = network(&links.map(|(id, metres)| (id, metres, 0)), &[("AE", 360), ("AN", 1500)]);
+    write_table(&rig, "link", LINKS, links.map(|(id, metres)| link(&id[..1], &id[1..], metres, 1800, 3)));
+    assert_eq!(diversions_at_a_signal(&rig, ["B-X,X-E,left,1,1", "B-X,X-N,thru,2,3"], [15, 65]), 0);
+}
+
+#[test]
+fn being_informed_gains_nothing_at_the_studys_own_closure() {
+    let rig =
+        network(&[("AX", 4000, 3600), ("XD", 2000, 3600), ("XN", 800, 3600)], &[("AD", 300), ("AN", 900)]);
     rig.import("");
-    rig.assign(QUICK, "study");
-    assert_eq!(day(&rig, "day", "", "--informed 100%")[1], 0);
+    rig.assign(
+        &format!("{QUICK} --set incident=[{{links=['XD'],from='07:10',to='07:30',capacity=0}}]"),
+        "study",
+    );
+    assert_eq!(day(&rig, "everyone", "", "--informed 100%"), day(&rig, "nobody", "", ""));
 }
 
 #[test]

@@ -27,6 +27,9 @@ pub trait Guidance<Route> {
     /// The mean time between the vehicles that a link can now let out, while it is open.
     fn headway_ms(&self, link: LinkPlace, now: Time) -> u32;
 
+    /// Whether a link is shut at this time on a usual day too. In earlier editions none counts as that.
+    fn is_usually_shut(&self, link: LinkPlace, time: Time) -> bool;
+
     /// The route of a vehicle that takes an exit, with what it must remember of the way that it came.
     fn enter(&self, spot: Spot, exit: u16, route: Route) -> Route;
 

@@ -114,6 +114,10 @@ impl<N: BaseNetwork> Guidance<DayRoute> for Day<N> {
         (f64::from(graph.headway_ms(arc)) / graph.capacity_at(arc, now)) as u32
     }
 
+    fn is_usually_shut(&self, (from, exit): LinkPlace, time: Time) -> bool {
+        self.adviser().is_some_and(|it| it.outlook.is_usually_shut(self.graph().arc_id(from, exit), time))
+    }
+
     #[inline]
     fn enter(&self, spot: Spot, exit: u16, route: DayRoute) -> DayRoute {
         let (graph, arc) = (self.graph(), self.graph().arc_id(spot.at, exit));

@@ -99,6 +99,11 @@ impl Outlook {
         self.today.closures_of(arc).iter().filter(move |closure| self.is_new(arc, closure))
     }
 
+    pub fn is_usually_shut(&self, arc: ArcId, time: Time) -> bool {
+        self.usual.closures_of(arc).iter().any(|closure| closure.contains(&time))
+            && !self.new_closures(arc).any(|closure| closure.contains(&time))
+    }
+
     /// Whether a new closure begins after the one moment, and by the other.
     #[inline]
     pub fn has_surprise(&self, after: Time, by: Time) -> bool {

@@ -117,7 +117,11 @@ impl<'a, N: Network> Intersection<'a, '_, N> {
                 }
                 for (place, mut waiting) in self.take_queue(queue).into_iter().enumerate() {
                     let planned = waiting.exit;
-                    if let Some(Waiting { vehicle, exit, .. }) = answers.remove(&key(waiting)) {
+                    let is_parked_until_opening =
+                        (queue, place) == (approach.into(), 0) && self.waits_as_usual(planned, self.now());
+                    if let Some(Waiting { vehicle, exit, .. }) = answers.remove(&key(waiting))
+                        && !is_parked_until_opening
+                    {
                         (waiting.exit, waiting.vehicle.route) = (exit, vehicle.route);
                         if vehicle.links > 0 {
                             self.count_diversion(vehicle.trip, self.lp.id());

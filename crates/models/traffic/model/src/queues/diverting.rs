@@ -255,7 +255,10 @@ impl<'a, N: Network> Intersection<'a, '_, N> {
         }
         let is_only_shut = opening == next_opening(self.exits_incidents(first.exit), ready);
         let has_turned = self.turn_off_in_queue(approach, &mut first, ready);
-        if !has_turned && is_only_shut && !guidance.informs_anyone() {
+        if !has_turned
+            && is_only_shut
+            && (!guidance.informs_anyone() || self.waits_as_usual(first.exit, ready))
+        {
             return false;
         }
         if !has_turned {
@@ -276,6 +279,11 @@ impl<'a, N: Network> Intersection<'a, '_, N> {
         }
         in_other_lanes.into_iter().for_each(|waiting| self.rejoin(approach, waiting));
         true
+    }
+
+    /// Nobody passes one who waits for a closure of the study's own, since nobody did in the study.
+    pub fn waits_as_usual(&self, exit: u16, time: Time) -> bool {
+        exit != TRIP_ENDS && self.guidance().is_some_and(|it| it.is_usually_shut((self.lp.id(), exit), time))
     }
 
     /// Says whether the driver has found another way.
@@ -365,8 +373,11 @@ impl<'a, N: Network> Intersection<'a, '_, N> {
                 self.delay_in_queue_ms(approach)
             } else {
                 self.time_with_queue_ms(approach)
-            } && let Some(bulletin) = guidance.bulletin((road.from, road.exit), travel_ms, now)
-            {
+            } && let Some(bulletin) = guidance.bulletin(
+                (road.from, road.exit),
+                self.mean_of_lane_groups_ms(approach).unwrap_or(travel_ms),
+                now,
+            ) {
                 let delay = LAG_MS.max(self.model.network.least_delay_ms());
                 let message = Message::Bulletin { link: bulletin.link, travel_ms }.pack();
                 bulletin.desks.iter().for_each(|&desk| self.lp.send(desk, delay, message));
@@ -384,6 +395,25 @@ impl<'a, N: Network> Intersection<'a, '_, N> {
         });
         let least_ms = waited_ms.max(self.time_through_full_exit_ms(approach).unwrap_or(0));
         self.likely_wait_ms(approach, least_ms).checked_sub(self.red_ms(road))
+    }
+
+    /// A link's usual delay is a mean over its lane groups, so that is what decides whether any of their queues is news.
+    /// A group with no queue counts as if it flowed at capacity.
+    fn mean_of_lane_groups_ms(&self, approach: u16) -> Option<u32> {
+        let (split, now) = (self.split(approach).filter(|_| self.has_corrected_days())?, self.now());
+        let (mut flows, mut delays) = (0.0, 0.0);
+        for &group in split.approaches.iter().take(1 + split.others.at(now).len()) {
+            let (road, delay_ms) =
+                (self.in_force(group), f64::from(self.delay_in_queue_ms(group).unwrap_or(0)));
+            let flow = if delay_ms > 0.0 {
+                let standing = self.queue_length(group) + self.lp.queue(self.lay_by(group)).len();
+                standing as f64 / (delay_ms + f64::from(self.red_ms(&road)))
+            } else {
+                self.lights(&road).green_share(now) / f64::from(road.headway_ms)
+            };
+            (flows, delays) = (flows + flow, delays + flow * delay_ms);
+        }
+        Some((delays / flows) as u32)
     }
 
     /// For all in a queue who want the first one's exit. On a long link, the first one's wait lags far behind that.
