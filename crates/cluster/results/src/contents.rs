@@ -15,7 +15,9 @@ impl Writer {
     /// For parts that make up the summary's digest. If it miscounts their rows, it is mended, and its file is withdrawn.
     pub fn recount(&self, tables: &[Table], summary: &mut Summary) -> Result<(), Error> {
         for Table { name, .. } in tables {
-            let rows = self.rows_of(name)?;
+            // A stray file may follow them.
+            let parts = (0..self.parts_appended(name)).map(|index| Path::new(name).join(part_name(index)));
+            let rows = parts.map(|part| Ok(self.rows_in(&part)?.unwrap_or(0))).sum::<Result<u64, Error>>()?;
             if let Some(counted) = summary.rows.get_mut(name).filter(|counted| **counted != rows) {
                 *counted = rows;
                 self.withdraw_summary()?;
