@@ -146,4 +146,5 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [today-less-usual](today-less-usual.md) | What makes a driver leave a route on a day with a surprise, and when does the day end? |
 | [diversion](diversion.md) | How can drivers act on live news, and the run stay exact? |
 | [reserved-lanes](reserved-lanes.md) | How does a link of one queue keep a lane for car pools? |
+| [ledger](ledger.md) | How does `measure` know which link caused a delay? |
 | [pages](pages.md) | How do two million intersections fit on one page? |

@@ -254,3 +254,8 @@ def test_nor_with_changed_labels_or_an_earlier_builds_missing_ones(town, label):
     Path("out/index.json").unlink()
     file.unlink()
     assert_refused_until_mended()
+
+
+def test_links_have_no_volumes_if_none_were_recorded(town):
+    links = tidewarp.run(town, out="out", sequential=True, set={"output.tables": ["trips"]}).links()
+    assert len(links) and links[["total_volume", "total_delay_ms", "longest_queue"]].isna().all(axis=None)

@@ -33,6 +33,7 @@ mod parts;
 mod ports;
 mod processes;
 mod ranking;
+mod recount;
 mod recovering;
 mod regions;
 mod releases;

@@ -33,12 +33,19 @@ fn write_roads(rig: &Rig) {
 
 impl Rig {
     /// The figures of the row that begins thus.
-    fn measured(&self, file: &str, keys: &str) -> HashMap<String, f64> {
+    pub fn measured(&self, file: &str, keys: &str) -> HashMap<String, f64> {
         let text = fs::read_to_string(self.path(file)).unwrap();
         let row =
             text.lines().find(|row| row.contains(keys)).unwrap_or_else(|| panic!("no {keys} in {text}"));
         let cells = text.lines().next().unwrap().split(',').zip(row.split(','));
         cells.filter_map(|(heading, cell)| Some((heading.into(), cell.parse().ok()?))).collect()
+    }
+
+    /// Measures a run, and gives the share of its delay that a link is charged with.
+    fn share_caused(&self, run: &str, link: &str) -> f64 {
+        self.ok(&format!("measure {run} --out of-{run}"));
+        self.measured(&format!("of-{run}/links.csv"), &format!(",{link},"))["delay_hours_caused"]
+            / self.measured(&format!("of-{run}/classes.csv"), "all,")["delay_hours"]
     }
 
     #[track_caller]
@@ -120,11 +127,78 @@ fn a_queue_is_charged_to_the_link_that_causes_it() {
 
     // With a wide neck, all the delay is that of a closure.
     rig.write("works.toml", "[[change]]\nlinks = ['neck']\ncapacity_factor = 3\n[[close]]\nlinks = ['neck']\nfrom = '07:15'\nto = '07:30'\n");
-    rig.ok("run study --project works.toml --sequential --out day");
-    rig.ok("measure day --out closed");
-    let [all, neck] = [("classes", "all,", "delay_hours"), ("links", ",neck,", "delay_hours_caused")]
-        .map(|(file, keys, heading)| rig.measured(&format!("closed/{file}.csv"), keys)[heading]);
-    assert!(neck > 0.95 * all, "{neck} of {all}");
+    for informed in ["0%", "100%"] {
+        rig.ok(&format!(
+            "run study --project works.toml --informed {informed} --sequential --out day{informed}"
+        ));
+        let share = rig.share_caused(&format!("day{informed}"), "neck");
+        assert!(share > 0.95, "{share} with {informed} informed");
+    }
+}
+
+#[test]
+fn a_link_is_charged_only_with_the_delay_that_it_adds() {
+    let rig = Rig::new();
+    write_roads(&rig);
+    let links = fs::read_to_string(rig.path("files/link.csv")).unwrap();
+    rig.write("files/link.csv", &format!("{links}on,4,5,6000,1800,60,3\nunused,4,2,1000,1800,60,1\n"));
+    rig.write("files/demand.csv", "origin,destination,trips\n1,5,1200\n");
+    rig.import("");
+    let run = |out: &str, shut: &str, more: &str| {
+        let incident = format!("incident=[{{links=['{shut}'],from='07:05',to='07:15',capacity=0}}]");
+        rig.ok(&format!("run roads/scenario.toml --set {incident} --set output.bin=1m {more} --out {out}"));
+    };
+    run("unused", "unused", "--sequential");
+    assert!(rig.share_caused("unused", "neck") > 0.99);
+    run("on", "on", "--sequential");
+    let share = rig.share_caused("on", "on");
+    let [without, with] =
+        ["unused", "on"].map(|out| rig.measured(&format!("of-{out}/classes.csv"), "all,")["delay_hours"]);
+    assert!(
+        (share - (1.0 - without / with)).abs() < 0.15,
+        "{share} of {with} hours, for {without} without it"
+    );
+
+    run("kept", "on", "--set output.aside_ledger=true --workers 2");
+    assert_eq!(
+        (rig.share_caused("kept", "on"), rig.summary("kept").digest),
+        (share, rig.summary("on").digest)
+    );
+}
+
+#[test]
+fn a_generated_citys_links_have_all_of_its_trips_delay() {
+    let rig = Rig::new();
+    rig.write("city.toml", include_str!("../../../../scenarios/small.toml"));
+    rig.ok("run city.toml --set city.intersections=400 --set demand.trips=60000 --set end=08:00 --sequential --out run");
+    rig.ok("measure run --out measures");
+    let (links, all) =
+        (rig.rows("measures/links.csv"), rig.measured("measures/classes.csv", "all,")["delay_hours"]);
+    for from_last in [1, 2] {
+        let sum: f64 = links.iter().map(|row| row[row.len() - from_last].parse::<f64>().unwrap()).sum();
+        assert!(all > 100.0 && (sum - all).abs() < 0.1, "{sum} of {all}");
+    }
+}
+
+#[test]
+fn the_report_counts_those_who_still_wait_at_their_origins() {
+    let rig = Rig::new();
+    write_roads(&rig);
+    rig.write("files/demand.csv", "origin,destination,trips\n3,4,1800\n");
+    rig.import("");
+    rig.ok("run roads/scenario.toml --set end=08:00 --sequential --out run");
+    // Of 600 hours, those of the 67 cars that stand on the link are left out.
+    let hours =
+        rig.page("run")["traffic"]["mornings"][0]["bottlenecks"][0]["delay_ms"].as_f64().unwrap() / 3.6e6;
+    assert!((580.0..600.0).contains(&hours), "{hours}");
+}
+
+#[test]
+fn an_added_link_is_listed_by_its_own_id() {
+    let rig = studied();
+    let ramp = "[[add]]\nid = 'ramp'\nfrom = '5'\nto = '3'\nlanes = 1\nspeed_kph = 30\nlength_m = 7000\n";
+    rig.saving(&format!("{ramp}[[ban]]\nlinks = ['ramp', 'neck']\n"), 2);
+    assert!(rig.json("project/comparison.json").to_string().contains("banned after `ramp`"));
 }
 
 #[test]

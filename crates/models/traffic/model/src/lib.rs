@@ -7,6 +7,7 @@ mod choice;
 mod edition;
 mod guidance;
 mod incident;
+mod ledger;
 mod network;
 mod queues;
 pub mod rules;
@@ -19,6 +20,7 @@ pub use choice::{Sight, Turn, WayLink};
 pub use edition::Edition;
 pub use guidance::{Bulletin, Bulletins, Call, Guidance, Intent, LinkPlace, Spot};
 pub use incident::{Circle, Incident, capacity_at};
+pub use ledger::LedgerEntry;
 pub use network::{Departure, Link, MAX_DEGREE, Network, RoadClass, Signal};
 pub use queues::{
     Traffic, aside_waits_table, choice_tables, delay_tables, incident_waits_table, link_stats_table,

@@ -21,8 +21,10 @@ pub struct Settings {
     pub(crate) delay_tables: Option<usize>,
     /// Where the [`crate::incident_waits_table`] is. It goes with those two, if there are incidents.
     pub(crate) incident_waits_table: Option<usize>,
-    /// Where the waits at origins go: the second of those two, or else the [`crate::aside_waits_table`], which is last.
+    /// Where the waits at origins go: the second of those two, or else the [`crate::aside_waits_table`].
     pub(crate) origin_waits_table: Option<usize>,
+    /// Where the [ledger](crate::LedgerEntry) is. It is the last, so only the whole model can tell.
+    pub(crate) ledger_table: Option<usize>,
     /// How long a full link may hold up a vehicle before that is forced into it.
     pub stuck_ms: u32,
     /// Whether a link that is less than half full returns its places several at a time.
@@ -71,6 +73,7 @@ impl Settings {
             delay_tables,
             incident_waits_table: delay_tables.filter(|_| has_incident_waits).map(|first| first + 2),
             origin_waits_table: delay_tables.map(|first| first + 1).or(aside_waits_table),
+            ledger_table: output.get("aside_ledger").or(false).flag()?.then_some(chosen),
             stuck_ms: queues.get("stuck").or("2m").duration(1000..=10 * DAY_MS)? as u32,
             batch_credits: queues.get("batch_credits").or(true).flag()?,
             edition,

@@ -98,7 +98,7 @@ function showWorst(title, note, key) {
     ["V/C", (row) => row.volume_over_capacity?.toFixed(2) ?? ""],
     ["Hours caused", withChange("delay_hours_caused")],
     ["Hours held", withChange("delay_hours")],
-  ], { visit: (row) => loadMap.visit(row.at), otherwise: "Nobody was delayed" });
+  ], { visit: (row) => loadMap.visit(row.at), otherwise: measures.has_delays ? "Nobody was delayed" : "Not known" });
 }
 
 showHeader(measures.name, hasBase ? `Measures, and their changes from the base${measures.seeds > 1 ? ` · means over ${measures.seeds} seeds, ± what chance allows` : ""}` : "Measures", measures.warnings);

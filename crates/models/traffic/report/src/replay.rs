@@ -1,14 +1,14 @@
-//! Finds the waits at origins of a run that did not record them, by driving it again. No other table shows them.
+//! Finds the rows that a run could have recorded aside, and did not, by driving it again.
 
 use std::sync::atomic::Ordering;
 
-use tidewarp_assign::{BaseNetwork, Loading};
+use tidewarp_assign::{BaseNetwork, DayLoading, Loading};
 use tidewarp_import::{Imported, TripCounts, earlier_rules};
-use tidewarp_model::{LpId, Model, ModelSpec, Scenario, Setting, Time};
+use tidewarp_model::{LpId, Model, ModelSpec, Scenario, Setting, Table, Time};
 use tidewarp_results::{Folder, Summary, hex};
 use tidewarp_rows::{RowDigest, read_words};
 use tidewarp_sequential::{Oracle, Outcome, Sequential};
-use tidewarp_traffic::{City, Traffic, link_stats_table};
+use tidewarp_traffic::{City, Traffic, aside_waits_table, link_stats_table};
 use tidewarp_web::report::{INTERRUPTED, Run};
 
 use crate::origin_waits::OriginWaits;
@@ -43,25 +43,51 @@ pub fn asides(scenario: &Scenario) -> Vec<String> {
     Vec::from_iter((scenario.root().ok().and_then(needs_them) == Some(true)).then(|| RECORDS_WAITS.into()))
 }
 
-/// As far as the run is saved. `None` after Ctrl-C, or if it has no bottlenecks, is too large, or does not come out the same.
-pub fn waits_of(Run { folder, scenario, spec }: &Run, may_take_long: bool) -> Option<OriginWaits> {
-    let saved = Saved::in_folder(folder, spec)?;
-    if !saved.is_quick() || spec.lps > MOST_QUICK_LPS {
-        let fits = u64::from(spec.lps) * BYTES_OF_AN_LP < tidewarp_process::machine_bytes() / 4;
-        if !may_take_long || !fits {
-            return None;
-        }
-        let path = folder.path().display();
-        eprintln!(
-            "{path} did not record its waits at origins, so it is driven again, as by `tidewarp verify`."
-        );
-    }
-    let replay = |rules: Option<String>| {
-        let mut scenario = scenario.clone();
-        scenario.overrides.extend(rules.into_iter().chain([RECORDS_WAITS.into()]));
-        saved.replay_on::<City>(&scenario).or_else(|| saved.replay_on::<Imported>(&scenario))
+pub fn waits_of(run: &Run, may_take_long: bool) -> Option<OriginWaits> {
+    let aside = Aside {
+        name: "waits at origins",
+        setting: RECORDS_WAITS,
+        table: aside_waits_table(),
+        empty: &OriginWaits::default,
+        add: |waits, row| {
+            let &[_, origin, exit, wait_ms] = row else { unreachable!() };
+            waits.add_one(origin as LpId, exit as u32, wait_ms);
+        },
     };
-    [None].into_iter().chain(earlier_rules(scenario).into_iter().map(Some)).find_map(replay)
+    aside.replay(run, may_take_long)
+}
+
+/// A table that changes no event, and how its rows are summed.
+pub struct Aside<'a, Sums> {
+    pub name: &'a str,
+    /// The override that has it written.
+    pub setting: &'a str,
+    pub table: Table,
+    pub empty: &'a dyn Fn() -> Sums,
+    pub add: fn(&mut Sums, &[u64]),
+}
+
+impl<Sums> Aside<'_, Sums> {
+    /// As far as the run is saved. `None` after Ctrl-C, or if it has no `link_stats`, is too large, or does not come out the same.
+    pub fn replay(&self, Run { folder, scenario, spec }: &Run, may_take_long: bool) -> Option<Sums> {
+        let saved = Saved::in_folder(folder, spec)?;
+        if saved.events() > MOST_QUICK_EVENTS || spec.lps > MOST_QUICK_LPS {
+            let fits = u64::from(spec.lps) * BYTES_OF_AN_LP < tidewarp_process::machine_bytes() / 4;
+            if !may_take_long || !fits {
+                return None;
+            }
+            let (path, name) = (folder.path().display(), self.name);
+            eprintln!("{path} did not record its {name}, so it is driven again, as by `tidewarp verify`.");
+        }
+        let replay = |rules: Option<String>| {
+            let mut scenario = scenario.clone();
+            scenario.overrides.extend(rules.into_iter().chain([self.setting.into()]));
+            saved
+                .replay_on::<City, _>(&scenario, self)
+                .or_else(|| saved.replay_on::<Imported, _>(&scenario, self))
+        };
+        [None].into_iter().chain(earlier_rules(scenario).into_iter().map(Some)).find_map(replay)
+    }
 }
 
 /// How far a replay is to go, and what shows that it is the folder's run.
@@ -107,37 +133,36 @@ impl Saved {
         Some(Self { before, proof: Proof::LinkRows { table, digest } })
     }
 
-    fn is_quick(&self) -> bool {
+    fn events(&self) -> u64 {
         match self.proof {
-            Proof::Events { count, .. } => count <= MOST_QUICK_EVENTS,
+            Proof::Events { count, .. } => count,
             // A link's row stands for about ten events.
-            Proof::LinkRows { digest, .. } => digest.rows <= MOST_QUICK_EVENTS / 10,
+            Proof::LinkRows { digest, .. } => 10 * digest.rows,
         }
     }
 
-    fn replay_on<N: BaseNetwork>(&self, scenario: &Scenario) -> Option<OriginWaits> {
-        if Loading::<N>::accepts(scenario) {
-            self.replay_by::<Loading<N>>(scenario)
+    fn replay_on<N: BaseNetwork, Sums>(&self, scenario: &Scenario, aside: &Aside<Sums>) -> Option<Sums> {
+        if DayLoading::<N>::accepts(scenario) {
+            self.replay_by::<DayLoading<N>, _>(scenario, aside)
+        } else if Loading::<N>::accepts(scenario) {
+            self.replay_by::<Loading<N>, _>(scenario, aside)
         } else {
-            self.replay_by::<Traffic<N>>(scenario)
+            self.replay_by::<Traffic<N>, _>(scenario, aside)
         }
     }
 
-    fn replay_by<M: Model>(&self, scenario: &Scenario) -> Option<OriginWaits> {
+    fn replay_by<M: Model, Sums>(&self, scenario: &Scenario, aside: &Aside<Sums>) -> Option<Sums> {
         let model = M::accepts(scenario).then(|| M::from_scenario(scenario))?.ok()?;
-        let (waits_table, width) = (OriginWaits::table_in(&model.spec())?, link_stats_table().width());
-        let (mut run, mut goes_on) = (Oracle::new(&model).ok()?, true);
-        let (mut waits, mut link_rows) = (OriginWaits::default(), RowDigest::default());
+        let position = model.spec().tables.iter().position(|table| *table == aside.table)?;
+        let (mut run, mut goes_on, width) = (Oracle::new(&model).ok()?, true, link_stats_table().width());
+        let (mut sums, mut link_rows) = ((aside.empty)(), RowDigest::default());
         while goes_on && let Some(events) = self.next_step(run.outcome()) {
             if INTERRUPTED.load(Ordering::Relaxed) {
                 return None;
             }
             goes_on = run.advance(events).ok()?;
-            for &[time, origin, exit, wait_ms] in run.rows()[waits_table].as_chunks().0 {
-                if time < self.before {
-                    waits.add_one(origin as LpId, exit as u32, wait_ms);
-                }
-            }
+            let rows = run.rows()[position].chunks(aside.table.width());
+            rows.filter(|row| row[0] < self.before).for_each(|row| (aside.add)(&mut sums, row));
             if let Proof::LinkRows { table, digest } = self.proof {
                 let words = &run.rows()[table];
                 let saved = words.len().min((digest.rows - link_rows.rows) as usize * width);
@@ -149,7 +174,7 @@ impl Saved {
             Proof::Events { digest, .. } => hex(run.outcome().event_digest) == *digest,
             Proof::LinkRows { digest, .. } => link_rows == *digest,
         }
-        .then_some(waits)
+        .then_some(sums)
     }
 
     /// How many events to handle next, if any. A stopped run's digest comes out only after just as many as it had.

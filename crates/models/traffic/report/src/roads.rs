@@ -85,6 +85,11 @@ impl Roads {
         self.labels.as_ref().map_or(1.0, |labels| labels.provenance.expansion())
     }
 
+    /// When the bin that has this moment ends, or would if the run went on.
+    pub fn end_of_bin(&self, time: Time) -> Time {
+        time + self.bin_ms - (time - self.span.start) % self.bin_ms
+    }
+
     pub fn is_imported(&self) -> bool {
         self.labels.is_some()
     }
@@ -118,11 +123,6 @@ impl Roads {
 
     pub fn incidents(&self, link: &Link) -> Vec<Incident> {
         self.network.incidents_on(link)
-    }
-
-    /// The plain link that this one is at `time`, with the lanes, speed and capacity that the rules then give it.
-    pub fn in_force(&self, link: &Link, time: Time) -> Link {
-        self.network.rules_in_use().map_or(*link, |rulebook| rulebook.of(link.id).in_force(link, time))
     }
 
     /// Whether it ends at a light at any time.

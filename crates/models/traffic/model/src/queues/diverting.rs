@@ -263,6 +263,7 @@ impl<'a, N: Network> Intersection<'a, '_, N> {
         }
         if !has_turned {
             self.remind_at(opening, Message::Reopens { approach });
+            self.record_pulling_over(approach, first);
         }
         let (mut queue, mut in_other_lanes) = (self.take_queue(approach.into()), Vec::new());
         queue[0] = first;

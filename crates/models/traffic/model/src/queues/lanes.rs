@@ -140,9 +140,12 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
             here.outflow(approach).volume() * u64::from(wait_ms)
         };
         let mut total_ms = waits_ms(self, main);
-        let split = self.split(main).filter(|split| split.approaches[0] == main);
+        let split = self.ever_split(main).filter(|split| split.approaches[0] == main);
         for &other in split.map_or(&[][..], |split| &split.approaches[1..]) {
-            let (outflow, queue) = (self.outflow(other), self.queue_length(other));
+            let (mut outflow, queue) = (self.outflow(other), self.queue_length(other));
+            if self.model.counts_whole_links() {
+                outflow.max_queue = 0;
+            }
             if outflow.volume() > 0 {
                 total_ms += waits_ms(self, other);
                 self.outflow_mut(main).add_tally(outflow);

@@ -1,6 +1,6 @@
 //! What an intersection remembers. Its cells are an [`Outflow`] for each approach, then a [`Space`] for each
 //! exit, then a [`Head`] for each approach. Free-flowing traffic touches one each of the first two, which on a grid are interleaved.
-//! With a sample or rules, a [`Backlog`] for each approach is next. Then come the cells of each class, those of ruled links, and those of choice at
+//! With a sample or rules, a [`Backlog`] for each approach is next. Then come the cells of each class, those of ruled links, the accounts, and those of choice at
 //! forks. If delays are written, the last is [`Sums`].
 
 use bytemuck::{Pod, Zeroable};

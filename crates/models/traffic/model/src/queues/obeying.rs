@@ -8,7 +8,7 @@ use super::constants::Approach;
 use super::event::Vehicle;
 use super::intersection::Intersection;
 use crate::rules::{ClassId, ClassTotals, Entry, MONEY_PARTS, Rulebook};
-use crate::{Edition, Network};
+use crate::{Edition, LedgerEntry, Network};
 
 /// An intersection has these two cells for each class: for the trips that end there, and the vehicles that it sends on.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -60,6 +60,10 @@ impl<N: Network> Intersection<'_, '_, N> {
             let counted: &mut Counted = cast_mut(self.lp.cell_mut(self.class_cell(class) + 1));
             counted.tolls = counted.tolls.saturating_add(toll);
             counted.bans_broken = counted.bans_broken.saturating_add(is_banned.into());
+        }
+        if penalty_ms > 0 {
+            let ms = Time::from(penalty_ms).min(self.model.settings.end - time) as u32;
+            self.record(LedgerEntry::Penalty { exit, ms });
         }
         let drive_ms = rulebook.of(link).drive_ms(free_flow_ms, time + Time::from(penalty_ms));
         let borrows = penalty_ms > 0 && self.lends(exit, places, penalty_ms, time);

@@ -295,4 +295,15 @@ impl LinkRules<'_> {
             (time, left_ms) = (since, left_ms - covered_ms);
         }
     }
+
+    /// The time that free flow needs for as much of the link as a vehicle drives in a period.
+    pub fn covered_ms(self, period: std::ops::Range<Time>) -> u32 {
+        let (mut time, mut covered_ms) = (period.start, 0.0);
+        while time < period.end {
+            let (speed, until) = self.factor_at(time, |variation| variation.speed);
+            covered_ms += speed.clamp(Variation::LEAST_SPEED, 1.0) * (until.min(period.end) - time) as f64;
+            time = until;
+        }
+        covered_ms.round() as u32
+    }
 }

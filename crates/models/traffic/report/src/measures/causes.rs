@@ -1,123 +1,150 @@
-//! Which link is to blame for the delay on another, as far as one bin's rows tell.
+//! Follows each vehicle's lateness from the exit that held it up to the link at the head of the queue.
 
 use std::collections::HashMap;
 
-use tidewarp_model::{LpId, Time};
-use tidewarp_traffic::{Link, capacity_at};
+use tidewarp_model::Time;
+use tidewarp_traffic::Link;
 
-use crate::roads::Roads;
+/// Smaller shares go to the other causes, or in a gridlock every link would have a share in every delay. A new cause
+/// begins with one headway of a wait that may last hours.
+const LEAST_SHARE: f64 = 1e-5;
+/// A queue that an exit keeps standing is held at least once in a signal's cycle.
+const LONGEST_CYCLE_MS: Time = 120_000;
 
-/// A link holds up those before it if this share of its places is taken.
-const FULL: f64 = 0.7;
-/// A link is its own bottleneck if it passes this share of its capacity, and its queue explains its waits.
-const SATURATED: f64 = 0.9;
-const LONGER_THAN_EXPLAINED: f64 = 1.15;
-const LEAST_WAIT_FOR_A_CLOSURE_MS: u32 = 30_000;
+/// Milliseconds, or shares, by the link that is their cause.
+#[derive(Default)]
+struct Blame(Vec<(u32, f64)>);
 
-/// What a link did in a bin.
-#[derive(Clone, Copy, Default)]
-pub struct Passing {
-    pub volume: u32,
-    pub travel_ms: u32,
-    pub queue: u32,
+impl Blame {
+    fn of(link: u32, amount: f64) -> Self {
+        Self(vec![(link, amount)])
+    }
+
+    fn total(&self) -> f64 {
+        self.0.iter().map(|part| part.1).sum()
+    }
+
+    /// Adds so much, in the proportions of `like`.
+    fn add(&mut self, like: &Self, amount: f64) {
+        let total = like.total();
+        let kept = || like.0.iter().filter(|part| amount > 0.0 && part.1 > LEAST_SHARE * total);
+        let scale = amount / kept().map(|part| part.1).sum::<f64>();
+        for &(link, part) in kept() {
+            match self.0.iter_mut().find(|own| own.0 == link) {
+                Some(own) => own.1 += scale * part,
+                None => self.0.push((link, scale * part)),
+            }
+        }
+    }
 }
 
-pub struct Causes<'a> {
-    roads: &'a Roads,
-    /// By number.
-    links: &'a [Option<Link>],
-    /// Each link's upstream end and number, in order.
-    exits: Vec<(LpId, u32)>,
-    /// For the links that have been looked at in this bin, and in the one before: the cause, and whether that was shut.
-    known: HashMap<u32, (u32, bool)>,
-    before: HashMap<u32, (u32, bool)>,
+/// One of the queues at a link's end, or with no number that of the trips which start on it.
+#[derive(Clone, Copy)]
+pub struct QueueId {
+    pub link: u32,
+    pub number: Option<u32>,
 }
 
-impl<'a> Causes<'a> {
-    pub fn new(roads: &'a Roads, links: &'a [Option<Link>]) -> Self {
-        let mut exits = Vec::from_iter(links.iter().flatten().map(|link| (link.from, link.id)));
-        exits.sort_unstable();
-        Self { roads, links, exits, known: HashMap::new(), before: HashMap::new() }
+/// A queue that is later than it would be if no exit had held it up.
+#[derive(Default)]
+struct Queue {
+    number: Option<u32>,
+    /// The wait that its own link causes.
+    queued_ms: f64,
+    /// The lateness of the last vehicle that left.
+    late: Blame,
+    /// The time for which the first vehicle has been held, before any present hold.
+    held: Blame,
+    hold: Option<Hold>,
+    /// When the last hold ended.
+    freed: Time,
+    /// The mean lateness over about a cycle, and when the last vehicle left.
+    lately: (f64, Time),
+}
+
+struct Hold {
+    since: Time,
+    exit: Link,
+    is_shut: bool,
+    /// As they were at first.
+    causes: Blame,
+}
+
+impl Hold {
+    fn length_ms(&self, now: Time) -> f64 {
+        now.saturating_sub(self.since).max(1) as f64
+    }
+}
+
+/// By link.
+#[derive(Default)]
+pub struct Causes(HashMap<u32, Vec<Queue>>);
+
+impl Causes {
+    /// A queue's first vehicle, which has queued so long, finds the link `exit` full or shut.
+    pub fn hold(&mut self, id: QueueId, (exit, is_shut): (Link, bool), queued_ms: u32, now: Time) {
+        let mut queue = self.take(id, now);
+        queue.queued_ms = (f64::from(queued_ms) - queue.late.total() - queue.held.total()).max(0.0);
+        queue.hold = Some(Hold { since: now, exit, is_shut, causes: self.of_refusal(exit, is_shut, now) });
+        self.0.entry(id.link).or_default().push(queue);
     }
 
-    pub fn leaving(&self, from: LpId) -> impl Iterator<Item = &'a Link> {
-        let later = &self.exits[self.exits.partition_point(|exit| exit.0 < from)..];
-        later
-            .iter()
-            .take_while(move |exit| exit.0 == from)
-            .filter_map(|exit| self.links[exit.1 as usize].as_ref())
-    }
-
-    pub fn begin_bin(&mut self) {
-        self.before = std::mem::take(&mut self.known);
-    }
-
-    /// The link at the head of the queue that this one is part of, in the bin that ends at `end`. In a gridlock that is
-    /// the first on the loop.
-    pub fn root(&mut self, link: &Link, bin: &[Passing], end: Time) -> u32 {
-        let (mut chain, mut here) = (Vec::new(), link);
-        let root = loop {
-            if let Some(&root) = self.known.get(&here.id) {
-                break root;
-            }
-            self.known.insert(here.id, (here.id, false));
-            chain.push(here.id);
-            match self.holder(here, bin, end) {
-                Some((next, false)) => here = next,
-                Some((next, true)) => break (next.id, true),
-                // The queue that a closure has left takes a while to clear.
-                None => {
-                    break self
-                        .before
-                        .get(&here.id)
-                        .copied()
-                        .filter(|cause| cause.1)
-                        .unwrap_or((here.id, false));
-                }
-            }
-        };
-        self.known.extend(chain.into_iter().map(|link| (link, root)));
-        root.0
-    }
-
-    /// The exit that holds a link up, and whether that was shut.
-    fn holder(&self, link: &Link, bin: &[Passing], end: Time) -> Option<(&'a Link, bool)> {
-        let (Passing { volume, travel_ms, queue }, bin_ms) = (bin[link.id as usize], self.roads.bin_ms);
-        let (start, wait_ms) = (end.saturating_sub(bin_ms), travel_ms.saturating_sub(link.empty_ms()));
-        let capacity = self.roads.capacity_in(link, start..end);
-        let explained_ms = LONGER_THAN_EXPLAINED * f64::from(queue + 1) * bin_ms as f64 / capacity;
-        let was_shut = |link: &Link| {
-            let (incidents, from) = (self.roads.incidents(link), start.saturating_sub(wait_ms.into()));
-            incidents
-                .iter()
-                .any(|it| it.from < end && from < it.to && capacity_at(&incidents, it.from).0 == 0.0)
-        };
-        let is_unexplained = f64::from(wait_ms) > explained_ms;
-        if is_unexplained && was_shut(link) {
-            return None;
+    /// Shares out the lateness of a vehicle that leaves. What its own holds do not explain it has from the one before it.
+    pub fn leave(&mut self, id: QueueId, queued_ms: u32, late_ms: u32, now: Time) -> &[(u32, f64)] {
+        let (Queue { late: before, held, freed, lately: (mean_ms, last_left), .. }, late_ms) =
+            (self.take(id, now), f64::from(late_ms));
+        // An exit that lets a queue shrink is not its cause.
+        let held_ms = if late_ms + held.total() < mean_ms { 0.0 } else { held.total() };
+        let weight = ((now - last_left) as f64 / LONGEST_CYCLE_MS as f64).min(1.0);
+        let own_ms = if before.0.is_empty() { late_ms } else { held_ms.min(late_ms) };
+        let mut late = Blame::default();
+        late.add(&held, own_ms);
+        late.add(&before, late_ms - own_ms);
+        if late.0.is_empty() {
+            return &[];
         }
-        let onward = || self.leaving(link.to).filter(|exit| exit.to != link.from);
-        let is_new =
-            self.before.get(&link.id) != Some(&(link.id, false)) && wait_ms >= LEAST_WAIT_FOR_A_CLOSURE_MS;
-        if let Some(shut) = onward().find(|exit| (is_unexplained || is_new) && was_shut(exit)) {
-            return Some((shut, true));
-        }
-        if f64::from(volume) >= SATURATED * capacity && !is_unexplained {
-            return None;
-        }
-        // A place is taken for the drive and the wait, and until the wave has carried it back.
-        let fullness = |exit: &Link| {
-            let Passing { volume, travel_ms, queue } = bin[exit.id as usize];
-            let taken = f64::from(volume) * (f64::from(travel_ms) + f64::from(exit.wave_ms)) / bin_ms as f64;
-            // One that let nobody out, while others waited long, is blocked itself.
-            let is_blocked = volume == 0 && is_unexplained && Time::from(wait_ms) > bin_ms;
-            if is_blocked {
-                FULL
-            } else {
-                taken.max(queue.into()) / f64::from(self.roads.in_force(exit, start.midpoint(end)).places())
-            }
+        let queues = self.0.entry(id.link).or_default();
+        queues.push(Queue {
+            number: id.number,
+            queued_ms: queued_ms.into(),
+            late,
+            freed,
+            lately: (mean_ms + weight * (late_ms - mean_ms), now),
+            ..Queue::default()
+        });
+        &queues[queues.len() - 1].late.0
+    }
+
+    /// Removes a queue, and ends its present hold.
+    fn take(&mut self, id: QueueId, now: Time) -> Queue {
+        let Some(queues) = self.0.get_mut(&id.link) else {
+            return Queue { number: id.number, ..Queue::default() };
         };
-        let full = onward().map(|exit| (exit, fullness(exit))).filter(|&(_, fullness)| fullness >= FULL);
-        full.max_by(|one, other| one.1.total_cmp(&other.1)).map(|(exit, _)| (exit, false))
+        let queue = queues.extract_if(.., |queue| queue.number == id.number).next();
+        if queues.is_empty() {
+            self.0.remove(&id.link);
+        }
+        let mut queue = queue.unwrap_or(Queue { number: id.number, ..Queue::default() });
+        if let Some(hold) = queue.hold.take() {
+            queue.freed = now;
+            queue.held.add(&self.of_refusal(hold.exit, hold.is_shut, now), hold.length_ms(now));
+        }
+        queue
+    }
+
+    /// Why a link takes nobody. While it is held up itself, it is full for the reasons for which those on it wait.
+    fn of_refusal(&self, link: Link, is_shut: bool, now: Time) -> Blame {
+        let is_held = |queue: &&Queue| {
+            !is_shut
+                && (queue.hold.is_some() || now < queue.freed + Time::from(link.wave_ms) + LONGEST_CYCLE_MS)
+        };
+        let queues = || self.0.get(&link.id).into_iter().flatten().filter(is_held);
+        let mut causes = Blame::of(link.id, queues().map(|queue| queue.queued_ms).sum::<f64>().max(1.0));
+        for Queue { late, held, hold, .. } in queues() {
+            causes.add(late, late.total());
+            causes.add(held, held.total());
+            hold.iter().for_each(|hold| causes.add(&hold.causes, hold.length_ms(now)));
+        }
+        causes
     }
 }

@@ -1,6 +1,6 @@
-//! Sums `link_stats` by link, with the delay that each causes as well as that which it holds.
+//! Sums `link_stats` and the ledger by link, with the delay that each causes as well as that which it holds.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use anyhow::Result;
 use serde_json::json;
@@ -8,16 +8,15 @@ use tidewarp_model::Time;
 use tidewarp_traffic::Link;
 
 use super::areas::Areas;
-use super::causes::{Causes, Passing};
+use super::ledger::Ledger;
 use super::sheet::{Figures, Sheet};
 use super::{Case, Measured, Units};
 use crate::interval::Confidence;
-use crate::origin_waits::OriginWaits;
 use crate::roads::{LinkName, Roads};
 
 const HOUR_MS: Time = 3_600_000;
-/// A shorter delay, beyond that at a lone vehicle's red light, is not traced to another link.
-const LEAST_TRACED_MS: u32 = 2000;
+/// The mean over a longer time says too little of the busiest hour.
+const LONGEST_PEAK_MS: Time = 3 * HOUR_MS / 2;
 /// In a larger network only so many links get a row: those with the most delay.
 const MOST_ROWS: usize = 500_000;
 
@@ -26,12 +25,15 @@ const MOST_ROWS: usize = 500_000;
 struct Sums {
     volume: u64,
     travel_ms: u64,
-    /// With the waits for it at origins.
+    /// With all that the ledger adds.
     delay_ms: u64,
     caused_ms: u64,
     /// The vehicles of the last hour, and the most of any.
     lately: u32,
     peak: u32,
+    /// The same in cars, and when that hour ended.
+    cars_lately: f64,
+    peak_cars: f64,
     peak_end: Time,
 }
 
@@ -41,6 +43,7 @@ pub struct LinkSums {
     sums: Vec<Sums>,
     /// The whole bins that are nearest to an hour.
     peak_ms: Time,
+    pub has_ledger: bool,
     /// Those of [`super::Seeds`], if it has any.
     volumes: Option<Vec<Vec<f64>>>,
 }
@@ -58,64 +61,41 @@ impl LinkSums {
             links.resize(links.len().max(link.id as usize + 1), None);
             links[link.id as usize] = Some(link);
         }
-        let (mut causes, mut sums) = (Causes::new(roads, &links), vec![Sums::default(); links.len()]);
-        let mut waits = BTreeMap::<(Time, u32), u64>::new();
-        if let Some(table) = OriginWaits::table_in(&case.run.spec) {
-            case.read(&case.run.spec.tables[table].name, |row| {
-                let &[got_on, origin, exit, wait_ms] = row else { unreachable!() };
-                let link = causes.leaving(origin as u32).find(|link| u64::from(link.exit) == exit);
-                link.into_iter().for_each(|link| *waits.entry((got_on, link.id)).or_default() += wait_ms);
-            })?;
-        }
-
+        let (ledger, mut sums) = (Ledger::of(case, roads, &links)?, vec![Sums::default(); links.len()]);
         let peak_ms = ((HOUR_MS + roads.bin_ms / 2) / roads.bin_ms).max(1) * roads.bin_ms;
-        let (mut bin, mut last_hour) =
-            (vec![Passing::default(); links.len()], VecDeque::<(Time, Vec<[u32; 2]>)>::new());
-        let mut close_bin = |end: Time, rows: &[(u32, Passing)]| {
-            while let Some((_, volumes)) =
-                last_hour.pop_front_if(|(earlier, _)| earlier.saturating_add(peak_ms) <= end)
-            {
-                volumes.into_iter().for_each(|[link, volume]| sums[link as usize].lately -= volume);
-            }
-            last_hour.push_back((end, rows.iter().map(|&(link, passing)| [link, passing.volume]).collect()));
-            rows.iter().for_each(|&(link, passing)| bin[link as usize] = passing);
-            causes.begin_bin();
-            for &(id, Passing { volume, travel_ms, .. }) in rows {
-                let (Some(link), own) = (&links[id as usize], &mut sums[id as usize]) else { continue };
-                let delay_ms = u64::from(volume) * u64::from(travel_ms.saturating_sub(link.free_flow_ms));
-                own.volume += u64::from(volume);
-                own.travel_ms += u64::from(volume) * u64::from(travel_ms);
-                own.delay_ms += delay_ms;
-                own.lately += volume;
-                if own.lately > own.peak {
-                    (own.peak, own.peak_end) = (own.lately, end);
-                }
-                let is_traced = travel_ms >= link.empty_ms().saturating_add(LEAST_TRACED_MS);
-                sums[if is_traced { causes.root(link, &bin, end) } else { id } as usize].caused_ms +=
-                    delay_ms;
-            }
-            while let Some(entry) = waits.first_entry().filter(|entry| entry.key().0 < end) {
-                let ((_, id), wait_ms) = entry.remove_entry();
-                let link = links[id as usize].as_ref().filter(|_| bin[id as usize].volume > 0);
-                sums[id as usize].delay_ms += wait_ms;
-                sums[link.map_or(id, |link| causes.root(link, &bin, end)) as usize].caused_ms += wait_ms;
-            }
-            rows.iter().for_each(|&(link, _)| bin[link as usize] = Passing::default());
+        let cars = |end: Time, [link, volume]: [u32; 2]| {
+            f64::from(volume) + ledger.as_ref().and_then(|it| it.more_cars.get(&(end, link))).unwrap_or(&0.0)
         };
-        let (mut open, mut rows) = (0, Vec::new());
+        let mut last_hour = VecDeque::<(Time, [u32; 2])>::new();
         case.read("link_stats", |row| {
-            let &[end, _, link, volume, travel_ms, queue] = row else { unreachable!() };
-            if end != open {
-                close_bin(std::mem::replace(&mut open, end), &std::mem::take(&mut rows));
+            let &[time, _, id, volume, travel_ms, _] = row else { unreachable!() };
+            let (end, passed) = (roads.end_of_bin(time - 1), [id as u32, volume as u32]);
+            while let Some((earlier, passed @ [link, volume])) =
+                last_hour.pop_front_if(|it| it.0 + peak_ms <= end)
+            {
+                sums[link as usize].lately -= volume;
+                sums[link as usize].cars_lately -= cars(earlier, passed);
             }
-            rows.push((
-                link as u32,
-                Passing { volume: volume as u32, travel_ms: travel_ms as u32, queue: queue as u32 },
-            ));
+            let (Some(link), own) = (&links[id as usize], &mut sums[id as usize]) else { return };
+            last_hour.push_back((end, passed));
+            own.volume += volume;
+            own.travel_ms += volume * travel_ms;
+            own.delay_ms += volume * travel_ms.saturating_sub(link.free_flow_ms.into());
+            own.lately += volume as u32;
+            own.peak = own.peak.max(own.lately);
+            own.cars_lately += cars(end, passed);
+            if own.cars_lately > own.peak_cars {
+                (own.peak_cars, own.peak_end) = (own.cars_lately, end);
+            }
         })?;
-        close_bin(open, &rows);
-        close_bin(Time::MAX, &[]);
-        Ok(Self { links, sums, peak_ms, volumes: case.seeds.as_ref().map(|seeds| seeds.volumes.clone()) })
+        if let Some(Ledger { more_delay_ms, net_caused_ms, .. }) = &ledger {
+            for ((own, more_ms), net_ms) in sums.iter_mut().zip(more_delay_ms).zip(net_caused_ms) {
+                own.delay_ms += more_ms;
+                own.caused_ms = (own.delay_ms as f64 + net_ms).round() as u64;
+            }
+        }
+        let volumes = case.seeds.as_ref().map(|seeds| seeds.volumes.clone());
+        Ok(Self { links, sums, peak_ms, has_ledger: ledger.is_some(), volumes })
     }
 
     /// What is driven on the links that end in a district.
@@ -136,28 +116,37 @@ impl LinkSums {
 impl Measured {
     /// A link that it lacks had no traffic.
     fn link_figures(&self, number: Option<u32>, units: Units) -> Figures {
-        let LinkSums { links, sums, peak_ms, volumes } = &self.links;
+        let LinkSums { links, sums, peak_ms, has_ledger, volumes } = &self.links;
         let link = number.and_then(|number| links.get(number as usize)?.as_ref());
         let (sums, expansion) =
             (link.map_or(Sums::default(), |link| sums[link.id as usize]), self.roads.expansion());
         let hours = |ms: u64| expansion * ms as f64 / HOUR_MS as f64;
         let distance =
             expansion * sums.volume as f64 * units.distance(link.map_or(0.0, |link| link.length_m.into()));
-        let peak = sums.peak_end.saturating_sub(*peak_ms)..sums.peak_end;
+        let span = &self.roads.span;
+        let peak_start = sums.peak_end.saturating_sub(*peak_ms).max(span.start);
+        let peak = peak_start..(peak_start + peak_ms).min(span.end);
         let load = link
             .filter(|_| sums.peak > 0)
-            .map_or(0.0, |link| f64::from(sums.peak) / self.roads.capacity_in(link, peak));
+            .map_or(0.0, |link| sums.peak_cars / self.roads.capacity_in(link, peak));
+        let counted_ms = (span.end - span.start).max(HOUR_MS).min(*peak_ms);
+        let has_peak = counted_ms <= LONGEST_PEAK_MS;
+        let has_cars = *has_ledger || self.roads.rules.classes.iter().all(|class| class.size == 1.0);
+        let known = |is_known: bool, figure: f64| if is_known { figure } else { f64::NAN };
         let of_seed =
             |volumes: &Vec<f64>| number.and_then(|it| volumes.get(it as usize).copied()).unwrap_or(0.0);
         let volumes = volumes
             .as_ref()
             .map_or(vec![expansion * sums.volume as f64], |it| it.iter().map(of_seed).collect());
         let of_run = [
-            ("peak_hour_volume".into(), expansion * f64::from(sums.peak) * HOUR_MS as f64 / *peak_ms as f64),
-            ("volume_over_capacity".into(), load),
+            (
+                "peak_hour_volume".into(),
+                known(has_peak, expansion * f64::from(sums.peak) * HOUR_MS as f64 / counted_ms as f64),
+            ),
+            ("volume_over_capacity".into(), known(has_peak && has_cars, load)),
             (format!("speed_{}", units.names()[1]), distance / hours(sums.travel_ms)),
-            ("delay_hours".into(), hours(sums.delay_ms)),
-            ("delay_hours_caused".into(), hours(sums.caused_ms)),
+            ("delay_hours".into(), known(*has_ledger, hours(sums.delay_ms))),
+            ("delay_hours_caused".into(), known(*has_ledger, hours(sums.caused_ms))),
         ];
         [("volume".into(), volumes)]
             .into_iter()

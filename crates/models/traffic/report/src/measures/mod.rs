@@ -3,6 +3,7 @@
 mod access;
 mod areas;
 mod causes;
+mod ledger;
 mod link_sums;
 mod page;
 mod rates;
@@ -27,6 +28,8 @@ use crate::roads::Roads;
 
 const UNKNOWN_ZONES: &str = "Zones that share a node have no figures, since this network does not say which trips are whose. \
                              Import it again.";
+const NO_LEDGER: &str = "Links have no delays, since the run could not be driven again here with the same events. \
+                         Use a machine with 2 kB of memory for each intersection, or run it with `output.aside_ledger = true`.";
 const UNLIKE_LINKS: &str =
     "Links have no changes, since these are neither two imports nor generated cities of one size and shape.";
 
@@ -145,6 +148,9 @@ pub fn measure(
     let [classes, zones, districts] = travel::sheets(&own, base.as_ref(), &rates, wishes);
     if [&own].into_iter().chain(&base).any(|case| !case.areas.unknown_zones.is_empty()) {
         warnings.push(UNKNOWN_ZONES.into());
+    }
+    if [&own].into_iter().chain(&base).any(|case| !case.links.has_ledger) {
+        warnings.push(NO_LEDGER.into());
     }
     let alike = base.as_ref().filter(|base| own.roads.check_links_match(&base.roads).is_ok());
     warnings.extend((alike.is_some() != base.is_some()).then(|| UNLIKE_LINKS.into()));

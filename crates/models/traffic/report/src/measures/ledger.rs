@@ -1,0 +1,113 @@
+//! Sums a run's ledger by link. A run that kept none is driven again for it.
+
+use std::collections::HashMap;
+
+use anyhow::Result;
+use tidewarp_model::{LpId, Time};
+use tidewarp_traffic::{LedgerEntry, Link};
+
+use super::Case;
+use super::causes::{Causes, QueueId};
+use crate::replay::Aside;
+use crate::roads::Roads;
+
+/// Of simulated vehicles.
+#[derive(Default)]
+pub struct Ledger {
+    /// By link: the delay that `link_stats` does not show.
+    pub more_delay_ms: Vec<u64>,
+    /// By link: the delay that it causes on others, less what they cause on it.
+    pub net_caused_ms: Vec<f64>,
+    /// By the end of a bin and a link: the cars that its vehicles count as, beyond one each.
+    pub more_cars: HashMap<(Time, u32), f64>,
+}
+
+struct Reader<'a> {
+    roads: &'a Roads,
+    links: &'a [Option<Link>],
+    /// Each link's number, in the order of their upstream ends and their places there.
+    exits: &'a [((LpId, u16), u32)],
+    causes: Causes,
+    sums: Ledger,
+}
+
+impl Ledger {
+    /// `None` if the run cannot be driven again here. The links are by number.
+    pub fn of(case: &Case, roads: &Roads, links: &[Option<Link>]) -> Result<Option<Self>> {
+        let mut exits = Vec::from_iter(links.iter().flatten().map(|link| ((link.from, link.exit), link.id)));
+        exits.sort_unstable();
+        let empty = || {
+            let sums = Self {
+                more_delay_ms: vec![0; links.len()],
+                net_caused_ms: vec![0.0; links.len()],
+                ..Self::default()
+            };
+            Reader { roads, links, exits: &exits, causes: Causes::default(), sums }
+        };
+        let aside = Aside {
+            name: "ledger",
+            setting: "output.aside_ledger=true",
+            table: LedgerEntry::table(),
+            empty: &empty,
+            add: |reader, row| _ = reader.add(row),
+        };
+        if !case.run.spec.tables.contains(&aside.table) {
+            return Ok(aside.replay(&case.run, true).map(|reader| reader.sums));
+        }
+        let mut reader = empty();
+        case.read(&aside.table.name, |row| (aside.add)(&mut reader, row))?;
+        Ok(Some(reader.sums))
+    }
+}
+
+impl Reader<'_> {
+    /// `None` for a row that concerns no link, as when a ban keeps a trip from ending.
+    fn add(&mut self, row: &[u64]) -> Option<()> {
+        let (&[now, at], entry) = row.split_first_chunk()?;
+        let (links, exits) = (self.links, self.exits);
+        let link_of = |exit: u16| {
+            links[exits[exits.binary_search_by_key(&(at as LpId, exit), |it| it.0).ok()?].1 as usize]
+        };
+        match LedgerEntry::of_row(entry)? {
+            LedgerEntry::Held { link, queue, exit, is_shut, queued_ms } => {
+                self.causes.hold(
+                    QueueId { link, number: Some(queue) },
+                    (link_of(exit)?, is_shut),
+                    queued_ms,
+                    now,
+                );
+            }
+            LedgerEntry::Left { link, queue, queued_ms, late_ms } => {
+                self.pass_on(QueueId { link, number: Some(queue) }, queued_ms, late_ms, now);
+            }
+            LedgerEntry::HeldAtOrigin { exit, is_shut } => {
+                let link = link_of(exit)?;
+                self.causes.hold(QueueId { link: link.id, number: None }, (link, is_shut), 0, now);
+            }
+            LedgerEntry::LeftOrigin { exit, waited_ms } => {
+                let link = link_of(exit)?.id;
+                self.add_delay(link, waited_ms);
+                self.pass_on(QueueId { link, number: None }, 0, waited_ms, now);
+            }
+            LedgerEntry::Penalty { exit, ms } => self.add_delay(link_of(exit)?.id, ms),
+            LedgerEntry::Unfinished { link, delay_ms } => self.add_delay(link, delay_ms),
+            LedgerEntry::Sized { link, class, after_ms } => {
+                let end = self.roads.end_of_bin(now + Time::from(after_ms));
+                *self.sums.more_cars.entry((end, link)).or_default() +=
+                    self.roads.rules.classes[usize::from(class)].size - 1.0;
+            }
+        }
+        Some(())
+    }
+
+    fn add_delay(&mut self, link: u32, ms: u32) {
+        self.sums.more_delay_ms[link as usize] += u64::from(ms);
+    }
+
+    fn pass_on(&mut self, queue: QueueId, queued_ms: u32, late_ms: u32, now: Time) {
+        for &(cause, ms) in self.causes.leave(queue, queued_ms, late_ms, now) {
+            self.sums.net_caused_ms[queue.link as usize] -= ms;
+            self.sums.net_caused_ms[cause as usize] += ms;
+        }
+    }
+}
