@@ -7,7 +7,7 @@ import shutil
 import time
 
 import pytest
-from conftest import until
+from conftest import submission, until
 
 MACHINES = range(7)
 SEEDS = range(*map(int, os.environ.get("TIDEWARP_HOST_SEEDS", "1,3").split(",")))
@@ -156,3 +156,27 @@ def test_a_run_that_was_deleted_before_a_change_is_neither_adopted_again_nor_sal
     assert list(cluster.states()) == [kept]
     cluster.kill()
     assert f"of run {kept}" in site.run("salvage", "d0", "d1", "d2", "d3", "--out", "rescued").stdout
+
+
+def test_runs_that_are_taken_while_a_host_is_awaited_get_new_ids_and_outlast_its_replacement(site):
+    cluster = site.cluster([0, 1, 2]).start(0, 1, 2)
+    first = cluster.finished(1, copies=3)
+    cluster.kill()
+    cluster = site.cluster([0, 1, 3])
+    cluster.boot(0)
+    cluster.boot(1)
+    cluster.run("run", site.scenario(2), "--out", "out", "--no-report")
+    assert cluster.ask(f"/runs/{first}", "PUT", submission(3))[0] == 503
+    cluster.kill()
+    cluster = site.cluster([0, 1, 4]).start(0, 1, 4)
+    until("both runs", lambda: list(cluster.states().values()) == ["finished"] * 2)
+    assert first in cluster.states()
+
+
+def test_a_host_is_declared_dead_for_a_run_that_was_never_submitted(site):
+    cluster = site.cluster([0, 1, 2]).start(0, 1, 2)
+    cluster.finished(1)
+    cluster.kill()
+    site.run("run", site.scenario(2), "--cluster", f"https://{site.address(0)}", "--out", "out", "--wait", "1s", code=3)
+    cluster.start(0, 1)
+    site.run("resume", "out", "--dead", site.address(2))

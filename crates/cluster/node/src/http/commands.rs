@@ -111,7 +111,7 @@ pub(super) async fn resume(
             return Ok(Some(response));
         }
         let (settings, settings_as_of) = match &patch {
-            Some(patch) => api.settings_with(run, patch).await?,
+            Some(patch) => api.settings_with(run, patch, !dead.is_empty()).await?,
             None => (None, None),
         };
         api.obey(Command::Resume { run, settings, settings_as_of, recompute, dead: dead.clone(), after })
@@ -214,6 +214,7 @@ impl Api {
         &self,
         run: RunId,
         patch: &SettingsPatch,
+        names_the_dead: bool,
     ) -> Result<(Option<Settings>, Option<Stamp>), Failure> {
         let (own, as_of) = match self.entry(run).await {
             Ok(entry) => {
@@ -234,7 +235,8 @@ impl Api {
                 )
             }
             Err(_) if patch.is_whole() => (Settings::default(), None),
-            Err(failure) if failure.is_unsure() => return Err(failure),
+            // The doubt may last until the coordinator has heard who is dead.
+            Err(failure) if failure.is_unsure() && !names_the_dead => return Err(failure),
             Err(_) => return Ok((None, Some(Stamp::MAX))),
         };
         patch.laid_over(&own).map(|it| (Some(it), as_of)).map_err(Failure::bad_input)

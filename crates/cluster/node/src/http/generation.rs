@@ -165,7 +165,8 @@ impl<'a> Inquiry<'a> {
         let (own, mut akin): (Vec<_>, Vec<_>) =
             folders.into_iter().partition(|it| it.1.belongs_to(served, lineup));
         let mut admitted = BTreeSet::from_iter(own.into_iter().map(|(suffix, _)| suffix));
-        akin.retain(|(_, it)| it.is_akin_to(served, lineup));
+        let first_hosts = self.api.context.identity.first_hosts();
+        akin.retain(|(_, it)| it.is_akin_to(served, lineup) || it.was_interim_of(first_hosts));
         if akin.is_empty()
             || (home.is_some() && self.disputed_at.is_some_and(|it| it.elapsed() < DISPUTE_INTERVAL))
         {

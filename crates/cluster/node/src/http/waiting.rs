@@ -8,7 +8,7 @@ use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tidewarp_api::INCOMPLETE_HEADER;
-use tidewarp_checkpoint::Address;
+use tidewarp_checkpoint::{Address, RunId};
 
 use super::{Failure, Shared};
 
@@ -33,16 +33,40 @@ pub(super) async fn hold_back(State(api): Shared, request: Request, next: Next) 
     let is_about_the_machine =
         ["/agent", "/metrics", "/disk/origin", "/disk/ids"].contains(&request.uri().path());
     let Some(awaited) = api.awaited().filter(|_| !is_about_the_machine) else {
+        let named = request.uri().path().strip_prefix("/runs/").and_then(|id| id.parse().ok());
+        if let Some(run) = named.filter(|_| request.method() == Method::PUT)
+            && let Err(failure) = api.check_free_in_the_interim(run).await
+        {
+            return failure.into_response();
+        }
         return next.run(request).await;
     };
     if awaited.is_lasting && request.method() == Method::GET && request.uri().path() == "/runs" {
         return ([(INCOMPLETE_HEADER, awaited.hosts.join(","))], Json([(); 0])).into_response();
     }
-    api.is_pressed.fetch_or(awaited.is_lasting && request.method() == Method::PUT, SeqCst);
+    // A client asks for the lineage only to submit a run.
+    let is_submitting = request.method() == Method::PUT || request.uri().path() == "/lineage";
+    api.is_pressed.fetch_or(awaited.is_lasting && is_submitting, SeqCst);
     awaited.failure().into_response()
 }
 
 impl super::Api {
+    /// An interim generation may come to join any of the disk's other folders, so it takes none of their ids.
+    async fn check_free_in_the_interim(&self, run: RunId) -> Result<(), Failure> {
+        let (home, lineup) = (self.context.home.as_ref(), self.context.identity.lineup);
+        if !home.is_some_and(|home| home.tenant(false).1.is_interim(lineup)) {
+            return Ok(());
+        }
+        let mut folders = self.used_ids().await.map_err(Failure::unsure)?;
+        folders.retain(|(generation, _)| *generation != self.context.generation.id);
+        if folders.iter().any(|(_, ids)| ids.held.contains(&run) || ids.deleted.contains(&run)) {
+            return Err(Failure::unsure(format!(
+                "this disk has had a run {run}, which may be this cluster's. Start all the hosts, or choose another id"
+            )));
+        }
+        Ok(())
+    }
+
     /// `None` if it serves.
     pub(super) fn awaited(&self) -> Option<Awaited> {
         (!self.context.local && self.context.home.is_none()).then(|| self.awaited.borrow().clone())

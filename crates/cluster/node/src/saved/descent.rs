@@ -65,6 +65,12 @@ impl Descent {
         Self::first(lineup).then(lineup, true)
     }
 
+    /// Of any list of hosts. No other generation has the hosts of the one before it.
+    pub(super) fn is_interim(&self) -> bool {
+        let Generation { number, id, cluster } = self.latest;
+        number == 1 && id != cluster && id.shares_hosts_with(cluster)
+    }
+
     pub(super) fn read(names: &[String]) -> Option<Self> {
         let mut earlier = BTreeSet::from_iter(names.iter().filter_map(|name| Generation::parse(name)));
         let parents =

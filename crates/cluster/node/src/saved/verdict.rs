@@ -37,8 +37,20 @@ impl Tenant {
 
     /// The next generation. If it has most of this one's first hosts, this one cannot be going on elsewhere.
     pub(crate) fn heir(&self, lineup: Lineup, first_hosts: &[Address]) -> Descent {
-        let kept = self.hosts.iter().filter(|host| first_hosts.contains(host)).count();
-        self.descent.then(lineup, 2 * kept > self.hosts.len())
+        self.descent.then(lineup, self.is_mostly_among(first_hosts))
+    }
+
+    fn is_mostly_among(&self, first_hosts: &[Address]) -> bool {
+        2 * self.hosts.iter().filter(|host| first_hosts.contains(host)).count() > self.hosts.len()
+    }
+
+    fn is_any_interim(&self) -> bool {
+        !self.has_adopted && self.descent.is_interim()
+    }
+
+    /// Whether it took runs while most of these hosts waited for one that never came.
+    pub(crate) fn was_interim_of(&self, first_hosts: &[Address]) -> bool {
+        self.is_any_interim() && self.is_mostly_among(first_hosts)
     }
 
     /// Whether it is part of that generation, whatever either has deleted.
@@ -133,6 +145,8 @@ impl Verdict {
         // A mistyped list of hosts leaves folders too, but no history.
         let has_runs_at_stake = rivals.iter().any(|it| it.has_history);
         rivals.retain(|it| it.has_history == has_runs_at_stake);
+        let are_all_interim = rivals.iter().all(|it| it.is_any_interim());
+        rivals.retain(|it| are_all_interim || !it.is_any_interim());
         let rivals = without(rivals, Descent::follows);
         let is_sole = |one: &&&Tenant| rivals.iter().all(|it| it.descent.latest.id == one.descent.latest.id);
         let knows_too_little =
