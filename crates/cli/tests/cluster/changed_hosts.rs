@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 use reqwest::Method;
 use tidewarp_api::INCOMPLETE_HEADER;
+use tidewarp_catalog::files;
+use tidewarp_node::RealDisk;
 
 use crate::job::{settings, submission};
 use crate::moved_disks::*;
@@ -86,6 +88,31 @@ fn a_cluster_that_began_with_copies_of_anothers_disks_does_not_take_its_later_de
     eventually("its deletion to be refused", || second.log(2).contains("left untouched").then_some(()));
     finish(&second, OTHER);
     assert_serves_all_parts(&second, RUN);
+}
+
+fn assert_old_disks_are_taken_over_after_a_guest(stopped: usize) {
+    let (before, _) = after_a_missed_deletion();
+    let mut after = before.beside(3).booted();
+    after.boot(3);
+    for machine in 2..4 {
+        let catalog = || Some(files::read(&RealDisk::inside(after.data(machine))).ok()?.catalog);
+        eventually("the disk to name the guest", || catalog().filter(|it| it.guests().count() == 1));
+    }
+    after.kill_together(Vec::from_iter(0..stopped));
+    (0..2).for_each(|machine| move_disk((&before, machine), (&after, machine)));
+    (0..stopped).for_each(|machine| after.boot(machine));
+    assert_eq!([KEPT, RUN].map(|run| status_of(&after, run)), [200, 404]);
+    assert_serves_all_parts(&after, KEPT);
+}
+
+#[test]
+fn hosts_that_have_had_a_guest_but_no_run_still_take_over_the_old_disks() {
+    assert_old_disks_are_taken_over_after_a_guest(4);
+}
+
+#[test]
+fn so_do_they_if_the_guest_and_a_host_stay_up() {
+    assert_old_disks_are_taken_over_after_a_guest(2);
 }
 
 fn assert_a_host_can_be_replaced(cluster: Cluster) {

@@ -97,7 +97,7 @@ fn first_seat(volume: &Arc<dyn Volume>, identity: &Identity) -> io::Result<Optio
     let own = Vec::from_iter(Premises::survey(volume)?.tenants.into_values());
     let hosts = identity.first_hosts().iter().map(|host| (*host == identity.address).then(|| own.clone()));
     Ok(match Verdict::of(identity.lineup, &Vec::from_iter(hosts), &own) {
-        Verdict::Serve(descent) => Some(Seat { descent, admitted: Default::default() }),
+        Verdict::Serve(descent) => Some(Seat::new(descent)),
         _ => None,
     })
 }

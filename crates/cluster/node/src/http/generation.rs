@@ -70,11 +70,11 @@ impl<'a> Inquiry<'a> {
             let is_agreed = matches!(&verdict, Verdict::Serve(it) if self.serves(it));
             match &verdict {
                 Verdict::Serve(descent) => match self.admit(descent, descent.latest.id, &heard).await {
-                    Some(mut admitted) if !is_agreed || !admitted.is_empty() => {
+                    Some(mut seat) if !is_agreed || !seat.admitted.is_empty() => {
                         let is_kept =
                             |it: &String| is_agreed && self.home.is_some_and(|home| home.has_admitted(it));
-                        admitted.extend(api.tenants().into_keys().filter(is_kept));
-                        return Some(Seat { descent: descent.clone(), admitted });
+                        seat.admitted.extend(api.tenants().into_keys().filter(is_kept));
+                        return Some(seat);
                     }
                     None if !is_agreed && self.home.is_some() => return None,
                     _ => {}
@@ -153,24 +153,20 @@ impl<'a> Inquiry<'a> {
     }
 
     /// The folders that are to join this generation, and have not, by its runs `as_of` that one. `None` if that cannot be told yet.
-    async fn admit(
-        &mut self,
-        served: &Descent,
-        as_of: ClusterId,
-        heard: &[Address],
-    ) -> Option<BTreeSet<String>> {
+    async fn admit(&mut self, served: &Descent, as_of: ClusterId, heard: &[Address]) -> Option<Seat> {
         let (lineup, home) = (self.api.context.identity.lineup, self.home.filter(|_| self.serves(served)));
         let mut folders = self.api.tenants();
         folders.retain(|suffix, _| home.is_none_or(|home| !home.has_admitted(suffix)));
         let (own, mut akin): (Vec<_>, Vec<_>) =
             folders.into_iter().partition(|it| it.1.belongs_to(served, lineup));
-        let mut admitted = BTreeSet::from_iter(own.into_iter().map(|(suffix, _)| suffix));
+        let mut seat = Seat::new(served.clone());
+        seat.admitted.extend(own.into_iter().map(|(suffix, _)| suffix));
         let first_hosts = self.api.context.identity.first_hosts();
         akin.retain(|(_, it)| it.is_akin_to(served, lineup) || it.was_interim_of(first_hosts));
         if akin.is_empty()
             || (home.is_some() && self.disputed_at.is_some_and(|it| it.elapsed() < DISPUTE_INTERVAL))
         {
-            return Some(admitted);
+            return Some(seat);
         }
         let is_news = self.disputed_at.replace(Instant::now()).is_none();
         let (theirs, answered) = self.used_ids(heard.to_vec(), &[as_of, served.latest.id]).await;
@@ -179,7 +175,10 @@ impl<'a> Inquiry<'a> {
             let (own, read) = self.used_ids(here, &[folder.descent.latest.id]).await;
             (answered.len() == heard.len() && !read.is_empty()).then_some(())?;
             match folder.dispute(&own, served, &theirs) {
-                None => _ = admitted.insert(suffix),
+                None => {
+                    seat.admitted.insert(suffix);
+                    seat.missed.extend(own.living().filter(|run| theirs.deleted.contains(run)));
+                }
                 Some(run) if is_news => tracing::warn!(
                     "`saved{suffix}` and this cluster differ on whether run {run} was deleted, and may have been running \
                      apart. That folder is left untouched; `tidewarp adopt` takes in its other runs"
@@ -187,7 +186,7 @@ impl<'a> Inquiry<'a> {
                 Some(_) => {}
             }
         }
-        Some(admitted)
+        Some(seat)
     }
 
     /// An offshoot takes no deletion from a disk that comes later, so it first gathers those in reach.
@@ -212,9 +211,9 @@ impl<'a> Inquiry<'a> {
                 )
                 .ok()?;
         }
-        let mut admitted = self.admit(&descent, old, first).await?;
-        admitted.insert(suffix);
-        Some(Seat { admitted, descent })
+        let mut seat = self.admit(&descent, old, first).await?;
+        seat.admitted.insert(suffix);
+        Some(seat)
     }
 
     /// In the folders of these generations, with the machines that have answered.

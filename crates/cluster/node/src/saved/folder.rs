@@ -5,8 +5,11 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewarp_catalog::files;
-use tidewarp_checkpoint::{ClusterId, Lineage, PieceStore, RunId, Tombstones, is_stores_name, run_of};
+use tidewarp_catalog::Item;
+use tidewarp_catalog::files::{self, Stored};
+use tidewarp_checkpoint::{
+    ClusterId, Lineage, PieceStore, RunId, Storage, Tombstones, is_stores_name, run_of,
+};
 use tidewarp_legacy::disk::{Translation, name_parts, translate};
 
 use super::descent::{DELETED_BY, HEIR_OF, deleter};
@@ -154,8 +157,8 @@ impl SavedFolder {
         self.marks(HEIR_OF).find(|&parent| Some(parent) != self.owner)
     }
 
-    fn has_history(&self) -> bool {
-        self.names.iter().any(|name| shows_a_run(name))
+    pub(super) fn has_history(&self) -> bool {
+        self.names.iter().any(|name| shows_a_run(&*self.storage, name))
     }
 
     fn is_unused(&self) -> bool {
@@ -163,7 +166,7 @@ impl SavedFolder {
             && !self
                 .names
                 .iter()
-                .any(|name| shows_a_run(name) || is_stores_name(name) || tells_of_forebear(name))
+                .any(|name| may_show_a_run(name) || is_stores_name(name) || tells_of_forebear(name))
     }
 
     pub(super) fn marks<'a>(&'a self, kind: &'a str) -> impl Iterator<Item = ClusterId> + 'a {
@@ -171,8 +174,19 @@ impl SavedFolder {
     }
 }
 
-pub(super) fn shows_a_run(name: &str) -> bool {
+fn may_show_a_run(name: &str) -> bool {
     files::is_catalogs(name) || name.ends_with(".manifest")
+}
+
+/// A catalog may name guests before there is any run. One that cannot be read is taken to show runs.
+pub(super) fn shows_a_run(storage: &dyn Storage, name: &str) -> bool {
+    let has_only_guests = |Stored { catalog, .. }| {
+        !catalog.is_empty() && catalog.items().all(|item| matches!(item, Item::Guest(_)))
+    };
+    match files::is_catalogs(name) {
+        true => !files::read_where(storage, |it| it == name).is_ok_and(has_only_guests),
+        false => may_show_a_run(name),
+    }
 }
 
 pub(super) fn tells_of_forebear(name: &str) -> bool {

@@ -9,12 +9,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewarp_catalog::{Catalog, Item, files};
-use tidewarp_checkpoint::{Address, ClusterId, FileId, Parcel, PieceStore, RunId, Storage};
+use tidewarp_checkpoint::{Address, ClusterId, FileId, Parcel, PieceStore, RunId, Storage, Tombstone};
 use tidewarp_legacy::disk::part_named;
 use tidewarp_messages::{Provenance, Title};
 
 use super::folder::{ADOPTIONS_OF, HOSTS_OF, RECORD_OF, generation_named, shows_a_run, unused_suffix};
-use super::uniting::unite;
+use super::uniting::{add_segment, unite};
 use super::{
     Descent, ForeignCopy, Generation, Owner, SavedFolder, Seat, Tenant, Volume, half_moved, unadopted,
 };
@@ -58,7 +58,8 @@ impl Home {
         let mut own = Vec::from_iter(folders.iter().filter(|it| seat.admitted.contains(&it.suffix)));
         let shows =
             |test: &dyn Fn(&str) -> bool| own.iter().flat_map(|it| &it.names).any(|it| test(it)).into();
-        let (has_history, has_had_record) = (shows(&shows_a_run), shows(&|it| it == note(RECORD_OF, latest)));
+        let has_history = own.iter().any(|it| it.has_history()).into();
+        let has_had_record = shows(&|it| it == note(RECORD_OF, latest));
         let has_adopted = shows(&|it| it == note(ADOPTIONS_OF, latest));
         for folder in &own {
             half_moved::separate(&*volume, folder)?;
@@ -66,7 +67,7 @@ impl Home {
                 tracing::warn!(%error, "cannot convert the runs in format 0, and will try again at the next start");
             }
         }
-        own.sort_by_key(|it| (it.names.iter().any(|name| shows_a_run(name)), it.names.len()));
+        own.sort_by_cached_key(|it| (it.has_history(), it.names.len()));
         let suffix =
             own.pop().map_or_else(|| unused_suffix(&folders, latest.cluster), |it| it.suffix.clone());
         volume.remove_half_written(&suffix);
@@ -91,6 +92,10 @@ impl Home {
                 tracing::warn!(%error, "cannot unite this cluster's two folders");
             }
         }
+        // Only after the marks, or they would pass for the deletions of the folder's last cluster. If this fails, the
+        // catalog brings them later.
+        let missed = home.seat.missed.iter().map(|&run| Item::Deleted(Tombstone { run, copies: 1 }));
+        add_segment(&home, missed.collect()).ok();
         Ok(home)
     }
 
@@ -259,8 +264,11 @@ fn note(kind: &str, generation: Generation) -> String {
 
 impl Storage for Home {
     fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.has_history.fetch_or(shows_a_run(name), SeqCst);
-        self.marked()?.put(name, bytes)
+        self.marked()?.put(name, bytes)?;
+        if !self.has_history() && shows_a_run(&*self.storage, name) {
+            self.has_history.store(true, SeqCst);
+        }
+        Ok(())
     }
 
     fn put_parcel(&self, name: &str, parcel: &Parcel) -> io::Result<()> {

@@ -18,6 +18,14 @@ pub(crate) struct Seat {
     pub descent: Descent,
     /// The folders that belong to it, besides those that say so themselves.
     pub admitted: BTreeSet<String>,
+    /// The runs in them that it has deleted. They are gone before the agent serves it.
+    pub missed: BTreeSet<RunId>,
+}
+
+impl Seat {
+    pub(crate) fn new(descent: Descent) -> Self {
+        Self { descent, admitted: BTreeSet::new(), missed: BTreeSet::new() }
+    }
 }
 
 pub(crate) struct Premises {

@@ -76,7 +76,7 @@ impl Volume for Frail<DataFolder> {
 }
 
 pub(super) fn seat(cluster: ClusterId) -> Seat {
-    Seat { descent: Descent::first(Lineup(cluster.0)), admitted: BTreeSet::new() }
+    Seat::new(Descent::first(Lineup(cluster.0)))
 }
 
 pub(super) fn home(data: &Path, cluster: ClusterId) -> Home {
@@ -144,7 +144,7 @@ fn folders_that_join_a_generation_lose_no_run_and_no_deletion_wherever_that_is_c
         let sound = frail(data.path(), false, usize::MAX);
         let join = |volume| {
             let admitted = Premises::survey(&sound).unwrap().tenants.into_keys().collect();
-            Home::open(volume, Seat { descent: descent.clone(), admitted }, &["a".into()]).unwrap()
+            Home::open(volume, Seat { admitted, ..Seat::new(descent.clone()) }, &["a".into()]).unwrap()
         };
         assert!(runs_on(&join(frail(data.path(), is_full, changes))).contains(&1));
         let own = join(sound.clone());

@@ -95,7 +95,7 @@ impl UsedIds {
         self.retired.extend(&other.retired);
     }
 
-    pub(super) fn living(&self) -> impl Iterator<Item = RunId> {
+    pub(crate) fn living(&self) -> impl Iterator<Item = RunId> {
         self.held.difference(&self.deleted).copied()
     }
 }
