@@ -749,6 +749,7 @@ capacity that 9 places carry. The numbers that it demands are the same.
 | test | what changed |
 |---|---|
 | `nor_do_they_delete_a_run_that_only_an_unlisted_machine_has_when_they_pass_for_the_parent` | It demanded that the cluster serve a run under an id that it had deleted, which gave that id a second meaning. It now demands that the folder stay the same to the byte, that the run be named as foreign, and that `salvage` give its digest |
+| `nor_do_they_delete_a_run_that_only_an_unlisted_machine_has…`, at its second reading | It was less strict: nothing demanded that the run can be served again. It now does, once the strangers' disks are gone. Beside them the id stays deleted, where `9ef12375` served the run. Its comparison of bytes was also wrong, and failed once: the disk has these hosts' label, so its agent starts on it, drops a power cut's drafts and merges the catalog's segments. That cause is from the code, since nine more runs changed no file. The catalog is now compared by its items, and every other whole file by its bytes |
 | Two tests in `changed_hosts.rs` | They waited for a file `heir-of-ID`. One waits for the generation's file, and one for the refusal of the late deletion. Their demands are the same |
 | The unit tests of `inherit` and of the vote on a parent | They went with that code. `saved/tests.rs`, `saved/verdict_tests.rs` and `test_hosts.py` have their cases |
 | Two tests in `test_operations.py` | Stricter: the first cluster gets no other `--etcd-name` |

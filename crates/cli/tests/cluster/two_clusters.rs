@@ -1,6 +1,8 @@
 //! Two clusters, and the machines, disks and etcd that go from one to the other.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
@@ -8,7 +10,8 @@ use reqwest::{Method, StatusCode};
 use rustix::process::{Resource, getrlimit, prlimit};
 use serde_json::Value;
 use tidewarp_api::CLUSTER_HEADER;
-use tidewarp_checkpoint::{EpochId, Lineage, PieceStore, Tombstone};
+use tidewarp_catalog::Catalog;
+use tidewarp_checkpoint::{EpochId, Lineage, PieceStore, Tombstone, is_segment_name};
 use tidewarp_node::RealDisk;
 
 use crate::job::{Job, command, settings, submission};
@@ -136,19 +139,27 @@ fn nor_do_disks_with_no_label() {
     assert_strangers_wait_to_be_adopted(cluster, "unlabelled", &digest);
 }
 
+/// What a start under the disk's own hosts leaves as it is. It drops a power cut's drafts, and merges the catalog's segments.
+fn whole_files(cluster: &Cluster, machine: usize) -> (BTreeMap<PathBuf, Vec<u8>>, Catalog) {
+    let mut whole = files(&cluster.data(machine).join("saved"));
+    whole.retain(|name, _| name.to_str().is_none_or(|it| !it.ends_with(".draft") && !is_segment_name(it)));
+    (whole, tidewarp_catalog::files::read(&RealDisk::inside(cluster.data(machine))).unwrap().catalog)
+}
+
 #[test]
 fn nor_do_they_delete_a_run_that_only_an_unlisted_machine_has_when_they_pass_for_the_parent() {
     let (cluster, _, digest) = with_two_strangers();
     move_disk((&cluster, 2), (&cluster, 3));
     let mut cluster = cluster.booted();
     assert_eq!(status_of(&cluster, KEPT), 200);
-    let before = files(&cluster.data(3).join("saved"));
+    let before = whole_files(&cluster, 3);
     cluster.boot(3);
     eventually("its runs to be named", || {
         cluster.api.json(0, "/foreign").filter(|it| it.to_string().contains(OTHER))
     });
     finish(&cluster, "00000000000000dd");
-    assert!(files(&cluster.data(3).join("saved")) == before);
+    let after = whole_files(&cluster, 3);
+    assert!(after == before, "{:?} became {:?}", before.0.keys(), after.0.keys());
     let (mut salvage, out) = (cluster.command("salvage"), cluster.path("out"));
     salvage.args((0..4).map(|it| cluster.data(it))).args(["--run", OTHER, "--out"]).arg(&out);
     assert!(salvage.output().unwrap().status.success());
@@ -156,6 +167,19 @@ fn nor_do_they_delete_a_run_that_only_an_unlisted_machine_has_when_they_pass_for
         serde_json::from_slice::<Value>(&fs::read(out.join("summary.json")).unwrap()).unwrap()["digest"],
         digest
     );
+
+    // Without the strangers, the first cluster serves its runs again.
+    switch_off(&mut cluster);
+    (0..2).for_each(|machine| fs::remove_dir_all(cluster.data(machine)).unwrap());
+    move_disk((&cluster, 3), (&cluster, 2));
+    for folder in fs::read_dir(cluster.data(2)).unwrap().map(Result::unwrap) {
+        if folder.file_name().to_string_lossy().starts_with("saved-") {
+            fs::remove_dir_all(folder.path()).unwrap();
+        }
+    }
+    let cluster = cluster.booted();
+    assert_eq!(digest_of(&cluster, OTHER), digest);
+    assert_serves_all_parts(&cluster, OTHER);
 }
 
 #[test]
