@@ -65,3 +65,33 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 | Too few strangers | [crowd-was-too-small-to-fail](bugs/crowd-was-too-small-to-fail.md) |
 | No 25 machines with the usual timeout | [no-crowd-had-the-usual-timeout](bugs/no-crowd-had-the-usual-timeout.md) |
 | Faults that the simulator never drew | [faults-that-were-never-drawn](bugs/faults-that-were-never-drawn.md), [failing-reads-stop-a-run](bugs/failing-reads-stop-a-run.md) |
+## Not yet followed, since `9ef12375`
+
+None has a reproducer. "Seen" means on the real program; the rest are from reading.
+
+**Saved data**
+- Old disks can take back a run's `copies`. A read-only disk counts as a copy, against the wording of the guarantees.
+- A disk's test reads through the page cache. One file that hangs among many stops the scrub, and is met only by chance.
+- Seen: draining a disk that fails all I/O took 107 s.
+- An interim generation cannot see an id that only absent disks have used. A host with an empty disk doubts an old record for only 20 s.
+- A copied study's `cancel` and `--copies` act on the original's runs, and copies of earlier releases' folders are not recognised.
+- A file of the user's with just an agent's name, under `machines/N/saved`, is taken for the agent's. Links are checked only once.
+
+**Commands and folders**
+- Seen: a flipped bit in `final/scenario-files.bin` panics `verify`. `status` advises `resume` for a salvaged folder.
+- Seen: a kill early in `resume --iterations` leaves `study.json` finished while `status` says stopped.
+- A drain's refusal is answered from memory. `timeout`'s second signal ends an agent's drain.
+- `report.html` keeps the old goal after a `resume --gap` that is already met.
+
+**Studies and traffic**
+- Seen: one of 40 fresh converged studies, seed 1036, has a true gap of 6.8%. Only 48 of 60 drawn studies with signals converge.
+- Seen: the control of `study-converges-with-everyone-queued-for-an-arrow` has the right hours, and no verdict.
+- Seen: a sample's estimate of a signal's cost is low, though its interval covers the truth. Trips that only a project connects get no verdict.
+- Seen: Anaheim has four diversions on a day with no project. Drivers who wait at an origin get no news, and a desk holds 1,024 bulletins.
+- `rank` tests regions after every stage, and `compare` only at the end. A fork's clock keeps a truck's debt at an incident's rate.
+- A paid penalty into a short jammed link lends it room. `volume_over_capacity` is one figure for all of a link's lane groups.
+- The report page and a run's `links.fgb` leave out turn penalties, and vehicles that are on a link at the end.
+
+**Imports, all seen**
+- Counts by `station_lane` or `Counter channel` are each set against the whole road. Two stations' lanes on one link are added up.
+- In `am (veh/h),pm (veh/15 min)` the second unit is ignored.
