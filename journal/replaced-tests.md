@@ -732,6 +732,9 @@ A model that made none of them read them at `6798991c`.
 
 ## With the cures of folders, chains and copies
 
+A model that made none of these changes read them. It found `greed.rs` stricter, and the join, the quota and the study's wait looser. The newcomer is now counted
+and the wait capped, as it asked. The second and third no longer cover a folder with checkpoints, and an earlier release's record.
+
 | test | why it changed | what it demands now |
 |---|---|---|
 | `a_join_starts_no_work...` | A fifth machine now rightly gets a spare copy of the scenario | The older form is back, with eight machines, unchanged disks at a join, and a bound on those that a repair troubles. The bound is five, the keepers of the manifest, where it was four |
@@ -739,7 +742,7 @@ A model that made none of them read them at `6798991c`.
 | `ctrl_c_as_a_study_is_resumed...` | Its made-up record named no run that could be going | The same, with such a run in the record |
 | `an_etcd_is_never_filled...` | etcd's bytes in use go up and down by a few pages, so one look could find room | Ten refusals, and then the lack is reported |
 | Growth of memory in `greed.rs` | It could compare two agents' peaks, if the coordinator changed | The same bounds, of every agent |
-| The black-box stories' wait for a study's end | Its 180 s spanned a hundred runs, and ran out on crowded cores | 180 s from one finished run to the next. That is **looser** about the whole time, and the same about a hang |
+| The black-box stories' wait for a study's end | Its 180 s spanned a hundred runs, and ran out on crowded cores | 180 s from one finished run to the next, and 900 s in all. That is **looser** about the whole time, and the same about a hang |
 ## Awaiting a second reader: the figures in force
 
 `a_link_holds_its_places_over_the_mean_size_and_follows_its_lanes` demanded 10 places of a link whose capacity needs 21, which no plain link has. Its link now has a

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from record import commands
 from record.history import now
-from record.run import wait_for
+from record.run import HANG_S, wait_for
 
 from .small_runs import await_a_complete_list
 
@@ -44,7 +44,9 @@ class Study:
 
     def await_end(self):
         """It may have a hundred runs to go, so the limit is on the time from one to the next."""
+        deadline = now() + 5 * HANG_S
         while self.thread.is_alive():
+            assert now() < deadline, "the study goes on and on"
             done = len(self.finished_runs())
             wait_for("a study to go on or end", lambda: len(self.finished_runs()) > done or not self.thread.is_alive())
 
