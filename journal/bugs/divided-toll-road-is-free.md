@@ -10,4 +10,4 @@
 
 **The test.** `a_charge_is_paid_once_by_those_whom_it_is_for`, in `crates/models/traffic/import/tests/import/osm_rules.rs`.
 
-**The cost.** A sharp bend between two one-way toll ways is paid twice. Joining midway from a link that leads elsewhere too is free, and listed.
+**The cost.** A sharp bend between two one-way toll ways was [paid twice](sharp-bend-in-a-toll-road-pays-twice.md). Joining midway from a link that leads elsewhere too is free, and listed.

@@ -67,6 +67,23 @@ fn lanes_are_added_up_and_a_rate_is_for_its_period() {
 }
 
 #[test]
+fn a_remark_or_a_further_column_changes_no_count() {
+    let rig = study();
+    for counts in [
+        "link_id,from,to,Count (average day)\nmain,07:00,08:00,980\n",
+        "link_id,from,to,count (5 day avg)\nmain,07:00,08:00,980\n",
+        "link_id,Count(s)\nmain,980\n",
+        "link_id,count,truck_pct\nmain,980,8\n",
+        "link_id,volume,observed\nmain,980,1\n",
+        "link_id,volume,observed\nmain,980,yes\n",
+    ] {
+        rig.write("study/counts.csv", counts);
+        rig.ok("report study");
+        assert_eq!(rig.page("study")["counts"]["counts"][0]["counted"], 980.0, "{counts}");
+    }
+}
+
+#[test]
 fn all_the_counts_that_cannot_be_placed_are_named_at_once() {
     let rig = study();
     rig.write(
@@ -92,6 +109,8 @@ fn a_count_of_some_unknown_part_is_not_set_against_the_whole() {
         ("A,B,direction,count\n1,2,hin,1\n1,2,her,1\n", "cannot tell which way"),
         ("screenline,link_id,direction,count\nring,main,,\nring,,inbound,1\n", "in this direction"),
         ("link_id,count (veh/15 min)\nmain,1\n", "nothing says when"),
+        ("link_id,period,count (daily average)\nmain,7-8,1\n", "only a part of one"),
+        ("link_id,volume,observed\nmain,980,2024\n", "or the year"),
     ] {
         rig.write("study/counts.csv", counts);
         rig.refuses("report study", says);
@@ -104,7 +123,10 @@ fn a_calibration_heeds_a_weight_of_zero_and_counts_car_pools_as_cars() {
     std::fs::create_dir(rig.path("files")).unwrap();
     rig.write("files/node.csv", "node_id,x_coord,y_coord\n1,0,0\n2,1000,0\n");
     rig.write("files/link.csv", "link_id,from_node_id,to_node_id,directed,length\nmain,1,2,false,1000\n");
-    rig.write("files/demand.csv", "origin,destination,car,hov2,truck\n1,2,500,100,50\n2,1,100,0,0\n");
+    rig.write(
+        "files/demand.csv",
+        "origin,destination,car,hov2,truck,lgv\n1,2,500,100,50,80\n2,1,100,0,0,0\n",
+    );
     rig.import("--period 07:00-08:00");
     rig.assign("", "study");
     rig.write("counts.csv", "A,B,class,weight,weather,count\n1,2,car,1,dry,600\n2,1,car,0,wet,50\n");

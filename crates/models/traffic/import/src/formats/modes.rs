@@ -69,7 +69,11 @@ const RIDERS: [&str; 5] = ["passenger", "passengers", "pass", "pax", "psgr"];
 const QUALIFIERS: &str = "a as of or and only drove alone free pay toll tolled notoll nontoll single shared pool ride hail share \
     occupant occupants occupancy light medium med small large private personal company rental electric goods duty unit \
     multi combination articulated rigid delivery service work business commute commuter commuting leisure other hbw hbo \
-    nhb low mid high income inc vot internal external through";
+    nhb low mid high income inc vot internal external through with ez pass ezpass purposes";
+/// These leave out none of a kind of vehicles.
+const WHOLES: &str = "all any total totals sum subtotal grand of motor motorized motorised vehicle vehicles veh traffic \
+    drive passenger hov carpool sr trip trips purpose purposes mode modes class classes type types user users person \
+    persons group groups segments categories incomes ages period periods day daily weekday 24h 24hr adt aadt";
 
 pub fn words_of(name: &str) -> impl Iterator<Item = &str> + Clone {
     name.split(|c: char| !c.is_alphanumeric())
@@ -82,6 +86,21 @@ fn are_synonyms(one: &str, other: &str) -> bool {
         || is_plural(&one, &other)
         || is_plural(&other, &one)
         || SYNONYMS.iter().any(|line| [&one, &other].iter().all(|name| line.split(' ').any(|it| it == *name)))
+}
+
+fn narrows(word: &str) -> bool {
+    !word.is_empty()
+        && !SYNONYMS.iter().chain(&[WHOLES]).flat_map(|line| line.split(' ')).any(|it| are_synonyms(it, word))
+}
+
+/// Whether `part` says all that narrows `whole`. So `truck` covers `heavy_truck`, and `light_truck` does not.
+pub fn covers(whole: &str, part: &str) -> bool {
+    words_of(whole).filter(|word| narrows(word)).all(|word| words_of(part).any(|own| are_synonyms(own, word)))
+}
+
+/// Whether a word in lower case speaks of vehicles or trips.
+pub fn is_of_traffic(word: &str) -> bool {
+    !narrows(word) || usual_meaning(word).is_some() || QUALIFIERS.split(' ').any(|it| it == word)
 }
 
 fn usual_meaning(name: &str) -> Option<Meaning> {
@@ -184,7 +203,13 @@ impl Modes {
         let words = Vec::from_iter(words_of(&name));
         // A `passenger car` is a car. Beside drivers, a `car passenger` makes no further one.
         let rides = |at: usize| {
-            RIDERS.contains(&words[at]) && words.get(at + 1).is_none_or(|next| usual_meaning(next).is_none())
+            let sorts = ["light", "medium", "small", "large", "duty", "private", "electric"];
+            let next = words[at + 1..].iter().find(|word| !sorts.contains(word));
+            let is_the_cars =
+                words[..at].contains(&"with") || matches!(words[..=at], [.., "ez" | "toll", "pass"]);
+            RIDERS.contains(&words[at])
+                && !is_the_cars
+                && next.is_none_or(|next| usual_meaning(next).is_none())
         };
         if (0..words.len()).any(rides) {
             // A taxi has no row of its own driver.

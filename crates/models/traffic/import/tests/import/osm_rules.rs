@@ -146,6 +146,8 @@ fn a_charge_is_paid_once_by_those_whom_it_is_for() {
         ("toll:conditional=yes @ (16:00-19:00),charge=3 USD", 0.0),
         ("toll:conditional=yes @ (06:00-09:00),charge=3 USD", 6.0),
         ("toll:hgv=yes,charge=3 USD", 0.0),
+        ("toll:hgv=yes,charge=3 EUR/motorcar; 9 EUR/hgv", 6.0),
+        ("toll:forward=yes,charge=3 EUR/motorcar", 3.0),
         ("charge=Rs.50", 100.0),
         ("charge=$.50", 1.0),
     ] {
@@ -170,6 +172,23 @@ fn a_charge_is_paid_once_by_those_whom_it_is_for() {
         ];
         // Each carriageway, and the ramp onto one of them.
         assert_eq!(map(&nodes, &ways, "1,4").import(&[]).tolls("07:00"), [9.0], "{booth}");
+    }
+}
+
+#[test]
+fn neither_a_bend_nor_a_free_ramp_adds_a_charge() {
+    let nodes =
+        [(1, [0.0, 0.0], ""), (2, [500.0, 1500.0], ""), (3, [1000.0, 0.0], ""), (4, [2000.0, 0.0], "")];
+    let toll = "highway=primary,oneway=yes,toll=yes,charge=3 EUR";
+    let ways = [
+        (10, vec![1, 2], toll),
+        (11, vec![2, 3], toll),
+        (12, vec![3, 4], toll),
+        (13, vec![4, 1], "highway=primary,oneway=yes"),
+        (14, vec![1, 3], "highway=primary,oneway=yes,toll=no"),
+    ];
+    for ways in [&ways[..4], &ways[..]] {
+        assert_eq!(map(&nodes, ways, "1,4").import(&[]).tolls("07:00"), [3.0]);
     }
 }
 

@@ -118,6 +118,10 @@ fn a_mode_is_driven_only_if_all_its_words_say_so() {
         ("auto_pass", 5),
         ("Passenger car", 7),
         ("light truck", 7),
+        ("Passenger light vehicle", 7),
+        ("Car with passenger", 7),
+        ("Car EZ Pass", 7),
+        ("Passenger in car", 5),
     ] {
         assert_eq!(beside_drivers(mode).import(&[]).summary.trips, expected, "{mode}");
     }
@@ -152,6 +156,33 @@ fn no_trip_is_counted_twice() {
     ] {
         assert!(with(demand).refusal(&[]).contains(says), "{demand}");
     }
+}
+
+#[test]
+fn no_trip_is_lost_to_a_word_of_its_heading() {
+    for headings in [
+        "light_truck,medium_truck,heavy_truck",
+        "car_work,car_business,car_other",
+        "hov2,hov3,hov4",
+        "car,lgv,taxi",
+        "Cars,Trucks (over 12 m),Vans (> 5.5 m)",
+        "Cars (peak hour),Trucks (hour),Vans",
+        "Car(s),Truck(s),Van(s)",
+        "Cars (Option D),Trucks (scenario C),Vans",
+        "Passenger vehicles,Trucks,Vans",
+        "Passenger veh,Trucks,Vans",
+        "All other vehicles,Truck,Van",
+        "Car - all purposes,LGV,HGV",
+        "Total cars,LGV,HGV",
+    ] {
+        let files = with(&format!("o,d,{headings}\nA,D,50,30,20\n"));
+        assert_eq!(files.import(&["--period", "07:00-08:00"]).summary.trips, 100, "{headings}");
+    }
+    let purposes = |last| with(&format!("o,d,purpose,trips\nA,D,Work,5\nA,D,{last},2\n"));
+    for last in ["All other", "All Saints"] {
+        assert_eq!(purposes(last).import(&[]).summary.trips, 7, "{last}");
+    }
+    assert!(purposes("All purposes").refusal(&[]).contains("their total"));
 }
 
 #[test]

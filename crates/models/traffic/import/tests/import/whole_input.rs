@@ -114,6 +114,17 @@ fn other_words_for_the_same_give_the_same() {
 }
 
 #[test]
+fn a_capacity_is_for_an_hour_only_if_its_unit_allows_that() {
+    let with = |unit| town().edit("link.csv", "capacity", &format!("capacity ({unit})"));
+    for unit in ["veh/weekday", "veh/period"] {
+        assert!(with(unit).refusal(&[]).contains("--capacity-scale"), "{unit}");
+    }
+    for unit in ["veh p/h", "veh/h/d"] {
+        assert!(with(unit).import(&[]).compiled() == town().import(&[]).compiled(), "{unit}");
+    }
+}
+
+#[test]
 fn small_files_cannot_fill_the_memory() {
     // These would take under a gigabyte without the limit.
     let anchors =

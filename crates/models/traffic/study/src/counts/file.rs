@@ -23,6 +23,7 @@ const COUNTS: [&str; 10] = [
     "flow",
     "vol",
 ];
+const FLAGS: [&str; 11] = ["0", "1", "y", "n", "yes", "no", "t", "f", "true", "false", "x"];
 const LINKS: [&str; 2] = ["link_id", "link"];
 const ENDS: [&[&str]; 2] = [
     &["from_node_id", "from_node", "start_node_id", "start_node", "a_node", "a", "i_node", "init_node"],
@@ -82,10 +83,11 @@ pub fn read(
     errors: &mut Errors,
 ) -> Result<(Vec<Row>, Vec<String>), InputError> {
     let mut table = Table::of_bytes(file, text, &COUNTS)?;
+    let names = names_of_counts(file, text)?;
     let ends = ENDS.map(|names| table.column(names));
     let [link, count] = match ends {
-        [Some(_), Some(_)] => [table.column(&LINKS), table.required_columns([&COUNTS])?[0]],
-        _ => table.required_columns([&LINKS, &COUNTS])?,
+        [Some(_), Some(_)] => [table.column(&LINKS), table.required_columns([&names])?[0]],
+        _ => table.required_columns([&LINKS, &names])?,
     };
     let [direction, class] = [table.column(&DIRECTIONS), table.column(&CLASSES)];
     let [from, to] = [BEGINNINGS, ENDINGS].map(|words| {
@@ -117,13 +119,17 @@ pub fn read(
         let id = |column| row.id(column).map(String::from);
         let period = period(row, [from, to], span)?;
         let times = period.as_ref().zip(rate);
+        if times.is_some_and(|(period, hours)| hours >= 24.0 && period.end.abs_diff(period.start) < DAY) {
+            let problem = "the count is for whole days by its heading, and for only a part of one by its period";
+            return Err(row.error(problem, "give the period's own count, with no unit in the heading"));
+        }
         let times = times.map(|(period, hours)| period.end.abs_diff(period.start) as f64 / HOUR_MS / hours);
         let is_bound = |&at: &usize| {
             row.text(Some(at)).is_some_and(|text| BOUNDS.contains(&text.to_lowercase().as_str()))
         };
         let direction = direction.or(others.iter().copied().find(is_bound));
-bounds.extend(direction);
-rows.push(Row {
+        bounds.extend(direction);
+        rows.push(Row {
             place: row.place(),
             link_id: id(link),
             ends: ends.map(id),
@@ -156,6 +162,30 @@ rows.push(Row {
     }
     other_columns::check(&table, &others, &rows)?;
     Ok((with_lanes_added(rows, &mut unused), unused))
+}
+
+/// Beside a volume, `observed` may say whether or when that was counted.
+fn names_of_counts(file: &Path, text: &[u8]) -> Result<Vec<&'static str>, InputError> {
+    let mut table = Table::of_bytes(file, text, &COUNTS)?;
+    let others = Vec::from_iter(COUNTS.into_iter().filter(|&name| name != "observed"));
+    let (first, second, mut cells) = (table.column(&COUNTS), table.column(&others), Vec::new());
+    if second.is_some() && first != second {
+        // Faulty rows are reported when the counts are read.
+        _ = table.each_row(|row| {
+            cells.extend(row.id(first).map(str::to_lowercase));
+            Ok(())
+        });
+    }
+    let all_are = |test: fn(&str) -> bool| !cells.is_empty() && cells.iter().all(|cell| test(cell));
+    if all_are(|cell| cell.parse::<u16>().is_ok_and(|year| (1980..=2060).contains(&year))) {
+        let problem = format!(
+            "cannot tell whether `observed` holds the counts, or the year of `{}`",
+            table.heading(second)
+        );
+        return Err(table.heading_place().error(problem, "head it count or year"));
+    }
+    let holds_no_counts = all_are(|cell| FLAGS.contains(&cell) || other_columns::is_a_date(cell));
+    Ok(if holds_no_counts { others } else { COUNTS.to_vec() })
 }
 
 /// Rows that differ only in their lane make one count, unless a lane has none. One for all lanes stays as it is.

@@ -213,6 +213,16 @@ impl Counts {
     }
 }
 
+/// It drives as a car does, but a count of cars leaves it out.
+fn is_told_from_cars(class: &Class) -> bool {
+    let names = ["lgv", "lcv", "van", "goods", "commercial", "delivery", "motorcycle", "motorbike"];
+    let name = class.name.to_lowercase();
+    let has = |names: &[&str]| {
+        name.split(|c: char| !c.is_alphabetic()).any(|word| names.contains(&word.trim_end_matches('s')))
+    };
+    class.kind == VehicleKind::Car && has(&names) && !has(&["car", "auto"])
+}
+
 /// All classes of that kind which the file has not `counted` apart, or else the class of that name.
 fn classes_of(row: &Row, counted: &BTreeSet<String>, roads: &Roads) -> Result<Classes, InputError> {
     let Some(name) = &row.class else { return Ok(Classes::ALL) };
@@ -224,7 +234,9 @@ fn classes_of(row: &Row, counted: &BTreeSet<String>, roads: &Roads) -> Result<Cl
     };
     let is_meant = |class: &Class| {
         class.name.eq_ignore_ascii_case(name)
-            || (Some(class.kind) == kind && !counted.contains(&class.name.to_lowercase()))
+            || (Some(class.kind) == kind
+                && !is_told_from_cars(class)
+                && !counted.contains(&class.name.to_lowercase()))
     };
     Some(roads.rules.classes_where(is_meant)).filter(|&it| it != Classes::NONE).ok_or_else(|| {
         let names = Vec::from_iter(roads.rules.classes.iter().map(|class| class.name.as_str()));

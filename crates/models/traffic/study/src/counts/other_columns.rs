@@ -12,10 +12,13 @@ const WORDS_OF_TIME: &str = "hr hh hhmm tod bin slot peak t t0";
 /// Beside one of these, `from` says where a link begins.
 const PLACES: &str = "node id name street road x y lon lat";
 /// Rows that these tell apart count the same traffic again.
-const OCCASIONS: &str = "date day weekday week month year season survey source station site counter";
+const OCCASIONS: &str = "date day dow weekday week month year season survey source station site counter";
 /// These say nothing of which vehicles were counted.
 const REMARKS: &str = "id no number index row record count unnamed 0 name note notes comment comments description speed \
     mean avg occupancy quality status lanes volume flow model modelled modeled capacity length";
+/// Small numbers under these are no hours.
+const ATTRIBUTES: &str = "type class zone district route ward region location area county borough sector corridor cordon \
+    group category code pct percent percentage share ratio factor geh cap limit width truck trucks hgv heavy bus buses";
 
 fn has_word(heading: &str, words: &str) -> bool {
     heading.split('_').any(|word| words.split(' ').any(|it| it == word))
@@ -35,9 +38,8 @@ pub fn check(table: &Table, columns: &[usize], rows: &[Row]) -> Result<(), Input
     // A count whose period was passed over would be set against the whole run.
     let says_when = |&other: &usize| {
         let is_known = heading(other).is_empty()
-            || [OCCASIONS, REMARKS, PLACES, "type class zone district"]
-                .iter()
-                .any(|words| has_word(heading(other), words));
+            || table.label(columns[other]).contains('%')
+            || [OCCASIONS, REMARKS, PLACES, ATTRIBUTES].iter().any(|words| has_word(heading(other), words));
         names_time(heading(other))
             || rows.iter().any(|row| is_time_of_day(&row.others[other]))
             || numbers_a_series(rows, other)
@@ -84,7 +86,7 @@ fn may_be_hours(rows: &[Row], other: usize) -> bool {
         && !numbers().zip(1..).all(|(number, place)| number == Some(place))
 }
 
-fn is_a_date(cell: &str) -> bool {
+pub fn is_a_date(cell: &str) -> bool {
     let parts = Vec::from_iter(cell.split(['-', '/', '.']));
     parts.len() == 3
         && parts.iter().all(|part| part.parse::<u16>().is_ok())

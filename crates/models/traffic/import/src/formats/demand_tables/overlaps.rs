@@ -3,15 +3,18 @@
 
 use std::collections::BTreeSet;
 
-use crate::formats::modes::{Meaning, Modes, words_of};
+use crate::formats::modes::{Meaning, Modes, covers, is_of_traffic, words_of};
 use crate::formats::table::is_total;
 use crate::notes::{Notes, file_name};
 use crate::od_table::{Agreement, OdTable};
 use crate::problem::{Located, Place, Result};
 
-/// Such as `Total auto` or `All motor vehicles`.
+/// Such as `Total auto` or `All motor vehicles`, but neither `All other` nor `All Saints`.
 pub fn names_a_sum(name: &str) -> bool {
-    words_of(name).any(|word| is_total(word) || word.eq_ignore_ascii_case("all"))
+    let name = name.to_lowercase();
+    words_of(&name).any(|word| word != "all" && is_total(word))
+        || (words_of(&name).any(|word| word == "all")
+            && words_of(&name).all(|word| word != "other" && is_of_traffic(word)))
 }
 
 /// Whether the vehicles of `part` may be among those of `whole`. A class whose name means nothing is of cars.
@@ -54,10 +57,22 @@ pub fn drop_subtotals(trips: &mut OdTable, modes: &Modes, at: &Place, notes: &mu
         let mut is_in_doubt = false;
         // A sum may leave out those who do not drive, or taxis and vans.
         for left_out in [None, Some(Meaning::NoTraffic), Some(Meaning::SomeCars)] {
-            let parts = totals.iter().filter(|(other, name, _)| {
-                let own = meaning_of(*other, name);
-                *other != Some(class) && may_include(meaning, own) && (own.is_none() || own != left_out)
+            let parts = totals.iter().filter(|(other, part, _)| {
+                let own = meaning_of(*other, part);
+                *other != Some(class)
+                    && (is_called_so || covers(&name, part))
+                    && may_include(meaning, own)
+                    && (own.is_none() || own != left_out)
             });
+            // Cars are never just vans and taxis, and are just car pools only if they are called a sum.
+            let is_beside_cars = |own| {
+                own == Some(Meaning::SomeCars) || (!is_called_so && matches!(own, Some(Meaning::Pools(_))))
+            };
+            if meaning == Some(Meaning::Cars)
+                && parts.clone().all(|part| is_beside_cars(meaning_of(part.0, &part.1)))
+            {
+                continue;
+            }
             let (parts, sums): (Vec<_>, Vec<f64>) = parts.map(|part| (part.0, part.2)).unzip();
             let driven = parts.iter().flatten().count();
             let adds_up =

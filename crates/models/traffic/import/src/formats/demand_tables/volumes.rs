@@ -2,7 +2,7 @@
 
 use super::DemandFile;
 use super::overlaps::may_include;
-use crate::formats::modes::Meaning;
+use crate::formats::modes::{Meaning, covers};
 use crate::formats::table::{Column, Table, parse_span};
 use crate::problem::Result;
 
@@ -52,14 +52,16 @@ pub fn find(table: &mut Table, file: &DemandFile, has_departures: bool) -> Resul
     );
     // Beside `car_am` and `car_pm`, a column of cars with no period is for the whole day.
     let meaning = |volume: &Volume| volume.mode.as_ref().and_then(|mode| file.modes.meaning(mode));
-    let timed = Vec::from_iter(
-        named.iter().filter(|it| it.period.is_some()).map(|it| meaning(it).unwrap_or(Meaning::Cars)),
-    );
+    let name = |volume: &Volume| volume.mode.clone().unwrap_or_default();
+    let timed = named.iter().filter(|it| it.period.is_some());
+    let timed = Vec::from_iter(timed.map(|it| (meaning(it).unwrap_or(Meaning::Cars), name(it))));
     named.retain(|it| {
         it.period.is_some()
             || !meaning(it).is_some_and(|own| {
-                timed.iter().any(|&part| [part, Meaning::MotorTraffic].contains(&own))
-                    || (says_total(it, table) && timed.iter().any(|&part| may_include(Some(own), Some(part))))
+                timed.iter().any(|(part, parts_name)| {
+                    ([*part, Meaning::MotorTraffic].contains(&own) && covers(&name(it), parts_name))
+                        || (says_total(it, table) && may_include(Some(own), Some(*part)))
+                })
             })
     });
     let seems_to_count =
@@ -111,6 +113,12 @@ fn by_its_heading(table: &Table, at: usize, file: &DemandFile, has_periods: bool
     let (mut period, mut mode): (Vec<_>, Vec<_>) = words.partition(|word| is_period(word, file));
     if period.is_empty() && has_periods {
         period.extend(mode.extract_if(.., |word| *word == "ev"));
+    }
+    // Without its last word, `passenger vehicles` would be riders.
+    if table.heading(Some(at)).split_once("passenger_").is_some_and(|(_, rest)| {
+        rest.split('_').any(|word| word.starts_with("veh") && VOLUMES.contains(&word))
+    }) {
+        mode.push("vehicles");
     }
     let is_measure =
         mode.iter().any(|word| MEASURES.split(' ').any(|it| it == *word)) || table.is_a_measure(at);

@@ -18,6 +18,8 @@ pub struct Charges {
     sides: [Vec<Charge>; 2],
     /// It has a toll for someone, and does not say how much.
     pub lack_a_price: bool,
+    /// It is tagged `toll=no`.
+    are_denied: bool,
 }
 
 type Charge = (Hours, Classes, Price);
@@ -26,6 +28,15 @@ type Charge = (Hours, Classes, Price);
 enum Price {
     Once(f64),
     AMetre(f64),
+}
+
+/// What says whom a price is for.
+enum Scope {
+    /// Such as `charge:hgv`.
+    Key,
+    /// Such as `9 EUR/hgv`.
+    Unit,
+    Nothing,
 }
 
 impl Charges {
@@ -38,8 +49,12 @@ impl Charges {
             let cars = [Class::named("car")];
             let classes = if drivers.rules.classes.is_empty() { &cars[..] } else { &drivers.rules.classes };
             // Where tags say who pays, or when or in which direction, nobody else does.
-            let is_for_some =
-                tags.iter().any(|(key, value)| key.starts_with("toll:") && value.starts_with("yes"));
+            let limits =
+                || tags.iter().filter(|(key, value)| key.starts_with("toll:") && value.starts_with("yes"));
+            let is_for_some = limits().next().is_some();
+            let says_when_or_where = limits()
+                .any(|(key, _)| key.split(':').any(|part| part == "conditional" || SIDES.contains(&part)));
+            charges.are_denied |= !is_for_some && tags.get("toll") == Some(&"no");
             let faced = SIDES
                 .iter()
                 .position(|side| tags.contains_key("barrier") && tags.get("direction") == Some(side));
@@ -48,7 +63,8 @@ impl Charges {
                     let modes = modes_of(class, tags);
                     match (most_specific("toll", &modes, side, tags), price(&modes, side, tags)) {
                         (Some("no"), _) => {}
-                        (None, Some((_, false))) if is_for_some => {}
+                        (None, Some((_, Scope::Nothing))) if is_for_some => {}
+                        (None, Some((_, Scope::Unit))) if says_when_or_where => {}
                         (_, Some((price, _))) => {
                             charges.sides[side].push((*hours, Classes::from_iter([id]), price))
                         }
@@ -71,8 +87,8 @@ fn most_specific<'a>(key: &str, modes: &[&str], side: usize, tags: &Tags<'a>) ->
     })
 }
 
-/// From a list such as `2.50 EUR/motorcar; 0.20 EUR/hgv/km`. Says too whether a key of its own gives it.
-fn price(modes: &[&str], side: usize, tags: &Tags) -> Option<(Price, bool)> {
+/// From a list such as `2.50 EUR/motorcar; 0.20 EUR/hgv/km`.
+fn price(modes: &[&str], side: usize, tags: &Tags) -> Option<(Price, Scope)> {
     let read = |entry: &str| {
         let mut parts = entry.split('/').map(str::trim);
         let text = parts.next()?;
@@ -91,8 +107,9 @@ fn price(modes: &[&str], side: usize, tags: &Tags) -> Option<(Price, bool)> {
         })
     };
     let list = most_specific("charge", modes, side, tags)?;
-    let (_, price) = list.split(';').filter_map(read).min_by_key(|&(rank, _)| rank)?;
-    Some((price, tags.get("charge") != Some(&list)))
+    let (rank, price) = list.split(';').filter_map(read).min_by_key(|&(rank, _)| rank)?;
+    let scope = if rank < modes.len() { Scope::Unit } else { Scope::Nothing };
+    Some((price, if tags.get("charge") == Some(&list) { scope } else { Scope::Key }))
 }
 
 impl Stretch<'_> {
@@ -100,10 +117,12 @@ impl Stretch<'_> {
         &self.way.road.charges.sides[self.side]
     }
 
-    /// Whether it leads back where the other came from, as the opposite carriageway does.
-    fn turns_back_from(&self, before: &Self) -> bool {
+    /// Whether it leads back where the other came from, as the opposite carriageway does. Where no other road
+    /// comes in, a turn of up to 160 degrees is only a bend.
+    fn turns_back_from(&self, before: &Self, is_a_junction: bool) -> bool {
         let ([x, y], [east, north]) = (before.heading_into(before.shape.len() - 1), self.heading_into(1));
-        let is_sharp = x * east + y * north < -0.5 * libm::hypot(x, y) * libm::hypot(east, north);
+        let cosine = if is_a_junction { -0.5 } else { -0.94 };
+        let is_sharp = x * east + y * north < cosine * libm::hypot(x, y) * libm::hypot(east, north);
         self.ends()[1] == before.ends()[0] || (self.is_one_way() && before.is_one_way() && is_sharp)
     }
 }
@@ -118,8 +137,11 @@ pub fn add(links: &[(u32, Stretch)], extract: &Extract, roads: &mut Roads, notes
     let is_once = |charge: &&Charge| matches!(charge.2, Price::Once(_));
     let continues = |stretch: &Stretch| {
         let mut before = entering.get(&stretch.nodes[0]).into_iter().flatten();
+        let is_a_junction = before.clone().count() > 1;
         stretch.charges().iter().any(|it| is_once(&it))
-            && before.any(|before| before.charges() == stretch.charges() && !stretch.turns_back_from(before))
+            && before.any(|before| {
+                before.charges() == stretch.charges() && !stretch.turns_back_from(before, is_a_junction)
+            })
     };
     let mut free_entries = 0;
     for (link, stretch) in links {
@@ -136,7 +158,9 @@ pub fn add(links: &[(u32, Stretch)], extract: &Extract, roads: &mut Roads, notes
                     .flatten(),
             );
             if let Some(road) = exits.iter().find(|exit| continues(exit)).filter(|_| due.is_empty()) {
-                if exits.iter().all(|exit| exit.charges() == road.charges() && continues(exit)) {
+                if !stretch.way.road.charges.are_denied
+                    && exits.iter().all(|exit| exit.charges() == road.charges() && continues(exit))
+                {
                     due.extend(road.charges().iter().filter(is_once));
                 } else {
                     free_entries += 1;
@@ -156,7 +180,7 @@ pub fn add(links: &[(u32, Stretch)], extract: &Extract, roads: &mut Roads, notes
     }
     if free_entries > 0 {
         notes.unused(format!(
-            "the charge for joining a toll road midway, from links that lead elsewhere too: {free_entries}"
+            "the charge for joining a toll road midway, from links that lead elsewhere too or have toll=no: {free_entries}"
         ));
     }
 }

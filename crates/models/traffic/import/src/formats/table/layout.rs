@@ -5,7 +5,7 @@ use std::io::{Chain, Cursor, Read};
 
 use csv::{Reader, ReaderBuilder, StringRecord};
 
-use super::stated_units::StatedUnit;
+use super::stated_units::{StatedUnit, is_a_plural};
 use crate::formats::input::{Input, Source};
 use crate::problem::{Located, Place, Result};
 
@@ -34,7 +34,8 @@ impl Heading {
         let lower = label.trim().to_lowercase();
         let (name, unit) = lower.split_once(['(', '[']).unwrap_or((&lower, ""));
         let words = name.split(|c: char| !c.is_alphanumeric() && c != '+').filter(|word| !word.is_empty());
-        let unit = StatedUnit::new(&unit[..unit.floor_char_boundary(LONGEST_UNIT)]);
+        let unit =
+            StatedUnit::new(&unit[..unit.floor_char_boundary(LONGEST_UNIT)]).filter(|_| !is_a_plural(&lower));
         Self {
             label: label.trim().into(),
             name: Vec::from_iter(words).join("_"),

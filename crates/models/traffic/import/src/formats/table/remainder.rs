@@ -68,9 +68,7 @@ impl Table {
     pub(super) fn account_for_the_rest(&self) -> Result<()> {
         self.remainder().into_iter().for_each(|line| self.remainders.add(line));
         let mut errors = Errors::default();
-        for (label, unit, _) in
-            self.unheeded().filter(|(.., terms)| terms.iter().any(|&it| it != Term::Unknown))
-        {
+        for (label, unit, _) in self.unheeded().filter(|(.., terms)| terms.iter().any(|it| it.is_known())) {
             let problem = format!("the column `{label}` cannot be read in `{unit}`");
             errors.push(self.heading_place().error(problem, "convert its figures, and take that unit out"));
         }

@@ -7,6 +7,7 @@ use std::cell::Cell;
 use clap::ValueEnum;
 
 use super::{Column, Table};
+use crate::formats::modes::{Modes, words_of};
 use crate::options::CapacityPer;
 use crate::problem::{Located, Result};
 use crate::units::{LengthUnit, SpeedUnit};
@@ -15,6 +16,8 @@ const DAY_S: f64 = 86_400.0;
 /// These words change no figure.
 const PLAIN: &str = "in of x # no number count total veh vehs vehicle vehicles trip trips pcu pcus pce pc car cars lanes \
                      dir direction deg degree degrees ° od";
+/// What follows one of these is a name, as in `option D`.
+const LABELS: &str = "option scenario case alt alternative variant plan type class zone route site";
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Price {
@@ -37,6 +40,7 @@ pub enum Term {
     PerSeconds(f64),
     PerLength,
     Per(CapacityPer),
+    PerUnknown,
     Unknown,
 }
 
@@ -45,23 +49,16 @@ impl Term {
     pub fn all_in(unit: &str) -> Vec<Self> {
         let unit = format!(" {unit}").replace(" per ", "/").replace(" an ", "/").replace(" a ", "/");
         let unit = unit.replace("o/d", "od").replace("o-d", "od").replace("-min", " min").replace("-h", " h");
+        let unit = unit.replace(" p/h", "/h");
         let mut terms = Vec::new();
         for (place, part) in unit.split('/').enumerate() {
+            // After a time, as in `veh/h/d`, it is the direction.
+            if part.trim() == "d" && terms.iter().any(|term| matches!(term, Self::PerSeconds(_))) {
+                continue;
+            }
             let words = part.split(|c: char| c.is_whitespace() || "'’()[]_;".contains(c));
             let words = words.map(|word| word.trim_matches([',', '.'])).filter(|word| !word.is_empty());
-            let mut words = words.peekable();
-            while let Some(word) = words.next() {
-                let (count, name) = word.split_at(word.find(char::is_alphabetic).unwrap_or(word.len()));
-                let count = count
-                    .parse::<f64>()
-                    .ok()
-                    .filter(|&count| count > 0.0 && word != "1000s" && word != "100s");
-                let is_its_name = |next: &&str| count.is_some() && name.is_empty() && seconds(next).is_some();
-                match count.zip(seconds(words.next_if(is_its_name).unwrap_or(name))) {
-                    Some((count, each)) => terms.push(Self::PerSeconds(count * each)),
-                    None => terms.extend(Self::of_word(word, place > 0)),
-                }
-            }
+            terms.extend(Self::of_words(&Vec::from_iter(words), place > 0));
         }
         if let [Self::Length(length), Self::PerSeconds(seconds)] = terms[..] {
             let is_it = |unit: &&SpeedUnit| unit.metres_a_second() == length.metres() / seconds;
@@ -70,11 +67,46 @@ impl Term {
         terms
     }
 
+    /// Among unknown words, as in `average day` or `over 12 m`, a unit's name may be part of a remark.
+    fn of_words(words: &[&str], divides: bool) -> Vec<Self> {
+        let (mut terms, mut occasions, mut before) = (Vec::new(), Vec::new(), "");
+        let mut rest = words.iter().copied().peekable();
+        while let Some(word) = rest.next() {
+            let (count, name) = word.split_at(word.find(char::is_alphabetic).unwrap_or(word.len()));
+            let count =
+                count.parse::<f64>().ok().filter(|&count| count > 0.0 && word != "1000s" && word != "100s");
+            let is_its_name = |next: &&str| count.is_some() && name.is_empty() && seconds(next).is_some();
+            let name = rest.next_if(is_its_name).unwrap_or(name);
+            let own = match count.zip(seconds(name)) {
+                Some((count, each)) => vec![Self::PerSeconds(count * each)],
+                None => Self::of_word(word, divides),
+            };
+            let is_a_size = matches!(own[..], [Self::Length(_)])
+                && terms.last() == Some(&Self::Unknown)
+                && before.ends_with(|c: char| c.is_ascii_digit() || c == '+');
+            let is_a_name = word.len() == 1 && LABELS.split(' ').any(|label| label == before);
+            if !divides && matches!((count, name), (_, "day") | (Some(_), "days") | (None, "hour" | "hr")) {
+                occasions.push(terms.len());
+            }
+            terms.extend(if is_a_size || is_a_name { vec![Self::Unknown] } else { own });
+            before = word;
+        }
+        if terms.contains(&Self::Unknown) {
+            occasions.into_iter().for_each(|at| terms[at] = Self::Unknown);
+        }
+        if divides && words.len() == 1 && terms == [Self::Unknown] { vec![Self::PerUnknown] } else { terms }
+    }
+
+    pub fn is_known(self) -> bool {
+        !matches!(self, Self::Unknown | Self::PerUnknown)
+    }
+
     fn of_word(word: &str, divides: bool) -> Vec<Self> {
         vec![match word {
             "vphpl" | "pcphpl" => return vec![Self::PerSeconds(3600.0), Self::Per(CapacityPer::Lane)],
-            "vph" | "pcph" | "hourly" => Self::PerSeconds(3600.0),
+            "vph" | "pcph" | "hourly" | "hour" => Self::PerSeconds(3600.0),
             "vpd" | "daily" | "adt" | "aadt" => Self::PerSeconds(DAY_S),
+            "weekday" | "workday" if divides => Self::PerSeconds(DAY_S),
             "lane" | "ln" if divides => Self::Per(CapacityPer::Lane),
             "link" if divides => Self::Per(CapacityPer::Link),
             "%" | "percent" | "pct" => Self::Percent,
@@ -122,6 +154,15 @@ fn seconds(name: &str) -> Option<f64> {
         "yr" | "annum" => Some(365.0 * DAY_S),
         _ => None,
     }
+}
+
+/// Whether a heading in lower case is such as `car(s)`, where `penalty(s)` is in seconds.
+pub fn is_a_plural(heading: &str) -> bool {
+    let noun = heading.strip_suffix("(s)").and_then(|name| words_of(name).last());
+    noun.is_some_and(|noun| {
+        PLAIN.split(' ').chain(["lane", "volume", "flow"]).any(|it| it == noun)
+            || (noun.len() > 1 && Modes::default().meaning(noun).is_some())
+    })
 }
 
 /// What stands in brackets after a heading, or in a row below it.
@@ -208,8 +249,10 @@ impl Table {
         Ok(self.amount_in(column)?.map(|amount| amount / hours))
     }
 
+    /// Whether its figures are for a day, or may be for all that its unit tells.
     pub(crate) fn is_daily(&self, column: Column) -> bool {
         self.states(column, Term::PerSeconds(DAY_S))
+            || (self.seconds_under(DAY_S, column).is_none() && self.states(column, Term::PerUnknown))
     }
 
     pub(crate) fn states(&self, column: Column, term: Term) -> bool {

@@ -99,10 +99,12 @@ pub fn read(
     settings.capacity_per =
         table.heed(columns.capacity, |term| if let Term::Per(what) = term { Some(what) } else { None });
     table.states(columns.link_capacity, Term::Per(CapacityPer::Link));
+    let lanes = table.headings().position(|heading| heading == "lanes");
+    table.states(lanes, Term::Per(CapacityPer::Link));
     let [is_daily, whole_is_daily] = [columns.capacity, columns.link_capacity].map(|it| table.is_daily(it));
     if (is_daily || whole_is_daily && columns.capacity.is_none()) && options.capacity_scale.is_none() {
         let fix = "give the --capacity-scale that makes them vehicles an hour";
-        return Err(table.heading_place().error("the capacities are for a day", fix));
+        return Err(table.heading_place().error("the capacities are for a day, or in an unknown unit", fix));
     }
     table.each_row(|table| columns.row(table, &shapes, roads).map(|row| rows.push(row)))?;
     if settings.flags_turn_links {
