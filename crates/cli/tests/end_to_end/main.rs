@@ -47,6 +47,7 @@ mod salvaging;
 #[path = "../samples/mod.rs"]
 mod samples;
 mod secrets;
+mod signal_lanes;
 mod skims;
 mod split;
 mod stopping;

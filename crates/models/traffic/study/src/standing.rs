@@ -9,6 +9,10 @@ use crate::study::{expanded, percent, unfinished_warning};
 /// A case's mean gap may be this many times the study's goal, but within these bounds.
 const TOLERATED_GOALS: f64 = 2.0;
 const TOLERATED_GAPS: [f64; 2] = [0.02, 0.05];
+/// A project may bring this share of the trips into bans that they cannot avoid, and still have a verdict.
+const TOLERATED_LATE: f64 = 0.01;
+/// A rise of the base's own late trips by this share is taken for noise.
+const NOISE_OF_LATE: f64 = 0.1;
 
 /// Why a comparison gives no verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,6 +22,7 @@ pub enum Cause {
     UnfinishedTrips,
     NotSettled,
     NewTrips,
+    BrokenBans,
     SampleOnly,
     CutShort,
 }
@@ -64,6 +69,41 @@ pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -
         return None;
     };
     Some(Doubt { cause, case: Some(case.into()), text: format!("In the {case} case: {text}") })
+}
+
+/// The trips that a project adds to those which meet a ban and have no other way. They drive on, at no cost.
+pub struct AddedLate {
+    trips: u64,
+    is_tolerated: bool,
+}
+
+impl AddedLate {
+    /// Given the averaged iterations of both cases.
+    pub fn of([base, project]: [Vec<&Iteration>; 2], expansion: f64) -> Option<Self> {
+        let [before, after] =
+            [&base, &project].map(|case| mean(case.iter().map(|it| it.late_trips() as f64)));
+        let added = after - before;
+        (added >= (NOISE_OF_LATE * before).max(1.0)).then(|| Self {
+            trips: expanded(added.round() as u64, expansion),
+            is_tolerated: added <= TOLERATED_LATE * mean(project.iter().map(|it| it.trips as f64)),
+        })
+    }
+
+    pub fn doubt(&self) -> Option<Doubt> {
+        (!self.is_tolerated).then(|| Doubt { cause: Cause::BrokenBans, case: None, text: self.text() })
+    }
+
+    pub fn remark(&self) -> Option<String> {
+        self.is_tolerated.then(|| self.text())
+    }
+
+    fn text(&self) -> String {
+        format!(
+            "With the project, {} more trips come too late to keep clear of a ban's hours, have no other way, and drive on. \
+             The figures leave out what the ban would cost them. Check those hours, or give the trips another way.",
+            self.trips
+        )
+    }
 }
 
 /// The most that the hours change for each that drivers could still save. It is taken for 1, unless those differ so widely among the

@@ -8,7 +8,7 @@ use crate::appraisal::Appraisal;
 use crate::cases::{BASE, Branch, Cases};
 use crate::interval::{CONFIDENCE, Interval, mean};
 use crate::margins::{Difference, Estimate, Margins, later_half};
-use crate::standing::{Cause, Doubt, doubt_of};
+use crate::standing::{AddedLate, Cause, Doubt, doubt_of};
 use crate::study::expanded;
 use crate::verdict_words::{border_warning, drift_warning, edge_warning, new_trips_warning, sample_warning};
 
@@ -194,6 +194,11 @@ impl Verdict {
             case: None,
             text: new_trips_warning(new_trips),
         }));
+        let averaged = |case: fn(&Seed) -> &Case| {
+            Vec::from_iter(seeds.iter().flat_map(|seed| later_half(&case(seed).iterations)))
+        };
+        let late = AddedLate::of([averaged(|seed| &seed.base), averaged(|seed| &seed.project)], expansion);
+        doubts.extend(late.as_ref().and_then(AddedLate::doubt));
         doubts.extend((expansion > 1.0).then(|| Doubt {
             cause: Cause::SampleOnly,
             case: None,
@@ -205,6 +210,7 @@ impl Verdict {
         let is_unproved = first.cordon().is_some() && (miss.is_none() || outgrows_region);
         let saved = margins.around(estimate.mean());
         let remarks = [
+            late.as_ref().and_then(AddedLate::remark),
             estimate.is_moving().then(|| drift_warning(margins, iterations)),
             (margins.edge > margins.seeds.max(EDGE_SHARE * saved.mean.abs())).then(|| edge_warning(margins)),
             (strain > margins.seeds.max(EDGE_SHARE * saved.mean.abs())).then(|| border_warning(margins)),

@@ -67,6 +67,7 @@ pub fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
         Effect::Unknown => {
             let why = match record.doubts.first().map(|doubt| doubt.cause) {
                 Some(Cause::SampleOnly) => "this is an estimate on a sample",
+                Some(Cause::BrokenBans) => "it brings trips into a ban that they cannot avoid",
                 Some(Cause::NewTrips) => "it connects trips that the base cannot make",
                 Some(Cause::CutShort) => "the work was cut short",
                 Some(Cause::LockedUp) => "the network locks up",

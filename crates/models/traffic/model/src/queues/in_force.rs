@@ -21,10 +21,10 @@ pub struct Pace {
     pub meter: Option<Meter>,
 }
 
-/// Holds a link's lane groups to the link's capacity, where together they could let more through.
+/// Holds a link's lane groups to the capacity of the link and of their lanes, where together they could let more through.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Meter {
-    /// [`GroupInForce::flow`].
+    /// The group's saturation flow, over what all of them are held to.
     pub flow: f64,
     /// For how long vehicles may have gathered at the stop line.
     pub red_ms: u32,
@@ -57,8 +57,8 @@ impl Pace {
             headway_ms: ((f64::from(self.headway_ms) / flow).round() as u32).max(1),
             // An idle group would keep its batch while the link is full.
             batch: if groups.len() > 1 { 1 } else { self.batch },
-            meter: (GroupInForce::total_flow(groups) > 1.0 + 1e-9)
-                .then(|| Meter { flow, red_ms: reds_ms.max().unwrap_or(0) }),
+            meter: GroupInForce::limit(groups)
+                .map(|limit| Meter { flow: flow / limit, red_ms: reds_ms.max().unwrap_or(0) }),
             ..self
         }
     }

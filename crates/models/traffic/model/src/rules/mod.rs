@@ -119,6 +119,9 @@ fn everyone() -> Classes {
 }
 
 impl Movement {
+    /// The bits of [`Self::lane_set`] that stand for lanes beside the link's usual ones.
+    pub const BAYS: u64 = u64::MAX << 32;
+
     /// For every class.
     pub fn new(links: [u32; 2], lanes: Option<f64>, greens: Vec<Green>) -> Self {
         Self { links, lanes, greens, lane_set: 0, classes: Classes::ALL }

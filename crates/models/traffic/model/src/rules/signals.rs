@@ -161,6 +161,21 @@ impl Light {
         1.0 - f64::from(self.red_ms()) / f64::from(self.cycle_ms)
     }
 
+    /// The share of the time for which both are green.
+    pub(super) fn green_share_with(&self, other: &Self) -> f64 {
+        let cycle = self.cycle_ms;
+        if cycle != other.cycle_ms {
+            return self.green_share() * other.green_share();
+        }
+        let mut both_red = 0;
+        for [from, to] in self.reds.iter().map(|red| red.map(|time| time + cycle)) {
+            for (red, shift) in other.reds.iter().flat_map(|red| [0, cycle, 2 * cycle].map(|it| (red, it))) {
+                both_red += to.min(red[1] + shift).saturating_sub(from.max(red[0] + shift));
+            }
+        }
+        f64::from((cycle + both_red).saturating_sub(self.red_ms() + other.red_ms())) / f64::from(cycle)
+    }
+
     fn wait_ms(&self, time: Time) -> u32 {
         let phase = (time % Time::from(self.cycle_ms)) as u32;
         let left_of = |&[from, to]: &[u32; 2]| {

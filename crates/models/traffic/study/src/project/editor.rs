@@ -76,7 +76,7 @@ impl<'a> Editor<'a> {
         &self.rules
     }
 
-    /// The positions of those of a plan's movements that make a link's main lane group.
+    /// The positions of those of a plan's movements that have the lanes of a link's main group.
     pub fn main_movements(&self, plan: &SignalPlan, link: &Link) -> Vec<usize> {
         let is_own = |movement: &Movement| movement.links[0] == link.id;
         if !plan.movements.iter().any(is_own) {
@@ -90,7 +90,7 @@ impl<'a> Editor<'a> {
         let groups =
             Rulebook::new(alone).lane_groups_at(link.id, self.lanes(link), &[], plan.hours.from.into());
         let is_main = |it: &Movement| {
-            let mut turns = groups[0].turns.iter();
+            let mut turns = groups.iter().filter(|group| group.follows_link).flat_map(|group| &group.turns);
             is_own(it)
                 && turns
                     .any(|&(exit, classes)| exit == it.links[1] && classes.among(it.classes) != Classes::NONE)

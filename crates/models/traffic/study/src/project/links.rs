@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use tidewarp::{ScenarioError, Setting};
 use tidewarp_assign::LinkChange;
 use tidewarp_traffic::Link;
-use tidewarp_traffic::rules::{Classes, Hours, LinkRules, Timeline, Variation, lift};
+use tidewarp_traffic::rules::{Classes, Hours, LinkRules, Narrows, Timeline, Variation, lift};
 
 use super::editor::Editor;
 use super::figures::{CAPACITIES, SPEEDS, free_flow_ms, hours, one_of, speed, whole_ms};
@@ -42,14 +42,12 @@ pub fn widen(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> 
     let links = editor.links_of(table)?;
     let general = links.iter().copied().filter(|link| !editor.comes_with_its_road(link, &links)).collect();
     edit_links(editor, table, general, |_, link| {
-        let (setting, before) = (table.get("lanes").or(1), f64::from(link.lanes));
-        let lanes = before + setting.number(-100.0..=100.0)?;
-        if lanes <= 0.0 {
-            return Err(
-                setting.error(format!("a link has only {before} lanes; to take all away, use [[close]]"))
-            );
+        let lanes = f64::from(link.lanes) + table.get("lanes").or(1).number(-100.0..=100.0)?;
+        if lanes > 0.0 {
+            set_lanes(link, lanes);
+        } else {
+            link.lanes = 0.0;
         }
-        set_lanes(link, lanes);
         Ok(())
     })
 }
@@ -73,10 +71,9 @@ pub fn change(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError>
             "{id:?} has reserved lanes; expected \"{id} general\" or \"{id} reserved\", to say which this is for"
         )));
     }
-    // A stated capacity is that of the whole link, up to its end.
-    for link in links.iter().filter(|_| table.get("capacity").optional().is_some()) {
-        if editor.rules().narrows.iter().any(|narrows| narrows.link == link.id) {
-            lift(&mut editor.rules_of(link).narrows, |it| it.link == link.id, Classes::ALL, hours(table)?);
+    if let Some(capacity) = number("capacity", CAPACITIES)? {
+        for link in &links {
+            ease_narrows(editor, link, hours(table)?, lanes, capacity);
         }
     }
     edit_links(editor, table, links, |editor, link| {
@@ -106,7 +103,45 @@ fn set_lanes(link: &mut LinkChange, lanes: f64) {
     link.lanes = lanes as f32;
 }
 
+/// A capacity that is raised is the narrowest stretch's. A wider end keeps its own, until that is the lesser.
+fn ease_narrows(editor: &mut Editor, link: &Link, hours: Hours, lanes: Option<f64>, capacity: f64) {
+    let is_own = |narrows: &Narrows| narrows.link == link.id;
+    let own = Vec::from_iter(editor.rules().narrows.iter().copied().filter(is_own));
+    if own.is_empty() {
+        return;
+    }
+    lift(&mut editor.rules_of(link).narrows, is_own, Classes::ALL, hours);
+    for narrows in own {
+        let both = Hours { from: hours.from.max(narrows.hours.from), to: hours.to.min(narrows.hours.to) };
+        for (hours, mut before) in spells(editor, link, both) {
+            lanes.into_iter().for_each(|lanes| set_lanes(&mut before, lanes));
+            let rise = f64::from(before.headway_ms) / f64::from(editor.headway_ms(capacity));
+            let taken_up = rise.min(narrows.lanes_at_end * narrows.lane_flow_at_end).max(1.0);
+            let lane_flow_at_end = narrows.lane_flow_at_end / taken_up;
+            editor.rules_of(link).narrows.push(Narrows { hours, lane_flow_at_end, ..narrows });
+        }
+    }
+}
+
+fn varies(link: &Link, variation: &Variation) -> bool {
+    variation.link == link.id && variation.capacity > 0.0
+}
+
+/// What a link is in each part of these hours, apart from its closures.
+fn spells(editor: &mut Editor, link: &Link, hours: Hours) -> Vec<(Hours, LinkChange)> {
+    let variations = Vec::from_iter(editor.rules().variations.iter().copied().filter(|it| varies(link, it)));
+    let rules = LinkRules { variations: &variations, ..LinkRules::default() };
+    let usual = editor.change(link).applied_to(*link);
+    let day = Timeline::new(rules.changes(), |time| rules.in_force(&usual, time));
+    let all = day.changes().map(|from| {
+        let to = day.until(from).min(hours.to.into()) as u32;
+        (Hours { from: hours.from.max(from as u32), to }, LinkChange::of(day.at(from)))
+    });
+    all.filter(|(spell, _)| spell.from < spell.to).collect()
+}
+
 /// Makes an edit to each of a table's links, as the link is at each moment of the table's hours. Closures stay.
+/// A link is closed for a part of those hours in which it is left no lane.
 fn edit_links(
     editor: &mut Editor,
     table: &Setting,
@@ -115,29 +150,34 @@ fn edit_links(
 ) -> Result<(), ScenarioError> {
     let hours = hours(table)?;
     for link in links {
-        let is_own = |variation: &Variation| variation.link == link.id && variation.capacity > 0.0;
-        let variations = Vec::from_iter(editor.rules().variations.iter().copied().filter(is_own));
-        let rules = LinkRules { variations: &variations, ..LinkRules::default() };
-        let mut usual = editor.change(&link).clone();
-        let before = usual.applied_to(link);
+        let (mut spells, mut usual) = (spells(editor, &link, hours), editor.change(&link).clone());
+        let lanes_before = usual.lanes;
+        spells.iter_mut().try_for_each(|(_, spell)| edit(editor, spell))?;
         if hours == Hours::ALWAYS {
             edit(editor, &mut usual)?;
-            editor.scale_stop_line(&link, f64::from(usual.lanes) / f64::from(before.lanes));
+        }
+        if usual.lanes == 0.0 || spells.iter().all(|(_, edited)| edited.lanes == 0.0) {
+            let most = self::spells(editor, &link, hours).iter().map(|it| it.1.lanes).fold(0.0, f32::max);
+            return Err(table.get("lanes").error(format!(
+                "the link {:?} has only {} lanes; to take all away, use [[close]]",
+                editor.link_id(&link),
+                if usual.lanes == 0.0 { lanes_before } else { most }
+            )));
+        }
+        let is_own = |variation: &Variation| varies(&link, variation);
+        if hours == Hours::ALWAYS {
+            editor.scale_stop_line(&link, f64::from(usual.lanes) / f64::from(lanes_before));
             *editor.change(&link) = usual.clone();
-            if variations.is_empty() {
+            if !editor.rules().variations.iter().any(is_own) {
                 continue;
             }
         }
         lift(&mut editor.rules_of(&link).variations, is_own, Classes::ALL, hours);
-        let day = Timeline::new(rules.changes(), |time| rules.in_force(&before, time));
-        for from in day.changes() {
-            let to = day.until(from).min(hours.to.into()) as u32;
-            let spell = Hours { from: hours.from.max(from as u32), to };
-            if spell.from >= spell.to {
+        for (spell, edited) in spells {
+            if edited.lanes == 0.0 {
+                editor.rules_of(&link).variations.push(Variation::closure(link.id, spell));
                 continue;
             }
-            let mut edited = LinkChange::of(day.at(from));
-            edit(editor, &mut edited)?;
             // The link's times are rounded to milliseconds, each by itself.
             if edited.free_flow_ms + 1 < usual.free_flow_ms {
                 return Err(table.error(format!(

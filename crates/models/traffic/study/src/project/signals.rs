@@ -93,7 +93,8 @@ fn movements(
                 let movement = movements.entry(links).or_insert(Movement::new(links, None, Vec::new()));
                 // The turns of one green share its lanes.
                 if movement.lanes.is_none() && lanes.is_some() {
-                    (movement.lanes, movement.lane_set) = (lanes, 1_u64.rotate_left(number));
+                    (movement.lanes, movement.lane_set) =
+                        (lanes, 1 << (number % Movement::BAYS.trailing_zeros()));
                 }
                 movement.greens.push(green);
             }

@@ -219,12 +219,17 @@ impl NodePlan {
         }
         let used = BTreeSet::from_iter(rows.iter().flat_map(|row| &row.lanes).copied());
         let bays = used.iter().filter(|&&lane| lane < 0).count() as f64;
-        let lanes = (used.len() as f64).min(roads.links[link as usize].lanes + bays);
+        let usual = roads.links[link as usize].lanes;
+        let lanes = (used.len() as f64).min(usual + bays);
+        let first_bay = Movement::BAYS.trailing_zeros() as i32;
+        let bit = |lane: i32| {
+            if f64::from(lane) > usual.ceil() { first_bay + lane % first_bay } else { lane.rem_euclid(64) }
+        };
         Ok((!rows.is_empty()).then(|| Movement {
             links,
             lanes: Some(lanes).filter(|&it| it > 0.0 && rows.iter().all(|row| !row.lanes.is_empty())),
             greens: joined(greens, self.cycle_ms),
-            lane_set: used.iter().fold(0, |set, lane| set | 1 << lane.rem_euclid(64)),
+            lane_set: used.iter().fold(0, |set, &lane| set | 1 << bit(lane)),
             classes: Classes::from_iter([class]),
         }))
     }
