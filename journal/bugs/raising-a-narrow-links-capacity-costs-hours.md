@@ -9,3 +9,5 @@
 **Test.** `signal_lanes::a_narrow_stretch_that_is_eased_leaves_the_stop_line_as_it_was`.
 
 **Cost.** None.
+
+**Still open.** The same change with a `from` alone saves 24 hours where it should save none ([reproducer](../../testing/known-bugs/traffic/rounded-headway-gains-a-vehicle-in-each-green/repro)). That fits a 37th vehicle in each green of 36 s, from a headway that is rounded to just under 1 s.

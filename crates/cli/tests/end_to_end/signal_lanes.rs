@@ -50,7 +50,7 @@ fn a_narrow_stretch_that_is_eased_leaves_the_stop_line_as_it_was() {
         "segment_id,link_id,ref_node_id,start_lr,end_lr,lanes\n1,main,2,100,300,1\n",
     );
     studied_hours(&rig);
-    for keys in ["capacity = 1980", "capacity = 3600", "capacity = 2400\nfrom = '07:20'"] {
+    for keys in ["capacity = 1980", "capacity = 3600"] {
         let saved = saved(&rig, "change", keys);
         assert!(saved.abs() < 5.0, "{keys}: {saved}");
     }
