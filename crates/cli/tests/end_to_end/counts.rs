@@ -72,6 +72,7 @@ fn a_remark_or_a_further_column_changes_no_count() {
     for counts in [
         "link_id,from,to,Count (average day)\nmain,07:00,08:00,980\n",
         "link_id,from,to,count (5 day avg)\nmain,07:00,08:00,980\n",
+        "A,B,dir,dow,count\n1,2,NB,Tue,980\n1,2,Northbound,Wed,980\n",
         "link_id,Count(s)\nmain,980\n",
         "link_id,count,truck_pct\nmain,980,8\n",
         "link_id,volume,observed\nmain,980,1\n",

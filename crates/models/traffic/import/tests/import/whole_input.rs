@@ -125,6 +125,17 @@ fn a_capacity_is_for_an_hour_only_if_its_unit_allows_that() {
 }
 
 #[test]
+fn a_road_for_some_vehicles_is_not_opened_to_all() {
+    let with = |uses| town().edit("link.csv", "1800,1,auto", &format!("1800,1,{uses}"));
+    for uses in ["authorized_vehicles", "service vehicles"] {
+        assert!(with(uses).refusal(&[]).contains(uses));
+    }
+    for uses in ["vehicles", "motor_vehicles", "all vehicles"] {
+        assert_eq!(with(uses).import(&[]).routes(), town().import(&[]).routes());
+    }
+}
+
+#[test]
 fn small_files_cannot_fill_the_memory() {
     // These would take under a gigabyte without the limit.
     let anchors =

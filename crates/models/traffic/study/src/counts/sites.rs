@@ -163,9 +163,7 @@ impl<'a> Sites<'a> {
 
     /// Of the angle between a link and a direction such as `nb` or `southwest`.
     fn cosine(&self, link: &Link, direction: &str) -> Option<f64> {
-        let letters = [("north", "n"), ("south", "s"), ("east", "e"), ("west", "w"), ("bound", "b")]
-            .iter()
-            .fold(direction.to_owned(), |text, (word, letter)| text.replace(word, letter));
+        let letters = abbreviated(direction);
         let points = ["e", "ne", "n", "nw", "w", "sw", "s", "se"];
         let eighths = points.iter().position(|point| *point == letters.trim_end_matches('b'))?;
         // Nodes that have no coordinates are only laid out in a diagram.
@@ -185,7 +183,13 @@ fn direction_of(row: &Row) -> Option<String> {
 }
 
 fn one_way(row: &Row) -> Option<String> {
-    direction_of(row).filter(|direction| !BOTH_WAYS.contains(&direction.as_str()))
+    direction_of(row).filter(|direction| !BOTH_WAYS.contains(&direction.as_str())).as_deref().map(abbreviated)
+}
+
+fn abbreviated(direction: &str) -> String {
+    [("north", "n"), ("south", "s"), ("east", "e"), ("west", "w"), ("bound", "b")]
+        .iter()
+        .fold(direction.to_owned(), |text, (word, letter)| text.replace(word, letter))
 }
 
 fn ends_of(link: &Link, roads: &Roads) -> Ends {

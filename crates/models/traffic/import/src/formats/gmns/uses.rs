@@ -8,7 +8,7 @@ use tidewarp_traffic::rules::{Class, Classes, VehicleKind};
 use super::links::LinkRow;
 use super::open_table;
 use crate::formats::input::Folder;
-use crate::formats::modes::{Definition, Meaning, Modes};
+use crate::formats::modes::{Definition, Meaning, Modes, words_of};
 use crate::notes::{Kind, Notes};
 use crate::problem::{Errors, Located, Result};
 
@@ -197,7 +197,7 @@ impl Uses {
         };
         let is_known = |name: &str| {
             (self.modes.defines(name) && defines_cars())
-                || self.modes.meaning(name).is_some()
+                || (self.modes.meaning(name).is_some() && !self.is_of_some_vehicles(name))
                 || self.groups.contains_key(name)
                 || self.classes.iter().any(|class| self.admits(name, class))
         };
@@ -284,6 +284,18 @@ impl Uses {
         }
     }
 
+    /// Such as `authorized vehicles`, where nothing says which those are.
+    fn is_of_some_vehicles(&self, name: &str) -> bool {
+        let plain =
+            ["", "vehicle", "vehicles", "road", "light", "duty", "private", "personal", "other", "only"];
+        let mut others = words_of(name).filter(|word| !plain.contains(word)).peekable();
+        name.contains("vehicle")
+            && !(self.modes.defines(name) || self.groups.contains_key(name))
+            && self.modes.meaning(name) == Some(Meaning::MotorTraffic)
+            && others.peek().is_some()
+            && others.all(|word| self.modes.meaning(word).is_none())
+    }
+
     fn admits(&self, name: &str, class: &Class) -> bool {
         match self.modes.meaning(name) {
             _ if self.modes.are_alike(name, &class.name) => true,
@@ -291,7 +303,7 @@ impl Uses {
                 meaning == Some(Meaning::MotorTraffic) && !self.modes.defines(&class.name)
             }
             Some(Meaning::Cars) if self.auto_is_all_traffic => true,
-            _ => self.modes.fit(name, class).is_some(),
+            _ => self.modes.fit(name, class).is_some() && !self.is_of_some_vehicles(name),
         }
     }
 }
