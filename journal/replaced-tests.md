@@ -771,5 +771,5 @@ capacity that 9 places carry. The numbers that it demands are the same.
 | The checker's cancels and resumptions | They went by stamps, and now go by the true order of the register's writes. Stricter: a late resumption no longer excuses a run that goes again |
 | The checker, on a denial | It is judged as a list is. It now also counts the holders when the record was read, and no longer those of an entry that was made since (seed 1280012516) |
 | The checker, on a deleted run in a list | A tombstone counts only if the record owed its machine a hearing when it was read. A paused agent had been judged by a guest that booted later. Guests that the hosts' disks name are now owed one even while they are off |
-| `a_record_that_begins_again_waits_for_the_guests_that_it_knew` | The same demand. It now hears a guest and begins again, where it used to fill in the record by hand |
+| `a_record_that_begins_again_waits_for_the_guests_that_it_knew` | It now hears a guest and begins again, where it used to fill in the record by hand. A second reader found that weaker, and it hid [a bug](bugs/record-that-begins-again-forgets-its-guests.md), so the old test is back beside it. That reader also found the fixture `hear_disk` weaker, since it takes every pending write for recorded |
 | The case `many-repairs-beside-a-run` | Its cancel, its resumption's date and that resumption's arrival are under three records, so the resumption is now refused. It is given again after the last blackout. The other faults and the path are the same |

@@ -70,6 +70,13 @@ struct Account {
     holds: u32,
 }
 
+impl Account {
+    /// Whether a client quotes a stamp that it read before an upgrade. Those of the same two years begin alike.
+    fn is_stamped_like(&self, era: Era, seen: Date) -> bool {
+        era == Era::STAMPED && Date(self.last.0).era() == seen.era()
+    }
+}
+
 /// A resumption lifts only the cancels that its client had seen. Any other holds, whichever disk shows it and however late.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Cancels(BTreeMap<Era, Account>);
@@ -85,6 +92,7 @@ impl Cancels {
     pub fn are_newer_than(&self, seen: Date, present: Lineage) -> bool {
         self.0.iter().any(|(&era, it)| match era == seen.era() {
             true => it.last.0 > seen.revision(),
+            false if it.is_stamped_like(era, seen) => it.last.0 > seen.0,
             false => it.last.0 > 0 && era == Era::of(present),
         })
     }
@@ -93,6 +101,7 @@ impl Cancels {
     pub fn may_be_newer_than(&self, seen: Date, present: Lineage) -> bool {
         self.0.iter().any(|(&era, it)| match era == seen.era() {
             true => it.last.0 > seen.revision(),
+            false if it.is_stamped_like(era, seen) => it.last.0 > seen.0,
             false => it.last.0 > it.followed && !seen.is_of(present),
         })
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewarp_catalog::{Entry, Standing};
+use tidewarp_catalog::{Catalog, Entry, Item, Standing};
 use tidewarp_checkpoint::{CheckpointId, ManifestSummary, Outcome, RunId};
 use tidewarp_messages::{HeldManifest, RunHoldings};
 
@@ -18,6 +18,15 @@ impl Coordinator {
         for run in self.roster.take_changed_runs() {
             self.repairs.note_change(run);
             self.hold_against_manifests(run);
+        }
+        if self.record.census == Census::NotTaken {
+            // The record may have outlived every copy of the catalog in reach.
+            for machine in self.record.guests.clone() {
+                let stranger = Catalog::default().guest(&machine);
+                if self.record.runs.guest(&machine) == stranger {
+                    self.take_found(&Item::Guest(stranger.moved()));
+                }
+            }
         }
         let (hosts, runs) = (self.roster.hosts(), &self.record.runs);
         let belongs = |machine| hosts.contains(machine) || runs.guest(machine).belongs();

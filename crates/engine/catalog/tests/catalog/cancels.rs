@@ -60,3 +60,12 @@ fn the_cancels_of_version_1_keep_their_bytes_and_their_meaning() {
         assert_eq!(resumed.in_force(), None);
     }
 }
+
+#[test]
+fn a_stamp_from_before_an_upgrade_is_held_against_that_releases_cancels() {
+    let (stamp, present) = (1_799_000_000_000u64, Lineage(7));
+    let cancels: Cancels =
+        postcard::from_bytes(&postcard::to_stdvec(&(stamp, "lunch", 0u64)).unwrap()).unwrap();
+    assert!(cancels.are_newer_than(Date(stamp - 1), present));
+    assert!(!cancels.may_be_newer_than(Date(stamp), present));
+}

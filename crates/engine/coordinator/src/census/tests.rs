@@ -141,6 +141,14 @@ fn a_run_is_denied_only_once_every_host_has_been_heard() {
 }
 
 #[test]
+fn a_record_waits_for_the_guests_that_it_names_though_the_catalog_has_lost_them() {
+    let record = Record { guests: ["guest".into()].into(), ..Record::new(NEW) };
+    let coordinator = in_office(record).after(&vec![both(manifest(2, 50)); 3]);
+    let unheard = NoAnswer::HostsUnheard(["guest".into()].into_iter().collect());
+    assert_eq!(coordinator.record.explain_absence(), unheard);
+}
+
+#[test]
 fn a_record_that_begins_again_waits_for_the_guests_that_it_knew() {
     let (mut coordinator, mut outbox) = (census(&vec![both(manifest(2, 50)); 3]), Recorder::new("a".into()));
     coordinator.roster.hear(Duration::ZERO, &"guest".into(), heartbeat(), None);
