@@ -115,7 +115,9 @@ def test_the_notebook_shows_progress_and_judges_the_project(tmp_path, monkeypatc
 
 
 def test_a_dataset_keeps_its_rows_when_the_study_is_taken_further(town):
-    study = tidewarp.assign(town, out="study", iterations=2, gap=0, sequential=True)
+    with pytest.warns(tidewarp.ResultWarning):
+        study = tidewarp.assign(town, out="study", iterations=2, gap=0, sequential=True)
     iterations = study.dataset("iterations")
-    tidewarp.resume("study", iterations=4)
+    with pytest.warns(tidewarp.ResultWarning):
+        tidewarp.resume("study", iterations=4)
     assert iterations.to_table().num_rows == 2
