@@ -3,6 +3,7 @@
 //! A trip's clones are spread around it, or a small sample's lumps would make queues. That flattens peaks, so all the
 //! clones are then moved, in their order, until as many leave in each second as the imported trips' periods say.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::OnceLock;
 
@@ -28,7 +29,8 @@ pub(crate) struct Clones {
     keeps_peaks: bool,
     /// When the imported trips leave.
     period: OnceLock<[Time; 2]>,
-    profile: OnceLock<Profile>,
+    /// Those of sparse pairs and of busy ones, which have been spread very differently.
+    profiles: [OnceLock<Profile>; 2],
 }
 
 impl Clones {
@@ -41,7 +43,7 @@ impl Clones {
             seed: settings.seed,
             keeps_peaks: settings.edition >= Edition::Corrections,
             period: OnceLock::new(),
-            profile: OnceLock::new(),
+            profiles: Default::default(),
         })
     }
 
@@ -69,10 +71,13 @@ impl Clones {
         if !self.exist() {
             return file.departures(origin, self.seed);
         }
-        let mut clones = self.spread(file, origin);
-        if self.keeps_peaks {
-            let profile = self.profile.get_or_init(|| Profile::of(self, file));
-            clones.iter_mut().for_each(|clone| clone.time = profile.restore(clone.time));
+        let mut clones = Vec::new();
+        for (is_busy, profile) in [false, true].into_iter().zip(&self.profiles) {
+            let mut spread = self.spread(file, origin, is_busy);
+            for clone in spread.iter_mut().filter(|_| self.keeps_peaks) {
+                clone.time = profile.get_or_init(|| Profile::of(self, file, is_busy)).restore(clone.time);
+            }
+            clones.append(&mut spread);
         }
         clones.sort_unstable_by_key(|departure| (departure.time, departure.trip));
         clones.shrink_to_fit();
@@ -89,7 +94,7 @@ impl Clones {
     }
 
     /// A pair of nodes with many trips keeps its own peaks, since each is spread only as far as its nearest neighbours.
-    fn spread(&self, file: &Compiled, origin: LpId) -> Vec<Departure<Route>> {
+    fn spread(&self, file: &Compiled, origin: LpId, is_busy: bool) -> Vec<Departure<Route>> {
         let ([first, last], mut originals) = (self.period(file), file.departures(origin, self.seed));
         let (longest_ms, mut clones) = (SPREAD_MS.min(last.saturating_sub(first)), Vec::new());
         let destination = |departure: &Departure<Route>| departure.route[1];
@@ -97,6 +102,9 @@ impl Clones {
         for pair in originals.chunk_by(|one, next| destination(one) == destination(next)) {
             let gaps = pair.len().isqrt().max(FEWEST_GAPS);
             let latest_start = pair.len().checked_sub(gaps + 1).filter(|_| self.keeps_peaks);
+            if latest_start.is_some() != is_busy {
+                continue;
+            }
             for (place, &Departure { time, trip, route }) in pair.iter().enumerate() {
                 let spread_ms = latest_start.map_or(longest_ms, |latest| {
                     let start = place.saturating_sub(gaps / 2).min(latest);
@@ -125,16 +133,21 @@ struct Profile {
 }
 
 impl Profile {
-    fn of(clones: &Clones, file: &Compiled) -> Self {
+    fn of(clones: &Clones, file: &Compiled, is_busy: bool) -> Self {
         let (mut once_spread, mut wanted) = (RateChanges::default(), RateChanges::default());
         for origin in 0..file.intersections() {
-            clones.spread(file, origin).iter().for_each(|it| once_spread.add(it.time..it.time + 1, 1));
+            let spread = clones.spread(file, origin, is_busy);
+            let originals =
+                BTreeSet::from_iter(spread.iter().map(|it| it.trip).filter(|&it| it < file.trips()));
+            spread.iter().for_each(|it| once_spread.add(it.time..it.time + 1, 1));
             file.each_departure(origin, clones.seed, |Period { start, length }, departure| {
                 let (start, length) = match (Time::from(start), Time::from(length)) {
                     (fixed, 0) => (fixed - fixed % EDGE_MS, EDGE_MS),
                     period => period,
                 };
-                wanted.add(start..start + length, clones.count_of(departure.trip));
+                if originals.contains(&departure.trip) {
+                    wanted.add(start..start + length, clones.count_of(departure.trip));
+                }
             });
         }
         Self { once_spread: once_spread.totals(), wanted: wanted.totals() }

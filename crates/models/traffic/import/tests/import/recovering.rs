@@ -99,3 +99,13 @@ fn reweighting_rounds_once_for_each_pair_of_zones() {
         assert!(by_pair.iter().all(|(&zones, trips)| (trips - 10.0 * factor(zones)).abs() <= 1.0), "{seed}");
     }
 }
+
+#[test]
+fn a_crowd_of_sparse_pairs_gives_a_steady_road_no_peak() {
+    let crowd = String::from_iter((4..204).map(|home| format!("3,{home},30,0745_0800\n")));
+    let files = star(204, &format!("1,2,3200,0700_0900\n{crowd}"));
+    let clones =
+        AllTrips::of(&files.import(&["--sample", "0.1"]).scenario(""), None).unwrap().unwrap().scenario;
+    let share = misplaced([&files.import(&[]).scenario(""), &clones], true);
+    assert!(share < 0.03, "{share}");
+}
