@@ -180,7 +180,7 @@ stage_python() (
 # Each reproducer is expected to fail. The groups that are left out compile models, or exhaust cores and memory.
 stage_known_bugs() {
     testing/known-bugs/run.py --seconds 300 --jobs "$(nproc)" \
-        chains clients history imports operations saving seeds studies traffic verdicts
+        clients history imports operations saving seeds studies traffic
 }
 
 all=" ${groups[*]#* } "
