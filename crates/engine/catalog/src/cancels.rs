@@ -114,6 +114,18 @@ impl Cancels {
         account.last = account.last.clone().max((date.revision(), words));
     }
 
+    /// For a cancel that was dated under a lost record, and has left the run cancelled. No later record could tell which of
+    /// two lost ones came first, so the cancel is entered just after its own date too, where any copy of it will meet it.
+    pub fn note_obeyed(&mut self, seen: Date, present: Lineage) {
+        let is_of_lost_record = !seen.is_of(present) && seen.era() != Era::STAMPED;
+        if let Some(words) = self.in_force().filter(|_| is_of_lost_record).map(String::from) {
+            let (account, revision) = (self.0.entry(seen.era()).or_default(), seen.revision() + 1);
+            if account.last.0 < revision {
+                (account.last, account.followed) = ((revision, words), revision);
+            }
+        }
+    }
+
     /// For a resumption, which lifts none unless it follows them all. New settings count as a cancel that is lifted at once,
     /// so that a late copy of an earlier command cannot undo them.
     pub fn lift(&mut self, seen: Date, has_settings: bool, present: Lineage) {

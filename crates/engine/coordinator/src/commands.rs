@@ -199,6 +199,7 @@ impl Coordinator {
         if !is_repeat {
             entry.cancels.add(self.record.change().date(), note);
         }
+        entry.cancels.note_obeyed(after, present);
         match self.record.entry(run) {
             Some(old) if *old == entry => {}
             // Nothing is decided anew, so it goes on ageing.

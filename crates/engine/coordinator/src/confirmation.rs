@@ -134,12 +134,28 @@ impl Coordinator {
             Kind::Cancel => "the run has ended, but the cancel is",
             Kind::Deletion => "the deletion has begun, but is",
         };
-        // A new record may hear only the hosts. But while those are away, the others carry on with the runs that they have.
+        let lack = if disks < copies {
+            format!("on only {disks} of {copies} disks")
+        } else {
+            let needs_a_host = matches!(kind, Kind::Submission | Kind::Deletion);
+            let Some(lack) = self.lack_among_hosts(has_written, needs_a_host) else { return Ok(()) };
+            lack.into()
+        };
+        Err(Refusal::NotYet(format!("{what} {lack}")))
+    }
+
+    /// Says where a change is, unless a new record is sure to find it. Such a record may hear only the hosts. But while
+    /// those are away, the others carry on with the runs that they have.
+    pub(super) fn lack_among_hosts(
+        &self,
+        has_written: impl Fn(&AgentHeartbeat) -> bool,
+        needs_a_host: bool,
+    ) -> Option<&'static str> {
         let hosts = || self.roster.hosts().iter().filter_map(|host| self.roster.heartbeat(host));
         let able = hosts().filter(|it| it.can_keep_copies() && !it.catalog.is_failing).count();
         let able = if self.roster.is_complete(self.now, timing::BRIEF_GRACE) { able } else { usize::MAX };
         let most_voters = self.roster.hosts().len().min(MOST_VOTERS).div_ceil(2);
-        let wanted = able.min(most_voters).max(matches!(kind, Kind::Submission | Kind::Deletion).into());
+        let wanted = able.min(most_voters).max(needs_a_host.into());
         // Most voters are up, since the register has taken the change. If they are out of reach, another agent must coordinate.
         let cannot_write = |it: &AgentHeartbeat| {
             it.catalog.is_failing || it.disk_fault.is_some() || it.ailment == Some(Ailment::DiskHangs)
@@ -148,15 +164,10 @@ impl Coordinator {
         let lacks_voters = 2 * voters.filter(|it| has_written(it) || cannot_write(it)).count()
             <= self.voters.len()
             && !self.voters.is_empty();
-        let lack = if disks < copies {
-            format!("on only {disks} of {copies} disks")
-        } else if !hosts().any(has_written) && wanted > 0 {
-            "on no listed host's disk".into()
-        } else if hosts().filter(|it| has_written(it)).count() < wanted || lacks_voters {
-            "on too few listed hosts' disks".into()
-        } else {
-            return Ok(());
-        };
-        Err(Refusal::NotYet(format!("{what} {lack}")))
+        let written = hosts().filter(|it| has_written(it)).count();
+        if written == 0 && wanted > 0 {
+            return Some("on no listed host's disk");
+        }
+        (written < wanted || lacks_voters).then_some("on too few listed hosts' disks")
     }
 }

@@ -38,9 +38,15 @@ impl Coordinator {
         Some(DrainVerdict::Refused(refusal))
     }
 
-    pub(super) fn judge_drain(&self, now: Duration, machine: &Address) -> Option<DrainVerdict> {
-        let verdict = || self.drain_wait(now, machine).map_or(DrainVerdict::Drained, DrainVerdict::Waiting);
-        self.roster.is_draining(machine).then(verdict)
+    pub(super) fn judge_drain(&mut self, now: Duration, machine: &Address) -> Option<DrainVerdict> {
+        if !self.roster.is_draining(machine) {
+            return None;
+        }
+        let wait = self.drain_wait(now, machine).or_else(|| {
+            self.write_off(machine);
+            (!self.is_departure_saved(machine)).then_some(DrainWait::Departure)
+        });
+        Some(wait.map_or(DrainVerdict::Drained, DrainVerdict::Waiting))
     }
 
     /// Whether its own machine is draining. It then begins no epoch, and each that it has ends at a cut.

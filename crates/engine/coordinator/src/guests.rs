@@ -5,6 +5,7 @@
 
 use tidewarp_catalog::{Guest, Item};
 use tidewarp_checkpoint::Address;
+use tidewarp_messages::AgentHeartbeat;
 
 use crate::{Census, Coordinator};
 
@@ -30,6 +31,16 @@ impl Coordinator {
             self.record.push(Item::Guest(guest.moved()));
         }
         self.set_awaited(machine, false);
+    }
+
+    /// Whether no new record will await a machine that has been written off.
+    pub(super) fn is_departure_saved(&self, machine: &Address) -> bool {
+        let key = Item::Guest(self.record.runs.guest(machine)).run();
+        let change = self.record.recent.iter().find(|(_, item)| item.run() == key);
+        let revision = change.map_or(self.record.floor, |&(revision, _)| revision);
+        let has_written = |it: &AgentHeartbeat| it.catalog.has_written(key, self.record.lineage(), revision);
+        self.record.runs.get(key).is_none()
+            || (revision <= self.replication.recorded && self.lack_among_hosts(has_written, false).is_none())
     }
 
     /// For a disk that knows more of a guest than the record does.

@@ -260,10 +260,7 @@ impl Coordinator {
                 let buckets = std::mem::take(&mut heartbeat.catalog.buckets);
                 let refusal = self.refuse_drain(now, from, &mut heartbeat);
                 self.hear_agent(now, from, heartbeat, holdings);
-                let verdict = refusal.or(self.judge_drain(now, from));
-                if verdict == Some(DrainVerdict::Drained) {
-                    self.write_off(from);
-                }
+                let verdict = refusal.or_else(|| self.judge_drain(now, from));
                 self.send_heartbeat(from, &buckets, verdict, outbox);
             }
             Message::Hail => self.send_heartbeat(from, &[], None, outbox),

@@ -45,6 +45,8 @@ pub enum DrainWait {
         "it holds run {0} in a format that this build cannot copy; move its files away and restart the agent"
     )]
     OtherFormat(RunId),
+    #[error("too few of the listed hosts have saved that it leaves")]
+    Departure,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

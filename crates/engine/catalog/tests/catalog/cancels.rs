@@ -2,8 +2,8 @@ use proptest::prelude::*;
 use tidewarp_catalog::{Cancels, Date};
 use tidewarp_checkpoint::Lineage;
 
-/// A copy of a run's cancels, with the true time of the last cancel that has reached it.
-type Copy = (Cancels, Option<usize>);
+/// A copy of a run's cancels, with the true time of the last cancel that has reached it, and the dates that they all quoted.
+type Copy = (Cancels, Option<usize>, Vec<Date>);
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(5000))]
@@ -21,12 +21,15 @@ proptest! {
             match step {
                 0 => {
                     own.0.add(Date::new(present, revision), String::new());
+                    own.0.note_obeyed(dates[read_at], present);
                     own.1 = Some(time);
+                    own.2.push(dates[read_at]);
                 }
                 1 => (own, present, revision) = (copy, Lineage((choice % 1000 * 100 + time + 2) as u32), 1),
                 2 => {
                     own.0.merge_earlier(&copy.0, present);
                     own.1 = own.1.max(copy.1);
+                    own.2.extend(copy.2);
                 }
                 _ if own.0.may_be_newer_than(dates[read_at], present) => prop_assert!(read_at < time),
                 _ => {
@@ -37,6 +40,7 @@ proptest! {
             }
             prop_assert!(own.0.in_force().is_some() || own.1.is_none() || latest_resumption > own.1);
             prop_assert_eq!(&postcard::from_bytes::<Cancels>(&postcard::to_stdvec(&own.0)?)?, &own.0);
+            prop_assert!(own.2.iter().all(|&date| own.0.are_newer_than(date, present)), "a repeat would pass");
             copies.push(own.clone());
         }
     }

@@ -191,3 +191,26 @@ fn a_command_needs_most_of_etcds_hosts_even_if_the_coordinator_reaches_fewer() {
     };
     assert_eq!([["a", "guest"], ["a", "b"]].map(is_confirmed), [false, true]);
 }
+
+#[test]
+fn a_guest_is_drained_only_once_most_hosts_have_saved_that_it_leaves() {
+    use tidewarp_catalog::{Position, Report};
+    use tidewarp_messages::{AgentHeartbeat, DrainVerdict, DrainWait, timing};
+
+    let (mut coordinator, guest, now) = (coordinator(cancelled()), "guest".into(), timing::BRIEF_GRACE);
+    hear_disks(&mut coordinator);
+    coordinator.hear_disk("guest", &[], holdings(&[]));
+    coordinator.review(now);
+    assert!(coordinator.record.runs.guest(&guest).belongs());
+    let leaving = AgentHeartbeat { draining: Some(Default::default()), ..heartbeat() };
+    coordinator.roster.hear(now, &guest, leaving, None);
+    for host in &HOSTS[..2] {
+        assert_eq!(coordinator.judge_drain(now, &guest), Some(DrainVerdict::Waiting(DrainWait::Departure)));
+        let record = coordinator.record.clone();
+        coordinator.take_recorded(&record, &mut Recorder::new("a".into()));
+        let position = Some(Position { lineage: record.lineage(), revision: record.revision, term: 0 });
+        let catalog = Report { position, unwritten: Some(Vec::new()), ..Report::default() };
+        coordinator.roster.hear(now, &(*host).into(), AgentHeartbeat { catalog, ..heartbeat() }, None);
+    }
+    assert_eq!(coordinator.judge_drain(now, &guest), Some(DrainVerdict::Drained));
+}
