@@ -144,3 +144,14 @@ proptest! {
         let _ = (parse_clock(&text), parse_duration(&text));
     }
 }
+
+/// A search through the table for each key would take minutes.
+#[test]
+fn a_table_of_very_many_keys_is_read_in_linear_time() {
+    let text = String::from_iter((0..200_000).map(|key| format!("k{key}=1\n")));
+    let start = std::time::Instant::now();
+    let scenario =
+        Scenario::new("town.toml", &format!("model = \"town\"\n[wells]\n{text}"), &[] as &[&str]).unwrap();
+    assert_eq!(scenario.read(|root| Ok(root.get("wells").entries()?.len())).unwrap(), 200_000);
+    assert!(start.elapsed().as_secs() < 30);
+}

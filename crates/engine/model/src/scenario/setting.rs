@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use indexmap::IndexMap;
 
 use super::tree::{self, Node, Origin, QUOTED, Value};
 use super::{EarlierRun, Scenario, ScenarioError, parse_clock, parse_duration};
@@ -34,13 +35,10 @@ impl<'a> Setting<'a> {
 
     /// A key of this table. Asking for a key is what allows it, and an absent table acts as an empty one.
     pub fn get(&self, name: &str) -> Self {
-        if let Some(mut asked) = self.node.as_ref().map(|node| node.asked.borrow_mut())
-            && !asked.iter().any(|known| known == name)
-        {
-            asked.push(name.into());
+        if let Some(node) = &self.node {
+            node.asked.borrow_mut().insert(name.into());
         }
-        let found = self.own_entries().iter().find(|(key, _)| key == name);
-        self.entry(name, found.map(|(_, node)| node))
+        self.entry(name, self.table().and_then(|table| table.get(name)))
     }
 
     /// Supplies a default, written as it would be after `--set`: `1.0`, `"15m"` or `"[trips, events]"`.
@@ -130,7 +128,7 @@ impl<'a> Setting<'a> {
     /// Every key of a table whose keys the user chooses; none if it is absent.
     pub fn entries(&self) -> Result<Vec<(String, Self)>> {
         self.check_table()?;
-        Ok(self.own_entries().iter().map(|(name, _)| (name.clone(), self.get(name))).collect())
+        Ok(self.own_entries().map(|(name, _)| (name.clone(), self.get(name))).collect())
     }
 
     /// The contents of the file that `[files]` names under this key.
@@ -189,7 +187,8 @@ impl<'a> Setting<'a> {
         for (name, child) in self.own_entries() {
             let (asked, entry) = (node.asked.borrow(), self.entry(name, Some(child)));
             if !asked.contains(name) {
-                return Err(entry.error(format!("unknown key; allowed here: {}", asked.join(", "))));
+                let allowed = Vec::from_iter(asked.iter().map(String::as_str)).join(", ");
+                return Err(entry.error(format!("unknown key; allowed here: {allowed}")));
             }
             entry.refuse_unknown_keys()?;
         }
@@ -222,7 +221,7 @@ impl<'a> Setting<'a> {
         let is_misspelling = |name: &String| {
             !table.asked.borrow().contains(name) && strsim::normalized_damerau_levenshtein(name, wanted) > 0.7
         };
-        let Some((name, node)) = parent.own_entries().iter().find(|(name, _)| is_misspelling(name)) else {
+        let Some((name, node)) = parent.own_entries().find(|(name, _)| is_misspelling(name)) else {
             return parent.check_table().err();
         };
         Some(
@@ -237,11 +236,12 @@ impl<'a> Setting<'a> {
         self.node.as_ref().map_or_else(inherited, |node| node.origin)
     }
 
-    fn own_entries(&self) -> &[(String, Rc<Node>)] {
-        match self.node.as_deref() {
-            Some(Node { value: Value::Table(entries), .. }) => entries,
-            _ => &[],
-        }
+    fn table(&self) -> Option<&IndexMap<String, Rc<Node>>> {
+        if let Value::Table(entries) = &self.node.as_ref()?.value { Some(entries) } else { None }
+    }
+
+    fn own_entries(&self) -> impl Iterator<Item = (&String, &Rc<Node>)> {
+        self.table().into_iter().flatten()
     }
 
     fn items(&self) -> Vec<Self> {

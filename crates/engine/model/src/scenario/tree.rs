@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::fmt;
 use std::rc::Rc;
 
+use indexmap::{IndexMap, IndexSet};
 use toml::de::{DeTable, DeValue};
 
 use super::{Scenario, ScenarioError};
@@ -43,7 +44,7 @@ pub struct Node {
     pub origin: Origin,
     pub value: Value,
     /// The keys that the model looked for in this table, which are therefore the ones allowed.
-    pub asked: RefCell<Vec<String>>,
+    pub asked: RefCell<IndexSet<String>>,
 }
 
 #[derive(Clone)]
@@ -53,7 +54,7 @@ pub enum Value {
     Float(f64),
     Text(String),
     List(Vec<Rc<Node>>),
-    Table(Vec<(String, Rc<Node>)>),
+    Table(IndexMap<String, Rc<Node>>),
 }
 
 impl fmt::Display for Value {
@@ -154,7 +155,7 @@ fn apply_override(root: &mut Rc<Node>, setting: &str, origin: Origin) -> Result<
     if steps.len() > MOST_STEPS_IN_A_KEY || steps.contains(&"") {
         return Err(FORM.into());
     }
-    let empty_table = || node(origin, Value::Table(Vec::new()));
+    let empty_table = || node(origin, Value::Table(IndexMap::new()));
     let mut place = root;
     for (depth, &step) in steps.iter().enumerate() {
         let parent = steps[..depth].join(".");
@@ -163,13 +164,7 @@ fn apply_override(root: &mut Rc<Node>, setting: &str, origin: Origin) -> Result<
             *value = Value::List(Vec::new());
         }
         place = match value {
-            Value::Table(entries) => {
-                let index = entries.iter().position(|(name, _)| name == step).unwrap_or_else(|| {
-                    entries.push((step.into(), empty_table()));
-                    entries.len() - 1
-                });
-                &mut entries[index].1
-            }
+            Value::Table(entries) => entries.entry(step.into()).or_insert_with(empty_table),
             Value::List(items) => {
                 let length = items.len();
                 let index = step.parse().ok().filter(|&index: &usize| index <= length).ok_or_else(|| {
