@@ -1,6 +1,6 @@
 //! An object store in place of an agent's disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -10,15 +10,16 @@ use anyhow::{Context, bail, ensure};
 use bytes::{Buf, Bytes};
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt};
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::local::LocalFileSystem;
 use object_store::path::{Path, PathPart};
 use object_store::{
-    ClientConfigKey, GetOptions, GetRange, MultipartUpload, ObjectStore, ObjectStoreExt, PutResult,
-    RetryConfig,
+    ClientConfigKey, GetOptions, GetRange, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt,
+    PutResult, RetryConfig,
 };
 use reqwest::Url;
-use tidewarp_checkpoint::{Parcel, Storage, is_stores_name};
+use tidewarp_checkpoint::{Parcel, RunId, Storage, is_stores_name, run_of};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -37,12 +38,19 @@ const MOST_PARTS: usize = 10_000;
 /// What is on its way to the store may take this much memory.
 const UPLOAD_BYTES: usize = 4 * PART_BYTES;
 
+/// The files of more runs than this are found by one full listing.
+const FEW_RUNS: usize = 16;
+
 /// A folder in an object store. Its calls block, like those of a disk.
 #[derive(Clone)]
 pub struct Bucket {
     store: Arc<dyn ObjectStore>,
     /// The same store, through a client that does not take a long upload for silence.
     uploader: Arc<dyn ObjectStore>,
+    /// The same store, if it can list by the start of a name.
+    pager: Option<Arc<AmazonS3>>,
+    /// The objects of no run that it has listed or made, and has not deleted. Their names have no common start.
+    loose: Arc<Mutex<BTreeSet<Path>>>,
     folder: Path,
     is_on_this_machine: bool,
     runtime: Arc<Runtime>,
@@ -60,10 +68,13 @@ impl Bucket {
 
     fn open_with(url: &str, s3: AmazonS3Builder) -> anyhow::Result<Self> {
         let url = Url::parse(url).context("not a URL")?;
-        let [store, uploader] = match url.scheme() {
-            "s3" => s3_clients(s3.with_url(url.as_str()))?,
+        let ([store, uploader], pager) = match url.scheme() {
+            "s3" => {
+                let clients = s3_clients(s3.with_url(url.as_str()))?;
+                (clients.clone().map(|it| it as Arc<dyn ObjectStore>), Some(clients[0].clone()))
+            }
             "file" if url.host().is_none() => {
-                [(); 2].map(|()| Arc::new(LocalFileSystem::new().with_fsync(true)) as _)
+                ([(); 2].map(|()| Arc::new(LocalFileSystem::new().with_fsync(true)) as _), None)
             }
             _ => bail!("expected s3://BUCKET/FOLDER or file:///FOLDER"),
         };
@@ -72,6 +83,8 @@ impl Bucket {
         Ok(Self {
             store,
             uploader,
+            pager,
+            loose: Arc::default(),
             folder: Path::from_url_path(url.path())?,
             is_on_this_machine: url.scheme() == "file",
             runtime: runtime.into(),
@@ -120,7 +133,7 @@ impl Bucket {
 
     /// Has the store copy those of the files that this folder lacks.
     pub(crate) fn copy_from(&self, source: &Self, names: &[String]) -> io::Result<()> {
-        let present = std::collections::BTreeSet::from_iter(self.list()?);
+        let present = BTreeSet::from_iter(self.list()?);
         let mut missing = names.iter().filter(|&name| !present.contains(name));
         missing
             .try_for_each(|name| self.wait(self.store.copy(&source.path(name), &self.path_to_write(name)?)))
@@ -131,7 +144,38 @@ impl Bucket {
         if let Some(folder) = self.mounted_folder().filter(|folder| !folder.is_dir()) {
             super::data_folder::create_private(&folder)?;
         }
+        self.note_name(name);
         Ok(self.path(name))
+    }
+
+    fn note_name(&self, name: &str) {
+        if run_of(name).is_none() {
+            self.loose().insert(self.path(name));
+        }
+    }
+
+    fn list_run(&self, pager: &AmazonS3, run: RunId) -> io::Result<Vec<String>> {
+        let (prefix, mut names, mut page_token) = (self.path(&run.to_string()), Vec::new(), None);
+        loop {
+            let options =
+                PaginatedListOptions { delimiter: Some("/".into()), page_token, ..Default::default() };
+            let page = self.wait(pager.list_paginated(Some(prefix.as_ref()), options))?;
+            names.extend(self.take_listing(&page.result.objects));
+            page_token = page.page_token;
+            if page_token.is_none() {
+                return Ok(names);
+            }
+        }
+    }
+
+    fn take_listing(&self, objects: &[ObjectMeta]) -> Vec<String> {
+        self.trust().note_listing(objects, Instant::now());
+        let names = objects.iter().filter_map(|object| object.location.filename());
+        names.inspect(|name| self.note_name(name)).map(Into::into).collect()
+    }
+
+    fn loose(&self) -> MutexGuard<'_, BTreeSet<Path>> {
+        self.loose.lock().expect("nothing panics while holding the lock")
     }
 
     fn path(&self, name: &str) -> Path {
@@ -195,7 +239,7 @@ impl Bucket {
 }
 
 /// One that gives up on a silent store, and one for uploads. The library's own limit is on a request's whole time.
-fn s3_clients(mut s3: AmazonS3Builder) -> anyhow::Result<[Arc<dyn ObjectStore>; 2]> {
+fn s3_clients(mut s3: AmazonS3Builder) -> anyhow::Result<[Arc<AmazonS3>; 2]> {
     let endpoint = [Key::S3Endpoint, Key::Endpoint].iter().find_map(|key| s3.get_config_value(key));
     let allows_http = s3.get_config_value(&Key::Client(ClientConfigKey::AllowHttp));
     ensure!(
@@ -280,12 +324,24 @@ impl Storage for Bucket {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        let objects = self.wait(self.store.list_with_delimiter(Some(&self.folder)))?.objects;
-        self.trust().note_listing(&objects, Instant::now());
-        Ok(objects.iter().filter_map(|object| object.location.filename()).map(Into::into).collect())
+        Ok(self.take_listing(&self.wait(self.store.list_with_delimiter(Some(&self.folder)))?.objects))
+    }
+
+    fn list_of(&self, runs: &[Option<RunId>]) -> io::Result<Vec<String>> {
+        let Some(pager) = self.pager.as_ref().filter(|_| runs.len() <= FEW_RUNS) else { return self.list() };
+        let mut names = Vec::new();
+        for &run in runs.iter().flatten() {
+            names.extend(self.list_run(pager, run)?);
+        }
+        if runs.contains(&None) {
+            let own = |path: &Path| path.filename().filter(|name| self.path(name) == *path).map(String::from);
+            names.extend(self.loose().iter().filter_map(own));
+        }
+        Ok(names)
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {
+        self.loose().remove(&self.path(name));
         self.checked().remove(&self.path(name));
         self.trust().forget(&self.path(name));
         self.wait(self.store.delete(&self.path(name)))
@@ -328,7 +384,7 @@ mod tests {
     use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
     use std::thread;
 
-    use tidewarp_checkpoint::{FileId, HistoryId, PieceId, PieceKind, PieceStore, RunId};
+    use tidewarp_checkpoint::{FileId, HistoryId, PieceId, PieceKind, PieceStore};
 
     use super::*;
 
@@ -433,6 +489,27 @@ mod tests {
 
         IS_REPLACED.store(true, SeqCst);
         assert!(pass().contains(&piece()));
+    }
+
+    #[test]
+    fn a_run_is_listed_page_by_page_without_the_others() {
+        let bucket = bucket_served_by(|head, stream| {
+            let (name, next) = match head.contains("prefix=folder%2f0000000000000007") {
+                false => ("loose", ""),
+                true if head.contains("continuation-token=more") => ("0000000000000007-b", ""),
+                true => ("0000000000000007-a", "<NextContinuationToken>more</NextContinuationToken>"),
+            };
+            let body = format!(
+                "<ListBucketResult>{next}<Contents><Key>folder/{name}</Key><Size>4</Size>\
+                 <LastModified>2027-01-04T00:00:00Z</LastModified></Contents></ListBucketResult>"
+            );
+            begin_answer(stream, "200 OK", body.len());
+            stream.get_mut().write_all(body.as_bytes()).unwrap();
+        });
+        assert_eq!(bucket.list().unwrap(), ["loose"]);
+        bucket.put("made", &[]).unwrap();
+        assert_eq!(bucket.list_of(&[Some(RunId(7))]).unwrap(), ["0000000000000007-a", "0000000000000007-b"]);
+        assert_eq!(bucket.list_of(&[None]).unwrap(), ["loose", "made"]);
     }
 
     #[test]

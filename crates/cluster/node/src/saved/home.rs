@@ -310,7 +310,7 @@ impl Storage for Home {
     }
 
     fn list_of(&self, runs: &[Option<RunId>]) -> io::Result<Vec<String>> {
-        if runs.contains(&None) && self.get_start(&self.descent().latest.mark(), 1).is_err() {
+        if runs.contains(&None) && self.get(&self.descent().latest.mark()).is_err() {
             return self.list();
         }
         self.storage.list_of(runs)
