@@ -107,6 +107,8 @@ pub enum Mark {
     EpochNumberReused,
     /// It found the run's final checkpoint.
     FoundFinished,
+    /// It had found a checkpoint that was already replaced, and an agent then tidied that away.
+    FoundStateTidied,
     /// It named no GVT for the run.
     CatchingUp,
     /// It went on from an earlier checkpoint than one that had been saved.
@@ -122,6 +124,8 @@ pub enum Mark {
     CopiesChanged,
     OtherRunCancelled,
     OtherRunResumed,
+    /// In a calm cluster, for something that the run lacks.
+    OtherResumptionRefused,
     OtherRunSaved,
     OtherRunFinished,
     Queued,

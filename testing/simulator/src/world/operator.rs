@@ -382,7 +382,9 @@ impl World<'_> {
     fn check_liveness(&mut self) {
         let since = self.operator.progress.1.max(self.injector.struck_at);
         let waited = self.now.saturating_sub(since.max(self.injector.calm_at));
-        let longest = LONGEST_WAIT + self.further_patience();
+        // That allows for two refusals, as many as the operator takes.
+        let further_refusals = self.other_users.most_refusals_in_turn().saturating_sub(2);
+        let longest = LONGEST_WAIT + self.further_patience() + further_refusals * self.plan.settings.patience;
         assert!(
             waited < longest * (1 + u32::from(self.checker.resting_since.is_some())),
             "the cluster is stuck"

@@ -35,11 +35,18 @@ struct User {
     next_send: Duration,
     /// The last that was sent, if it has been acknowledged.
     done: Option<Command>,
+    /// Its resumptions that a calm cluster has refused for something that the run lacks.
+    refusals: u32,
 }
 
 impl OtherUsers {
     pub fn are_waiting(&self) -> bool {
         self.by_run.values().any(|user| !user.commands.is_empty())
+    }
+
+    /// Each may have used up the patience. Those of different runs wait side by side.
+    pub fn most_refusals_in_turn(&self) -> u32 {
+        self.by_run.values().map(|user| user.refusals).max().unwrap_or(0)
     }
 
     pub fn is_resuming(&self, run: RunId) -> bool {
@@ -110,6 +117,10 @@ impl World<'_> {
         let (Command::Cancel { after, .. } | Command::Resume { after, .. }) = &command else {
             unreachable!()
         };
+        if is_settled && matches!((&command, result), (Command::Resume { .. }, Err(Refusal::Stopped(_)))) {
+            user.refusals += 1;
+            self.mark(Mark::OtherResumptionRefused);
+        }
         let record = self.register.record.as_ref();
         match result {
             Ok(()) | Err(Refusal::Deleted(_)) if self.deletions.recorded.contains(&run) => {}

@@ -17,7 +17,11 @@ impl World<'_> {
             removed.iter().any(|name| self.deletions.acknowledged.iter().any(|run| is_of(name, run)));
         self.mark_times(Mark::DeletedLate, is_late.into());
         let (checker, told) = (&self.checker, &self.machines[machine].told_saved);
-        let complete = || told.iter().filter(|new| new.run() != RUN || checker.complete.contains(&new.id));
+        let saved = |run| if run == RUN { &checker.complete } else { &checker.recorded };
+        let complete = || told.iter().filter(|new| saved(new.run()).contains(&new.id));
+        let present = self.register.record.as_ref().map(|record| record.lineage());
+        let is_earlier = |manifest: &Manifest| Some(manifest.id.epoch.lineage) != present;
+        let mut found_too_late = 0;
         let lists = |manifest: &Manifest, piece| manifest.pieces().any(|listed| listed.id == piece);
         for name in removed.iter().filter(|name| !self.deletions.asked.iter().any(|run| is_of(name, run))) {
             let is_allowed = if let Some(piece) = PieceId::parse(name) {
@@ -29,10 +33,18 @@ impl World<'_> {
                 // While a run is recomputed, the published checkpoint is further on than the last that was saved.
                 let entries = self.register.record.iter().flat_map(|record| record.runs.entries());
                 let others = entries.filter_map(|entry| checker.other_manifests.get(&entry.manifest));
-                let mut in_use = checker.saved.iter().chain(&checker.published).chain(others);
+                let named = checker.saved.iter().chain(&checker.published).chain(others);
+                // A new record may have found a checkpoint that an earlier one had replaced, which its agents cannot know.
+                let was_passed = |found: &&Arc<Manifest>| {
+                    is_earlier(found)
+                        && complete().any(|new| is_earlier(new) && new.gvt > found.gvt && replaces(new))
+                };
+                let (passed, in_use): (Vec<_>, Vec<_>) =
+                    named.filter(|it| lists(it, piece)).partition(was_passed);
+                found_too_late += passed.len() as u64;
                 let was_never_listed = !checker.manifests_of(piece.history.run).any(|it| lists(it, piece));
                 (complete().any(replaces) || was_never_listed && piece.kind == PieceKind::Scenario)
-                    && !in_use.any(|manifest| lists(manifest, piece))
+                    && in_use.is_empty()
             } else if name.ends_with(".manifest") {
                 let mut known = checker.manifests.values().chain(checker.other_manifests.values());
                 let old = known.find(|old| *name == manifest_name(old.run(), old.id)).expect("it was sent");
@@ -50,5 +62,6 @@ impl World<'_> {
             };
             assert!(is_allowed, "m{machine} deleted {name}, which nothing replaces");
         }
+        self.mark_times(Mark::FoundStateTidied, found_too_late);
     }
 }

@@ -171,9 +171,12 @@ impl World<'_> {
         self.machines.iter().filter(|machine| self.is_sound(machine))
     }
 
-    /// The checkpoints that the run may go on from, as far as their times go.
+    /// The checkpoints that the run may go on from, as far as their times go. A finished run goes back to none,
+    /// even if it names no GVT.
     fn late_enough(&self, run: RunId) -> impl Iterator<Item = &Manifest> {
-        let entry = self.register.entry_of(run).filter(|entry| entry.standing == Standing::Current);
+        let is_bound =
+            |entry: &&Entry| entry.standing == Standing::Current || entry.outcome == Outcome::Finished;
+        let entry = self.register.entry_of(run).filter(is_bound);
         self.checker.manifests_of(run).filter(move |it| it.gvt >= entry.map_or(0, |entry| entry.gvt))
     }
 
