@@ -1,7 +1,7 @@
 #!/bin/bash
 # Runs every check of the project, after installing what they need. It expects Debian and Rust.
 #
-#     scripts/test.sh              every stage but `operations`, some of whose tests fail
+#     scripts/test.sh              every stage
 #     scripts/test.sh quick        those for daily use
 #     scripts/test.sh STAGE...     some of those that `groups` lists below
 #
@@ -14,10 +14,10 @@ source scripts/side-by-side.sh
 
 # A group's share of the cores, and its stages. Only the last may compile: cargo would make the others wait for it.
 groups=(
-    "9 blackbox storm"
-    "7 cluster s3 pages systemd"
-    "8 cargo networks known_bugs sweep"
-    "8 scripts lint docs example python operations"
+    "9 blackbox operations"
+    "7 cluster s3 pages systemd storm"
+    "8 cargo networks sweep"
+    "8 scripts lint docs example python known_bugs"
 )
 quick=(cluster cargo scripts lint docs)
 
@@ -71,19 +71,33 @@ prepare() {
     cp Cargo.lock examples/parcels/
 }
 
-# The program and its tests are built once, on every core, before any stage that needs them.
+# The program, its tests and the earlier releases are built side by side, on every core, before any stage that needs them.
 stage_build() {
+    local status=0
     # A copy without the history has no earlier releases, and the tests that need them are skipped.
-    ! git cat-file -e ca1633c 2>/dev/null || scripts/releases.sh 9ef12375 ca1633c || return
+    if [[ $asked =~ operations|sweep|known_bugs ]] && git cat-file -e ca1633c 2>/dev/null; then
+        scripts/releases.sh 9ef12375 ca1633c
+    fi &
     cargo metadata --format-version 1 --no-deps --locked >"$CARGO_TARGET_DIR/crates.json" &&
         cargo-nextest nextest list --workspace --locked --list-type binaries-only --message-format json \
-            >"$CARGO_TARGET_DIR/tests.json"
+            >"$CARGO_TARGET_DIR/tests.json" || status=1
+    wait $! && return $status
+}
+
+# The tests that this machine cannot run. They are reported as skipped.
+impossible_tests() {
+    printf 'none()'
+    unshare --map-root-user --mount true 2>/dev/null ||
+        printf ' | test(%s)' small_disk limits_of_a_control_group copies_are_kept_on_a_shared_file_system
+    strace true 2>/dev/null ||
+        printf ' | test(%s)' ctrl_c_as_a_study_is_resumed after_ctrl_c_a_run_is_not_driven_again \
+            every_file_of_a_study_is_synced a_study_that_is_killed_as_it_begins
 }
 
 # rust_tests FILTER [OPTION...]: each test has a process, and as many run at a time as there are cores.
 rust_tests() {
     cargo-nextest nextest run --cargo-metadata "$CARGO_TARGET_DIR/crates.json" \
-        --binaries-metadata "$CARGO_TARGET_DIR/tests.json" --no-tests fail --filterset "$@"
+        --binaries-metadata "$CARGO_TARGET_DIR/tests.json" --no-tests fail --filterset "($1) - ($(impossible_tests))" "${@:2}"
 }
 
 stage_lint() {
@@ -115,7 +129,8 @@ stage_scripts() {
 stage_docs() {
     RUSTDOCFLAGS="${lints[*]}" cargo doc --workspace --no-deps --locked &&
         cargo test --workspace --locked --no-fail-fast --doc &&
-        rust_tests 'binary(documents)'
+        rust_tests 'binary(documents)' || return
+    [ "${lints[0]}" = -D ] || return $skipped
 }
 
 with_agents='binary(cluster) | binary(processes)'
@@ -157,10 +172,10 @@ stage_sweep() {
     testing/blackbox/sweep.py --binary "$TIDEWARP" --earlier .tools/releases/9ef12375 --seeds {1..10}
 }
 
-stage_operations() (
-    [ ! -x .tools/releases/ca1633c ] || export TIDEWARP_EARLIER=$PWD/.tools/releases/ca1633c
-    pytest -q -p no:cacheprovider -rs --numprocesses "$(nproc)" --maxprocesses 8 testing/operations
-)
+# They spend most of their time waiting.
+stage_operations() {
+    pytest -q -p no:cacheprovider -rs --numprocesses $(($(nproc) * 3 / 2)) --maxprocesses 16 --dist worksteal testing/operations
+}
 
 stage_systemd() { testing/deployment/systemd.sh && testing/deployment/night.sh; }
 
@@ -184,7 +199,7 @@ stage_known_bugs() {
 }
 
 all=" ${groups[*]#* } "
-[ $# -gt 0 ] || set -- ${all/ operations / }
+[ $# -gt 0 ] || set -- $all
 asked=" ${*/#quick/${quick[*]}} "
 for stage in $asked; do
     [[ $all == *" $stage "* ]] || { echo "there is no stage '$stage', only:$all" >&2; exit 2; }

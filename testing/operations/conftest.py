@@ -13,10 +13,12 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from record.spare_time import Limit
 
 PROGRAM = os.path.abspath(os.environ["TIDEWARP"])
 PROJECT = Path(__file__).resolve().parents[2]
 ETCD = os.environ.get("TIDEWARP_ETCD", str(PROJECT / ".tools/etcd"))
+RELEASES = Path(os.environ.get("TIDEWARP_RELEASES", PROJECT / ".tools/releases")).resolve()
 
 
 def scenario(seed, work_ns=0, end=200_000_000):
@@ -30,9 +32,9 @@ def submission(seed, work_ns=0, end=200_000_000, **settings):
 
 
 def until(what, look, seconds=120):
-    deadline = time.monotonic() + seconds
+    limit = Limit(seconds)
     while not (found := look()):
-        assert time.monotonic() < deadline, f"waited in vain for {what}"
+        assert not limit.has_run_out(), f"waited in vain for {what}"
         time.sleep(0.1)
     return found
 
@@ -202,9 +204,19 @@ def site(tmp_path):
     assert not [log for log in tmp_path.glob("*.log") if "panicked" in log.read_text()]
 
 
+def release(commit):
+    program = RELEASES / commit
+    return str(program) if program.exists() else pytest.skip(f"scripts/releases.sh has not built {commit}")
+
+
 @pytest.fixture
 def earlier():
-    return os.environ.get("TIDEWARP_EARLIER") or pytest.skip("TIDEWARP_EARLIER names no build of the last release")
+    return release("9ef12375")
+
+
+@pytest.fixture(params=["9ef12375", "ca1633c"])
+def any_earlier(request):
+    return release(request.param)
 
 
 @pytest.fixture(params=["own etcd", "operator's etcd"])

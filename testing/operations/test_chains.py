@@ -39,6 +39,11 @@ def work(request, site):
     return cluster, command
 
 
+def exit_code(command, seconds):
+    until("a command to end", lambda: command.poll() is not None, seconds)
+    return command.returncode
+
+
 def assert_right(site):
     assert runs(site.folder / "out") == runs(site.folder / "right")
     own, right = (json.loads(site.run("status", folder, "--json").stdout) for folder in ("out", "right"))
@@ -54,7 +59,7 @@ def test_work_whose_inputs_are_lost_stops_or_is_right_and_can_be_computed_again(
     for machine in random.sample(cluster.hosts, disks):
         shutil.rmtree(site.folder / f"d{machine}")
     cluster.start()
-    assert command.wait(180) in (0, 3), (site.folder / "command.log").read_text()[-1000:]
+    assert exit_code(command, 180) in (0, 3), (site.folder / "command.log").read_text()[-1000:]
     if command.returncode == 3:
         site.run("resume", "out", "--recompute")
     assert_right(site)
@@ -92,5 +97,5 @@ def test_a_study_waits_out_its_patience_for_the_holders_of_its_input(site):
     cluster.kill(*holders)
     time.sleep(150)
     cluster.start(*holders)
-    assert command.wait(180) == 0, (site.folder / "command.log").read_text()[-1000:]
+    assert exit_code(command, 180) == 0, (site.folder / "command.log").read_text()[-1000:]
     assert_right(site)

@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import shutil
 import time
 
@@ -35,6 +36,19 @@ def identity(cluster):
     return cluster.headers["Tidewarp-Cluster"]
 
 
+def declare_the_awaited_dead(cluster, model):
+    """The list may wait only for machines that are off."""
+    off = {cluster.site.address(machine) for machine in MACHINES if machine not in cluster.agents}
+
+    def awaited():
+        return set(re.findall(r"[\d.]+:\d+", cluster.headers.get("Tidewarp-Incomplete", "")))
+
+    until("the machines that are up to be heard", lambda: cluster.ask("/runs")[0] == 200 and awaited() <= off)
+    if dead := sorted(awaited()):
+        model.kept[run := cluster.finished(1, copies=3)] = 1
+        assert cluster.order(f"/runs/{run}/resume", "POST", {"dead": dead}) == 204
+
+
 def next_hosts(draws, lists, with_disks):
     """They include most of the last, and most have the cluster's disks. They are often an earlier list."""
     while True:
@@ -60,6 +74,7 @@ def test_a_cluster_keeps_its_id_its_runs_and_its_deletions(site, seed):
                 time.sleep(draws.choice([0, 0, 1]))
         with_disks |= set(cluster.agents)
         cluster.await_one_coordinator()
+        declare_the_awaited_dead(cluster, model)
         model.check(cluster)
         assert identity(cluster) == first
     for machine in set(MACHINES) - set(cluster.agents):

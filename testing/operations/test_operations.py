@@ -43,8 +43,8 @@ def before(request):
     return PROGRAM if request.param == "this build" else request.getfixturevalue("earlier")
 
 
-def test_an_upgrade_keeps_every_kind_of_run(site, earlier, etcd):
-    runs = with_every_kind_of_run(site.cluster([0, 1, 2], *etcd, program=earlier))
+def test_an_upgrade_keeps_every_kind_of_run(site, any_earlier, etcd):
+    runs = with_every_kind_of_run(site.cluster([0, 1, 2], *etcd, program=any_earlier))
     check_every_kind_of_run(site.cluster([0, 1, 2], *etcd).start(), runs)
     assert not [path for path in site.folder.glob("d?/**/*") if path.name in ("token", "ca.key")]
     assert not [path for path in site.folder.glob("d?/saved") if path.stat().st_mode & 0o077]
@@ -70,13 +70,13 @@ def test_so_does_a_damaged_catalog(site, etcd):
 
 @pytest.mark.parametrize("place", ["cluster", "workers", "sequential"])
 @pytest.mark.parametrize("verb", ["run", "assign"])
-def test_traffic_that_the_last_release_left_unfinished_is_resumed(site, earlier, verb, place):
-    cluster = site.cluster([0, 1, 2], program=earlier)
+def test_traffic_that_an_earlier_release_left_unfinished_is_resumed(site, any_earlier, verb, place):
+    cluster = site.cluster([0, 1, 2], program=any_earlier)
     where = {"workers": ["--workers", 2], "sequential": ["--sequential"]}.get(place)
     words = [verb, PROJECT / "testing/blackbox/town.toml", *(where or ["--cluster", cluster.start().url()])]
     if verb == "assign":
         words += ["--set", "city.intersections=2500", "--set", "demand.trips=20_000", "--gap", 0, "--iterations", 8]
-    command, record = site.spawn("command", *words, "--out", "out", program=earlier), site.folder / "out/chain-record.json"
+    command, record = site.spawn("command", *words, "--out", "out", program=any_earlier), site.folder / "out/chain-record.json"
     if verb == "assign":
         until("some runs", lambda: record.exists() and len(json.loads(record.read_text())["runs"]) > 3)
     else:

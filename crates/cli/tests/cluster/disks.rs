@@ -327,20 +327,44 @@ fn a_machine_that_was_down_for_a_refusal_removes_the_scenario_when_it_is_back() 
     assert!(kept.exists());
 }
 
-#[test]
-fn a_disk_that_is_nearly_full_is_told_of_before_any_write_fails() {
+/// Its disk has 20 MiB, and only the agent sees it. Gives the path of a file with which to fill that.
+fn boot_on_a_small_disk(cluster: &mut Cluster, machine: usize) -> String {
     let unshare = "unshare --map-root-user --mount";
-    if !Command::new("sh").args(["-c", &format!("{unshare} true")]).status().unwrap().success() {
-        return eprintln!("skipped, since there are no user namespaces here");
-    }
-    let mut cluster = Cluster::only_operators_etcd(2);
-    let (data, program) = (cluster.data(0), cluster.path("on-a-small-disk"));
+    let (data, program) = (cluster.data(machine), cluster.path(&format!("on-small-disk-{machine}")));
     let script = format!("mount -t tmpfs -o size=20m none {}; exec \"$0\" \"$@\"", data.display());
     let line =
         format!("#!/bin/sh\nexec {unshare} sh -ec '{script}' {} \"$@\"", env!("CARGO_BIN_EXE_tidewarp"));
     fs::create_dir_all(&data).and_then(|()| fs::write(&program, line)).unwrap();
     fs::set_permissions(&program, std::os::unix::fs::PermissionsExt::from_mode(0o700)).unwrap();
-    cluster.boot_program(0, &program);
+    cluster.boot_program(machine, &program);
+    format!("/proc/{}/root{}/filler", cluster.agent_pid(machine).as_raw_nonzero(), data.display())
+}
+
+#[test]
+fn hosts_on_small_disks_that_are_full_keep_room_for_the_catalog() {
+    let mut cluster = Cluster::only_operators_etcd(3);
+    let fillers = [0, 1, 2].map(|host| boot_on_a_small_disk(&mut cluster, host));
+    for (host, filler) in fillers.iter().enumerate() {
+        cluster.wait_until_healthy(host);
+        fs::write(filler, vec![1; 20 << 20]).unwrap_err();
+    }
+    cluster.add_address();
+    for guest in [3, 4] {
+        cluster.boot(guest);
+        cluster.wait_until_healthy(guest);
+    }
+    let run = Job::submit(&cluster, &[], &settings()).finish(&cluster).run();
+    let knows_it = |filler: &&String| {
+        let disk = RealDisk::inside(Path::new(filler).parent().unwrap());
+        tidewarp_catalog::files::read(&disk).unwrap().catalog.entry(run).is_some()
+    };
+    assert!(fillers.iter().filter(knows_it).count() >= 2);
+}
+
+#[test]
+fn a_small_disk_that_is_nearly_full_is_told_of_before_any_write_fails() {
+    let mut cluster = Cluster::only_operators_etcd(2);
+    let filler = boot_on_a_small_disk(&mut cluster, 0);
     cluster.boot(1);
     let shows = |path, text: &str| {
         eventually(text, || String::from_utf8(cluster.api.get(0, path)?).ok().filter(|it| it.contains(text)))
@@ -348,7 +372,6 @@ fn a_disk_that_is_nearly_full_is_told_of_before_any_write_fails() {
     shows("/metrics", "tidewarp_disk_bytes 20971520");
     assert_eq!((&*shows("/health", "ok"), cluster.log(0).contains("nearly full")), ("ok", false));
 
-    let filler = format!("/proc/{}/root{}/filler", cluster.agent_pid(0).as_raw_nonzero(), data.display());
     fs::write(&filler, vec![1; 19 << 20]).unwrap();
     shows("/health", "ok, but its disk is nearly full");
     shows("/metrics", "tidewarp_disk_nearly_full 1");

@@ -65,9 +65,6 @@ fn a_sequential_run_or_study_with_no_room_stops_and_is_resumed() {
 
 #[test]
 fn a_study_that_is_killed_as_it_begins_keeps_its_counts() {
-    if !Command::new("strace").arg("true").output().is_ok_and(|traced| traced.status.success()) {
-        return eprintln!("skipped, since strace is missing or may not trace here");
-    }
     let rig = Rig::new();
     rig.ok("example town");
     for renaming in 1..=6 {

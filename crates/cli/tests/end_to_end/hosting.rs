@@ -16,20 +16,8 @@ fn start_after(rig: &Rig, script: &str, line: &str) -> Running {
     rig.start_as(command, line)
 }
 
-fn has_namespaces() -> bool {
-    let trial = Command::new("unshare").args(["--map-root-user", "--mount", "true"]).status();
-    let has_them = trial.is_ok_and(|status| status.success());
-    if !has_them {
-        eprintln!("skipped, since there are no user namespaces here");
-    }
-    has_them
-}
-
 #[test]
 fn the_least_limits_of_a_control_group_and_its_ancestors_count() {
-    if !has_namespaces() {
-        return;
-    }
     let v2 = "1 0 0:1 / /sys/fs/cgroup rw shared:9 - cgroup2 cgroup2 rw";
     let v1 = "1 0 0:1 /box /sys/fs/cgroup/memory rw - cgroup cgroup rw,memory\n\
               2 0 0:2 /box /sys/fs/cgroup/cpu,cpuacct rw - cgroup cgroup rw,cpu,cpuacct";
@@ -65,9 +53,6 @@ pub fn agent_line(hosts: &[String; 3], number: usize, data: &str) -> String {
 
 #[test]
 fn copies_are_kept_on_a_shared_file_system_only_if_it_is_named_as_a_store() {
-    if !has_namespaces() {
-        return;
-    }
     let (rig, hosts) = (Rig::new(), Machines::new_hosts());
     rig.ok("credentials keys");
     let scratch = rig.path(".").canonicalize().unwrap().join("scratch");

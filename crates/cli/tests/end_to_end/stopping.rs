@@ -58,9 +58,6 @@ fn ctrl_c_ends_an_errand_to_a_silent_cluster() {
 
 #[test]
 fn ctrl_c_as_a_study_is_resumed_does_not_pass_over_its_run_on_the_cluster() {
-    if !Command::new("strace").arg("true").output().is_ok_and(|traced| traced.status.success()) {
-        return eprintln!("skipped, since strace is missing or may not trace here");
-    }
     let rig = Rig::new();
     rig.ok("example town");
     rig.ok(&format!("{STUDY} --workers 2 --out out"));
@@ -77,9 +74,6 @@ fn ctrl_c_as_a_study_is_resumed_does_not_pass_over_its_run_on_the_cluster() {
 
 #[test]
 fn after_ctrl_c_a_run_is_not_driven_again_for_its_report() {
-    if !Command::new("strace").arg("true").output().is_ok_and(|traced| traced.status.success()) {
-        return eprintln!("skipped, since strace is missing or may not trace here");
-    }
     let rig = Rig::new();
     rig.write("city.toml", include_str!("../../../../scenarios/small.toml"));
     let has_waits = |rule: &str, out: &str| {

@@ -207,9 +207,6 @@ fn a_file_of_an_unknown_version_is_refused_by_resume_and_left_alone() {
 /// What a power cut would leave cannot be seen without a disk of its own, so the system calls are read instead.
 #[test]
 fn every_file_of_a_study_is_synced_and_so_is_its_name() {
-    if !Command::new("strace").arg("true").output().is_ok_and(|traced| traced.status.success()) {
-        return eprintln!("skipped, since strace is missing or may not trace here");
-    }
     let rig = Rig::new();
     rig.ok("example town");
     let mut strace = Command::new("strace");
