@@ -79,21 +79,38 @@ def best(origin, destination, depart, links):
     return leave(links[-1], depart + before, before == 0) - depart, (*way, links[-1])
 
 
-def is_close_call(links, depart):
-    """Whether it enters a link within a minute of the first moment at which a closure would catch it."""
+def traps(link):
+    """The first moment at which each closure would catch a vehicle that enters, and what that adds."""
+    times, values = marks.get(link, ((), ()))
+    jumps = (mark for mark in range(1, len(times)) if times[mark] == times[mark - 1] + 1)
+    return [(times[mark], values[mark] - values[mark - 1]) for mark in jumps if values[mark] > values[mark - 1]]
+
+
+def warily(links, depart):
+    """A route's time if it is caught by each closure that it would escape by a minute or less."""
+    now = depart
     for position, link in enumerate(links):
-        now, (times, values) = depart + driven(links[:position], depart), marks.get(link, ((), ()))
-        for mark in range(1, len(times)):
-            if times[mark] == times[mark - 1] + 1 and values[mark] > values[mark - 1] and abs(times[mark] - now) <= 60_000:
-                return True
-    return False
+        risks = [added for caught, added in traps(link) if now < caught <= now + 60_000]
+        now = leave(link, now, position == 0) + sum(risks[:1])
+    return now - depart
+
+
+def luckily(links, depart):
+    """A route's time if it escapes a closure by leaving a minute sooner."""
+    entries = ((link, depart + driven(links[:position], depart)) for position, link in enumerate(links) if traps(link))
+    is_close = any(abs(caught - now) <= 60_000 for link, now in entries for caught, _ in traps(link))
+    return min(driven(links, depart), driven(links, max(0, depart - 60_000 * is_close)))
 
 
 def judged(trip, origin, destination, depart, links):
-    """Its two times, and the study's doubt of them if that is allowed."""
+    """Its two times, and as much of the study's doubt of them as is allowed. Only routes that begin alike share a fork."""
     own, (least, way), doubt = driven(links, depart), best(origin, destination, depart, links), sample[trip][2]
-    is_allowed = doubt <= least // 100 or is_close_call(links, depart) or is_close_call(way, depart)
-    return own, least, min(doubt, own - least) if is_allowed else 0
+    if not doubt:
+        return own, least, 0
+    other = warily(way, depart)
+    may_be_in_sight = other > least or way[:1] == tuple(links[:1])
+    sure = luckily(links, depart) - other - other // 100 if may_be_in_sight else own - other
+    return own, least, min(doubt, own - least - max(sure, 0))
 
 
 def gap(times):

@@ -773,3 +773,32 @@ capacity that 9 places carry. The numbers that it demands are the same.
 | The checker, on a deleted run in a list | A tombstone counts only if the record owed its machine a hearing when it was read. A paused agent had been judged by a guest that booted later. Guests that the hosts' disks name are now owed one even while they are off |
 | `a_record_that_begins_again_waits_for_the_guests_that_it_knew` | It now hears a guest and begins again, where it used to fill in the record by hand. A second reader found that weaker, and it hid [a bug](bugs/record-that-begins-again-forgets-its-guests.md), so the old test is back beside it. That reader also found the fixture `hear_disk` weaker, since it takes every pending write for recorded |
 | The case `many-repairs-beside-a-run` | Its cancel, its resumption's date and that resumption's arrival are under three records, so the resumption is now refused. It is given again after the last blackout. The other faults and the path are the same |
+
+## A second reading of the changes since `9ef12375`
+
+The reader was a model that had made none of them.
+
+| test | verdict, and what was done |
+|---|---|
+| `two_clusters.rs` | Stricter about the disk's bytes, `salvage` and `adoption`. It still does not demand that the run be served beside strangers that deleted its id. That is a change of the product, and no test can restore it |
+| `a_closure_costs_less…` | As strict: the band is narrower. 177 s of a closure of 1,800 s are 19.7 of 200 drivers |
+| `saved/tests.rs` | The cuts are now tried in twice as many cases, and between the two steps of a store's move. `verdict_tests.rs` has the votes. Nothing there follows `a_folder_that_has_been_relabelled…`, whose code is gone |
+| `test_operations.py`, `measuring.rs` | Stricter |
+| `commands/tests.rs`, the catalog's `copies.rs` | The same demands, with dates for stamps |
+| The planted patches | They plant the same faults, but for `count-copies-but-not-zones`, which had become a cruder one |
+| The join | Five keepers are promised, so four cannot come back. But any five passed. Now at most one may be new to the run, and four old |
+| The study's wait | The whole has 180 s again, of time in which a core was idle. On quiet cores that is the old limit |
+| The quota | The test of `9ef12375` is unchanged. In the new one, the ten refusals must now come in a row |
+| `hear_disk` | It offers entries in a heartbeat again. It takes writes for recorded only if the offer itself needs one |
+| `check-gap.py` | It forgave any doubt near a closure, and 1% everywhere. It now works out what a closure could add or save, and allows the 1% only to routes that may share a fork. A forged doubt must fail it |
+
+## When the operators' tests joined the others
+
+| test | what changed |
+|---|---|
+| `test_hosts.py`'s seeded test | It waited for a complete list while guests were off, which the guarantees forbid. It now demands that the list wait only for machines that are off, declares those dead, and goes on as before |
+| The waits in `testing/operations` | The same limits, in time in which a core was idle, and five times as long at most. At a load of 110 a study was still advancing when its 180 s ran out |
+| The last release | It is `9ef12375`. Upgrades and unfinished traffic are tried from `ca1633c` too |
+| Tests that need namespaces or `strace` | They passed without them. They now fail, and `scripts/test.sh` skips them by name |
+| The loss of a stranger | The run's epoch must be the same before and after |
+| `a_machine_keeps_its_inputs…` | It demands no recovery, so it runs alone. `pacing::with_pacing…` is kept apart from the two tests that take every core |

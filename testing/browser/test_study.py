@@ -43,7 +43,7 @@ def comparison(one_bridge, tmp_path_factory):
     (folder / "bridge.toml").write_text(SECOND_BRIDGE)
     scenario = one_bridge.parent / "town/scenario.toml"
     tidewarp("assign", scenario, "--set", "end=12:00", "--iterations", "10", "--sequential", "--out", folder / "study")
-    tidewarp("compare", folder / "study", "--project", folder / "bridge.toml", "--iterations", "20", "--sequential", "--out", folder / "out")
+    tidewarp("compare", folder / "study", "--project", folder / "bridge.toml", "--sequential", "--out", folder / "out")
     return folder / "out"
 
 
@@ -66,6 +66,11 @@ def test_an_independent_script_finds_the_same_gap(study, tmp_path):
     slower = f"SELECT * REPLACE (travel_ms + 1000 AS travel_ms) FROM '{study}/link_times.parquet'"
     duckdb.sql(f"COPY ({slower}) TO '{forged}/link_times.parquet'")
     assert check_gap(forged) == 1
+
+    forgiven = shutil.copytree(tmp_path / "city", tmp_path / "forgiven")
+    doubted = f"SELECT * REPLACE (own_ms - best_ms AS doubt_ms) FROM '{tmp_path}/city/gap_sample.parquet'"
+    duckdb.sql(f"COPY ({doubted}) TO '{forgiven}/gap_sample.parquet'")
+    assert check_gap(forgiven, "1000") == 1
 
 
 @pytest.mark.parametrize("network", NETWORKS, ids=lambda network: network.name)

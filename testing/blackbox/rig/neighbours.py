@@ -32,6 +32,16 @@ def machines_of(trial, run_id):
     return wait_for("a run's machines", look)
 
 
+def epoch_of(trial):
+    """None once the run has ended."""
+
+    def look():
+        status, overview = trial.run.api.ask(f"{trial.any_machine().url}/runs/{trial.run.id}/overview")
+        return {"epoch": None} if trial.run.status()["state"] != "running" else status == 200 and overview
+
+    return wait_for("the run's epoch", look)["epoch"]
+
+
 def destroy_one_of_its_machines(trial):
     machine = trial.draws.choice(machines_of(trial, trial.run.id))
     with trial.cluster.down(machine):
@@ -53,11 +63,14 @@ def destroy_a_neighbours_machine(trial):
     busy = [machine for other in trial.neighbours for machine in machines_of(trial, other)]
     machine = max(strangers, key=busy.count)
     read = {it: len(it.log.read_text()) for it in cluster.machines}
+    before = epoch_of(trial)
     with cluster.down(machine):
         machine.wipe()
         run.endure("destroy a machine of another run", machine)
     wait_for("a machine to be back", lambda: cluster.describe(machine).get("coordinator"))
     run.advance()
+    epochs = [before, epoch_of(trial)]
     logs = "".join(it.log.read_text()[start:] for it, start in read.items())
     endings = re.findall(rf"epoch \d+ ended: (.*) run={run.id}", logs)
-    run.history.add("loss of a stranger", began, machine=machine.name, endings=endings)
+    run.history.add("loss of a stranger", began, machine=machine.name, epochs=epochs, endings=endings)
+    return None not in epochs

@@ -7,6 +7,7 @@ from pathlib import Path
 from record import commands
 from record.history import now
 from record.run import HANG_S, wait_for
+from record.spare_time import Limit
 
 from .small_runs import await_a_complete_list
 
@@ -43,12 +44,16 @@ class Study:
         self.run.history.add("at work")
 
     def await_end(self):
-        """It may have a hundred runs to go, so the limit is on the time from one to the next."""
-        deadline = now() + 5 * HANG_S
+        """It may have a hundred runs to go. So the limit on the whole counts only the time in which a core was free."""
+        limit = Limit(HANG_S)
+
+        def has_gone_on():
+            assert not limit.has_run_out(), "the study goes on and on"
+            return len(self.finished_runs()) > done or not self.thread.is_alive()
+
         while self.thread.is_alive():
-            assert now() < deadline, "the study goes on and on"
             done = len(self.finished_runs())
-            wait_for("a study to go on or end", lambda: len(self.finished_runs()) > done or not self.thread.is_alive())
+            wait_for("a study to go on or end", has_gone_on)
 
     def record(self, kind):
         self.await_end()

@@ -163,9 +163,10 @@ fn a_join_starts_no_work_and_a_loss_is_mended_by_a_few_machines_before_the_metri
     cluster.kill(victim.unwrap());
     settle(&cluster);
     assert!(has_two_copies_apart(&cluster, &job.manifest(&cluster)));
-    let troubled = saved(&cluster).into_iter().zip(before).filter(|(now, before)| now != before).count();
     let on_the_newcomer = PieceStore(&RealDisk::inside(cluster.data(8))).contents().unwrap().manifests;
-    let troubled = troubled + usize::from(!on_the_newcomer.is_empty());
-    // So many keep the scenario and the manifest.
-    assert!(troubled <= 5, "{troubled} machines took part");
+    let disks = saved(&cluster).into_iter().zip(before).chain([(on_the_newcomer, Default::default())]);
+    let troubled = Vec::from_iter(disks.filter(|(now, before)| now != before));
+    // Five must keep the scenario and the manifest: the four that are left, and one in the victim's place.
+    let strangers = troubled.iter().filter(|(_, before)| before.is_empty()).count();
+    assert!(troubled.len() - strangers <= 4 && strangers <= 1, "these took part: {troubled:?}");
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_catalog::{Entry, Replica, Report};
+use tidewarp_catalog::{Entry, Item, Replica, Report};
 use tidewarp_checkpoint::{Address, Manifest};
 use tidewarp_fixtures::{config, epoch, heartbeat};
 use tidewarp_messages::{AgentHeartbeat, HeldManifest, HoldingsUpdate, Message, Post, RunHoldings};
@@ -51,7 +51,16 @@ pub fn holdings(manifests: &[Manifest]) -> HoldingsUpdate {
 impl Coordinator {
     /// A machine offers these entries, comes level, and tells what it holds.
     pub fn hear_disk(&mut self, machine: &str, entries: &[Entry], holdings: HoldingsUpdate) {
-        entries.iter().for_each(|entry| self.take_found(&entry.clone().into()));
+        let (offer, mut copy) =
+            (Vec::from_iter(entries.iter().cloned().map(Item::from)), self.replication.copy.clone());
+        offer.iter().for_each(|item| _ = copy.merge(item));
+        let catalog = Report { digest: copy.digest(), offer, ..Report::default() };
+        let first = AgentHeartbeat { catalog, ..heartbeat() };
+        self.hear_agent(Duration::ZERO, &machine.into(), first, holdings.clone());
+        if self.replication.copy.digest() == copy.digest() {
+            return;
+        }
+        // After the census, what is offered must be recorded before the machine can be level.
         self.take_recorded(&self.record.clone(), &mut Recorder::new("a".into()));
         let catalog = Report { digest: self.replication.copy.digest(), ..Report::default() };
         self.hear_agent(Duration::ZERO, &machine.into(), AgentHeartbeat { catalog, ..heartbeat() }, holdings);

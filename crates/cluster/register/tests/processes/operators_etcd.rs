@@ -151,7 +151,7 @@ async fn an_etcd_is_never_filled_whether_its_quota_is_found_stated_or_unknown() 
             tokio::time::sleep(Duration::from_millis(5)).await;
             let Ok(old) = register.read().await else { return false };
             match register.swap(old, count.to_le_bytes().repeat(5000).into()).await {
-                Ok(_) => count += 1,
+                Ok(_) => (count, refusals) = (count + 1, 0),
                 Err(error) => refusals += usize::from(error.to_string().contains(&lack.to_string())),
             }
             // What etcd counts as in use goes up and down by a few pages, so one look may find room.
