@@ -9,7 +9,7 @@ were [a cancel that was undone](resumption-undoes-a-later-cancel.md) and [a run 
 a lone guest of another build kept its office, and stopped runs for too few machines. A coordinator that lacks something now gives way
 if more machines greet it from one other build than it has of its own.
 
-**The tests.** `a_coordinator_that_lives_on_another_build_is_not_counted_as_lost` in `crates/engine/coordinator/src/attempts.rs`,
+**The tests.** `a_coordinator_that_lives_on_another_build_is_not_counted_as_lost` in `crates/engine/coordinator/src/attempts/tests.rs`,
 and the kept case `living-coordinators-counted-as-lost`.
 
 **The cost.** None.

@@ -9,7 +9,7 @@ seeds of six. It said that it had lost coordinators, lost nothing, and `resume` 
 **The fix.** A run that one more loss would stop, and that has outlasted its turn, is not blamed for what happens in the next run's turn.
 A last turn of 60 s was tried first. In the kept case `allotment-has-a-filtered-relay`, a run with troubles of its own then stalled a healthy one.
 
-**The test.** `a_slow_run_is_not_stopped_beside_one_that_ends_coordinators` in `testing/simulator/tests/sim/blame.rs`, and `a_run_that_outlasts_its_last_turn_is_not_blamed_for_the_next_one` in `crates/engine/coordinator/src/attempts.rs`.
+**The test.** `a_slow_run_is_not_stopped_beside_one_that_ends_coordinators` in `testing/simulator/tests/sim/blame.rs`, and `a_run_that_outlasts_its_last_turn_is_not_blamed_for_the_next_one` in `crates/engine/coordinator/src/attempts/tests.rs`.
 
 **The cost.** A run that takes over 6 s to end its coordinator can cost a fifth, if another suspect has begun meanwhile.
 

@@ -8,7 +8,7 @@ and 62086984 were this.
 **The fix.** A run that finds something lacking gives up its turn. No turn lasts over 6 s, since in seed 81027779 three runs that were merely
 slow kept a fourth waiting.
 
-**The tests.** `a_suspect_that_waits_for_pieces_keeps_no_other_waiting` in `crates/engine/coordinator/src/attempts.rs`, and the
+**The tests.** `a_suspect_that_waits_for_pieces_keeps_no_other_waiting` in `crates/engine/coordinator/src/attempts/tests.rs`, and the
 kept case `run-waits-behind-a-broken-one`.
 
 **The cost.** A run that takes over 6 s to end its coordinator can have a harmless one beside it again, and [a slow one could be stopped](harmless-run-stops-beside-a-deadly-one.md).

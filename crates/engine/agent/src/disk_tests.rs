@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewarp_checkpoint::{DiskSummary, FileId, Manifest, PieceStore, RunId};
+use tidewarp_checkpoint::{DiskSummary, FileId, Headway, Manifest, PieceStore, RunId};
 use tidewarp_fixtures::{FINAL, Files, HISTORY, config, epoch, manifest};
 use tidewarp_kernel::Catalog;
 use tidewarp_messages::timing::{DISK_DEATH, DISK_RETRY, SCRUB, SCRUB_PASS, TICK};
-use tidewarp_messages::{Message, ToCoordinator};
+use tidewarp_messages::{Message, ToAgent, ToCoordinator};
 
 use crate::catalog_keeper::CatalogKeeper;
 use crate::holdings::Holdings;
@@ -22,6 +22,8 @@ struct Machine {
     hangs: bool,
     /// Any task that reads more than a trial's one file never ends.
     hangs_on_old_files: bool,
+    /// As if one file hung that no test samples.
+    hangs_in_scrubs: bool,
     tasks: Vec<BlockingTask>,
 }
 
@@ -37,7 +39,15 @@ impl Machine {
         manifest.pieces().for_each(|piece| PieceStore(&disk).keep_piece(piece.id, b"").unwrap());
         PieceStore(&disk).keep_manifest(&manifest).unwrap();
         let agent = Agent::new(config(), Saved::read(&disk, &"a".into()).unwrap(), Duration::ZERO);
-        Self { agent, disk, now: Duration::ZERO, hangs: false, hangs_on_old_files: false, tasks: Vec::new() }
+        Self {
+            agent,
+            disk,
+            now: Duration::ZERO,
+            hangs: false,
+            hangs_on_old_files: false,
+            hangs_in_scrubs: false,
+            tasks: Vec::new(),
+        }
     }
 
     /// Whether it then claims its copies, and whether it would take more.
@@ -55,8 +65,9 @@ impl Machine {
             }
             for task in self.tasks.extract_if(.., |_| !self.hangs) {
                 self.disk.reads.set(0);
+                let is_stuck = self.hangs_in_scrubs && task.watcher().is_scrub;
                 let done = task.run(&self.disk, &catalog);
-                if !self.hangs_on_old_files || self.disk.reads.get() <= 1 {
+                if !is_stuck && (!self.hangs_on_old_files || self.disk.reads.get() <= 1) {
                     self.agent.handle(self.now, AgentInput::TaskDone(done));
                 }
             }
@@ -92,6 +103,50 @@ fn a_disk_holds_no_copies_if_only_its_old_files_hang() {
     assert_eq!(machine.claims_after(SCRUB), (true, true));
     machine.hangs_on_old_files = true;
     assert_eq!(machine.claims_after(SCRUB_PASS + 3 * SCRUB + DISK_DEATH), (false, false));
+}
+
+#[test]
+fn a_disk_holds_no_copies_while_one_file_stops_its_scrub() {
+    let mut machine = Machine::new();
+    assert_eq!(machine.claims_after(SCRUB_PASS), (true, true));
+    machine.hangs_in_scrubs = true;
+    (0..2).for_each(|_| assert_eq!(machine.claims_after(6 * SCRUB), (false, false)));
+}
+
+#[test]
+fn a_write_is_waited_for_as_long_as_it_gets_on() {
+    let (mut machine, catalog): (_, Catalog) = (Machine::new(), Arc::new(|_| unreachable!()));
+    let keep = ToAgent::Keep { piece: manifest(1, 0).scenario.id, bytes: vec![0; 1000].into() };
+    for message in [
+        Message::Enrol { epoch: epoch(2), history: HISTORY },
+        Message::ToAgent { epoch: epoch(2), body: keep },
+    ] {
+        machine.agent.handle(Duration::ZERO, AgentInput::Message { from: "b".into(), message });
+    }
+    let (mut slow_write, mut last_news) = (None, Duration::ZERO);
+    while machine.agent.health.ailment().is_none() {
+        machine.now += TICK;
+        machine.agent.tick(machine.now);
+        while let Some(output) = machine.agent.poll_output() {
+            match output {
+                AgentOutput::BlockingTask(task) if task.bytes_to_write() == Some(1000) => {
+                    slow_write = Some(task)
+                }
+                AgentOutput::BlockingTask(task) => {
+                    machine.agent.handle(machine.now, AgentInput::TaskDone(task.run(&machine.disk, &catalog)))
+                }
+                AgentOutput::Send {
+                    message: Message::ToCoordinator { body: ToCoordinator::Headway, .. },
+                    ..
+                } => last_news = machine.now,
+                _ => {}
+            }
+        }
+        if machine.now.as_secs() <= 300 && machine.now.subsec_nanos() == 0 {
+            slow_write.as_ref().unwrap().watcher().headway.watch(Headway::note_step);
+        }
+    }
+    assert_eq!([last_news, machine.now].map(|it| it.as_secs()), [300, 302]);
 }
 
 #[test]

@@ -3,17 +3,18 @@
 //! A worker that dies or dawdles may be the model's fault. So the judge is a *trial*: a worker process with no model, which
 //! only keeps a core busy for a moment. A sick machine repeats its test at growing intervals, and says so when it passes.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewarp_messages::{Ailment, Debt, Rating, Speed, timing};
+use tidewarp_checkpoint::Address;
+use tidewarp_messages::{Ailment, Debt, Message, Post, Rating, Speed, timing};
 
 use crate::AgentOutput;
+use crate::comparison::{Comparison, LEAST_SHARE};
 use crate::outbox::Outbox;
 
 /// Workers that are found idle close together count as an ailment at this many, whatever the trials say.
 const MOST_STRIKES: u32 = 2;
-/// A trial that has a core for less than this share of its time shows starvation, unless workers are crowding it.
-const LEAST_SHARE: f32 = 0.1;
 /// It takes more to be let back in, so that a machine on the border does not come and go.
 const SHARE_TO_RETURN: f32 = 0.2;
 /// To leave a run costs it an epoch, so a machine that drags waits this long for it to end.
@@ -27,8 +28,8 @@ pub struct Health {
     sickness: Option<Sickness>,
     relapses: Relapses,
     strikes: (u32, Duration),
-    /// The share of a core that the trial under way must get.
-    trial: Option<f32>,
+    trial: Option<Trial>,
+    comparison: Option<Comparison>,
     next_examination: Duration,
     /// Among hundreds of machines some one is always swamped for a moment, and to leave costs them all an epoch.
     pub wants_two_trials: bool,
@@ -39,6 +40,14 @@ pub struct Health {
     /// Since when runs have found that it holds them back, and how often it has sat out for that.
     drags_since: Option<Duration>,
     terms: u32,
+}
+
+#[derive(Default)]
+struct Trial {
+    /// The share of a core that it must get, unless it is only for others.
+    least_share: Option<f32>,
+    /// The machines that are comparing themselves with this one.
+    askers: BTreeSet<Address>,
 }
 
 struct Sickness {
@@ -76,7 +85,7 @@ impl Health {
     /// A worker was awaited, and was hardly running.
     pub fn note_idle_worker(&mut self, now: Duration, crowding: f32, outbox: &mut Outbox) {
         let recent = if now < self.strikes.1 + timing::FIRST_RETEST { self.strikes.0 } else { 0 };
-        self.strikes = (recent + 1, now);
+        (self.strikes, self.next_examination) = ((recent + 1, now), now);
         if self.sickness.is_none() {
             self.start_trial(least_share(crowding), outbox);
         }
@@ -118,9 +127,41 @@ impl Health {
         false
     }
 
-    /// Takes the share of a core that the trial got, or why it died.
-    pub fn take_trial(&mut self, now: Duration, result: Result<f32, String>) {
-        let Some(least_share) = self.trial.take() else { return };
+    pub fn try_for(&mut self, asker: &Address, outbox: &mut Outbox) {
+        self.trial_under_way(outbox).askers.insert(asker.clone());
+    }
+
+    pub fn take_others_trial(&mut self, now: Duration, machine: &Address, share: f32) {
+        self.comparison.iter_mut().for_each(|it| it.take_other(machine, share));
+        self.conclude_comparison(now);
+    }
+
+    fn conclude_comparison(&mut self, now: Duration) {
+        self.comparison.take_if(|it| now >= it.ends_at);
+        let Some(is_starved) = self.comparison.as_ref().and_then(Comparison::is_starved) else { return };
+        self.comparison = None;
+        if is_starved {
+            self.fall_sick(now, Ailment::Starved);
+        } else {
+            // Trials add to the load.
+            self.next_examination = now + timing::FIRST_RETEST;
+        }
+    }
+
+    /// Takes the share of a core that the trial got, or why it died, and the machines that this one may be compared with.
+    pub fn take_trial(
+        &mut self,
+        now: Duration,
+        result: Result<f32, String>,
+        others: Vec<&Address>,
+        outbox: &mut Outbox,
+    ) {
+        let Some(Trial { least_share, askers }) = self.trial.take() else { return };
+        let share = result.clone().unwrap_or(0.0);
+        askers.iter().for_each(|asker| outbox.send(asker, Message::WorkerTried(share)));
+        self.comparison.iter_mut().for_each(|it| it.take_own(share));
+        self.conclude_comparison(now);
+        let Some(least_share) = least_share else { return };
         let is_first = now >= std::mem::take(&mut self.in_doubt_until) && self.sickness.is_none();
         match result {
             Ok(share) if share < least_share && is_first && self.wants_two_trials => {
@@ -131,7 +172,13 @@ impl Health {
                 self.next_examination = now + timing::EXAMINATION_GAP;
                 self.fall_sick(now, Ailment::WorkersDie);
             }
-            Ok(share) if share < least_share => self.fall_sick(now, Ailment::Starved),
+            Ok(share) if share < least_share && self.sickness.is_some() => {
+                self.fall_sick(now, Ailment::Starved)
+            }
+            Ok(share) if share < least_share => {
+                self.comparison = Some(Comparison::begin(now, others, outbox));
+                self.trial_under_way(outbox);
+            }
             // A suspect passes its trials all along, so it must first sit out its time.
             Ok(_) if self.strikes.0 >= MOST_STRIKES && now < self.strikes.1 + timing::FIRST_RETEST => {}
             Ok(_) => self.recover_from(|ailment| ailment != Ailment::DiskHangs),
@@ -155,10 +202,14 @@ impl Health {
     }
 
     fn start_trial(&mut self, least_share: f32, outbox: &mut Outbox) {
-        if self.trial.is_none() {
-            self.trial = Some(least_share);
+        self.trial_under_way(outbox).least_share.get_or_insert(least_share);
+    }
+
+    fn trial_under_way(&mut self, outbox: &mut Outbox) -> &mut Trial {
+        self.trial.get_or_insert_with(|| {
             outbox.push(AgentOutput::TryWorker);
-        }
+            Trial::default()
+        })
     }
 }
 
@@ -193,7 +244,7 @@ mod tests {
         let (mut health, mut outbox) = (Health::default(), Outbox::new("a".into()));
         for _ in 0..10 {
             health.note_death(&mut outbox);
-            health.take_trial(Duration::ZERO, Ok(0.9));
+            health.take_trial(Duration::ZERO, Ok(0.9), Vec::new(), &mut outbox);
         }
         assert_eq!(health.ailment(), None);
     }
@@ -214,15 +265,33 @@ mod tests {
         }
     }
 
+    /// Its own trials get one share of a core, and another machine's the other.
+    fn examine(health: &mut Health, now: Duration, own: f32, others: f32) -> Option<Ailment> {
+        let (outbox, other) = (&mut Outbox::new("a".into()), &"b".into());
+        health.examine(now, 1.0, outbox);
+        while let Some(output) = outbox.outputs.pop_front() {
+            match output {
+                AgentOutput::TryWorker => health.take_trial(now, Ok(own), vec![other], outbox),
+                _ => health.take_others_trial(now, other, others),
+            }
+        }
+        health.ailment()
+    }
+
+    #[test]
+    fn a_machine_is_starved_only_if_another_does_far_better() {
+        let ailments = [(0.0, 0.03), (0.08, 0.15), (0.02, 0.5)]
+            .map(|(own, others)| examine(&mut Health::default(), Duration::ZERO, own, others));
+        assert_eq!(ailments, [None, None, Some(Ailment::Starved)]);
+    }
+
     #[test]
     fn in_a_large_cluster_only_two_starved_trials_in_a_row_make_a_machine_sick() {
         let mut health = Health { wants_two_trials: true, ..Health::default() };
-        let (mut now, mut outbox) = (Duration::ZERO, Outbox::new("a".into()));
+        let mut now = Duration::ZERO;
         let ailments = [0.02, 0.5, 0.02, 0.02].map(|share| {
             now += timing::EXAMINATION_GAP;
-            health.examine(now, 1.0, &mut outbox);
-            health.take_trial(now, Ok(share));
-            health.ailment()
+            examine(&mut health, now, share, 0.9)
         });
         assert_eq!(ailments, [None, None, None, Some(Ailment::Starved)]);
     }

@@ -4,6 +4,7 @@
 mod answer_tests;
 mod answers;
 mod catalog_keeper;
+mod comparison;
 mod copier;
 #[cfg(test)]
 mod deletion_tests;
@@ -15,6 +16,7 @@ mod health;
 mod heartbeat_timer;
 mod holdings;
 mod local_workers;
+mod long_tasks;
 mod member;
 mod outbox;
 mod parts;
@@ -211,7 +213,7 @@ impl Agent {
             let late_by = now - std::mem::replace(&mut self.next_tick, now + timing::TICK);
             self.look_after_itself(now, late_by);
             self.prober.tick(now, &mut self.outbox);
-            self.members.values_mut().for_each(|member| member.tick(now, &mut self.outbox));
+            self.members.values_mut().for_each(|member| member.tick(now));
             if let Some(task) =
                 self.scrubber.next_task(now, &self.holdings, &self.catalog, self.config.incarnation)
             {
@@ -294,7 +296,7 @@ impl Agent {
                 }
             }
             AgentInput::WorkerExited { epoch, worker, reason } => self.note_death(epoch, worker, &reason),
-            AgentInput::WorkerTried(result) => self.health.take_trial(now, result),
+            AgentInput::WorkerTried(result) => self.take_trial(now, result),
             AgentInput::WorkersSeen { epoch, usages } => self.look_at_workers(now, epoch, usages),
             AgentInput::TaskDone(result) => self.take_result(now, result),
             AgentInput::RegisterRead(result) => self.election.take_read(now, result, outbox),
@@ -486,6 +488,8 @@ impl Agent {
             Message::TakeOver { term } => self.election.inherit(now, from, term, outbox),
             Message::RollCall => outbox.send(from, Message::Present),
             Message::Present => self.election.reach.hear(now, from),
+            Message::TryWorker => self.health.try_for(from, outbox),
+            Message::WorkerTried(share) => self.health.take_others_trial(now, from, share),
             Message::Ping { probe } => outbox.send(from, Message::Pong { probe }),
             Message::Pong { probe } => self.prober.take_pong(probe, from, outbox),
             Message::Probe { probe, timeout, machines } => {

@@ -13,7 +13,7 @@ use tidewarp_model::{LpId, Scenario, TileId, WorkerId};
 use tidewarp_telemetry::share_within_cores;
 use tidewarp_worker::{Assignment, WorkerCut};
 
-use super::vigil::{Concern, Excuses, Usage, Vigil};
+use super::vigil::{Excuses, Finding, Usage, Vigil};
 use crate::AgentOutput;
 use crate::outbox::Outbox;
 use crate::task::Task;
@@ -39,8 +39,18 @@ pub struct LocalWorkers {
     excuses: Excuses,
     /// Whose handler each silent worker was last seen in.
     handlers: BTreeMap<WorkerId, LpId>,
+    stints: BTreeMap<WorkerId, Stint>,
     pub has_lost_one: bool,
     pub has_stuck_one: bool,
+}
+
+/// A silent worker's time since it was asked.
+struct Stint {
+    /// When it was last seen to be asleep or to have run, and its processor time then.
+    seen_at: Duration,
+    cpu: Duration,
+    /// For how long it has been kept from a core.
+    kept: Duration,
 }
 
 enum ScenarioStep {
@@ -91,6 +101,7 @@ impl LocalWorkers {
             vigil: None,
             excuses: Excuses::default(),
             handlers: BTreeMap::new(),
+            stints: BTreeMap::new(),
             has_lost_one: false,
             has_stuck_one: false,
         }
@@ -172,7 +183,9 @@ impl LocalWorkers {
 
     /// Says which worker has been silent for too long, if one has.
     pub fn overdue(&self, now: Duration) -> Option<String> {
-        let worker = self.silent.first().filter(|_| now > self.deadline)?;
+        let late_by = now.checked_sub(self.deadline)?;
+        let kept = |worker| self.stints.get(worker).map_or(Duration::ZERO, |it| it.kept);
+        let worker = self.silent.iter().find(|&worker| late_by > kept(worker))?;
         let place = self.handlers.get(worker).map(|lp| format!(" from the handler of LP {lp}"));
         Some(format!("worker {worker} does not answer{}", place.unwrap_or_default()))
     }
@@ -181,16 +194,42 @@ impl LocalWorkers {
     pub fn keep_vigil(&mut self, now: Duration, was_paused: bool, outbox: &mut Outbox) {
         if was_paused {
             self.vigil = None;
-        } else if !self.silent.is_empty() && now >= self.asked_at + WORKER_SILENCE {
-            self.vigil.get_or_insert_with(|| Vigil::new(Concern::Silence));
+        }
+        if !self.silent.is_empty() && now >= self.asked_at + WORKER_SILENCE {
+            self.begin_vigil();
         }
         if self.vigil.as_ref().is_some_and(|vigil| vigil.is_look_due(now)) {
             outbox.push(AgentOutput::LookAtWorkers(self.epoch));
         }
     }
 
-    pub fn note_lagging(&mut self) {
-        self.vigil.get_or_insert_with(|| Vigil::new(Concern::Lagging)).concern = Concern::Lagging;
+    pub fn begin_vigil(&mut self) {
+        self.vigil.get_or_insert_default();
+    }
+
+    pub fn note_trial(&mut self, share: f32) {
+        self.vigil.iter_mut().for_each(|vigil| vigil.trials_share = Some(share));
+    }
+
+    /// The timeout does not count the time for which a worker that is getting on was kept from a core. Says whether that was
+    /// most of the time.
+    pub fn excuse_waits(&mut self, now: Duration, usages: &BTreeMap<WorkerId, Usage>) -> bool {
+        let mut is_slowed = false;
+        for (&worker, usage) in usages.iter().filter(|(worker, _)| self.silent.contains(worker)) {
+            let stint = self.stints.entry(worker).or_insert(Stint {
+                seen_at: now,
+                cpu: usage.cpu,
+                kept: Duration::ZERO,
+            });
+            let used = usage.cpu.saturating_sub(stint.cpu);
+            if usage.is_asleep || !used.is_zero() {
+                let kept =
+                    if usage.is_asleep { Duration::ZERO } else { (now - stint.seen_at).saturating_sub(used) };
+                *stint = Stint { seen_at: now, cpu: usage.cpu, kept: stint.kept + kept };
+                is_slowed |= kept > used;
+            }
+        }
+        is_slowed
     }
 
     /// Starting or closing LPs cannot be broken off, so a worker has more time while it goes on from one to another, or
@@ -202,23 +241,22 @@ impl LocalWorkers {
             self.handlers.iter().any(|(worker, lp)| before.get(worker).is_some_and(|last| last != lp))
                 || self.silent.iter().any(|worker| usages.get(worker).is_some_and(|it| it.is_preparing));
         if has_moved {
-            self.deadline = self.deadline.max(now + self.work.settings.worker_timeout);
+            let renewed = self.deadline.max(now + self.work.settings.worker_timeout);
+            let gain = renewed - std::mem::replace(&mut self.deadline, renewed);
+            self.stints.values_mut().for_each(|it| it.kept = it.kept.saturating_sub(gain));
         }
         has_moved
     }
 
-    /// Gives a worker that has been found to be hardly running.
     pub fn look(
         &mut self,
         now: Duration,
         usages: BTreeMap<WorkerId, Usage>,
         crowding: f32,
-    ) -> Option<WorkerId> {
+    ) -> Option<Finding> {
         let vigil = self.vigil.as_mut()?;
         self.silent.iter().for_each(|&worker| vigil.note_wait(worker, self.asked_at, now));
-        let verdict = vigil.look(now, usages, crowding, &mut self.excuses)?;
-        self.vigil = None;
-        verdict
+        vigil.look(now, usages, crowding, &mut self.excuses).inspect(|_| self.vigil = None)
     }
 
     /// Says whether it was the last.
@@ -264,6 +302,7 @@ impl LocalWorkers {
     }
 
     fn await_answers(&mut self, now: Duration, timeout: Duration) {
+        self.stints.clear();
         (self.silent, self.asked_at, self.deadline) = (self.workers.clone().collect(), now, now + timeout);
     }
 }

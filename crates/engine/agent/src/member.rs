@@ -1,15 +1,13 @@
 //! An agent's part in one epoch.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, Completeness, EpochId, HistoryId, Manifest, PieceId, PieceKind};
 use tidewarp_messages::validation::{Verdict, require};
 use tidewarp_messages::{
     Arrivals, Audience, Broadcast, Message, Poll, Post, Tally, ToAgent, ToCoordinator, Tree, Trouble,
-    TroubleSource, timing,
+    TroubleSource,
 };
 use tidewarp_model::WorkerId;
 use tidewarp_worker::{Notice, RelayFailure};
@@ -37,9 +35,8 @@ pub struct Member {
     tally: Option<Tally>,
     arrivals: Arrivals,
     pub copier: Copier,
-    /// Whether its inventory has got on since the coordinator was last told so, and when that may be told again.
-    has_read: Arc<AtomicBool>,
-    next_headway: Option<Duration>,
+    /// Its inventory goes on only while this lasts.
+    presence: Arc<()>,
 
     /// The checkpoint being made.
     parts: Option<Parts>,
@@ -73,8 +70,7 @@ impl Member {
             tally: None,
             arrivals: Arrivals::default(),
             copier: Copier::default(),
-            has_read: Arc::default(),
-            next_headway: None,
+            presence: Arc::default(),
             parts: None,
             manifest: None,
         }
@@ -90,7 +86,7 @@ impl Member {
     }
 
     fn inventory(&self) -> Task {
-        Task::TakeInventory(self.history, self.has_read.clone())
+        Task::TakeInventory(self.history, Arc::downgrade(&self.presence))
     }
 
     pub fn leave(&mut self, outbox: &mut Outbox) {
@@ -100,6 +96,11 @@ impl Member {
             let has_failed = workers.has_lost_one || workers.has_stuck_one;
             outbox.push(AgentOutput::StopWorkers { epoch: self.epoch, has_failed });
         }
+    }
+
+    /// The epoch's machines, once it has begun.
+    pub fn fellows(&self) -> &[Address] {
+        self.place.as_ref().map_or(&[], |(tree, _)| &tree.members)
     }
 
     pub fn has_workers(&self) -> bool {
@@ -126,13 +127,7 @@ impl Member {
         }
     }
 
-    pub fn tick(&mut self, now: Duration, outbox: &mut Outbox) {
-        if now >= *self.next_headway.get_or_insert(now + timing::ARRIVAL_NEWS)
-            && self.has_read.swap(false, Relaxed)
-        {
-            self.next_headway = None;
-            self.tell_coordinator(ToCoordinator::Headway, outbox);
-        }
+    pub fn tick(&mut self, now: Duration) {
         if let Some(reason) = self.local_workers.as_ref().and_then(|local_workers| local_workers.overdue(now))
         {
             self.complain_of_silence(reason);
@@ -189,7 +184,7 @@ impl Member {
                 self.pass_up(outbox);
             }
             ToAgent::Rated(_) => {}
-            ToAgent::Examine => self.local_workers.as_mut()?.note_lagging(),
+            ToAgent::Examine => self.local_workers.as_mut()?.begin_vigil(),
             ToAgent::Tiles(tiles) => {
                 if let Err(rule) = self.local_workers.as_mut()?.take_tiles(now, tiles, outbox) {
                     self.complain(format!("{rule}, from {from}"));
@@ -256,7 +251,6 @@ impl Member {
             | TaskOutput::Tidied { .. } => {}
             TaskOutput::EpochKept(_) => outbox.push(self.inventory().for_epoch(self.epoch)),
             TaskOutput::Inventory { inventory, .. } => {
-                self.has_read.store(false, Relaxed);
                 self.tell_coordinator(ToCoordinator::Inventory(inventory), outbox)
             }
             TaskOutput::ForCoordinator(news) => self.tell_coordinator(news, outbox),

@@ -9,6 +9,7 @@ use tidewarp_coordinator::{Effect, Effects};
 use tidewarp_messages::{Message, Poll, Post, Refusal};
 use tidewarp_worker::Assignment;
 
+use crate::long_tasks::LongTasks;
 use crate::task::Task;
 use crate::{BlockingTask, Writes};
 
@@ -63,18 +64,24 @@ pub(crate) struct Outbox {
     /// Messages from the agent to itself, as when it is both coordinator and member.
     pub loopback: VecDeque<Message>,
     pub writes: Writes,
+    pub long_tasks: LongTasks,
 }
 
 impl Outbox {
     pub fn new(address: Address) -> Self {
-        Self { address, outputs: VecDeque::new(), loopback: VecDeque::new(), writes: Writes::default() }
+        Self {
+            address,
+            outputs: VecDeque::new(),
+            loopback: VecDeque::new(),
+            writes: Writes::default(),
+            long_tasks: LongTasks::default(),
+        }
     }
 
     pub fn push(&mut self, output: AgentOutput) {
-        if let AgentOutput::BlockingTask(task) = &output
-            && let Some(bytes) = task.bytes_to_write()
-        {
-            self.writes.begin(bytes, task.manifest_of());
+        if let AgentOutput::BlockingTask(task) = &output {
+            self.long_tasks.add(task.watcher());
+            task.bytes_to_write().into_iter().for_each(|bytes| self.writes.begin(bytes, task.manifest_of()));
         }
         self.outputs.push_back(output);
     }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tidewarp_checkpoint::FileId;
-use tidewarp_messages::timing::{SCRUB, SCRUB_PASS};
+use tidewarp_messages::timing::{READ_HANG, SCRUB, SCRUB_PASS};
 
 use super::catalog_keeper::CatalogKeeper;
 use super::holdings::Holdings;
@@ -29,6 +29,8 @@ pub struct Scrubber {
     first: Option<FileId>,
     /// What is left of the pass, or `None` while a scrub has it.
     unread: Option<Vec<FileId>>,
+    /// For how long the scrub under way has got no further. `None` until it has its listing, which shows no steps.
+    stood: Option<Duration>,
 }
 
 impl Scrubber {
@@ -70,6 +72,16 @@ impl Scrubber {
     /// Whether a scrub is still under way when the next is due.
     pub fn is_late(&self, now: Duration) -> bool {
         self.unread.is_none() && self.scrub_began.is_some_and(|then| now >= then + SCRUB)
+    }
+
+    pub fn note_time(&mut self, time: Duration, has_stepped: bool) {
+        let stood = if has_stepped { Some(Duration::ZERO) } else { self.stood.map(|it| it + time) };
+        self.stood = stood.filter(|_| self.unread.is_none());
+    }
+
+    /// For how much longer than it should a read has stood still. No other file is checked meanwhile.
+    pub fn overdue(&self) -> Option<Duration> {
+        self.stood?.checked_sub(READ_HANG)
     }
 
     pub fn note_done(&mut self, unread: Vec<FileId>) {

@@ -1,12 +1,13 @@
 //! Brings what an agent sees of its own workers, disk and clock to bear on its health.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewarp_checkpoint::EpochId;
 use tidewarp_messages::{Ailment, DiskFault, Fitness, Speed, ToCoordinator, TroubleSource, timing};
 use tidewarp_model::WorkerId;
 
+use super::vigil::Finding;
 use super::{Agent, Usage, member_in};
 
 impl Agent {
@@ -31,9 +32,7 @@ impl Agent {
         if self.health.note_pause(now, pause) {
             self.health.examine(now, self.crowding(), &mut self.outbox);
         }
-        // A machine that is known to be sick is at work only because it is needed, and restarts would not cure it.
-        let workers = self.members.values_mut().filter_map(|member| member.local_workers.as_mut());
-        for workers in workers.filter(|_| self.health.ailment().is_none()) {
+        for workers in self.members.values_mut().filter_map(|member| member.local_workers.as_mut()) {
             workers.keep_vigil(now, pause > timing::WORKER_SILENCE, &mut self.outbox);
         }
         self.look_after_disk(now, late_by);
@@ -49,11 +48,19 @@ impl Agent {
 
     fn look_after_disk(&mut self, now: Duration, late_by: Duration) {
         self.outbox.writes.tick(now, late_by);
+        let steps = self.outbox.long_tasks.take_steps(now);
+        if steps.has_written {
+            self.outbox.writes.note_step(now);
+        }
+        self.scrubber.note_time(timing::TICK, steps.has_scrubbed);
+        for member in self.members.values().filter(|member| steps.epochs.contains(&member.epoch)) {
+            member.tell_coordinator(ToCoordinator::Headway, &mut self.outbox);
+        }
         let is_test_due = self.health.test_if_due(now, &mut self.outbox);
         if self.scrubber.is_late(now) {
             self.disk.suspect();
         }
-        match self.outbox.writes.overdue(now) {
+        match self.outbox.writes.overdue(now).max(self.scrubber.overdue()) {
             // Another write would only tie up another thread.
             Some(overdue) => {
                 self.health.fall_sick(now, Ailment::DiskHangs);
@@ -62,7 +69,9 @@ impl Agent {
                 if is_dead && self.disk.fault() != Some(DiskFault::Hung) {
                     self.disk.note_fault(now, DiskFault::Hung, 0);
                     let members = self.members.values_mut();
-                    members.for_each(|member| member.complain("a write to its disk never finished".into()));
+                    members.for_each(|member| {
+                        member.complain("a read or write on its disk never finished".into())
+                    });
                 }
             }
             None => {
@@ -97,13 +106,34 @@ impl Agent {
         let Some(member) = member_in(&mut self.members, epoch).filter(|member| member.is_at_work()) else {
             return;
         };
-        if member.local_workers.as_mut().is_some_and(|it| it.note_headway(now, &usages)) {
+        let Some(workers) = &mut member.local_workers else { return };
+        let is_getting_on = workers.excuse_waits(now, &usages) | workers.note_headway(now, &usages);
+        // A machine that is known to be sick is at work only because it is needed, and restarts would not cure it.
+        match workers.look(now, usages, crowding).filter(|_| self.health.ailment().is_none()) {
+            None | Some(Finding::Nothing) => {}
+            Some(Finding::NeedsTrial) => {
+                workers.begin_vigil();
+                self.health.examine(now, crowding, &mut self.outbox);
+            }
+            Some(Finding::Idle(worker)) => {
+                member.complain_of_silence(format!("worker {worker} does not answer, and is hardly running"));
+                self.health.note_idle_worker(now, crowding, &mut self.outbox);
+            }
+        }
+        if is_getting_on {
             member.tell_coordinator(ToCoordinator::Headway, &mut self.outbox);
         }
-        if let Some(worker) = member.local_workers.as_mut().and_then(|it| it.look(now, usages, crowding)) {
-            member.complain_of_silence(format!("worker {worker} does not answer, and is hardly running"));
-            self.health.note_idle_worker(now, crowding, &mut self.outbox);
+    }
+
+    pub(super) fn take_trial(&mut self, now: Duration, result: Result<f32, String>) {
+        if let Ok(share) = result {
+            let workers = self.members.values_mut().filter_map(|member| member.local_workers.as_mut());
+            workers.for_each(|workers| workers.note_trial(share));
         }
+        let fellows = self.members.values().flat_map(|member| member.fellows());
+        let mut others = BTreeSet::from_iter(fellows.chain(&self.config.hosts));
+        others.remove(&self.config.address);
+        self.health.take_trial(now, result, others.into_iter().collect(), &mut self.outbox);
     }
 
     /// Workers for each core.

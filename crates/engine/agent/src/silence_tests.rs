@@ -12,6 +12,7 @@ use tidewarp_messages::{Broadcast, Message, Pace, Poll, ToAgent, Tree, Work};
 use tidewarp_model::LpId;
 
 use super::local_workers::LocalWorkers;
+use super::vigil::Finding;
 use super::{Agent, Usage};
 use crate::outbox::Outbox;
 use crate::{AgentInput, AgentOutput, Saved};
@@ -26,6 +27,14 @@ fn complaint(
 }
 
 fn complaint_of(worker_timeout: Duration, usage: impl Fn(Duration) -> Usage) -> (String, Duration) {
+    complaint_beside(None, worker_timeout, usage)
+}
+
+fn complaint_beside(
+    trials_share: Option<f32>,
+    worker_timeout: Duration,
+    usage: impl Fn(Duration) -> Usage,
+) -> (String, Duration) {
     let (tree, outbox) = (Tree::new(["a".into()].into(), [vec![0]].into()), &mut Outbox::new("a".into()));
     let work = Work {
         model_version: Default::default(),
@@ -59,7 +68,9 @@ fn complaint_of(worker_timeout: Duration, usage: impl Fn(Duration) -> Usage) -> 
         let looks = matches!(outbox.outputs.pop_back(), Some(AgentOutput::LookAtWorkers(_)));
         if looks {
             workers.note_headway(now, &usages);
-            if workers.look(now, usages, 1.0).is_some() {
+            workers.excuse_waits(now, &usages);
+            trials_share.into_iter().for_each(|share| workers.note_trial(share));
+            if workers.look(now, usages, 1.0) == Some(Finding::Idle(0)) {
                 return ("hardly running".into(), now);
             }
         }
@@ -87,6 +98,28 @@ fn a_worker_whose_core_the_host_withholds_has_a_few_seconds() {
         complaint_of(Duration::from_secs(60), |now| Usage { core: Some((1, had(now))), ..Usage::default() }).1
     };
     assert_eq!([on_a_core(|now| now / 10), on_a_core(|now| now)].map(|time| time.as_secs()), [3, 0]);
+}
+
+fn in_line(cpu: Duration) -> Usage {
+    Usage { cpu, is_runnable: true, ..Usage::default() }
+}
+
+#[test]
+fn the_worker_timeout_does_not_count_waits_for_a_core() {
+    for slowness in [1, 10, 100] {
+        let ticks = |now: Duration| Duration::from_millis((now / slowness).as_millis() as u64 / 10 * 10);
+        let share = 1.0 / slowness as f32;
+        let (reason, time) = complaint_beside(Some(share), Duration::from_secs(2), |now| in_line(ticks(now)));
+        assert_eq!(reason, "worker 0 does not answer");
+        assert!((0.5..2.1).contains(&(time / slowness).as_secs_f32()), "{time:?} at a share of {share}");
+    }
+}
+
+#[test]
+fn a_worker_that_gets_no_core_is_replaced_at_once_only_if_a_trial_gets_one() {
+    let complaint =
+        |share| complaint_beside(Some(share), Duration::from_secs(10), |_| in_line(Duration::ZERO));
+    assert_eq!([0.9, 0.02].map(|share| complaint(share).1.as_secs()), [0, 10]);
 }
 
 #[test]

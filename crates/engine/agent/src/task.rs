@@ -2,20 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use tidewarp_catalog::files::{self, Stored, Written};
 use tidewarp_checkpoint::{
-    Address, CheckpointId, Completeness, CutId, EpochId, FileId, Flaws, HistoryId, Manifest, Parcel, PieceId,
-    PieceKind, PieceStore, RunId, Spool, StopReason, Storage, StoreError, Tombstones, Unbounded,
+    Address, CheckpointId, Completeness, CutId, EpochId, FileId, Flaws, Headway, HistoryId, Manifest, Parcel,
+    PieceId, PieceKind, PieceStore, RunId, Spool, StopReason, Storage, StoreError, Tombstones, Unbounded,
 };
 use tidewarp_coordinator::{ModelInfo, ModelOrder, Plan, PlanRequest};
 use tidewarp_kernel::Catalog;
 use tidewarp_messages::{DiskFault, Inventory, ToAgent, ToCoordinator};
 use tidewarp_model::TileId;
 
+use crate::long_tasks::Watcher;
 use crate::{AgentOutput, Merge, state_piece};
 
 /// A disk is trusted again only with room to spare beyond the write that it refused.
@@ -24,6 +23,7 @@ const SPARE_BYTES: usize = 1 << 20;
 pub struct BlockingTask {
     epoch: EpochId,
     task: Task,
+    headway: Headway,
 }
 
 #[derive(Clone)]
@@ -48,8 +48,8 @@ pub(crate) enum Task {
         segments: Vec<String>,
         begins_a_pass: bool,
     },
-    /// It raises the flag whenever it has read more. It ends early once its epoch's member has let go of that.
-    TakeInventory(HistoryId, Arc<AtomicBool>),
+    /// It ends early once its epoch's member is gone.
+    TakeInventory(HistoryId, Weak<()>),
     Plan(PlanRequest),
     BuildModel(ModelOrder),
     ReadManifest {
@@ -170,7 +170,7 @@ impl TaskOutput {
 
 impl Task {
     pub fn for_epoch(self, epoch: EpochId) -> AgentOutput {
-        AgentOutput::BlockingTask(BlockingTask { epoch, task: self })
+        AgentOutput::BlockingTask(BlockingTask { epoch, task: self, headway: Headway::default() })
     }
 }
 
@@ -203,6 +203,19 @@ impl BlockingTask {
         }
     }
 
+    pub(crate) fn watcher(&self) -> Watcher {
+        let is_the_agents_own = matches!(
+            self.task,
+            Task::Scrub { .. } | Task::TestDisk { .. } | Task::KeepCatalog { .. } | Task::RemoveDeleted(_)
+        );
+        Watcher {
+            headway: self.headway.clone(),
+            epoch: (!is_the_agents_own).then_some(self.epoch),
+            is_write: self.bytes_to_write().is_some(),
+            is_scrub: matches!(self.task, Task::Scrub { .. }),
+        }
+    }
+
     /// The run whose manifest it writes.
     pub(crate) fn manifest_of(&self) -> Option<RunId> {
         if let Task::KeepManifest(manifest) = &self.task { Some(manifest.run()) } else { None }
@@ -220,7 +233,7 @@ impl BlockingTask {
 
     pub fn run_with(self, disk: &dyn Storage, spool: &dyn Spool, catalog: &Catalog) -> TaskResult {
         let (bytes_written, manifest_of) = (self.bytes_to_write(), self.manifest_of());
-        let output = perform(self.task, self.epoch, PieceStore(disk), spool, catalog);
+        let output = self.headway.watch(|| perform(self.task, self.epoch, PieceStore(disk), spool, catalog));
         TaskResult {
             epoch: self.epoch,
             bytes_written,
@@ -241,11 +254,7 @@ fn perform(
         |piece| -> Result<_, StoreError> { Ok(store.read_through(piece, |bytes| spool.take_all(bytes))??) };
     Ok(match task {
         Task::KeepEpoch => TaskOutput::EpochKept(store.keep_epoch(epoch).map_err(|error| error.to_string())),
-        Task::TakeInventory(history, has_read) => {
-            take_inventory(store, history, &|| has_read.store(true, Relaxed), &|| {
-                Arc::strong_count(&has_read) > 1
-            })
-        }
+        Task::TakeInventory(history, member) => take_inventory(store, history, &|| member.strong_count() > 0),
         Task::Scrub { files, unread, bytes, in_doubt, segments, begins_a_pass } => {
             scrub(store, &files, unread, bytes, in_doubt, (segments, begins_a_pass))
         }
@@ -318,13 +327,17 @@ fn keep(store: PieceStore, piece: PieceId, bytes: &Parcel) -> Result<(), DiskFau
 /// What has just been written comes back from memory, so only the samples show that the disk gives what it holds.
 fn test_disk(store: PieceStore, refused_bytes: Option<usize>, samples: &[FileId]) -> Result<(), DiskFault> {
     let reads = Vec::from_iter(samples.iter().map(|file| store.0.get_start(&file.to_string(), 1)));
-    let failure =
-        reads.iter().find_map(|it| it.as_ref().err().filter(|it| it.kind() != io::ErrorKind::NotFound));
-    let blame = |refusal| match failure.filter(|_| reads.iter().all(Result::is_err)) {
+    let errors = reads.iter().filter_map(|it| it.as_ref().err()).filter(|_| reads.iter().all(Result::is_err));
+    let failures = Vec::from_iter(errors.filter(|it| it.kind() != io::ErrorKind::NotFound));
+    let blame = |refusal| match failures.first() {
         Some(failure) => DiskFault::Unreadable(format!("it can be neither written nor read: {failure}")),
         None => refused(refusal),
     };
     store.try_round_trip().map_err(blame)?.map_err(unreadable)?;
+    // One file alone may have a bad sector.
+    if let [failure, _, ..] = failures[..] {
+        return Err(DiskFault::Unreadable(format!("its saved files cannot be read: {failure}")));
+    }
     refused_bytes.map_or(Ok(()), |bytes| store.try_space(2 * bytes + SPARE_BYTES).map_err(refused))
 }
 
@@ -350,6 +363,7 @@ fn scrub(
         Vec::new(),
     );
     for file in in_doubt {
+        Headway::note_step();
         match file {
             FileId::Piece(piece) => pieces.extend(flaws.sift(file, store.vouch_for(piece)).and(Some(piece))),
             FileId::Manifest(run, id) => manifests.extend(flaws.sift(file, store.manifest(run, id))),
@@ -366,12 +380,7 @@ fn scrub(
 
 /// Reads the run's manifests, and any of its pieces that are unchecked. A file that cannot be read is left out, so that the
 /// coordinator has it copied again.
-fn take_inventory(
-    store: PieceStore,
-    history: HistoryId,
-    note_step: &dyn Fn(),
-    is_wanted: &dyn Fn() -> bool,
-) -> TaskOutput {
+fn take_inventory(store: PieceStore, history: HistoryId, is_wanted: &dyn Fn() -> bool) -> TaskOutput {
     let contents = match store.contents_of(history.run) {
         Ok(contents) => contents,
         Err(error) => {
@@ -390,9 +399,7 @@ fn take_inventory(
         contents.pieces.into_iter().filter(|piece| piece.history == history).take_while(|_| is_wanted());
     let inventory = Inventory {
         manifests: manifests.iter().map(Manifest::summary).collect(),
-        pieces: pieces
-            .filter(|&it| flaws.sift(FileId::Piece(it), store.vouch_by_steps(it, note_step)).is_some())
-            .collect(),
+        pieces: pieces.filter(|&it| flaws.sift(FileId::Piece(it), store.vouch_for(it)).is_some()).collect(),
         disk_fault: None,
         losses: 0,
         is_exhaustive: flaws.in_doubt.is_empty() && contents.unreadable.is_empty(),

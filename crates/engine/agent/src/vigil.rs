@@ -1,4 +1,6 @@
 //! Tells a worker that is frozen or starved from one that is only busy with a long event, by whether it uses a core.
+//!
+//! One that waits for a core is alive. It is replaced only if a trial, at the same time, shows that a new one would do far better.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,15 +8,19 @@ use std::time::Duration;
 use tidewarp_messages::timing::VIGIL;
 use tidewarp_model::{LpId, WorkerId};
 
-/// A worker that keeps its machine waiting is starved if it has less than this much of its share of the cores.
-const LEAST_SHARE: f32 = 0.05;
+use crate::comparison::{ADVANTAGE, LEAST_SHARE};
+
+/// A worker that keeps its machine waiting may be starved if it has less than this much of its share of the cores.
+const LEAST_OF_ITS_SHARE: f32 = 0.05;
 
 /// What the system tells of a worker's process.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
     pub cpu: Duration,
-    /// Whether it is waiting of its own accord, as a model may. Only the worker timeout limits that.
+    /// Whether it is waiting of its own accord, as a model may, or for a disk. Only the worker timeout limits that.
     pub is_asleep: bool,
+    /// Whether it has a core, or is in line for one.
+    pub is_runnable: bool,
     /// Whose handler it is in, if it is starting or closing LPs, or is wary enough to say.
     pub lp: Option<LpId>,
     /// Whether its input is being fetched, or it is making something that the machine's workers share.
@@ -24,11 +30,12 @@ pub struct Usage {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum Concern {
-    /// A worker has been silent for a while.
-    Silence,
-    /// The machine reports last, round after round. So a small share cannot be put down to a cluster that is overloaded.
-    Lagging,
+pub enum Finding {
+    Nothing,
+    /// A worker was in line for a core and got none, and no trial shows whether another would.
+    NeedsTrial,
+    /// This worker was mostly being waited for, and hardly ran.
+    Idle(WorkerId),
 }
 
 /// How often a worker has lately been let off because the host withheld its core, and when that last was.
@@ -47,18 +54,16 @@ impl Excuses {
 }
 
 /// Two looks at the workers, a while apart.
+#[derive(Default)]
 pub struct Vigil {
-    pub concern: Concern,
+    /// The share of a core that a trial got meanwhile.
+    pub trials_share: Option<f32>,
     first_look: Option<(Duration, BTreeMap<WorkerId, Usage>)>,
     /// For how long since then each worker has been waited for.
     awaited: BTreeMap<WorkerId, Duration>,
 }
 
 impl Vigil {
-    pub fn new(concern: Concern) -> Self {
-        Self { concern, first_look: None, awaited: BTreeMap::new() }
-    }
-
     pub fn note_wait(&mut self, worker: WorkerId, from: Duration, to: Duration) {
         if let Some((began, _)) = self.first_look {
             *self.awaited.entry(worker).or_default() += to - from.max(began);
@@ -69,22 +74,21 @@ impl Vigil {
         self.first_look.as_ref().is_none_or(|(then, _)| now >= *then + VIGIL)
     }
 
-    /// Gives the verdict at the second look: a worker that was mostly being waited for, and hardly ran.
+    /// Gives its finding at the second look.
     pub fn look(
         &mut self,
         now: Duration,
         usages: BTreeMap<WorkerId, Usage>,
         crowding: f32,
         excuses: &mut Excuses,
-    ) -> Option<Option<WorkerId>> {
+    ) -> Option<Finding> {
         let Some((then, before)) = &self.first_look else {
             self.first_look = Some((now, usages));
             return None;
         };
-        let least_cpu = match self.concern {
-            Concern::Silence => Duration::ZERO,
-            Concern::Lagging => (now - *then).mul_f32(LEAST_SHARE / crowding.max(1.0)),
-        };
+        let to_be_had = self.trials_share.filter(|&share| share >= LEAST_SHARE);
+        let least_share = (LEAST_OF_ITS_SHARE / crowding.max(1.0)).min(to_be_had.unwrap_or(0.0) / ADVANTAGE);
+        let least_cpu = (now - *then).mul_f32(least_share);
         let was_withheld = |before: &Usage, after: &Usage| {
             let cores = before.core.zip(after.core);
             cores.is_some_and(|(first, last)| first.0 == last.0 && last.1 < first.1 + (now - *then) / 2)
@@ -94,10 +98,16 @@ impl Vigil {
                 !before.is_asleep && !after.is_asleep && after.cpu <= before.cpu + least_cpu
             })
         };
-        let mut awaited = self.awaited.iter().filter(|&(_, &time)| time > (now - *then) / 2);
-        let idle = awaited.find(|(worker, _)| is_idle(worker)).map(|(&worker, _)| worker);
-        Some(
-            idle.filter(|worker| !(was_withheld(&before[worker], &usages[worker]) && excuses.allow_one(now))),
-        )
+        let awaited = self.awaited.iter().filter(|&(_, &time)| time > (now - *then) / 2);
+        let idle = awaited.map(|(&worker, _)| worker).filter(is_idle);
+        let is_in_line = |worker: &WorkerId| usages[worker].is_runnable;
+        Some(match idle.min_by_key(is_in_line) {
+            None => Finding::Nothing,
+            Some(it) if was_withheld(&before[&it], &usages[&it]) && excuses.allow_one(now) => {
+                Finding::Nothing
+            }
+            Some(it) if is_in_line(&it) && to_be_had.is_none() => Finding::NeedsTrial,
+            Some(it) => Finding::Idle(it),
+        })
     }
 }

@@ -1,11 +1,11 @@
-//! Notices when writes to the machine's disk no longer finish.
+//! Notices when writes to the machine's disk no longer get on.
 
 use std::time::Duration;
 
 use tidewarp_checkpoint::RunId;
 use tidewarp_messages::timing::{DISK_HANG, LONGEST_SLOW_WRITE};
 
-/// A disk is allowed the time that its unfinished writes would take at this rate.
+/// One step may wait behind the rest, so it is allowed the time that all the unfinished writes would take at this rate.
 const LEAST_BYTES_PER_SECOND: f64 = 10e6;
 const LEAST_RISE: Duration = Duration::from_millis(400);
 /// A disk that is always slow must not be taken to hang whenever one write is slower still.
@@ -18,6 +18,8 @@ pub struct Writes {
     /// The run of each manifest among them.
     pub manifests: Vec<RunId>,
     /// When one last finished, or none was seen to be waiting.
+    finished_at: Duration,
+    /// The same, or when one last took a step.
     moved_at: Duration,
     /// The longest that the disk has stood still and then gone on by itself.
     slowest: Duration,
@@ -36,10 +38,15 @@ impl Writes {
             self.manifests.swap_remove(position);
         }
         (self.unfinished, self.bytes) = (self.unfinished.saturating_sub(1), self.bytes.saturating_sub(bytes));
-        let stood = now.saturating_sub(std::mem::replace(&mut self.moved_at, now));
+        let gap = now.saturating_sub(std::mem::replace(&mut self.finished_at, now));
         // Each write that was waiting has waited so long. One stall must not pass for a slow disk.
-        let waited = stood.saturating_mul(self.unfinished + 1).min(self.usual_time * 3 + LEAST_RISE);
+        let waited = gap.saturating_mul(self.unfinished + 1).min(self.usual_time * 3 + LEAST_RISE);
         self.usual_time = (self.usual_time * 7 + waited) / 8;
+        self.note_step(now);
+    }
+
+    pub fn note_step(&mut self, now: Duration) {
+        let stood = now.saturating_sub(std::mem::replace(&mut self.moved_at, now));
         if stood < LONGEST_SLOW_WRITE {
             self.slowest = self.slowest.max(stood);
         }
@@ -51,7 +58,9 @@ impl Writes {
 
     /// A pause of the agent's own is not held against the disk.
     pub fn tick(&mut self, now: Duration, pause: Duration) {
-        self.moved_at = if self.unfinished == 0 { now } else { now.min(self.moved_at + pause) };
+        for time in [&mut self.finished_at, &mut self.moved_at] {
+            *time = if self.unfinished == 0 { now } else { now.min(*time + pause) };
+        }
     }
 
     /// For how much longer than it should the disk has stood still.

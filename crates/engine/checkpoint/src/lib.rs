@@ -4,6 +4,7 @@
 //! checksum, so a disk describes itself and a piece is good from any disk that has it intact.
 
 mod disk;
+mod headway;
 mod holdups;
 mod id;
 mod manifest;
@@ -18,6 +19,7 @@ mod store;
 mod tombstone;
 
 pub use disk::Disk;
+pub use headway::Headway;
 pub use holdups::{ByCause, Cause, Holdups, MachineHoldup};
 pub use id::{Address, CheckpointId, ClusterId, EpochId, HistoryId, Lineage, Lineup, RunId};
 pub use manifest::{Demand, Manifest, ManifestSummary, Part, PieceRef, StatePiece, positioned};
@@ -27,7 +29,7 @@ pub use parcel::{PORTION_BYTES, Parcel, ParcelReader, Spool, Stowed, Unbounded};
 pub use piece::{CutId, PieceId, PieceKind};
 pub use share::{CopysetId, FileId, Share};
 pub use statistics::{Counters, SaveTimes, Statistics};
-pub use storage::Storage;
+pub use storage::{Storage, trial_name};
 pub use store::{
     CATALOGS_ROOM, Completeness, Contents, DiskSummary, Flaws, PieceStore, StoreError, TOMBSTONES_FILE,
     has_checksum, is_segment_name, is_stores_name, manifest_name, run_of, segment_name, with_checksum,

@@ -64,7 +64,7 @@ pub trait Storage {
 
     /// Finds out whether this many bytes can be written.
     fn try_space(&self, bytes: usize) -> io::Result<()> {
-        let name = draft_name(SPACE);
+        let name = trial_name();
         self.put_parcel(&name, &zeros(bytes)).and_then(|()| self.delete(&name))
     }
 }
@@ -117,6 +117,11 @@ impl<D: Disk> Storage for D {
     fn try_space(&self, bytes: usize) -> io::Result<()> {
         self.remove(&write_draft(self, SPACE, |draft| self.write_parcel(draft, &zeros(bytes)))?)
     }
+}
+
+/// For a file that is deleted as soon as it is written. One that a crash leaves is removed at the next start.
+pub fn trial_name() -> String {
+    draft_name(SPACE)
 }
 
 fn zeros(length: usize) -> Parcel {

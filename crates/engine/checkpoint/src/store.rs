@@ -9,8 +9,8 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_128};
 
 use crate::storage::{DRAFT, SPACE, drafted};
 use crate::{
-    Address, CheckpointId, EpochId, FileId, HistoryId, Manifest, Parcel, PieceId, PieceKind, RunId, Share,
-    Storage, Tombstone, Tombstones,
+    Address, CheckpointId, EpochId, FileId, Headway, HistoryId, Manifest, Parcel, PieceId, PieceKind, RunId,
+    Share, Storage, Tombstone, Tombstones,
 };
 
 /// Where releases before the catalog kept their deletions.
@@ -164,14 +164,13 @@ impl PieceStore<'_> {
         id: PieceId,
         read: impl FnOnce(&mut dyn BufRead) -> T,
     ) -> Result<T, StoreError> {
-        self.stream(id, &|| (), read).map(|(made, _)| made)
+        self.stream(id, read).map(|(made, _)| made)
     }
 
     /// Gives the piece's size too.
     fn stream<T>(
         self,
         id: PieceId,
-        note_step: &dyn Fn(),
         read: impl FnOnce(&mut dyn BufRead) -> T,
     ) -> Result<(T, usize), StoreError> {
         let name = id.to_string();
@@ -179,9 +178,7 @@ impl PieceStore<'_> {
             let file = Hashed { file, hasher: Xxh3Default::new(), bytes: 0 };
             let mut reader = BufReader::with_capacity(READ_BYTES, file);
             let made = read(&mut reader);
-            while io::copy(&mut io::Read::take(&mut reader, READ_BYTES as u64), &mut io::sink())? > 0 {
-                note_step();
-            }
+            io::copy(&mut reader, &mut io::sink())?;
             let Hashed { hasher, bytes, .. } = reader.get_ref();
             if hasher.digest128() == id.hash {
                 Ok((made, *bytes))
@@ -195,15 +192,10 @@ impl PieceStore<'_> {
 
     /// Reads a piece only if this process has not found it intact since it was last written to.
     pub fn vouch_for(self, id: PieceId) -> Result<(), StoreError> {
-        self.vouch_by_steps(id, || ())
-    }
-
-    /// The same, with a call for each portion that it reads.
-    pub fn vouch_by_steps(self, id: PieceId, note_step: impl Fn()) -> Result<(), StoreError> {
         if self.0.last_check(&id.to_string()) == Some(true) {
             return Ok(());
         }
-        self.stream(id, &note_step, |_| ()).map(drop)
+        self.stream(id, |_| ()).map(drop)
     }
 
     /// Of `files` it reads only those that are not listed or have been written to. It takes about so many bytes of
@@ -218,6 +210,7 @@ impl PieceStore<'_> {
         // If the listing fails, each file is read.
         let listed = BTreeSet::from_iter(self.0.list().unwrap_or_default());
         while let Some(file) = unread.pop_if(|_| bytes > 0) {
+            Headway::note_step();
             let name = file.to_string();
             if self.0.vouches_for(&name) && self.0.last_check(&name) == Some(true) {
                 continue;
@@ -226,7 +219,7 @@ impl PieceStore<'_> {
             bytes = bytes.saturating_sub(size.max(LEAST_READ));
         }
         let is_suspect = |name: String| !listed.contains(&name) || self.0.last_check(&name) == Some(false);
-        for file in files.filter(|file| is_suspect(file.to_string())) {
+        for file in files.inspect(|_| Headway::note_step()).filter(|file| is_suspect(file.to_string())) {
             flaws.sift(file, self.verify(file));
         }
         flaws
@@ -235,7 +228,7 @@ impl PieceStore<'_> {
     /// Gives the file's size.
     pub fn verify(self, file: FileId) -> Result<usize, StoreError> {
         match file {
-            FileId::Piece(piece) => self.stream(piece, &|| (), |_| ()).map(|((), bytes)| bytes),
+            FileId::Piece(piece) => self.stream(piece, |_| ()).map(|((), bytes)| bytes),
             FileId::Manifest(..) => self.read(&file.to_string(), has_checksum).map(|bytes| bytes.len()),
         }
     }
@@ -370,6 +363,7 @@ impl PieceStore<'_> {
             |bytes: Bytes| if is_intact(&bytes) { Ok(bytes) } else { Err(StoreError::Damaged(name.into())) };
         let result = self.0.get(name).map_err(Into::into).and_then(check);
         self.0.note_check(name, result.is_ok());
+        Headway::note_step();
         result
     }
 
@@ -406,6 +400,7 @@ impl Read for Hashed {
         let count = self.file.read(buffer)?;
         self.hasher.update(&buffer[..count]);
         self.bytes += count;
+        Headway::note_step();
         Ok(count)
     }
 }

@@ -40,8 +40,6 @@ pub struct JobContext<'a> {
     pub invited: Option<BTreeSet<Address>>,
     /// The job's own, lent for this call.
     pub outlook: Outlook,
-    /// Whether a run that may have ended earlier coordinators has lately been taken up, so that another such should wait.
-    pub is_suspects_turn: bool,
     pub events: Vec<JobEvent>,
 }
 
@@ -49,6 +47,8 @@ pub enum JobEvent {
     Claim(EpochId),
     /// A machine was left out or a copy left unmade, so another try may do more.
     FellShort,
+    /// A repair has a checkpoint to go by, with all that it cannot do without.
+    FoundPieces,
     /// All that was found on these disks has its copies on machines that stay.
     Searched(Search),
     /// The coordinator is about to build the run's model and start it.

@@ -16,7 +16,7 @@ use tidewarp_messages::{AgentConfig, LeaderHeartbeat, Message, Title, timing};
 use crate::incumbent::Incumbent;
 use crate::outbox::Outbox;
 use crate::reach::Reach;
-use crate::{Census, Coordinator, Effect, Record, UnusableRecord};
+use crate::{Census, Coordinator, Effect, Record, Shortages, UnusableRecord};
 
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -54,6 +54,8 @@ pub struct Election {
     has_had_turn: bool,
     /// The manifests of the runs that had started when it last left office.
     left_behind: Vec<CheckpointId>,
+    /// As a failing register put it out of office, which gives no run a new patience.
+    shortages: Shortages,
     /// Since when it has let pass a chance to take office.
     deferring_since: Option<Duration>,
     /// The coordinator that has asked this agent to take over, and its term.
@@ -124,6 +126,7 @@ impl Election {
             has_empty_disk: false,
             has_had_turn: false,
             left_behind: Vec::new(),
+            shortages: Shortages::new(),
             deferring_since: None,
             bequest: None,
         }
@@ -365,6 +368,7 @@ impl Election {
         self.next_request = now + timing::REGISTER_RETRY;
         match &mut self.role {
             Role::Leader(leadership) if now >= leadership.recorded_at + timing::RESIGNATION => {
+                self.shortages = leadership.coordinator.shortages();
                 self.resign(outbox)
             }
             Role::Leader(leadership) => leadership.coordinator.note_register_failure(now),
@@ -497,7 +501,9 @@ impl Election {
         (self.patience, self.deferring_since) = (None, None);
         // Others have got on with a run since, perhaps on a build whose checkpoints this agent does not help to save.
         self.has_had_turn &= started_manifests(&record).eq(self.left_behind.iter().copied());
-        let coordinator = Coordinator::new(now, &self.config, record.clone(), own_copy, predecessor, outbox);
+        let mut coordinator =
+            Coordinator::new(now, &self.config, record.clone(), own_copy, predecessor, outbox);
+        coordinator.earlier_shortages = std::mem::take(&mut self.shortages);
         self.role = Role::Leader(Leadership {
             coordinator,
             recorded: record,
@@ -524,6 +530,7 @@ impl Election {
                 // No run is tried before the census, so to have given way until then was no turn.
                 self.has_had_turn &=
                     leadership.recorded.census != Census::NotTaken || record.census == Census::NotTaken;
+                leadership.coordinator.note_register_answer(now - leadership.recorded_at);
                 (leadership.recorded, leadership.recorded_at) = (record, now)
             }
             None => self.resign(outbox),

@@ -460,7 +460,6 @@ mod tests {
             outbox: &mut Recorder::new(machine.clone()),
             shunned: BTreeMap::new(),
             outlook: Default::default(),
-            is_suspects_turn: false,
             invited: None,
             events: Vec::new(),
         };

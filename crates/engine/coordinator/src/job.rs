@@ -189,6 +189,16 @@ impl Job {
         Self { follows_failure: true, ..Self::new(now, history, Intent::Continue) }
     }
 
+    pub fn short_since(&self) -> Option<Duration> {
+        self.setbacks.short_since
+    }
+
+    /// For a run that was already waiting for something in this process's last term.
+    pub fn short_from(mut self, since: Option<Duration>) -> Self {
+        self.setbacks.short_since = since;
+        self
+    }
+
     pub fn run(&self) -> RunId {
         self.history.run
     }
@@ -307,9 +317,6 @@ impl Job {
             Stage::Waiting { .. } if is_repair => {
                 self.stage.recover_if_due(self.history, needs, timing::BRIEF_GRACE, context)
             }
-            Stage::Waiting { .. }
-                if context.is_suspects_turn
-                    && attempts::must_wait(context.record, self.history.run, context.roster) => {}
             Stage::Waiting { .. } => {
                 // The last coordinator may only seem lost because it has had no time to speak.
                 let is_suspect = attempts::check(context.record, self.run(), context.roster).is_err();
@@ -341,6 +348,7 @@ impl Job {
                     Ok(base) => base,
                     Err(end) => return recovery.end(end, context),
                 };
+                context.events.extend(is_repair.then_some(JobEvent::FoundPieces));
 
                 let launch = if base.has_work() && !is_repair {
                     let Some((scenario, info)) =
@@ -463,7 +471,13 @@ impl Job {
     /// How long to wait before the next epoch, or why there is to be none.
     fn rest_after(&mut self, end: EpochEnd, context: &mut JobContext) -> Result<Duration, StopReason> {
         let (now, patience, setbacks) = (context.now, self.patience(context), &mut self.setbacks);
-        setbacks.short_since.take_if(|_| !matches!(end, EpochEnd::Shortage(_)));
+        if !matches!(end, EpochEnd::Shortage(_)) {
+            setbacks.short_since = None;
+            // The machines that it lacked have come, so another absence is waited for afresh.
+            let lacked = context.queue.without_room_since.get(&self.history.run);
+            let had_room = lacked.is_some_and(|&(_, too_few)| self.machines_tried > too_few);
+            context.events.extend(had_room.then_some(JobEvent::LacksRoomSince(None)));
+        }
         match end {
             EpochEnd::Join(_) | EpochEnd::Leave(_) => Ok(Duration::ZERO),
             EpochEnd::Failure(last) => self.rest_after_failure(last, context),

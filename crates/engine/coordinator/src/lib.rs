@@ -90,6 +90,9 @@ const ENDED_RUNS_NOTED: usize = 8;
 /// The same for their overviews.
 const ENDED_RUNS_KNOWN: usize = 128;
 
+/// Since when runs have lacked machines or pieces, each under the last checkpoint that it saved.
+type Shortages = BTreeMap<CheckpointId, Duration>;
+
 pub struct Coordinator {
     /// What it wants the register to hold.
     record: Record,
@@ -118,8 +121,8 @@ pub struct Coordinator {
     /// Answers that wait for the register to hold this revision.
     answers: Vec<(u64, u64, Result<(), Refusal>)>,
     succession: succession::Succession,
-    /// See [`timing::SUSPECTS_TURN`].
-    suspects_turn_ends: Duration,
+    calm: attempts::Calm,
+    earlier_shortages: Shortages,
     /// Whether to look over the machines at the next chance. Doing so for every message would cost too much.
     is_review_due: bool,
     /// Since its load was last noted.
@@ -130,12 +133,11 @@ impl Coordinator {
     pub fn new(
         now: Duration,
         config: &AgentConfig,
-        mut record: Record,
+        record: Record,
         own_copy: &Replica,
         predecessor: Option<Address>,
         outbox: &mut Outbox,
     ) -> Self {
-        attempts::forget_own(&mut record);
         let mut roster = Roster::new(now, config, predecessor);
         roster.expect(&record.guests);
 
@@ -162,7 +164,8 @@ impl Coordinator {
             voters: Vec::new(),
             answers: Vec::new(),
             succession: succession::Succession::default(),
-            suspects_turn_ends: now,
+            calm: attempts::Calm::new(now),
+            earlier_shortages: Shortages::new(),
             is_review_due: true,
             messages: 0,
         };
@@ -230,7 +233,19 @@ impl Coordinator {
     }
 
     pub fn note_register_failure(&mut self, now: Duration) {
-        self.roster.note_contest(now);
+        self.roster.note_register_failure(now);
+    }
+
+    /// A longer gap since its last answer may have been spent failing.
+    pub fn note_register_answer(&mut self, gap: Duration) {
+        self.roster.note_register_at_work(gap.min(timing::HEARTBEAT));
+    }
+
+    fn shortages(&self) -> Shortages {
+        let of_job = |job: &Job| Some((self.record.entry(job.run())?.saved, job.short_since()?));
+        let is_unchanged = |id| self.record.at_work().any(|entry| entry.saved == id);
+        let untouched = self.earlier_shortages.clone().into_iter().filter(|&(id, _)| is_unchanged(id));
+        untouched.chain(self.jobs.values().filter_map(of_job)).collect()
     }
 
     pub fn resign(self, outbox: &mut Outbox) {
@@ -246,6 +261,7 @@ impl Coordinator {
             self.roster.detector.vouch_for(&members.audience.regulars, members.polled_at);
         }
         self.roster.tick(now);
+        self.calm.note(now, self.roster.detector.lost_since(Duration::ZERO));
         self.replication.items_sent = 0;
         let is_at_work = |run| self.jobs.get(run).is_some_and(|job| !job.is_repair());
         self.telemetry.iter_mut().filter(|(run, _)| !is_at_work(*run)).for_each(|(_, it)| it.note_end(now));
@@ -412,6 +428,7 @@ impl Coordinator {
             self.record.change().guests = self.roster.present_guests(now).cloned().collect();
         }
         self.enter_guests();
+        attempts::excuse_drains(&mut self.record, &self.roster);
         self.serve_queue(now);
         let between_epochs = self.jobs.iter().filter(|(_, job)| job.stage.members().is_none());
         Vec::from_iter(between_epochs.map(|(&run, _)| run)).into_iter().for_each(|run| self.settle(run));
@@ -433,7 +450,8 @@ impl Coordinator {
         let (started, queued): (Vec<_>, Vec<_>) =
             idle.cloned().partition(|entry| entry.turn == Turn::Started);
         for entry in started {
-            self.start_run(now, Job::after_failure(now, entry.history));
+            let short_since = self.earlier_shortages.remove(&entry.saved);
+            self.start_run(now, Job::after_failure(now, entry.history).short_from(short_since));
             self.queue.start(entry.run(), entry.demand, &queue::settings_of(&entry), None, Vec::new());
         }
         for entry in self.queue.serve(queued, &mut self.record, &Pool::of(&self.roster)) {
@@ -503,6 +521,10 @@ impl Coordinator {
         recorded: &Record,
         outbox: &mut Outbox,
     ) {
+        let is_waiting = |job: &Job| !job.is_repair() && job.stage.epoch().is_none();
+        if self.jobs.get(&run).is_some_and(is_waiting) && self.must_hold_back(run) {
+            return attempts::withdraw(&mut self.record, run);
+        }
         let is_staying = !self.is_abdicating() && !self.is_leaving();
         let Self { record, roster, queue, telemetry, jobs, .. } = self;
         let Some(job) = jobs.get_mut(&run) else { return };
@@ -521,7 +543,6 @@ impl Coordinator {
             shunned: job.shunned(now, roster),
             outlook: std::mem::take(&mut job.outlook),
             invited: job.invited().cloned(),
-            is_suspects_turn: now < self.suspects_turn_ends,
             events: Vec::new(),
         };
         job.advance(&mut context);
@@ -535,14 +556,9 @@ impl Coordinator {
         match event {
             JobEvent::Claim(epoch) => self.record.change().epoch = epoch,
             JobEvent::FellShort => self.repairs.note_shortfall(run),
+            JobEvent::FoundPieces => self.repairs.note_pieces_found(run),
             JobEvent::Searched(search) => self.repairs.note_search(run, search),
-            JobEvent::Attempt => {
-                if attempts::begins_a_turn(&self.record, run, &self.roster) {
-                    attempts::spare_those_at_stake(&mut self.record, &self.roster);
-                    self.suspects_turn_ends = now + timing::SUSPECTS_TURN;
-                }
-                attempts::note(&mut self.record, run);
-            }
+            JobEvent::Attempt => attempts::note(&mut self.record, run),
             JobEvent::Started { demand, settings, allotment, machines } => {
                 self.queue.start(run, demand, &settings, Some(allotment), machines)
             }
@@ -569,7 +585,7 @@ impl Coordinator {
             }
             JobEvent::Short => {
                 self.succession.is_short = true;
-                attempts::yield_turn(&mut self.record, run);
+                attempts::withdraw(&mut self.record, run);
             }
             JobEvent::StandAside => {
                 self.queue.stand_aside(run);

@@ -205,6 +205,11 @@ impl Repairs {
         self.changed.insert(run);
     }
 
+    /// What goes missing after this is waited for afresh.
+    pub fn note_pieces_found(&mut self, run: RunId) {
+        self.cases.entry(run).and_modify(|case| case.lost_since = None);
+    }
+
     pub fn note_search(&mut self, run: RunId, search: Search) {
         self.cases.entry(run).and_modify(|case| case.search = search);
     }

@@ -91,8 +91,10 @@ impl Stage {
         }
         let is_contested = context.roster.is_contested(context.now);
         let extension = if left_out > 0 || is_contested { timing::FURTHER_TRIES } else { Duration::ZERO };
-        // If it may be the one that is cut off, the others need a register that works to show it, however long that takes.
-        context.now < deadline + extension || (is_contested && !context.roster.hears_most_hosts())
+        let copies = if let Self::Recovering(recovery) = self { recovery.needs.copies } else { 0 };
+        context.now < deadline + extension
+            || (is_contested && context.roster.may_be_cut_off(copies))
+            || !context.roster.has_had_a_hearing(context.now)
     }
 
     /// Begins a recovery if the wait is over, and every host has been heard from or has had this long to speak.

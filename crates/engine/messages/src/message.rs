@@ -65,6 +65,10 @@ pub enum Message {
         epoch: EpochId,
         body: ToCoordinator,
     },
+    /// From a machine whose trial worker was starved, which asks whether others fare better.
+    TryWorker,
+    /// With the share of a core that it got.
+    WorkerTried(f32),
 }
 
 impl Message {
@@ -396,7 +400,7 @@ impl std::fmt::Display for DiskFault {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         formatter.write_str(match self {
             Self::Refused(reason) | Self::Unlistable(reason) | Self::Unreadable(reason) => reason,
-            Self::Hung => "a write never finished",
+            Self::Hung => "a read or write never finished",
         })
     }
 }

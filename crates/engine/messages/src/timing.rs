@@ -99,6 +99,8 @@ pub const WORKER_SILENCE: Duration = ms(200);
 pub const VIGIL: Duration = ms(600);
 /// A disk that has finished none of its writes for this long is taken to hang.
 pub const DISK_HANG: Duration = ms(2000);
+/// The same for a scrub that has read nothing more.
+pub const READ_HANG: Duration = ms(12_000);
 /// One that goes on by itself within this time is only slow, and is allowed longer from then on.
 pub const LONGEST_SLOW_WRITE: Duration = ms(8000);
 /// One that hangs for this long is as bad as one that refuses writes, however many others do the same.
@@ -125,8 +127,9 @@ pub const REST_AFTER_FAILURE: Duration = ms(100);
 pub const HEARING: Duration = ms(500);
 /// Epochs that fail this soon after the first of them count as one towards giving up.
 pub const BURST: Duration = ms(1000);
-/// Runs that may have ended earlier coordinators are taken up one at a time, but each keeps the rest waiting no longer than this.
-pub const SUSPECTS_TURN: Duration = ms(6000);
+/// A run that may have ended three coordinators waits until no further machine has been lost for a time between these.
+pub const LEAST_CALM: Duration = ms(8000);
+pub const LONGEST_CALM: Duration = ms(25_000);
 /// Between two epochs that find machines or pieces missing.
 pub const REST_WHILE_SHORT: Duration = ms(1000);
 /// Each of its tries spends at most this long on copying the pieces that are in reach.

@@ -17,6 +17,7 @@ mod migration;
 mod offered;
 mod orders;
 mod pacing;
+mod patience;
 mod rarities;
 mod regressions;
 mod relays;

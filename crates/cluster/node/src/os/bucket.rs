@@ -19,18 +19,21 @@ use object_store::{
     PutResult, RetryConfig,
 };
 use reqwest::Url;
-use tidewarp_checkpoint::{Parcel, RunId, Storage, is_stores_name, run_of};
+use tidewarp_checkpoint::{Headway, Parcel, RunId, Storage, is_stores_name, run_of, trial_name};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::trust::Trust;
+use super::writeback::write_back;
 
 /// After this a request fails like one to a broken disk, and the cluster carries on without this machine's copy.
 const LONGEST_RETRY: Duration = Duration::from_secs(5);
 const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 /// An upload shows no progress until it is answered, so it is given the time that it would take at this rate.
 const LEAST_BYTES_A_SECOND: usize = 10_000;
+/// Meanwhile an empty object is written this often, which tells a slow line from a store that hangs.
+const SOUNDING_GAP: Duration = Duration::from_secs(1);
 
 /// A larger object is sent in parts, which a store wants to be at least this large, and at most so many.
 const PART_BYTES: usize = 5 << 20;
@@ -188,13 +191,20 @@ impl Bucket {
         Ok(())
     }
 
-    fn send_parts(&self, upload: &mut dyn MultipartUpload, mut rest: Parcel) -> io::Result<PutResult> {
+    fn send_parts(
+        &self,
+        name: &str,
+        upload: &mut dyn MultipartUpload,
+        mut rest: Parcel,
+    ) -> io::Result<PutResult> {
         let length = rest.len();
         let part_bytes = PART_BYTES.max(length.div_ceil(MOST_PARTS));
         for _ in 0..length.div_ceil(part_bytes) {
             let part = rest.split_to(part_bytes).into_bytes()?;
             self.upload(part.len(), async { upload.put_part(part.into()).await })?;
         }
+        let staged = self.mounted_folder().and_then(|it| fs::File::open(it.join(format!("{name}#1"))).ok());
+        staged.iter().try_for_each(write_back)?;
         self.upload(part_bytes, upload.complete())
     }
 
@@ -203,10 +213,40 @@ impl Bucket {
         bytes: usize,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> io::Result<T> {
-        let limit = LONGEST_SILENCE + Duration::from_secs((bytes / LEAST_BYTES_A_SECOND) as u64);
-        let answer = self.runtime.block_on(async { timeout(limit, request).await });
-        Ok(answer
-            .map_err(|_| io::Error::other(format!("the store did not take {bytes} bytes in {limit:?}")))??)
+        let for_size = Duration::from_secs((bytes / LEAST_BYTES_A_SECOND) as u64);
+        let limit = LONGEST_SILENCE + for_size;
+        let answer = self.wait_and_sound(for_size, async { timeout(limit, request).await });
+        let answer = answer
+            .map_err(|_| io::Error::other(format!("the store did not take {bytes} bytes in {limit:?}")))??;
+        Headway::note_step();
+        Ok(answer)
+    }
+
+    /// For up to so long, the wait counts as headway whenever the store takes an empty object.
+    fn wait_and_sound<T>(&self, longest: Duration, work: impl Future<Output = T>) -> T {
+        let began = Instant::now();
+        let sound = async {
+            while began.elapsed() < longest {
+                sleep(SOUNDING_GAP).await;
+                let (store, path) = (self.store.clone(), self.path(&trial_name()));
+                // A task of its own, so that the object is removed even if the work ends first.
+                let trial = async move {
+                    let written = store.put(&path, Bytes::new().into()).await;
+                    store.delete(&path).await.ok();
+                    written
+                };
+                if let Ok(Ok(_)) = tokio::spawn(trial).await {
+                    Headway::note_step();
+                }
+            }
+            std::future::pending().await
+        };
+        self.runtime.block_on(async {
+            tokio::select! {
+                result = work => result,
+                never = sound => never,
+            }
+        })
     }
 
     fn download(&self, path: &Path, from: u64) -> io::Result<Chunks> {
@@ -284,6 +324,7 @@ impl Read for Download {
             self.rest = Some(rest);
             let Some(next) = next else { break };
             self.received += next.len() as u64;
+            Headway::note_step();
             self.current = next;
         }
         (&mut self.current).reader().read(buffer)
@@ -296,12 +337,13 @@ impl Storage for Bucket {
     }
 
     fn put_parcel(&self, name: &str, parcel: &Parcel) -> io::Result<()> {
-        let _room = self.runtime.block_on(self.upload_room.acquire_many(parcel.len().min(PART_BYTES) as u32));
+        let room = self.upload_room.acquire_many(parcel.len().min(PART_BYTES) as u32);
+        let _room = self.wait_and_sound(Duration::MAX, room);
         if parcel.len() <= PART_BYTES {
             return self.put_whole(name, parcel.clone().into_bytes()?);
         }
         let mut upload = self.upload(0, self.uploader.put_multipart(&self.path_to_write(name)?))?;
-        let sent = self.send_parts(&mut *upload, parcel.clone());
+        let sent = self.send_parts(name, &mut *upload, parcel.clone());
         let answer = sent.inspect_err(|_| drop(self.upload(0, upload.abort())))?;
         self.note_tag(self.path(name), answer.e_tag);
         Ok(())
@@ -397,8 +439,10 @@ mod tests {
         let s3 = AmazonS3Builder::new().with_endpoint(format!("http://{}", listener.local_addr().unwrap()));
         thread::spawn(move || {
             for mut stream in listener.incoming().flatten().map(BufReader::new) {
-                let head = (&mut stream).lines().map(Result::unwrap).take_while(|line| !line.is_empty());
-                serve(&String::from_iter(head).to_lowercase(), &mut stream);
+                thread::spawn(move || {
+                    let head = (&mut stream).lines().map(Result::unwrap).take_while(|line| !line.is_empty());
+                    serve(&String::from_iter(head).to_lowercase(), &mut stream);
+                });
             }
         });
         let s3 = s3.with_access_key_id("test").with_secret_access_key("test");
@@ -435,6 +479,30 @@ mod tests {
             begin_answer(stream, "200 OK", 0);
         });
         bucket.put("piece", &vec![7; STEPS * 100_000]).unwrap();
+    }
+
+    #[test]
+    fn an_unanswered_upload_makes_headway_only_while_the_store_takes_other_writes() {
+        let stores: [(fn(&str, &mut _), _); 2] = [
+            (|_, _| thread::sleep(LONGEST_SILENCE), false),
+            (
+                |head, stream| match () {
+                    () if head.contains("/piece") => thread::sleep(LONGEST_SILENCE),
+                    () => begin_answer(stream, "200 OK", 0),
+                },
+                true,
+            ),
+        ];
+        for (serve, is_only_slow) in stores {
+            let (bucket, headway) = (bucket_served_by(serve), Headway::default());
+            let watched = headway.clone();
+            thread::spawn(move || watched.watch(|| bucket.put("piece", &vec![7; 1_000_000])));
+            let has_stepped = |_| {
+                thread::sleep(SOUNDING_GAP / 10);
+                headway.take()
+            };
+            assert_eq!((0..if is_only_slow { 250 } else { 25 }).any(has_stepped), is_only_slow);
+        }
     }
 
     #[test]

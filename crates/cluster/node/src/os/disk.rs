@@ -8,7 +8,9 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use tidewarp_checkpoint::{Disk, Parcel, RunId, run_of};
+use tidewarp_checkpoint::{Disk, Headway, PORTION_BYTES, Parcel, RunId, run_of};
+
+use super::writeback::write_back;
 
 /// Shorter writes are gathered.
 const SHORT_WRITE_BYTES: usize = 64 << 10;
@@ -97,11 +99,13 @@ impl Disk for RealDisk {
     fn write_parcel(&self, name: &str, parcel: &Parcel) -> io::Result<()> {
         self.create()?;
         let mut file = BufWriter::with_capacity(SHORT_WRITE_BYTES, File::create(self.folder.join(name))?);
-        parcel.pour(|bytes| file.write_all(bytes)).and_then(|()| file.flush())
+        let mut write = |portion: &[u8]| file.write_all(portion).inspect(|()| Headway::note_step());
+        parcel.pour(|bytes| bytes.chunks(PORTION_BYTES).try_for_each(&mut write)).and_then(|()| file.flush())
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {
-        File::open(self.folder.join(name))?.sync_all()
+        let file = File::open(self.folder.join(name))?;
+        write_back(&file).and_then(|()| file.sync_all())
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -197,6 +201,16 @@ mod tests {
             spoil(&disk);
             assert_eq!(disk.last_check("a"), Some(false));
         }
+    }
+
+    #[test]
+    fn a_large_file_shows_headway_both_as_it_is_written_and_as_it_is_synced() {
+        let (folder, headway) = (tempfile::tempdir().unwrap(), Headway::default());
+        let disk = RealDisk::inside(folder.path());
+        headway.clone().watch(|| disk.write_parcel("a", &vec![7; 3 << 20].into())).unwrap();
+        assert!(headway.take());
+        headway.clone().watch(|| disk.sync("a")).unwrap();
+        assert!(headway.take());
     }
 
     #[test]

@@ -81,14 +81,22 @@ impl ForeignLoad {
 pub fn usage_of(pid: u32) -> Option<Usage> {
     let stat = read(&format!("/proc/{pid}/stat"));
     let fields = stat.rsplit_once(')')?.1;
-    let cpu = Duration::from_nanos((number(fields, 11)? + number(fields, 12)?) * TICK_NS);
+    // On a crowded core a tick takes seconds to add up. The exact time is only the main thread's, and some kernels lack it.
+    let exact_ns = number(&read(&format!("/proc/{pid}/schedstat")), 0).unwrap_or(0);
+    let cpu = Duration::from_nanos(exact_ns.max((number(fields, 11)? + number(fields, 12)?) * TICK_NS));
     let core = number(fields, 36).map(|core| {
         let mut cores = CpuSet::new();
         cores.set(core as usize % CpuSet::MAX_CPU);
         (core as u32, Duration::from_nanos(ticks(&read("/proc/stat"), &cores, NOT_STOLEN) * TICK_NS))
     });
-    let is_asleep = fields.trim_start().starts_with('S');
-    Some(Usage { cpu, is_asleep, core: core.filter(|(_, time)| !time.is_zero()), ..Usage::default() })
+    let state = fields.trim_start().chars().next()?;
+    Some(Usage {
+        cpu,
+        is_asleep: matches!(state, 'S' | 'D'),
+        is_runnable: state == 'R',
+        core: core.filter(|(_, time)| !time.is_zero()),
+        ..Usage::default()
+    })
 }
 
 fn read(path: &str) -> String {

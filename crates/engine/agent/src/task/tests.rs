@@ -89,7 +89,7 @@ fn saving_and_deleting_one_run_read_no_other_runs_files() {
     other.pieces_mut().for_each(|piece| piece.id.history.run = RunId(8));
     files.reads.set(0);
     PieceStore(&files).tidy(&other, Complete).unwrap();
-    take_inventory(PieceStore(&files), other.history(), &|| (), &|| true);
+    take_inventory(PieceStore(&files), other.history(), &|| true);
     PieceStore(&files).remove_runs(&[Tombstone { run: RunId(8), copies: 2 }].into_iter().collect()).unwrap();
     assert_eq!(files.reads.get(), 0);
 }
@@ -127,11 +127,47 @@ fn a_deletion_that_the_disk_refuses_is_left_to_do() {
 
 #[test]
 fn an_inventory_tells_of_its_headway_even_within_one_piece() {
-    let (files, bytes, steps) = (Files::default(), vec![0; 8 << 20], std::cell::Cell::new(0));
-    let history = manifest(1, 0).history();
-    files
-        .put(&PieceId::of(history, tidewarp_checkpoint::PieceKind::Part, &bytes).to_string(), &bytes)
-        .unwrap();
-    take_inventory(PieceStore(&files), history, &|| steps.set(steps.get() + 1), &|| true);
-    assert!(steps.get() >= 4);
+    /// A disk with one piece of zeros. It tells of each step that is noted between two reads.
+    #[derive(Clone)]
+    struct Watched(PieceId, Headway, std::sync::mpsc::Sender<bool>);
+    impl io::Read for Watched {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            self.2.send(self.1.take()).unwrap();
+            io::repeat(0).read(buffer)
+        }
+    }
+    impl Storage for Watched {
+        fn open_file(&self, _: &str) -> io::Result<Box<dyn io::Read + Send>> {
+            Ok(Box::new(io::Read::take(self.clone(), 8 << 20)))
+        }
+        fn list(&self) -> io::Result<Vec<String>> {
+            Ok(vec![self.0.to_string()])
+        }
+        fn put(&self, _: &str, _: &[u8]) -> io::Result<()> {
+            unreachable!()
+        }
+        fn get(&self, _: &str) -> io::Result<bytes::Bytes> {
+            unreachable!()
+        }
+        fn get_start(&self, _: &str, _: usize) -> io::Result<bytes::Bytes> {
+            unreachable!()
+        }
+        fn delete(&self, _: &str) -> io::Result<()> {
+            unreachable!()
+        }
+    }
+    let (history, (sender, steps)) = (manifest(1, 0).history(), std::sync::mpsc::channel());
+    let disk = Watched(PieceId::of(history, PieceKind::Part, &vec![0; 8 << 20]), Headway::default(), sender);
+    disk.1.clone().watch(|| take_inventory(PieceStore(&disk), history, &|| true));
+    assert!(steps.try_iter().filter(|&is_step| is_step).count() >= 4);
+}
+
+#[test]
+fn a_disk_fails_its_test_if_it_gives_back_only_new_files() {
+    let files = Files::default();
+    let part = |bytes| FileId::Piece(PieceId::of(HISTORY, PieceKind::Part, bytes));
+    let samples = [part(b"a"), part(b"b")];
+    files.failing.set(Some(".parquet"));
+    let passes = [1, 2].map(|count| test_disk(PieceStore(&files), None, &samples[..count]).is_ok());
+    assert_eq!(passes, [true, false]);
 }

@@ -32,7 +32,7 @@ use crate::HeldScenario;
 pub struct Recovery {
     pub epoch: EpochId,
     history: HistoryId,
-    needs: Needs,
+    pub needs: Needs,
     step: Step,
     /// Once it has met with a shortage.
     rescue: Option<Rescue>,

@@ -165,7 +165,6 @@ mod tests {
             outbox: &mut Recorder::new("a".into()),
             shunned: BTreeMap::new(),
             outlook: Default::default(),
-            is_suspects_turn: false,
             invited: None,
             events: Vec::new(),
         };

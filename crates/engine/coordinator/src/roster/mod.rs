@@ -23,12 +23,15 @@ pub struct Roster {
     /// The machines that are not among the hosts, and that it or its predecessor has heard from.
     guests: BTreeSet<Address>,
     predecessor: Option<Address>,
+    began: Duration,
     machines: BTreeMap<Address, Machine>,
     /// The first and the last of the machines that have lately come, each soon after another.
     arrivals: RangeInclusive<Duration>,
     pub detector: Detector,
     /// Until then, the machines that it does not hear may be following or choosing another coordinator.
     contested_until: Duration,
+    /// For how long the register has worked, with no contest, since it last heard most hosts.
+    unchallenged_for: Duration,
     /// The runs of which some machine has said something that the census has not yet seen.
     changed_runs: BTreeSet<RunId>,
 }
@@ -47,10 +50,12 @@ impl Roster {
             hosts: config.hosts.clone(),
             guests: BTreeSet::new(),
             predecessor,
+            began: now,
             machines: BTreeMap::new(),
             arrivals: now..=now,
             detector: Detector::new(now, config),
             contested_until: now,
+            unchallenged_for: Duration::ZERO,
             changed_runs: BTreeSet::new(),
         }
     }
@@ -98,10 +103,26 @@ impl Roster {
             .filter(move |&guest| self.machines.get(guest).map_or(is_early, |_| self.is_up(guest)))
     }
 
-    /// The office has just changed hands, or is claimed by an agent that may do better, or the register is failing, so
-    /// that nobody could claim it.
+    /// The office has just changed hands, or is claimed by an agent that may do better.
     pub fn note_contest(&mut self, now: Duration) {
+        (self.contested_until, self.unchallenged_for) = (now + timing::SUCCESSION, Duration::ZERO);
+    }
+
+    /// Nobody could claim the office meanwhile.
+    pub fn note_register_failure(&mut self, now: Duration) {
         self.contested_until = now + timing::SUCCESSION;
+    }
+
+    pub fn note_register_at_work(&mut self, time: Duration) {
+        self.unchallenged_for =
+            if self.hears_most_hosts() { Duration::ZERO } else { self.unchallenged_for + time };
+    }
+
+    /// Whether the others may be well and enough for these copies, and have had too little use of the register to show it.
+    pub fn may_be_cut_off(&self, copies: usize) -> bool {
+        self.known().count() > copies
+            && !self.hears_most_hosts()
+            && self.unchallenged_for < timing::SUCCESSION
     }
 
     /// Whether machines that seem to be missing may be well, and about to replace this coordinator.
@@ -115,6 +136,11 @@ impl Roster {
         let excused = self.predecessor.as_ref().filter(|_| grace <= timing::BRIEF_GRACE);
         self.has_waited(now, grace)
             || self.known().all(|machine| self.machines.contains_key(machine) || Some(machine) == excused)
+    }
+
+    /// Whether every known machine has had time to speak in this term, and to be enrolled.
+    pub fn has_had_a_hearing(&self, now: Duration) -> bool {
+        now >= self.began + timing::LONG_GRACE
     }
 
     /// Whether every host has said what it holds, or the rest have had long enough. A list of runs is given as soon as

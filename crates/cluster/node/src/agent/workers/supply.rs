@@ -67,6 +67,7 @@ struct Notes {
 #[derive(Clone, Copy, Default)]
 struct Errand {
     is_awaiting_rows: bool,
+    is_awaiting_maker: bool,
     making_since: Option<Instant>,
     answered_at: Option<Instant>,
 }
@@ -92,11 +93,14 @@ impl Supply {
         self.errand(worker).answered_at.is_some_and(|time| time.elapsed() < VIGIL)
     }
 
-    /// See [`tidewarp_agent::Usage::is_preparing`]. One that waits for a sibling is not, since that may be stuck.
+    /// See [`tidewarp_agent::Usage::is_preparing`]. One that waits for a sibling is not, since that may be stuck. A maker in
+    /// another run is held to that run's timeout.
     pub(super) fn is_preparing(&self, worker: WorkerId) -> bool {
-        let Errand { is_awaiting_rows, making_since, .. } = self.errand(worker);
+        let Errand { is_awaiting_rows, is_awaiting_maker, making_since, .. } = self.errand(worker);
         let is_making = making_since.is_some_and(|time| time.elapsed() < LONGEST_MAKING);
-        is_awaiting_rows || is_making || self.has_just_served(worker)
+        let awaits_another_run =
+            is_awaiting_maker && self.notes().workers.values().all(|it| it.making_since.is_none());
+        is_awaiting_rows || is_making || awaits_another_run || self.has_just_served(worker)
     }
 
     async fn serve(&self, worker: WorkerId, mut socket: UnixStream) -> io::Result<()> {
@@ -108,7 +112,8 @@ impl Supply {
             self.notes().workers.insert(worker, errand);
             let request = framing::receive(&mut socket, LARGEST_FRAME).await?;
             let is_awaiting_rows = matches!(request, Request::Outline { .. } | Request::Rows { .. });
-            self.notes().workers.insert(worker, Errand { is_awaiting_rows, ..errand });
+            let is_awaiting_maker = matches!(request, Request::Shelved(_));
+            self.notes().workers.insert(worker, Errand { is_awaiting_rows, is_awaiting_maker, ..errand });
             let mut batches = Batches::new();
             let answer = match request {
                 Request::Expect(lps) => {
@@ -242,4 +247,47 @@ fn hash_of(manifest: &Manifest, tables: std::ops::Range<usize>, other: impl serd
         )
     });
     xxh3_128(&framing::encode(&(Vec::from_iter(contents), other)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    struct NoRuns;
+
+    impl Archive for NoRuns {
+        fn manifest(&self, _: RunId) -> BoxFuture<'_, Result<Arc<Manifest>, Lack>> {
+            unreachable!()
+        }
+
+        fn select<'a>(
+            &'a self,
+            _: Arc<Manifest>,
+            _: [usize; 2],
+            _: &'a Wanted,
+        ) -> BoxFuture<'a, Result<Bytes, Lack>> {
+            unreachable!()
+        }
+    }
+
+    #[tokio::test]
+    async fn a_worker_has_more_time_while_another_runs_worker_makes_what_it_needs() {
+        let shelf = Shelf::default();
+        let [first, second] =
+            [(); 2].map(|()| Arc::new(Supply::new(Arc::new(NoRuns), shelf.clone(), Runtime::current())));
+        let mut sockets = Vec::new();
+        for (supply, worker) in [(&first, 0), (&first, 1), (&second, 0)] {
+            let mut socket = supply.clone().open(worker).unwrap();
+            socket
+                .write_all(&framing::encode(&Request::Shelved(Label { hash: 1, is_lasting: true })))
+                .unwrap();
+            sockets.push(socket);
+            while !supply.errand(worker).is_awaiting_maker && supply.errand(worker).making_since.is_none() {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        }
+        assert_eq!([first.is_preparing(1), second.is_preparing(0)], [false, true]);
+    }
 }
