@@ -802,3 +802,10 @@ The reader was a model that had made none of them.
 | Tests that need namespaces or `strace` | They passed without them. They now fail, and `scripts/test.sh` skips them by name |
 | The loss of a stranger | The run's epoch must be the same before and after |
 | `a_machine_keeps_its_inputs…` | It demands no recovery, so it runs alone. `pacing::with_pacing…` is kept apart from the two tests that take every core |
+## Telling slow from dead
+
+| test | why it changed | what stands in its place |
+|---|---|---|
+| The three tests of suspects' turns | They called functions that [the last try](last-try.md) replaced | `crates/engine/coordinator/src/attempts/tests.rs` asks the same of a whole coordinator. The one that was expected to fail now passes |
+| `an_inventory_tells_of_its_headway_even_within_one_piece` | Its callback is gone | The same piece and the same least number of steps, counted between reads |
+| `in_a_large_cluster_only_two_starved_trials_in_a_row_make_a_machine_sick` | Starvation now needs another machine that does better | The same shares and verdicts, beside such a machine |

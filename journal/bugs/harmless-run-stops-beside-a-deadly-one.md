@@ -1,4 +1,6 @@
-# A slow run was stopped beside one that ends coordinators (partly open)
+# A slow run was stopped beside one that ends coordinators
+
+What this entry leaves open [has been mended since](harmless-run-is-stopped-for-a-deadly-one.md).
 
 **How it showed.** In the simulator, with tasks that take a second and no other fault, a harmless run beside one that ends its coordinator was stopped in five
 seeds of six. It said that it had lost coordinators, lost nothing, and `resume` finished it.

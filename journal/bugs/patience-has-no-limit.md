@@ -1,4 +1,6 @@
-# A failing register put off a stop for as long as it failed (partly open)
+# A failing register put off a stop for as long as it failed
+
+What this entry leaves open [has been mended since](failing-etcd-outlasts-the-patience.md).
 
 **How it showed.** In the simulator, a run with a patience of 3 s lacked a machine for a minute, while half of the requests to the register failed. It never stopped, though at most 15 s more are promised (C27).
 

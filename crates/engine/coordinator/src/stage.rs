@@ -89,12 +89,15 @@ impl Stage {
             context.events.push(JobEvent::Resign);
             return true;
         }
-        let is_contested = context.roster.is_contested(context.now);
-        let extension = if left_out > 0 || is_contested { timing::FURTHER_TRIES } else { Duration::ZERO };
+        let JobContext { now, roster, record, .. } = *context;
+        // The patience may have run out in an earlier term.
+        if record.term > 1 && !self.has_found_all(roster) && !roster.has_had_a_hearing(now) {
+            return true;
+        }
         let copies = if let Self::Recovering(recovery) = self { recovery.needs.copies } else { 0 };
-        context.now < deadline + extension
-            || (is_contested && context.roster.may_be_cut_off(copies))
-            || !context.roster.has_had_a_hearing(context.now)
+        let others_may_do = roster.is_contested(now) && roster.known().count() > copies;
+        let extension = if left_out > 0 || others_may_do { timing::FURTHER_TRIES } else { Duration::ZERO };
+        now < deadline + extension || (others_may_do && roster.may_be_cut_off())
     }
 
     /// Begins a recovery if the wait is over, and every host has been heard from or has had this long to speak.

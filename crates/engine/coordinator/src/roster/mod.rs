@@ -118,11 +118,9 @@ impl Roster {
             if self.hears_most_hosts() { Duration::ZERO } else { self.unchallenged_for + time };
     }
 
-    /// Whether the others may be well and enough for these copies, and have had too little use of the register to show it.
-    pub fn may_be_cut_off(&self, copies: usize) -> bool {
-        self.known().count() > copies
-            && !self.hears_most_hosts()
-            && self.unchallenged_for < timing::SUCCESSION
+    /// Whether the hosts that it does not hear may be well, and have had too little use of the register to show it.
+    pub fn may_be_cut_off(&self) -> bool {
+        !self.hears_most_hosts() && self.unchallenged_for < timing::SUCCESSION
     }
 
     /// Whether machines that seem to be missing may be well, and about to replace this coordinator.
