@@ -198,7 +198,9 @@ impl LocalWorkers {
         if !self.silent.is_empty() && now >= self.asked_at + WORKER_SILENCE {
             self.begin_vigil();
         }
-        if self.vigil.as_ref().is_some_and(|vigil| vigil.is_look_due(now)) {
+        // Headway shows only between two looks.
+        let is_nearly_overdue = self.overdue(now + WORKER_SILENCE).is_some();
+        if is_nearly_overdue || self.vigil.as_ref().is_some_and(|vigil| vigil.is_look_due(now)) {
             outbox.push(AgentOutput::LookAtWorkers(self.epoch));
         }
     }
@@ -254,7 +256,7 @@ impl LocalWorkers {
         usages: BTreeMap<WorkerId, Usage>,
         crowding: f32,
     ) -> Option<Finding> {
-        let vigil = self.vigil.as_mut()?;
+        let vigil = self.vigil.as_mut().filter(|vigil| vigil.is_look_due(now))?;
         self.silent.iter().for_each(|&worker| vigil.note_wait(worker, self.asked_at, now));
         vigil.look(now, usages, crowding, &mut self.excuses).inspect(|_| self.vigil = None)
     }

@@ -135,6 +135,12 @@ fn a_worker_is_waited_for_while_it_goes_on_from_one_lp_to_another() {
 }
 
 #[test]
+fn so_it_is_if_the_timeout_is_shorter_than_a_vigil() {
+    let lp = |now: Duration| Some(now.as_millis().min(5000) as LpId / 100);
+    assert_eq!(complaint(Duration::from_millis(400), true, lp).1.as_secs(), 5);
+}
+
+#[test]
 fn an_invalid_message_troubles_only_its_own_epoch() {
     let mut agent = Agent::new(config(), Saved::default(), Duration::ZERO);
     let mut tell = |message| agent.handle(Duration::ZERO, AgentInput::Message { from: "b".into(), message });

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_simulator::{Aim, Fault, Mark, PlannedFault, Script};
+use tidewarp_simulator::{Aim, Case, Fault, Mark, PlannedFault, Script, Stop};
 
 use crate::wire::{finish, finish_after, needed_an_operator, quiet_plan};
 
@@ -73,4 +73,11 @@ fn a_coordinator_that_hears_few_hosts_keeps_to_its_patience_while_the_register_f
         let story = finish_after(seed, 2, &blows, |plan| plan.settings.patience = Duration::from_secs(3));
         assert!(needed_an_operator(&story), "it waited for a minute in seed {seed}");
     }
+}
+
+#[test]
+fn each_absence_of_a_machine_that_has_the_room_is_waited_for_in_full() {
+    let mut case = Case::parse(include_str!("../../cases/room-goes-again-before-a-checkpoint.ron")).unwrap();
+    case.path = vec![Mark::Stopped(Stop::NoRoom)];
+    (0..4).for_each(|attempt| assert_eq!(case.attempt(attempt, false), case.path, "it stopped"));
 }
