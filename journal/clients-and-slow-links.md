@@ -14,3 +14,8 @@ what it had nearly received, sent submissions five times over, and called intact
 
 **The choice.** `Headway` notes when something last moved. A download is late only once it and the other downloads stand still, and it is kept while a
 second agent is asked. An upload moves as long as its agent answers, since that agent refuses one which is slower than it allows.
+
+**That was not enough.** The trials had used a proxy, which never drops a packet. Behind a real queue of 300 kbit/s, over a hundred downloads at once
+left no room for a new connection, and intact parts were again called missing. Excusing such connections while others moved was built first, and the run
+still stopped after 77 s. So the window was built after all. Its first version doubled whenever no download had moved for a second, and failed too:
+a body shows progress only in records of 16 kB. Now a search gives up its place at its first failure, which answers the objection above.

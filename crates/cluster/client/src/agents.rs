@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Error;
 use crate::headway::{Headway, until};
+use crate::window::{Place, Window};
 
 const DEFAULT_PORT: u16 = 7400;
 /// How late an answer may be before another agent is asked as well.
@@ -72,6 +73,7 @@ struct Shared {
     hosts: OnceCell<Vec<Address>>,
     /// Of all pieces that are being fetched, since they share the link.
     downloads: Headway,
+    window: Window,
     /// The launcher of a local run keeps this locked for as long as it keeps the agents' ports.
     launch_lock: OnceLock<File>,
 }
@@ -141,6 +143,7 @@ impl Agents {
             roster,
             hosts: OnceCell::new(),
             downloads: Headway::default(),
+            window: Window::new(),
             launch_lock: OnceLock::new(),
         })))
     }
@@ -204,14 +207,21 @@ impl Agents {
         self.roster().known.clone()
     }
 
+    /// Waits until the link has room for the question, if that is a download.
+    async fn place_for(&self, question: &Question<'_>) -> Option<Place<'_>> {
+        OptionFuture::from(question.piece.map(|_| self.0.window.enter(&self.0.downloads))).await
+    }
+
     /// Asks one agent, once, and gives up where [`Agents::ask`] would turn to another.
     pub(crate) async fn ask_only(&self, agent: &str, question: &Question<'_>) -> Result<Bytes, Error> {
-        let headway = Headway::default();
+        let (place, headway) = (self.place_for(question).await, Headway::default());
         let answer = tokio::select! {
             answer = self.attempt(agent, question, &headway) => answer,
             () = self.standstill(question, &headway, question.needs + HEDGE, STALL_LIMIT) => Err("no answer".into()),
         };
-        Ok(answer.map_err(Error::Unanswered)??.body)
+        let answer = answer.map_err(Error::Unanswered)??;
+        place.into_iter().for_each(Place::note_arrival);
+        Ok(answer.body)
     }
 
     /// Asks one agent after another, and takes the first good answer. It is empty for "204 No Content".
@@ -252,6 +262,7 @@ impl Agents {
     }
 
     async fn ask_in_turn(&self, question: &Question<'_>, patience: Duration) -> Result<Answer, Error> {
+        let mut place = self.place_for(question).await;
         let (mut unasked, headway) = (self.candidates(question.piece), &Headway::default());
         let mut attempts = FuturesUnordered::new();
         let (mut failures, mut has_told) = (BTreeMap::new(), false);
@@ -278,9 +289,11 @@ impl Agents {
                             }
                             return Err(refusal);
                         }
-                        Ok(answer) => return answer,
+                        Ok(answer) => return answer.inspect(|_| place.into_iter().for_each(Place::note_arrival)),
                         Err(failure) => failure,
                     };
+                    // The search for a missing piece must not hold up the others.
+                    place = None;
                     failures.insert(agent.clone(), failure);
                     unasked.push_back(agent.clone());
                     Some(agent)
@@ -345,12 +358,14 @@ impl Agents {
         let exchange = async {
             let mut response = self.send(agent, question).await?;
             let mut body = Vec::with_capacity(response.content_length().unwrap_or(0).min(64 << 20) as usize);
+            // A body shows its progress only record by record, which may be seconds apart.
+            let downloads =
+                question.piece.filter(|_| response.status().is_success()).map(|_| &self.0.downloads);
+            downloads.inspect(|it| it.note());
             while let Some(chunk) = response.chunk().await.map_err(root_cause)? {
                 body.extend_from_slice(&chunk);
                 note_move();
-                if question.piece.is_some() && response.status().is_success() {
-                    self.0.downloads.note();
-                }
+                downloads.inspect(|it| it.note());
             }
             judge(response, body, question)
         };

@@ -11,6 +11,7 @@ mod early_parts;
 mod headway;
 mod run;
 mod watch;
+mod window;
 
 pub use agents::{Agents, KnownCluster, Trust};
 pub use collect::collect;

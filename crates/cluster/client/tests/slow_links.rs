@@ -69,3 +69,13 @@ async fn an_upload_may_take_longer_than_the_patience() {
     run.submit(&scenario, &Default::default(), Lineage::UNKNOWN).await.unwrap();
     assert_eq!(requests.load(Ordering::Relaxed), 1);
 }
+
+#[tokio::test]
+async fn few_downloads_begin_until_one_has_shown_that_the_link_has_room() {
+    let (run, requests) = behind_a_link(Duration::from_millis(50)).await;
+    let piece =
+        PieceRef::from(PieceId::of(HistoryId { run: run.id, scenario: 0 }, PieceKind::Part, b"right"));
+    let downloads = (0..48).map(|_| Box::pin(run.piece(&piece, Duration::from_secs(2))));
+    futures_util::future::select_all(downloads).await.0.unwrap();
+    assert!(requests.load(Ordering::Relaxed) < 40);
+}
