@@ -7,6 +7,10 @@ use tidewarp_checkpoint::{Address, Manifest};
 use tidewarp_fixtures::{config, epoch, heartbeat};
 use tidewarp_messages::{AgentHeartbeat, HeldManifest, HoldingsUpdate, Message, Post, RunHoldings};
 
+use crate::context::JobContext;
+use crate::queue::Queue;
+use crate::roster::Roster;
+use crate::telemetry::Telemetry;
 use crate::{Census, Coordinator, Effect, Effects, Record};
 
 pub fn in_office(record: Record) -> Coordinator {
@@ -33,6 +37,26 @@ pub fn record_with(entries: &[Entry]) -> Record {
         working,
         ..Record::default()
     }
+}
+
+pub fn with_context(test: impl FnOnce(&mut JobContext)) {
+    test(&mut JobContext {
+        now: Duration::ZERO,
+        is_review_due: false,
+        may_claim: true,
+        has_had_turn: false,
+        budget_bytes: 0,
+        record: &Record::default(),
+        recorded: &Record::default(),
+        roster: &Roster::new(Duration::ZERO, &config(), None),
+        queue: &Queue::default(),
+        telemetry: &mut Telemetry::default(),
+        outbox: &mut Recorder::new("a".into()),
+        shunned: Default::default(),
+        outlook: Default::default(),
+        invited: None,
+        events: Vec::new(),
+    })
 }
 
 pub fn holdings(manifests: &[Manifest]) -> HoldingsUpdate {

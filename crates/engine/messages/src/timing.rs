@@ -132,7 +132,7 @@ pub const LEAST_CALM: Duration = ms(8000);
 pub const LONGEST_CALM: Duration = ms(25_000);
 /// Between two epochs that find machines or pieces missing.
 pub const REST_WHILE_SHORT: Duration = ms(1000);
-/// Each of its tries spends at most this long on copying the pieces that are in reach.
+/// Each of its tries copies the pieces that are in reach, until that has stood still for so long.
 pub const RESCUE: Duration = ms(3000);
 /// A run that has lacked something for this long gives its place to those that are queued behind it.
 pub const STANDING_ASIDE: Duration = ms(10_000);

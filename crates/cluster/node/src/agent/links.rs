@@ -13,7 +13,7 @@ use tidewarp_agent::AgentInput;
 use tidewarp_checkpoint::{Address, ClusterId};
 use tidewarp_credentials::Credentials;
 use tidewarp_format::{AGENT_GREETING, Unreadable};
-use tidewarp_messages::{Message, timing};
+use tidewarp_messages::{Message, ToCoordinator, timing};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle as Runtime;
@@ -234,13 +234,20 @@ impl Links {
         let error = loop {
             let mut told_at = None;
             let note_bytes = |message: &Message| {
-                if let &Message::ToAgent { epoch, .. } = message
-                    && told_at.get_or_insert_with(Instant::now).elapsed() >= timing::ARRIVAL_NEWS
-                {
-                    told_at = Some(Instant::now());
-                    let agent = self.agent.clone();
-                    tokio::spawn(async move { agent.tell(AgentInput::Arriving(epoch)).await });
+                if told_at.get_or_insert_with(Instant::now).elapsed() < timing::ARRIVAL_NEWS {
+                    return;
                 }
+                let news = match *message {
+                    Message::ToAgent { epoch, .. } => AgentInput::Arriving(epoch),
+                    Message::ToCoordinator { epoch, .. } => {
+                        let message = Message::ToCoordinator { epoch, body: ToCoordinator::Headway };
+                        AgentInput::Message { from: from.clone(), message }
+                    }
+                    _ => return,
+                };
+                told_at = Some(Instant::now());
+                let agent = self.agent.clone();
+                tokio::spawn(async move { agent.tell(news).await });
             };
             let message = match parcels::receive_watched(&mut stream, &self.agent.spool, note_bytes).await {
                 Ok(message) => message,

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewarp_checkpoint::{
     Address, CheckpointId, EpochId, HistoryId, Manifest, PieceId, Settings, StopReason,
 };
-use tidewarp_messages::{Inventory, Tree, copysets};
+use tidewarp_messages::{Inventory, Tree, copysets, timing};
 
 use super::base::{self, Base, Goal, Loader};
 use crate::Entry;
@@ -27,6 +28,8 @@ pub struct Findings {
     pub manifests: Vec<Arc<Manifest>>,
     /// It is fetched only if there is work to do, and the job does not have it yet.
     pub scenario: Option<HeldScenario>,
+    /// When more of what is being fetched was last read or received.
+    pub headway_at: Duration,
 }
 
 pub struct Machine {
@@ -51,7 +54,21 @@ impl Findings {
                 }
             }
         }
-        Self { epoch, history, needs, machines, holders, manifests: Vec::new(), scenario: None }
+        Self {
+            epoch,
+            history,
+            needs,
+            machines,
+            holders,
+            manifests: Vec::new(),
+            scenario: None,
+            headway_at: Duration::ZERO,
+        }
+    }
+
+    /// Whether a fetch is past its deadline, and is getting nowhere.
+    pub fn is_late(&self, now: Duration, deadline: Duration) -> bool {
+        now > deadline.max(self.headway_at + timing::FETCH)
     }
 
     /// How many of the machines are to run workers.

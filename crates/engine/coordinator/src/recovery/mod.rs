@@ -68,9 +68,14 @@ impl Recovery {
                 enrolment.take_inventory(from, inventory)
             }
             (ToCoordinator::Headway, Step::Enrolling(enrolment)) => enrolment.note_headway(now, from),
+            (ToCoordinator::Headway, Step::Fetching { findings, .. }) => {
+                findings.headway_at = now;
+                self.rescue.iter_mut().for_each(|it| it.note_headway(now));
+            }
             (ToCoordinator::Manifest(manifest), Step::Fetching { findings, awaited, .. }) => {
                 let was_awaited = manifest.history() == self.history && awaited.remove(&manifest.id);
                 if was_awaited {
+                    findings.headway_at = now;
                     findings.add_manifest(manifest);
                 }
             }
@@ -150,7 +155,7 @@ impl Recovery {
         if let Some(failure) = findings.failure(context.roster) {
             return Err(EpochEnd::Failure(failure));
         }
-        if !awaited.is_empty() && context.now > *deadline {
+        if !awaited.is_empty() && findings.is_late(context.now, *deadline) {
             return Err(EpochEnd::Failure("the last checkpoint could not be fetched".into()));
         }
         Ok(awaited.is_empty().then_some(findings))
@@ -188,6 +193,17 @@ mod tests {
     use super::findings::Machine;
     use super::*;
     use crate::placement::Role;
+
+    #[test]
+    fn a_fetch_is_late_only_once_it_has_stood_still_for_its_limit() {
+        let needs = Needs { least_members: 2, copies: 2, most_working: usize::MAX, their_pieces: false };
+        let (findings, limit) = (Findings::new(epoch(1), HISTORY, needs, Vec::new()).into(), timing::FETCH);
+        let step = Step::Fetching { findings, awaited: BTreeSet::new(), deadline: limit };
+        let mut recovery =
+            Recovery { epoch: epoch(1), history: HISTORY, needs, step, rescue: None, copies_due: None };
+        recovery.receive(5 * limit, &"a".into(), ToCoordinator::Headway);
+        assert_eq!([6, 7].map(|it| recovery.findings().unwrap().is_late(it * limit, limit)), [false, true]);
+    }
 
     #[test]
     fn an_inventory_of_a_disk_that_has_room_again_is_out_of_date() {

@@ -108,7 +108,7 @@ impl Model {
                     Self::start_building(scenario.clone(), is_saved, precedent.cloned(), current, context);
             }
             (Self::Fetching { epoch, deadline }, None) if *epoch == current => {
-                if context.now > *deadline {
+                if findings.is_late(context.now, *deadline) {
                     return Err(EpochEnd::Failure("the scenario could not be fetched".into()));
                 }
             }
@@ -126,20 +126,15 @@ impl Model {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
     use std::io;
 
     use bytes::Bytes;
     use tidewarp_checkpoint::{Address, Parcel, Stowed};
-    use tidewarp_fixtures::{HISTORY, config, epoch, manifest};
+    use tidewarp_fixtures::{HISTORY, epoch, manifest};
 
     use super::super::Needs;
     use super::*;
-    use crate::Record;
-    use crate::fixtures::Recorder;
-    use crate::queue::Queue;
-    use crate::roster::Roster;
-    use crate::telemetry::Telemetry;
+    use crate::fixtures::with_context;
 
     struct Lost;
 
@@ -151,23 +146,10 @@ mod tests {
 
     #[test]
     fn a_scenario_that_the_spool_has_lost_is_fetched_again() {
-        let context = &mut JobContext {
-            now: Duration::ZERO,
-            is_review_due: false,
-            may_claim: true,
-            has_had_turn: false,
-            budget_bytes: 0,
-            record: &Record::default(),
-            recorded: &Record::default(),
-            roster: &Roster::new(Duration::ZERO, &config(), None),
-            queue: &Queue::default(),
-            telemetry: &mut Telemetry::default(),
-            outbox: &mut Recorder::new("a".into()),
-            shunned: BTreeMap::new(),
-            outlook: Default::default(),
-            invited: None,
-            events: Vec::new(),
-        };
+        with_context(fetch_again);
+    }
+
+    fn fetch_again(context: &mut JobContext) {
         let piece = manifest(1, 0).scenario.id;
         let findings = |number, scenario| Findings {
             holders: [(piece, vec![Address::from("b")])].into(),

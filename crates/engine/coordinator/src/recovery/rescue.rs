@@ -54,12 +54,17 @@ impl Rescue {
         }
     }
 
+    /// Missing pieces must be looked for again, however the copying goes.
+    pub fn note_headway(&mut self, now: Duration) {
+        if !matches!(&self.shortage, EpochEnd::Shortage(reason) if reason.is_loss()) {
+            self.deadline = now + timing::RESCUE;
+        }
+    }
+
     /// Gives the shortage, once there is no more to be done about it for now.
     pub fn check(&mut self, context: &mut JobContext) -> Result<(), EpochEnd> {
-        // Missing pieces must be looked for again, however the copying goes.
-        let is_loss = matches!(&self.shortage, EpochEnd::Shortage(reason) if reason.is_loss());
-        if std::mem::replace(&mut self.were_short, self.short.len()) > self.short.len() && !is_loss {
-            self.deadline = context.now + timing::RESCUE;
+        if std::mem::replace(&mut self.were_short, self.short.len()) > self.short.len() {
+            self.note_headway(context.now);
         }
         if self.short.is_empty() {
             context.events.extend(self.search.take().map(JobEvent::Searched));
@@ -109,5 +114,47 @@ fn copy_manifests(entry: &Entry, findings: &Findings, outbox: &mut Outbox) {
         {
             outbox.tell(&member.address, findings.epoch, ToAgent::KeepManifest(manifest.clone()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_checkpoint::StopReason;
+    use tidewarp_fixtures::{HISTORY, epoch, manifest};
+    use tidewarp_messages::ToCoordinator;
+
+    use super::super::findings::Machine;
+    use super::super::{Needs, Recovery, Step};
+    use super::*;
+    use crate::fixtures::with_context;
+    use crate::placement::Role;
+
+    #[test]
+    fn copying_goes_on_for_as_long_as_a_piece_is_arriving() {
+        let needs = Needs { least_members: 3, copies: 3, most_working: usize::MAX, their_pieces: true };
+        let machine = |name: &str| Machine {
+            address: name.into(),
+            incarnation: 1,
+            cores: 1,
+            memory_bytes: 0,
+            inventory: Default::default(),
+            role: Role::Works,
+        };
+        let findings = Box::new(Findings {
+            holders: [(manifest(1, 0).scenario.id, vec!["a".into()])].into(),
+            ..Findings::new(epoch(1), HISTORY, needs, ["a", "b"].map(machine).into())
+        });
+        let step = Step::Fetching { findings, awaited: BTreeSet::new(), deadline: Duration::ZERO };
+        let mut recovery =
+            Recovery { epoch: epoch(1), history: HISTORY, needs, step, rescue: None, copies_due: None };
+        with_context(|context| {
+            let shortage = EpochEnd::Shortage(StopReason::NoHost { absent: context.roster.absent() });
+            assert!(recovery.end(shortage, context).is_ok());
+            context.now += 9 * timing::RESCUE;
+            recovery.receive(context.now, &"b".into(), ToCoordinator::Headway);
+            assert!(recovery.advance(context).is_ok());
+            context.now += timing::RESCUE;
+            assert!(recovery.advance(context).is_err());
+        });
     }
 }
