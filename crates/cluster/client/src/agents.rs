@@ -333,6 +333,7 @@ impl Agents {
     /// Ends once it is time to ask another agent as well: after `hedge` with no answer, or `stall` with no more of one.
     async fn standstill(&self, question: &Question<'_>, headway: &Headway, hedge: Duration, stall: Duration) {
         let began = Instant::now();
+        let hedge = question.piece.map_or(hedge, |_| hedge.max(self.0.window.usual_pause()));
         until(|| {
             let own = headway.latest_since(began);
             // Other downloads may be crowding it out, but they do not excuse a silent agent for ever.

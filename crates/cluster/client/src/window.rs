@@ -19,6 +19,8 @@ pub(crate) struct Window(watch::Sender<State>);
 struct State {
     under_way: usize,
     room: usize,
+    /// Whether the last download that arrived was.
+    is_slow: bool,
 }
 
 /// One download's, until it is dropped.
@@ -31,7 +33,12 @@ pub(crate) struct Place<'a> {
 
 impl Window {
     pub fn new() -> Self {
-        Self(watch::Sender::new(State { under_way: 0, room: LEAST_ROOM }))
+        Self(watch::Sender::new(State { under_way: 0, room: LEAST_ROOM, is_slow: false }))
+    }
+
+    /// How long a download may stand still for no other reason than the link. To ask for it again would only slow it.
+    pub fn usual_pause(&self) -> Duration {
+        if self.0.borrow().is_slow { SLOW } else { Duration::ZERO }
     }
 
     /// There is no queue, since its head could be a future that its caller has stopped polling.
@@ -56,8 +63,11 @@ impl Drop for Place<'_> {
     fn drop(&mut self) {
         let held = self.taken_at.elapsed();
         let was_idle = held >= STILL && self.downloads.latest_since(self.taken_at) == self.taken_at;
-        self.window.0.send_modify(|State { under_way, room }| {
-            if self.has_arrived && held > SLOW {
+        self.window.0.send_modify(|State { under_way, room, is_slow }| {
+            if self.has_arrived {
+                *is_slow = held > SLOW;
+            }
+            if self.has_arrived && *is_slow {
                 *room = LEAST_ROOM.max((*room).min(*under_way) / 2);
             } else if (self.has_arrived || was_idle) && *room < 2 * *under_way {
                 *room += 1;
