@@ -40,6 +40,10 @@ something outside the disks can tell the two apart, such as listing the machine 
 what the declaration is for. The two see what they would if the third had died, and must go on too, since a minority's death needs no operator. No message passes, so neither
 knows the other's GVT, and a client that reaches both can be told a lower one after a higher. The third can withhold its GVT, but not the run's finish.
 
+**A GVT after a power cut on every machine.** Take two histories that are the same until every disk is backed up, at GVT 10. In the first the power is then cut. In the second the run goes on
+until GVT 20 has been published, the power is cut, and the disks are restored. The machines come back with the same bytes. If they name any GVT under 20 in the first, they take it back in
+the second, and only the run's end is safe for every such history. A ceiling that is written ahead does not help, since the backups have the old one. An operator's etcd keeps the GVT through a power cut.
+
 Each stays a known issue, with its test.
 
 ## `owed` in manifests of version 2
