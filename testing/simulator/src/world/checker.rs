@@ -62,6 +62,7 @@ pub struct Checker {
     pub logged: BTreeSet<(MachineId, String)>,
     /// Stops that a coordinator has decided on for a reason that is not so.
     pub false_stops: Vec<(MachineId, RunId, StopReason)>,
+    has_had_nameless_finish: bool,
     pub resting_since: Option<Duration>,
     /// Every epoch that was recorded, in order of time.
     epochs: Vec<EpochId>,
@@ -182,7 +183,7 @@ impl World<'_> {
         // Nothing is offered before the census.
         let has_offered = self.register.record.as_ref().is_some_and(|it| it.census != Census::NotTaken);
         old.iter().filter(|_| has_offered).for_each(|old| self.check_rows_stay(old, entry));
-        self.check_nameless_finish(old.as_ref(), entry, &manifest);
+        self.check_nameless_finish(old.as_ref(), entry, &manifest, record);
         if entry.outcome == Outcome::Finished {
             self.story.finished_at.get_or_insert(self.now);
         }
@@ -203,7 +204,7 @@ impl World<'_> {
     }
 
     /// Only a record that has found the finish on too few machines may name no GVT for it.
-    fn check_nameless_finish(&mut self, old: Option<&Entry>, new: &Entry, last: &Manifest) {
+    fn check_nameless_finish(&mut self, old: Option<&Entry>, new: &Entry, last: &Manifest, record: &Record) {
         let is_nameless =
             |entry: &Entry| entry.outcome == Outcome::Finished && entry.published_gvt().is_none();
         if is_nameless(new) && !old.is_some_and(is_nameless) {
@@ -222,7 +223,28 @@ impl World<'_> {
                 last.pieces().all(|it| was_held(it.id.to_string())),
                 "a run was called finished with a piece missing"
             );
+            let may_be_inherited = std::mem::replace(&mut self.checker.has_had_nameless_finish, true);
+            let since = self.checker.epochs_before(record.lineage());
+            let lacks_it = |it: &Machine| !it.disk.has_file(&name) && !it.disk.has_lost(&name, since);
+            assert!(
+                may_be_inherited || !self.hosts_in_reach(record).any(lacks_it),
+                "a run was called finished, though a host in reach lacks its last manifest"
+            );
         }
+    }
+
+    /// Those that this coordinator had heard by its last write, and has no reason to have lost.
+    fn hosts_in_reach(&self, record: &Record) -> impl Iterator<Item = &Machine> {
+        let is_sound = self.is_sound(&self.machines[machine_at(&record.coordinator)]);
+        let is_own = |last: &&Record| (last.lineage(), last.term) == (record.lineage(), record.term);
+        let census = self.register.record.as_ref().filter(is_own).map(|last| &last.census);
+        let was_heard = move |host: &Machine| match census {
+            Some(Census::Complete) => true,
+            Some(Census::Incomplete { unheard }) => !unheard.contains(&host.address),
+            Some(Census::NotTaken) | None => false,
+        };
+        let hosts = self.machines[..self.plan.cluster.machines].iter();
+        hosts.filter(move |host| is_sound && self.is_sound(host) && was_heard(host))
     }
 
     fn check_queue(&mut self, record: &Record) {

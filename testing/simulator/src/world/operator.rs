@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewarp_agent::AgentInput;
-use tidewarp_catalog::Date;
+use tidewarp_catalog::{Date, Entry};
 use tidewarp_checkpoint::{
     Address, HistoryId, Lineage, Manifest, Outcome, RunId, Settings, StopReason, manifest_name,
 };
@@ -39,6 +39,8 @@ pub struct Operator {
     errands: VecDeque<Command>,
     /// The date of a resumption that was confirmed, if no stop has been decided since.
     pub resumed_by: Option<Date>,
+    /// The first record confirmed a resumption, and no cancel has been on its way since. So their order is beyond doubt.
+    has_lifted_every_cancel: bool,
     /// The copies that any of its commands has asked for, and those of the last one if it has been acknowledged.
     copies_given: BTreeSet<u32>,
     copies_confirmed: Option<u32>,
@@ -69,6 +71,7 @@ impl Operator {
         Self {
             errands: earlier.chain(ahead).chain([submission(plan, RUN)]).collect(),
             resumed_by: None,
+            has_lifted_every_cancel: false,
             copies_given: [plan.settings.copies].into(),
             copies_confirmed: None,
             limits_given: Vec::new(),
@@ -113,6 +116,7 @@ impl World<'_> {
 
     pub(super) fn cancel(&mut self) {
         self.checker.cancelled.insert(RUN);
+        self.operator.has_lifted_every_cancel = false;
         self.give(cancellation(RUN));
     }
 
@@ -190,6 +194,7 @@ impl World<'_> {
         let (done, life) = (self.operator.done.clone(), self.find_coordinator());
         let old = self.rng.pick_any(done.split_last().into_iter().flat_map(|(_, earlier)| earlier));
         if let Some((command, life)) = old.cloned().zip(life) {
+            self.operator.has_lifted_every_cancel = false;
             self.tell(Duration::ZERO, life, AgentInput::Command { request: LATE_REQUEST, command });
         }
     }
@@ -284,6 +289,9 @@ impl World<'_> {
                 let Some(command) = self.operator.command.take() else { return };
                 if result.is_ok() {
                     self.check_acknowledgement(&command);
+                    self.operator.has_lifted_every_cancel = matches!(command, Command::Resume { .. })
+                        && !self.register.has_forgotten
+                        && !self.has_rival_command();
                     self.operator.has_given_one_up = false;
                     if let Command::Resume { settings: Some(settings), .. } = &command {
                         self.operator.copies_confirmed = Some(settings.copies);
@@ -453,7 +461,12 @@ impl World<'_> {
         };
         let is_older =
             |after| self.register.entry().is_none_or(|entry| !self.register.was_decided_since(entry, after));
-        let is_resumed = self.operator.resumed_by.is_some_and(|after| is_shown(after) && is_older(after));
+        let is_cancelled =
+            |entry: &Entry| matches!(entry.outcome, Outcome::Stopped { reason: StopReason::Cancelled(_) });
+        let is_lifted =
+            self.operator.has_lifted_every_cancel && self.register.entry().is_some_and(is_cancelled);
+        let is_resumed =
+            self.operator.resumed_by.is_some_and(|after| is_shown(after) && (is_older(after) || is_lifted));
         assert!(!is_resumed, "a stop from before the last resumption has come back");
         if self.operator.refusals < 2 {
             let Plan { settings, subject, .. } = &self.plan;
