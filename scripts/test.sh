@@ -16,7 +16,7 @@ source scripts/side-by-side.sh
 groups=(
     "9 blackbox operations"
     "7 cluster s3 pages systemd storm"
-    "8 cargo networks sweep"
+    "8 cargo networks sweep crowd"
     "8 scripts lint docs example python known_bugs"
 )
 quick=(cluster cargo scripts lint docs)
@@ -166,6 +166,13 @@ stage_blackbox() {
 }
 
 stage_storm() { testing/blackbox/storm.py --binary "$TIDEWARP" --rounds 1; }
+
+stage_crowd() {
+    local -x TIDEWARP_ETCD=${TIDEWARP_ETCD:-$(command -v etcd || echo "$PWD/.tools/etcd")}
+    rm -rf "$CARGO_TARGET_DIR/crowd"
+    testing/blackbox/crowd/load.py "$CARGO_TARGET_DIR/crowd" --faults kill_agent,isolate,drain,power_cut --seconds 45 --seed 1 &&
+        testing/blackbox/crowd/check.py --untimed "$CARGO_TARGET_DIR/crowd"
+}
 
 stage_sweep() {
     [ -x .tools/releases/9ef12375 ] || return $skipped
