@@ -22,7 +22,7 @@ believe its record.**
   deletions must not destroy the copy's runs, and clients must tell the two apart. So the id is kept only if most of the old first hosts are among
   the new, which leaves too few to carry on. Any other change makes an offshoot, and a late disk that disputes a deletion with it is left untouched.
 - **A spell elsewhere from a power cut.** A machine that was off while its cluster left an operator's etcd has a disk and a record that agree. Alone,
-  it sees just what it would if the others had died. Making it wait for them would end the use of a minority under an operator's etcd.
+  it sees just what it would if the others had died. So it [says only what holds in both cases](#a-record-that-nobody-vouches-for).
 - **Whether an earlier release used an id again.** So the tombstones that it set aside are never put back. They only keep disks and adoptions out.
 
 ## What was weighed
@@ -37,6 +37,29 @@ believe its record.**
 
 Two more wrong guesses were caught by tests. An offshoot's deletion first held for any older disk, and destroyed a run that had stayed at home when
 the other disks came back. And a probe that a cut-short union left behind made the next take two folders for one.
+
+## A tie
+
+Half of the hosts may return from an offshoot to the other half. The old generation used to win, and so undid the offshoot's work. To let the offshoot
+always win is as wrong: one of two hosts with a mistyped list makes an offshoot, while the other carries on. So the catalogs' ids and deletions decide.
+The offshoot wins if the old half has nothing that it lacks, or if both have worked and the old folders can join it. Otherwise the old one stays, as it
+does while any of its agents has served throughout. The losing side's folders are left whole, for `adopt`.
+
+An offshoot of fewer than half still loses. It cannot be told from a trial on one disk, whose deletions must not count at home.
+
+## A record that nobody vouches for
+
+The first guess was that a lone machine must either believe the record in an operator's etcd or wait for the hosts, which would end the use of a minority.
+To replace the record would do neither, but would cost every unfinished run its GVT whenever one machine boots first.
+
+It now keeps the record, and answers as if that were new: 503 for an unknown run, an incomplete list, and no GVT for an earlier run that is unfinished. A
+cluster that keeps its id takes most of its first hosts along, so half of them include one that knows. Their word ends the doubt, and so does that of an agent
+which has had it, or a declaration that the rest are dead.
+
+That was built first, and two kept fault tests failed: the black-box story `manifest`, and `a_command_that_never_saw_the_lost_manifest_reports_no_earlier_gvt`.
+In both, one host of three starts just after the others have died, and must give the list and the GVT. So for those two answers any one first host now suffices, since a change
+of etcd needs them all. What is left is a host that was also out of the list meanwhile, or has lost its disk since. It sees just what the host in those tests sees, so
+no design passes them and mends that. It is kept as the known issue `left-out-host-believes-a-record-left-in-an-operators-etcd`. To delete `has_heard_a_host` would choose the other way.
 
 ## What it costs
 

@@ -8,7 +8,7 @@ use tidewarp_api::INCOMPLETE_HEADER;
 use tidewarp_catalog::files;
 use tidewarp_node::RealDisk;
 
-use crate::job::{settings, submission};
+use crate::job::{ENDLESS, Job, settings, submission};
 use crate::moved_disks::*;
 use crate::rig::{Cluster, eventually};
 use crate::samples::copy;
@@ -247,4 +247,59 @@ fn a_run_that_is_submitted_while_a_host_is_late_joins_the_earlier_ones() {
     assert_eq!(status_of(&cluster, OTHER), 200);
     [KEPT, OTHER].iter().for_each(|run| assert_serves_all_parts(&cluster, run));
     assert_eq!(switch_off(&mut cluster), id);
+}
+
+#[test]
+fn half_of_the_hosts_keep_their_work_when_the_others_are_listed_again() {
+    let mut cluster = Cluster::start(4);
+    finish(&cluster, RUN);
+    switch_off(&mut cluster);
+    cluster.list_hosts(2);
+    let mut cluster = cluster.booted();
+    finish(&cluster, KEPT);
+    delete(&cluster, RUN);
+    cluster.kill_together(0..2);
+    cluster.list_hosts(4);
+    let cluster = cluster.booted();
+    eventually("the offshoot's run", || cluster.api.json(3, &format!("/runs/{KEPT}")));
+    assert_eq!([KEPT, RUN].map(|run| status_of(&cluster, run)), [200, 404]);
+}
+
+#[test]
+fn a_machine_that_starts_alone_does_not_vouch_for_a_record_in_an_operators_etcd() {
+    let mut cluster = Cluster::with_operators_etcd(3);
+    cluster.boot(3);
+    cluster.wait_until_healthy(3);
+    finish(&cluster, KEPT);
+    let job = Job::submit(&cluster, &[ENDLESS], &settings());
+    let gvt = |cluster: &Cluster| {
+        eventually("a status", || cluster.api.json(3, &job.path))["published_gvt"].as_u64()
+    };
+    let cancel = || {
+        cluster
+            .api
+            .request(Method::POST, 0, &format!("{}/cancel", job.path))
+            .send()
+            .ok()?
+            .error_for_status()
+            .ok()
+    };
+    eventually("the cancel", cancel);
+    let published = gvt(&cluster).unwrap();
+    cluster.kill_together(0..4);
+
+    cluster.boot(3);
+    assert_eq!(gvt(&cluster), None);
+    let ask = |method, path: &str| {
+        cluster.api.request(method, 3, path).timeout(Duration::from_secs(60)).send().unwrap()
+    };
+    let list = eventually("the list", || ask(Method::GET, "/runs").error_for_status().ok());
+    assert!(list.headers().contains_key(INCOMPLETE_HEADER));
+    for method in [Method::GET, Method::DELETE] {
+        assert_eq!(ask(method, &format!("/runs/{OTHER}")).status(), 503);
+    }
+    cluster.boot(1);
+    assert_eq!(eventually("the GVT", || gvt(&cluster)), published);
+    cluster.boot(0);
+    assert_eq!(status_of(&cluster, OTHER), 404);
 }

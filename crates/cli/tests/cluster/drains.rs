@@ -3,10 +3,11 @@
 use std::fs;
 use std::process::Output;
 
+use rustix::process::{Pid, Signal};
 use tidewarp_checkpoint::Outcome;
 
 use crate::job::{Job, settings};
-use crate::rig::{Cluster, eventually};
+use crate::rig::{Cluster, eventually, signal};
 
 fn drain(cluster: &Cluster, machines: &[usize], flags: &[&str]) -> Output {
     let addresses = machines.iter().map(|&machine| &cluster.api.addresses[machine]);
@@ -79,4 +80,22 @@ fn sigterm_drains_a_machine_but_does_not_hold_up_the_end_of_all() {
         cluster.wait_until_healthy(machine);
     }
     cluster.terminate(&[0, 1, 2, 3]);
+}
+
+#[test]
+fn a_drain_counts_the_members_that_serve_and_not_their_agents() {
+    let cluster = Cluster::start(3);
+    // This shows that each member has started for good.
+    for machine in [0, 2] {
+        eventually("a drain", || drain(&cluster, &[machine], &[]).status.success().then_some(()));
+        assert!(drain(&cluster, &[machine], &["--undo"]).status.success());
+    }
+    let member = eventually("a member", || cluster.agent(2)["etcd_pid"].as_i64());
+    let member = Pid::from_raw(member as i32).unwrap();
+    signal(member, Signal::STOP);
+    eventually("its refusal", || {
+        refusal(&drain(&cluster, &[1], &[])).contains("etcd needs most").then_some(())
+    });
+    signal(member, Signal::CONT);
+    eventually("the drain", || drain(&cluster, &[1], &[]).status.success().then_some(()));
 }

@@ -238,6 +238,11 @@ impl Cluster {
         self.operators_etcd = operators;
     }
 
+    /// The agents that boot from now on list so many of the first machines as hosts.
+    pub fn list_hosts(&mut self, hosts: usize) {
+        self.hosts = hosts;
+    }
+
     pub fn boot_program(&mut self, machine: usize, program: &Path) {
         let log = File::options().create(true).append(true).open(self.path(&format!("{machine}.log")));
         let agent = self

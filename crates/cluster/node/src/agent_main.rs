@@ -247,6 +247,7 @@ fn serve(machine: &Machine, seat: Option<Seat>) -> anyhow::Result<Option<Seat>> 
         transfer.spawn(speed::remember(handle.clone(), options.data.clone(), config.cores));
     }
     transfer.spawn(server.clone().look_for_leftovers());
+    transfer.spawn(server.clone().poll_voters());
     let inquiry = (!is_local).then(|| transfer.spawn(server.find_other_seat(links.clone())));
     let mut agent = Agent::new(config, saved, Duration::ZERO);
     agent.take_note(Duration::ZERO, AgentInput::Title(home.map(|it| it.title()).unwrap_or_default()));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewarp_checkpoint::Address;
 use tidewarp_messages::timing::DRAIN_VERDICT;
-use tidewarp_messages::{DrainVerdict, DrainWait, Draining, LeaderHeartbeat};
+use tidewarp_messages::{DrainVerdict, DrainWait, Draining, LeaderHeartbeat, Vote};
 
 use super::Agent;
 
@@ -37,10 +37,18 @@ impl Agent {
     pub(super) fn begin_drain(&mut self, now: Duration, voters: Vec<Address>) {
         if !self.is_draining() {
             tracing::info!("this machine is draining");
+            let voters = voters.into_iter().map(|host| (host, Vote::Awaited)).collect();
             self.drain = Drain {
                 draining: Some(Draining { voters, is_released: false, unadopted: None }),
                 verdict: Some((DrainVerdict::Waiting(DrainWait::Census), now)),
             };
+            self.heartbeat.bring_forward(now);
+        }
+    }
+
+    pub(super) fn note_votes(&mut self, now: Duration, votes: Vec<(Address, Vote)>) {
+        if let Some(draining) = self.drain.draining.as_mut().filter(|it| it.voters != votes) {
+            draining.voters = votes;
             self.heartbeat.bring_forward(now);
         }
     }

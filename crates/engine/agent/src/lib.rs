@@ -74,6 +74,8 @@ pub enum AgentInput {
     Drain {
         voters: Vec<Address>,
     },
+    /// News of etcd's members, for as long as the drain lasts.
+    Votes(Vec<(Address, tidewarp_messages::Vote)>),
     Undrain,
     /// The hosts that run etcd's members, before a command.
     Voters(Vec<Address>),
@@ -314,6 +316,7 @@ impl Agent {
             AgentInput::Title(title) => self.election.title = title,
             AgentInput::Speed(speed) => self.health.speed = speed,
             AgentInput::Drain { voters } => self.begin_drain(now, voters),
+            AgentInput::Votes(votes) => self.note_votes(now, votes),
             AgentInput::Voters(voters) => {
                 if let Some(coordinator) = self.election.coordinator_mut() {
                     coordinator.note_voters(voters);

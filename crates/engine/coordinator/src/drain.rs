@@ -7,7 +7,9 @@
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, RunId, Settings};
-use tidewarp_messages::{AgentHeartbeat, DrainRefusal, DrainVerdict, DrainWait, HeldManifest};
+use tidewarp_messages::{
+    AgentHeartbeat, DrainRefusal, DrainVerdict, DrainWait, Draining, HeldManifest, Vote,
+};
 
 use super::repairs::breach_of;
 use super::{Census, Coordinator};
@@ -26,7 +28,7 @@ impl Coordinator {
         let entries = self.roster.runs_on(machine).filter_map(|(run, _)| self.record.entry(run));
         let copies = entries.map(|it| it.demand.copies).fold(Settings::default().copies, u32::max) as usize;
         let keepers = others.iter().filter(|(_, heartbeat)| heartbeat.can_keep_copies()).count();
-        let voters = others.iter().filter(|(other, _)| draining.voters.contains(other)).count();
+        let voters = self.voters_beside(machine, draining, |vote| vote != Vote::Lost);
         let refusal = if keepers < copies {
             DrainRefusal::TooFewMachines { left: keepers, copies }
         } else if !draining.voters.is_empty() && 2 * voters <= draining.voters.len() {
@@ -42,11 +44,24 @@ impl Coordinator {
         if !self.roster.is_draining(machine) {
             return None;
         }
-        let wait = self.drain_wait(now, machine).or_else(|| {
+        let wait = self.drain_wait(now, machine).or_else(|| self.wait_for_voters(machine)).or_else(|| {
             self.write_off(machine);
             (!self.is_departure_saved(machine)).then_some(DrainWait::Departure)
         });
         Some(wait.map_or(DrainVerdict::Drained, DrainVerdict::Waiting))
+    }
+
+    fn wait_for_voters(&self, machine: &Address) -> Option<DrainWait> {
+        let draining = self.roster.heartbeat(machine)?.draining.as_ref().filter(|it| !it.is_released)?;
+        let serving = self.voters_beside(machine, draining, |vote| vote == Vote::Serving);
+        (!draining.voters.is_empty() && 2 * serving <= draining.voters.len()).then_some(DrainWait::Voters)
+    }
+
+    /// Of those that are up and staying.
+    fn voters_beside(&self, machine: &Address, draining: &Draining, counts: fn(Vote) -> bool) -> usize {
+        let alive = self.roster.alive();
+        let stays = |host| alive.iter().any(|&(other, heartbeat)| other == host && !heartbeat.is_draining());
+        draining.voters.iter().filter(|(host, vote)| host != machine && counts(*vote) && stays(host)).count()
     }
 
     /// Whether its own machine is draining. It then begins no epoch, and each that it has ends at a cut.

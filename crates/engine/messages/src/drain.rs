@@ -7,11 +7,21 @@ use tidewarp_checkpoint::{Address, RunId};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Draining {
     /// The hosts that run members of etcd, if it is one of them.
-    pub voters: Vec<Address>,
+    pub voters: Vec<(Address, Vote)>,
     /// Whether it has been told that it can go. It may then vanish at any moment, so the drain is no longer refused.
     pub is_released: bool,
     /// One of [`crate::Provenance::unadopted`] that has not been deleted.
     pub unadopted: Option<RunId>,
+}
+
+/// What the draining machine has just found of a host's member of etcd. That its agent is up shows nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Vote {
+    /// It has answered a read that needs a quorum.
+    Serving,
+    /// It has not, but may only be starting.
+    Awaited,
+    Lost,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,6 +44,8 @@ pub enum DrainWait {
     Copies(RunId),
     #[error("it may hold run {0}, which the cluster has yet to list")]
     Unlisted(RunId),
+    #[error("too few of etcd's other members are serving")]
+    Voters,
     #[error("it still coordinates the cluster")]
     Handover,
     #[error(

@@ -27,7 +27,7 @@ pub use cargo::{Blocks, Cargo, Divider, Runs};
 pub use command::{Command, Refusal};
 pub use config::AgentConfig;
 pub use debt::Debt;
-pub use drain::{DrainRefusal, DrainVerdict, DrainWait, Draining};
+pub use drain::{DrainRefusal, DrainVerdict, DrainWait, Draining, Vote};
 pub use laggard::{Arrivals, Laggard};
 pub use message::{
     AgentHeartbeat, Ailment, Broadcast, DiskFault, HeldManifest, HoldingsUpdate, Inventory, LeaderHeartbeat,

@@ -75,6 +75,11 @@ impl Coordination {
         self.supervision.as_ref().map_or(Vec::new(), Supervision::voters)
     }
 
+    pub(crate) async fn member_serves(&self, host: usize) -> bool {
+        let Some(supervision) = &self.supervision else { return false };
+        supervision.member_serves(host).await
+    }
+
     /// Adds to a complaint what the operator can do about it.
     pub(crate) fn explain(&self, complaint: impl std::fmt::Display) -> String {
         match &self.supervision {

@@ -206,7 +206,9 @@ impl Api {
         }
         let address =
             |name: String| identity.position_of(&name).map_or(name.into(), |at| identity.hosts[at].clone());
-        Ok(dead.into_iter().map(address).collect())
+        let dead = Vec::from_iter(dead.into_iter().map(address));
+        self.doubt.rule_out(&dead);
+        Ok(dead)
     }
 
     /// The run's own, with the patch laid over them, and as of when. A run that is not there has none, and the coordinator says why.
@@ -264,6 +266,10 @@ impl Api {
     }
 
     async fn obey(&self, command: Command) -> Result<Response, Failure> {
+        if !self.doubt.is_over() {
+            // So that a run which is submitted now is known to be new.
+            self.record().await?;
+        }
         self.context.agent.tell(AgentInput::Voters(self.voters())).await;
         let Err(refusal) = self.context.agent.command(command).await else {
             return Ok(StatusCode::NO_CONTENT.into_response());
@@ -275,7 +281,7 @@ impl Api {
             | Refusal::OtherScenario(_)
             | Refusal::OtherFormat(_)
             | Refusal::Overtaken(_) => StatusCode::CONFLICT,
-            Refusal::UnknownRun(_) => StatusCode::NOT_FOUND,
+            Refusal::UnknownRun(_) => return Err(self.doubt.denial(refusal)),
             Refusal::BadInput(_) => StatusCode::BAD_REQUEST,
             Refusal::Stopped(_) | Refusal::Unconfirmed(_) => StatusCode::GONE,
         };

@@ -1,17 +1,22 @@
 //! Draining this machine, at a client's request or before the agent ends.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
+use futures_util::future::join_all;
 use tidewarp_agent::{Agent, AgentInput};
 use tidewarp_api::LONGEST_DRAIN_REQUEST;
-use tidewarp_messages::{DrainVerdict, DrainWait};
+use tidewarp_messages::{DrainVerdict, DrainWait, Vote};
 use tokio::time::{Instant, sleep};
 
-use super::{Api, Failure, Shared};
+use super::{Api, Context, Failure, Shared};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Time for a host that has just restarted to get its new member.
+const LONGEST_WAIT_FOR_A_MEMBER: Duration = Duration::from_secs(10);
 
 pub(super) async fn begin(State(api): Shared) -> Result<StatusCode, Failure> {
     let machine = &api.context.identity.address;
@@ -42,6 +47,37 @@ impl Api {
         }
     }
 
+    /// Asks each of etcd's members whether it serves, for as long as this host has a vote and is draining.
+    pub(super) async fn poll_voters(&self) {
+        let Context { identity, agent, coordination, .. } = &self.context;
+        loop {
+            self.drain_has_begun.notified().await;
+            let mut served_at = BTreeMap::new();
+            while agent.inspect(Agent::is_draining).await {
+                let mut voters = coordination.voters();
+                if voters.iter().all(|&host| identity.hosts[host] != identity.address) {
+                    voters.clear();
+                }
+                let answers = join_all(voters.iter().map(|&host| coordination.member_serves(host))).await;
+                let votes = voters.into_iter().zip(answers).map(|(host, serves)| {
+                    let then = served_at.entry(host).or_insert_with(Instant::now);
+                    let vote = if serves {
+                        *then = Instant::now();
+                        Vote::Serving
+                    } else if then.elapsed() < LONGEST_WAIT_FOR_A_MEMBER {
+                        Vote::Awaited
+                    } else {
+                        Vote::Lost
+                    };
+                    (identity.hosts[host].clone(), vote)
+                });
+                let votes = votes.collect();
+                agent.tell(AgentInput::Votes(votes)).await;
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+
     /// Gives the last verdict, or `None` if the drain has been undone.
     async fn drain(&self, limit: Duration, is_worth_waiting: fn(DrainWait) -> bool) -> Option<DrainVerdict> {
         let (identity, agent) = (&self.context.identity, &self.context.agent);
@@ -50,6 +86,7 @@ impl Api {
             voters.clear();
         }
         agent.tell(AgentInput::Drain { voters }).await;
+        self.drain_has_begun.notify_one();
         let began = Instant::now();
         loop {
             match agent.inspect(Agent::drain_verdict).await {

@@ -28,7 +28,10 @@ impl Api {
     /// It asks nothing of the disk, which may hang.
     pub(super) fn tenants(&self) -> BTreeMap<String, Tenant> {
         let mut tenants = self.context.premises.tenants.clone();
-        tenants.extend(self.context.home.as_ref().map(|home| home.tenant(self.was_confirmed.load(SeqCst))));
+        if let Some(home) = &self.context.home {
+            let (suffix, own) = home.tenant(self.was_confirmed.load(SeqCst));
+            tenants.insert(suffix, Tenant { is_vouched_for: self.doubt.is_over(), ..own });
+        }
         tenants
     }
 

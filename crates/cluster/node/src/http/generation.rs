@@ -65,7 +65,7 @@ impl<'a> Inquiry<'a> {
             let interim =
                 api.is_pressed.load(SeqCst).then(|| Tenant::empty(Descent::interim(identity.lineup)));
             let elsewhere = Vec::from_iter(later.chain(api.origin()).chain(interim));
-            let verdict = Verdict::of(identity.lineup, &hosts, &elsewhere);
+            let verdict = self.decide(Verdict::of(identity.lineup, &hosts, &elsewhere)).await;
             let hears_most = 2 * hosts.iter().flatten().count() > hosts.len();
             let is_agreed = matches!(&verdict, Verdict::Serve(it) if self.serves(it));
             match &verdict {
@@ -85,11 +85,17 @@ impl<'a> Inquiry<'a> {
                         return Some(seat);
                     }
                 }
-                Verdict::Wait => {}
+                Verdict::Tie(..) | Verdict::Wait => {}
             }
             let unheard = identity.first_hosts().iter().filter(|it| !heard.contains(it)).cloned();
             let is_lasting = hears_most && verdict == Verdict::Wait && self.began.elapsed() >= BRIEF_WAIT;
             api.awaited.send_replace(super::waiting::Awaited { hosts: unheard.collect(), is_lasting });
+            if is_agreed && !api.doubt.is_over() {
+                let (mut sure, is_vouched_for) =
+                    (identity.first_hosts().to_vec(), self.is_vouched_for(&hosts).await);
+                sure.retain(|host| is_vouched_for || heard.contains(host));
+                api.doubt.hear(&sure);
+            }
             self.confirm(is_agreed && hears_most).await;
             self.hail_strangers(&hosts, &last);
             pause = if hosts == last { LONG_PAUSE.min(pause * 5 / 4) } else { SHORT_PAUSE };
@@ -104,6 +110,29 @@ impl<'a> Inquiry<'a> {
                 && api.context.agent.inspect(Agent::is_led).await
             {}
         }
+    }
+
+    async fn decide(&self, verdict: Verdict) -> Verdict {
+        let Verdict::Tie(old, offshoot) = verdict else { return verdict };
+        let first = self.api.context.identity.first_hosts();
+        let ids_of = async |it: &Descent| {
+            let (ids, answered) = self.used_ids(first.to_vec(), &[it.latest.id]).await;
+            (answered.len() == first.len()).then_some(ids)
+        };
+        match (ids_of(&old).await, ids_of(&offshoot.descent).await) {
+            (Some(olds), Some(offshoots)) => Verdict::break_tie(old, &olds, offshoot, &offshoots),
+            _ => Verdict::Wait,
+        }
+    }
+
+    /// See [`super::vouching`]. An agent that has lived on since the hosts were heard can speak for them.
+    async fn is_vouched_for(&self, hosts: &Origins) -> bool {
+        let vouches = |origins: &Origins| {
+            origins.iter().flatten().flatten().any(|it| it.is_vouched_for && self.serves(&it.descent))
+        };
+        2 * hosts.iter().flatten().count() >= hosts.len()
+            || vouches(hosts)
+            || vouches(&self.origins(self.api.coordinator().await.as_slice(), FIRST_ANSWER_LIMIT).await)
     }
 
     fn serves(&self, descent: &Descent) -> bool {

@@ -21,6 +21,7 @@ mod selections;
 mod server;
 mod socket;
 mod stream;
+mod vouching;
 mod waiting;
 mod watching;
 
@@ -87,6 +88,8 @@ struct Api {
     was_confirmed: AtomicBool,
     /// Whether a run has been submitted while it waited.
     is_pressed: AtomicBool,
+    doubt: vouching::Doubt,
+    drain_has_begun: tokio::sync::Notify,
 }
 
 type Shared = State<Arc<Api>>;
@@ -107,6 +110,8 @@ impl Api {
             awaited: Default::default(),
             was_confirmed: AtomicBool::default(),
             is_pressed: AtomicBool::default(),
+            doubt: vouching::Doubt::new(&context),
+            drain_has_begun: Default::default(),
             context,
         })
     }

@@ -91,17 +91,22 @@ impl Api {
     pub(super) async fn entry(&self, run: RunId) -> Result<Entry, Failure> {
         let record = self.record().await?;
         let answer = self.context.agent.inspect(move |agent| agent.published(&record, run)).await;
-        answer.map_err(|reason| match reason {
-            NoAnswer::UnknownRun => Failure::not_found(format!("the cluster knows of no run {run}")),
+        self.doubt.temper(answer.map_err(|reason| match reason {
+            NoAnswer::UnknownRun => self.doubt.denial(format!("the cluster knows of no run {run}")),
             NoAnswer::Deleted => Failure::not_found(format!("run {run} has been deleted")),
             _ => Failure::unsure(reason),
-        })
+        })?)
     }
 
     pub(super) async fn entries(&self, after: Option<Place>, limit: usize) -> Result<RunList, Failure> {
         let record = self.record().await?;
         let answers = self.context.agent.inspect(move |agent| agent.page_published(&record, after, limit));
-        answers.await.map_err(Failure::unsure)
+        let RunList { entries, mut unheard } = answers.await.map_err(Failure::unsure)?;
+        let mut may_know_better = self.doubt.awaited();
+        may_know_better.retain(|host| !unheard.contains(host));
+        unheard.append(&mut may_know_better);
+        let entries = entries.into_iter().map(|it| self.doubt.temper(it)).collect::<Result<_, _>>()?;
+        Ok(RunList { entries, unheard })
     }
 
     pub(super) async fn record(&self) -> Result<Record, Failure> {
@@ -118,7 +123,10 @@ impl Api {
         let record = Record::decode(&bytes).map_err(Failure::unsure)?;
         self.context.agent.date.advance(record.date());
         match record.cluster {
-            _ if self.context.local || record.cluster == Some(self.context.generation.id) => Ok(record),
+            _ if self.context.local || record.cluster == Some(self.context.generation.id) => {
+                self.doubt.note(&record);
+                Ok(record)
+            }
             Some(owner) => Err(Failure::unsure(UnusableRecord::OfOtherCluster(owner))),
             None => Err(Failure::unsure("the cluster has yet to take over its record")),
         }

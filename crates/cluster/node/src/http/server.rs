@@ -98,6 +98,10 @@ impl Server {
         self.api.look_for_leftovers().await;
     }
 
+    pub(crate) async fn poll_voters(self: Arc<Self>) {
+        self.api.poll_voters().await;
+    }
+
     /// See [`Inquiry::run`].
     pub(crate) async fn find_other_seat(self: Arc<Self>, links: Arc<Links>) -> Option<Seat> {
         Inquiry::new(&self.api, &links).run().await

@@ -81,7 +81,7 @@ impl SavedFolder {
             name.and_then(|name| PieceStore(&*self.storage).read_checked(&name).ok()).unwrap_or_default();
         let hosts = String::from_utf8_lossy(&hosts).lines().map(Into::into).collect();
         let has_adopted = self.marks(ADOPTIONS_OF).any(|id| id == descent.latest.id);
-        Some(Tenant { descent, has_adopted, has_history: self.has_history(), hosts, is_confirmed: false })
+        Some(Tenant { has_adopted, has_history: self.has_history(), hosts, ..Tenant::empty(descent) })
     }
 
     /// The clusters whose disks its own began with.

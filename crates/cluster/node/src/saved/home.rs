@@ -122,6 +122,7 @@ impl Home {
                 has_history: self.has_history(),
                 hosts,
                 is_confirmed,
+                is_vouched_for: false,
             },
         )
     }

@@ -19,11 +19,21 @@ pub(crate) struct Tenant {
     pub hosts: Vec<Address>,
     /// Whether its agent serves it, with the word of most of the first hosts.
     pub is_confirmed: bool,
+    /// Whether its agent serves it, and has ruled out a later generation.
+    #[serde(default)]
+    pub is_vouched_for: bool,
 }
 
 impl Tenant {
     pub(crate) fn empty(descent: Descent) -> Self {
-        Self { descent, has_history: false, has_adopted: false, hosts: Vec::new(), is_confirmed: false }
+        Self {
+            descent,
+            has_history: false,
+            has_adopted: false,
+            hosts: Vec::new(),
+            is_confirmed: false,
+            is_vouched_for: false,
+        }
     }
 
     pub(crate) fn is_interim(&self, lineup: Lineup) -> bool {
@@ -95,6 +105,10 @@ impl UsedIds {
         self.retired.extend(&other.retired);
     }
 
+    fn has_news_for(&self, other: &Self) -> bool {
+        !self.deleted.is_subset(&other.deleted) || !self.held.is_subset(&(&other.held | &other.deleted))
+    }
+
     pub(crate) fn living(&self) -> impl Iterator<Item = RunId> {
         self.held.difference(&self.deleted).copied()
     }
@@ -105,6 +119,8 @@ pub(crate) enum Verdict {
     Serve(Descent),
     /// The hosts have changed, and one of them that has such a folder is to begin its next generation.
     Succeed(Tenant),
+    /// The hosts are back from an offshoot that half of them made of this generation. See [`Verdict::break_tie`].
+    Tie(Descent, Tenant),
     /// A host that is unheard may decide it.
     Wait,
 }
@@ -130,17 +146,27 @@ impl Verdict {
                 (heard.iter().filter(|folders| holds(folders, it)).count(), it.descent.latest);
             (holders > 0, latest.number > 0, holders, latest, it.descent.ancestors().count())
         });
-        rivals.retain(|rival| {
+        let is_confirmed = |of: &Tenant| {
+            heard.iter().flatten().any(|it| it.is_confirmed && it.descent.latest.id == of.descent.latest.id)
+        };
+        let backers = |rival: &Tenant| {
             let is_loyal = |folders: &[&Tenant]| incumbent.is_some_and(|it| holds(folders, it));
             // Where a cluster has been before, an empty disk is one of its own.
             let backs = |folders: &&Vec<&Tenant>| {
                 (holds(folders, rival) && !is_loyal(folders))
                     || (folders.is_empty() && rival.descent.has_had(lineup))
             };
+            heard.iter().filter(backs).count()
+        };
+        rivals.retain(|rival| {
             let overrules =
                 |it: &Tenant| rival.descent.follows(&it.descent) && !(it.is_confirmed && unheard > 0);
-            let backers = heard.iter().filter(backs).count();
-            backers > 0 && is_most(backers + unheard) && incumbent.is_none_or(overrules)
+            let at_most = backers(rival) + unheard;
+            // The other half is no majority either, and must not undo its work just by being older.
+            let is_tied = 2 * at_most == hosts.len()
+                && rival.descent.ancestors().any(|it| lineup.has(it))
+                && incumbent.is_none_or(|it| !is_confirmed(it));
+            at_most > unheard && (is_most(at_most) || is_tied) && incumbent.is_none_or(overrules)
         });
         // A mistyped list of hosts leaves folders too, but no history.
         let has_runs_at_stake = rivals.iter().any(|it| it.has_history);
@@ -153,13 +179,29 @@ impl Verdict {
             incumbent.is_none() && is_most(unheard) && elsewhere.iter().any(|it| it.has_history);
         match rivals.iter().max_by_key(|it| (it.hosts.len(), it.descent.ancestors().count())).filter(is_sole)
         {
-            Some(&rival) if unheard == 0 => Self::Succeed(rival.clone()),
+            Some(&rival) if unheard == 0 => match incumbent.filter(|_| !is_most(backers(rival))) {
+                Some(incumbent) => Self::Tie(incumbent.descent.clone(), rival.clone()),
+                None => Self::Succeed(rival.clone()),
+            },
             _ if (has_runs_at_stake && unheard > 0) || knows_too_little => {
                 let mut all = hosts.iter().flatten().flatten().chain(elsewhere);
                 let interim = all.find(|it| it.is_interim(lineup) && incumbent.is_none());
                 interim.map_or(Self::Wait, |it| Self::Serve(it.descent.clone()))
             }
             _ => Self::Serve(incumbent.map_or(Descent::first(lineup), |it| it.descent.clone())),
+        }
+    }
+
+    /// Either half may have gone on working. The old generation stays if only it has, or if its folders could not bring
+    /// its work to the offshoot.
+    pub(crate) fn break_tie(old: Descent, olds: &UsedIds, offshoot: Tenant, offshoots: &UsedIds) -> Self {
+        let is_disputed =
+            |one: &UsedIds, other: &UsedIds| one.living().any(|run| other.deleted.contains(&run));
+        let can_join = !is_disputed(olds, offshoots) && !is_disputed(offshoots, olds);
+        if !olds.has_news_for(offshoots) || (offshoots.has_news_for(olds) && can_join) {
+            Self::Succeed(offshoot)
+        } else {
+            Self::Serve(old)
         }
     }
 }

@@ -54,6 +54,37 @@ fn other_hosts_disks_are_taken_over_if_most_are_of_one_cluster_and_all_are_heard
 }
 
 #[test]
+fn half_of_the_hosts_that_return_from_an_offshoot_tie_with_the_rest_unless_those_are_still_serving() {
+    let own = tenant(Descent::first(PRESENT), true);
+    let (offshoot, confirmed) =
+        (tenant(own.descent.then(FORMER, false), true), Tenant { is_confirmed: true, ..own.clone() });
+    let [new, old, serving, empty]: [Option<&[&Tenant]>; 4] =
+        [Some(&[&offshoot]), Some(&[&own]), Some(&[&confirmed]), Some(&[])];
+    assert_eq!(verdict(&[new, new, old, old]), Verdict::Tie(own.descent.clone(), offshoot.clone()));
+    assert_eq!(verdict(&[new, None, old, old]), Verdict::Wait);
+    assert_eq!(verdict(&[new, empty]), Verdict::Succeed(offshoot.clone()));
+    assert_eq!(verdict(&[new, new, serving, old]), Verdict::Serve(own.descent.clone()));
+}
+
+#[test]
+fn a_tie_never_undoes_the_work_of_the_only_half_that_has_done_any() {
+    let (old, offshoot) =
+        (Descent::first(PRESENT), tenant(Descent::first(PRESENT).then(FORMER, false), true));
+    let ids = |(held, deleted): (&[u64], &[u64])| {
+        let [held, deleted] = [held, deleted].map(|it| it.iter().copied().map(RunId).collect());
+        UsedIds { held, deleted, ..UsedIds::default() }
+    };
+    let old_stays = |olds, offshoots| {
+        Verdict::break_tie(old.clone(), &ids(olds), offshoot.clone(), &ids(offshoots))
+            == Verdict::Serve(old.clone())
+    };
+    let idle: (&[u64], &[u64]) = (&[1, 2], &[9]);
+    let busy: [(&[u64], &[u64]); 3] = [(&[1, 2, 3], &[9]), (&[2], &[1, 9]), (&[2, 3], &[1, 9])];
+    assert!(busy.into_iter().all(|busy| old_stays(busy, idle) && !old_stays(idle, busy)));
+    assert!(!old_stays((&[1, 2, 4], &[9]), busy[0]), "the old folders can bring their run");
+}
+
+#[test]
 fn a_late_disk_neither_deletes_nor_revives_a_run_whose_id_an_earlier_release_had_freed() {
     let ids = |held: &[u64], deleted: &[u64], retired: &[u64]| {
         let [held, deleted, retired] =

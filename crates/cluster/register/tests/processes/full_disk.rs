@@ -31,7 +31,7 @@ fn on_small_disk(test: impl AsyncFnOnce(&Path)) {
 /// Each time, the disk is first filled with whatever has been freed.
 async fn write_on_full_disk(register: &Register, disk: &Path) {
     for round in 0..40 {
-        fs::write(disk.join(format!("filler-{round}")), vec![0; 8 << 20]).unwrap_err();
+        fs::write(disk.join(format!("filler-{round}")), vec![0; 9 << 20]).unwrap_err();
         write(register, vec![round; 500 * usize::from(round)].into()).await;
     }
 }
@@ -98,6 +98,17 @@ fn and_on_a_read_only_one_that_has_the_files_of_its_last_life() {
             Command::new("mount").args(["-o", "remount,ro,size=1g"]).arg(disk).status().unwrap().success()
         );
         write(&supervise(disk).register(), "a record".into()).await;
+    });
+}
+
+#[test]
+fn and_on_one_that_has_bytes_but_few_inodes_or_none() {
+    on_small_disk(async |disk| {
+        for inodes in [1, 5, 7, 12] {
+            let options = format!("remount,size=1g,nr_inodes={inodes}");
+            assert!(Command::new("mount").args(["-o", &options]).arg(disk).status().unwrap().success());
+            write(&supervise(disk).register(), "a record".into()).await;
+        }
     });
 }
 

@@ -82,6 +82,43 @@ async fn another_users_history_is_kept_until_the_operator_asks_for_compaction() 
 }
 
 #[tokio::test]
+async fn an_etcd_is_compacted_after_a_deletion_and_a_new_name_unless_another_user_has_come_and_gone() {
+    const RECORD: &str = r#"{"key": "L3RpZGV3YXJwL291cnMvcmVjb3Jk"}"#;
+    const OTHER: &str = r#"{"key": "eA=="}"#;
+    let story = async |has_had_another_user: bool| {
+        let (folder, address) = (tempfile::tempdir().unwrap(), format!("{}.1", loopback_subnet()));
+        let _etcd = etcd(folder.path(), "http", &address, &[]);
+        let url = format!("http://{address}:7403");
+        let register = Register::etcd(&[&url], &EtcdTls::default(), "renamed", History::Keep).unwrap();
+        until_true(async || register.read().await.is_ok()).await;
+        let visitor = if has_had_another_user { OTHER } else { RECORD };
+        for (method, key) in
+            [("put", RECORD), ("put", RECORD), ("put", visitor), ("deleterange", visitor), ("put", RECORD)]
+        {
+            assert!(ask(&url, method, key).await.contains("revision"));
+        }
+        let is_compacted_by = async |register: &Register, revision: &str| {
+            for count in 0..600 {
+                let Ok(old) = register.read().await else { continue };
+                register.swap(old, count.to_string().into()).await.ok();
+            }
+            ask(&url, "range", &format!(r#"{{"key": "eA==", "revision": {revision}}}"#))
+                .await
+                .contains("compacted")
+        };
+        if has_had_another_user {
+            return assert!(!is_compacted_by(&register, "4").await);
+        }
+        until_true(async || is_compacted_by(&register, "4").await).await;
+        // The next coordinator finds the start of the history gone.
+        let next = Register::etcd(&[&url], &EtcdTls::default(), "renamed", History::Keep).unwrap();
+        let now: serde_json::Value = serde_json::from_str(&ask(&url, "range", OTHER).await).unwrap();
+        until_true(async || is_compacted_by(&next, &now["header"]["revision"].to_string()).await).await;
+    };
+    tokio::join!(story(false), story(true));
+}
+
+#[tokio::test]
 async fn an_etcd_that_nobody_compacts_is_never_filled() {
     let (folder, address) = (tempfile::tempdir().unwrap(), format!("{}.1", loopback_subnet()));
     let _etcd = etcd(folder.path(), "http", &address, &["--quota-backend-bytes=8000000"]);

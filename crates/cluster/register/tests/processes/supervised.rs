@@ -205,3 +205,17 @@ fn an_authority_that_is_dated_in_the_future_shuts_no_member_out() {
     fs::write(folder.join("ca.crt"), authority.self_signed(&key).unwrap().pem()).unwrap();
     formed(rig, THREE);
 }
+
+#[test]
+fn a_member_is_replaced_whichever_of_its_files_is_removed_under_it() {
+    let rig = formed(Rig::on_loopback(3), THREE);
+    let names = ["", "data", "private", "private/clients:0", "private/peers:0", "private/node.crt"];
+    for (name, &host) in names.into_iter().zip(THREE.iter().cycle()) {
+        let (member, path) = (rig.member(host), rig.disk(host).join(name));
+        fs::rename(path, rig.disk(host).with_extension(fastrand::u64(..).to_string())).unwrap();
+        crate::rig::wait_until("it has another", || rig.member(host).is_some_and(|it| Some(it) != member));
+        rig.expect_members(THREE);
+        rig.expect_progress(THREE);
+    }
+    assert_eq!(rig.records(), 1);
+}

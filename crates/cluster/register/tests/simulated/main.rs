@@ -361,3 +361,46 @@ fn exchanges_of_the_voters_are_safe_whatever_the_zones_and_the_declarations() {
         mend(world, &everyone);
     });
 }
+
+#[test]
+fn a_declaration_while_etcd_answers_spreads_it_anew_only_if_that_is_better() {
+    for seed in 0..200 {
+        for (zones, dead, is_better) in
+            [("abcabc", 2, true), ("abcabc", 5, false), ("abc", 2, false), ("abcabcabc", 1, true)]
+        {
+            let mut world = zoned(seed, zones);
+            let mut living = hosts(&world);
+            mend(&mut world, &living);
+            let reigns = world.reigns.len();
+            world.crash(living.remove(dead));
+            world.run(Duration::from_secs(1));
+            world.declare_losses(living[seed as usize % living.len()], &[dead]);
+            mend(&mut world, &living);
+            assert_eq!(world.reigns.len(), reigns + usize::from(is_better), "{zones} without {dead}");
+            if living.len() > 2 {
+                lose_a_zone(&mut world, &living, ["a", "b", "c"][seed as usize % 3]);
+            }
+        }
+    }
+}
+
+#[test]
+fn such_declarations_are_safe_even_if_the_hosts_are_only_cut_off() {
+    for_each_seed(|world| {
+        let everyone = hosts(world);
+        world.zones = everyone.iter().map(|_| world.random.u8(..4).to_string()).collect();
+        for _ in 0..2 {
+            mend(world, &everyone);
+            let voters = world.machines[0].supervisor.as_ref().unwrap().voter_set().voters().clone();
+            let away = world.random.choose_multiple(voters.iter().copied(), voters.len() / 2);
+            world.cut_off(&away);
+            for &declarer in everyone.iter().filter(|host| !away.contains(host)).take(2) {
+                world.declare_losses(declarer, &away);
+            }
+            let moment = world.random.u64(..3000);
+            world.run(Duration::from_millis(moment));
+            storm(world, &everyone, false);
+        }
+        mend(world, &everyone);
+    });
+}

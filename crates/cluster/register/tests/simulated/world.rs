@@ -114,6 +114,10 @@ impl World {
         self.tell(host, |supervisor, now| supervisor.handle_declaration(now, dead));
     }
 
+    pub fn declare_losses(&mut self, host: HostId, dead: &[HostId]) {
+        self.tell(host, |supervisor, _| supervisor.handle_losses(dead));
+    }
+
     pub fn run(&mut self, duration: Duration) {
         let end = self.now + duration;
         while self.now < end {

@@ -19,6 +19,7 @@ macro_rules! methods {
 
 methods! {
     Range => "KV/Range" -> RangeResponse;
+    Keys => "KV/Range" -> KeysResponse;
     Put => "KV/Put" -> ();
     Transaction => "KV/Txn" -> TransactionResponse;
     Compact => "KV/Compact" -> ();
@@ -43,7 +44,33 @@ pub struct RangeResponse {
 }
 
 #[derive(Message)]
+pub struct Keys {
+    #[prost(bytes = "bytes", tag = 1)]
+    pub from: Bytes,
+    #[prost(bytes = "bytes", tag = 2)]
+    pub to: Bytes,
+    #[prost(int64, tag = 3)]
+    pub limit: i64,
+    #[prost(int64, tag = 4)]
+    pub revision: i64,
+    #[prost(bool, tag = 8)]
+    pub without_values: bool,
+}
+
+#[derive(Message)]
+pub struct KeysResponse {
+    #[prost(message, repeated, tag = 2)]
+    pub entries: Vec<Entry>,
+    #[prost(bool, tag = 3)]
+    pub has_more: bool,
+}
+
+#[derive(Message)]
 pub struct Entry {
+    #[prost(bytes = "bytes", tag = 1)]
+    pub key: Bytes,
+    #[prost(int64, tag = 2)]
+    pub created: i64,
     #[prost(int64, tag = 3)]
     pub modified: i64,
     /// How often the key has been written.

@@ -8,6 +8,7 @@ mod channel;
 pub(crate) mod messages;
 mod quota;
 mod settings;
+mod solitude;
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
@@ -19,6 +20,7 @@ use messages::{Compact, Entry, GrantLease, Put, Status, Transaction};
 pub use quota::Lack;
 use quota::Quota;
 pub use settings::EtcdTls;
+use solitude::Solitude;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -34,12 +36,15 @@ const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(25);
 const REVISIONS_KEPT: i64 = 256;
 /// What a write to a supervised etcd is to weigh, on average.
 const MEAN_WRITE_BYTES: usize = 8 << 10;
+/// The cluster's name stands between these in the record's key.
+const RECORD_PREFIX: &str = "/tidewarp/";
+const RECORD_SUFFIX: &str = "/record";
 const FILLER_KEY: Bytes = Bytes::from_static(b"/tidewarp/filler");
 
 /// What becomes of old values. etcd compacts all keys or none, so this decides for its other users too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum History {
-    /// Unless every write that the etcd has ever taken was to this record.
+    /// Unless all that the etcd holds, now and in its history, is records.
     Keep,
     /// The same, for an etcd that does not tell its quota.
     KeepWithin {
@@ -50,14 +55,6 @@ pub enum History {
     Flush,
 }
 
-impl History {
-    fn may_compact(self, record: Option<&Entry>) -> bool {
-        // An etcd's first write is revision 2.
-        let is_only_writer = record.is_some_and(|entry| entry.modified == entry.version + 1);
-        matches!(self, Self::Compact | Self::Flush) || is_only_writer
-    }
-}
-
 pub(crate) struct EtcdRegister {
     endpoints: watch::Receiver<Vec<Endpoint>>,
     key: Bytes,
@@ -66,6 +63,7 @@ pub(crate) struct EtcdRegister {
     compacted_at: AtomicI64,
     /// As of the last read.
     may_compact: AtomicBool,
+    solitude: Solitude,
     quota: Quota,
     last_lack: Mutex<Option<Lack>>,
 }
@@ -85,7 +83,7 @@ impl EtcdRegister {
     }
 
     pub fn new(endpoints: watch::Receiver<Vec<Endpoint>>, cluster_name: &str, history: History) -> Self {
-        let key = format!("/tidewarp/{cluster_name}/record").into();
+        let key = format!("{RECORD_PREFIX}{cluster_name}{RECORD_SUFFIX}").into();
         Self {
             endpoints,
             key,
@@ -93,6 +91,7 @@ impl EtcdRegister {
             last_winner: Mutex::new(None),
             compacted_at: AtomicI64::new(0),
             may_compact: AtomicBool::new(false),
+            solitude: Solitude::default(),
             quota: Quota::new(if let History::KeepWithin { quota_bytes } = history {
                 Some(quota_bytes)
             } else {
@@ -109,7 +108,7 @@ impl EtcdRegister {
     pub async fn swap(&self, expected: Option<Bytes>, new: Bytes, deadline: Instant) -> Result<Swap> {
         loop {
             let (channel, entry) = self.race(deadline).await?;
-            let may_compact = self.history.may_compact(entry.as_ref());
+            let may_compact = self.may_compact(&channel, entry.as_ref());
             let (modified, value) = entry.map_or((0, None), |entry| (entry.modified, Some(entry.value)));
             if value != expected {
                 return Ok(Swap::Conflict(value));
@@ -138,6 +137,11 @@ impl EtcdRegister {
                 return Ok(Swap::Done);
             }
         }
+    }
+
+    fn may_compact(&self, channel: &Channel, record: Option<&Entry>) -> bool {
+        matches!(self.history, History::Compact | History::Flush)
+            || record.is_some_and(|record| self.solitude.is_proved(channel, record))
     }
 
     /// If etcd is slow to say, this is what it last said.
@@ -173,20 +177,20 @@ impl EtcdRegister {
             attempts.spawn(async move { (turn, attempt(&endpoint, open, key).await) });
             turn += 1;
             tokio::select! {
-                            Some(Ok((turn, outcome))) = attempts.join_next() => match outcome {
-                                Ok((channel, entry)) => {
-                                    *self.last_winner.lock().unwrap() = Some((turn, channel.clone()));
-            self.may_compact.store(self.history.may_compact(entry.as_ref()), Ordering::Relaxed);
-            return Ok((channel, entry));
-                                }
-                                Err(refusal) => {
-                                    complaint = refusal;
-                                    sleep(PAUSE_AFTER_REFUSAL).await;
-                                }
-                            },
-                            () = sleep(HEAD_START) => {}
-                            () = sleep_until(deadline) => {}
-                        }
+                Some(Ok((turn, outcome))) = attempts.join_next() => match outcome {
+                    Ok((channel, entry)) => {
+                        *self.last_winner.lock().unwrap() = Some((turn, channel.clone()));
+                        self.may_compact.store(self.may_compact(&channel, entry.as_ref()), Ordering::Relaxed);
+                        return Ok((channel, entry));
+                    }
+                    Err(refusal) => {
+                        complaint = refusal;
+                        sleep(PAUSE_AFTER_REFUSAL).await;
+                    }
+                },
+                () = sleep(HEAD_START) => {}
+                () = sleep_until(deadline) => {}
+            }
             if Instant::now() >= deadline {
                 return Err(Error::Unreachable(complaint));
             }

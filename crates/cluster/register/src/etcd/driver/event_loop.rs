@@ -19,10 +19,10 @@ use super::hosts::fingerprint;
 use super::membership::{change_and_list, ping, reach_quorum};
 use super::port::Port;
 use super::postscript::Postscript;
-use super::private_folder::PrivateFolder;
-use super::process::MemberProcess;
+use super::process::{MemberProcess, Outfit};
+use super::room::Room;
 use super::sockets::MemberSockets;
-use super::{SupervisionSettings, View};
+use super::{Declaration, SupervisionSettings, View};
 use crate::etcd::client::{Channel, Endpoint};
 use crate::etcd::supervisor::{Action, HostId, Identity, MemberList, Report, Supervisor, TICK, VoterSet};
 
@@ -30,6 +30,7 @@ const VOTER_SET_FILE: &str = "council";
 /// For one exchange with another supervisor or with a member.
 const PATIENCE: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+const INSPECTION_INTERVAL: Duration = Duration::from_secs(1);
 
 enum Outcome {
     Asked(HostId, Option<Report>),
@@ -44,11 +45,14 @@ pub(super) struct EventLoop {
     settings: Arc<SupervisionSettings>,
     supervisor: Supervisor,
     origin: Instant,
-    port: Arc<Port>,
+    pub port: Arc<Port>,
     peer_server: Arc<ServerConfig>,
     sockets: Arc<MemberSockets>,
     member: Option<(Identity, MemberProcess)>,
-    private_folder: PrivateFolder,
+    outfit: Outfit,
+    /// Whether the last member ended of itself, perhaps for want of room.
+    has_lost_member: bool,
+    next_inspection: Duration,
     tasks: JoinSet<Outcome>,
     asking: BTreeSet<HostId>,
     pub view: watch::Sender<View>,
@@ -56,7 +60,10 @@ pub(super) struct EventLoop {
 }
 
 impl EventLoop {
-    pub fn new(settings: Arc<SupervisionSettings>, private_folder: PrivateFolder) -> crate::Result<Self> {
+    pub fn new(
+        settings: Arc<SupervisionSettings>,
+        peers: Option<&std::net::TcpListener>,
+    ) -> crate::Result<Self> {
         let (hosts, fingerprint) = (settings.hosts.len(), fingerprint(&settings.hosts));
         let voter_set = recall(&settings.folder, fingerprint)?.filter(|voter_set| voter_set.fits(hosts));
         let voter_set = voter_set.unwrap_or_else(|| VoterSet::first(hosts));
@@ -67,13 +74,26 @@ impl EventLoop {
             origin: Instant::now(),
             port: Arc::new(Port::new(&settings.credentials, fingerprint)),
             peer_server: settings.member_credentials()?.etcd_peer_server()?,
-            sockets: Arc::new(MemberSockets { private_folder: private_folder.open()? }),
-            private_folder,
+            sockets: Arc::default(),
+            outfit: Outfit {
+                keys: settings.member_credentials()?.for_etcd()?,
+                port: peers
+                    .map(std::net::TcpListener::try_clone)
+                    .transpose()
+                    .map_err(crate::Error::unreachable)?,
+            },
+            has_lost_member: false,
+            next_inspection: Duration::ZERO,
             settings,
             member: None,
             tasks: JoinSet::new(),
             asking: BTreeSet::new(),
-            view: watch::Sender::new(View { voter_set, without_etcd: Vec::new(), member_pid: None }),
+            view: watch::Sender::new(View {
+                voter_set,
+                without_etcd: Vec::new(),
+                member_pid: None,
+                is_weighing_losses: false,
+            }),
             endpoints: watch::Sender::default(),
         };
         event_loop.publish_endpoints();
@@ -84,19 +104,20 @@ impl EventLoop {
     pub async fn run(
         mut self,
         listeners: Option<[TcpListener; 2]>,
-        mut declarations: mpsc::UnboundedReceiver<Vec<HostId>>,
+        mut declarations: mpsc::UnboundedReceiver<Declaration>,
     ) {
         let (callers, mut supervisors) = mpsc::unbounded_channel();
         listeners.into_iter().for_each(|listeners| self.open_gates(listeners, callers.clone()));
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
+            let mut taken = None;
             tokio::select! {
                 _ = ticks.tick() => self.handle_tick(),
                 Some(caller) = supervisors.recv() => self.answer(caller),
                 Some(finished) = self.tasks.join_next() => finished.into_iter().for_each(|outcome| self.handle(outcome)),
-                dead = declarations.recv() => match dead {
-                    Some(dead) => self.supervisor.handle_declaration(self.origin.elapsed(), &dead),
+                declaration = declarations.recv() => match declaration {
+                    Some(declaration) => self.declare(taken.insert(declaration)),
                     None => return,
                 },
             }
@@ -106,7 +127,15 @@ impl EventLoop {
             let member_pid = self.member.as_ref().map(|(_, process)| process.id());
             let (voter_set, without_etcd) =
                 (self.supervisor.voter_set().clone(), self.supervisor.voters_without_etcd());
-            self.view.send_replace(View { voter_set, without_etcd, member_pid });
+            let is_weighing_losses = self.supervisor.is_weighing_losses();
+            self.view.send_replace(View { voter_set, without_etcd, member_pid, is_weighing_losses });
+        }
+    }
+
+    fn declare(&mut self, Declaration { dead, has_quorum, .. }: &Declaration) {
+        match has_quorum {
+            true => self.supervisor.handle_losses(dead),
+            false => self.supervisor.handle_declaration(self.origin.elapsed(), dead),
         }
     }
 
@@ -129,11 +158,28 @@ impl EventLoop {
 
     fn handle_tick(&mut self) {
         self.member.iter().for_each(|(_, process)| process.trim_log());
+        if self.origin.elapsed() >= self.next_inspection {
+            self.next_inspection = self.origin.elapsed() + INSPECTION_INTERVAL;
+            self.inspect_files();
+        }
         if self.member.take_if(|(_, process)| process.has_ended()).is_some() {
             tracing::warn!(folder = %self.settings.folder.display(), "the member of etcd ended; see its log");
+            self.has_lost_member = true;
             self.supervisor.handle_exit(self.origin.elapsed());
         }
         self.supervisor.handle_tick(self.origin.elapsed());
+    }
+
+    /// Any of them may be removed under a living agent.
+    fn inspect_files(&mut self) {
+        if self.member.take_if(|(_, process)| process.has_lost_files()).is_some() {
+            tracing::warn!("the member of etcd has lost its files, and is replaced");
+            self.supervisor.handle_exit(self.origin.elapsed());
+        }
+        let (folder, voter_set) = (&self.settings.folder, self.supervisor.voter_set());
+        if !voter_set.is_first() && !folder.join(VOTER_SET_FILE).exists() {
+            remember(folder, self.port.fingerprint, voter_set).ok();
+        }
     }
 
     fn handle(&mut self, outcome: Outcome) {
@@ -154,7 +200,8 @@ impl EventLoop {
                 if let Some((_, served)) = answer {
                     self.supervisor.handle_answer(now, identity, served);
                 }
-                if self.member.as_ref().is_some_and(|(running, _)| *running == identity) {
+                if let Some((_, process)) = self.member.as_mut().filter(|(running, _)| *running == identity) {
+                    process.has_answered |= answer.is_some();
                     self.probe(identity, answer.and_then(|(channel, served)| served.then_some(channel)));
                 }
             }
@@ -174,9 +221,13 @@ impl EventLoop {
                 });
             }
             Action::Start { identity, members, founding } => {
-                match MemberProcess::start(&self.settings, &self.private_folder, identity, &members, founding)
-                {
+                let started = Room::find(&self.settings.folder, self.has_lost_member).and_then(|room| {
+                    MemberProcess::start(&self.settings, &self.outfit, room, identity, &members, founding)
+                });
+                self.has_lost_member = started.is_err();
+                match started {
                     Ok(process) => {
+                        self.sockets.move_to(process.private_folder());
                         tracing::info!(pid = process.id(), founding, "started a member of etcd");
                         self.member = Some((identity, process));
                         self.probe(identity, None);
@@ -239,16 +290,13 @@ impl EventLoop {
     }
 
     fn endpoint(&self, host: HostId) -> Endpoint {
-        let tls = Some(self.settings.credentials.node_client());
-        Endpoint {
-            address: self.settings.hosts[host].supervisor_address(),
-            tls,
-            name: Some(self.port.etcd_name()),
-        }
+        self.settings.endpoint(&self.port, host)
     }
 }
 
-async fn in_time<T, E: std::fmt::Display>(exchange: impl Future<Output = Result<T, E>>) -> Option<T> {
+pub(super) async fn in_time<T, E: std::fmt::Display>(
+    exchange: impl Future<Output = Result<T, E>>,
+) -> Option<T> {
     timeout(PATIENCE, exchange)
         .await
         .ok()?
@@ -268,6 +316,7 @@ fn recall(folder: &Path, fingerprint: u64) -> Result<Option<VoterSet>, Unreadabl
 }
 
 fn remember(folder: &Path, fingerprint: u64, voter_set: &VoterSet) -> io::Result<()> {
+    fs::create_dir_all(folder)?;
     let draft = folder.join(VOTER_SET_FILE).with_extension("draft");
     let mut file = File::create(&draft)?;
     let postscript = Postscript { dead: voter_set.dead.clone() };

@@ -20,19 +20,21 @@ use std::time::{Duration, Instant};
 
 use event_loop::EventLoop;
 pub use hosts::Host;
-use private_folder::PrivateFolder;
+use port::Port;
 pub use process::find_etcd;
-use sockets::MemberSockets;
+use room::PRIVATE_FOLDER;
 use tidewarp_credentials::Credentials;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::timeout;
 
-use crate::etcd::client::{EtcdRegister, History};
+use crate::etcd::client::{Endpoint, EtcdRegister, History};
 use crate::etcd::supervisor::{HostId, VoterSet};
 use crate::{Error, Register, Result};
 
-const PRIVATE_FOLDER: &str = "private";
 /// For the last life's sockets to close, and for a declaration to bear fruit.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// For the living hosts to tell their zones.
+const CANVASS: Duration = Duration::from_secs(3);
 
 pub struct SupervisionSettings {
     /// The same list, in the same order, on every machine.
@@ -56,8 +58,8 @@ impl SupervisionSettings {
     /// The system kills a member only after its agent has ended, and until then it could still vote.
     fn await_end_of_last_member(&self) -> Result<()> {
         let Ok(private_folder) = File::open(self.folder.join(PRIVATE_FOLDER)) else { return Ok(()) };
-        let (sockets, deadline) = (MemberSockets { private_folder }, Instant::now() + PATIENCE);
-        while sockets.has_listener() {
+        let deadline = Instant::now() + PATIENCE;
+        while sockets::has_listener(&private_folder) {
             if Instant::now() > deadline {
                 return Err(Error::Settings(format!(
                     "a member of etcd still runs in {}",
@@ -67,6 +69,11 @@ impl SupervisionSettings {
             thread::sleep(Duration::from_millis(20));
         }
         Ok(())
+    }
+
+    fn endpoint(&self, port: &Port, host: HostId) -> Endpoint {
+        let (address, tls) = (self.hosts[host].supervisor_address(), Some(self.credentials.node_client()));
+        Endpoint { address, tls, name: Some(port.etcd_name()) }
     }
 
     /// With a certificate that names this host, since etcd checks the name that it dials.
@@ -79,6 +86,15 @@ struct View {
     voter_set: VoterSet,
     without_etcd: Vec<HostId>,
     member_pid: Option<u32>,
+    is_weighing_losses: bool,
+}
+
+struct Declaration {
+    dead: Vec<HostId>,
+    /// Whether etcd still answers without them.
+    has_quorum: bool,
+    /// It is dropped once the view shows the declaration.
+    _receipt: oneshot::Sender<()>,
 }
 
 /// Every agent of a cluster holds one. Dropping it kills this host's member.
@@ -86,7 +102,8 @@ pub struct Supervision {
     settings: Arc<SupervisionSettings>,
     register: Register,
     view: watch::Receiver<View>,
-    declarations: mpsc::UnboundedSender<Vec<HostId>>,
+    port: Arc<Port>,
+    declarations: mpsc::UnboundedSender<Declaration>,
 }
 
 impl Supervision {
@@ -98,20 +115,15 @@ impl Supervision {
         }
         let listeners = settings.listening_host().map(|host| take_ports(&host)).transpose()?;
         settings.await_end_of_last_member()?;
-        let private_folder = PrivateFolder::prepare(
-            &settings.folder.join(PRIVATE_FOLDER),
-            &settings.member_credentials()?.for_etcd()?,
-            listeners.as_ref().map(|[_, peers]| peers),
-        )?;
 
         let settings = Arc::new(settings);
-        let event_loop = EventLoop::new(settings.clone(), private_folder)?;
+        let event_loop = EventLoop::new(settings.clone(), listeners.as_ref().map(|[_, peers]| peers))?;
         let register = Register::in_etcd(EtcdRegister::new(
             event_loop.endpoints.subscribe(),
             "supervised",
             History::Flush,
         ));
-        let view = event_loop.view.subscribe();
+        let (view, port) = (event_loop.view.subscribe(), event_loop.port.clone());
         let (declarations, inbox) = mpsc::unbounded_channel();
 
         // A thread of its own, because the member dies with the thread that started it.
@@ -127,10 +139,10 @@ impl Supervision {
             });
         };
         thread::Builder::new().name("etcd-supervisor".into()).spawn(supervise).map_err(Error::unreachable)?;
-        Ok(Self { settings, register, view, declarations })
+        Ok(Self { settings, register, view, port, declarations })
     }
 
-    /// Earlier builds left the cluster's keys in a supervisor's folder. [`Self::start`] removes them too.
+    /// Earlier builds left the cluster's keys in a supervisor's folder.
     pub fn remove_left_keys(folder: &Path) {
         for name in ["ca.key", "node.key", "token"] {
             std::fs::remove_file(folder.join(PRIVATE_FOLDER).join(name)).ok();
@@ -148,6 +160,14 @@ impl Supervision {
     /// The positions of the hosts that run members.
     pub fn voters(&self) -> Vec<usize> {
         self.view.borrow().voter_set.voters().iter().copied().collect()
+    }
+
+    /// Whether that host's member reaches a quorum now.
+    pub async fn member_serves(&self, host: usize) -> bool {
+        let endpoint = self.settings.endpoint(&self.port, host);
+        event_loop::in_time(async { membership::reach_quorum(&endpoint.connect().await?).await })
+            .await
+            .is_some()
     }
 
     /// What etcd needs in order to answer, for telling the operator when it does not.
@@ -172,16 +192,26 @@ impl Supervision {
     }
 
     /// Takes the operator's word that these hosts are dead, forms a new etcd on the first of the
-    /// others, and returns once it answers. Does nothing if the present one still does.
+    /// others, and returns once it answers. If the present one still does, it is replaced only by one that is better spread.
     pub async fn declare_dead(&self, dead: &[usize]) -> Result<()> {
         if self.settings.me.is_some_and(|me| dead.contains(&me)) {
             return Err(Error::Settings("a host that was declared dead is the one answering".into()));
         }
         let deadline = Instant::now() + PATIENCE;
-        if self.register.read().await.is_ok() {
-            return Ok(());
+        let (voters, has_quorum) = (self.voters(), self.register.read().await.is_ok());
+        let (_receipt, is_taken) = oneshot::channel();
+        self.declarations
+            .send(Declaration { dead: dead.to_vec(), has_quorum, _receipt })
+            .map_err(Error::unreachable)?;
+        is_taken.await.ok();
+        if has_quorum {
+            let mut view = self.view.clone();
+            let is_decided = |it: &View| !it.is_weighing_losses && it.voter_set.awaited().is_empty();
+            timeout(CANVASS, view.wait_for(is_decided)).await.ok();
+            if self.voters() == voters {
+                return Ok(());
+            }
         }
-        self.declarations.send(dead.to_vec()).map_err(Error::unreachable)?;
         loop {
             let Err(error) = self.register.read().await else { return Ok(()) };
             if Instant::now() > deadline {

@@ -2,8 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::net::TcpListener;
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 
 use tidewarp_credentials::{AUTHORITY_FILE, CERTIFICATE_FILE};
 use tidewarp_process::die_with_this_thread;
@@ -11,7 +14,7 @@ use tidewarp_process::die_with_this_thread;
 use super::SupervisionSettings;
 use super::hosts::{member_name, peer_urls};
 use super::private_folder::PrivateFolder;
-use super::room::Room;
+use super::room::{DATA_FOLDER, PRIVATE_FOLDER, Room};
 use super::sockets::{CLIENT_SOCKET, PEER_SOCKET};
 use crate::etcd::supervisor::Identity;
 use crate::{Error, Result};
@@ -55,26 +58,33 @@ const TUNING: [&str; 11] = [
 
 const LONGEST_LOG: u64 = 1 << 20;
 
+/// What each of a host's members is given.
+pub(super) struct Outfit {
+    pub keys: [String; 3],
+    /// One that the next agent must take. A folder that is gone cannot show that agent that the member still runs.
+    pub port: Option<TcpListener>,
+}
+
 /// Killed when dropped, and by the kernel when the thread that started it ends.
 pub(super) struct MemberProcess {
     child: Child,
     /// A full disk may not even take an empty file.
     log: Option<File>,
-    _room: Room,
+    pub has_answered: bool,
+    private: PrivateFolder,
+    room: Room,
 }
 
 impl MemberProcess {
     pub fn start(
         settings: &SupervisionSettings,
-        private: &PrivateFolder,
+        outfit: &Outfit,
+        room: Room,
         me: Identity,
         members: &[Identity],
         founding: bool,
     ) -> io::Result<Self> {
-        let room = Room::find(&settings.folder)?;
-        for socket in [CLIENT_SOCKET, PEER_SOCKET] {
-            let _ = fs::remove_file(private.path().join(socket));
-        }
+        let private = PrivateFolder::prepare(room.path().join(PRIVATE_FOLDER), &outfit.keys)?;
         let urls = |identity| peer_urls(&settings.hosts, identity).ok_or(io::Error::other("unknown host"));
         let mut cluster = Vec::new();
         for &member in members {
@@ -82,8 +92,8 @@ impl MemberProcess {
         }
 
         let mut command = Command::new(&settings.etcd);
-        command.current_dir(private.path()).env_clear().env("GOMAXPROCS", "2").args(TUNING);
-        command.args(["--name", &member_name(me)]).arg("--data-dir").arg(room.path());
+        command.current_dir(&private.path).env_clear().env("GOMAXPROCS", "2").args(TUNING);
+        command.args(["--name", &member_name(me)]).arg("--data-dir").arg(room.path().join(DATA_FOLDER));
         // The cluster's id is a hash of these URLs, and so differs from that of every earlier etcd.
         command.args(["--initial-cluster", &cluster.join(",")]);
         command.args(["--initial-cluster-state", if founding { "new" } else { "existing" }]);
@@ -97,13 +107,29 @@ impl MemberProcess {
         let _ = fs::rename(&log, settings.folder.join("etcd.previous.log"));
         let log = File::options().create(true).append(true).open(log).ok();
         let stderr = log.as_ref().map(File::try_clone).transpose()?.map_or_else(Stdio::null, Stdio::from);
-        command.stdin(private.members_input()?).stdout(Stdio::null()).stderr(stderr);
+        let port = outfit.port.as_ref().map(TcpListener::try_clone).transpose()?.map(OwnedFd::from);
+        command.stdin(port.map_or_else(Stdio::null, Stdio::from)).stdout(Stdio::null()).stderr(stderr);
         die_with_this_thread(&mut command);
-        Ok(Self { child: command.spawn()?, log, _room: room })
+        Ok(Self { child: command.spawn()?, log, has_answered: false, private, room })
     }
 
     pub fn id(&self) -> u32 {
         self.child.id()
+    }
+
+    pub fn private_folder(&self) -> Arc<File> {
+        self.private.descriptor.clone()
+    }
+
+    /// It would seem to serve over the connections that it has, until it needs another or takes its next snapshot.
+    pub fn has_lost_files(&self) -> bool {
+        let private = |name| self.private.path.join(name);
+        let own = [private(CLIENT_SOCKET), private(PEER_SOCKET), self.room.path().join(DATA_FOLDER)];
+        let mut wanted = own
+            .into_iter()
+            .filter(|_| self.has_answered)
+            .chain([AUTHORITY_FILE, CERTIFICATE_FILE].map(private));
+        wanted.any(|path| path.try_exists().is_ok_and(|exists| !exists))
     }
 
     /// A member without a quorum logs every request that it fails, for as long as that lasts.

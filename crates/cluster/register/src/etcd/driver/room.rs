@@ -8,13 +8,19 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use rustix::fs::{Access, access, statvfs};
+use rustix::fs::{FallocateFlags, fallocate, statvfs};
+use rustix::io::Errno;
 
 use super::process::remove_folder;
 
 /// Four segments of its log, and its database.
 const MEMBER_BYTES: u64 = 320 << 20;
-pub(super) const MEMORY: &str = "/dev/shm";
+/// It has fewer files and folders than this, and none is larger than a segment.
+const MEMBER_FILES: u64 = 32;
+const SEGMENT_BYTES: u64 = 64 << 20;
+pub(super) const DATA_FOLDER: &str = "data";
+pub(super) const PRIVATE_FOLDER: &str = "private";
+const MEMORY: &str = "/dev/shm";
 const PREFIX: &str = "tidewarp-etcd-";
 
 pub(super) enum Room {
@@ -28,17 +34,14 @@ pub(super) enum Room {
 }
 
 impl Room {
-    /// It is empty, and under `folder` if that has the room or memory has none.
-    pub fn find(folder: &Path) -> io::Result<Self> {
-        let on_disk = std::path::absolute(folder.join("data"))?;
-        let cleared = remove_folder(&on_disk);
+    /// It has no earlier member's files, and is `folder` if that has the room or memory has none. If `is_suspect`, all the
+    /// room is taken on trial, since nothing else shows a quota.
+    pub fn find(folder: &Path, is_suspect: bool) -> io::Result<Self> {
+        let folder = std::path::absolute(folder)?;
+        let cleared = [DATA_FOLDER, PRIVATE_FOLDER].iter().try_for_each(|it| remove_folder(&folder.join(it)));
         remove_abandoned();
-        let has_room = |path| {
-            access(path, Access::WRITE_OK).is_ok()
-                && statvfs(path).is_ok_and(|it| it.f_bavail.saturating_mul(it.f_frsize) >= MEMBER_BYTES)
-        };
-        if !(cleared.is_ok() && has_room(folder))
-            && has_room(Path::new(MEMORY))
+        if (cleared.is_err() || try_room(&folder, is_suspect).is_err())
+            && has_bytes(Path::new(MEMORY))
             && let Ok(room) = Self::in_memory()
         {
             tracing::warn!(
@@ -46,7 +49,7 @@ impl Room {
             );
             return Ok(room);
         }
-        cleared.map(|()| Self::Disk(on_disk))
+        cleared.map(|()| Self::Disk(folder))
     }
 
     pub fn path(&self) -> &Path {
@@ -54,8 +57,7 @@ impl Room {
         folder
     }
 
-    pub fn in_memory() -> io::Result<Self> {
-        remove_abandoned();
+    fn in_memory() -> io::Result<Self> {
         let folder = Path::new(MEMORY).join(format!("{PREFIX}{:x}", fastrand::u64(..)));
         DirBuilder::new().mode(0o700).create(&folder)?;
         let _lock = File::open(&folder)?;
@@ -77,6 +79,28 @@ impl Drop for Room {
             janitor.wait().ok();
         }
     }
+}
+
+fn has_bytes(folder: &Path) -> bool {
+    statvfs(folder).is_ok_and(|it| it.f_bavail.saturating_mul(it.f_frsize) >= MEMBER_BYTES)
+}
+
+/// Makes as many files as a member would, and removes them.
+fn try_room(folder: &Path, at_full_size: bool) -> io::Result<()> {
+    let trial = folder.join(DATA_FOLDER);
+    let make = |number: u64| {
+        let file = File::create(trial.join(number.to_string()))?;
+        let bytes = if at_full_size && number < MEMBER_BYTES / SEGMENT_BYTES { SEGMENT_BYTES } else { 1 };
+        match fallocate(&file, FallocateFlags::empty(), 0, bytes) {
+            Ok(()) | Err(Errno::OPNOTSUPP | Errno::INTR) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    };
+    let outcome = fs::create_dir_all(&trial).and_then(|()| match has_bytes(&trial) {
+        true => (0..MEMBER_FILES).try_for_each(make),
+        false => Err(io::ErrorKind::StorageFull.into()),
+    });
+    remove_folder(&trial).and(outcome)
 }
 
 /// A janitor may have been killed along with its agent. An empty folder may be one that is about to be locked.

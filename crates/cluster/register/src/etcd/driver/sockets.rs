@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_bidirectional_with_sizes};
@@ -19,13 +20,15 @@ const RELAY_BYTES: usize = 16 << 10;
 /// Members in touch are never silent for so long. One that joins would wait for ever on a member that hangs.
 const LONGEST_PEER_SILENCE: Duration = Duration::from_secs(5);
 
+#[derive(Default)]
 pub(super) struct MemberSockets {
-    pub private_folder: File,
+    /// That of the latest member.
+    private_folder: Mutex<Option<Arc<File>>>,
 }
 
 impl MemberSockets {
-    pub fn has_listener(&self) -> bool {
-        std::os::unix::net::UnixStream::connect(self.path(PEER_SOCKET)).is_ok()
+    pub fn move_to(&self, private_folder: Arc<File>) {
+        *self.private_folder.lock().unwrap() = Some(private_folder);
     }
 
     pub async fn join_client(&self, mut caller: Caller) -> io::Result<()> {
@@ -46,13 +49,18 @@ impl MemberSockets {
     }
 
     async fn connect(&self, socket: &str) -> io::Result<UnixStream> {
-        UnixStream::connect(self.path(socket)).await
+        let folder = self.private_folder.lock().unwrap().clone().ok_or(io::ErrorKind::NotFound)?;
+        UnixStream::connect(path(&folder, socket)).await
     }
+}
 
-    /// A socket's path may have only 107 bytes, and the folder's own could be longer.
-    fn path(&self, socket: &str) -> String {
-        format!("/proc/self/fd/{}/{socket}", self.private_folder.as_raw_fd())
-    }
+pub(super) fn has_listener(private_folder: &File) -> bool {
+    std::os::unix::net::UnixStream::connect(path(private_folder, PEER_SOCKET)).is_ok()
+}
+
+/// A socket's path may have only 107 bytes, and the folder's own could be longer.
+fn path(private_folder: &File, socket: &str) -> String {
+    format!("/proc/self/fd/{}/{socket}", private_folder.as_raw_fd())
 }
 
 async fn carry(

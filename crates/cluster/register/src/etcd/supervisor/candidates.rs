@@ -49,10 +49,11 @@ impl Candidates {
         // A host with no zone may found an etcd on the first voters at any time.
         let all_have_zones = living.iter().all(|&host| self.zone_of(host).is_some());
         let merit = |voters: &BTreeSet<HostId>| {
-            let fellows =
-                |voter| voters.iter().filter(|&&other| self.zone_of(other) == self.zone_of(voter)).count();
+            let survivors = |voter| {
+                voters.intersection(living).filter(|&&it| self.zone_of(it) != self.zone_of(voter)).count()
+            };
             let outlives_any_zone =
-                all_have_zones && voters.iter().all(|&voter| 2 * fellows(voter) < voters.len());
+                all_have_zones && voters.iter().all(|&voter| 2 * survivors(voter) > voters.len());
             (!voters.iter().any(|&voter| self.lacks_etcd(voter)), outlives_any_zone)
         };
         let mut able: Vec<HostId> = living.iter().copied().filter(|&host| !self.lacks_etcd(host)).collect();

@@ -118,6 +118,8 @@ pub struct Supervisor {
     heard: BTreeMap<HostId, (Duration, Standing)>,
     /// When each host last refused a connection, while that is fresh. Its supervisor is dead, and so its member is.
     refusals: BTreeMap<HostId, Duration>,
+    /// Hosts that were declared dead to this one while etcd answered without them, until it is known whether others would do better.
+    losses: BTreeSet<HostId>,
     /// Members in a row that ended without ever serving.
     false_starts: u32,
     next_gossip: Duration,
@@ -143,6 +145,7 @@ impl Supervisor {
             candidates: Candidates::default(),
             heard: BTreeMap::new(),
             refusals: BTreeMap::new(),
+            losses: BTreeSet::new(),
             false_starts: 0,
             next_gossip: now,
             gossip_turn: me,
@@ -204,6 +207,9 @@ impl Supervisor {
             if self.voter_set.voters().contains(&self.me) {
                 self.canvass();
             }
+            if self.is_weighing_losses() {
+                self.ask(&self.living() - &self.losses);
+            }
             self.next_gossip = now + if self.me < self.hosts { GOSSIP } else { GUEST_GOSSIP };
             self.gossip_turn = (self.gossip_turn + 1) % self.hosts;
             let undecided = !self.voter_set.awaited().is_empty();
@@ -225,13 +231,14 @@ impl Supervisor {
             }
         }
         if report.from < self.hosts && report.from != self.me {
+            self.losses.remove(&report.from);
             self.candidates.note(
                 now,
                 report.from,
                 Candidate { zone: report.zone, lacks_etcd: report.lacks_etcd },
             );
         }
-        if self.exchange_voters_if_due(now) {
+        if self.weigh_losses(now) || self.exchange_voters_if_due(now) {
             return;
         }
         if let (Phase::Offering { identity, .. }, Standing::Member { founders, .. }) =
@@ -261,6 +268,22 @@ impl Supervisor {
             let first = voters::first_few(&Vec::from_iter(living.iter().copied()));
             self.propose(now, self.candidates.best(&first, &living), living);
         }
+    }
+
+    /// The same word while etcd still answers. A new etcd costs the record, so there is one only if it is better spread.
+    /// Most of the present voters are among those that must agree, so this is safe even if the word is false.
+    pub fn handle_losses(&mut self, dead: &[HostId]) {
+        self.losses = dead.iter().copied().collect();
+        let mut others = &self.living() - &self.losses;
+        others.remove(&self.me);
+        if others.is_empty() {
+            self.losses.clear();
+        }
+        self.ask(others);
+    }
+
+    pub fn is_weighing_losses(&self) -> bool {
+        !self.losses.is_empty()
     }
 
     /// `None` if the member that was consulted did not reach a quorum in time.
@@ -350,9 +373,28 @@ impl Supervisor {
             return false;
         }
         let living = self.living();
-        let all_are_heard = living.iter().all(|&host| host == self.me || self.candidates.is_fresh(now, host));
-        let voters = all_are_heard.then(|| self.better_voters(&living)).flatten();
+        let voters = self.hears_all(now, &living).then(|| self.better_voters(&living)).flatten();
         voters.map(|voters| self.propose(now, voters, living)).is_some()
+    }
+
+    /// Says whether it has proposed other voters.
+    fn weigh_losses(&mut self, now: Duration) -> bool {
+        if !self.is_weighing_losses() {
+            return false;
+        }
+        let (living, candidates) = (&self.living() - &self.losses, &self.candidates);
+        let lacks_zones =
+            living.iter().any(|&host| candidates.knows(host) && candidates.zone_of(host).is_none());
+        if !lacks_zones && !self.hears_all(now, &living) {
+            return false;
+        }
+        self.losses.clear();
+        let voters = self.better_voters(&living).filter(|_| !lacks_zones);
+        voters.map(|voters| self.propose(now, voters, living)).is_some()
+    }
+
+    fn hears_all(&self, now: Duration, hosts: &BTreeSet<HostId>) -> bool {
+        hosts.iter().all(|&host| host == self.me || self.candidates.is_fresh(now, host))
     }
 
     fn propose(&mut self, now: Duration, voters: BTreeSet<HostId>, living: BTreeSet<HostId>) {
@@ -450,6 +492,7 @@ impl Supervisor {
         }
         self.phase = Phase::Resting { until: now };
         self.heard.clear();
+        self.losses.clear();
         voter_set.dead.iter().filter(|&&host| host != self.me).for_each(|&host| self.candidates.forget(host));
         self.voter_set = voter_set;
         self.voter_set.acknowledge(self.me);
