@@ -329,7 +329,7 @@ impl Epoch {
             return Ok(());
         }
         if self.members.change.is_some() {
-            rounds.wind_down();
+            rounds.wind_down(now);
         }
         // There must be a cut at the end, and at the time of a checkpoint that is ahead. GVT waits there for it.
         let fixed_cut = self.ahead.as_ref().map_or(manifest.spec.end + 1, |ahead| ahead.gvt);

@@ -50,6 +50,8 @@ mod repairs;
 mod replication;
 mod roster;
 mod rounds;
+#[cfg(test)]
+mod rounds_tests;
 mod search;
 mod slack;
 mod stage;

@@ -113,7 +113,7 @@ impl PaceController {
 
     /// Takes what a round reported, how far GVT advanced in it, and how far past GVT any worker had run.
     pub fn observe(&mut self, now: Duration, counters: Counters, span: Time, ahead: Time) {
-        self.throttle.observe(counters.events_executed, counters.events_undone, ahead);
+        self.throttle.observe(counters.events_executed, counters.events_undone, span, ahead);
         let steps = (span as f64 / self.step).min(WIDEST_WINDOW);
         self.headroom.steps_per_round += (steps - self.headroom.steps_per_round) / 8.0;
         let waste = counters.events_undone as f64 / counters.events_executed.max(1) as f64;

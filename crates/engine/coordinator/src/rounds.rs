@@ -11,7 +11,7 @@ use tidewarp_model::{ModelSpec, TileGeometry, Time, WorkerId};
 
 use super::context::{EpochEnd, JobContext};
 use super::gvt::Gvt;
-use super::moving::Moving;
+use super::moving::{LONGEST_DRAINING, Moving};
 use super::outlook::Outlook;
 use super::pace::PaceController;
 use super::planning::{Plan, PlanRequest, Planner, Planning};
@@ -29,6 +29,11 @@ const HURRY: u32 = 8;
 const MEASURE_INTERVAL: Duration = Duration::from_millis(150);
 const MEASURE_INTERVAL_PER_TILE: Duration = Duration::from_micros(2);
 const MEASURE_INTERVAL_PER_WORKER: Duration = Duration::from_micros(30);
+/// After a measurement, workers are left to work for this many times as long as it took, up to the limit.
+const RESPITE_FACTOR: u32 = 4;
+const LONGEST_RESPITE: Duration = Duration::from_secs(2);
+/// An epoch that is to end waits no longer than this for GVT to catch up with the furthest worker.
+const LONGEST_WINDING_DOWN: Duration = Duration::from_secs(2);
 /// If more of the tiles than this are to move, it pays to let their history go first.
 const SHARE_WORTH_DRAINING: f64 = 0.03;
 
@@ -44,6 +49,7 @@ pub struct Rounds {
     end: Time,
     /// See [`Poll::stop`].
     stop: Option<Time>,
+    winding_down_since: Option<Duration>,
     is_closed: bool,
     /// Rounds since GVT last advanced.
     still_rounds: u32,
@@ -61,6 +67,7 @@ pub struct Rounds {
     /// The greatest horizon of any worker, as of the last round.
     furthest: Time,
     measured_at: Duration,
+    respite_until: Duration,
     churned_at: Duration,
 }
 
@@ -76,6 +83,7 @@ impl Rounds {
             gvt: Gvt::new(work.gvt),
             end: spec.end,
             stop: None,
+            winding_down_since: None,
             is_closed: false,
             still_rounds: 0,
             pace: PaceController::new(now, spec, settings, &work.workers_per_machine),
@@ -96,6 +104,7 @@ impl Rounds {
             moving: Moving::Idle,
             furthest: work.gvt,
             measured_at: now,
+            respite_until: now,
             churned_at: now,
         }
     }
@@ -117,10 +126,13 @@ impl Rounds {
     }
 
     /// Has all the workers stop where the furthest is, and asks for a cut there. So the epoch can end with no work lost.
-    /// If that is the run's end, the run simply finishes.
-    pub fn wind_down(&mut self) {
-        let stop = self.furthest.max(self.gvt()).saturating_add(self.pace.pace().step);
-        self.stop = self.stop.or((stop < self.end).then_some(stop));
+    /// If that is the run's end, the run simply finishes. If GVT is slow to get there, the cut is made where it has got to,
+    /// and only speculation is lost.
+    pub fn wind_down(&mut self, now: Duration) {
+        let is_overdue = now >= *self.winding_down_since.get_or_insert(now) + LONGEST_WINDING_DOWN;
+        let furthest = self.furthest.max(self.gvt()).saturating_add(self.pace.pace().step);
+        let stop = self.stop.unwrap_or(furthest).min(if is_overdue { self.gvt() + 1 } else { Time::MAX });
+        self.stop = (stop < self.end).then_some(stop);
     }
 
     /// Whether a cut at this time is the last of an epoch that is winding down.
@@ -168,15 +180,15 @@ impl Rounds {
         let interval = MEASURE_INTERVAL.max(
             MEASURE_INTERVAL_PER_TILE * self.owners.len() as u32 + MEASURE_INTERVAL_PER_WORKER * self.workers,
         );
-        // An event that is forwarded after a tile holds GVT back. If the tile kept moving, it would never arrive.
-        let may_move = may_move && self.still_rounds < 2 && !self.ends_at(gvt);
+        let may_move = may_move && !self.ends_at(gvt);
         let pace = self.pace.pace();
-        let moves = if may_move && gvt <= self.end { self.moving.take_if_due(gvt) } else { Vec::new() };
-        let is_settled = self.moving.is_idle()
-            && moves.is_empty()
-            && self.is_everyone_home
-            && matches!(self.planning, Planning::Idle(_));
-        let measure = self.is_closed || (is_settled && now >= self.measured_at + interval);
+        let moves = if may_move && gvt <= self.end { self.moving.take_if_due(now, gvt) } else { Vec::new() };
+        // Moves blur a measurement, so it waits for them. But they may be held up, and memory must not go unwatched.
+        let is_settled = self.moving.is_idle() && self.is_everyone_home;
+        let due = self.respite_until.max(self.measured_at + interval)
+            + if is_settled { Duration::ZERO } else { 2 * LONGEST_DRAINING };
+        let measure =
+            self.is_closed || (now >= due && moves.is_empty() && matches!(self.planning, Planning::Idle(_)));
         if measure {
             self.measured_at = now;
         }
@@ -208,7 +220,7 @@ impl Rounds {
 
     /// Ends the round, if everyone has reported.
     pub fn conclude(&mut self, epoch: EpochId, context: &mut JobContext) -> Result<(), EpochEnd> {
-        self.adopt_plan()?;
+        self.adopt_plan(context.now)?;
         let Some(mut report) = Tally::take_if_complete(&mut self.tally) else { return Ok(()) };
         report.measurements.sort_unstable_by_key(|measurement| measurement.load.worker);
         self.check(&report.measurements).map_err(|rule| EpochEnd::Failure(rule.into()))?;
@@ -234,13 +246,17 @@ impl Rounds {
             (!self.is_closed).then(|| self.polled_at + interval / if is_awaited { HURRY } else { 1 });
 
         if !report.measurements.is_empty() {
+            let took = context.now - self.polled_at;
+            self.respite_until = context.now + (RESPITE_FACTOR * took).min(LONGEST_RESPITE);
             tracing::debug!(%epoch, gvt = self.gvt(), ?pace, "progress");
             context.telemetry.note_measurements(context.now, &report.measurements, &self.owners);
             context.telemetry.note_work(&report.measurements, self.ratings.speeds_of_workers());
             self.ask_for_plan(report.measurements, epoch, context);
             self.ratings.tell_if_due(epoch, self.is_closed, context);
         }
-        if self.settings.churn > 0.0 && context.now >= self.churned_at + self.settings.churn_interval {
+        // An event that is forwarded after a tile holds GVT back. If the tile kept moving, it would never arrive.
+        let may_churn = self.settings.churn > 0.0 && self.still_rounds < 2;
+        if may_churn && context.now >= self.churned_at + self.settings.churn_interval {
             self.churned_at = context.now;
             self.churn();
         }
@@ -282,7 +298,7 @@ impl Rounds {
         }
     }
 
-    fn adopt_plan(&mut self) -> Result<(), EpochEnd> {
+    fn adopt_plan(&mut self, now: Duration) -> Result<(), EpochEnd> {
         let moves;
         (self.planning, moves) = match std::mem::replace(&mut self.planning, Planning::Busy) {
             Planning::Done(Plan { planner, moves }) => (Planning::Idle(planner), Some(moves)),
@@ -293,10 +309,11 @@ impl Rounds {
         }
         match moves.filter(|_| !self.is_closed) {
             None => {}
-            // Moves that are waiting now are churn, which takes the place of a rebalance.
+            // Moves that are waiting now are churn, or have been held up. Either takes the place of a rebalance.
             Some(Ok(moves)) if moves.is_empty() || !self.moving.is_idle() => {}
             Some(Ok(moves)) if self.is_worth_draining(&moves) => {
-                self.moving = Moving::Draining { moves, until: self.furthest }
+                self.moving =
+                    Moving::Draining { moves, until: self.furthest, deadline: now + LONGEST_DRAINING }
             }
             Some(Ok(moves)) => self.moving = Moving::Due(moves),
             Some(Err(why)) => return Err(EpochEnd::no_room(why.to_string())),
@@ -319,36 +336,5 @@ impl Rounds {
             .map(|offset| (draw % tiles + offset) % tiles);
         let to = |tile: u64| (self.owners[tile as usize] + shift) % self.workers;
         self.moving = Moving::Due(chosen.map(|tile| Move { tile: tile as u32, to: to(tile) }).collect());
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tidewarp_fixtures::manifest;
-
-    use super::*;
-
-    #[test]
-    fn gvt_does_not_pass_work_that_was_undone_while_it_was_held_back() {
-        let (start, now) = (manifest(1, 0), Duration::ZERO);
-        let work = Work {
-            model_version: Default::default(),
-            scenario: start.scenario.id,
-            settings: start.settings,
-            gvt: 0,
-            workers_per_machine: vec![1],
-            owners: vec![0],
-            sources: Vec::new(),
-            is_wary: false,
-            most_bundles: 1,
-        };
-        let geometry = TileGeometry { sizes: vec![1], positions: None, borders: Vec::new() };
-        let mut rounds = Rounds::new(now, &start.spec, &work, geometry, work.workers_per_machine.len());
-        // The worker gets to 90, is told that GVT is only 50, and retreats to 60.
-        for (announced, earliest) in [(0, 90), (50, 60)] {
-            let poll = rounds.poll(now, announced, None, false, 1);
-            rounds.gvt.advance(now, &Report { earliest, ..Report::empty(poll.round) });
-            assert_eq!(rounds.gvt(), earliest, "GVT is not the time of the earliest work");
-        }
     }
 }

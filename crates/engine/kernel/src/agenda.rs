@@ -217,7 +217,8 @@ impl Agenda {
             WINDOW_ROOM => {
                 batch.extend(places);
                 batch.extend(std::mem::take(&mut self.spills[self.open]));
-                batch.sort_unstable_by(|one, other| event(other).cmp(event(one)));
+                // Most of a flood is in order from its last visit, which only this kind of sort makes use of.
+                batch.sort_by(|one, other| event(other).cmp(event(one)));
             }
             _ if !batch.is_empty() => {
                 for place in places {

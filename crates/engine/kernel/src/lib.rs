@@ -87,7 +87,7 @@ pub trait Kernel: Send {
     /// Adds a tile as it is at the start of the run.
     fn create(&mut self, tile: TileId, clock: &mut dyn Clock);
     /// Adds a tile from a checkpoint, or from another worker's [`Kernel::release`].
-    fn adopt(&mut self, tile: &[u8]) -> Result<(), Garbled>;
+    fn adopt(&mut self, tile: &[u8], clock: &mut dyn Clock) -> Result<(), Garbled>;
     /// Records a tile's new owner, to whom its events go from now on unless the tile is still here.
     fn assign(&mut self, tile: TileId, owner: WorkerId);
     /// Takes out every tile that belongs elsewhere, with all its history, unless [`Kernel::run_for_good`] is in the midst of it.

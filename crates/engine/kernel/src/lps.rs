@@ -1,11 +1,13 @@
 //! The memory of a tile's LPs: what handlers change, and rollback changes back.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytemuck::Zeroable;
-use tidewarp_model::{Changes, LpId, LpSet, Memory, Model, Prefetcher, aligned_vec, prefetch};
+use tidewarp_model::{
+    Changes, LpId, LpSet, Memory, Model, Prefetcher, QueueSums, Queues, aligned_vec, prefetch,
+};
 
 use crate::codec::{Garbled, Reader, Writer};
 use crate::history::Chain;
@@ -16,7 +18,8 @@ pub struct Lps<M: Model> {
     records: Vec<Record<M::State>>,
     layout: Layout,
     cells: Vec<M::Cell>,
-    queues: Vec<Vec<VecDeque<M::Item>>>,
+    queues: Vec<Queues<M::Item>>,
+    pub queue_sums: QueueSums,
     pub ids: LpSet,
 }
 
@@ -52,7 +55,8 @@ pub struct OpenLps<'a, M: Model> {
     records: &'a mut [Record<M::State>],
     layout: &'a Layout,
     cells: &'a mut [M::Cell],
-    queues: &'a mut [Vec<VecDeque<M::Item>>],
+    queues: &'a mut [Queues<M::Item>],
+    queue_sums: &'a mut QueueSums,
 }
 
 impl<'a, M: Model> OpenLps<'a, M> {
@@ -67,7 +71,13 @@ impl<'a, M: Model> OpenLps<'a, M> {
 
     #[inline(always)]
     pub fn lend(&mut self) -> OpenLps<'_, M> {
-        OpenLps { records: self.records, layout: self.layout, cells: self.cells, queues: self.queues }
+        OpenLps {
+            records: self.records,
+            layout: self.layout,
+            cells: self.cells,
+            queues: self.queues,
+            queue_sums: self.queue_sums,
+        }
     }
 
     #[inline(always)]
@@ -79,7 +89,7 @@ impl<'a, M: Model> OpenLps<'a, M> {
     ) -> (&'a mut Chain, Memory<'a, M>) {
         let Record { state, chain } = &mut self.records[index];
         let (cells, queues) = (&mut self.cells[self.layout.cells_of(index)], &mut self.queues[index]);
-        (chain, Memory { id, index, constants, state, cells, queues })
+        (chain, Memory { id, index, constants, state, cells, queues, queue_sums: self.queue_sums })
     }
 }
 
@@ -100,7 +110,8 @@ impl<M: Model> Lps<M> {
         uneven.shrink_to_fit();
         let layout = Layout { first: first as u32, uneven, count: count as u32, stride: room(count) as u32 };
         let records = vec![Record { state: M::State::zeroed(), chain: Chain::default() }; ids.len()];
-        Self { records, layout, cells, queues: vec![Vec::new(); ids.len()], ids }
+        let queues = vec![Queues::default(); ids.len()];
+        Self { records, layout, cells, queues, queue_sums: QueueSums::default(), ids }
     }
 
     #[inline(always)]
@@ -131,6 +142,7 @@ impl<M: Model> Lps<M> {
             layout: &self.layout,
             cells: &mut self.cells,
             queues: &mut self.queues[..count],
+            queue_sums: &mut self.queue_sums,
         }
     }
 
@@ -144,34 +156,28 @@ impl<M: Model> Lps<M> {
     pub fn restore(&mut self, lp: LpId, state: M::State, changes: Changes<M>) {
         let index = self.index(lp);
         self.records[index].state = state;
-        changes.undo(&mut self.cells[self.layout.cells_of(index)], &mut self.queues[index]);
+        let cells = &mut self.cells[self.layout.cells_of(index)];
+        changes.undo(cells, &mut self.queues[index], &mut self.queue_sums);
     }
 
-    /// Returns the memory of queues that have drained, and gives the bytes still in use.
-    pub fn shrink(&mut self) -> usize {
-        let cells = self.cells.capacity() * size_of::<M::Cell>();
-        let mut bytes = size_of_val(&*self.records)
+    /// All that they have allocated but for their queues.
+    pub fn fixed_bytes(&self) -> usize {
+        size_of_val(&*self.records)
             + size_of_val(&*self.layout.uneven)
-            + cells
-            + size_of_val(&*self.queues);
-        for queues in self.queues.iter_mut().filter(|queues| !queues.is_empty()) {
-            if queues.iter().all(VecDeque::is_empty) {
-                *queues = Vec::new();
-            }
-            for queue in queues {
-                if queue.capacity() > 4 * queue.len() + 4 {
-                    queue.shrink_to(2 * queue.len());
-                }
-                bytes += size_of_val(queue) + queue.capacity() * size_of::<M::Item>();
-            }
-        }
-        bytes
+            + self.cells.capacity() * size_of::<M::Cell>()
+            + size_of_val(&*self.queues)
+            + self.ids.bytes()
     }
 
-    /// How many items the queues hold, and how many they have room for.
-    pub fn items(&self) -> (usize, usize) {
-        let queues = || self.queues.iter().flatten().filter(|_| size_of::<M::Item>() > 0);
-        (queues().map(VecDeque::len).sum(), queues().map(VecDeque::capacity).sum())
+    /// What the queues take beyond their items.
+    pub fn spare_bytes(&self) -> usize {
+        self.queue_sums.bytes - self.queue_sums.items * size_of::<M::Item>()
+    }
+
+    /// Returns the memory of queues that have drained.
+    pub fn shrink(&mut self) {
+        let used = self.queues.iter_mut().filter(|queues| !queues.is_empty());
+        used.for_each(|queues| queues.shrink(&mut self.queue_sums));
     }
 
     pub fn snapshot(&self) -> Snapshot<'_, M> {
@@ -187,7 +193,11 @@ impl<M: Model> Lps<M> {
         let first = self.layout.first as usize;
         reader.fill(&mut self.cells[first..])?;
         for queues in &mut self.queues {
-            *queues = (0..reader.count()?).map(|_| reader.list()).collect::<Result<_, _>>()?;
+            for queue in 0..reader.count()? as usize {
+                for _ in 0..reader.count()? {
+                    queues.push_back(queue, reader.value()?, &mut self.queue_sums);
+                }
+            }
         }
         Ok(())
     }
@@ -198,19 +208,20 @@ pub struct Snapshot<'a, M: Model> {
     lps: &'a Lps<M>,
     states: Vec<M::State>,
     cells: Cow<'a, [M::Cell]>,
-    queues: BTreeMap<usize, Vec<VecDeque<M::Item>>>,
+    queues: BTreeMap<usize, Queues<M::Item>>,
 }
 
 impl<M: Model> Snapshot<'_, M> {
     /// As [`Lps::restore`].
     pub fn restore(&mut self, lp: LpId, state: M::State, changes: Changes<M>) {
-        let (index, mut none) = (self.lps.index(lp), Vec::new());
+        let (index, mut none) = (self.lps.index(lp), Queues::default());
         let queues = match changes.queues {
             [] => &mut none,
             _ => self.queues.entry(index).or_insert_with(|| self.lps.queues[index].clone()),
         };
         self.states[index] = state;
-        changes.undo(&mut self.cells.to_mut()[self.lps.layout.cells_of(index)], queues);
+        let cells = &mut self.cells.to_mut()[self.lps.layout.cells_of(index)];
+        changes.undo(cells, queues, &mut QueueSums::default());
     }
 
     pub fn encode(self, writer: &mut Writer) {
@@ -220,7 +231,7 @@ impl<M: Model> Snapshot<'_, M> {
         for (index, queues) in self.lps.queues.iter().enumerate() {
             let queues = changed.next_if(|it| *it.0 == index).map_or(queues, |it| it.1);
             writer.count(queues.len());
-            for queue in queues {
+            for queue in queues.iter() {
                 writer.count(queue.len());
                 queue.iter().for_each(|item| writer.value(item));
             }

@@ -132,12 +132,13 @@ impl<E: Pod + Ord> Pending<E> {
                 spare.clear();
                 continue;
             }
-            // A flood is not to be held twice.
+            // A flood is not to be held twice. It keeps the order that a visit left it in, which spares the next a sort.
             let mut events = std::mem::take(&mut self.rungs[rung].events);
             self.rungs[rung].earliest = Time::MAX;
+            events.reverse();
             while !events.is_empty() {
                 let rest = events.len().saturating_sub(Self::MOST_DUE);
-                events.drain(rest..).for_each(|event| _ = self.push(&event));
+                events.drain(rest..).rev().for_each(|event| _ = self.push(&event));
                 events.shrink_to_fit();
             }
         }

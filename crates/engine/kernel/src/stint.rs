@@ -15,7 +15,13 @@ pub trait Clock {
         self.now()
     }
 
-    /// This LP is about to be started, closed or run for good, or, in a wary stint, to handle an event.
+    /// For how long, in all, the thread has not been running. It takes far longer to read than the time does.
+    fn time_off(&mut self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// This LP is about to be started, closed or run for good, or, in a wary stint, to handle an event. Or it is the first of a
+    /// tile whose constants are about to be built.
     fn note_lp(&mut self, _: LpId) {}
 
     /// It may take away each table's rows, which then belong to the next cut. If an LP has more for the same time, they
@@ -78,6 +84,7 @@ pub struct Stint<'a> {
     deadline: Duration,
     stride: usize,
     until_glance: usize,
+    time_off: Duration,
 }
 
 impl<'a> Stint<'a> {
@@ -85,6 +92,7 @@ impl<'a> Stint<'a> {
         let Allowance { deadline, bytes, sent_bytes, call_bytes, is_wary } = allowance;
         let most_sent = sent_bytes / event_bytes;
         Self {
+            time_off: clock.time_off(),
             clock,
             bytes_left: bytes.max(1),
             most_sent,
@@ -101,6 +109,12 @@ impl<'a> Stint<'a> {
     pub fn watch(&mut self, deadline: Duration, are_events_slow: bool) {
         self.stride = if are_events_slow || self.is_wary { 1 } else { EVENTS_BETWEEN_GLANCES };
         (self.deadline, self.until_glance) = (deadline, self.stride);
+    }
+
+    /// For how long the thread has not been running, since the stint began or this was last asked.
+    pub fn take_time_off(&mut self) -> Duration {
+        let before = std::mem::replace(&mut self.time_off, self.clock.time_off());
+        self.time_off.saturating_sub(before)
     }
 
     #[inline(always)]

@@ -128,7 +128,7 @@ impl<M: Model> TimeWarp<M> {
         let visited = self.tiles[slot].visit(sweep, began, &mut self.scratch, stint);
         self.settle(slot);
         let ended = stint.clock.now();
-        self.tiles[slot].leave(visited, ended - began, &mut self.scratch.history);
+        self.tiles[slot].leave(visited, ended - began, &mut self.scratch.history, stint);
         ended
     }
 
@@ -229,9 +229,9 @@ impl<M: Model> TimeWarp<M> {
         self.measure(slot);
     }
 
-    fn shrink_tiles(&mut self, is_exact: bool) {
+    fn shrink_tiles(&mut self, is_short: bool) {
         for slot in 0..self.tiles.len() {
-            self.tiles[slot].shrink(is_exact);
+            self.tiles[slot].shrink(is_short);
             self.measure(slot);
         }
     }
@@ -243,6 +243,7 @@ impl<M: Model> TimeWarp<M> {
     fn account(&mut self, slot: usize, new: Footprint) {
         let (old, all) = (std::mem::replace(&mut self.footprints[slot], new), &mut self.footprint);
         all.total = all.total + new.total - old.total;
+        all.history = all.history + new.history - old.history;
         all.rows = all.rows + new.rows - old.rows;
         all.events = all.events + new.events - old.events;
         all.crowd = all.crowd.max(new.events);
@@ -282,8 +283,8 @@ impl<M: Model> Kernel for TimeWarp<M> {
         self.insert(tile);
     }
 
-    fn adopt(&mut self, bytes: &[u8]) -> Result<(), Garbled> {
-        let tile = Tile::decode(bytes, &mut self.scratch)?;
+    fn adopt(&mut self, bytes: &[u8], clock: &mut dyn Clock) -> Result<(), Garbled> {
+        let tile = Tile::decode(bytes, &mut self.scratch, clock)?;
         if self.slots[tile.id as usize] != ABSENT {
             return Err(Garbled);
         }
@@ -478,7 +479,7 @@ impl<M: Model> Kernel for TimeWarp<M> {
         self.footprint.crowd = 0;
         for slot in 0..self.tiles.len() {
             let is_half_run = self.is_half_run(slot);
-            self.tiles[slot].squeeze(is_half_run);
+            self.tiles[slot].squeeze(self.gvt, is_half_run);
             self.settle(slot);
         }
     }
@@ -490,7 +491,7 @@ impl<M: Model> Kernel for TimeWarp<M> {
         let events = (self.scratch.history.growth() * Self::EVENT_BYTES)
             .min(self.footprint.events + self.outboxes.bytes());
         let sent = self.outboxes.outstanding.most() * Self::EVENT_BYTES;
-        Footprint { total, history, events, sent, ..self.footprint }
+        Footprint { total, history: history + self.footprint.history, events, sent, ..self.footprint }
     }
 
     fn committed_rows(&self) -> usize {

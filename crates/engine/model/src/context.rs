@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use crate::hash::event_fingerprint;
 use crate::large_call::{LargeCall, STRETCH_BYTES, StateLimits, make_room};
-use crate::{Envelope, Journal, LpId, Model, ModelSpec, QueueChange, Time, prefetch};
+use crate::{Envelope, Journal, LpId, Model, ModelSpec, QueueChange, QueueSums, Queues, Time, prefetch};
 
 /// A store that misses the cache holds up those behind it, so the lines this far past the end of a list are sent for early.
 const WRITE_AHEAD_BYTES: usize = 512;
@@ -21,7 +21,8 @@ pub struct Context<'a, M: Model> {
     now: Time,
     phase: Phase,
     cells: &'a mut [M::Cell],
-    queues: &'a mut Vec<VecDeque<M::Item>>,
+    queues: &'a mut Queues<M::Item>,
+    queue_sums: &'a mut QueueSums,
     journal: &'a mut Journal<M>,
     effects: &'a mut Effects<M>,
     /// The bytes that the call may make before it is next weighed.
@@ -114,9 +115,9 @@ impl<M: Model> Context<'_, M> {
     /// other function that is not inlined, the compiler can keep it in registers.
     #[inline(always)]
     pub fn aside<T>(&mut self, rare_path: impl FnOnce(&mut Context<M>) -> T) -> T {
-        let Self { state, cells, queues, journal, effects, take, .. } = self;
+        let Self { state, cells, queues, queue_sums, journal, effects, take, .. } = self;
         let take = take.as_deref_mut().map(|take| take as _);
-        let mut copy = Context { state: *state, cells, queues, journal, effects, take, ..*self };
+        let mut copy = Context { state: *state, cells, queues, queue_sums, journal, effects, take, ..*self };
         let answer = rare_path(&mut copy);
         (self.stretch, self.is_large) = (copy.stretch, copy.is_large);
         answer
@@ -152,10 +153,7 @@ impl<M: Model> Context<'_, M> {
     /// Adds an item at the back of a queue.
     #[inline]
     pub fn push_back(&mut self, queue: usize, item: M::Item) {
-        if self.queues.len() <= queue {
-            self.queues.resize_with(queue + 1, VecDeque::new);
-        }
-        self.queues[queue].push_back(item);
+        self.queues.push_back(queue, item, self.queue_sums);
         self.journal.queues.push(QueueChange::Pushed(queue as u32));
         self.count(size_of::<QueueChange<M::Item>>());
     }
@@ -163,7 +161,7 @@ impl<M: Model> Context<'_, M> {
     /// Takes the oldest item out of a queue.
     #[inline]
     pub fn pop_front(&mut self, queue: usize) -> Option<M::Item> {
-        let item = self.queues.get_mut(queue)?.pop_front()?;
+        let item = self.queues.pop_front(queue, self.queue_sums)?;
         self.journal.queues.push(QueueChange::Popped(queue as u32, item));
         self.count(size_of::<QueueChange<M::Item>>());
         Some(item)
@@ -181,7 +179,7 @@ impl<M: Model> Context<'_, M> {
     #[cold]
     #[inline(never)]
     fn weigh(&mut self) {
-        let Self { cells, queues, journal, effects, .. } = self;
+        let Self { cells, queues, queue_sums, journal, effects, .. } = self;
         let earlier = effects.large_call.take().filter(|_| self.is_large);
         let mut call = earlier.unwrap_or_else(|| LargeCall::new(journal, effects));
         (self.stretch, self.is_large, effects.clear_until) = (STRETCH_BYTES, true, 0);
@@ -198,10 +196,10 @@ impl<M: Model> Context<'_, M> {
                 effects.large_call = Some(call);
             }
             Some(figures) => {
-                call.take_back(cells, queues, journal, effects);
+                call.take_back(cells, queues, queue_sums, journal, effects);
                 match self.take {
                     // The run will stop, but only at a cut, which would copy them.
-                    Some(_) => queues.clear(),
+                    Some(_) => queues.clear(queue_sums),
                     None => effects.is_broken_off = true,
                 }
                 self.fail(&figures);
@@ -226,7 +224,8 @@ pub struct Memory<'a, M: Model> {
     pub constants: &'a M::TileConstants,
     pub state: &'a mut M::State,
     pub cells: &'a mut [M::Cell],
-    pub queues: &'a mut Vec<VecDeque<M::Item>>,
+    pub queues: &'a mut Queues<M::Item>,
+    pub queue_sums: &'a mut QueueSums,
 }
 
 impl<'a, M: Model> Memory<'a, M> {
@@ -269,7 +268,7 @@ impl<'a, M: Model> Memory<'a, M> {
         take: Option<Taker<'a, M>>,
         call: impl FnOnce(&mut Context<M>),
     ) {
-        let Self { id, index, constants, state, cells, queues } = self;
+        let Self { id, index, constants, state, cells, queues, queue_sums } = self;
         let (stretch, is_large) = (STRETCH_BYTES, false);
         let mut context = Context {
             state,
@@ -280,6 +279,7 @@ impl<'a, M: Model> Memory<'a, M> {
             phase,
             cells,
             queues,
+            queue_sums,
             journal,
             effects,
             stretch,

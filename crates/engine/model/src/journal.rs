@@ -1,10 +1,8 @@
 //! For engines: how to undo changes to cells and queues.
 
-use std::collections::VecDeque;
-
 use bytemuck::{Pod, Zeroable};
 
-use crate::Model;
+use crate::{Model, QueueSums, Queues};
 
 /// Changes, the oldest first.
 pub struct Journal<M: Model> {
@@ -36,18 +34,14 @@ pub struct Changes<'a, M: Model> {
 impl<M: Model> Changes<'_, M> {
     /// Takes them back from the LP that made them.
     #[inline]
-    pub fn undo(self, cells: &mut [M::Cell], queues: &mut Vec<VecDeque<M::Item>>) {
+    pub fn undo(self, cells: &mut [M::Cell], queues: &mut Queues<M::Item>, sums: &mut QueueSums) {
         for &(cell, before) in self.cells.iter().rev() {
             cells[cell as usize] = before;
         }
         for &change in self.queues.iter().rev() {
             match change {
-                QueueChange::Pushed(queue) => _ = queues[queue as usize].pop_back(),
-                QueueChange::Popped(queue, item) => {
-                    // Empty queues may have been dropped.
-                    queues.resize_with(queues.len().max(queue as usize + 1), VecDeque::new);
-                    queues[queue as usize].push_front(item);
-                }
+                QueueChange::Pushed(queue) => _ = queues.pop_back(queue as usize, sums),
+                QueueChange::Popped(queue, item) => queues.push_front(queue as usize, item, sums),
             }
         }
     }

@@ -4,9 +4,7 @@
 //! what it weighs, so with the same limit it is broken off at the same step again. One that is run for good keeps nothing but
 //! what it adds to the state.
 
-use std::collections::VecDeque;
-
-use crate::{Effects, Envelope, Journal, JournalMark, Model, QueueChange};
+use crate::{Effects, Envelope, Journal, JournalMark, Model, QueueChange, QueueSums, Queues};
 
 /// For engines: a call is weighed each time that it has made this much.
 pub const STRETCH_BYTES: isize = 16 << 10;
@@ -104,13 +102,14 @@ impl LargeCall {
     pub fn take_back<M: Model>(
         &self,
         cells: &mut [M::Cell],
-        queues: &mut Vec<VecDeque<M::Item>>,
+        queues: &mut Queues<M::Item>,
+        queue_sums: &mut QueueSums,
         journal: &mut Journal<M>,
         effects: &mut Effects<M>,
     ) {
-        journal.since(self.changes).undo(cells, queues);
+        journal.since(self.changes).undo(cells, queues, queue_sums);
         journal.cut_back(self.changes);
-        queues.iter_mut().for_each(VecDeque::shrink_to_fit);
+        queues.shrink(queue_sums);
         effects.sent.truncate(self.sent);
         effects.sent.shrink_to_fit();
         for (rows, &words) in effects.rows.iter_mut().zip(&self.row_words) {

@@ -54,6 +54,16 @@ impl LpSet {
         self.by_index.is_empty()
     }
 
+    /// The memory that it and its clones have allocated together.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.by_index)
+            + match &self.lookup {
+                Lookup::Range { .. } => 0,
+                Lookup::Paged { pages, indices, .. } => size_of_val(&**pages) + size_of_val(&**indices),
+                Lookup::Hashed(table) => size_of_val(&**table),
+            }
+    }
+
     /// In the order of their indices, which is that of their numbers.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = LpId> + use<> {
         let lps = self.by_index.clone();

@@ -5,11 +5,10 @@
 
 mod calendar;
 
-use std::collections::VecDeque;
-
 use tidewarp_model::hash::event_fingerprint;
 use tidewarp_model::{
-    Context, Effects, Journal, LpId, Memory, Model, ModelSpec, Phase, Prefetcher, Time, Zeroable,
+    Context, Effects, Journal, LpId, Memory, Model, ModelSpec, Phase, Prefetcher, QueueSums, Queues, Time,
+    Zeroable,
 };
 
 use crate::calendar::{Calendar, Event};
@@ -73,7 +72,7 @@ struct Lp<M: Model> {
     state: M::State,
     index: usize,
     cells: std::ops::Range<usize>,
-    queues: Vec<VecDeque<M::Item>>,
+    queues: Queues<M::Item>,
 }
 
 impl<'a, M: Model> Oracle<'a, M> {
@@ -91,7 +90,7 @@ impl<'a, M: Model> Oracle<'a, M> {
                 state: Zeroable::zeroed(),
                 index: tiles[tile].index(id),
                 cells: first..cells.len(),
-                queues: Vec::new(),
+                queues: Queues::default(),
             }
         };
         let mut oracle = Self {
@@ -145,10 +144,18 @@ impl<'a, M: Model> Oracle<'a, M> {
 
     #[inline]
     fn call(&mut self, id: LpId, phase: Phase, method: impl FnOnce(&mut Context<M>)) -> Result<(), Fault> {
+        let queue_sums = &mut QueueSums::default();
         let Lp { state, index, cells, queues } = &mut self.lps[id as usize];
         let constants = &self.terrains[self.spec.tile_of(self.model, id) as usize];
-        let memory =
-            Memory { id, index: *index, constants, state, cells: &mut self.cells[cells.clone()], queues };
+        let memory = Memory {
+            id,
+            index: *index,
+            constants,
+            state,
+            cells: &mut self.cells[cells.clone()],
+            queues,
+            queue_sums,
+        };
         memory.run(phase, self.now, &mut self.journal, &mut self.effects, method);
         self.journal.clear();
         for sent in self.effects.sent.drain(..) {

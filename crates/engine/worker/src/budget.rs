@@ -5,6 +5,8 @@
 //!
 //! Work at GVT cannot wait for room. If there is too much of it to keep, the worker asks for a cut at that time. Nothing can
 //! then go back to before it, so the rest of the tick is run for good: with no history, and with its rows sent to the agent.
+//!
+//! Only the balancer can relieve a worker of state, or stop the run. So a state that outgrows the budget waits to be measured.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +14,7 @@ use std::time::Duration;
 use tidewarp_balance::Move;
 use tidewarp_checkpoint::{Counters, Pacing, Settings};
 use tidewarp_kernel::{Allowance, Clock, Footprint, Kernel};
-use tidewarp_model::{Scenario, TileId, Time, WorkerId};
+use tidewarp_model::{Scenario, TileId, TileLoad, Time, WorkerId};
 
 use super::Host;
 use super::interface::HostClock;
@@ -35,6 +37,9 @@ const SLICES_IN_THE_ROOM: usize = 8;
 const COLLECTION_PERCENT: usize = 3;
 /// Past this the balancer may act on the size of the state, so speculation must be left out of it.
 const DOUBTFUL_PERCENT: usize = 55;
+/// Past the first of these, the state may grow by only the second from one measurement to the next.
+const OVERFULL_PERCENT: usize = 80;
+const UNMEASURED_PERCENT: usize = 10;
 /// A poll waits for a retreat, so a longer one is spread over several.
 const LONGEST_RETREAT: Duration = Duration::from_millis(100);
 /// A tile takes its speculation with it, to a worker that has its own. If either has more than this, it is undone first.
@@ -72,6 +77,9 @@ pub struct Budget {
     is_sweeping: bool,
     /// The lowest total since spare memory was last collected.
     least_total: usize,
+    /// The least that the state has been since it was measured, and whether it has grown so far that all work waits.
+    least_state: usize,
+    awaits_measurement: bool,
     next_trim: Duration,
     /// The total when it was last seen, and all that it has risen by since the process was weighed.
     last_total: usize,
@@ -108,6 +116,8 @@ impl Budget {
             is_untried: false,
             is_sweeping: false,
             least_total: 0,
+            least_state: 0,
+            awaits_measurement: false,
             next_trim: Duration::ZERO,
             last_total: 0,
             risen: 0,
@@ -248,12 +258,14 @@ impl Budget {
         self.last_cut = time;
     }
 
-    /// The horizon that the worker can afford. Work at GVT always is, unless a cut will make room for it.
+    /// The horizon that the worker can afford. Work at GVT always is, unless it waits for a cut or a measurement.
     pub fn enforce(&mut self, kernel: &mut dyn Kernel, buffered: u64, gvt: Time) -> Time {
         let percent = self.squeeze(kernel, buffered);
         self.comfortable &= percent < 70;
         self.weigh_tick(kernel, percent > 100, gvt);
+        self.weigh_state(state(kernel.footprint()));
         let horizon = gvt.saturating_add(match self.remedy {
+            _ if self.awaits_measurement => 0,
             Remedy::None if percent <= 100 => self.reach,
             Remedy::None | Remedy::RestOfRetreat => 1,
             Remedy::Cut => 0,
@@ -263,7 +275,14 @@ impl Budget {
     }
 
     pub fn is_tick_for_good(&self, gvt: Time) -> bool {
-        self.heavy_tick == Some(gvt) && self.last_cut == gvt
+        self.heavy_tick == Some(gvt) && self.last_cut == gvt && !self.awaits_measurement
+    }
+
+    fn weigh_state(&mut self, state: usize) {
+        self.least_state = self.least_state.min(state);
+        self.awaits_measurement = self.bytes.is_some()
+            && state > self.memory / 100 * OVERFULL_PERCENT
+            && state - self.least_state > self.memory / 100 * UNMEASURED_PERCENT;
     }
 
     /// A tick is heavy if it takes the least room once more after the worker is full.
@@ -301,8 +320,10 @@ impl Budget {
         kernel.footprint().sent > self.share()
     }
 
-    pub fn doubtful_bytes(&self) -> usize {
-        self.memory / 100 * DOUBTFUL_PERCENT
+    pub fn take_loads(&mut self, kernel: &mut dyn Kernel) -> Vec<TileLoad> {
+        let loads = kernel.take_loads(self.memory / 100 * DOUBTFUL_PERCENT);
+        self.least_state = state(kernel.footprint());
+        loads
     }
 
     /// Says whether it got all the way.
@@ -332,9 +353,8 @@ impl Budget {
 
     /// The bytes that speculation, unsaved rows and buffers may take.
     fn room(&self, footprint: Footprint) -> usize {
-        let rest = self.fixed + footprint.total - footprint.history - footprint.events - footprint.rows;
         // A tile's events are copied when their list grows, when they are put in order, and when they are saved.
-        let rest = rest + footprint.crowd;
+        let rest = self.fixed + state(footprint) + footprint.crowd;
         self.percent(USABLE_PERCENT).saturating_sub(rest).max(self.percent(LEAST_ROOM_PERCENT)).max(1)
     }
 
@@ -351,4 +371,9 @@ impl Budget {
 
 fn charge(footprint: Footprint) -> usize {
     footprint.history + footprint.events + ROW_WEIGHT * footprint.rows
+}
+
+/// What is left of the total without the charge.
+fn state(footprint: Footprint) -> usize {
+    footprint.total - footprint.history - footprint.events - footprint.rows
 }

@@ -146,6 +146,11 @@ impl<H: Host> Clock for HostClock<'_, H> {
         self.0.glance()
     }
 
+    fn time_off(&mut self) -> Duration {
+        let Stamp { wall, cpu } = self.0.stamp();
+        wall.saturating_sub(cpu)
+    }
+
     fn note_lp(&mut self, lp: LpId) {
         self.0.note_lp(Some(lp));
     }
@@ -173,6 +178,10 @@ impl<H: Host> Clock for RowClock<'_, H> {
 
     fn glance(&mut self) -> Duration {
         self.host.glance()
+    }
+
+    fn time_off(&mut self) -> Duration {
+        self.host.time_off()
     }
 
     fn note_lp(&mut self, lp: LpId) {

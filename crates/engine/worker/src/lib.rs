@@ -82,7 +82,7 @@ impl Worker {
             Some(tiles) => {
                 for tile in tiles {
                     let tile = tile.into_bytes().map_err(|error| error.to_string())?;
-                    kernel.adopt(&tile).map_err(|error| error.to_string())?;
+                    kernel.adopt(&tile, &mut HostClock(host)).map_err(|error| error.to_string())?;
                 }
             }
         }
@@ -219,13 +219,15 @@ impl Worker {
             self.recorder.note_release(frame.sent_us);
         }
         if !frame.tiles.is_empty() {
-            self.recording(Activity::Moving, host, |worker, _| worker.adopt_tiles(&frame))?;
+            self.recording(Activity::Moving, host, |worker, host| worker.adopt_tiles(&frame, host))?;
         }
         self.kernel.receive(frame.events).map_err(|_| "has garbled events")
     }
 
-    fn adopt_tiles(&mut self, frame: &Frame) -> Result<(), &'static str> {
-        frame.tiles.iter().try_for_each(|tile| self.kernel.adopt(tile)).map_err(|_| "has a garbled tile")?;
+    fn adopt_tiles(&mut self, frame: &Frame, host: &mut impl Host) -> Result<(), &'static str> {
+        for tile in &frame.tiles {
+            self.kernel.adopt(tile, &mut HostClock(host)).map_err(|_| "has a garbled tile")?;
+        }
         // A sender that is a round ahead knows the owners better, and the next poll will settle the matter.
         if frame.colour <= self.ledger.round() {
             self.ship_tiles();
@@ -327,7 +329,7 @@ impl Worker {
                 worker: self.id,
                 virtual_span,
                 host: sample,
-                tiles: self.kernel.take_loads(self.budget.doubtful_bytes()),
+                tiles: self.budget.take_loads(&mut *self.kernel),
             },
             events_undone: std::mem::take(&mut self.undone),
             clock: self.kernel.next_time().min(self.spec.end),

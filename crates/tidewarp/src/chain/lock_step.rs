@@ -1,10 +1,9 @@
 //! An engine for a run of a few ticks with heavy events, such as searches for routes. No event can affect another of its own
 //! tick, so a tick's tiles go to [spare cores](super::spare_cores), and nothing is ever undone.
 
-use std::collections::VecDeque;
-
 use tidewarp_model::{
-    Context, Effects, Envelope, Journal, LpId, Memory, Model, ModelSpec, Phase, TileId, Time, Zeroable,
+    Context, Effects, Envelope, Journal, LpId, Memory, Model, ModelSpec, Phase, QueueSums, Queues, TileId,
+    Time, Zeroable,
 };
 use tidewarp_sequential::{Fault, Outcome, Sequential};
 
@@ -30,7 +29,7 @@ struct Tile<M: Model> {
 struct Lp<M: Model> {
     state: M::State,
     cells: Vec<M::Cell>,
-    queues: Vec<VecDeque<M::Item>>,
+    queues: Queues<M::Item>,
 }
 
 /// Its tiles must be ranges, so that their rows are in order one after another.
@@ -99,7 +98,7 @@ impl<M: Model> Tile<M> {
         let new_lp = |id| Lp {
             state: Zeroable::zeroed(),
             cells: vec![Zeroable::zeroed(); model.cells(&constants, id)],
-            queues: Vec::new(),
+            queues: Queues::default(),
         };
         let mut tile = Self {
             first: ids.span().start,
@@ -141,8 +140,9 @@ impl<M: Model> Tile<M> {
         method: impl FnOnce(&mut Context<M>),
     ) -> Result<(), Fault> {
         let index = (id - self.first) as usize;
+        let queue_sums = &mut QueueSums::default();
         let Lp { state, cells, queues } = &mut self.lps[index];
-        let memory = Memory { id, index, constants: &self.constants, state, cells, queues };
+        let memory = Memory { id, index, constants: &self.constants, state, cells, queues, queue_sums };
         memory.run(phase, now, &mut self.journal, &mut self.effects, method);
         self.journal.clear();
         self.effects.fault.take().map_or(Ok(()), |reason| Err(Fault { time: now, lp: id, reason }))

@@ -60,7 +60,8 @@ pub fn frame(input: &[u8]) -> bool {
     let Ok(frame) = postcard::from_bytes::<Frame>(input) else { return false };
     let mut kernel = empty_kernel();
     kernel.create(MODEL.spec().tiles() - 1, &mut Duration::default);
-    frame.tiles.iter().all(|tile| kernel.adopt(tile).is_ok()) && kernel.receive(frame.events).is_ok()
+    frame.tiles.iter().all(|tile| kernel.adopt(tile, &mut Duration::default).is_ok())
+        && kernel.receive(frame.events).is_ok()
 }
 
 pub fn tiles() -> Vec<Vec<u8>> {
@@ -72,10 +73,10 @@ pub fn tiles() -> Vec<Vec<u8>> {
 /// A tile that is accepted must also be fit to pass on.
 pub fn tile(input: &[u8]) -> bool {
     let mut kernel = empty_kernel();
-    let accepted = kernel.adopt(&Compressor::default().compress(input)).is_ok();
+    let accepted = kernel.adopt(&Compressor::default().compress(input), &mut Duration::default).is_ok();
     (0..MODEL.spec().tiles()).for_each(|tile| kernel.assign(tile, 1));
     for tile in kernel.release() {
-        empty_kernel().adopt(&tile.bytes).expect("what we encode decodes");
+        empty_kernel().adopt(&tile.bytes, &mut Duration::default).expect("what we encode decodes");
     }
     accepted
 }
@@ -87,5 +88,5 @@ pub fn state_pieces() -> Vec<Vec<u8>> {
 pub fn state_piece(input: &[u8]) -> bool {
     let Ok(tiles) = STATE.unpack::<Vec<(TileId, &[u8])>>(input) else { return false };
     let mut kernel = empty_kernel();
-    tiles.iter().all(|(_, tile)| kernel.adopt(tile).is_ok())
+    tiles.iter().all(|(_, tile)| kernel.adopt(tile, &mut Duration::default).is_ok())
 }

@@ -43,7 +43,7 @@ unsafe impl GlobalAlloc for Counting {
 /// One worker's part of the heap.
 #[derive(Default)]
 pub struct Account {
-    held: isize,
+    pub held: isize,
     pub peak: isize,
 }
 

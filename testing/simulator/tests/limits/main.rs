@@ -4,6 +4,8 @@ mod heap;
 mod model;
 mod rig;
 mod rows;
+mod state;
+mod visits;
 
 use std::time::Duration;
 

@@ -208,7 +208,7 @@ impl Drop for OnDisk {
     }
 }
 
-struct Clock;
+pub struct Clock;
 
 impl Host for Clock {
     fn now(&mut self) -> Duration {

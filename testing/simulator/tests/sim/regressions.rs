@@ -270,3 +270,13 @@ fn a_lone_successor_does_not_stop_a_run_that_the_rest_hold() {
         simulate(plan, &mut Unscripted, false);
     }
 }
+
+/// The plan has a step of 2 ticks, a lead of 50 steps and no locality. It usually takes 4 to 11 s.
+#[test]
+fn a_run_with_a_long_fixed_lead_keeps_its_pace() {
+    for seed in 0..24 {
+        let plan = Plan { seed, faults: Vec::new(), ..Plan::draw(950_080_021) };
+        let took = simulate(plan, &mut Unscripted, false).finished_at.unwrap();
+        assert!(took < Duration::from_secs(25), "it crawled for {took:?} in seed {seed}");
+    }
+}

@@ -53,6 +53,8 @@ pub struct Draft<'a> {
     /// Each worker's tiles, and their size.
     pub holdings: Vec<Vec<usize>>,
     pub held_bytes: Vec<u64>,
+    /// Where each tile is among its worker's holdings.
+    places: Vec<usize>,
     worker_loads: Vec<f64>,
     /// What each machine must do whatever it holds, which is part of its load.
     pub fixed: f64,
@@ -68,8 +70,11 @@ impl<'a> Draft<'a> {
         capacity: &'a Capacity,
         limits: Limits<'a>,
     ) -> Self {
-        let mut holdings = vec![Vec::new(); topology.workers()];
-        owners.iter().enumerate().for_each(|(tile, &owner)| holdings[owner as usize].push(tile));
+        let (mut holdings, mut places) = (vec![Vec::new(); topology.workers()], Vec::new());
+        for (tile, &owner) in owners.iter().enumerate() {
+            places.push(holdings[owner as usize].len());
+            holdings[owner as usize].push(tile);
+        }
         let (held_bytes, worker_loads) =
             (topology.by_worker(&owners, limits.bytes), topology.by_worker(&owners, demand));
         let fixed = capacity.fixed_cost * worker_loads.iter().sum::<f64>() / topology.machines.len() as f64;
@@ -83,6 +88,7 @@ impl<'a> Draft<'a> {
             owners,
             holdings,
             held_bytes,
+            places,
             worker_loads,
             fixed,
             machine_loads,
@@ -157,7 +163,12 @@ impl<'a> Draft<'a> {
     pub fn give(&mut self, tile: usize, to: usize) {
         let (from, demand, bytes) = (self.owner(tile), self.demand[tile], self.limits.bytes_of(tile));
         self.owners[tile] = to as WorkerId;
-        self.holdings[from].retain(|&held| held != tile);
+        let place = self.places[tile];
+        self.holdings[from].swap_remove(place);
+        if let Some(&moved) = self.holdings[from].get(place) {
+            self.places[moved] = place;
+        }
+        self.places[tile] = self.holdings[to].len();
         self.holdings[to].push(tile);
         self.held_bytes[from] -= bytes;
         self.held_bytes[to] += bytes;

@@ -187,3 +187,19 @@ fn the_workers_of_two_large_machines_have_four_neighbours() {
     let pairs = links(89, |tile| owners[tile] as usize).len();
     assert!(pairs <= 4 * 32, "{pairs}");
 }
+
+/// The coordinator does nothing else meanwhile. It has a few tries, since the core may be shared.
+#[test]
+fn mending_a_placement_does_not_take_time_by_the_square_of_the_tiles() {
+    let time_in_maps_of = |tiles: usize| {
+        let survivor = |tile| Some((3 * tile / tiles) as WorkerId).filter(|&owner| owner < 2);
+        let (map, previous) = (without_map(tiles), Vec::from_iter((0..tiles).map(survivor)));
+        let began = std::time::Instant::now();
+        for _ in 0..400_000 / tiles {
+            let owners = inherit(&map, &[1, 1], &Settings::default(), &previous);
+            assert!(fullest_over_mean(&owners, &[1, 1]) < 1.1);
+        }
+        began.elapsed()
+    };
+    assert!((0..3).any(|_| time_in_maps_of(400_000) < 10 * time_in_maps_of(2000)));
+}

@@ -187,10 +187,8 @@ impl<M: Model> Log<M> {
 }
 
 impl<M: Model> Chunk<M> {
-    /// Queues are seldom measured, so the items that may have been pushed onto them are counted here.
     fn bytes(&self) -> usize {
-        let items = self.journal.queues.capacity() * size_of::<M::Item>();
-        size_of_val(&*self.entries) + self.journal.bytes() + items
+        size_of_val(&*self.entries) + self.journal.bytes()
     }
 
     fn is_swollen(&self) -> bool {

@@ -28,7 +28,7 @@ const LONGEST_CROWDED_VISIT: Duration = Duration::from_millis(200);
 /// After a visit whose events took this long each, the clock is watched closely for some more.
 const SLOW_EVENT_NS: f64 = 10_000.0;
 const WARY_VISITS: u8 = 8;
-/// A visit that takes this much longer than usual was interrupted by another process, and is not charged for it.
+/// A visit that takes this much longer than usual may have been interrupted by another process, and is not charged for that.
 const INTERRUPTION_FACTOR: f64 = 3.0;
 const INTERRUPTION_NS: f64 = 20_000.0;
 
@@ -75,6 +75,8 @@ impl<M: Model> Tile<M> {
         events.reserve_exact(if due > Self::MOST_DUE { most_new + Self::MOST_DUE / 2 } else { 0 });
         let expected = if last_horizon < horizon { expected.clamp(due, most_events) } else { 2 * due };
         scratch.agenda.start(earliest..horizon, expected, self.lps.ids.len());
+        // The time counts from when the events are in order, or a flood might leave none in which to run them.
+        let mut next = self.next_place(scratch);
         let deadline = match due {
             ..MANY_EVENTS => began + LONGEST_VISIT,
             _ => {
@@ -88,7 +90,7 @@ impl<M: Model> Tile<M> {
         }
         std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
         let (mut latest, mut reached, mut has_begun) = (0, horizon, false);
-        while let Some(place) = self.next_place(scratch) {
+        while let Some(place) = next {
             let is_full = scratch.effects.sent.len() > most_events || scratch.outgoing.len() > most_sent;
             if std::mem::replace(&mut has_begun, true) && (is_full || stint.is_over()) {
                 reached = scratch.effects.sent[place.position as usize].time + 1;
@@ -99,6 +101,7 @@ impl<M: Model> Tile<M> {
             } else if self.is_plain(place, scratch) || self.handle_straggler(place, scratch, stint) {
                 latest = latest.max(self.run_batch(place, scratch, stint));
             }
+            next = self.next_place(scratch);
         }
         std::mem::swap(&mut self.rows, &mut scratch.effects.rows);
         scratch.agenda.finish(|position| _ = self.pending.push(&scratch.effects.sent[position]));
@@ -168,8 +171,8 @@ impl<M: Model> Tile<M> {
             1
         };
         let places = &agenda.batch[agenda.batch.len().saturating_sub(most)..];
-        let (listed, journal_bytes, queue_changes) =
-            (effects.sent.len(), journal.used_bytes(), journal.queues.len());
+        let (listed, journal_bytes) = (effects.sent.len(), journal.used_bytes());
+        let queue_bytes = self.lps.queue_sums.bytes;
         let Envelope { time, lp, .. } = effects.sent[first.position as usize];
         stint.begin_event(lp);
         self.lps.chain(first.index as usize).admit(time);
@@ -190,21 +193,23 @@ impl<M: Model> Tile<M> {
         let history_bytes = executed * size_of::<Entry<M>>() + journal.used_bytes() - journal_bytes;
         let row_bytes = std::mem::take(&mut effects.row_bytes);
         stint.count_events(executed, history_bytes + row_bytes + sent * Pending::<M::Event>::EVENT_BYTES);
+        stint.spend(self.lps.queue_sums.bytes.saturating_sub(queue_bytes));
         scratch.row_bytes += row_bytes as i64;
-        self.queue_changes += journal.queues.len() - queue_changes;
         history.advance(executed);
         history.count_growth(position, sent as i64 - executed as i64);
         agenda.batch.truncate(agenda.batch.len() - executed);
         scratch.activity.executed += executed as u64;
-        self.faults.extend(effects.fault.take().map(|reason| Fault { time, lp, reason }));
+        if let Some(reason) = effects.fault.take() {
+            self.faults.add(Fault { time, lp, reason });
+        }
         if effects.is_broken_off {
-            self.put_off(scratch, stint);
+            self.put_off(time, lp, scratch, stint);
         }
         time
     }
 
     /// Ends a visit. Its cost is shared among its events, and becomes demand only as they commit.
-    pub fn leave(&mut self, visited: Visited, took: Duration, history: &mut History<M>) {
+    pub fn leave(&mut self, visited: Visited, took: Duration, history: &mut History<M>, stint: &mut Stint) {
         let (meter, took_ns) = (&mut self.meter, took.as_nanos() as u64 as f64);
         // Undoing an event runs its handler again, so it costs about as much as executing it did.
         let handled = (visited.executed + visited.undone).max(1) as f64;
@@ -216,8 +221,11 @@ impl<M: Model> Tile<M> {
             meter.usual_ns_per_event = took_ns / handled;
         }
         let believable = INTERRUPTION_FACTOR * meter.usual_ns_per_event * handled + INTERRUPTION_NS;
-        let ns = took_ns.min(believable);
-        meter.usual_ns_per_event += (ns / handled - meter.usual_ns_per_event) / 4.0;
+        let ns = match took_ns > believable {
+            true => believable.max(took.saturating_sub(stint.take_time_off()).as_nanos() as f64),
+            false => took_ns,
+        };
+        meter.usual_ns_per_event += (ns.min(believable) / handled - meter.usual_ns_per_event) / 4.0;
         meter.executed_ns += ns as u64;
         meter.executed_events += visited.executed;
         if visited.is_for_good {

@@ -129,7 +129,7 @@ impl<M: Model> Tile<M> {
         scratch: &mut Scratch<M>,
         stint: &mut Stint,
     ) -> bool {
-        let Envelope { time, lp, .. } = event;
+        let (Envelope { time, lp, .. }, queue_bytes) = (event, self.lps.queue_sums.bytes);
         stint.clock.note_lp(lp);
         if !self.run_if_small(event, scratch) {
             let rows = &mut scratch.final_effects.rows;
@@ -150,11 +150,11 @@ impl<M: Model> Tile<M> {
         if let Some(reason) = effects.fault.take() {
             // The run will stop, and may have no room for them.
             backlog.portions.clear();
-            self.faults.push(Fault { time, lp, reason });
+            self.faults.add(Fault { time, lp, reason });
         }
         self.sums.event_fingerprints = self.sums.event_fingerprints.wrapping_add(event.fingerprint());
         self.sums.events += 1;
-        self.queue_changes += self.lps.ids.len() + 1;
+        stint.spend(self.lps.queue_sums.bytes.saturating_sub(queue_bytes));
         activity.executed += 1;
         self.send_for_good(&effects.sent, outgoing, stint);
         effects.sent.clear();

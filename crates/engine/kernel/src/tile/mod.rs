@@ -2,6 +2,7 @@
 
 mod closing;
 mod execution;
+mod faults;
 mod for_good;
 mod revoked_rows;
 mod rollback;
@@ -16,6 +17,7 @@ use tidewarp_model::{
     Effects, Envelope, Journal, Model, ModelSpec, Phase, Prefetcher, StateLimits, TileId, Tiling, Time,
 };
 
+use self::faults::Faults;
 use self::for_good::Backlog;
 pub use self::for_good::{Turns, offer_rows};
 use self::revoked_rows::RevokedRows;
@@ -41,13 +43,13 @@ pub struct Tile<M: Model> {
     orphans: Vec<Envelope<M::Event>>,
     /// For each table, the rows since the last cut in the order of emission.
     rows: Vec<Vec<u64>>,
-    faults: Vec<Fault>,
+    faults: Faults,
     sums: Sums,
     meter: Meter,
-    /// The bytes of the LPs and the constants, as of the last collection.
-    settled_bytes: usize,
-    /// How often its queues have changed since then.
-    queue_changes: usize,
+    /// Its own, its constants' and its LPs', but for their queues.
+    fixed_bytes: usize,
+    /// The least that its queues have been seen to have spare since they were shrunk.
+    least_spare_bytes: usize,
     /// See [`Tiling::is_black`].
     is_black: Option<bool>,
     /// Events in a tick, of late.
@@ -153,7 +155,7 @@ impl<M: Model> Scratch<M> {
 impl<M: Model> Tile<M> {
     /// The tile at the start of the run.
     pub fn create(id: TileId, scratch: &mut Scratch<M>, clock: &mut dyn Clock) -> Self {
-        let mut tile = Self::blank(id, scratch);
+        let mut tile = Self::blank(id, scratch, clock);
         let Scratch { model, spec, final_effects: effects, spare_journal, .. } = scratch;
         for lp in tile.lps.ids.iter() {
             clock.note_lp(lp);
@@ -170,27 +172,32 @@ impl<M: Model> Tile<M> {
                 tile.sums.sent_fingerprints = tile.sums.sent_fingerprints.wrapping_add(event.fingerprint());
                 tile.pending.push(&event);
             }
-            tile.faults.extend(effects.fault.take().map(|reason| Fault { time: spec.start, lp, reason }));
+            if let Some(reason) = effects.fault.take() {
+                tile.faults.add(Fault { time: spec.start, lp, reason });
+            }
         }
         effects.sent_sum = 0;
         tile
     }
 
-    fn blank(id: TileId, scratch: &Scratch<M>) -> Self {
+    fn blank(id: TileId, scratch: &Scratch<M>, clock: &mut dyn Clock) -> Self {
         let ids = scratch.spec.lps_of(&*scratch.model, id);
+        ids.iter().take(1).for_each(|lp| clock.note_lp(lp));
         let constants = scratch.model.constants(&ids);
+        let lps = Lps::zeroed(&*scratch.model, &constants, ids);
+        let fixed_bytes = size_of::<Self>() + lps.fixed_bytes() + M::constants_bytes(&constants);
         Self {
             id,
             pending: Pending::new(),
-            lps: Lps::zeroed(&*scratch.model, &constants, ids),
+            lps,
             constants,
             orphans: Vec::new(),
             rows: vec![Vec::new(); scratch.spec.tables.len()],
-            faults: Vec::new(),
+            faults: Faults::default(),
             sums: Sums::zeroed(),
             meter: Meter::zeroed(),
-            settled_bytes: 0,
-            queue_changes: 1,
+            fixed_bytes,
+            least_spare_bytes: 0,
             is_black: scratch.model.tiling().and_then(|tiling| tiling.is_black(id)),
             density: 0.0,
             slow_visits: 1,

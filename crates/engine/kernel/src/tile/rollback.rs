@@ -9,7 +9,6 @@ use tidewarp_model::{Envelope, LpId, Model, Phase, Time};
 
 use super::{Scratch, Tile};
 use crate::agenda::Place;
-use crate::cut::Fault;
 use crate::history::{Entry, Position};
 use crate::pending::Pending;
 use crate::stint::Stint;
@@ -77,8 +76,7 @@ impl<M: Model> Tile<M> {
 
     /// Undoes the call that has just been broken off.
     #[cold]
-    pub(super) fn put_off(&mut self, scratch: &mut Scratch<M>, stint: &mut Stint) {
-        let &Fault { time, lp, .. } = self.faults.last().expect("it counts as a fault");
+    pub(super) fn put_off(&mut self, time: Time, lp: LpId, scratch: &mut Scratch<M>, stint: &mut Stint) {
         self.undo_newest(lp, scratch, stint);
         scratch.revoked_rows.remove(&mut scratch.effects.rows, &scratch.spec.tables, &self.lps.ids);
         (scratch.effects.is_broken_off, scratch.put_off) = (false, Some(time));
@@ -107,7 +105,6 @@ impl<M: Model> Tile<M> {
     fn undo_newest(&mut self, lp: LpId, scratch: &mut Scratch<M>, stint: &mut Stint) {
         let chain = self.lps.chain(self.lps.index(lp));
         let Some((position, done, changes)) = scratch.history.pop_newest(chain) else { return };
-        self.queue_changes += changes.queues.len();
         self.lps.restore(lp, done.state_before, changes);
         stint.begin_event(lp);
         let sent = self.revoke_effects(&done, scratch);
@@ -138,7 +135,7 @@ impl<M: Model> Tile<M> {
             revoked_rows.add_new(&mut effects.rows, &spec.tables, self.lps.index(lp));
         }
         if effects.fault.take().is_some() {
-            self.faults.iter().rposition(|fault| fault.lp == lp).map(|fault| self.faults.remove(fault));
+            self.faults.undo(time, lp);
         }
         effects.sent[listed..].iter_mut().for_each(|sent| *sent = sent.anti());
         let messages = effects.sent.len() - listed;

@@ -60,12 +60,7 @@ impl<M: Model> Tile<M> {
             pending: events.iter().map(signed).fold(0, u64::wrapping_add),
             row_bytes: 0,
             totals: Vec::new(),
-            fault: self
-                .faults
-                .iter()
-                .filter(|fault| fault.time < time)
-                .min_by_key(|fault| fault.place())
-                .cloned(),
+            fault: self.faults.first_before(time),
         };
     }
 
@@ -123,8 +118,8 @@ impl<M: Model> Tile<M> {
         writer.value(&self.meter);
         history.release(&mut self.lps, writer);
         self.rows.iter().for_each(|rows| writer.list(rows));
-        writer.count(self.faults.len());
-        for fault in &self.faults {
+        writer.count(self.faults.iter().count());
+        for fault in self.faults.iter() {
             writer.value(&fault.time);
             writer.value(&fault.lp);
             writer.list(fault.reason.as_bytes());
@@ -134,10 +129,10 @@ impl<M: Model> Tile<M> {
     }
 
     /// Reads a tile that was saved at a cut, or encoded whole.
-    pub fn decode(bytes: &[u8], scratch: &mut Scratch<M>) -> Result<Self, Garbled> {
+    pub fn decode(bytes: &[u8], scratch: &mut Scratch<M>, clock: &mut dyn Clock) -> Result<Self, Garbled> {
         let reader = &mut Reader::open(bytes)?;
         let id = reader.value().ok().filter(|&id| id < scratch.spec.tiles()).ok_or(Garbled)?;
-        let mut tile = Self::blank(id, scratch);
+        let mut tile = Self::blank(id, scratch, clock);
         tile.sums = reader.value()?;
         tile.lps.decode(reader)?;
         for _ in 0..reader.count()? {
@@ -157,7 +152,7 @@ impl<M: Model> Tile<M> {
             }
             for _ in 0..reader.count()? {
                 let (time, lp) = (reader.value()?, reader.value()?);
-                tile.faults.push(Fault {
+                tile.faults.add(Fault {
                     time,
                     lp,
                     reason: String::from_utf8(reader.list()?).map_err(|_| Garbled)?,

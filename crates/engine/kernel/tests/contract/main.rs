@@ -92,7 +92,7 @@ impl Rig {
             }
             87..93 => {
                 if let Some(tile) = self.moving.pop() {
-                    self.kernels[tile.to as usize].adopt(&tile.bytes).unwrap();
+                    self.kernels[tile.to as usize].adopt(&tile.bytes, &mut Duration::default).unwrap();
                     self.moving.extend(self.kernels[tile.to as usize].release());
                 }
             }
@@ -121,7 +121,9 @@ impl Rig {
         if time < self.spec.end && self.draw(2) == 0 {
             self.start_afresh();
             for (tile, bytes) in tiles {
-                self.kernels[self.owners[tile as usize] as usize].adopt(&bytes).unwrap();
+                self.kernels[self.owners[tile as usize] as usize]
+                    .adopt(&bytes, &mut Duration::default)
+                    .unwrap();
             }
         }
         sums
