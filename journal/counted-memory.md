@@ -21,6 +21,7 @@ furthest worker before it moved tiles or ended an epoch, and measured nothing me
   really have run their few events to the end, so the wait would be as long. A limit on the step would fail likewise, with the window's 128 steps, and would slow quiet hours.
 - **Doubling queues, and reporting their true room,** would have stopped runs that the old guess let through: 600 items would count as 1,024. So queues grow by a quarter.
   A least growth of 32 bytes put 12 million queues of one `u32` at 87% of 2 GiB, and 16 bytes put them at 78%.
+- **Leaving all work at GVT out of the state,** as a cut does, let the test's heap reach 1.68 times its budget before 80% was reported. Now only work past GVT is left out, and it stays under 1.5.
 - **Moves that wait while GVT stands** protect an event that chases its tile. Only churn needs that. A plan for load needs GVT to have moved since the last, and plans for memory come to rest.
 
 ## What is left

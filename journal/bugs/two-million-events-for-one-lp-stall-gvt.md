@@ -6,7 +6,7 @@
 
 **The cause.** A visit's time began before its events were sorted, so a long sort left time for one event. The next visit shuffled them, and sorted them all again.
 
-**The fix.** The time begins after the sort. A flood keeps its order between visits, and is sorted by merging.
+**The fix.** The time begins after the sort, and is as long as that took, up to a second. A flood keeps its order between visits, and is sorted by merging.
 
 **The test.** `a_flood_that_takes_longer_to_sort_than_a_visit_may_last_is_run` in `testing/simulator/tests/limits/visits.rs`.
 

@@ -151,8 +151,8 @@ pub trait Kernel: Send {
     fn footprint(&self) -> Footprint;
     /// The bytes of the rows that a cut at GVT would take. It reads them all.
     fn committed_rows(&self) -> usize;
-    /// What each tile has done since the last call. If the tiles now hold more than `doubtful_bytes`, their sizes are
-    /// those at GVT, which take longer to find.
+    /// What each tile has done since the last call. If the tiles now hold more than `doubtful_bytes`, their sizes leave
+    /// out the work past GVT, and take longer to find. Work at GVT counts, since no budget can hold it back.
     fn take_loads(&mut self, doubtful_bytes: usize) -> Vec<TileLoad>;
     fn take_activity(&mut self) -> Activity;
 }

@@ -506,7 +506,7 @@ impl<M: Model> Kernel for TimeWarp<M> {
         if is_doubtful {
             self.shrink_tiles(true);
         }
-        let late = is_doubtful.then(|| self.scratch.history.work_from(self.gvt));
+        let late = is_doubtful.then(|| self.scratch.history.work_from(self.gvt + 1));
         let load = |tile: &mut Tile<M>| {
             tile.take_load(
                 late.as_ref().map_or_else(|| tile.state_bytes(), |late| tile.state_bytes_before(late)),

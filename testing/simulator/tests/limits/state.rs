@@ -162,7 +162,7 @@ fn a_state_that_outgrows_the_budget_in_one_tick_is_measured_in_time() {
             })
         });
         assert!(
-            state.is_some_and(|it| it <= BUDGET) && heap.peak as u64 <= BUDGET * 8 / 5,
+            state.is_some_and(|it| it <= BUDGET) && heap.peak as u64 <= BUDGET * 3 / 2,
             "{state:?} {}",
             heap.peak
         );

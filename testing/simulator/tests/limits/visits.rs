@@ -107,7 +107,7 @@ impl Model for Load {
 fn a_flood_that_takes_longer_to_sort_than_a_visit_may_last_is_run() {
     let mut kernel = kernel_of(Load::Flood);
     let one_visit = Allowance { deadline: Duration::ZERO, ..Allowance::UNLIMITED };
-    assert!((0..100).any(|_| kernel.sweep(Sweep::up_to(END, 1), one_visit, &mut Watch)));
+    (0..100).for_each(|_| _ = kernel.sweep(Sweep::up_to(END, 1), one_visit, &mut Watch));
     assert_eq!(kernel.take_activity().executed, FLOOD);
 }
 

@@ -25,6 +25,8 @@ const LONGEST_VISIT: Duration = Duration::from_millis(2);
 const MANY_EVENTS: usize = 1024;
 const TIME_FOR_A_DUE_EVENT: Duration = Duration::from_nanos(400);
 const LONGEST_CROWDED_VISIT: Duration = Duration::from_millis(200);
+/// If that was slow, the events then run for as long as it took, up to this.
+const LONGEST_VISIT_FOR_A_SORT: Duration = Duration::from_secs(1);
 /// After a visit whose events took this long each, the clock is watched closely for some more.
 const SLOW_EVENT_NS: f64 = 10_000.0;
 const WARY_VISITS: u8 = 8;
@@ -80,8 +82,9 @@ impl<M: Model> Tile<M> {
         let deadline = match due {
             ..MANY_EVENTS => began + LONGEST_VISIT,
             _ => {
-                stint.clock.glance()
-                    + (TIME_FOR_A_DUE_EVENT * due as u32).clamp(LONGEST_VISIT, LONGEST_CROWDED_VISIT)
+                let now = stint.clock.glance();
+                let usual = (TIME_FOR_A_DUE_EVENT * due as u32).clamp(LONGEST_VISIT, LONGEST_CROWDED_VISIT);
+                now + (now - began).clamp(usual, LONGEST_VISIT_FOR_A_SORT)
             }
         };
         stint.watch(deadline, self.slow_visits > 0);
