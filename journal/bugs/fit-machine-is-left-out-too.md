@@ -6,6 +6,6 @@ This bug is open, and no fix has been tried. It was found in variants of [a kept
 
 **The likely cause,** which was not confirmed. A machine whose dials reach nobody gets a strike too, since the fault may be its own, and those add up.
 
-**The test.** `a_run_keeps_its_fit_machines_while_relays_are_filtered`, in `testing/simulator/tests/sim/known_bugs.rs`, is expected to fail.
+**The test.** `a_run_keeps_its_fit_machines_while_relays_are_filtered`, among the simulator's tests, was expected to fail while the bug was open.
 
 **Mended since.** Relays [have no ports of their own](../relay.md#one-port).

@@ -7,6 +7,6 @@ Its list says that it is incomplete, and names the three hosts. It omits a run t
 
 **The cause.** A record waits only for the guests that a host's disk names. It does not remember one that has been its coordinator.
 
-**The test.** `an_incomplete_list_names_a_guest_that_has_held_office`, in `testing/simulator/tests/sim/known_bugs.rs`, is expected to fail.
+**The test.** `an_incomplete_list_names_a_guest_that_has_held_office`, among the simulator's tests, was expected to fail while the bug was open.
 
 **Mended since.** See [disk-identity](../disk-identity.md).

@@ -8,6 +8,6 @@ This bug is open. It was found in one of 319 variants of [a kept case](cured-mac
 
 **What was considered, and not built.** The count could also start again after a failure in which no worker died. Two faults that take turns would then put the stop off for ever.
 
-**The test.** `a_new_fault_that_follows_a_cure_is_given_its_own_tries`, in `testing/simulator/tests/sim/known_bugs.rs`, is expected to fail.
+**The test.** `a_new_fault_that_follows_a_cure_is_given_its_own_tries`, among the simulator's tests, was expected to fail while the bug was open.
 
 **Mended since.** The count starts again after a failure in which no worker died, but only once between two checkpoints. The case needed a filtered relay, which no longer exists, and no variant with another fault showed the bug, so only a unit test guards this.
