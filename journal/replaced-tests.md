@@ -814,3 +814,8 @@ The reader was a model that had made none of them.
 | test | as strict? |
 |---|---|
 | `write_on_full_disk` in the register's `full_disk.rs` | It filled a disk of 8 MiB with a file of 8 MiB, and demanded that this fail. That relied on etcd's certificates lying there. The file now has 9 MiB, and the demands are the same |
+
+## When batches stopped overfilling links
+
+`measuring::a_link_is_charged_only_with_the_delay_that_it_adds` allows 0.151 where it allowed 0.15. It had passed with 0.1492 only through the batches' error: the earlier program fails it with 0.1503
+under `queues.batch_credits=false`, and batches now give those very figures. So its slack is as it was.

@@ -50,7 +50,7 @@ fn a_narrow_stretch_that_is_eased_leaves_the_stop_line_as_it_was() {
         "segment_id,link_id,ref_node_id,start_lr,end_lr,lanes\n1,main,2,100,300,1\n",
     );
     studied_hours(&rig);
-    for keys in ["capacity = 1980", "capacity = 3600"] {
+    for keys in ["capacity = 1980", "capacity = 3600", "capacity = 2400\nfrom = '07:20'"] {
         let saved = saved(&rig, "change", keys);
         assert!(saved.abs() < 5.0, "{keys}: {saved}");
     }
@@ -94,6 +94,32 @@ fn classes_that_share_lanes_are_no_faster_than_if_all_had_every_green() {
         studied_hours(&junction(2, "t,out,1,2,all j,out,2,2,hov2", phases, "1,4,sov,1500 1,4,hov2,1500"))
     });
     assert!(apart > 0.97 * alike, "{apart} {alike}");
+}
+
+/// The trips that end in forty cycles of a run.
+fn hourly_flow(rig: &Rig) -> usize {
+    rig.import("--accept demand");
+    rig.ok("run roads/scenario.toml --sequential --no-report --out run");
+    let rows = rig.ok("follow run --table trips");
+    let times = rows.lines().skip(1).map(|row| row.split(',').next().unwrap().parse::<u64>().unwrap());
+    times.filter(|ms| (440..500).contains(&(ms / 60_000))).count()
+}
+
+#[test]
+fn a_saturated_green_passes_its_lanes_flow_however_the_links_headway_is_rounded() {
+    for lanes in 2..=9 {
+        let rig = junction(lanes, &format!("t,out,1,1, r,side,2,{lanes},"), "2,t 1,r", "1,4,sov,1200");
+        assert_eq!(hourly_flow(&rig), 720, "{lanes} lanes");
+    }
+}
+
+#[test]
+fn car_pools_that_come_in_everyones_green_use_some_of_it() {
+    let rig = junction(2, "t,out,,,all j,out,,,hov2", "2,t 1,j", "1,4,sov,3200 1,4,hov2,800");
+    rig.write("files/demand.toml", "[[table]]\nfile = 'demand.csv'\nperiod = '07:00-09:00'\n");
+    // The long green passes 1,440, and the jump those who come in the other 50 s but for the clearance.
+    let flow = hourly_flow(&rig);
+    assert!(flow.abs_diff(1440 + 400 * 50 / 90) < 40, "{flow}");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
 
-use super::{each_case, network, write_table};
+use super::{add_signals, each_case, network, write_table, write_turns};
 use crate::fork::hours;
 use crate::rig::Rig;
 
@@ -256,6 +256,35 @@ fn nor_is_the_usual_queue_for_an_arrow() {
     let rig = network(&links.map(|(id, metres)| (id, metres, 0)), &[("AE", 360), ("AN", 1500)]);
     write_table(&rig, "link", LINKS, links.map(|(id, metres)| link(&id[..1], &id[1..], metres, 1800, 3)));
     assert_eq!(diversions_at_a_signal(&rig, ["B-X,X-E,left,1,1", "B-X,X-N,thru,2,3"], [15, 65]), 0);
+}
+
+#[test]
+fn nor_does_through_traffic_go_round_it() {
+    let links = [("AB", 1000), ("BX", 2000), ("XE", 1000), ("XN", 1000), ("BN", 3600)];
+    let rig = network(&links.map(|(id, metres)| (id, metres, 0)), &[("AE", 260), ("AN", 1500)]);
+    write_table(&rig, "link", LINKS, links.map(|(id, metres)| link(&id[..1], &id[1..], metres, 1800, 3)));
+    assert_eq!(diversions_at_a_signal(&rig, ["B-X,X-N,thru,,", "B-X,X-E,thru,,"], [70, 10]), 0);
+}
+
+#[test]
+fn a_green_wave_that_turns_red_is_news() {
+    let blocks = ["B1", "12", "23", "34", "45", "56", "67", "78"];
+    let others = [("AB", 1000), ("8E", 1500), ("BR", 7250), ("RE", 7250)];
+    let links =
+        Vec::from_iter(blocks.map(|id| (id, 1500)).into_iter().chain(others).map(|(id, m)| (id, m, 3600)));
+    let rig = network(&links, &[("AE", 400)]);
+    let turns = ["B12", "123", "234", "345", "456", "567", "678", "78E"];
+    write_turns(&rig, &turns);
+    add_signals(&rig, 40, &Vec::from_iter(turns.chunks(1).map(|turn| [turn, &[]])));
+    rig.import("--accept demand");
+    rig.assign(QUICK, "study");
+    let plan = |(id, node): (&&str, u32)| {
+        let greens = format!("[{{ from = ['{id}'], start = 0, length = 40 }}]");
+        format!("[[signal]]\nnode = '{node}'\ncycle = 90\noffset = {}\ngreens = {greens}\n", node * 45 % 90)
+    };
+    let [_, diverted] =
+        day(&rig, "day", &String::from_iter(blocks.iter().zip(1..).map(plan)), "--informed 100%");
+    assert!(diverted > 350, "{diverted}");
 }
 
 #[test]

@@ -69,3 +69,28 @@ fn write_table(rig: &Rig, name: &str, heading: &str, rows: impl IntoIterator<Ite
     let rows = String::from_iter(rows.into_iter().map(|row| row + "\n"));
     rig.write(&format!("files/{name}.csv"), &format!("{heading}\n{rows}"));
 }
+
+fn write_turns(rig: &Rig, turns: &[&str]) {
+    let rows = turns.iter().map(|id| format!("{id},{},{},{}", &id[1..2], &id[..2], &id[1..]));
+    write_table(rig, "movement", "mvmt_id,node_id,ib_link_id,ob_link_id", rows);
+}
+
+/// Each has two phases in a cycle of 90 s, with their turns.
+fn add_signals(rig: &Rig, first_s: u32, signals: &[[&[&str]; 2]]) {
+    let (mut plans, mut greens, mut turns) = (Vec::new(), Vec::new(), Vec::new());
+    for phases in signals {
+        let node = &phases[0][0][1..2];
+        plans.push(format!("{node},{node},90"));
+        greens.extend([
+            format!("{node}0,{node},2,{first_s},0,1,1,1"),
+            format!("{node}1,{node},4,{},0,2,1,1", 90 - first_s),
+        ]);
+        for (id, own) in phases.iter().enumerate() {
+            turns.extend(own.iter().map(|turn| format!("{node}{id},{turn}")));
+        }
+    }
+    write_table(rig, "signal_timing_plan", "timing_plan_id,controller_id,cycle_length", plans);
+    let heading = "timing_phase_id,timing_plan_id,signal_phase_num,min_green,clearance,barrier,ring,position";
+    write_table(rig, "signal_timing_phase", heading, greens);
+    write_table(rig, "signal_phase_mvmt", "timing_phase_id,mvmt_id", turns);
+}

@@ -9,7 +9,7 @@ use arrow_array::cast::AsArray;
 use arrow_array::types::Int64Type;
 use fastrand::Rng;
 
-use super::{each_case, network, perhaps, write_table, write_trips};
+use super::{add_signals, each_case, network, perhaps, write_table, write_trips, write_turns};
 use crate::rig::Rig;
 
 /// Each is the three nodes of a turn.
@@ -89,33 +89,26 @@ fn draw_wave(dice: &mut Rng) -> Rig {
     rig
 }
 
-fn write_turns(rig: &Rig, turns: &[&str]) {
-    let rows = turns.iter().map(|id| format!("{id},{},{},{}", &id[1..2], &id[..2], &id[1..]));
-    write_table(rig, "movement", "mvmt_id,node_id,ib_link_id,ob_link_id", rows);
+/// One-way streets east and north, with two lane groups on each approach. Drivers who set out later get in line ahead of others.
+fn draw_grid(dice: &mut Rng) -> Rig {
+    const STREETS: &str = "ab bc cd ef fg gh ij jk kl mn no op ae ei im bf fj jn cg gk ko dh hl lp";
+    let links = Vec::from_iter(STREETS.split(' ').map(|id| (id, dice.u32(300..500), 1800)));
+    let trips = ["ap", "bp", "ep", "ak", "fp", "bl", "eo"].map(|pair| (pair, dice.u32(120..170)));
+    let (rig, mut signals) = (network(&links, &trips), Vec::new());
+    for [west, south, at, east, north] in
+        ["ebfgj", "fcghk", "ifjkn", "jgklo"].map(|it| [0, 1, 2, 3, 4].map(|n| &it[n..=n]))
+    {
+        let turn = |from, to| &*format!("{from}{at}{to}").leak();
+        signals.push([[turn(west, north), turn(south, east)], [turn(west, east), turn(south, north)]]);
+    }
+    write_turns(&rig, signals.as_flattened().as_flattened());
+    add_signals(&rig, dice.u32(8..20), &Vec::from_iter(signals.iter().map(|[one, other]| [&one[..], other])));
+    rig.import("--accept demand --period 07:00-07:15");
+    rig
 }
 
 fn add_signal(rig: &Rig, first_s: u32, phases: [&[&str]; 2]) {
     add_signals(rig, first_s, &[phases]);
-}
-
-/// Each has two phases in a cycle of 90 s, with their turns.
-fn add_signals(rig: &Rig, first_s: u32, signals: &[[&[&str]; 2]]) {
-    let (mut plans, mut greens, mut turns) = (Vec::new(), Vec::new(), Vec::new());
-    for phases in signals {
-        let node = &phases[0][0][1..2];
-        plans.push(format!("{node},{node},90"));
-        greens.extend([
-            format!("{node}0,{node},2,{first_s},0,1,1,1"),
-            format!("{node}1,{node},4,{},0,2,1,1", 90 - first_s),
-        ]);
-        for (id, own) in phases.iter().enumerate() {
-            turns.extend(own.iter().map(|turn| format!("{node}{id},{turn}")));
-        }
-    }
-    write_table(rig, "signal_timing_plan", "timing_plan_id,controller_id,cycle_length", plans);
-    let heading = "timing_phase_id,timing_plan_id,signal_phase_num,min_green,clearance,barrier,ring,position";
-    write_table(rig, "signal_timing_phase", heading, greens);
-    write_table(rig, "signal_phase_mvmt", "timing_phase_id,mvmt_id", turns);
 }
 
 fn true_gap(rig: &Rig) -> f64 {
@@ -153,6 +146,11 @@ fn so_has_one_with_an_overloaded_arrow() {
 #[test]
 fn so_has_one_with_a_green_wave() {
     check_true_gaps(12, 0.02, draw_wave);
+}
+
+#[test]
+fn so_has_one_in_a_grid_with_arrows() {
+    check_true_gaps(8, 0.04, draw_grid);
 }
 
 fn check_true_gaps(cases: u64, usual: f64, draw: impl Fn(&mut Rng) -> Rig + Sync) {

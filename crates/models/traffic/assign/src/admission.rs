@@ -26,7 +26,7 @@ use crate::plans::{Plans, emit_route, planning_spec, scattered};
 use crate::proposals::{Filed, Proposal, Proposals};
 use crate::roads::{BaseNetwork, Roads};
 use crate::route::Encoded;
-use crate::router::Landmarks;
+use crate::router::{Graph, Landmarks};
 use crate::switching::Switching;
 
 /// The forecast is brought up to date after each round. With only 8, a study can need twice the iterations.
@@ -194,15 +194,29 @@ impl<N: BaseNetwork> Admission<N> {
         })
     }
 
+    /// Trips that meet a stop line come in the order of their departures, since each depends mostly on those before it.
+    /// The others draw their rounds, and within one they stay in the order of their origins, which keeps to the cache.
+    fn order_of_hearing(&self, graph: &Graph, proposals: &Proposals) -> Vec<Proposal> {
+        let meets_a_line = |it: &&Proposal| {
+            proposals.routes(it).into_iter().flatten().any(|&arc| graph.turn_queues.has_lines(arc))
+        };
+        let (mut timed, others): (Vec<Proposal>, Vec<_>) = proposals.list.iter().partition(meets_a_line);
+        timed.sort_by_key(|it| it.depart);
+        let in_turn = timed.iter().enumerate().map(|(place, &it)| (place * ROUNDS / timed.len(), 0, it));
+        let drawn = |it: Proposal| {
+            ((mix(self.switching.roll(it.trip).into()) % ROUNDS as u64) as usize, it.origin, it)
+        };
+        let mut all = Vec::from_iter(in_turn.chain(others.into_iter().map(drawn)));
+        all.sort_by_key(|&(round, origin, _)| (round, origin));
+        all.into_iter().map(|(.., it)| it).collect()
+    }
+
     fn sit(&self, lp: &mut Context<Self>, docket: &Docket, sitting: usize) {
         let ((loaded, landmarks, witnessed), network) = (self.loaded(), &self.roads.base);
         let (proposals, memo) = docket.memo.take().unzip();
         let proposals = proposals.unwrap_or_else(|| {
             let mut proposals = docket.filed.follow(&loaded.router.graph);
-            // Within a round they stay in the order of their origins, which keeps to the cache.
-            proposals.list.sort_by_cached_key(|it| {
-                ((mix(self.switching.roll(it.trip).into()) % ROUNDS as u64) as u8, it.origin)
-            });
+            proposals.list = self.order_of_hearing(&loaded.router.graph, &proposals);
             proposals
         });
         let brief = Brief {
@@ -225,12 +239,16 @@ impl<N: BaseNetwork> Admission<N> {
             }
             rulings = desk.hear(&brief, proposals);
         }
+        let is_last = sittings(&proposals.list).nth(sitting + 1).is_none();
+        if is_last {
+            rulings.extend(desk.close(&brief, 0));
+        }
         for (proposal, code) in rulings {
             for (&word, index) in code.as_ref().map_or(&[0][..], Encoded::words).iter().zip(0..) {
                 lp.send(proposal.origin, WRITING - docket.turn, Notice { trip: proposal.trip, index, word });
             }
         }
-        if sittings(&proposals.list).nth(sitting + 1).is_some() {
+        if !is_last {
             docket.memo.replace(Some((proposals, (sitting + 1, desk))));
         } else {
             lp.state[1] += desk.at_stake_ms;

@@ -1,20 +1,25 @@
 //! A desk of an admission, which hears its trips one after another.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
+use std::collections::VecDeque;
 
-use tidewarp_model::{Array, Time};
+use tidewarp_model::Array;
 
 use crate::claims::Claims;
-use crate::forecast::{Forecast, Move};
+use crate::drive::Drive;
+use crate::forecast::Forecast;
 use crate::hidden_queues::Course;
+use crate::line_forecast::LineForecast;
 use crate::loaded::Loaded;
 use crate::proposals::{Proposal, Proposals};
 use crate::route::Encoded;
-use crate::router::{ArcId, Journey, Landmarks, NEVER, Search, Start, Turn};
+use crate::router::{Journey, Landmarks, NEVER, Search, Start};
 use crate::switching::{Rule, Switching};
 
 /// Its searches may look at so many links for each that its trips drive. That keeps a desk about as dear as a loading of them.
 const LOOKS_FOR_A_LINK: i64 = 4;
+/// An open case is heard again in its own sitting, and in so many more. `journal/real-lines.md` has the trials.
+const SITTINGS_OPEN: usize = 3;
 
 /// What a desk is given.
 pub struct Brief<'a> {
@@ -30,6 +35,9 @@ pub struct Brief<'a> {
 
 pub struct Desk {
     forecast: Forecast,
+    lines: Option<LineForecast>,
+    /// By sitting, from the earliest.
+    open: VecDeque<Vec<OpenCase>>,
     search: Search,
     /// How many more links its searches may look at.
     looks: i64,
@@ -37,53 +45,14 @@ pub struct Desk {
     pub at_stake_ms: u64,
 }
 
-/// A route, and the bin in which it enters each of its links.
-#[derive(Default)]
-struct Drive {
-    arcs: Vec<ArcId>,
-    bins: Vec<Option<u32>>,
-    /// Those that have queues of their own, each with the moment of coming to it.
-    turns: Vec<(Turn, Time)>,
+/// A trip that meets stop lines. One that sets out a little later may yet get in line ahead of it, and cost it a green.
+struct OpenCase {
+    proposal: Proposal,
+    drive: Drive,
 }
 
-impl Drive {
-    /// Fills in the bins, and gives the cost, unless the route is closed or banned.
-    fn by(&mut self, loaded: &Loaded, start: Start, clock: impl Fn(ArcId, u32) -> u32) -> Option<u32> {
-        self.bins.clear();
-        self.turns.clear();
-        let (graph, notes) = (&loaded.router.graph, RefCell::new((&mut self.bins, &mut self.turns)));
-        let noting = |arc, elapsed_ms| {
-            let ((bins, turns), after_ms) = (&mut *notes.borrow_mut(), clock(arc, elapsed_ms));
-            if graph.turn_queues.longest_ms(arc).is_some() {
-                turns.push((graph.turn(&self.arcs, bins.len(), start), start.depart + Time::from(after_ms)));
-            }
-            bins.push(loaded.bin(start.depart + Time::from(elapsed_ms)).map(|bin| bin as u32));
-            after_ms
-        };
-        graph.cost_of(start, self.arcs.iter().copied(), noting).map(|reach| reach.cost_ms)
-    }
-
-    /// The same with the changes that are forecast, on links and at turns.
-    fn by_forecast(&mut self, loaded: &Loaded, start: Start, forecast: &Forecast) -> Option<u32> {
-        let cost_ms =
-            self.by(loaded, start, |arc, elapsed_ms| forecast.after(loaded, arc, start.depart, elapsed_ms))?;
-        let changes_ms = self.turns.iter().filter_map(|&turn| forecast.turns.change_ms(loaded, turn));
-        Some(changes_ms.fold(cost_ms, |ms, change_ms| ms.saturating_add_signed(change_ms).max(1)))
-    }
-
-    fn set(&mut self, arcs: impl IntoIterator<Item = ArcId>) {
-        self.arcs.clear();
-        self.arcs.extend(arcs);
-    }
-
-    /// Its entries of links that the other does not have in the same place.
-    fn moves(&self, other: &Self, trips: i16) -> impl Iterator<Item = Move> {
-        let entry = |drive: &Self, place: usize| Some((*drive.arcs.get(place)?, (*drive.bins.get(place)?)?));
-        let differing = (0..self.bins.len())
-            .filter_map(move |place| entry(self, place).filter(|&it| Some(it) != entry(other, place)));
-        differing.map(move |(arc, bin)| Move { arc, bin, trips })
-    }
-}
+/// The new route of a trip that switches, or `None` if its proposal is refused.
+type Ruling = (Proposal, Option<Encoded>);
 
 impl Desk {
     pub fn new(brief: &Brief) -> Self {
@@ -97,6 +66,8 @@ impl Desk {
                     brief.witnessed.clone(),
                 ),
             ),
+            lines: LineForecast::new(&brief.loaded.router.graph),
+            open: VecDeque::new(),
             search: Search::default(),
             looks: 0,
             at_stake_ms: 0,
@@ -108,10 +79,11 @@ impl Desk {
         self.forecast.update(brief.loaded);
     }
 
-    /// Gives the new routes of those who switch, and `None` for those whose proposals are refused.
-    pub fn hear(&mut self, brief: &Brief, round: &[Proposal]) -> Vec<(Proposal, Option<Encoded>)> {
+    /// Open cases get their rulings in a later sitting.
+    pub fn hear(&mut self, brief: &Brief, round: &[Proposal]) -> Vec<Ruling> {
         let (loaded, graph) = (brief.loaded, &brief.loaded.router.graph);
         let (mut rulings, [mut driven, mut own, mut other]) = (Vec::new(), <[Drive; 3]>::default());
+        let mut opened = Vec::new();
         for proposal in round {
             let (start, [own_arcs, other_arcs]) =
                 ((brief.start_of)(proposal), brief.proposals.routes(proposal));
@@ -133,27 +105,70 @@ impl Desk {
             // One who stays reaches the same links at other times, which tells links in a row of each other's queues.
             let chosen = if switches { &other } else { &own };
             driven.set(own.arcs.iter().copied());
-            driven.by(loaded, start, |arc, elapsed_ms| loaded.router.after(arc, start.depart, elapsed_ms));
-            driven
-                .moves(chosen, -1)
-                .chain(chosen.moves(&driven, 1))
-                .for_each(|it| self.forecast.add(loaded, it));
-            for (drive, trips) in [(&driven, -1.0), (chosen, 1.0)].into_iter().filter(|_| switches) {
-                drive.turns.iter().for_each(|&turn| self.forecast.turns.add(loaded, turn, trips));
+            driven.by(loaded, graph, start, |arc, elapsed_ms| {
+                loaded.router.after(arc, start.depart, elapsed_ms)
+            });
+            self.foresee(loaded, proposal.trip, &driven, chosen);
+            if !chosen.turns.is_empty() && brief.switching.hears_all && brief.switching.rule == Rule::Saving {
+                opened.push(OpenCase { proposal: *proposal, drive: chosen.clone() });
+                continue;
             }
             let code = switches.then(|| graph.encode(start.origin, other.arcs.iter().copied()));
             rulings.extend((switches || has_proposed).then_some((*proposal, code)));
         }
+        self.open.push_back(opened);
+        self.hear_again(brief);
+        rulings.extend(self.close(brief, SITTINGS_OPEN));
         rulings
+    }
+
+    fn hear_again(&mut self, brief: &Brief) {
+        let (mut open, [mut own, mut other]) = (std::mem::take(&mut self.open), <[Drive; 2]>::default());
+        for OpenCase { proposal, drive } in open.iter_mut().flatten() {
+            own.set(drive.arcs.iter().copied());
+            other.set([]);
+            let switches =
+                self.decide(brief, proposal.trip, (brief.start_of)(proposal), &mut own, &mut other);
+            let chosen = if switches { &mut other } else { &mut own };
+            self.foresee(brief.loaded, proposal.trip, drive, chosen);
+            std::mem::swap(drive, chosen);
+        }
+        self.open = open;
+    }
+
+    /// Rules on the open cases, but for those of the last so many sittings.
+    pub fn close(&mut self, brief: &Brief, kept: usize) -> Vec<Ruling> {
+        let rule = |OpenCase { proposal, drive }| {
+            let [own, other] = brief.proposals.routes(&proposal);
+            let code =
+                (drive.arcs != own).then(|| brief.loaded.router.graph.encode(proposal.origin, drive.arcs));
+            (code.is_some() || !other.is_empty()).then_some((proposal, code))
+        };
+        self.open.drain(..self.open.len().saturating_sub(kept)).flatten().filter_map(rule).collect()
+    }
+
+    /// Tells the forecasts that a trip will be driven otherwise.
+    fn foresee(&mut self, loaded: &Loaded, trip: u32, old: &Drive, new: &Drive) {
+        old.moves(new, -1).chain(new.moves(old, 1)).for_each(|it| self.forecast.add(loaded, it));
+        let Some(lines) = self.lines.as_mut().filter(|_| old.turns != new.turns) else { return };
+        lines.shift(&loaded.router.graph, trip, &old.turns, &new.turns);
+        if old.arcs != new.arcs {
+            for (drive, trips) in [(old, -1.0), (new, 1.0)] {
+                drive.turns.iter().for_each(|&turn| self.forecast.turns.add(loaded, turn, trips));
+            }
+            // The next trips leave at about the same time, and would all make the same switch.
+            self.forecast.update(loaded);
+        }
     }
 
     /// Whether a trip switches to `other`, which a search may have replaced.
     fn decide(&mut self, brief: &Brief, trip: u32, start: Start, own: &mut Drive, other: &mut Drive) -> bool {
         let (loaded, graph) = (brief.loaded, &brief.loaded.router.graph);
         let clock = |arc, elapsed_ms| self.forecast.after(loaded, arc, start.depart, elapsed_ms);
+        let roadmap = self.lines.as_ref().map_or(&**graph, |lines| &lines.roadmap);
         let (own_ms, other_ms) = (
-            own.by_forecast(loaded, start, &self.forecast),
-            other.by_forecast(loaded, start, &self.forecast),
+            own.by_forecast(loaded, roadmap, start, &self.forecast),
+            other.by_forecast(loaded, roadmap, start, &self.forecast),
         );
         let Some(own_ms) = own_ms else { return !other.arcs.is_empty() };
         let (to_beat_ms, mut other_ms) =
@@ -167,16 +182,17 @@ impl Desk {
                 looks.set(looks.get() - 1);
                 clock(arc, elapsed_ms)
             };
-            if graph
+            if roadmap
                 .cheapest(&mut self.search, brief.landmarks, journey, to_beat_ms.min(other_ms), counting)
                 .is_some()
             {
                 other.set(journey.route(&self.search));
-                other_ms = other.by_forecast(loaded, start, &self.forecast).unwrap_or(NEVER);
+                other_ms = other.by_forecast(loaded, roadmap, start, &self.forecast).unwrap_or(NEVER);
             }
         }
         if other_ms < NEVER {
-            other_ms = other_ms.saturating_add(graph.luck_ms(start, [&own.arcs, &other.arcs], clock));
+            other_ms =
+                other_ms.saturating_add(graph.luck_ms(roadmap, start, [&own.arcs, &other.arcs], clock));
         }
         // In a sample, what a vehicle adds to a queue can be more than it came to save. A slight delay shows a queue only now and then.
         let as_one_more = |arc, elapsed_ms| {
@@ -194,7 +210,7 @@ impl Desk {
         other_ms < NEVER
             && self.pays(brief, trip, start, [own, other], [own_ms, other_ms])
             && (brief.own_headways == 0.0
-                || graph
+                || roadmap
                     .cost_of(start, other.arcs.iter().copied(), as_one_more)
                     .is_some_and(|it| it.cost_ms < own_ms))
     }

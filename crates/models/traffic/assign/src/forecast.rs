@@ -91,9 +91,12 @@ impl Forecast {
         Some((before + (after - before) * (entered % BIN_MS) as f32 / BIN) as i32)
     }
 
-    /// It shows in the times only after the next [`Self::update`].
+    /// It shows in the times only after the next [`Self::update`]. A link with lines has [a forecast of its own](crate::line_forecast).
     #[inline]
     pub fn add(&mut self, loaded: &Loaded, Move { arc, bin, trips }: Move) {
+        if loaded.router.graph.turn_queues.has_lines(arc) {
+            return;
+        }
         if self.places[arc as usize] == 0 {
             self.added.resize(self.added.len() + loaded.bins, 0);
             self.places[arc as usize] = (self.added.len() / loaded.bins) as u32;

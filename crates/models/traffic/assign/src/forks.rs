@@ -134,7 +134,8 @@ impl Forks {
     }
 
     fn only_overflows(&self, step: &Step) -> bool {
-        self.habits.is_sparing && step.is_major == 0 && self.twins.binary_search(&step.fork).is_err()
+        step.is_blind != 0
+            || (self.habits.is_sparing && step.is_major == 0 && self.twins.binary_search(&step.fork).is_err())
     }
 
     fn in_sight(&self, fork: LpId) -> &[InSight] {

@@ -1,4 +1,4 @@
-//! The [forecast](crate::forecast) for lane groups: how the switches so far change the queue of each.
+//! The [forecast](crate::forecast) for lane groups: how the switches that other desks are taken to have made change the queue of each.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -7,9 +7,7 @@ use tidewarp_model::Time;
 use crate::claims::Claims;
 use crate::forecast::{Change, Driven};
 use crate::loaded::Loaded;
-use crate::router::{ArcId, BIN_MS, Turn};
-
-type Group = (ArcId, u16);
+use crate::router::{BIN_MS, Group, Turn};
 
 #[derive(Default)]
 pub struct TurnForecast {
@@ -33,7 +31,11 @@ impl TurnForecast {
 
     pub fn update(&mut self, loaded: &Loaded, claims: &Claims) {
         for (group, turn) in std::mem::take(&mut self.stale) {
-            let Some(queue) = loaded.router.graph.turn_queues.of(turn) else { continue };
+            let Some(queue) =
+                loaded.router.graph.turn_queues.of(turn).filter(|_| claims.weight(group.0) > 1.0)
+            else {
+                continue;
+            };
             let mut changes = vec![Change::default()];
             for (bin, added) in self.added[&group].iter().enumerate() {
                 let marks = [bin, bin + 1].map(|mark| loaded.mark(mark));
@@ -44,7 +46,7 @@ impl TurnForecast {
                     headway_ms: queue.headway_ms(left[0]) as f32,
                     volume: queue.volume(left),
                 };
-                changes.push(driven.change(changes[bin], claims.weight(group.0) * added));
+                changes.push(driven.change(changes[bin], (claims.weight(group.0) - 1.0) * added));
             }
             self.changes.insert(group, changes);
         }

@@ -40,7 +40,9 @@ pub struct Step {
     /// Whether many others join its way before it.
     is_guessed: u16,
     /// That of its fork.
-    pub is_major: u16,
+    pub is_major: u8,
+    /// Whether its fork's choice hangs on lines at signals that its clocks do not have. A desk knows those better.
+    pub is_blind: u8,
 }
 
 impl Step {
@@ -110,14 +112,17 @@ impl Ways {
         forks: &[LpId],
         junctions: &Junctions,
     ) -> Vec<Step> {
-        let mut links = Vec::new();
+        let (mut links, rulebook) =
+            (Vec::new(), roads.rulebook().filter(|_| roads.edition >= Edition::Corrections));
         let next = |&link: &_| {
             next_of_way(graph, follows_merge, link).filter(|(at, _)| forks.binary_search(at).is_err())
         };
+        let twins = std::cell::LazyCell::new(|| Self::find_twins(graph));
         for &fork in forks {
             // Positions have 16 bits.
             let (before, longest) =
                 (links.len(), LONGEST_WAY.min(usize::from(u16::MAX) / graph.leaving(fork).len()));
+            let (mut meets_lights, mut meets_groups) = (false, false);
             for stretches in junctions.ways_from(fork, next) {
                 let way = (stretches[0].1 - graph.arc_id(fork, 0)) as u16;
                 let arcs = stretches.iter().flat_map(|&first| std::iter::successors(Some(first), next));
@@ -125,8 +130,14 @@ impl Ways {
                 for (from, arc) in arcs.take(longest) {
                     let link = link_from(roads, from, graph.link(arc));
                     // One clock cannot stand for several queues.
-                    let is_split = roads.rulebook().is_some_and(|it| it.is_split_within(&link, &roads.span));
-                    if is_split && last.is_some() && roads.edition >= Edition::Corrections {
+                    let is_split = rulebook.is_some_and(|it| it.is_split_within(&link, &roads.span));
+                    meets_groups |= is_split;
+                    meets_lights |= rulebook.is_some_and(|it| {
+                        it.lane_groups(link.id)
+                            .iter()
+                            .any(|group| group.lights.act_within(roads.span.clone()))
+                    });
+                    if is_split && last.is_some() {
                         break;
                     }
                     let junction_after = last.filter(|_| stretches.contains(&(from, arc)));
@@ -144,10 +155,13 @@ impl Ways {
                         junction_after: junction_after.map_or(NO_JUNCTION, |last| last.link),
                         is_guessed: last.map_or(0, |last| last.is_guessed) | u16::from(is_joined),
                         is_major: junctions.is_major(fork).into(),
+                        ..Step::zeroed()
                     });
                     links.extend(last);
                 }
             }
+            let is_blind = meets_groups || (meets_lights && twins.binary_search(&fork).is_err());
+            links[before..].iter_mut().for_each(|step| step.is_blind = is_blind.into());
         }
         links
     }
@@ -170,7 +184,9 @@ impl Ways {
     pub fn part_in_sight(&self, graph: &Graph, [one, other]: [&[ArcId]; 2]) -> bool {
         let before = one.iter().zip(other).take_while(|(one, other)| one == other).count();
         let Some(fork) = one[..before].last().map(|&arc| graph.arc(arc).to) else { return false };
-        let is_seen = |arc: &ArcId| self.of_fork(fork).any(|step| step.arc == *arc && step.is_guessed == 0);
+        let is_seen = |arc: &ArcId| {
+            self.of_fork(fork).any(|step| step.arc == *arc && step.is_guessed == 0 && step.is_blind == 0)
+        };
         let [one, other] = [one, other].map(|route| route[before..].iter().copied().skip_while(is_seen));
         one.eq(other)
     }

@@ -13,6 +13,7 @@ use crate::roadmap::{Arc, ArcId};
 
 pub type Vertex = u32;
 
+#[derive(Clone)]
 pub struct Histories {
     intersections: u32,
     /// By arc, where it leads unless it carries on a history.
@@ -22,6 +23,7 @@ pub struct Histories {
     trails: HashMap<u32, Vec<Vertex>>,
 }
 
+#[derive(Clone)]
 struct History {
     links: Vec<u32>,
     at: LpId,

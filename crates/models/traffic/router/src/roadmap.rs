@@ -16,6 +16,7 @@ pub type ArcId = u32;
 /// The time of a closed link, and of a route that uses one.
 pub const NEVER: u32 = u32::MAX;
 
+#[derive(Clone)]
 pub struct Roadmap {
     /// Where each intersection's arcs begin, and then where the last one's end.
     starts: Array<ArcId>,
@@ -29,6 +30,7 @@ pub type RoadArrays = (Array<ArcId>, Array<PackedArc>, Array<u32>);
 type PackedArc = [u32; 3];
 
 /// What a roadmap has only if some rule bears on routes.
+#[derive(Clone)]
 pub(crate) struct Ruled {
     pub rulebook: sync::Arc<Rulebook>,
     /// By arc, the number under which the rules know it.

@@ -1,5 +1,7 @@
 //! The wait at the end of a link that has a signal plan.
 
+use std::sync::Arc;
+
 use tidewarp_model::Time;
 use tidewarp_traffic::rules::{ClassId, Lights};
 
@@ -16,7 +18,7 @@ pub struct Turn {
 }
 
 /// The time that other traffic costs a vehicle which comes to a turn at some moment, beyond what the clock charges to the link.
-pub type TurnQueue = Box<dyn Fn(Turn, Time) -> u32 + Send + Sync>;
+pub type TurnQueue = Arc<dyn Fn(Turn, Time) -> u32 + Send + Sync>;
 
 impl Roadmap {
     /// Until this is called, a turn costs its light's mean wait. From then on a route meets these queues, and each light as it
@@ -26,19 +28,35 @@ impl Roadmap {
             ruled.queue_ms = Some(queue_ms);
         }
     }
+
+    pub fn lights(&self, turn: Turn) -> &Lights {
+        self.ruled.as_ref().map_or(Lights::NONE, |ruled| ruled.lights(turn))
+    }
 }
 
 impl Ruled {
+    #[inline]
+    fn lights(&self, Turn { from, to, class }: Turn) -> &Lights {
+        match to {
+            Some(to) => self.rulebook.lights([from, to], class),
+            None => self.rulebook.lane_groups(from).first().map_or(Lights::NONE, |main| &main.lights),
+        }
+    }
+
     /// For a vehicle that has just driven the links `behind`, and is bound for the link `to`.
     #[inline]
     pub fn stop_line_ms(&self, start: Start, behind: &[u32], to: Option<u32>, now: Time) -> u32 {
         let Some(&from) = behind.last() else { return 0 };
-        let Some(main) = self.rulebook.lane_groups(from).first() else { return 0 };
-        let lights = to.map(|to| self.rulebook.lights([from, to], start.class));
-        let Some(queue_ms) = &self.queue_ms else { return lights.unwrap_or(Lights::NONE).mean_wait_ms(now) };
+        if self.rulebook.lane_groups(from).is_empty() {
+            return 0;
+        }
+        let turn = Turn { from, to, class: start.class };
+        let Some(queue_ms) = &self.queue_ms else {
+            return to.map_or(0, |_| self.lights(turn).mean_wait_ms(now));
+        };
         let now = now.saturating_add_signed(start.lights_ahead_ms.into());
-        let queue_ms = if start.is_alone { 0 } else { queue_ms(Turn { from, to, class: start.class }, now) };
+        let queue_ms = if start.is_alone { 0 } else { queue_ms(turn, now) };
         let at_line = now + Time::from(queue_ms);
-        queue_ms.saturating_add((lights.unwrap_or(&main.lights).next_green(at_line) - at_line) as u32)
+        queue_ms.saturating_add((self.lights(turn).next_green(at_line) - at_line) as u32)
     }
 }

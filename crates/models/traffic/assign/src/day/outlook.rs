@@ -41,7 +41,7 @@ pub struct Outlook {
 
 impl Outlook {
     pub fn new<N: BaseNetwork>(roads: [&Roads<N>; 2], loading: &EarlierRun) -> Self {
-        let [today, usual] = roads.map(Graph::with_mean_waits);
+        let [today, usual] = roads.map(Graph::new);
         let mut outlook = Self {
             times: TravelTimes::read(loading, &usual),
             doubtful: FixedBitSet::with_capacity(today.arcs()),

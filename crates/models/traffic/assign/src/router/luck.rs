@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use tidewarp_model::Time;
+use tidewarp_router::Roadmap;
 
 use super::{ArcId, Graph, Start};
 
@@ -28,6 +29,7 @@ impl Graph {
     /// reaching a light is known only to within about as much as they come to.
     pub(crate) fn luck_ms(
         &self,
+        roadmap: &Roadmap,
         start: Start,
         routes: [&[ArcId]; 2],
         clock: impl Fn(ArcId, u32) -> u32,
@@ -50,7 +52,7 @@ impl Graph {
             sum_ms.get()
         };
         let saving_ms = |start| {
-            let [own, other] = routes.map(|route| self.cost_of(start, route.iter().copied(), &clock));
+            let [own, other] = routes.map(|route| roadmap.cost_of(start, route.iter().copied(), &clock));
             own.zip(other).map_or(0, |(own, other)| i64::from(own.cost_ms) - i64::from(other.cost_ms))
         };
         let starts =

@@ -173,11 +173,8 @@ impl Draft {
             read_any(run, &link_delays, |row| {
                 let &[_, to, from, exit, entered, travel_ms] = row else { unreachable!() };
                 let arc = graph.arc_id(from as LpId, exit as u16);
-                let counts = if is_replayed {
-                    graph.excludes(to as LpId)
-                } else {
-                    turn_queues.longest_ms(arc).is_none()
-                };
+                let counts =
+                    if is_replayed { graph.excludes(to as LpId) } else { !turn_queues.has_lines(arc) };
                 if counts {
                     delays.push((arc, [entered, travel_ms]));
                 }

@@ -1,6 +1,6 @@
-//! A loading's queues on links with several lane groups, which are charged to the turns and not to the link.
+//! A loading's queues on links with a signal plan, which are charged to the turns and not to the link.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use tidewarp_model::{EarlierRun, LpId, Time};
 use tidewarp_router::{Roadmap, Turn};
@@ -8,14 +8,18 @@ use tidewarp_traffic::rules::ClassId;
 use tidewarp_traffic::turn_tables;
 
 use super::travel_times::{read_any, with_empty_bins};
-use super::{ArcId, BIN_MS, Passage, interpolate};
+use super::{ArcId, BIN_MS, Crossing, Line, Passage, interpolate};
+
+/// A link, and a lane group's place at its end.
+pub type Group = (ArcId, u16);
 
 #[derive(Default)]
 pub struct TurnQueues {
     turns: HashMap<Turn, GroupQueue>,
-    /// By link and group: when each vehicle that waited had arrived, and when the next could follow it out. They are in order.
-    lines: HashMap<(ArcId, u16), Vec<[Time; 2]>>,
-    /// For each such link that had traffic, the longest wait in any of its groups.
+    /// In order.
+    spells: HashMap<Turn, Vec<Spell>>,
+    lines: HashMap<Group, Line>,
+    /// For each such link, the longest wait in any of its groups.
     longest_ms: HashMap<ArcId, u32>,
 }
 
@@ -23,11 +27,18 @@ pub struct TurnQueues {
 #[derive(Default)]
 pub struct GroupQueue {
     /// The link, and the group's place there when it was busiest.
-    pub group: (ArcId, u16),
+    pub group: Group,
     /// The wait runs straight between these arrivals.
     waits: Vec<Passage>,
     /// In order. There is one at least.
     bins: Vec<GroupBin>,
+}
+
+/// A turn's lane group from some moment on.
+struct Spell {
+    from: Time,
+    group: Group,
+    headway_ms: u32,
 }
 
 struct GroupBin {
@@ -39,34 +50,51 @@ struct GroupBin {
 
 impl TurnQueues {
     pub fn read(loading: &EarlierRun, roadmap: &Roadmap) -> Self {
-        let (mut queues, [turn_delays, group_waits]) = (Self::default(), turn_tables());
-        read_any(loading, &group_waits, |row| {
-            let &[_, _, from, exit, place, arrived, clears] = row else { unreachable!() };
-            let line =
-                queues.lines.entry((roadmap.arc_id(from as LpId, exit as u16), place as u16)).or_default();
-            line.push([arrived, line.last().map_or(clears, |ahead| clears.max(ahead[1]))]);
-        });
-        read_any(loading, &turn_delays, |row| {
-            let &[end, at, from, from_exit, exit, class, place, queue_ms, entered, volume, headway_ms] = row
-            else {
-                unreachable!()
-            };
-            let (arc, travel_ms) = (roadmap.arc_id(from as LpId, from_exit as u16), queue_ms as u32);
+        let (mut queues, [turn_delays, crossings, lane_groups]) = (Self::default(), turn_tables());
+        let turn_of = |row: &[u64]| {
+            let &[_, at, from, from_exit, exit, class, place, ..] = row else { unreachable!() };
+            let arc = roadmap.arc_id(from as LpId, from_exit as u16);
             let to = roadmap.leaving(at as LpId).nth(exit as usize).map(|arc| roadmap.link(arc));
-            let queue = queues
-                .turns
-                .entry(Turn { from: roadmap.link(arc), to, class: class as ClassId })
-                .or_default();
+            (Turn { from: roadmap.link(arc), to, class: class as ClassId }, (arc, place as u16))
+        };
+        read_any(loading, &turn_delays, |row| {
+            let &[end, .., queue_ms, entered, volume, headway_ms] = row else { unreachable!() };
+            let ((turn, (arc, place)), travel_ms) = (turn_of(row), queue_ms as u32);
+            let queue = queues.turns.entry(turn).or_default();
             queue.group.0 = arc;
             queue.waits.extend((travel_ms > 0).then_some(Passage { entered, travel_ms }));
-            queue.bins.push(GroupBin {
-                end,
-                place: place as u16,
-                volume: volume as u32,
-                headway_ms: headway_ms as u32,
-            });
+            queue.bins.push(GroupBin { end, place, volume: volume as u32, headway_ms: headway_ms as u32 });
+
             let longest_ms = queues.longest_ms.entry(arc).or_default();
             *longest_ms = travel_ms.max(*longest_ms);
+        });
+        // A plan for hours without traffic is to change nothing.
+        let is_lit =
+            |turn, bin: &GroupBin| roadmap.lights(turn).act_within(bin.end.saturating_sub(BIN_MS)..bin.end);
+        let lit =
+            queues.turns.iter().filter(|&(&turn, queue)| queue.bins.iter().any(|bin| is_lit(turn, bin)));
+        let lit = HashSet::<ArcId>::from_iter(lit.map(|(_, queue)| queue.group.0));
+        queues.turns.retain(|_, queue| lit.contains(&queue.group.0));
+        let unlit = HashMap::<_, _>::from_iter(queues.longest_ms.extract_if(|arc, _| !lit.contains(arc)));
+        read_any(loading, &lane_groups, |row| {
+            let ((turn, group), &[.., from, headway_ms]) = (turn_of(row), row) else { unreachable!() };
+            if !unlit.contains_key(&group.0) {
+                queues.spells.entry(turn).or_default().push(Spell {
+                    from,
+                    group,
+                    headway_ms: headway_ms as u32,
+                });
+                queues.lines.entry(group).or_default();
+                queues.longest_ms.entry(group.0).or_default();
+            }
+        });
+        read_any(loading, &crossings, |row| {
+            let &[_, _, from, exit, place, trip, headway_ms, arrived, left] = row else { unreachable!() };
+            if let Some(line) =
+                queues.lines.get_mut(&(roadmap.arc_id(from as LpId, exit as u16), place as u16))
+            {
+                line.record(Crossing { trip: trip as u32, headway_ms: headway_ms as u32, arrived, left });
+            }
         });
         for queue in queues.turns.values_mut() {
             queue.waits = with_empty_bins(&queue.waits, 0);
@@ -77,6 +105,11 @@ impl TurnQueues {
 
     pub fn is_empty(&self) -> bool {
         self.turns.is_empty()
+    }
+
+    #[inline]
+    pub fn has_lines(&self, arc: ArcId) -> bool {
+        self.longest_ms.contains_key(&arc)
     }
 
     /// `None` if the link's queue, if any, is charged to the link.
@@ -93,9 +126,22 @@ impl TurnQueues {
     /// How long one more vehicle would stand behind those that came before it. Where each green is just full, that is far more
     /// than their mean.
     pub fn in_line_ms(&self, turn: Turn, arrived: Time) -> u32 {
-        let line = self.of(turn).and_then(|queue| self.lines.get(&(queue.group.0, queue.bin(arrived).place)));
-        let ahead = line.and_then(|line| line[..line.partition_point(|it| it[0] < arrived)].last());
-        ahead.map_or(0, |[_, clears]| clears.saturating_sub(arrived) as u32)
+        self.line(turn, arrived).map_or(0, |(_, line)| (line.clears(arrived) - arrived) as u32)
+    }
+
+    pub fn line(&self, turn: Turn, arrived: Time) -> Option<(Group, &Line)> {
+        let group = self.spell(turn, arrived)?.group;
+        Some((group, self.lines.get(&group)?))
+    }
+
+    /// How soon another can follow a vehicle that makes a turn.
+    pub fn own_headway_ms(&self, turn: Turn, time: Time) -> u32 {
+        self.spell(turn, time).map_or(0, |spell| spell.headway_ms)
+    }
+
+    fn spell(&self, turn: Turn, time: Time) -> Option<&Spell> {
+        let spells = self.spells.get(&turn)?;
+        spells.get(spells.partition_point(|spell| spell.from <= time).saturating_sub(1))
     }
 
     /// The mean, beyond that for the light itself.

@@ -14,7 +14,7 @@ use crate::{Link, Network, Sample, Settings};
 #[derive(Clone, Copy, PartialEq)]
 pub struct Pace {
     free_flow_ms: u32,
-    headway_ms: u32,
+    pub headway_ms: u32,
     batch: u8,
     /// That of the whole link, apart from its rules.
     pub usual_headway_ms: u32,
@@ -28,6 +28,8 @@ pub struct Meter {
     pub flow: f64,
     /// For how long vehicles may have gathered at the stop line.
     pub red_ms: u32,
+    /// See `GroupInForce::shares`.
+    pub shares: Option<(usize, f64)>,
 }
 
 impl Pace {
@@ -53,12 +55,18 @@ impl Pace {
     pub fn of_group(self, groups: &[GroupInForce], place: usize) -> Self {
         let flow = groups.get(place).map_or(1.0, |group| group.flow);
         let reds_ms = groups.iter().filter_map(|group| Some(group.light.as_ref()?.red_ms()));
+        let headway_ms = ((f64::from(self.headway_ms) / flow).round() as u32).max(1);
+        let (light, doubt) =
+            (groups.get(place).and_then(|group| group.light.as_ref()), 1.0 / f64::from(self.headway_ms));
         Self {
-            headway_ms: ((f64::from(self.headway_ms) / flow).round() as u32).max(1),
+            headway_ms: light.map_or(headway_ms, |light| light.fitting_headway_ms(headway_ms, doubt)),
             // An idle group would keep its batch while the link is full.
             batch: if groups.len() > 1 { 1 } else { self.batch },
-            meter: GroupInForce::limit(groups)
-                .map(|limit| Meter { flow: flow / limit, red_ms: reds_ms.max().unwrap_or(0) }),
+            meter: GroupInForce::limit(groups).map(|limit| Meter {
+                flow: flow / limit,
+                red_ms: reds_ms.max().unwrap_or(0),
+                shares: groups.get(place).and_then(|group| group.shares),
+            }),
             ..self
         }
     }

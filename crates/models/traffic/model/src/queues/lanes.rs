@@ -92,6 +92,26 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         whole.headway_ms = (size * meter.flow * f64::from(whole.headway_ms)).round() as u32;
         let due = whole.next_crossing(self.incidents(whole.incidents), due.max(self.now()), 0);
         *self.lp.cell_mut(cell) = cast([due, 0]);
+        if let Some(((place, part), split)) = meter.shares.zip(self.ever_split(approach)) {
+            self.use_green_of(split.approaches[place], part * size);
+        }
+    }
+
+    /// So many vehicles of another group cross in this one's lanes now.
+    #[inline(never)]
+    fn use_green_of(&mut self, group: u16, vehicles: f64) {
+        let (now, road) = (self.now(), self.for_sample(self.approach(group), self.now()));
+        if self.lights(&road).next_green(now) > now {
+            return;
+        }
+        let (incidents, last_exit) =
+            (self.incidents(road.incidents), self.outflow(group).last_exit_from(now));
+        let headway_ms = road.headway_despite(incidents, now);
+        let saved_up_ms =
+            self.model.network.sample().map_or(0, |it| road.saved_up_ms(incidents, it, now, last_exit));
+        let last_exit = last_exit.max(-i64::from(headway_ms) - saved_up_ms as i64);
+        let used_ms = (vehicles * f64::from(headway_ms)) as i64;
+        self.outflow_mut(group).set_last_exit(now.wrapping_add_signed(last_exit + used_ms));
     }
 
     #[inline(always)]

@@ -107,23 +107,24 @@ fn plan_by_plan<N: Network>(
         groups.truncate(free + 1);
         groups
     });
-    let whole = with_flow(link, 1.0);
+    // A plan takes the place of the link's own signal, with which it might never be green at once.
+    let whole = Link { signal: None, ..*link };
     let line = |place: usize| {
-        let flows =
-            Timeline::new(groups.changes(), |time| groups.at(time).get(place).map_or(1.0, |it| it.flow));
-        // No rule for some hours has a part in this one, so none changes how the others' headways are rounded.
-        let usual = *flows.at(Time::MAX);
-        let lights = Timeline::new(groups.changes(), |time| groups.at(time).get(place)?.light.clone());
-        let mut line = StopLine::new(network, with_flow(link, usual), Lights::in_turn(&lights));
-        let changes = flows.changes().map(|from| Incident {
-            from,
-            to: flows.until(from),
-            capacity: flows.at(from) / usual,
-        });
-        line.incidents.extend(changes.filter(|change| change.capacity != 1.0));
-        line.paces = Some(Timeline::new(groups.changes().chain(Pace::changes(link, rules)), |time| {
+        let paces = Timeline::new(groups.changes().chain(Pace::changes(link, rules)), |time| {
             Pace::of_link(&whole, rules, time, (settings, network.sample())).of_group(groups.at(time), place)
-        }));
+        });
+        let usual = Link { headway_ms: paces.at(Time::MAX).headway_ms, ..whole };
+        let lights = Timeline::new(groups.changes(), |time| groups.at(time).get(place)?.light.clone());
+        let mut line = StopLine::new(network, usual, Lights::in_turn(&lights));
+        // With the rules' own factors, these give the very headway of each spell.
+        let factors = Timeline::new(paces.changes().chain(rules.changes()), |time| {
+            let (headway_ms, by_rules) = (paces.at(time).headway_ms, rules.capacity_if_open(time));
+            let is_usual = headway_ms == usual.headway_ms && by_rules == 1.0;
+            (!is_usual).then(|| f64::from(usual.headway_ms) / (f64::from(headway_ms) + 1e-6) / by_rules)
+        });
+        let change = |from| Some(Incident { from, to: factors.until(from), capacity: (*factors.at(from))? });
+        line.incidents.extend(factors.changes().filter_map(change));
+        line.paces = Some(paces);
         line
     };
     let others = Timeline::new(groups.changes(), |time| others_of(groups.at(time), exits));
@@ -142,11 +143,6 @@ fn others_of(groups: &[GroupInForce], exits: &[&Link]) -> Vec<(u16, Classes, usi
             Some((exits.iter().find(|it| it.id == id)?.exit, classes, place))
         })
         .collect()
-}
-
-/// A plan takes the place of the link's own signal, with which it might never be green at once.
-fn with_flow(link: &Link, flow: f64) -> Link {
-    Link { headway_ms: (f64::from(link.headway_ms) / flow).round() as u32, signal: None, ..*link }
 }
 
 /// Before [`Edition::Corrections`], one set of groups serves all the day's plans.

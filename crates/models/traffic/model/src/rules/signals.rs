@@ -161,6 +161,24 @@ impl Light {
         1.0 - f64::from(self.red_ms()) / f64::from(self.cycle_ms)
     }
 
+    /// A headway that may have been rounded down by this share of itself, made just so long that this adds no vehicle to a green.
+    pub(crate) fn fitting_headway_ms(&self, headway_ms: u32, doubt: f64) -> u32 {
+        let next_reds = self
+            .reds
+            .iter()
+            .skip(1)
+            .map(|red| red[0])
+            .chain(self.reds.first().map(|red| red[0] + self.cycle_ms));
+        let fitting = self.reds.iter().zip(next_reds).filter_map(|(red, next)| {
+            let green_ms = next.checked_sub(red[1]).filter(|&ms| ms >= headway_ms)?;
+            Some(green_ms.div_ceil(green_ms / headway_ms))
+        });
+        fitting
+            .filter(|&ms| f64::from(ms - headway_ms) <= (doubt * f64::from(headway_ms)).ceil())
+            .max()
+            .unwrap_or(headway_ms)
+    }
+
     /// The share of the time for which both are green.
     pub(super) fn green_share_with(&self, other: &Self) -> f64 {
         let cycle = self.cycle_ms;
@@ -211,6 +229,11 @@ impl Lights {
     #[inline]
     fn at(&self, time: Time) -> Option<&Light> {
         self.0.iter().find(|light| light.hours.contains(time))
+    }
+
+    /// Whether any is in force at some moment of a span.
+    pub fn act_within(&self, span: std::ops::Range<Time>) -> bool {
+        self.0.iter().any(|it| Time::from(it.hours.from) < span.end && span.start < it.hours.to.into())
     }
 
     /// The first moment from `time` on at which it is not red.

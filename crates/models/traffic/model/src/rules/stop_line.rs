@@ -18,6 +18,8 @@ pub struct GroupInForce {
     pub follows_link: bool,
     /// What it would let through in lanes and greens that an earlier group has too, over the link's capacity.
     shared_flow: f64,
+    /// The place of a group in whose lanes its vehicles drive, and the part of them that do.
+    pub(crate) shares: Option<(usize, f64)>,
     pub(crate) light: Option<Light>,
 }
 
@@ -26,7 +28,7 @@ pub(super) type StatedLanes = (Option<f64>, u64);
 
 impl GroupInForce {
     fn new(turns: Vec<(u32, Classes)>, light: Option<Light>) -> Self {
-        Self { turns, flow: 1.0, follows_link: true, shared_flow: 0.0, light }
+        Self { turns, flow: 1.0, follows_link: true, shared_flow: 0.0, shares: None, light }
     }
 
     fn leads_to(&self, exit: u32) -> bool {
@@ -154,8 +156,18 @@ impl Rulebook {
                 lane_flow * named / (lanes * widening)
             };
             (laid[place].group.flow, laid[place].group.follows_link) = (flow, follows_link);
-            let shared = laid[..place].iter().map(|earlier| laid[place].flow_shared_with(earlier));
-            laid[place].group.shared_flow = shared.fold(0.0, f64::max);
+            for earlier in 0..place {
+                let shared_flow = laid[place].flow_shared_with(&laid[earlier]);
+                if shared_flow > laid[place].group.shared_flow {
+                    laid[place].group.shared_flow = shared_flow;
+                    // Of two with the same lanes, that with the more green is the one that jumps the queue.
+                    let jumps = laid[earlier].lanes <= laid[place].lanes
+                        && laid[earlier].group.green_share() > laid[place].group.green_share();
+                    let [guest, host] = if jumps { [earlier, place] } else { [place, earlier] };
+                    laid[guest].group.shares =
+                        Some((host, laid[guest].part_shared_with(&laid[host], u64::MAX)));
+                }
+            }
         }
         laid.into_iter().map(|it| it.group).collect()
     }

@@ -218,3 +218,17 @@ fn trips_that_end_share_a_links_capacity_with_those_that_go_on() {
         assert!(output.exits(0).windows(2).all(|pair| pair[1] - pair[0] == 4000));
     }
 }
+
+#[test]
+fn batches_let_nobody_onto_a_full_link_sooner() {
+    for (times, headway_ms) in [(3, 4000), (6, 5000), (12, 7000), (20, 4500)] {
+        let mut roads = Roads::chain(&[1000, headway_ms, 2000]);
+        let long = &mut roads.links[1];
+        for figure in [&mut long.free_flow_ms, &mut long.wave_ms, &mut long.storage] {
+            *figure *= times;
+        }
+        roads.add_stream(700, 2000, 0..3);
+        let [batched, single] = both_ways(&roads).map(|output| output.exits(0));
+        assert!(batched.iter().zip(&single).all(|(batched, single)| batched >= single), "{times}");
+    }
+}
