@@ -819,3 +819,6 @@ The reader was a model that had made none of them.
 
 `measuring::a_link_is_charged_only_with_the_delay_that_it_adds` allows 0.151 where it allowed 0.15. It had passed with 0.1492 only through the batches' error: the earlier program fails it with 0.1503
 under `queues.batch_credits=false`, and batches now give those very figures. So its slack is as it was.
+
+**A guest that only the record names.** Seed 1650000302 failed the rule that a disk has only what some record has held. A record that has outlived its catalog enters the
+guests that it names as present, and the checker knew only of those among its items. It now takes such a name for a first join, and for nothing more.

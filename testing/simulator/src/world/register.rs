@@ -123,6 +123,8 @@ impl World<'_> {
                 register.guests.insert(guest.clone());
             }
         }
+        // A record that names a guest as present says that it has joined.
+        register.guests.extend(record.guests.iter().map(|it| Catalog::default().guest(it).moved()));
         record.attach(&register.items);
         let place = register.dates.len();
         register.dates.entry(record.date().0).or_insert(place);
