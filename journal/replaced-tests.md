@@ -822,3 +822,7 @@ under `queues.batch_credits=false`, and batches now give those very figures. So 
 
 **A guest that only the record names.** Seed 1650000302 failed the rule that a disk has only what some record has held. A record that has outlived its catalog enters the
 guests that it names as present, and the checker knew only of those among its items. It now takes such a name for a first join, and for nothing more.
+## The crowd's checker
+
+It allowed 409 for an overtaken command only after a cancel or new settings. But a resumption that is still waiting gives way to a later one, as
+`http.md` says, and did so twice while every host was off. That is now allowed too.
