@@ -65,6 +65,14 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 | Too few strangers | [crowd-was-too-small-to-fail](bugs/crowd-was-too-small-to-fail.md) |
 | No 25 machines with the usual timeout | [no-crowd-had-the-usual-timeout](bugs/no-crowd-had-the-usual-timeout.md) |
 | Faults that the simulator never drew | [faults-that-were-never-drawn](bugs/faults-that-were-never-drawn.md), [failing-reads-stop-a-run](bugs/failing-reads-stop-a-run.md) |
+## Studies, since `9ef12375`
+
+| lead | what came of it |
+|---|---|
+| Seed 1036 has a true gap of 6.8%, and 48 of 60 drawn studies converge | [Mended](bugs/forks-with-signals-converge-wrongly-or-not-at-all.md) |
+| The control of `study-converges-with-everyone-queued-for-an-arrow` has no verdict | Mended by [real lines](real-lines.md). It costs 19.3 hours, at a gap of 0.00% |
+| Trips that only a project connects get no verdict | Confirmed, and among the known issues. A network has no way yet to drive trips that its import skipped |
+
 ## Not yet followed, since `9ef12375`
 
 None has a reproducer. "Seen" means on the real program; the rest are from reading.
@@ -84,9 +92,11 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - `report.html` keeps the old goal after a `resume --gap` that is already met.
 
 **Studies and traffic**
-- Seen: one of 40 fresh converged studies, seed 1036, has a true gap of 6.8%. Only 48 of 60 drawn studies with signals converge.
-- Seen: the control of `study-converges-with-everyone-queued-for-an-arrow` has the right hours, and no verdict.
-- Seen: a sample's estimate of a signal's cost is low, though its interval covers the truth. Trips that only a project connects get no verdict.
+- Seen: two ways that merge into a narrow link converged at a gap of 0, with true gaps of 3% to 15%. An unconverged study had a route that goes six times round a block.
+- Seen: `measure` charges a closure just after a bottleneck with 317 hours, where it adds 197.
+- A gap that swings in one part of a network may excuse routes that are stuck in another. Other traffic may dilute the test for blocked forks, and only one case may get sparing choice.
+- Routes give a U-turn no light, though it waits in the main lane group.
+- Seen: a sample's estimate of a signal's cost is low, though its interval covers the truth.
 - Seen: Anaheim has four diversions on a day with no project. Drivers who wait at an origin get no news, and a desk holds 1,024 bulletins.
 - `rank` tests regions after every stage, and `compare` only at the end. A fork's clock keeps a truck's debt at an incident's rate.
 - A paid penalty into a short jammed link lends it room. `volume_over_capacity` is one figure for all of a link's lane groups.

@@ -25,6 +25,25 @@ The second row swung because an unused link had no line, and so seemed to have a
 **The wrong guess was that the rest is chaos, to be damped.** It was trips that set out a little later and got in line ahead of those already heard. Damping only traded their loss for savings forgone.
 Hearing the displaced again lets the disturbance die out within the same admission.
 
+## Luck
+
+Drivers used to pass up savings that hang on the very phase of a light, since chasing those did not settle. It now does, so a lone desk that searches lets them. The gap still forgives that luck.
+
+| true gaps, by driving the day again | luck passed up | **luck taken** |
+|---|---|---|
+| 8 drawn grids | 0.8% to 3.5% | 0.4% to 1.8% |
+| Drawn forks 3, 6 and 57 | 3.4%, 2.6% and under 1.8% | 0.0%, 0.9% and 2.7% |
+
+The four hearings were then spread over each trip, and not over the next four rounds, with three times the searching. Where all trips leave in ten minutes, four rounds are far shorter than a trip.
+A grid of 6 by 6 had stayed at 1.5% and now converges, and that of 5 by 5 takes three iterations. But the drawn grids end with true gaps of up to 3.2% again, so that much luck is still hidden.
+
+A gap that forgives nothing was tried. An overloaded grid of 9 by 9 then stayed at 8% to 10%, whatever the searching and the step. With luck forgiven it has 5.3% after 12 iterations, where it had 15%. That is still open.
+
+## Gaps that were not there
+
+Six of the fourteen drawn forks that did not converge had a true gap of 0. Their drivers choose to within a headway, and means over five minutes showed savings of 1% to 3%.
+So the ways of such forks record their crossings too, and a saving counts for no more than one more vehicle could have had behind those. This owes nothing to the fork's clocks, so their errors still show.
+
 ## Forks
 
 A fork's clocks know nothing of the lines beyond its ways, so its drivers undid the desk's work. A busier grid with two phases stayed at 2.8%, and reached 0.66% in seven iterations once they left only exits that were full.

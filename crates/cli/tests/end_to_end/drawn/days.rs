@@ -259,11 +259,15 @@ fn nor_is_the_usual_queue_for_an_arrow() {
 }
 
 #[test]
-fn nor_does_through_traffic_go_round_it() {
+fn nor_does_through_traffic_go_round_it_even_when_it_grows() {
     let links = [("AB", 1000), ("BX", 2000), ("XE", 1000), ("XN", 1000), ("BN", 3600)];
     let rig = network(&links.map(|(id, metres)| (id, metres, 0)), &[("AE", 260), ("AN", 1500)]);
     write_table(&rig, "link", LINKS, links.map(|(id, metres)| link(&id[..1], &id[1..], metres, 1800, 3)));
     assert_eq!(diversions_at_a_signal(&rig, ["B-X,X-N,thru,,", "B-X,X-E,thru,,"], [70, 10]), 0);
+    let plan = "[[signal]]\nnode = 'X'\ncycle = 90\ngreens = [\n\
+                { from = ['B-X'], to = ['X-N'], start = 0, length = 70 },\n\
+                { from = ['B-X'], to = ['X-E'], start = 75, length = 4 }]";
+    assert_eq!(day(&rig, "shortened", plan, "--informed 100%")[1], 0);
 }
 
 #[test]

@@ -130,17 +130,14 @@ fn a_converged_study_has_a_small_true_gap() {
     check_true_gaps(60, 0.02, |dice| draw(dice, false));
 }
 
-/// A known issue: behind a queue that no fork sees, the oracle's drivers have luck with the lights that a study's cannot count on.
 #[test]
-#[should_panic(expected = "over the usual gap")]
-fn so_should_one_with_a_signal_plan_on_a_forks_way() {
+fn so_has_one_with_a_signal_plan_on_a_forks_way() {
     check_true_gaps(60, 0.02, |dice| draw(dice, true));
 }
 
-/// Half of these have such luck to offer too.
 #[test]
 fn so_has_one_with_an_overloaded_arrow() {
-    check_true_gaps(12, 0.04, draw_arrow);
+    check_true_gaps(12, 0.02, draw_arrow);
 }
 
 #[test]
@@ -148,6 +145,7 @@ fn so_has_one_with_a_green_wave() {
     check_true_gaps(12, 0.02, draw_wave);
 }
 
+/// A known issue: the gap forgives some luck with the lights that the oracle's drivers have.
 #[test]
 fn so_has_one_in_a_grid_with_arrows() {
     check_true_gaps(8, 0.04, draw_grid);
@@ -166,6 +164,6 @@ fn check_true_gaps(cases: u64, usual: f64, draw: impl Fn(&mut Rng) -> Rig + Sync
     });
     let over = |limit: f64| gaps.iter().flatten().filter(|&&gap| gap > limit).count();
     assert_eq!(over(0.05), 0, "some are over 5%");
-    assert!(10 * gaps.iter().flatten().count() >= 8 * gaps.len(), "too few converged");
+    assert!(10 * gaps.iter().flatten().count() >= 9 * gaps.len(), "too few converged");
     assert!(50 * over(usual) <= gaps.len(), "{} are over the usual gap", over(usual));
 }

@@ -241,7 +241,7 @@ impl<N: BaseNetwork> Admission<N> {
         }
         let is_last = sittings(&proposals.list).nth(sitting + 1).is_none();
         if is_last {
-            rulings.extend(desk.close(&brief, 0));
+            rulings.extend(desk.close(&brief));
         }
         for (proposal, code) in rulings {
             for (&word, index) in code.as_ref().map_or(&[0][..], Encoded::words).iter().zip(0..) {

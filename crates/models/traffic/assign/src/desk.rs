@@ -1,9 +1,8 @@
 //! A desk of an admission, which hears its trips one after another.
 
 use std::cell::Cell;
-use std::collections::VecDeque;
 
-use tidewarp_model::Array;
+use tidewarp_model::{Array, Time};
 
 use crate::claims::Claims;
 use crate::drive::Drive;
@@ -18,8 +17,10 @@ use crate::switching::{Rule, Switching};
 
 /// Its searches may look at so many links for each that its trips drive. That keeps a desk about as dear as a loading of them.
 const LOOKS_FOR_A_LINK: i64 = 4;
-/// An open case is heard again in its own sitting, and in so many more. `journal/real-lines.md` has the trials.
-const SITTINGS_OPEN: usize = 3;
+/// Behind a stop line the best route changes from one cycle to the next, so those trips search more.
+const LOOKS_FOR_A_LINE: i64 = 8;
+/// An open case is heard so many more times, spread over its trip. `journal/real-lines.md` has the trials.
+const REHEARINGS: Time = 4;
 
 /// What a desk is given.
 pub struct Brief<'a> {
@@ -36,8 +37,8 @@ pub struct Brief<'a> {
 pub struct Desk {
     forecast: Forecast,
     lines: Option<LineForecast>,
-    /// By sitting, from the earliest.
-    open: VecDeque<Vec<OpenCase>>,
+    /// In the order of their departures.
+    open: Vec<OpenCase>,
     search: Search,
     /// How many more links its searches may look at.
     looks: i64,
@@ -49,6 +50,16 @@ pub struct Desk {
 struct OpenCase {
     proposal: Proposal,
     drive: Drive,
+    rehearings: Time,
+}
+
+impl OpenCase {
+    /// It is heard again once the trips that set out by then have been.
+    fn due(&self) -> Time {
+        let depart = self.proposal.depart;
+        let to_last_line_ms = self.drive.turns.last().map_or(0, |&(_, arrived)| arrived - depart);
+        depart + to_last_line_ms * (1 + self.rehearings) / (1 + REHEARINGS)
+    }
 }
 
 /// The new route of a trip that switches, or `None` if its proposal is refused.
@@ -67,7 +78,7 @@ impl Desk {
                 ),
             ),
             lines: LineForecast::new(&brief.loaded.router.graph),
-            open: VecDeque::new(),
+            open: Vec::new(),
             search: Search::default(),
             looks: 0,
             at_stake_ms: 0,
@@ -83,7 +94,6 @@ impl Desk {
     pub fn hear(&mut self, brief: &Brief, round: &[Proposal]) -> Vec<Ruling> {
         let (loaded, graph) = (brief.loaded, &brief.loaded.router.graph);
         let (mut rulings, [mut driven, mut own, mut other]) = (Vec::new(), <[Drive; 3]>::default());
-        let mut opened = Vec::new();
         for proposal in round {
             let (start, [own_arcs, other_arcs]) =
                 ((brief.start_of)(proposal), brief.proposals.routes(proposal));
@@ -110,21 +120,26 @@ impl Desk {
             });
             self.foresee(loaded, proposal.trip, &driven, chosen);
             if !chosen.turns.is_empty() && brief.switching.hears_all && brief.switching.rule == Rule::Saving {
-                opened.push(OpenCase { proposal: *proposal, drive: chosen.clone() });
+                self.open.push(OpenCase { proposal: *proposal, drive: chosen.clone(), rehearings: 0 });
                 continue;
             }
             let code = switches.then(|| graph.encode(start.origin, other.arcs.iter().copied()));
             rulings.extend((switches || has_proposed).then_some((*proposal, code)));
         }
-        self.open.push_back(opened);
-        self.hear_again(brief);
-        rulings.extend(self.close(brief, SITTINGS_OPEN));
+        let latest = self.open.last().map_or(0, |last| last.proposal.depart);
+        rulings.extend(self.hear_again(brief, latest));
         rulings
     }
 
-    fn hear_again(&mut self, brief: &Brief) {
+    /// Rules on the cases that are still open after the last sitting.
+    pub fn close(&mut self, brief: &Brief) -> Vec<Ruling> {
+        (0..REHEARINGS).flat_map(|_| self.hear_again(brief, Time::MAX)).collect()
+    }
+
+    fn hear_again(&mut self, brief: &Brief, due_by: Time) -> Vec<Ruling> {
         let (mut open, [mut own, mut other]) = (std::mem::take(&mut self.open), <[Drive; 2]>::default());
-        for OpenCase { proposal, drive } in open.iter_mut().flatten() {
+        for OpenCase { proposal, drive, rehearings } in open.iter_mut().filter(|it| it.due() <= due_by) {
+            *rehearings += 1;
             own.set(drive.arcs.iter().copied());
             other.set([]);
             let switches =
@@ -133,18 +148,14 @@ impl Desk {
             self.foresee(brief.loaded, proposal.trip, drive, chosen);
             std::mem::swap(drive, chosen);
         }
-        self.open = open;
-    }
-
-    /// Rules on the open cases, but for those of the last so many sittings.
-    pub fn close(&mut self, brief: &Brief, kept: usize) -> Vec<Ruling> {
-        let rule = |OpenCase { proposal, drive }| {
+        let rule = |OpenCase { proposal, drive, .. }| {
             let [own, other] = brief.proposals.routes(&proposal);
             let code =
                 (drive.arcs != own).then(|| brief.loaded.router.graph.encode(proposal.origin, drive.arcs));
             (code.is_some() || !other.is_empty()).then_some((proposal, code))
         };
-        self.open.drain(..self.open.len().saturating_sub(kept)).flatten().filter_map(rule).collect()
+        self.open = open;
+        self.open.extract_if(.., |it| it.rehearings == REHEARINGS).filter_map(rule).collect()
     }
 
     /// Tells the forecasts that a trip will be driven otherwise.
@@ -175,7 +186,7 @@ impl Desk {
             (brief.switching.to_beat_ms(trip, own_ms, 0), other_ms.filter(|&ms| ms > 0).unwrap_or(NEVER));
 
         let goal = own.arcs.last().map_or(start.origin, |&last| graph.arc(last).to);
-        self.looks += LOOKS_FOR_A_LINK * own.arcs.len() as i64;
+        self.looks += LOOKS_FOR_A_LINK * own.arcs.len() as i64 + LOOKS_FOR_A_LINE * own.turns.len() as i64;
         if brief.switching.hears_all && self.looks > 0 && goal != start.origin {
             let (journey, looks) = (Journey { start, goal, last: None }, Cell::from_mut(&mut self.looks));
             let counting = |arc, elapsed_ms| {
@@ -190,7 +201,8 @@ impl Desk {
                 other_ms = other.by_forecast(loaded, roadmap, start, &self.forecast).unwrap_or(NEVER);
             }
         }
-        if other_ms < NEVER {
+        // Drivers who chase the lights settle only if those whom they displace are heard again.
+        if other_ms < NEVER && !(brief.switching.hears_all && brief.switching.desks == 1) {
             other_ms =
                 other_ms.saturating_add(graph.luck_ms(roadmap, start, [&own.arcs, &other.arcs], clock));
         }

@@ -38,7 +38,8 @@ pub struct Step {
     pub free_flow_ms: u32,
     junction_after: u32,
     /// Whether many others join its way before it.
-    is_guessed: u16,
+    is_guessed: u8,
+    pub is_recorded: u8,
     /// That of its fork.
     pub is_major: u8,
     /// Whether its fork's choice hangs on lines at signals that its clocks do not have. A desk knows those better.
@@ -117,7 +118,7 @@ impl Ways {
         let next = |&link: &_| {
             next_of_way(graph, follows_merge, link).filter(|(at, _)| forks.binary_search(at).is_err())
         };
-        let twins = std::cell::LazyCell::new(|| Self::find_twins(graph));
+        let twins = Self::forks_of_twins(graph);
         for &fork in forks {
             // Positions have 16 bits.
             let (before, longest) =
@@ -153,15 +154,19 @@ impl Ways {
                         places: link.places(),
                         free_flow_ms: link.free_flow_ms,
                         junction_after: junction_after.map_or(NO_JUNCTION, |last| last.link),
-                        is_guessed: last.map_or(0, |last| last.is_guessed) | u16::from(is_joined),
+                        is_guessed: last.map_or(0, |last| last.is_guessed) | u8::from(is_joined),
                         is_major: junctions.is_major(fork).into(),
                         ..Step::zeroed()
                     });
                     links.extend(last);
                 }
             }
-            let is_blind = meets_groups || (meets_lights && twins.binary_search(&fork).is_err());
-            links[before..].iter_mut().for_each(|step| step.is_blind = is_blind.into());
+            let has_twins = twins.binary_search(&fork).is_ok();
+            for step in &mut links[before..] {
+                step.is_blind = (meets_groups || (meets_lights && !has_twins)).into();
+                step.is_recorded =
+                    (has_twins && !meets_groups && roads.edition >= Edition::Corrections).into();
+            }
         }
         links
     }
@@ -210,6 +215,7 @@ impl Ways {
         let in_full = |step @ &Step { fork, position, way, from, link, junction_after, .. }: &Step| WayLink {
             junction_after: step.follows_junction().then_some(junction_after),
             only_overflows: only_overflows(step),
+            is_recorded: step.is_recorded != 0,
             fork,
             position,
             way,

@@ -42,7 +42,7 @@ pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -
     let gap = mean(all.iter().map(|iteration| iteration.gap));
     let unfinished = all.iter().map(|iteration| expanded(iteration.unfinished, expansion)).max().unwrap_or(0);
     let [least, most] = TOLERATED_GAPS;
-    let is_tolerated = gap * bearing_of_routes(&all) <= (TOLERATED_GOALS * goal).clamp(least, most);
+    let is_tolerated = gap * bearing_of_routes(seeds) <= (TOLERATED_GOALS * goal).clamp(least, most);
     // A large network blocks some new fork now and then, however long it goes on.
     let is_blocked =
         4 * all.iter().filter(|it| it.has_unchosen_queues() || it.breaks_bans()).count() > all.len();
@@ -106,20 +106,19 @@ impl AddedLate {
     }
 }
 
-/// The most that the hours change for each that drivers could still save. It is taken for 1, unless those differ so widely among the
-/// iterations as to show it. Before a town's only bridge it is nearly 0, since routes decide only who is first in the queue.
+/// The most that the hours change for each that drivers could still save. It is taken for 1, unless those differ so widely among one
+/// seed's iterations as to show it. Before a town's only bridge it is nearly 0, since routes decide only who is first in the queue.
 /// Steady hours alone show nothing: routes that are stuck have them too.
-fn bearing_of_routes(iterations: &[&Iteration]) -> f64 {
-    let ends = |hours: fn(&Iteration) -> f64| {
-        [f64::min, f64::max].map(|end| iterations.iter().map(|it| hours(it)).reduce(end).unwrap_or(0.0))
+fn bearing_of_routes(seeds: &[&[Iteration]]) -> f64 {
+    let ends = |seeds: &[&[Iteration]], hours: fn(&Iteration) -> f64| {
+        [f64::min, f64::max].map(|end| seeds.iter().copied().flatten().map(hours).reduce(end).unwrap_or(0.0))
     };
-    let ([fewest, most], [least_excess, most_excess]) =
-        (ends(Iteration::vehicle_hours), ends(Iteration::excess_hours));
-    if most_excess > 2.0 * least_excess {
-        ((most - fewest) / (most_excess - least_excess)).min(1.0)
-    } else {
-        1.0
-    }
+    let [fewest, most] = ends(seeds, Iteration::vehicle_hours);
+    let swings = seeds
+        .chunks(1)
+        .map(|seed| ends(seed, Iteration::excess_hours))
+        .filter(|&[low, high]| high > 2.0 * low);
+    swings.map(|[low, high]| (most - fewest) / (high - low)).fold(1.0, f64::min)
 }
 
 #[cfg(test)]
@@ -167,6 +166,12 @@ mod tests {
         assert!(!is_doubted([(0.12, 1329), (0.33, 1337)]));
         assert!(is_doubted([(0.12, 1329), (0.33, 1500)]));
         assert!(is_doubted([(0.29, 1329), (0.30, 1329)]));
+    }
+
+    #[test]
+    fn seeds_that_are_stuck_at_different_gaps_excuse_nothing() {
+        let seeds = [0.12, 0.33].map(|gap| vec![Iteration { gap, travel_ms: 3_600_000, ..iteration(0) }; 5]);
+        assert!(doubt_of("base", 0.01, 1.0, &[&seeds[0], &seeds[1]]).is_some());
     }
 
     #[test]

@@ -50,7 +50,7 @@ struct GroupBin {
 
 impl TurnQueues {
     pub fn read(loading: &EarlierRun, roadmap: &Roadmap) -> Self {
-        let (mut queues, [turn_delays, crossings, lane_groups]) = (Self::default(), turn_tables());
+        let (mut queues, [turn_delays, _, lane_groups]) = (Self::default(), turn_tables());
         let turn_of = |row: &[u64]| {
             let &[_, at, from, from_exit, exit, class, place, ..] = row else { unreachable!() };
             let arc = roadmap.arc_id(from as LpId, from_exit as u16);
@@ -88,13 +88,8 @@ impl TurnQueues {
                 queues.longest_ms.entry(group.0).or_default();
             }
         });
-        read_any(loading, &crossings, |row| {
-            let &[_, _, from, exit, place, trip, headway_ms, arrived, left] = row else { unreachable!() };
-            if let Some(line) =
-                queues.lines.get_mut(&(roadmap.arc_id(from as LpId, exit as u16), place as u16))
-            {
-                line.record(Crossing { trip: trip as u32, headway_ms: headway_ms as u32, arrived, left });
-            }
+        read_crossings(loading, roadmap, |group, crossing| {
+            queues.lines.entry(group).and_modify(|line| line.record(crossing));
         });
         for queue in queues.turns.values_mut() {
             queue.waits = with_empty_bins(&queue.waits, 0);
@@ -149,6 +144,16 @@ impl TurnQueues {
     pub fn wait_ms(&self, turn: Turn, arrived: Time) -> u32 {
         self.of(turn).map_or(0, |queue| queue.wait_ms(arrived))
     }
+}
+
+/// Each group's come in the order in which they left.
+pub fn read_crossings(loading: &EarlierRun, roadmap: &Roadmap, mut visit: impl FnMut(Group, Crossing)) {
+    let [_, crossings, _] = turn_tables();
+    read_any(loading, &crossings, |row| {
+        let &[_, _, from, exit, place, trip, headway_ms, arrived, left] = row else { unreachable!() };
+        let crossing = Crossing { trip: trip as u32, headway_ms: headway_ms as u32, arrived, left };
+        visit((roadmap.arc_id(from as LpId, exit as u16), place as u16), crossing);
+    });
 }
 
 impl GroupQueue {
