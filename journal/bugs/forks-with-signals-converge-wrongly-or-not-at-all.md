@@ -4,7 +4,7 @@
 
 **Cause.** Drivers passed up every saving that hung on a light's phase, and the gap forgave them. Elsewhere, means showed savings that nobody could have had.
 
-**Fix.** [Real lines](../real-lines.md), at desks and on the ways of forks. 55 of 60 converge.
+**Fix.** [Real lines](../real-lines.md), at desks and on the ways of forks. 55 of 60 converge. So do 42 of the 45 from seed 1000, with true gaps of under 2% but for one of 3.0%.
 
 **Test.** `drawn::true_gaps`, in the end-to-end tests. It asks again for nine in ten to converge, and now for 2% with signals on a fork's way, or an arrow before it.
 

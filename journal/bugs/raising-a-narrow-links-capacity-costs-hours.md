@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Still open.** The same change with a `from` alone saves 24 hours where it should save none ([reproducer](../../testing/known-bugs/traffic/rounded-headway-gains-a-vehicle-in-each-green/repro)). That fits a 37th vehicle in each green of 36 s, from a headway that is rounded to just under 1 s.
+**Still open.** The same change with a `from` alone saves 24 hours where it should save none ([reproducer](rounded-headway-gains-a-vehicle-in-each-green.md)). That fits a 37th vehicle in each green of 36 s, from a headway that is rounded to just under 1 s.
