@@ -14,7 +14,8 @@ function into one copy of the code, each behind a switch in the environment, and
 | `obey-a-late-command` | Its old check in the simulator catches it | That is back beside the unit test |
 | `leave-a-half-saved-run` | Its case no longer needs the patched line | Another kept case does |
 | `answer-from-a-copy-that-is-behind` | The patch also hung every cluster, so the check that it is for never spoke | The patch was mended |
-| `count-copies-but-not-zones` | It spoilt new checkpoints, and so never tried the check of repairs | The same |
+| `count-copies-but-not-zones` | It spoilt new checkpoints, and so never tried the check of repairs. Once mended, it was rare among seeds | The case `zone-returns-after-the-finish` |
+| `name-a-gvt-while-catching-up` | Another check sometimes speaks first | `blackouts::old_disks…` is aimed at it |
 | `start-from-the-latest-epoch`, `take-a-missing-file-for-intact` | Each was allowed five failures to find its own | Each has a case |
 | `admit-a-restarting-agent` | Its old check in the simulator still misses it | Nothing. A unit test catches it |
 

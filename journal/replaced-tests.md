@@ -826,3 +826,5 @@ guests that it names as present, and the checker knew only of those among its it
 
 It allowed 409 for an overtaken command only after a cancel or new settings. But a resumption that is still waiting gives way to a later one, as
 `http.md` says, and did so twice while every host was off. That is now allowed too.
+
+A second reader found the allowance for a guest that only the record names exact: it admits one item for each name in a record that was written.
