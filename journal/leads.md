@@ -73,6 +73,14 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 | The control of `study-converges-with-everyone-queued-for-an-arrow` has no verdict | Mended by [real lines](real-lines.md). It costs 19.3 hours, at a gap of 0.00% |
 | Trips that only a project connects get no verdict | Confirmed, and among the known issues. A network has no way yet to drive trips that its import skipped |
 
+## The kernel, since `9ef12375`
+
+| lead | what came of it |
+|---|---|
+| A long `--lead` makes a run crawl | [Mended](bugs/long-fixed-lead-makes-a-run-crawl.md) in the simulator. The real run with `--step 24000 --lead 4` was not repeated |
+| Other memory escapes a worker's budget, and one of 16 MiB was once seen at 44 | Queues, faults, waiting anti-messages and tiles' lists of LPs are [now counted](counted-memory.md). The program's pages and a study's shared graph are not. The 44 MiB was not tried for again |
+| With 600 agents, every LP is moved four or five times | Open, and only read. The grid planner keeps only the last new grid's `surprise`, judged by one period, so a slow settling may go unlearnt |
+
 ## Not yet followed, since `9ef12375`
 
 None has a reproducer. "Seen" means on the real program; the rest are from reading.

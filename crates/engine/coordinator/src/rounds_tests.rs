@@ -86,7 +86,6 @@ impl Rig {
             outbox: &mut Recorder::new("a".into()),
             shunned: Default::default(),
             outlook: Default::default(),
-            is_suspects_turn: false,
             invited: None,
             events: Vec::new(),
         };
