@@ -51,6 +51,8 @@ pub struct Members {
     probes: u64,
     /// How many of them in a row have found the members stalled.
     probes_in_stall: u32,
+    /// Whether the stall that prompted the latest goes on. If it has ended, a link that fails that probe was only slow.
+    is_still_stalled: bool,
     next_probe: Duration,
     /// The members that have not answered the latest probe.
     silent: BTreeSet<Address>,
@@ -79,6 +81,7 @@ impl Members {
             lacks_a_zone: false,
             probes: 0,
             probes_in_stall: 0,
+            is_still_stalled: false,
             next_probe,
             silent: BTreeSet::new(),
             failure: None,
@@ -131,7 +134,9 @@ impl Members {
         }
         self.silent.remove(from);
         match (self.tree.rank(from), unreachable.first()) {
-            (Some(_), Some(other)) => self.accuse(from, format!("{from} cannot reach {other}")),
+            (Some(_), Some(other)) if self.is_still_stalled => {
+                self.accuse(from, format!("{from} cannot reach {other}"))
+            }
             (None, None) if self.wanted.contains(from) => self.change = Some(EpochEnd::Join(from.clone())),
             (None, None) => _ = self.standbys.insert(from.clone(), incarnation),
             _ => {}
@@ -234,13 +239,15 @@ impl Members {
         {
             self.change = Some(EpochEnd::Leave(format!("{machine} is draining")));
         }
+        self.is_still_stalled &= is_stalled;
         if context.now < self.next_probe {
             return;
         }
         // If the coordinator is no member itself, nobody else would find that it cannot reach one.
-        if let Some(member) = std::mem::take(&mut self.silent).first().filter(|_| is_stalled) {
+        if let Some(member) = std::mem::take(&mut self.silent).first().filter(|_| self.is_still_stalled) {
             self.accuse(member, format!("the coordinator cannot reach {member}"));
         }
+        self.is_still_stalled = is_stalled;
         let timeout = context.roster.detector.timeout();
         (self.probes, self.next_probe) = (self.probes + 1, context.now + timing::PROBE_GAP);
         self.wanted = saved.map_or(BTreeSet::new(), |_| self.weigh_changes(context));

@@ -105,7 +105,7 @@ impl Disk for RealDisk {
 
     fn sync(&self, name: &str) -> io::Result<()> {
         let file = File::open(self.folder.join(name))?;
-        write_back(&file).and_then(|()| file.sync_all())
+        write_back(&file).and_then(|()| file.sync_all()).inspect(|()| Headway::note_step())
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -209,7 +209,7 @@ mod tests {
         let disk = RealDisk::inside(folder.path());
         headway.clone().watch(|| disk.write_parcel("a", &vec![7; 3 << 20].into())).unwrap();
         assert!(headway.take());
-        headway.clone().watch(|| disk.sync("a")).unwrap();
+        headway.clone().watch(|| write_back(&File::open(disk.folder.join("a")).unwrap())).unwrap();
         assert!(headway.take());
     }
 
