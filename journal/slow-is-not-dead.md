@@ -22,3 +22,6 @@ file system's journal for each. S3's client shows nothing of a part until it is 
 "A runnable worker is alive" was not enough. The machines then found themselves starved one after another, and each was left out until half were. And a single worker that is
 throttled on a healthy machine would hold a run back for good. So both verdicts are comparisons, made at one time since loads come and go: a worker against a trial, and a
 machine's trial against those of three others. With 48 workers and 30 busy programs on one core, restarts in 100 s went from six to none.
+
+At first a machine compared itself again every few seconds, with five trials each time. With 50 agents on one core, the coordinator then gave no answer, where the old program's did: a machine that
+calls itself sick at least tests itself seldom. Comparisons now back off in the same way, and a machine that has found overload answers others without a trial.

@@ -45,10 +45,8 @@ impl Comparison {
         }
     }
 
-    /// `None` while that is not known.
-    pub fn is_starved(&self) -> Option<bool> {
-        let own = self.own_share?;
-        let is_starved = own < LEAST_SHARE && self.best_of_others >= LEAST_SHARE.max(ADVANTAGE * own);
-        (is_starved || self.awaited.is_empty()).then_some(is_starved)
+    pub fn shows_starvation(&self) -> bool {
+        let is_outdone = |own| own < LEAST_SHARE && self.best_of_others >= LEAST_SHARE.max(ADVANTAGE * own);
+        self.own_share.is_some_and(is_outdone)
     }
 }

@@ -30,6 +30,8 @@ pub struct Health {
     strikes: (u32, Duration),
     trial: Option<Trial>,
     comparison: Option<Comparison>,
+    /// Until then it takes all the cores for overloaded, and spares them further trials.
+    overloaded_until: Duration,
     next_examination: Duration,
     /// Among hundreds of machines some one is always swamped for a moment, and to leave costs them all an epoch.
     pub wants_two_trials: bool,
@@ -96,7 +98,7 @@ impl Health {
 
     /// For a machine that seems to be holding things up.
     pub fn examine(&mut self, now: Duration, crowding: f32, outbox: &mut Outbox) {
-        if self.sickness.is_none() && now >= self.next_examination {
+        if self.sickness.is_none() && now >= self.next_examination.max(self.overloaded_until) {
             self.next_examination = now + timing::EXAMINATION_GAP;
             self.start_trial(least_share(crowding), outbox);
         }
@@ -127,7 +129,10 @@ impl Health {
         false
     }
 
-    pub fn try_for(&mut self, asker: &Address, outbox: &mut Outbox) {
+    pub fn try_for(&mut self, now: Duration, asker: &Address, outbox: &mut Outbox) {
+        if now < self.overloaded_until {
+            return outbox.send(asker, Message::WorkerTried(0.0));
+        }
         self.trial_under_way(outbox).askers.insert(asker.clone());
     }
 
@@ -138,13 +143,9 @@ impl Health {
 
     fn conclude_comparison(&mut self, now: Duration) {
         self.comparison.take_if(|it| now >= it.ends_at);
-        let Some(is_starved) = self.comparison.as_ref().and_then(Comparison::is_starved) else { return };
-        self.comparison = None;
-        if is_starved {
+        if self.comparison.take_if(|it| it.shows_starvation()).is_some() {
+            self.relapses.overloads = Default::default();
             self.fall_sick(now, Ailment::Starved);
-        } else {
-            // Trials add to the load.
-            self.next_examination = now + timing::FIRST_RETEST;
         }
     }
 
@@ -159,6 +160,9 @@ impl Health {
         let Some(Trial { least_share, askers }) = self.trial.take() else { return };
         let share = result.clone().unwrap_or(0.0);
         askers.iter().for_each(|asker| outbox.send(asker, Message::WorkerTried(share)));
+        if share >= LEAST_SHARE {
+            (self.overloaded_until, self.relapses.overloads) = Default::default();
+        }
         self.comparison.iter_mut().for_each(|it| it.take_own(share));
         self.conclude_comparison(now);
         let Some(least_share) = least_share else { return };
@@ -176,6 +180,7 @@ impl Health {
                 self.fall_sick(now, Ailment::Starved)
             }
             Ok(share) if share < least_share => {
+                self.overloaded_until = now + back_off(&mut self.relapses.overloads, now);
                 self.comparison = Some(Comparison::begin(now, others, outbox));
                 self.trial_under_way(outbox);
             }
@@ -223,16 +228,20 @@ fn least_share(crowding: f32) -> f32 {
 struct Relapses {
     of_disk: (u32, Duration),
     others: (u32, Duration),
+    overloads: (u32, Duration),
 }
 
 impl Relapses {
-    /// Counts one more, and gives the wait for the next test.
     fn count(&mut self, ailment: Ailment, now: Duration) -> Duration {
-        let (count, at) = if ailment == Ailment::DiskHangs { &mut self.of_disk } else { &mut self.others };
-        let recent = if now < *at + 2 * timing::LONGEST_RETEST { *count } else { 0 };
-        (*count, *at) = (recent + 1, now);
-        (timing::FIRST_RETEST * (1 << recent.min(8))).min(timing::LONGEST_RETEST)
+        back_off(if ailment == Ailment::DiskHangs { &mut self.of_disk } else { &mut self.others }, now)
     }
+}
+
+/// Counts one more, and gives the wait for the next test.
+fn back_off((count, at): &mut (u32, Duration), now: Duration) -> Duration {
+    let recent = if now < *at + 2 * timing::LONGEST_RETEST { *count } else { 0 };
+    (*count, *at) = (recent + 1, now);
+    (timing::FIRST_RETEST * (1 << recent.min(8))).min(timing::LONGEST_RETEST)
 }
 
 #[cfg(test)]
@@ -283,6 +292,22 @@ mod tests {
         let ailments = [(0.0, 0.03), (0.08, 0.15), (0.02, 0.5)]
             .map(|(own, others)| examine(&mut Health::default(), Duration::ZERO, own, others));
         assert_eq!(ailments, [None, None, Some(Ailment::Starved)]);
+    }
+
+    #[test]
+    fn overloaded_cores_are_given_few_trials() {
+        let (mut health, outbox, other) = (Health::default(), &mut Outbox::new("a".into()), &"b".into());
+        let mut trials = 0;
+        for now in (0..600).map(Duration::from_secs) {
+            health.examine(now, 1.0, outbox);
+            health.try_for(now, other, outbox);
+            while health.trial.is_some() {
+                trials += 1;
+                health.take_trial(now, Ok(0.02), vec![other], outbox);
+            }
+            health.take_others_trial(now, other, 0.02);
+        }
+        assert!(trials < 30 && health.ailment().is_none(), "{trials} trials");
     }
 
     #[test]

@@ -491,7 +491,7 @@ impl Agent {
             Message::TakeOver { term } => self.election.inherit(now, from, term, outbox),
             Message::RollCall => outbox.send(from, Message::Present),
             Message::Present => self.election.reach.hear(now, from),
-            Message::TryWorker => self.health.try_for(from, outbox),
+            Message::TryWorker => self.health.try_for(now, from, outbox),
             Message::WorkerTried(share) => self.health.take_others_trial(now, from, share),
             Message::Ping { probe } => outbox.send(from, Message::Pong { probe }),
             Message::Pong { probe } => self.prober.take_pong(probe, from, outbox),

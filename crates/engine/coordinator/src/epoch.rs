@@ -373,6 +373,12 @@ impl Epoch {
         if let Some(lost) = lenders.find(|it| context.roster.heartbeat(it).is_none()) {
             return Err(EpochEnd::Failure(format!("{lost} fell silent")));
         }
+        if is_borrowing
+            && let Some((lender, trouble)) =
+                context.roster.troubles_in(self.id()).find(|(it, _)| self.lenders.contains(*it))
+        {
+            return Err(EpochEnd::Failure(format!("on {lender}, {}", trouble.reason)));
+        }
         let timeouts = if is_borrowing { 1 } else { timing::TIMEOUTS_IN_ENDLESS_STALL };
         if stall > timeouts * self.worker_timeout {
             return Err(EpochEnd::Failure(format!("nothing moved for {} s", stall.as_secs())));
@@ -412,8 +418,8 @@ mod tests {
     use crate::members::Crew;
     use crate::placement::Needs;
 
-    /// The second at which an epoch gives up on a round that is never answered, if there is headway until this one.
-    fn end_of_stall(last_headway: u64) -> u64 {
+    /// Its one member, "a", has just been polled.
+    fn in_an_epoch<T>(roster: &Roster, test: impl FnOnce(Epoch, &mut JobContext) -> T) -> T {
         let (mut manifest, machine) = (manifest(1, 0), Address::from("a"));
         manifest.settings.worker_timeout = Duration::from_secs(2);
         let work = Work {
@@ -454,7 +460,7 @@ mod tests {
             budget_bytes: 0,
             record: &Record::default(),
             recorded: &Record::default(),
-            roster: &Roster::new(Duration::ZERO, &config(), None),
+            roster,
             queue: &Queue::default(),
             telemetry: &mut Telemetry::default(),
             outbox: &mut Recorder::new(machine.clone()),
@@ -466,14 +472,59 @@ mod tests {
         let mut epoch = Epoch::begin(plan, context);
         epoch.receive(context.now, &machine, ToCoordinator::Ready);
         assert!(epoch.advance(context).is_ok() && epoch.next_poll().is_none());
-        let is_given_up = |&second: &u64| {
-            context.now = Duration::from_secs(second);
-            if second <= last_headway {
-                epoch.receive(context.now, &machine, ToCoordinator::Headway);
-            }
-            epoch.watch_for_stall(context).is_err()
+        test(epoch, context)
+    }
+
+    fn roster() -> Roster {
+        Roster::new(Duration::ZERO, &config(), None)
+    }
+
+    /// The second at which an epoch gives up on a round that is never answered, if there is headway until this one.
+    fn end_of_stall(last_headway: u64) -> u64 {
+        in_an_epoch(&roster(), |mut epoch, context| {
+            let is_given_up = |&second: &u64| {
+                context.now = Duration::from_secs(second);
+                if second <= last_headway {
+                    epoch.receive(context.now, &"a".into(), ToCoordinator::Headway);
+                }
+                epoch.watch_for_stall(context).is_err()
+            };
+            (1..1000).find(is_given_up).expect("it waits for ever")
+        })
+    }
+
+    #[test]
+    fn a_failed_probe_ends_an_epoch_only_while_its_stall_lasts() {
+        let fails = |is_still_stalled| {
+            in_an_epoch(&roster(), |Epoch { mut members, .. }, context| {
+                context.now = timing::SUSPICIOUS_STALL;
+                [true, is_still_stalled]
+                    .into_iter()
+                    .for_each(|it| members.probe(it, None, |_| false, context));
+                members.take_probe(
+                    &"a".into(),
+                    1,
+                    crate::recovery::probe_number(members.epoch, 1),
+                    &["b".into()],
+                );
+                members.check(context).is_err()
+            })
         };
-        (1..1000).find(is_given_up).expect("it waits for ever")
+        assert_eq!([true, false].map(fails), [true, false]);
+    }
+
+    #[test]
+    fn a_lender_that_cannot_read_its_piece_is_not_waited_for() {
+        let (mut roster, source) = (roster(), tidewarp_messages::TroubleSource::Machine);
+        let mut heartbeat = tidewarp_fixtures::heartbeat();
+        let trouble = tidewarp_messages::Trouble { reason: "it failed".into(), source };
+        heartbeat.epochs.push((tidewarp_fixtures::epoch(1), Some(trouble)));
+        roster.hear(Duration::ZERO, &"b".into(), heartbeat, None);
+        in_an_epoch(&roster, |mut epoch, context| {
+            assert!(epoch.watch_for_stall(context).is_ok());
+            epoch.lenders.insert("b".into());
+            assert_eq!(epoch.watch_for_stall(context).unwrap_err().to_string(), "on b, it failed");
+        });
     }
 
     #[test]
