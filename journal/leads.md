@@ -57,6 +57,23 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 | Patience is put off without limit | [patience-has-no-limit](bugs/patience-has-no-limit.md) |
 | Documents contradict each other or the code | [documents-contradict-the-code](bugs/documents-contradict-the-code.md) |
 
+## Slowness and stops, since `9ef12375`
+
+| lead | what came of it |
+|---|---|
+| No new copies while a run does not fit, or while its model is built | Already mended. `copies_are_made_while_a_new_coordinator_builds_the_model` shows the second. By reading, a lack of room leads to the same copying as any shortage |
+| The scrubber's order shifts | Already mended: [scrub-order-shifts](bugs/scrub-order-shifts.md) |
+| One file that hangs stops the scrub | [Mended](bugs/one-file-that-hangs-hides-every-other-loss.md) |
+| The drain of a failing disk took 107 s | [Mended](bugs/failing-lender-is-waited-for.md), in the one form that was slow. It took 2 s if listings failed too, and 19 s if everything hung |
+| Fifty agents on one core call themselves sick, and a submission gets 503 | [None does now](bugs/overloaded-cores-keep-restarting-a-run.md). **The 503 remains:** with etcd on that core too, the cluster often has no coordinator or does not form, before the change and after |
+| `forget_own` forgets nothing | True, and it is deleted. [Last tries](last-try.md) go by the jobs, and a run that is held back withdraws its attempt |
+| A worker that waits for another run's maker gets no more time | Mended: `a_worker_has_more_time_while_another_runs_worker_makes_what_it_needs` |
+| A slow run's test failed once beside a deadly run | [A cause that fits](last-try.md#a-wrong-guess) is mended |
+| A disk seemed to hang at the start of the full-size study | Not brought about, since its logs and machines are gone. [A large write that is only slow](slow-is-not-dead.md) would explain it. With syncs of 1 s no disk seemed to hang. With syncs of 3 s all four did at first, and the run finished |
+| A spare stays out because the coordinator's own network was slow | **Open.** It was one seed of 90,000, which was not kept, and it was not searched for again |
+| Above 300 machines a loss goes unseen for 4 s, and repairs give way to a run | **Open,** and not tried. Both spare a large cluster's coordinator and disks, and to undo them needs measurements at that size |
+| Two builds among the hosts can stop a run | **Open,** and not tried. To wait for the other build would leave a lasting mixture with no stop at all |
+
 ## Checks that could not see a bug
 
 | lead | see |
@@ -87,8 +104,7 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 
 **Saved data**
 - Old disks can take back a run's `copies`. A read-only disk counts as a copy, against the wording of the guarantees.
-- A disk's test reads through the page cache. One file that hangs among many stops the scrub, and is met only by chance.
-- Seen: draining a disk that fails all I/O took 107 s.
+- A disk's test reads through the page cache.
 - An interim generation cannot see an id that only absent disks have used. A host with an empty disk doubts an old record for only 20 s.
 - A copied study's `cancel` and `--copies` act on the original's runs, and copies of earlier releases' folders are not recognised.
 - A file of the user's with just an agent's name, under `machines/N/saved`, is taken for the agent's. Links are checked only once.
