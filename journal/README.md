@@ -63,6 +63,8 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [results-index](results-index.md) | How does a results folder know its own files? |
 | [failure-detection](failure-detection.md) | When is a machine taken for lost? |
 | [eviction](eviction.md) | When is a machine that is alive left out? |
+| [slow-is-not-dead](slow-is-not-dead.md) | How is a slow disk, store or core told from a dead one? |
+| [last-try](last-try.md) | When is a run blamed for lost coordinators? |
 | [restarts](restarts.md) | Where does the time of a loss go, and how does a machine leave without one? |
 | [churn](churn.md) | Which machines are worth their risk, and how often should a failing run save? |
 | [coordination](coordination.md) | Who keeps the one record, and what if they fail? |

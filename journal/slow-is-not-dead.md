@@ -25,3 +25,8 @@ machine's trial against those of three others. With 48 workers and 30 busy progr
 
 At first a machine compared itself again every few seconds, with five trials each time. With 50 agents on one core, the coordinator then gave no answer, where the old program's did: a machine that
 calls itself sick at least tests itself seldom. Comparisons now back off in the same way, and a machine that has found overload answers others without a trial.
+
+## Small writes
+
+A small write has no steps. With the simulator's disks a hundred times slower, one write in fifty takes up to ten times the usual 0.2 s, and a machine was left out for it.
+A disk now hangs only after sixteen of its usual times, where it was six. That changes nothing for one whose writes take under 125 ms.

@@ -9,7 +9,7 @@ use tidewarp_messages::timing::{DISK_HANG, LONGEST_SLOW_WRITE};
 const LEAST_BYTES_PER_SECOND: f64 = 10e6;
 const LEAST_RISE: Duration = Duration::from_millis(400);
 /// A disk that is always slow must not be taken to hang whenever one write is slower still.
-const USUAL_TIMES_IN_A_HANG: u32 = 6;
+const USUAL_TIMES_IN_A_HANG: u32 = 16;
 
 #[derive(Default)]
 pub struct Writes {

@@ -94,6 +94,8 @@ pub struct Job {
     pub last_epoch: Option<EpochId>,
     pub outlook: Outlook,
     intent: Intent,
+    /// From when it was due to go on, if it is held back for a last try.
+    held_since: Option<Duration>,
     /// Known once a manifest has been read, if not before.
     settings: Option<Settings>,
     /// Kept from one epoch to the next, since building it may be slow.
@@ -173,6 +175,7 @@ impl Job {
             },
             setbacks: Setbacks::none(now),
             planned_at: now,
+            held_since: None,
             suspects: Suspects::default(),
             follows_failure: false,
             intent,
@@ -289,7 +292,34 @@ impl Job {
         self.model.take_info(info);
     }
 
+    /// Whether it has an epoch in which its model may be built or run.
+    pub fn is_being_tried(&self) -> bool {
+        !self.is_repair() && self.held_since.is_none() && self.stage.epoch().is_some()
+    }
+
+    pub fn due_since(&self) -> Option<Duration> {
+        self.held_since.or(self.stage.due_since())
+    }
+
+    /// In place of [`Self::advance`]. Its epochs build no model, and only make the copies that its pieces lack.
+    pub fn hold_back(&mut self, context: &mut JobContext) {
+        self.held_since = self.due_since();
+        let needs = Needs { their_pieces: true, ..self.needs(context) };
+        if let Stage::Recovering(recovery) = &mut self.stage {
+            if let Err(end) = recovery.only_copy(context) {
+                let has_failed = matches!(end, EpochEnd::Failure(_));
+                let rest = if has_failed { timing::REST_AFTER_FAILURE } else { timing::REST_WHILE_SHORT };
+                self.stage = Stage::Waiting { until: context.now + rest };
+            }
+        } else if context.record.entry(self.run()).is_some() {
+            self.stage.recover_if_due(self.history, needs, timing::TAKEOVER_GRACE, context);
+        }
+    }
+
     pub fn advance(&mut self, context: &mut JobContext) {
+        if let Some(until) = self.held_since.take() {
+            self.stage = Stage::Waiting { until };
+        }
         self.suspects.note_health(context.roster);
         let result = self.step(context);
         self.may_be_saved |= matches!(&self.stage, Stage::Active(epoch) if epoch.has_sent_a_manifest());

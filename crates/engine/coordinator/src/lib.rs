@@ -350,7 +350,7 @@ impl Coordinator {
         self.consider_stepping_down(recorded, has_had_turn, outbox);
         self.start_repairs(now);
         // Only one can claim an epoch at a time, and that must be the one that has waited longest.
-        let mut turns = Vec::from_iter(self.jobs.iter().map(|(&run, job)| (job.stage.due_since(), run)));
+        let mut turns = Vec::from_iter(self.jobs.iter().map(|(&run, job)| (job.due_since(), run)));
         turns.sort_unstable();
         for (_, run) in turns {
             self.advance_job(now, run, is_review_due, has_had_turn, recorded, outbox);
@@ -523,9 +523,10 @@ impl Coordinator {
         recorded: &Record,
         outbox: &mut Outbox,
     ) {
-        let is_waiting = |job: &Job| !job.is_repair() && job.stage.epoch().is_none();
-        if self.jobs.get(&run).is_some_and(is_waiting) && self.must_hold_back(run) {
-            return attempts::withdraw(&mut self.record, run);
+        let is_waiting = |job: &Job| !job.is_repair() && !job.is_being_tried();
+        let is_held = self.jobs.get(&run).is_some_and(is_waiting) && self.must_hold_back(run);
+        if is_held {
+            attempts::withdraw(&mut self.record, run);
         }
         let is_staying = !self.is_abdicating() && !self.is_leaving();
         let Self { record, roster, queue, telemetry, jobs, .. } = self;
@@ -547,7 +548,11 @@ impl Coordinator {
             invited: job.invited().cloned(),
             events: Vec::new(),
         };
-        job.advance(&mut context);
+        if is_held {
+            job.hold_back(&mut context)
+        } else {
+            job.advance(&mut context)
+        }
         job.outlook = context.outlook;
         for event in context.events {
             self.apply(now, run, event, outbox);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidewarp_messages::{Message, ToAgent};
 use tidewarp_simulator::{Aim, Case, Fault, Mark, PlannedFault, Script, Stop};
 
 use crate::wire::{finish, finish_after, needed_an_operator, quiet_plan};
@@ -80,4 +81,38 @@ fn each_absence_of_a_machine_that_has_the_room_is_waited_for_in_full() {
     let mut case = Case::parse(include_str!("../../cases/room-goes-again-before-a-checkpoint.ron")).unwrap();
     case.path = vec![Mark::Stopped(Stop::NoRoom)];
     (0..4).for_each(|attempt| assert_eq!(case.attempt(attempt, false), case.path, "it stopped"));
+}
+
+#[test]
+fn a_run_that_awaits_its_last_try_gets_new_copies_meanwhile() {
+    /// Whether copies were ordered between the last loss and the next request for the scenario.
+    #[derive(Default)]
+    struct Losses(u32, Option<bool>);
+    impl Script for Losses {
+        fn time_to_build(&self) -> Duration {
+            Duration::from_secs(if self.0 > 0 { 6 } else { 0 })
+        }
+
+        fn aim(&mut self, drawn: Aim, coordinator: Option<usize>) -> Aim {
+            *self = Self(self.0 + 1, None);
+            Aim { victim: coordinator, length: Duration::from_millis(100), ..drawn }
+        }
+
+        fn told(&mut self, message: &Message) {
+            if let Message::ToAgent {
+                body: body @ (ToAgent::Copy { .. } | ToAgent::SendScenario(_)), ..
+            } = message
+            {
+                self.1.get_or_insert(matches!(body, ToAgent::Copy { .. }));
+            }
+        }
+    }
+    let (mut plan, mut losses) = (quiet_plan(1), Losses::default());
+    (plan.cluster.machines, plan.cluster.work_time) = (6, Duration::from_millis(3));
+    let planned =
+        |fault| PlannedFault { after: None, delay: Duration::from_secs(5), fault, may_follow_finish: true };
+    plan.faults = vec![planned(Fault::KilledAgent); 3];
+    plan.faults.push(planned(Fault::DestroyedMachine));
+    assert!(!needed_an_operator(&finish(plan, &mut losses)));
+    assert_eq!(losses.1, Some(true));
 }

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -19,7 +21,9 @@ use object_store::{
     PutResult, RetryConfig,
 };
 use reqwest::Url;
-use tidewarp_checkpoint::{Headway, Parcel, RunId, Storage, is_stores_name, run_of, trial_name};
+use tidewarp_checkpoint::{
+    Headway, PORTION_BYTES, Parcel, RunId, Storage, is_stores_name, run_of, trial_name,
+};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -34,6 +38,10 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 const LEAST_BYTES_A_SECOND: usize = 10_000;
 /// Meanwhile an empty object is written this often, which tells a slow line from a store that hangs.
 const SOUNDING_GAP: Duration = Duration::from_secs(1);
+/// It cannot tell that from a request that was lost. So a piece is sent again if a request for it takes this long, or this
+/// many times as long as a part has lately taken, or as the last try was given.
+const LEAST_PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE_FOR_USUAL: u32 = 4;
 
 /// A larger object is sent in parts, which a store wants to be at least this large, and at most so many.
 const PART_BYTES: usize = 5 << 20;
@@ -58,6 +66,7 @@ pub struct Bucket {
     is_on_this_machine: bool,
     runtime: Arc<Runtime>,
     upload_room: Arc<Semaphore>,
+    part_milliseconds: Arc<AtomicU64>,
     /// Whether each object was intact.
     checked: Arc<Mutex<BTreeMap<Path, bool>>>,
     trust: Arc<Mutex<Trust>>,
@@ -92,6 +101,7 @@ impl Bucket {
             is_on_this_machine: url.scheme() == "file",
             runtime: runtime.into(),
             upload_room: Semaphore::new(UPLOAD_BYTES).into(),
+            part_milliseconds: Arc::default(),
             checked: Arc::default(),
             trust: Arc::default(),
         })
@@ -185,8 +195,9 @@ impl Bucket {
         self.folder.clone().join(name)
     }
 
-    fn put_whole(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        let answer = self.upload(bytes.len(), self.uploader.put(&self.path_to_write(name)?, bytes.into()))?;
+    fn put_whole(&self, name: &str, bytes: Bytes, patience: Duration) -> io::Result<()> {
+        let answer =
+            self.upload(bytes.len(), patience, self.uploader.put(&self.path_to_write(name)?, bytes.into()))?;
         self.note_tag(self.path(name), answer.e_tag);
         Ok(())
     }
@@ -196,26 +207,43 @@ impl Bucket {
         name: &str,
         upload: &mut dyn MultipartUpload,
         mut rest: Parcel,
+        patience: Duration,
     ) -> io::Result<PutResult> {
         let length = rest.len();
         let part_bytes = PART_BYTES.max(length.div_ceil(MOST_PARTS));
         for _ in 0..length.div_ceil(part_bytes) {
             let part = rest.split_to(part_bytes).into_bytes()?;
-            self.upload(part.len(), async { upload.put_part(part.into()).await })?;
+            self.upload(part.len(), patience, async { upload.put_part(part.into()).await })?;
         }
         let staged = self.mounted_folder().and_then(|it| fs::File::open(it.join(format!("{name}#1"))).ok());
         staged.iter().try_for_each(write_back)?;
-        self.upload(part_bytes, upload.complete())
+        self.upload(part_bytes, patience, upload.complete())
     }
 
+    fn send_parcel(&self, name: &str, parcel: &Parcel, patience: Duration) -> io::Result<()> {
+        if parcel.len() <= PART_BYTES {
+            return self.put_whole(name, parcel.clone().into_bytes()?, patience);
+        }
+        let mut upload = self.upload(0, patience, self.uploader.put_multipart(&self.path_to_write(name)?))?;
+        let sent = self.send_parts(name, &mut *upload, parcel.clone(), patience);
+        let answer = sent.inspect_err(|_| drop(self.upload(0, patience, upload.abort())))?;
+        self.note_tag(self.path(name), answer.e_tag);
+        Ok(())
+    }
+
+    /// It is interrupted if the patience ends before its own limit.
     fn upload<T>(
         &self,
         bytes: usize,
+        patience: Duration,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> io::Result<T> {
         let for_size = Duration::from_secs((bytes / LEAST_BYTES_A_SECOND) as u64);
         let limit = LONGEST_SILENCE + for_size;
-        let answer = self.wait_and_sound(for_size, async { timeout(limit, request).await });
+        let answer = self.wait_and_sound(for_size, async { timeout(limit.min(patience), request).await });
+        if answer.is_err() && patience < limit {
+            return Err(io::ErrorKind::Interrupted.into());
+        }
         let answer = answer
             .map_err(|_| io::Error::other(format!("the store did not take {bytes} bytes in {limit:?}")))??;
         Headway::note_step();
@@ -333,20 +361,27 @@ impl Read for Download {
 
 impl Storage for Bucket {
     fn put(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.put_whole(name, Bytes::copy_from_slice(bytes))
+        self.put_whole(name, Bytes::copy_from_slice(bytes), Duration::MAX)
     }
 
     fn put_parcel(&self, name: &str, parcel: &Parcel) -> io::Result<()> {
         let room = self.upload_room.acquire_many(parcel.len().min(PART_BYTES) as u32);
         let _room = self.wait_and_sound(Duration::MAX, room);
-        if parcel.len() <= PART_BYTES {
-            return self.put_whole(name, parcel.clone().into_bytes()?);
+        let mut usual = Duration::from_millis(self.part_milliseconds.load(Relaxed));
+        loop {
+            let (began, patience) = (Instant::now(), LEAST_PATIENCE.max(usual * PATIENCE_FOR_USUAL));
+            match self.send_parcel(name, parcel, patience) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted && began.elapsed() >= patience => {
+                    usual = patience
+                }
+                Ok(()) if parcel.len() >= PORTION_BYTES => {
+                    let part = began.elapsed().as_millis() * PART_BYTES as u128 / parcel.len() as u128;
+                    self.part_milliseconds.store(part as u64, Relaxed);
+                    return Ok(());
+                }
+                outcome => return outcome,
+            }
         }
-        let mut upload = self.upload(0, self.uploader.put_multipart(&self.path_to_write(name)?))?;
-        let sent = self.send_parts(name, &mut *upload, parcel.clone());
-        let answer = sent.inspect_err(|_| drop(self.upload(0, upload.abort())))?;
-        self.note_tag(self.path(name), answer.e_tag);
-        Ok(())
     }
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn Read + Send>> {
@@ -503,6 +538,21 @@ mod tests {
             };
             assert_eq!((0..if is_only_slow { 250 } else { 25 }).any(has_stepped), is_only_slow);
         }
+    }
+
+    #[test]
+    fn a_piece_whose_upload_is_never_answered_is_sent_again() {
+        static WAS_LOST: AtomicBool = AtomicBool::new(false);
+        let bucket = bucket_served_by(|head, stream| {
+            if head.contains("/piece") {
+                stream.read_exact(&mut [0; 1000]).unwrap();
+                if !WAS_LOST.swap(true, SeqCst) {
+                    thread::sleep(2 * LONGEST_SILENCE);
+                }
+            }
+            begin_answer(stream, "200 OK", 0);
+        });
+        bucket.put_parcel("piece", &vec![7; 1000].into()).unwrap();
     }
 
     #[test]

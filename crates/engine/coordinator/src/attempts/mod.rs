@@ -97,7 +97,7 @@ impl Coordinator {
         // One that has only lost its office may yet die of what it began.
         let earlier = || self.record.attempts.iter().filter(|it| it.incarnation != self.record.incarnation);
         let at_risk = |run| earlier().filter(|it| it.run == run).count();
-        let at_work = self.jobs.values().filter(|job| !job.is_repair() && job.stage.epoch().is_some());
+        let at_work = self.jobs.values().filter(|job| job.is_being_tried());
         let mut others = at_work.map(|job| at_risk(job.run()));
         match at_risk(run) {
             0 => false,

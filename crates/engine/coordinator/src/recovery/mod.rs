@@ -169,6 +169,14 @@ impl Recovery {
         }
     }
 
+    /// In place of [`Self::advance`], for an epoch that ends once it has made what copies it can.
+    pub fn only_copy(&mut self, context: &mut JobContext) -> Result<(), EpochEnd> {
+        let Some(findings) = self.advance(context)? else { return Ok(()) };
+        let end = EpochEnd::Leave("the run is held back".into());
+        self.rescue = Some(Rescue::begin(findings, end.clone(), context).ok_or(end)?);
+        Ok(())
+    }
+
     /// Ends the epoch. If the run is to wait for something that it lacks, it first makes what copies it can.
     pub fn end(&mut self, end: EpochEnd, context: &mut JobContext) -> Result<(), EpochEnd> {
         if let (EpochEnd::Shortage(_), Step::Fetching { findings, .. }) = (&end, &self.step)
