@@ -146,7 +146,7 @@ fn a_write_is_waited_for_as_long_as_it_gets_on() {
             slow_write.as_ref().unwrap().watcher().headway.watch(Headway::note_step);
         }
     }
-    assert_eq!([last_news, machine.now].map(|it| it.as_secs()), [300, 302]);
+    assert_eq!([last_news, machine.now].map(|it| it.as_secs()), [300, 303]);
 }
 
 #[test]

@@ -482,6 +482,8 @@ impl Election {
         if !self.config.hosts.contains(&self.config.address) {
             old.guests.insert(self.config.address.clone());
         }
+        // Another coordinator may have seen a shortage end.
+        self.shortages.retain(|_, _| old.incarnation == self.config.incarnation);
         let claim = Record {
             cluster: self.config.cluster,
             term: old.term.max(self.term).saturating_add(1),

@@ -85,7 +85,7 @@ fn each_absence_of_a_machine_that_has_the_room_is_waited_for_in_full() {
 
 #[test]
 fn a_run_that_awaits_its_last_try_gets_new_copies_meanwhile() {
-    /// Whether copies were ordered between the last loss and the next request for the scenario.
+    /// Whether copies were sent between the last loss and the next request for the scenario.
     #[derive(Default)]
     struct Losses(u32, Option<bool>);
     impl Script for Losses {
@@ -100,10 +100,10 @@ fn a_run_that_awaits_its_last_try_gets_new_copies_meanwhile() {
 
         fn told(&mut self, message: &Message) {
             if let Message::ToAgent {
-                body: body @ (ToAgent::Copy { .. } | ToAgent::SendScenario(_)), ..
+                body: body @ (ToAgent::Keep { .. } | ToAgent::SendScenario(_)), ..
             } = message
             {
-                self.1.get_or_insert(matches!(body, ToAgent::Copy { .. }));
+                self.1.get_or_insert(matches!(body, ToAgent::Keep { .. }));
             }
         }
     }
