@@ -10,4 +10,4 @@
 
 **The tests.** `a_disk_holds_no_copies_while_one_file_stops_its_scrub` in `crates/engine/agent/src/disk_tests.rs`.
 
-**The cost.** One such file takes its whole disk out until the read returns.
+**The cost.** None of that disk's copies counts until the read returns. At first it took no writes either, which had a new run refused on two machines. It is now left out only if it can be spared, unless a test has sampled that very file.

@@ -110,7 +110,7 @@ fn a_disk_holds_no_copies_while_one_file_stops_its_scrub() {
     let mut machine = Machine::new();
     assert_eq!(machine.claims_after(SCRUB_PASS), (true, true));
     machine.hangs_in_scrubs = true;
-    (0..2).for_each(|_| assert_eq!(machine.claims_after(6 * SCRUB), (false, false)));
+    (0..2).for_each(|_| assert_eq!(machine.claims_after(6 * SCRUB), (false, true)));
 }
 
 #[test]

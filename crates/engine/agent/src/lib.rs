@@ -433,7 +433,8 @@ impl Agent {
     /// Acts on whatever an input or a tick has made possible, until nothing more follows.
     fn settle(&mut self, now: Duration) {
         let address = self.config.address.clone();
-        self.holdings.set_void(self.disk.voids_copies());
+        let is_unchecked = self.scrubber.overdue() > Some(timing::DISK_DEATH);
+        self.holdings.set_void(self.disk.voids_copies() || is_unchecked);
         loop {
             self.send_heartbeat_if_due(now);
             while let Some(task) = self.catalog.next_task(now) {

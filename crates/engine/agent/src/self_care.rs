@@ -60,7 +60,10 @@ impl Agent {
         if self.scrubber.is_late(now) {
             self.disk.suspect();
         }
-        match self.outbox.writes.overdue(now).max(self.scrubber.overdue()) {
+        if self.scrubber.overdue().is_some() {
+            self.health.fall_sick(now, Ailment::DiskHangs);
+        }
+        match self.outbox.writes.overdue(now) {
             // Another write would only tie up another thread.
             Some(overdue) => {
                 self.health.fall_sick(now, Ailment::DiskHangs);
@@ -74,6 +77,8 @@ impl Agent {
                     });
                 }
             }
+            // A test might sample the same file, and write off a disk that a run needs.
+            None if self.scrubber.overdue().is_some() && self.disk.fault().is_none() => {}
             None => {
                 if let Some(test) = self.disk.test_due(now, is_test_due, &self.holdings) {
                     self.outbox.push(test.for_epoch(self.epoch));
