@@ -809,6 +809,7 @@ The reader was a model that had made none of them.
 | The three tests of suspects' turns | They called functions that [the last try](last-try.md) replaced | `crates/engine/coordinator/src/attempts/tests.rs` asks the same of a whole coordinator. The one that was expected to fail now passes |
 | `an_inventory_tells_of_its_headway_even_within_one_piece` | Its callback is gone | The same piece and the same least number of steps, counted between reads |
 | `in_a_large_cluster_only_two_starved_trials_in_a_row_make_a_machine_sick` | Starvation now needs another machine that does better | The same shares and verdicts, beside such a machine |
+| The kept case `queued-run-waits-behind-many-repairs` | Its path needed a slow disk to be taken for hung, which no attempt of 400 now does | The same faults and seed. Its path ends in a repair after the disk has turned slow |
 ## When each member of etcd got its own folder
 
 | test | as strict? |
