@@ -33,6 +33,10 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 | The report's frame has no sandbox | [report-frame-is-not-sandboxed](bugs/report-frame-is-not-sandboxed.md) |
 | The importer holds a line of any length | [import-buffers-any-line](bugs/import-buffers-any-line.md) |
 | Strangers stay on the relay's port | [strangers-stay-on-the-relays-port](bugs/strangers-stay-on-the-relays-port.md) |
+| Garbage in `tidewarp-agent` | [damaged-claim-keeps-an-agent-from-starting](bugs/damaged-claim-keeps-an-agent-from-starting.md) |
+| Voters are positions in the list of hosts | Partly mended: [shorter-list-of-hosts-forms-a-second-etcd](bugs/shorter-list-of-hosts-forms-a-second-etcd.md) |
+| `/health` tells strangers another cluster's id | No bug: it is a hash that opens nothing, and a test demands it there for the operator |
+| A drain waits for an adopted run that was deleted | No bug, by reading: `Agent::draining` leaves out the runs that the cluster has deleted |
 | Subfolders are passed over | [subfolders-not-listed-as-unused](bugs/subfolders-not-listed-as-unused.md) |
 
 ## Admitted limits

@@ -41,6 +41,6 @@ To wait longer while C's port takes connections, as that of a stopped process do
   voter would hold 130 to 320 MiB there, and go on holding them after its agent had ended, and a restart of the machine would be no better off. Files on the disk will not do, since nothing shows that
   they have not been overwritten with older ones.
 
-**The reproducer** is `testing/known-bugs/saving/long-pause-loses-the-record`. It restarts only B's agent, and wants a GVT in the first answer after C wakes.
+**The reproducer** is `testing/known-bugs/history/pause-and-restart-lose-the-record`. It restarts only B's agent, and wants a GVT in the first answer after C wakes.
 
 **Tried against it.** By reasoning alone, twice. The second reader found the argument sound while C is away, and found that it had been claimed for the two parts above as well.

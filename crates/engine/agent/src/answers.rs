@@ -40,6 +40,13 @@ impl Agent {
         }
     }
 
+    /// The unlisted machines that its copy of the catalog knows to have joined, whether or not they have left.
+    pub fn guests(&self) -> Vec<Address> {
+        let address =
+            |it: &Item| if let Item::Guest(guest) = it { Some(guest.address.clone()) } else { None };
+        self.catalog.replica.catalog.items().filter_map(address).collect()
+    }
+
     /// The latest that it has heard of the register reaching.
     pub fn date(&self) -> Date {
         self.catalog.replica.position.map_or(Date::default(), |it| Date::new(it.lineage, it.revision))

@@ -17,6 +17,8 @@ pub struct Provenance {
 pub struct Title {
     /// The generations before its own.
     pub ancestors: BTreeSet<ClusterId>,
+    /// Those that its hosts served before, and that it may yet be joined with.
+    pub forerunners: BTreeSet<ClusterId>,
     /// Whether most of the first hosts have just agreed on its generation.
     pub is_confirmed: bool,
     /// Whether nothing shows that its generation is the present one, so that its record may be one that was left behind.
@@ -28,6 +30,9 @@ pub struct Title {
 impl Title {
     /// Whether an agent of the generation `own` may replace a stranger's record, once nobody answers for that.
     pub fn may_reclaim(&self, own: ClusterId, stranger: ClusterId) -> bool {
-        self.is_confirmed && (self.has_had_record || own.shares_hosts_with(stranger))
+        self.is_confirmed
+            && (self.has_had_record
+                || own.shares_hosts_with(stranger)
+                || self.forerunners.contains(&stranger))
     }
 }

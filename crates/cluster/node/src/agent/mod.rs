@@ -18,5 +18,5 @@ pub(crate) use handle::{Handle, PastDate, Pids};
 pub(crate) use links::{Greeting, Lane, Links};
 pub use options::AgentOptions;
 pub use options::USUAL_BUDGET;
-pub(crate) use options::{Identity, LogFormat};
+pub(crate) use options::{Identity, LogFormat, is_named};
 pub(crate) use workers::{Archive, Reach, Site, Workers};

@@ -108,12 +108,19 @@ impl Identity {
         &self.hosts[..self.hosts.len().min(Lineup::FIRST_HOSTS)]
     }
 
-    /// Finds a host as the operator names it, with or without its port.
     pub(crate) fn position_of(&self, host: &str) -> Option<usize> {
-        self.hosts
-            .iter()
-            .position(|address| split(address).is_ok_and(|(_, port)| with_port(host, port) == *address))
+        self.hosts.iter().position(|address| is_named(address, host))
     }
+
+    /// Unless the name has a port.
+    pub(crate) fn on_own_port(&self, name: &str) -> Address {
+        with_port(name, self.listen.port())
+    }
+}
+
+/// An operator may name a machine with or without its port.
+pub(crate) fn is_named(address: &str, name: &str) -> bool {
+    split(address).is_ok_and(|(_, port)| *with_port(name, port) == *address)
 }
 
 impl AgentOptions {

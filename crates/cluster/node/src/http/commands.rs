@@ -7,7 +7,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tidewarp_agent::AgentInput;
+use tidewarp_agent::{Agent, AgentInput};
 use tidewarp_api::{AgentStatus, Cancellation, Declaration, Resumption, SettingsPatch, Submission};
 use tidewarp_catalog::Stamp;
 use tidewarp_checkpoint::{Address, HistoryId, RunId, Settings};
@@ -19,6 +19,7 @@ use super::dating::Dating;
 use super::peers::BufferedRequest;
 use super::published::{Absence, retry_while_unsure};
 use super::{Api, Failure, Run, Shared};
+use crate::agent::is_named;
 
 /// Outlasts an election.
 const LONGEST_SEARCH: Duration = Duration::from_secs(5);
@@ -189,24 +190,42 @@ impl Api {
             return Err(Failure::bad_input("`dead` names far more machines than the cluster has"));
         }
         let hosts: Vec<usize> = dead.iter().filter_map(|name| identity.position_of(name)).collect();
-        // Any other name may be a guest's. But while etcd is down, it is more likely that of a host, mistyped.
-        if let Some(other) = dead.iter().find(|name| identity.position_of(name).is_none())
+        let others = Vec::from_iter(dead.iter().filter(|name| identity.position_of(name).is_none()));
+        let guests =
+            if others.is_empty() { Vec::new() } else { self.context.agent.inspect(Agent::guests).await };
+        let (mut known, mut unknown) =
+            (Vec::from_iter(hosts.iter().map(|&it| identity.hosts[it].clone())), Vec::new());
+        for name in others {
+            match Vec::from_iter(guests.iter().filter(|guest| is_named(guest, name)))[..] {
+                [] => unknown.push(identity.on_own_port(name)),
+                [guest] => known.push(guest.clone()),
+                _ => {
+                    return Err(Failure::bad_input(format!(
+                        "{name} has had several agents, so give its port"
+                    )));
+                }
+            }
+        }
+        // Another disk may know it for a guest's. But while etcd is down, it is more likely that of a host, mistyped.
+        if let Some(name) = unknown.first()
             && self.record().await.is_err()
         {
-            return Err(Failure::bad_input(format!("{other} is not one of the cluster's hosts")));
+            return Err(Failure::bad_input(format!(
+                "{name} is not one of the cluster's hosts, nor known to have joined it"
+            )));
         }
-        if !hosts.is_empty() && !request.was_passed_on() {
-            let addresses = hosts.iter().map(|&host| identity.hosts[host].clone()).collect();
-            let search = self.fetch_from_any(addresses, "/agent", |body| serde_json::from_slice(&body).ok());
+        if !known.is_empty() && !request.was_passed_on() {
+            let search =
+                self.fetch_from_any(known.clone(), "/agent", |body| serde_json::from_slice(&body).ok());
             if let Ok(Some(AgentStatus { address, .. })) = timeout(Declaration::TIME_TO_ANSWER, search).await
             {
                 return Err(Failure::new(StatusCode::CONFLICT, Declaration::refusal(&address)));
             }
-            self.context.coordination.declare_dead(&hosts).await.map_err(Failure::unsure)?;
+            if !hosts.is_empty() {
+                self.context.coordination.declare_dead(&hosts).await.map_err(Failure::unsure)?;
+            }
         }
-        let address =
-            |name: String| identity.position_of(&name).map_or(name.into(), |at| identity.hosts[at].clone());
-        let dead = Vec::from_iter(dead.into_iter().map(address));
+        let dead = [known, unknown].concat();
         self.doubt.rule_out(&dead);
         Ok(dead)
     }

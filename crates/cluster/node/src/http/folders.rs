@@ -6,11 +6,14 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use axum::Json;
 use axum::extract::State;
+use futures_util::{StreamExt, stream};
 use tidewarp_checkpoint::{Address, ClusterId};
 
 use super::budget::DiskJob;
 use super::{Api, Failure, Shared};
 use crate::saved::{Home, Portion, Tenant, UsedIds};
+
+const MOST_ASKED_AT_ONCE: usize = 16;
 
 pub(super) async fn origin(State(api): Shared) -> Json<Vec<Tenant>> {
     Json(api.origin())
@@ -42,6 +45,29 @@ impl Api {
     pub(super) async fn used_ids(&self) -> io::Result<Vec<(ClusterId, UsedIds)>> {
         let premises = self.context.premises.clone();
         self.survey(move || premises.used_ids()).await
+    }
+
+    /// In the folders of the wanted generations, with the machines that have answered.
+    pub(super) async fn used_ids_on(
+        &self,
+        machines: Vec<Address>,
+        is_wanted: impl Fn(ClusterId) -> bool,
+    ) -> (UsedIds, Vec<Address>) {
+        let ask = |machine: Address| async move {
+            let answer = match machine == self.context.identity.address {
+                true => self.used_ids().await.ok(),
+                false => self.ask_peer(&machine, "/disk/ids").await,
+            };
+            Some((answer?, machine))
+        };
+        let mut answers = stream::iter(machines).map(ask).buffer_unordered(MOST_ASKED_AT_ONCE);
+        let (mut all, mut answered) = (UsedIds::default(), Vec::new());
+        while let Some(answer) = answers.next().await {
+            let Some((folders, machine)) = answer else { continue };
+            folders.iter().filter(|(id, _)| is_wanted(*id)).for_each(|(_, ids)| all.add(ids));
+            answered.push(machine);
+        }
+        (all, answered)
     }
 
     pub(super) async fn portions_of(&self, machine: &Address) -> Result<Vec<Portion>, String> {

@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use futures_util::{StreamExt, stream};
 use tidewarp_agent::{Agent, AgentInput};
 use tidewarp_checkpoint::{Address, ClusterId};
 use tidewarp_messages::Message;
@@ -14,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Api;
 use crate::agent::Links;
-use crate::saved::{Descent, Home, Premises, Seat, Tenant, UsedIds, Verdict};
+use crate::saved::{Descent, Home, Premises, Seat, Tenant, Verdict};
 
 const SHORT_PAUSE: Duration = Duration::from_millis(50);
 const LONG_PAUSE: Duration = Duration::from_secs(2);
@@ -26,7 +25,6 @@ const BRIEF_WAIT: Duration = Duration::from_secs(1);
 /// After this an agent with an empty disk takes the other hosts for dead, since their runs must then be stopped.
 const LONGEST_DOUBT: Duration = Duration::from_secs(20);
 const DISPUTE_INTERVAL: Duration = Duration::from_secs(10);
-const MOST_ASKED_AT_ONCE: usize = 16;
 
 type Origins = Vec<Option<Vec<Tenant>>>;
 
@@ -96,14 +94,13 @@ impl<'a> Inquiry<'a> {
                 sure.retain(|host| is_vouched_for || heard.contains(host));
                 api.doubt.hear(&sure);
             }
-            self.confirm(is_agreed && hears_most).await;
+            self.confirm(is_agreed && hears_most, &hosts).await;
             self.hail_strangers(&hosts, &last);
             pause = if hosts == last { LONG_PAUSE.min(pause * 5 / 4) } else { SHORT_PAUSE };
             (last, limit) = (hosts, super::peers::ANSWER_LIMIT.min(2 * limit));
 
             // A cluster at rest asks nothing.
-            let is_interim = self.home.is_some_and(|home| home.tenant(false).1.is_interim(identity.lineup));
-            let is_settled = is_agreed && hears_most && !is_interim && self.disputed_at.is_none();
+            let is_settled = is_agreed && hears_most && !api.is_interim() && self.disputed_at.is_none();
             sleep(SHORT_PAUSE).await;
             while timeout(if is_settled { LONG_PAUSE } else { pause }, callers.changed()).await.is_err()
                 && is_settled
@@ -116,7 +113,7 @@ impl<'a> Inquiry<'a> {
         let Verdict::Tie(old, offshoot) = verdict else { return verdict };
         let first = self.api.context.identity.first_hosts();
         let ids_of = async |it: &Descent| {
-            let (ids, answered) = self.used_ids(first.to_vec(), &[it.latest.id]).await;
+            let (ids, answered) = self.api.used_ids_on(first.to_vec(), |id| id == it.latest.id).await;
             (answered.len() == first.len()).then_some(ids)
         };
         match (ids_of(&old).await, ids_of(&offshoot.descent).await) {
@@ -171,14 +168,30 @@ impl<'a> Inquiry<'a> {
         }
     }
 
-    async fn confirm(&mut self, is_confirmed: bool) {
+    async fn confirm(&mut self, is_confirmed: bool, hosts: &Origins) {
         let Some(home) = self.home else { return };
         self.was_confirmed |= is_confirmed;
         self.api.was_confirmed.store(self.was_confirmed, SeqCst);
         let mut title = home.title();
-        title.is_confirmed = is_confirmed;
+        (title.is_confirmed, title.forerunners) = (is_confirmed, self.forerunners(hosts));
         title.may_be_outdated &= !self.was_confirmed && self.began.elapsed() < LONGEST_DOUBT;
         self.api.context.agent.tell(AgentInput::Title(title)).await;
+    }
+
+    /// See [`tidewarp_messages::Title::forerunners`].
+    fn forerunners(&self, hosts: &Origins) -> BTreeSet<ClusterId> {
+        let first = self.api.context.identity.first_hosts();
+        let is_on_most = |of: &Tenant| {
+            let holds =
+                |folders: &&Vec<Tenant>| folders.iter().any(|it| it.descent.latest == of.descent.latest);
+            2 * hosts.iter().flatten().filter(holds).count() > hosts.len()
+        };
+        let is_forerunner = |it: &&Tenant| {
+            it.was_interim_of(first)
+                || (self.api.is_interim() && (it.is_mostly_among(first) || is_on_most(it)))
+        };
+        let folders = hosts.iter().flatten().flatten().filter(is_forerunner);
+        folders.flat_map(|it| it.descent.ancestors().chain([it.descent.latest.id])).collect()
     }
 
     /// The folders that are to join this generation, and have not, by its runs `as_of` that one. `None` if that cannot be told yet.
@@ -198,10 +211,11 @@ impl<'a> Inquiry<'a> {
             return Some(seat);
         }
         let is_news = self.disputed_at.replace(Instant::now()).is_none();
-        let (theirs, answered) = self.used_ids(heard.to_vec(), &[as_of, served.latest.id]).await;
+        let (theirs, answered) =
+            self.api.used_ids_on(heard.to_vec(), |id| id == as_of || id == served.latest.id).await;
         for (suffix, folder) in akin {
             let here = vec![self.api.context.identity.address.clone()];
-            let (own, read) = self.used_ids(here, &[folder.descent.latest.id]).await;
+            let (own, read) = self.api.used_ids_on(here, |id| id == folder.descent.latest.id).await;
             (answered.len() == heard.len() && !read.is_empty()).then_some(())?;
             match folder.dispute(&own, served, &theirs) {
                 None => {
@@ -229,7 +243,10 @@ impl<'a> Inquiry<'a> {
             let machines =
                 BTreeSet::from_iter(first.iter().chain(&last.hosts).chain(callers.keys()).cloned());
             let is_early = Instant::now() < *self.grace_ends.get_or_insert(Instant::now() + GRACE);
-            let (ids, answered) = self.used_ids(Vec::from_iter(machines), &[old, descent.latest.id]).await;
+            let (ids, answered) = self
+                .api
+                .used_ids_on(Vec::from_iter(machines), |id| id == old || id == descent.latest.id)
+                .await;
             let mut awaited = first.iter().chain(last.hosts.iter().filter(|_| is_early));
             awaited.all(|host| answered.contains(host)).then_some(())?;
             let (premises, suffix) = (self.premises.clone(), suffix.clone());
@@ -243,25 +260,6 @@ impl<'a> Inquiry<'a> {
         let mut seat = self.admit(&descent, old, first).await?;
         seat.admitted.insert(suffix);
         Some(seat)
-    }
-
-    /// In the folders of these generations, with the machines that have answered.
-    async fn used_ids(&self, machines: Vec<Address>, generations: &[ClusterId]) -> (UsedIds, Vec<Address>) {
-        let ask = |machine: Address| async move {
-            let answer = match machine == self.api.context.identity.address {
-                true => self.api.used_ids().await.ok(),
-                false => self.api.ask_peer(&machine, "/disk/ids").await,
-            };
-            Some((answer?, machine))
-        };
-        let mut answers = stream::iter(machines).map(ask).buffer_unordered(MOST_ASKED_AT_ONCE);
-        let (mut all, mut answered) = (UsedIds::default(), Vec::new());
-        while let Some(answer) = answers.next().await {
-            let Some((folders, machine)) = answer else { continue };
-            folders.iter().filter(|(id, _)| generations.contains(id)).for_each(|(_, ids)| all.add(ids));
-            answered.push(machine);
-        }
-        (all, answered)
     }
 }
 

@@ -1,5 +1,6 @@
 //! What an agent answers while it does not know which generation it is to serve.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::SeqCst;
 
 use axum::Json;
@@ -7,6 +8,7 @@ use axum::extract::{Request, State};
 use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use tidewarp_agent::Agent;
 use tidewarp_api::INCOMPLETE_HEADER;
 use tidewarp_checkpoint::{Address, RunId};
 
@@ -51,20 +53,35 @@ pub(super) async fn hold_back(State(api): Shared, request: Request, next: Next) 
 }
 
 impl super::Api {
-    /// An interim generation may come to join any of the disk's other folders, so it takes none of their ids.
+    /// An interim generation may come to join any of the disks' other folders, so it takes none of their ids.
     async fn check_free_in_the_interim(&self, run: RunId) -> Result<(), Failure> {
-        let (home, lineup) = (self.context.home.as_ref(), self.context.identity.lineup);
-        if !home.is_some_and(|home| home.tenant(false).1.is_interim(lineup)) {
+        if !self.is_interim() {
             return Ok(());
         }
-        let mut folders = self.used_ids().await.map_err(Failure::unsure)?;
-        folders.retain(|(generation, _)| *generation != self.context.generation.id);
-        if folders.iter().any(|(_, ids)| ids.held.contains(&run) || ids.deleted.contains(&run)) {
+        let first = self.context.identity.first_hosts();
+        let up = self.context.agent.inspect(Agent::machines).await.into_iter().flatten().map(|(it, _)| it);
+        let up = BTreeSet::from_iter(up.chain([self.context.identity.address.clone()]));
+        let silent = self.awaited.borrow().hosts.clone();
+        let asked = BTreeSet::from_iter(first.iter().filter(|it| !silent.contains(it)).chain(&up).cloned());
+        let (ids, answered) =
+            self.used_ids_on(Vec::from_iter(asked), |it| it != self.context.generation.id).await;
+        let hears_most = 2 * first.iter().filter(|it| answered.contains(it)).count() > first.len();
+        if !hears_most || !up.iter().all(|it| answered.contains(it)) {
+            return Err(Failure::unsure(
+                "too few machines say which ids the earlier hosts had used. Start all the hosts",
+            ));
+        }
+        if ids.held.contains(&run) || ids.deleted.contains(&run) {
             return Err(Failure::unsure(format!(
-                "this disk has had a run {run}, which may be this cluster's. Start all the hosts, or choose another id"
+                "a disk has had a run {run}, which may be this cluster's. Start all the hosts, or choose another id"
             )));
         }
         Ok(())
+    }
+
+    pub(super) fn is_interim(&self) -> bool {
+        let (home, lineup) = (self.context.home.as_ref(), self.context.identity.lineup);
+        home.is_some_and(|home| home.tenant(false).1.is_interim(lineup))
     }
 
     /// `None` if it serves.

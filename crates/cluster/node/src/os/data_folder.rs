@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 
 const CLAIM: &str = "tidewarp-agent";
 const QUESTION: char = '?';
@@ -99,7 +99,7 @@ pub(crate) fn claim(data: &Path, address: &str) -> anyhow::Result<()> {
             return Ok(());
         }
         sleep(TIME_TO_ANSWER);
-        let answer = claim.read()?;
+        let answer = claim.read().with_context(|| claim.file.display().to_string())?;
         ensure!(
             answer == question,
             "the agent {} has it; give each its own",
@@ -118,7 +118,7 @@ struct Claim {
 
 impl Claim {
     fn read(&self) -> io::Result<String> {
-        Ok(fs::read_to_string(&self.file)?.lines().next().unwrap_or_default().into())
+        Ok(String::from_utf8_lossy(&fs::read(&self.file)?).lines().next().unwrap_or_default().into())
     }
 
     /// In place, so that it needs no room.

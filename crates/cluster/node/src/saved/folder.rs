@@ -23,6 +23,8 @@ pub(super) const HOSTS_OF: &str = "hosts-of-";
 pub(super) const RECORD_OF: &str = "record-of-";
 /// Likewise, that it has adopted runs.
 pub(super) const ADOPTIONS_OF: &str = "adoptions-of-";
+/// With a number, `-of-` and such an id, it names an empty file. Of a disk's folders, the last to be served has the highest.
+const TURN: &str = "turn-";
 
 /// `None` for a folder with no label: a local run's, or one from before folders had any.
 pub type Owner = Option<ClusterId>;
@@ -81,7 +83,19 @@ impl SavedFolder {
             name.and_then(|name| PieceStore(&*self.storage).read_checked(&name).ok()).unwrap_or_default();
         let hosts = String::from_utf8_lossy(&hosts).lines().map(Into::into).collect();
         let has_adopted = self.marks(ADOPTIONS_OF).any(|id| id == descent.latest.id);
-        Some(Tenant { has_adopted, has_history: self.has_history(), hosts, ..Tenant::empty(descent) })
+        Some(Tenant {
+            turn: self.turn(),
+            has_adopted,
+            has_history: self.has_history(),
+            hosts,
+            ..Tenant::empty(descent)
+        })
+    }
+
+    /// Earlier releases noted none, but gave a folder a suffix only if another was there before it.
+    pub(super) fn turn(&self) -> u32 {
+        let noted = self.names.iter().filter_map(|name| Some(parse_turn(name)?.0)).max();
+        noted.unwrap_or((!self.suffix.is_empty()).into())
     }
 
     /// The clusters whose disks its own began with.
@@ -198,7 +212,16 @@ pub(super) fn generation_named(name: &str) -> Option<ClusterId> {
     let noted = [HOSTS_OF, RECORD_OF, ADOPTIONS_OF]
         .into_iter()
         .find_map(|kind| ClusterId::parse(name.strip_prefix(kind)?));
-    noted.or(Generation::parse(name).map(|it| it.id))
+    noted.or(Generation::parse(name).map(|it| it.id)).or(parse_turn(name).map(|(_, id)| id))
+}
+
+pub(super) fn turn_mark(turn: u32, generation: ClusterId) -> String {
+    format!("{TURN}{turn}-of-{generation}")
+}
+
+fn parse_turn(name: &str) -> Option<(u32, ClusterId)> {
+    let (turn, id) = name.strip_prefix(TURN)?.split_once("-of-")?;
+    Some((turn.parse().ok()?, ClusterId::parse(id)?)).filter(|&(turn, id)| turn_mark(turn, id) == name)
 }
 
 pub(super) fn unused_suffix(folders: &[SavedFolder], cluster: ClusterId) -> String {

@@ -13,7 +13,9 @@ use tidewarp_checkpoint::{Address, ClusterId, FileId, Parcel, PieceStore, RunId,
 use tidewarp_legacy::disk::part_named;
 use tidewarp_messages::{Provenance, Title};
 
-use super::folder::{ADOPTIONS_OF, HOSTS_OF, RECORD_OF, generation_named, shows_a_run, unused_suffix};
+use super::folder::{
+    ADOPTIONS_OF, HOSTS_OF, RECORD_OF, generation_named, shows_a_run, turn_mark, unused_suffix,
+};
 use super::uniting::{add_segment, unite};
 use super::{
     Descent, ForeignCopy, Generation, Owner, SavedFolder, Seat, Tenant, Volume, half_moved, unadopted,
@@ -28,6 +30,7 @@ pub(crate) struct Home {
     volume: Arc<dyn Volume>,
     suffix: String,
     storage: SharedStorage,
+    turn: u32,
     is_marked: AtomicBool,
     has_history: AtomicBool,
     has_had_record: AtomicBool,
@@ -67,7 +70,18 @@ impl Home {
                 tracing::warn!(%error, "cannot convert the runs in format 0, and will try again at the next start");
             }
         }
-        own.sort_by_cached_key(|it| (it.has_history(), it.names.len()));
+        let has_interims_record = own.iter().any(|it| {
+            it.marks(RECORD_OF).next().is_some() && it.tenant().is_some_and(|it| it.is_any_interim())
+        });
+        own.sort_by_cached_key(|it| {
+            (it.has_history(), it.names.iter().filter(|it| generation_named(it).is_none()).count())
+        });
+        let others = folders.iter().filter(|it| it.owner.is_some() && !seat.admitted.contains(&it.suffix));
+        let turn = others
+            .map(|it| it.turn().saturating_add(1))
+            .chain(own.last().map(|it| it.turn()))
+            .max()
+            .unwrap_or(0);
         let suffix =
             own.pop().map_or_else(|| unused_suffix(&folders, latest.cluster), |it| it.suffix.clone());
         volume.remove_half_written(&suffix);
@@ -78,6 +92,7 @@ impl Home {
             volume,
             suffix,
             storage,
+            turn,
             is_marked,
             has_history,
             has_had_record,
@@ -85,6 +100,10 @@ impl Home {
         };
         if let Err(error) = home.marked() {
             tracing::warn!(%error, "cannot note on the disk which cluster it serves, so it takes no writes yet");
+        }
+        // Nothing else will show that the record in the operator's etcd is this generation's to replace.
+        if has_interims_record {
+            home.note_record().ok();
         }
         for other in own {
             if let Err(error) = home.marked().and_then(|_| unite(&*home.volume, &other.suffix, &home.suffix))
@@ -121,6 +140,7 @@ impl Home {
                 has_adopted: self.has_adopted.load(SeqCst),
                 has_history: self.has_history(),
                 hosts,
+                turn: self.turn,
                 is_confirmed,
                 is_vouched_for: false,
             },
@@ -132,6 +152,7 @@ impl Home {
         let is_first = self.descent().latest.number == 0;
         Title {
             ancestors: self.descent().ancestors().collect(),
+            forerunners: BTreeSet::new(),
             is_confirmed: false,
             may_be_outdated: is_first && !self.has_history(),
             // A first generation has no runs but its own.
@@ -252,6 +273,10 @@ impl Home {
             let (store, hosts) = (PieceStore(&*self.storage), format!("{HOSTS_OF}{id}"));
             if !names.contains(&hosts) || store.read_checked(&hosts).is_err() {
                 store.keep_checked(&hosts, self.first_hosts.join("\n").into()).ok();
+            }
+            let turn = turn_mark(self.turn, id);
+            if self.turn > 0 && !names.contains(&turn) {
+                self.storage.put(&turn, &[]).ok();
             }
             self.is_marked.store(true, SeqCst);
         }

@@ -15,6 +15,9 @@ pub(crate) struct Tenant {
     pub has_history: bool,
     /// Whether an operator has had it adopt runs, and so called it another cluster than theirs.
     pub has_adopted: bool,
+    /// Among its disk's folders, a higher one has been served later.
+    #[serde(default)]
+    pub turn: u32,
     /// The first hosts of its latest generation. Earlier releases noted none.
     pub hosts: Vec<Address>,
     /// Whether its agent serves it, with the word of most of the first hosts.
@@ -30,6 +33,7 @@ impl Tenant {
             descent,
             has_history: false,
             has_adopted: false,
+            turn: 0,
             hosts: Vec::new(),
             is_confirmed: false,
             is_vouched_for: false,
@@ -50,11 +54,11 @@ impl Tenant {
         self.descent.then(lineup, self.is_mostly_among(first_hosts))
     }
 
-    fn is_mostly_among(&self, first_hosts: &[Address]) -> bool {
+    pub(crate) fn is_mostly_among(&self, first_hosts: &[Address]) -> bool {
         2 * self.hosts.iter().filter(|host| first_hosts.contains(host)).count() > self.hosts.len()
     }
 
-    fn is_any_interim(&self) -> bool {
+    pub(super) fn is_any_interim(&self) -> bool {
         !self.has_adopted && self.descent.is_interim()
     }
 
@@ -174,6 +178,16 @@ impl Verdict {
         let are_all_interim = rivals.iter().all(|it| it.is_any_interim());
         rivals.retain(|it| are_all_interim || !it.is_any_interim());
         let rivals = without(rivals, Descent::follows);
+        // Of clusters that share most of the disks, the hosts are those of the one that they served last.
+        let has_succeeded = |later: &Tenant, earlier: &Tenant| {
+            let turn = |folders: &[&Tenant], of| {
+                folders.iter().filter(|it| holds(&[it], of)).map(|it| it.turn).max()
+            };
+            let orders = heard.iter().filter_map(|it| Some(turn(it, later)?.cmp(&turn(it, earlier)?) as i32));
+            orders.sum::<i32>() > 0
+        };
+        let is_last = |rival: &&Tenant| !rivals.iter().any(|it| has_succeeded(it, rival));
+        let rivals = Vec::from_iter(rivals.iter().copied().filter(is_last));
         let is_sole = |one: &&&Tenant| rivals.iter().all(|it| it.descent.latest.id == one.descent.latest.id);
         let knows_too_little =
             incumbent.is_none() && is_most(unheard) && elsewhere.iter().any(|it| it.has_history);

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use tidewarp_catalog::{Catalog, files};
 use tidewarp_checkpoint::{Address, Storage, run_of};
 
 use super::{AgentInBucket, DataFolder, Volume};
@@ -34,9 +35,15 @@ pub(crate) fn open_volume(
         return Ok(volume);
     }
     let check = || {
-        let left = files_of_runs(&*open(former.as_deref())?)?;
+        let old = open(former.as_deref())?;
+        let left = files_of_runs(&*old)?;
         let lacking = if left.is_empty() { 0 } else { left.difference(&files_of_runs(&*volume)?).count() };
         ensure!(lacking == 0, "{lacking} files of runs would be left behind");
+        let outdated = outdated_runs(&*volume, &*old)?;
+        ensure!(
+            outdated == 0,
+            "{outdated} runs would go back to what they were before a deletion or another change"
+        );
         Ok(())
     };
     let [old, new] = [former.as_deref(), store].map(|store| match store {
@@ -61,4 +68,19 @@ fn files_of_runs(volume: &dyn Volume) -> anyhow::Result<BTreeSet<String>> {
         names.extend(volume.open(&suffix).list()?.into_iter().filter(|name| run_of(name).is_some()));
     }
     Ok(names)
+}
+
+/// How many of the runs on a volume the other knows better, as when the files were copied and not moved.
+fn outdated_runs(volume: &dyn Volume, other: &dyn Volume) -> anyhow::Result<usize> {
+    let (others, mut count) = (other.suffixes()?, 0);
+    for suffix in volume.suffixes()?.iter().filter(|it| others.contains(it)) {
+        let theirs = files::read(&*other.open(suffix))?.catalog;
+        if !theirs.is_empty() {
+            let own = files::read(&*volume.open(suffix))?.catalog;
+            let merged = Catalog::from_iter(own.items().chain(theirs.items()).cloned());
+            count +=
+                own.items().filter(|&it| it.entry().is_some() && merged.get(it.run()) != Some(it)).count();
+        }
+    }
+    Ok(count)
 }

@@ -404,3 +404,21 @@ fn such_declarations_are_safe_even_if_the_hosts_are_only_cut_off() {
         mend(world, &everyone);
     });
 }
+
+#[test]
+fn hosts_whose_list_has_lost_a_voter_form_no_second_etcd() {
+    for seed in 0..100 {
+        let mut world = World::new(seed, 7);
+        let everyone = hosts(&world);
+        declare_afresh(&mut world, &everyone[2..]);
+        mend(&mut world, &everyone);
+        world.crash(6);
+        world.unlisted = 1;
+        for host in 0..6 {
+            world.crash(host);
+            world.boot(host);
+            world.run(Duration::from_millis(100 * seed));
+        }
+        mend(&mut world, &everyone[..6]);
+    }
+}

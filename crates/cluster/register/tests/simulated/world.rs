@@ -56,6 +56,8 @@ pub struct World {
     /// By host, or empty.
     pub zones: Vec<String>,
     pub without_etcd: BTreeSet<HostId>,
+    /// How many of the last machines are left off the list of a host that boots.
+    pub unlisted: usize,
     pub etcds: Vec<Etcd>,
     /// The etcds that have had a quorum, in order.
     pub reigns: Vec<usize>,
@@ -76,6 +78,7 @@ impl World {
             are_dead_hosts_up: seed / 10 % 2 == 1,
             zones: Vec::new(),
             without_etcd: BTreeSet::new(),
+            unlisted: 0,
             etcds: Vec::new(),
             reigns: Vec::new(),
             replacements: 0,
@@ -85,9 +88,10 @@ impl World {
     }
 
     pub fn boot(&mut self, host: HostId) {
-        let (hosts, machine) = (self.machines.len(), &mut self.machines[host]);
+        let (hosts, machine) = (self.machines.len() - self.unlisted, &mut self.machines[host]);
         machine.paused = false;
-        let voter_set = machine.disk.clone().unwrap_or_else(|| VoterSet::first(hosts));
+        let voter_set =
+            machine.disk.clone().filter(|it| it.fits(hosts)).unwrap_or_else(|| VoterSet::first(hosts));
         machine.supervisor.get_or_insert_with(|| {
             Supervisor::new(self.now, host, hosts, voter_set, self.random.u64(..))
                 .placed(self.zones.get(host).cloned(), !self.without_etcd.contains(&host))

@@ -218,7 +218,19 @@ impl Supervisor {
     }
 
     pub fn handle_report(&mut self, now: Duration, report: Report) {
-        if !report.voter_set.fits(self.hosts) || report.voter_set.rank() < self.voter_set.rank() {
+        if report.voter_set.rank() < self.voter_set.rank() {
+            return;
+        }
+        if !report.voter_set.fits(self.hosts) {
+            // That host has yet to be given this one's shorter list, and its etcd may be serving.
+            if report.from < self.hosts
+                && matches!(
+                    self.phase,
+                    Phase::Introducing { .. } | Phase::Resting { .. } | Phase::Offering { .. }
+                )
+            {
+                self.phase = Phase::Resting { until: now + INTRODUCTION };
+            }
             return;
         }
         if report.voter_set.rank() > self.voter_set.rank() {

@@ -1,0 +1,81 @@
+"""Disks that hold several clusters or generations, copies of a store, and machines that are declared dead."""
+
+import shutil
+
+import pytest
+from conftest import submission, until
+
+SHORT = 2_000_000
+
+
+def change(cluster, hosts, up=(), options=None):
+    cluster.kill()
+    return cluster.site.cluster(hosts, *(cluster.options if options is None else options)).start(*up)
+
+
+def test_a_change_of_hosts_goes_on_with_the_cluster_that_the_disks_served_last(site):
+    cluster = site.cluster([0, 1]).start()
+    first = cluster.finished(1, end=SHORT)
+    cluster = change(cluster, [0, 1, 2, 3])
+    second = cluster.finished(2, end=SHORT, copies=4)
+    for hosts, run in [([0, 1, 2], second), ([1, 0, 4], second), ([0, 1], first), ([1, 0, 5], first)]:
+        cluster = change(cluster, hosts)
+        cluster.await_one_coordinator()
+        assert list(cluster.states()) == [run], hosts
+
+
+def test_an_interim_takes_no_id_that_a_machine_in_reach_has_used(site):
+    cluster = site.cluster([0, 1, 2]).start()
+    run = cluster.finished(1, end=SHORT, copies=3)
+    cluster = change(cluster, [3, 0, 1], up=[3, 0], options=site.etcd())
+    cluster.finished(2, end=SHORT)
+    cluster.kill(0)
+    until("the new host to coordinate", lambda: f'"coordinator":"{site.address(3)}"' in str(cluster.ask("/agent")))
+    assert cluster.ask(f"/runs/{run}", "PUT", submission(3, end=SHORT))[0] == 503
+    cluster.start(0).await_one_coordinator()
+    assert cluster.ask(f"/runs/{run}", "PUT", submission(3, end=SHORT), machine=3)[0] == 503
+
+
+@pytest.mark.parametrize("last", [3, 4, 2], ids=["comes", "is replaced", "is given up"])
+def test_an_operators_etcd_passes_to_an_interim_and_on_when_the_awaited_host(site, last):
+    cluster = site.cluster([0, 1, 2], *site.etcd()).start()
+    runs = [cluster.finished(1, end=SHORT, copies=3)]
+    cluster = change(cluster, [0, 1, 3], up=[0, 1])
+    runs.append(cluster.finished(2, end=SHORT))
+    cluster = change(cluster, [0, 1, last])
+    until("both runs", lambda: set(cluster.states()) == set(runs))
+
+
+def test_an_agent_does_not_go_back_to_files_that_were_copied_to_its_store(site):
+    cluster = site.cluster([0, 1]).start()
+    run = cluster.finished(1, end=SHORT)
+    cluster.kill()
+    for host in cluster.hosts:
+        shutil.copytree(site.folder / f"d{host}/saved", site.folder / "store" / site.address(host))
+    cluster = site.cluster([0, 1], "--store", f"file://{site.folder}/store").start()
+    assert cluster.order(f"/runs/{run}", "DELETE") == 204
+    until("the deletion", lambda: not list(site.folder.glob(f"store/*/{run}*")))
+    cluster.kill()
+    cluster = site.cluster([0, 1])
+    cluster.boot(0)
+    assert cluster.agents[0].wait(30) != 0
+    assert "before a deletion" in (site.folder / "agent0.log").read_text()
+
+
+def test_a_guest_is_declared_dead_without_its_port_and_beside_most_of_the_hosts(site):
+    cluster = site.cluster([0, 1, 2]).start(*range(5))
+    run = cluster.finished(1, end=SHORT, copies=5)
+    names = [site.address(machine).split(":")[0] for machine in (1, 2, 4)]
+    assert cluster.order("/dead", "POST", {"dead": names[2:]}) == 409
+    cluster.kill(1, 2, 4)
+    assert cluster.order(f"/runs/{run}/resume", "POST", {"dead": names, "settings": {"copies": 2}}) == 204
+    assert list(cluster.states()) == [run]
+
+
+def test_an_agent_starts_on_a_folder_whose_claim_is_damaged(site):
+    (site.folder / "d0").mkdir()
+    (site.folder / "d0/tidewarp-agent").write_bytes(b"\xff" * 500)
+    cluster = site.cluster([0])
+    cluster.boot(0)
+    until("its answer or its end", lambda: cluster.ask("/runs")[0] == 200 or cluster.agents[0].poll())
+    assert cluster.agents[0].poll() is None
