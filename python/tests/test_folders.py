@@ -256,6 +256,19 @@ def test_nor_with_changed_labels_or_an_earlier_builds_missing_ones(town, label):
     assert_refused_until_mended()
 
 
+@pytest.mark.parametrize("label", ["demand.json", "links.csv"])
+def test_a_changed_label_with_no_checksum_changes_no_answer(town, label):
+    run = tidewarp.run(town, out="out", sequential=True, set={"network.sample": 0.5})
+    links, file = run.links(), Path("out", label)
+    Path("out/index.json").unlink()
+    file.write_text("".join(file.read_text().replace("2.0", "10.0").splitlines(keepends=True)[:20]))
+    assert run.links().equals(links) and run.expansion == 2
+
+
+def test_links_are_read_whatever_the_folder_is_called(town):
+    assert len(tidewarp.run(town, out="at last!", sequential=True).links())
+
+
 def test_links_have_no_volumes_if_none_were_recorded(town):
     links = tidewarp.run(town, out="out", sequential=True, set={"output.tables": ["trips"]}).links()
     assert len(links) and links[["total_volume", "total_delay_ms", "longest_queue"]].isna().all(axis=None)

@@ -2,6 +2,7 @@
 
 import contextlib
 import html
+import io
 import json
 import os
 import tomllib
@@ -63,7 +64,7 @@ class Network:
 
     def links(self) -> pd.DataFrame:
         """The links as they were read."""
-        return read_links(self.path)
+        return read_links(self.path / "links.csv")
 
     def __fspath__(self) -> str:
         return str(self.scenario)
@@ -229,7 +230,7 @@ class Run(Results):
     def expansion(self) -> float:
         """The real vehicles that each simulated one stands for. This run's tables count simulated ones."""
         file = self.path / "demand.json"
-        return float(json.loads(file.read_bytes())["expansion"]) if self._is_label(file) else 1.0
+        return float(json.load(self._label(file))["expansion"]) if self._is_label(file) else 1.0
 
     @property
     def unfinished(self) -> int:
@@ -241,8 +242,8 @@ class Run(Results):
 
         With geopandas installed, it is a GeoDataFrame with the further columns of `links.fgb`.
         """
-        has_labels = self._is_label(self.path / "links.csv")
-        labels = read_links(self.path) if has_labels else pd.DataFrame({"link": []}, dtype="int64")
+        file = self.path / "links.csv"
+        labels = read_links(self._label(file)) if self._is_label(file) else pd.DataFrame({"link": []}, dtype="int64")
         if find_spec("geopandas"):
             layer = self._layer()
             # A network without coordinates has no lines.
@@ -267,7 +268,7 @@ class Run(Results):
         has_classes = any("." in name for name in totals) if self.finished else may_be_unlisted
         if not ((file in listed or has_classes) and self._is_label(file)):
             return pd.DataFrame(columns=["class", "class_name"])
-        classes = pd.read_csv(file, dtype={"class_name": str}, keep_default_na=False)
+        classes = pd.read_csv(self._label(file), dtype={"class_name": str}, keep_default_na=False)
         for column, (total, unit) in CLASS_TOTALS.items():
             amounts = [totals.get(f"{name}.{total}", float("nan")) for name in classes["class_name"]]
             classes[column] = [self.expansion * amount / unit for amount in amounts]
@@ -287,7 +288,14 @@ class Run(Results):
         # Until the run has ended, each part that arrives puts the file out of date.
         if not is_own or parts.first_changed(self.path, [file]) or not (self.path / self.RECORD).exists():
             program.call("report", [self.path], {"geometry": True}, progress=False)
-        return geopandas.read_file(file).sort_values("link", ignore_index=True)
+        # GDAL takes a path with a `!` for one within an archive.
+        return geopandas.read_file(io.BytesIO(file.read_bytes())).sort_values("link", ignore_index=True)
+
+    def _label(self, file: Path) -> io.BytesIO:
+        """One that has no checksum may have been changed, so it is made again from the scenario."""
+        if file in parts.proved(self.path):
+            return io.BytesIO(file.read_bytes())
+        return io.BytesIO(program.call("vet", [self.path], {"label": file.name}, progress=False).encode())
 
     def _is_label(self, file: Path) -> bool:
         """A generated city has no labels, whatever else its folder holds. An imported network comes in a file."""
@@ -505,5 +513,5 @@ def signed(table: pa.Table) -> pa.Table:
     return table
 
 
-def read_links(folder: Path) -> pd.DataFrame:
-    return pd.read_csv(folder / "links.csv", dtype=TEXT_COLUMNS, keep_default_na=False)
+def read_links(file: Path | io.BytesIO) -> pd.DataFrame:
+    return pd.read_csv(file, dtype=TEXT_COLUMNS, keep_default_na=False)

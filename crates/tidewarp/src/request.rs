@@ -118,6 +118,11 @@ impl Request {
             return Err(Exit::BadInput
                 .because(format!("{path} holds a chain of runs; name one of the results folders in it")));
         }
+        if has_damaged_files(folder)? {
+            let (refusal, around) = (another_scenario(folder, Folder::REQUEST), folder.within(".."));
+            let cure = format!("{refusal}, or let `tidewarp resume {}` mend it", around.path().display());
+            return Err(if Chain::is_in(&around) { Exit::BadInput.because(cure) } else { refusal });
+        }
         let request = Self::load_from(folder, Folder::REQUEST)?;
         match folder.is_of_scenario(&request.fingerprint())? {
             Some(false) => Err(another_scenario(folder, Folder::REQUEST)),
@@ -257,6 +262,18 @@ impl Request {
         // Its keys are then in the order that `amend` leaves, so a command that changes nothing leaves the same bytes.
         let saved = serde_json::to_value(Saved { engine: &self.engine, scenario, first_tried, warnings })?;
         Ok(folder.write_json(name, &saved)?)
+    }
+}
+
+/// A chain's run has no fingerprint in its index, so only their checksum vouches for its files.
+pub fn has_damaged_files(folder: &Folder) -> anyhow::Result<bool> {
+    let check = || match folder.is_of_scenario("")? {
+        Some(_) => Ok(None),
+        None => folder.read(FILES)?.map(|files| folder.check_as_written(FILES.as_ref(), &files)).transpose(),
+    };
+    match check() {
+        Err(tidewarp_results::Error::Flawed { .. }) => Ok(true),
+        checked => checked.map(|_| false).map_err(Exit::BadInput.mark()),
     }
 }
 

@@ -9,6 +9,7 @@ mod cluster;
 mod comparing;
 mod counts;
 mod critical_path;
+mod damaged_files;
 mod deadlines;
 mod deleting;
 mod described_outputs;

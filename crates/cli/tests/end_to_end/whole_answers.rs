@@ -565,5 +565,9 @@ fn a_chains_run_with_the_files_of_a_plain_one_is_refused() {
             rig.start(&format!("{command} {out}")).exits_with(2).says("put back the folder's own");
         }
     }
-    ["report study", "resume study"].iter().for_each(|line| drop(rig.start(line).exits_with(2)));
+    rig.start("report study").exits_with(2);
+    rig.ok("resume study");
+    rig.ok("verify study");
+    let [kept, plain] = ["study/final/set-aside", "plain"].map(|it| rig.path(it).join("scenario-files.bin"));
+    assert!(fs::read(kept).unwrap() == fs::read(plain).unwrap());
 }

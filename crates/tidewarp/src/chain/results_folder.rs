@@ -16,7 +16,7 @@ use crate::finish::{Stopwatch, complete, unless_stopped};
 use crate::hooks::Reviewer;
 use crate::outlook::shown;
 use crate::progress::note;
-use crate::request::Request;
+use crate::request::{FILES, Request, has_damaged_files};
 use crate::sequential;
 
 impl Chain<'_> {
@@ -56,6 +56,21 @@ impl Chain<'_> {
             || saved.engine.job().is_some_and(|job| job.run != self.id(name)) && has_rows()?;
         if is_replaced && self.folder.has(name)? {
             self.folder.set_aside(name.as_ref())?;
+        }
+        Ok(())
+    }
+
+    /// Gives a run its copy of the inputs again, if its index shows that these are the ones that it had.
+    fn mend_inputs(&mut self, name: &str, scenario: &Scenario, inputs: &[&str]) -> anyhow::Result<()> {
+        let folder = self.folder.within(name);
+        if !folder.place(FILES).is_file() || !has_damaged_files(&folder)? {
+            return Ok(());
+        }
+        self.folder.check_no_links(name).and(self.folder.check_free(name)).map_err(Exit::BadInput.mark())?;
+        let files = postcard::to_stdvec(&self.with_attachments(scenario.clone(), inputs)?.files)?;
+        if matches!(folder.check_as_written(FILES.as_ref(), &files), Ok(true)) {
+            note(format_args!("Mending {}.", folder.path().join(FILES).display()));
+            self.folder.reopen_within(name)?.write(FILES, &files)?;
         }
         Ok(())
     }
@@ -102,6 +117,7 @@ pub(super) fn run_into(
         );
     };
     let (finished, stopwatch) = (chain.finished(name)?, Stopwatch::start());
+    chain.mend_inputs(name, &scenario, inputs)?;
     let saved = chain.request_in(name, &scenario, inputs).map_err(Exit::BadInput.mark())?;
     // A run that was begun without them goes on without them.
     let mut asides = models.hooks(&scenario).asides(&scenario);
