@@ -7,6 +7,10 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 
 | lead | see |
 |---|---|
+| A flipped bit in `final/scenario-files.bin` panics `verify` | [damaged-inputs-of-a-studys-run-panic](bugs/damaged-inputs-of-a-studys-run-panic.md) |
+| Python accepts a changed label that has no checksum | [python-trusts-a-label-with-no-checksum](bugs/python-trusts-a-label-with-no-checksum.md) |
+| `links()` fails in a folder whose name has a `!` | [python-links-fail-in-a-folder-with-an-exclamation-mark](bugs/python-links-fail-in-a-folder-with-an-exclamation-mark.md) |
+| The unquoted id `1_2` is read as 12 | Confirmed, and a known issue. No fix has been tried. `Setting::identifier` sees only the number, and saved scenarios must keep that meaning |
 | `cancel DIR --run OTHER` cancels the folder's run | [delete-takes-folder-for-id](bugs/delete-takes-folder-for-id.md) |
 | `resume` replaces a part of an unknown version | [resume-overwrites-later-study](bugs/resume-overwrites-later-study.md) |
 | A kill loses `--counts` | [kill-loses-the-counts](bugs/kill-loses-the-counts.md) |
@@ -114,7 +118,7 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - A file of the user's with just an agent's name, under `machines/N/saved`, is taken for the agent's. Links are checked only once.
 
 **Commands and folders**
-- Seen: a flipped bit in `final/scenario-files.bin` panics `verify`. `status` advises `resume` for a salvaged folder.
+- Seen: `status` advises `resume` for a salvaged folder.
 - Seen: a kill early in `resume --iterations` leaves `study.json` finished while `status` says stopped.
 - A drain's refusal is answered from memory. `timeout`'s second signal ends an agent's drain.
 - `report.html` keeps the old goal after a `resume --gap` that is already met.

@@ -798,6 +798,7 @@ The reader was a model that had made none of them.
 |---|---|
 | `test_hosts.py`'s seeded test | It waited for a complete list while guests were off, which the guarantees forbid. It now demands that the list wait only for machines that are off, declares those dead, and goes on as before |
 | The waits in `testing/operations` | The same limits, in time in which a core was idle, and five times as long at most. At a load of 110 a study was still advancing when its 180 s ran out |
+| `a_chains_run_with_the_files_of_a_plain_one_is_refused` | It demanded that the study's `resume` refuse too. That must now mend the folder, keep the foreign file, and leave a study that verifies |
 | The last release | It is `9ef12375`. Upgrades and unfinished traffic are tried from `ca1633c` too |
 | Tests that need namespaces or `strace` | They passed without them. They now fail, and `scripts/test.sh` skips them by name |
 | The loss of a stranger | The run's epoch must be the same before and after |
