@@ -210,7 +210,9 @@ fn every_file_of_a_study_is_synced_and_so_is_its_name() {
     let rig = Rig::new();
     rig.ok("example town");
     let mut strace = Command::new("strace");
-    strace.args("-f -y -o calls -e trace=fsync,fdatasync,rename,renameat,renameat2".split(' '));
+    strace.args(
+        "-f -y -o calls -e trace=fsync,fdatasync,rename,renameat,renameat2,/^(rmdir|unlinkat)$".split(' '),
+    );
     strace.arg(env!("CARGO_BIN_EXE_tidewarp")).args(STUDY.split(' ')).args([
         "--sequential",
         "--out",
@@ -226,6 +228,10 @@ fn every_file_of_a_study_is_synced_and_so_is_its_name() {
         let draft = calls[named].split('"').nth(1).unwrap().rsplit('/').next().unwrap();
         assert!(is_synced(&calls[..named], draft), "the contents of {file}");
         assert!(is_synced(&calls[named..], &format!("/{folder}>")), "the name of {file}");
+    }
+    let removed = calls.iter().rposition(|call| call.contains("-loading\"")).unwrap();
+    for name in ["-loading>(deleted)", "/study/runs>"] {
+        assert!(is_synced(&calls[removed..], name), "{name} after {}", calls[removed]);
     }
 }
 

@@ -215,9 +215,10 @@ impl Writer {
             if !self.has(name)? {
                 self.amend_later(Amendment::Unlist(name.into()));
             }
+            // Or a power cut could leave the file, and nothing to show whose it is. With no journal, the name could even
+            // come back in place of a later file's, which has been given its inode.
+            self.sync_names(parent_of(name))?;
             if top_of(name) == name {
-                // Or a power cut could leave the file, and nothing to show whose it is.
-                self.sync_names("")?;
                 self.amend_now()?;
             }
         }
@@ -289,7 +290,11 @@ impl Folder {
     }
 
     pub(crate) fn remove_if_empty(&self, name: &Path) -> Result<(), Error> {
-        match unless_absent(fs::remove_dir(self.place(name))) {
+        // With no journal, a folder whose removal is not synced goes on claiming the blocks that later ones are given.
+        // Some file systems cannot sync a removed folder, and need not.
+        let folder = File::open(self.place(name).join("."));
+        let sync = |(): &()| _ = folder.and_then(|folder| folder.sync_all());
+        match unless_absent(fs::remove_dir(self.place(name)).inspect(sync)) {
             Err(error) if matches!(error.kind(), ErrorKind::DirectoryNotEmpty | ErrorKind::ResourceBusy) => {
                 Ok(())
             }
