@@ -41,8 +41,8 @@ the other disks came back. And a probe that a cut-short union left behind made t
 ## A tie
 
 Half of the hosts may return from an offshoot to the other half. The old generation used to win, and so undid the offshoot's work. To let the offshoot
-always win is as wrong: one of two hosts with a mistyped list makes an offshoot, while the other carries on. So the catalogs' ids and deletions decide.
-The offshoot wins if the old half has nothing that it lacks, or if both have worked and the old folders can join it. Otherwise the old one stays, as it
+always win is as wrong: one of two hosts with a mistyped list makes an offshoot, while the other carries on. So the catalogs' ids, deletions, GVTs and cancels decide.
+The offshoot wins if only it has worked, if neither has and it has several hosts, or if both have worked and the old folders can join it. Otherwise the old one stays, as it
 does while any of its agents has served throughout. The losing side's folders are left whole, for `adopt`.
 
 An offshoot of fewer than half still loses. It cannot be told from a trial on one disk, whose deletions must not count at home.

@@ -227,6 +227,9 @@ impl Api {
         }
         let dead = [known, unknown].concat();
         self.doubt.rule_out(&dead);
+        if !hosts.is_empty() && self.context.coordination.is_operators() {
+            self.note_dead(dead.clone(), Vec::new()).await;
+        }
         Ok(dead)
     }
 

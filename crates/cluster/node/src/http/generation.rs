@@ -88,11 +88,19 @@ impl<'a> Inquiry<'a> {
             let unheard = identity.first_hosts().iter().filter(|it| !heard.contains(it)).cloned();
             let is_lasting = hears_most && verdict == Verdict::Wait && self.began.elapsed() >= BRIEF_WAIT;
             api.awaited.send_replace(super::waiting::Awaited { hosts: unheard.collect(), is_lasting });
+            let dead = self.home.map(|home| home.dead()).unwrap_or_default();
+            if heard.iter().any(|host| dead.contains(host)) {
+                api.note_dead(Vec::new(), heard.clone()).await;
+            }
             if is_agreed && !api.doubt.is_over() {
                 let (mut sure, is_vouched_for) =
                     (identity.first_hosts().to_vec(), self.is_vouched_for(&hosts).await);
                 sure.retain(|host| is_vouched_for || heard.contains(host));
                 api.doubt.hear(&sure);
+                // A guest that is alone cannot go by a declaration from before it was off.
+                if api.doubt.awaited().is_empty() {
+                    api.doubt.rule_out(&Vec::from_iter(dead));
+                }
             }
             self.confirm(is_agreed && hears_most, &hosts).await;
             self.hail_strangers(&hosts, &last);
@@ -264,6 +272,14 @@ impl<'a> Inquiry<'a> {
 }
 
 impl Api {
+    /// See [`Home::dead`]. A disk that fails or hangs must not hold up a declaration.
+    pub(super) async fn note_dead(&self, declared: Vec<Address>, heard: Vec<Address>) {
+        let noted = self.at_home(move |home| home.note_dead(&declared, &heard));
+        if let Ok(Err(error)) = timeout(BRIEF_WAIT, noted).await {
+            tracing::warn!(%error, "cannot note on the disk which hosts were declared dead");
+        }
+    }
+
     /// See [`Home::note_record`].
     pub(super) async fn note_record(&self) {
         while !self.context.agent.inspect(Agent::is_led).await {

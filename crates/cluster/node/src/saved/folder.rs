@@ -13,12 +13,15 @@ use tidewarp_checkpoint::{
 use tidewarp_legacy::disk::{Translation, name_parts, translate};
 
 use super::descent::{DELETED_BY, HEIR_OF, deleter};
+use super::verdict::Work;
 use super::{DataFolder, Descent, Generation, Tenant, UsedIds, Volume, half_moved};
 use crate::Bucket;
 use crate::os::SharedStorage;
 
 /// With a generation's id, it names the file that lists its first hosts.
 pub(super) const HOSTS_OF: &str = "hosts-of-";
+/// Likewise, those of them that were declared dead and have not been heard since.
+pub(super) const DEAD_OF: &str = "dead-of-";
 /// Likewise an empty file, which says that the generation has had its record in the operator's etcd.
 pub(super) const RECORD_OF: &str = "record-of-";
 /// Likewise, that it has adopted runs.
@@ -144,7 +147,9 @@ impl SavedFolder {
         let catalog = files::read(&*self.storage)?.catalog;
         let retired = files::read_where(&*self.storage, |name| deleter(name).is_some())?.catalog;
         let saved = self.names.iter().filter(|it| it.ends_with(".manifest")).filter_map(|name| run_of(name));
+        let entries = catalog.items().filter_map(|it| it.entry());
         Ok(UsedIds {
+            work: entries.map(|it| (it.run(), Work { gvt: it.gvt, cancels: it.cancels.clone() })).collect(),
             held: catalog.items().filter_map(|it| Some(it.entry()?.run())).chain(saved).collect(),
             deleted: catalog.tombstones().iter().map(|it| it.run).collect(),
             retired: retired.tombstones().iter().map(|it| it.run).collect(),
@@ -209,7 +214,7 @@ pub(super) fn tells_of_forebear(name: &str) -> bool {
 
 /// The generation that a file of this name tells of.
 pub(super) fn generation_named(name: &str) -> Option<ClusterId> {
-    let noted = [HOSTS_OF, RECORD_OF, ADOPTIONS_OF]
+    let noted = [HOSTS_OF, DEAD_OF, RECORD_OF, ADOPTIONS_OF]
         .into_iter()
         .find_map(|kind| ClusterId::parse(name.strip_prefix(kind)?));
     noted.or(Generation::parse(name).map(|it| it.id)).or(parse_turn(name).map(|(_, id)| id))

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use tidewarp_legacy::disk::part_named;
 use tidewarp_messages::{Provenance, Title};
 
 use super::folder::{
-    ADOPTIONS_OF, HOSTS_OF, RECORD_OF, generation_named, shows_a_run, turn_mark, unused_suffix,
+    ADOPTIONS_OF, DEAD_OF, HOSTS_OF, RECORD_OF, generation_named, shows_a_run, turn_mark, unused_suffix,
 };
 use super::uniting::{add_segment, unite};
 use super::{
@@ -35,6 +35,9 @@ pub(crate) struct Home {
     has_history: AtomicBool,
     has_had_record: AtomicBool,
     has_adopted: AtomicBool,
+    dead: Mutex<BTreeSet<Address>>,
+    /// Held while `dead` is written, so that a disk which hangs keeps nobody from reading it.
+    noting_dead: Mutex<()>,
 }
 
 /// What one machine holds or knows of another cluster.
@@ -86,6 +89,9 @@ impl Home {
             own.pop().map_or_else(|| unused_suffix(&folders, latest.cluster), |it| it.suffix.clone());
         volume.remove_half_written(&suffix);
         let (storage, first_hosts, is_marked) = (volume.open(&suffix), first_hosts.into(), false.into());
+        let dead =
+            Some(note(DEAD_OF, latest)).filter(|name| folders.iter().any(|it| it.names.contains(name)));
+        let dead = dead.and_then(|name| PieceStore(&*storage).read_checked(&name).ok()).unwrap_or_default();
         let home = Self {
             seat,
             first_hosts,
@@ -97,6 +103,8 @@ impl Home {
             has_history,
             has_had_record,
             has_adopted,
+            dead: Mutex::new(String::from_utf8_lossy(&dead).lines().map(Into::into).collect()),
+            noting_dead: Mutex::default(),
         };
         if let Err(error) = home.marked() {
             tracing::warn!(%error, "cannot note on the disk which cluster it serves, so it takes no writes yet");
@@ -166,6 +174,24 @@ impl Home {
             return Ok(());
         }
         self.put(&note(RECORD_OF, self.descent().latest), &[])
+    }
+
+    /// The first hosts that were declared dead, and have not been heard since.
+    pub(crate) fn dead(&self) -> BTreeSet<Address> {
+        self.dead.lock().unwrap().clone()
+    }
+
+    pub(crate) fn note_dead(&self, declared: &[Address], heard: &[Address]) -> io::Result<()> {
+        let _turn = self.noting_dead.lock().unwrap();
+        let mut dead = self.dead();
+        dead.extend(declared.iter().cloned());
+        dead.retain(|host| self.first_hosts.contains(host) && !heard.contains(host));
+        self.dead.lock().unwrap().clone_from(&dead);
+        let name = note(DEAD_OF, self.descent().latest);
+        match dead.is_empty() {
+            true => self.delete(&name),
+            false => PieceStore(self).keep_checked(&name, Vec::from_iter(dead).join("\n").into()),
+        }
     }
 
     pub(crate) fn provenance(&self) -> io::Result<Provenance> {

@@ -182,3 +182,17 @@ fn a_users_file_is_no_mark() {
         assert_eq!(Descent::read(&own.list().unwrap()), Some(seat(HERE).descent));
     }
 }
+
+#[test]
+fn a_host_stays_dead_through_restarts_until_it_is_heard() {
+    let data = tempfile::tempdir().unwrap();
+    let hosts = ["a", "b", "c"].map(Arc::from);
+    let open = || Home::open(Arc::new(DataFolder(data.path().into())), seat(HERE), &hosts).unwrap();
+    open().note_dead(&["b".into(), "guest".into()], &[]).unwrap();
+    open().note_dead(&hosts[2..], &[]).unwrap();
+    assert_eq!(Vec::from_iter(open().dead()), hosts[1..]);
+    open().note_dead(&[], &hosts[..2]).unwrap();
+    assert_eq!(Vec::from_iter(open().dead()), hosts[2..]);
+    open().note_dead(&[], &hosts).unwrap();
+    assert!(open().dead().is_empty());
+}

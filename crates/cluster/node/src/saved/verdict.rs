@@ -1,9 +1,11 @@
 //! Which generation a list of hosts serves, and which folders are its own. These are pure functions of what disks hold.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tidewarp_catalog::Cancels;
 use tidewarp_checkpoint::{Address, Lineup, RunId};
+use tidewarp_model::Time;
 
 use super::Descent;
 
@@ -100,6 +102,29 @@ pub(crate) struct UsedIds {
     pub deleted: BTreeSet<RunId>,
     /// Those that the cluster's forebears had deleted.
     pub retired: BTreeSet<RunId>,
+    /// Of those with an entry.
+    #[serde(default)]
+    pub work: BTreeMap<RunId, Work>,
+}
+
+/// What has been done to a run. Its outcome and stamps are left out, since the mere absence of machines changes them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Work {
+    pub gvt: Time,
+    pub cancels: Cancels,
+}
+
+impl Work {
+    fn add(&mut self, other: &Self) {
+        self.gvt = self.gvt.max(other.gvt);
+        self.cancels.merge(&other.cancels);
+    }
+
+    fn has_news_for(&self, other: &Self) -> bool {
+        let mut both = other.clone();
+        both.add(self);
+        both != *other
+    }
 }
 
 impl UsedIds {
@@ -107,10 +132,14 @@ impl UsedIds {
         self.held.extend(&other.held);
         self.deleted.extend(&other.deleted);
         self.retired.extend(&other.retired);
+        other.work.iter().for_each(|(&run, work)| self.work.entry(run).or_default().add(work));
     }
 
     fn has_news_for(&self, other: &Self) -> bool {
-        !self.deleted.is_subset(&other.deleted) || !self.held.is_subset(&(&other.held | &other.deleted))
+        let mut kept = self.work.iter().filter(|(run, _)| !other.deleted.contains(run));
+        !self.deleted.is_subset(&other.deleted)
+            || !self.held.is_subset(&(&other.held | &other.deleted))
+            || kept.any(|(run, work)| work.has_news_for(other.work.get(run).unwrap_or(&Work::default())))
     }
 
     pub(crate) fn living(&self) -> impl Iterator<Item = RunId> {
@@ -207,16 +236,18 @@ impl Verdict {
     }
 
     /// Either half may have gone on working. The old generation stays if only it has, or if its folders could not bring
-    /// its work to the offshoot.
+    /// its work to the offshoot. If neither has, it stays against a lone host, whose one disk the other copies make up for.
+    /// Several may have every copy of a part, and a losing offshoot's folders never join.
     pub(crate) fn break_tie(old: Descent, olds: &UsedIds, offshoot: Tenant, offshoots: &UsedIds) -> Self {
         let is_disputed =
             |one: &UsedIds, other: &UsedIds| one.living().any(|run| other.deleted.contains(&run));
         let can_join = !is_disputed(olds, offshoots) && !is_disputed(offshoots, olds);
-        if !olds.has_news_for(offshoots) || (offshoots.has_news_for(olds) && can_join) {
-            Self::Succeed(offshoot)
-        } else {
-            Self::Serve(old)
-        }
+        let offshoot_wins = match (olds.has_news_for(offshoots), offshoots.has_news_for(olds)) {
+            (true, true) => can_join,
+            (false, false) => offshoot.hosts.len() > 1,
+            (_, has_offshoot_worked) => has_offshoot_worked,
+        };
+        if offshoot_wins { Self::Succeed(offshoot) } else { Self::Serve(old) }
     }
 }
 

@@ -1,6 +1,8 @@
+use tidewarp_catalog::Date;
 use tidewarp_checkpoint::{Address, Lineup, RunId};
 use tidewarp_model::hash::mix;
 
+use super::verdict::Work;
 use super::{Descent, Tenant, UsedIds, Verdict};
 
 const PRESENT: Lineup = Lineup(1 << 32);
@@ -84,12 +86,45 @@ fn a_tie_never_undoes_the_work_of_the_only_half_that_has_done_any() {
     assert!(!old_stays((&[1, 2, 4], &[9]), busy[0]), "the old folders can bring their run");
 }
 
+fn old_stays_against(hosts: &[&str], olds: &UsedIds, offshoots: &UsedIds) -> bool {
+    let (old, hosts) = (Descent::first(PRESENT), hosts.iter().map(|&it| it.into()).collect());
+    let offshoot = Tenant { hosts, ..tenant(old.then(FORMER, false), true) };
+    Verdict::break_tie(old.clone(), olds, offshoot, offshoots) == Verdict::Serve(old)
+}
+
+#[test]
+fn progress_and_cancels_count_as_work_in_a_tie() {
+    let ids = |work| UsedIds {
+        held: [1, 2].map(RunId).into(),
+        work: [(RunId(1), work)].into(),
+        ..UsedIds::default()
+    };
+    let start = Work { gvt: 5, ..Work::default() };
+    let (idle, mut cancelled) = (ids(start.clone()), start.clone());
+    cancelled.cancels.add(Date(7 << 40 | 3), "enough".into());
+    let deleter = UsedIds { deleted: [RunId(2)].into(), ..idle.clone() };
+    assert!(!old_stays_against(&["a", "b"], &idle, &deleter));
+    for work in [cancelled, Work { gvt: 6, ..start }] {
+        let mut busy: UsedIds = serde_json::from_slice(&serde_json::to_vec(&ids(work)).unwrap()).unwrap();
+        busy.add(&idle);
+        assert!(old_stays_against(&["a", "b"], &busy, &deleter));
+        assert!(!old_stays_against(&["a"], &idle, &busy));
+    }
+}
+
+#[test]
+fn a_lone_host_that_did_nothing_loses_a_tie() {
+    let idle = UsedIds { held: [RunId(1)].into(), ..UsedIds::default() };
+    assert!(old_stays_against(&["a"], &idle, &idle));
+    assert!(!old_stays_against(&["a", "b"], &idle, &idle), "two disks may have every copy of a part");
+}
+
 #[test]
 fn a_late_disk_neither_deletes_nor_revives_a_run_whose_id_an_earlier_release_had_freed() {
     let ids = |held: &[u64], deleted: &[u64], retired: &[u64]| {
         let [held, deleted, retired] =
             [held, deleted, retired].map(|it| it.iter().copied().map(RunId).collect());
-        UsedIds { held, deleted, retired }
+        UsedIds { held, deleted, retired, ..UsedIds::default() }
     };
     let (own, former) = (PRESENT.first_id(), FORMER.first_id());
     let names = [format!("cluster-{own}"), format!("cluster-{former}"), format!("heir-of-{former}")];
