@@ -12,4 +12,4 @@
 
 **The cost.** The lone host's folder is left untouched, so a part with no other copy needs `adopt`.
 
-**What is left.** An idle offshoot of two hosts in four still wins. The root is that of the open `tie-shuts-out-the-disks-of-half-the-hosts`: one disputed run shuts out a whole folder.
+**What is left.** An idle offshoot of two hosts in four still wins, which is kept as `idle-offshoot-of-two-hosts-shuts-out-late-guests`. The root is that of the open `tie-shuts-out-the-disks-of-half-the-hosts`: one disputed run shuts out a whole folder.
