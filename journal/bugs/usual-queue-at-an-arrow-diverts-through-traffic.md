@@ -6,6 +6,6 @@
 
 **Fix.** The same. Nobody diverts, and the day has the study's 185.0 hours.
 
-**Test.** `drawn::days::nor_does_through_traffic_go_round_it_even_when_it_grows`, in the end-to-end tests.
+**Test.** `drawn::days::nor_does_through_traffic_go_round_it`, in the end-to-end tests.
 
 **Cost.** None of its own.

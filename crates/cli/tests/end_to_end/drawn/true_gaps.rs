@@ -140,6 +140,20 @@ fn so_has_one_with_an_overloaded_arrow() {
     check_true_gaps(12, 0.02, draw_arrow);
 }
 
+/// The queue stands before the fork, so all take the shorter way, which passes 1,800 an hour. By hand that is 1,300 hours.
+#[test]
+fn a_signal_on_a_slower_way_keeps_nobody_there() {
+    let ways = [("FA", 1000), ("AM", 1000), ("FX", 1200), ("XM", 1200), ("XS", 500)];
+    let mut links = vec![("OF", 3000, 5400), ("MD", 1000, 5400)];
+    links.extend(ways.map(|(id, metres)| (id, metres, 1800)));
+    let rig = network(&links, &[("OD", 3000)]);
+    write_turns(&rig, &["FXM", "FXS"]);
+    add_signal(&rig, 60, [&["FXM"], &["FXS"]]);
+    rig.import("--accept demand");
+    let study = rig.assign("--set end=18:00 --no-report --skim-minutes 0", "study");
+    assert!(study["converged"] == true && study["vehicle_hours"].as_f64().unwrap() > 1100.0, "{study}");
+}
+
 #[test]
 fn so_has_one_with_a_green_wave() {
     check_true_gaps(12, 0.02, draw_wave);

@@ -42,7 +42,7 @@ pub struct Step {
     pub is_recorded: u8,
     /// That of its fork.
     pub is_major: u8,
-    /// Whether its fork's choice hangs on lines at signals that its clocks do not have. A desk knows those better.
+    /// Whether its fork's choice hangs on lines at signals, on several ways, that its clocks do not have. A desk knows those better.
     pub is_blind: u8,
 }
 
@@ -123,11 +123,12 @@ impl Ways {
             // Positions have 16 bits.
             let (before, longest) =
                 (links.len(), LONGEST_WAY.min(usize::from(u16::MAX) / graph.leaving(fork).len()));
-            let (mut meets_lights, mut meets_groups) = (false, false);
+            let (mut lit_ways, mut meets_groups) = (0, false);
             for stretches in junctions.ways_from(fork, next) {
                 let way = (stretches[0].1 - graph.arc_id(fork, 0)) as u16;
                 let arcs = stretches.iter().flat_map(|&first| std::iter::successors(Some(first), next));
                 let mut last: Option<Step> = None;
+                let mut meets_lights = false;
                 for (from, arc) in arcs.take(longest) {
                     let link = link_from(roads, from, graph.link(arc));
                     // One clock cannot stand for several queues.
@@ -160,10 +161,11 @@ impl Ways {
                     });
                     links.extend(last);
                 }
+                lit_ways += usize::from(meets_lights);
             }
             let has_twins = twins.binary_search(&fork).is_ok();
             for step in &mut links[before..] {
-                step.is_blind = (meets_groups || (meets_lights && !has_twins)).into();
+                step.is_blind = (lit_ways > 1 && (meets_groups || !has_twins)).into();
                 step.is_recorded =
                     (has_twins && !meets_groups && roads.edition >= Edition::Corrections).into();
             }

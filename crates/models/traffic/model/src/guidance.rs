@@ -68,13 +68,6 @@ pub struct Bulletin<'a> {
     pub desks: &'a [LpId],
 }
 
-impl Bulletin<'_> {
-    /// A lane group's queue is in the news under its link, and under this for each exit that it leads to.
-    pub fn key_of_turn(link: u32, exit: u16) -> u32 {
-        1 << 31 | tidewarp_model::hash::mix(u64::from(link) << 16 | u64::from(exit)) as u32
-    }
-}
-
 pub struct Call<Route> {
     pub to: LpId,
     /// Between the desk and the link's end.

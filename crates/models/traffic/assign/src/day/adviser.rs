@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::sync::{Mutex, PoisonError};
 
 use tidewarp_model::Time;
-use tidewarp_traffic::{Bulletin, Bulletins};
+use tidewarp_traffic::Bulletins;
 
 use super::outlook::{Outlook, View};
 use super::route::{DayRoute, LOOK_EVERY_MS, Prospect, Step};
@@ -29,19 +29,6 @@ pub fn least_saving_ms(draw: u16) -> u32 {
 
 pub fn level_of(delay_ms: u32) -> u8 {
     u8::try_from((delay_ms / LEVEL_MS).isqrt()).unwrap_or(u8::MAX)
-}
-
-/// The news for a driver with this route. Where one of its links has several lane groups, only that of its own turn counts.
-fn by_own_turns(graph: &Graph, own: &[ArcId], news: Bulletins) -> impl Fn(ArcId) -> Option<u32> {
-    move |arc| {
-        let (worst_ms, exits) = (news(arc)?, graph.leaving(graph.arc(arc).to));
-        let of_turn = |next: Option<ArcId>| {
-            news(Bulletin::key_of_turn(arc, next.map_or(u16::MAX, |next| (next - exits.start) as u16)))
-        };
-        let is_split = || exits.clone().map(Some).chain([None]).any(|next| of_turn(next).is_some());
-        let place = own.iter().position(|&it| it == arc).filter(|_| is_split());
-        place.map_or(Some(worst_ms), |place| of_turn(own.get(place + 1).copied()))
-    }
 }
 
 pub struct Finder {
@@ -144,7 +131,7 @@ impl Adviser {
         draw: u16,
         news: Option<Bulletins>,
     ) -> Decision {
-        let (outlook, graph) = (&self.outlook, &self.outlook.today);
+        let (outlook, graph, today) = (&self.outlook, &self.outlook.today, View::Today(news));
         let (prospect, saving_ms) = (route.prospect(), least_saving_ms(draw));
         let may_gain = outlook.may_be_cheaper && prospect == Prospect::Unknown;
         let is_unusual = |arc| outlook.is_doubtful(arc) || news.is_some_and(|news| news(arc).is_some());
@@ -154,8 +141,6 @@ impl Adviser {
             return Decision::Keeps(Prospect::Unchanged);
         }
         let own = Vec::from_iter(driver.arcs(graph));
-        let own_news = news.map(|news| by_own_turns(graph, &own, news));
-        let today = View::Today(own_news.as_ref().map(|news| news as Bulletins));
         // Whoever comes near the hours of a ban every day is not put off by that.
         let is_used_to_risk = outlook.cost_ms(start, &own, View::Usual).is_none();
         let start = if is_used_to_risk { Start { caution_ms: 0, ..start } } else { start };

@@ -9,7 +9,7 @@ use super::constants::Approach;
 use super::event::{Message, Stamp, TRIP_ENDS, Vehicle, Waiting};
 use super::intersection::Intersection;
 use crate::incident::{next_opening, time_shut};
-use crate::{Bulletin, Bulletins, Call, Edition, Guidance, Incident, Network, Spot};
+use crate::{Bulletins, Call, Edition, Guidance, Incident, Network, Spot};
 
 /// An intersection with a queue looks at it this often. What it finds takes a while to be heard, and holds until the next.
 const SURVEY_MS: Time = 60_000;
@@ -380,25 +380,10 @@ impl<'a, N: Network> Intersection<'a, '_, N> {
                 now,
             ) {
                 let delay = LAG_MS.max(self.model.network.least_delay_ms());
-                let turns = self
-                    .exits_of_lane_group(approach)
-                    .into_iter()
-                    .map(|exit| Bulletin::key_of_turn(bulletin.link, exit));
-                for link in turns.chain([bulletin.link]) {
-                    let message = Message::Bulletin { link, travel_ms }.pack();
-                    bulletin.desks.iter().for_each(|&desk| self.lp.send(desk, delay, message));
-                }
+                let message = Message::Bulletin { link: bulletin.link, travel_ms }.pack();
+                bulletin.desks.iter().for_each(|&desk| self.lp.send(desk, delay, message));
             }
         }
-    }
-
-    /// None unless its link has several.
-    fn exits_of_lane_group(&self, group: u16) -> Vec<u16> {
-        let Some(split) = self.split(group).filter(|_| self.has_corrected_days()) else { return Vec::new() };
-        let classes = 0..self.model.classes().len().max(1) as u8;
-        let leads_to =
-            |&exit: &u16| classes.clone().any(|class| split.approach_for(exit, class, self.now()) == group);
-        (0..self.span.exits).chain([TRIP_ENDS]).filter(leads_to).collect()
     }
 
     /// Without a red light and closures, which drivers reckon with anyway.
