@@ -1,10 +1,8 @@
 //! More trips like the imported ones, which leave in the same rhythm. `journal/recovering-a-demand.md` has the trials.
 //!
-//! A trip's clones are spread around it, or a small sample's lumps would make queues. That flattens peaks, so all the
-//! clones are then moved, in their order, until as many leave in each second as the imported trips' periods say.
+//! A clone leaves in its trip's own period. So every pair of nodes keeps its profile, and none can get another's.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use tidewarp_model::hash::mix;
@@ -14,13 +12,11 @@ use tidewarp_traffic::{Departure, Edition, Settings};
 use crate::compiled::{Compiled, Route};
 use crate::demand::Period;
 
-/// The longest time over which a trip's clones are spread.
+/// Editions before [`Edition::Corrections`] spread a trip's clones over so long.
 const SPREAD_MS: Time = 1_800_000;
-/// Fewer gaps than this between the trips of a pair of nodes say nothing of its peaks.
-const FEWEST_GAPS: usize = 4;
-/// The demand is taken to begin and end on a multiple of this, and a plan's departure to stand for so long.
-const EDGE_MS: Time = 300_000;
-const SECOND_MS: Time = 1000;
+const FIVE_MINUTES_MS: Time = 300_000;
+/// More clones of one trip than this in five minutes would make a queue of their own on a side street.
+const MOST_IN_FIVE_MINUTES: f64 = 15.0;
 
 /// `network.clones`: how many trips each imported one becomes. Clone `n` of a trip has its number, plus `n` times the count of all.
 pub(crate) struct Clones {
@@ -29,8 +25,6 @@ pub(crate) struct Clones {
     keeps_peaks: bool,
     /// When the imported trips leave.
     period: OnceLock<[Time; 2]>,
-    /// Those of sparse pairs and of busy ones, which have been spread very differently.
-    profiles: [OnceLock<Profile>; 2],
 }
 
 impl Clones {
@@ -43,7 +37,6 @@ impl Clones {
             seed: settings.seed,
             keeps_peaks: settings.edition >= Edition::Corrections,
             period: OnceLock::new(),
-            profiles: Default::default(),
         })
     }
 
@@ -71,17 +64,51 @@ impl Clones {
         if !self.exist() {
             return file.departures(origin, self.seed);
         }
-        let mut clones = Vec::new();
-        for (is_busy, profile) in [false, true].into_iter().zip(&self.profiles) {
-            let mut spread = self.spread(file, origin, is_busy);
-            for clone in spread.iter_mut().filter(|_| self.keeps_peaks) {
-                clone.time = profile.get_or_init(|| Profile::of(self, file, is_busy)).restore(clone.time);
-            }
-            clones.append(&mut spread);
-        }
+        let mut clones =
+            if self.keeps_peaks { self.in_their_periods(file, origin) } else { self.spread(file, origin) };
         clones.sort_unstable_by_key(|departure| (departure.time, departure.trip));
         clones.shrink_to_fit();
         clones
+    }
+
+    /// A plan's departure, or a very short period, stands for the five minutes or the quarter of an hour that it lies in.
+    fn period_of(&self, own: Period, time: Time) -> Period {
+        if Time::from(own.length) > FIVE_MINUTES_MS {
+            return own;
+        }
+        let length = if self.each > MOST_IN_FIVE_MINUTES { 3 * FIVE_MINUTES_MS } else { FIVE_MINUTES_MS };
+        let start = if Time::from(own.length) == length { own.start.into() } else { time - time % length };
+        Period::new(start..start + length)
+    }
+
+    /// Within a period the origin's clones are evenly spaced, and so are those of each destination among them.
+    fn in_their_periods(&self, file: &Compiled, origin: LpId) -> Vec<Departure<Route>> {
+        let draw = |trip: u32| mix(mix(self.seed) ^ u64::from(trip));
+        let mut periods = BTreeMap::<Period, BTreeMap<LpId, Vec<_>>>::new();
+        file.each_departure(origin, self.seed, |own, Departure { time, trip, route }| {
+            let clones = (0..self.count_of(trip)).map(|clone| (trip + clone * file.trips(), route));
+            periods.entry(self.period_of(own, time)).or_default().entry(route[1]).or_default().extend(clones);
+        });
+        let mut departures = Vec::new();
+        for (period, pairs) in periods {
+            let mut clones = Vec::new();
+            for mut pair in pairs.into_values() {
+                // The pair's trips take turns, since their routes and classes may differ.
+                pair.sort_unstable();
+                let count = pair.len() as u32;
+                clones.extend((0..).zip(pair).map(|(place, (trip, route))| {
+                    (period.moment(place, count, mix(draw(trip))), trip, route)
+                }));
+            }
+            clones.sort_unstable();
+            let count = clones.len() as u32;
+            departures.extend((0..).zip(clones).map(|(place, (_, trip, route))| Departure {
+                time: period.moment(place, count, draw(trip)),
+                trip,
+                route,
+            }));
+        }
+        departures
     }
 
     fn period(&self, file: &Compiled) -> [Time; 2] {
@@ -89,102 +116,26 @@ impl Clones {
             let all = (0..file.intersections()).flat_map(|origin| file.departures(origin, self.seed));
             let [first, last] =
                 all.fold([Time::MAX, 0], |[first, last], it| [first.min(it.time), last.max(it.time)]);
-            [first / EDGE_MS * EDGE_MS, (last + 1).next_multiple_of(EDGE_MS) - 1]
+            [first / FIVE_MINUTES_MS * FIVE_MINUTES_MS, (last + 1).next_multiple_of(FIVE_MINUTES_MS) - 1]
         })
     }
 
-    /// A pair of nodes with many trips keeps its own peaks, since each is spread only as far as its nearest neighbours.
-    fn spread(&self, file: &Compiled, origin: LpId, is_busy: bool) -> Vec<Departure<Route>> {
-        let ([first, last], mut originals) = (self.period(file), file.departures(origin, self.seed));
-        let (longest_ms, mut clones) = (SPREAD_MS.min(last.saturating_sub(first)), Vec::new());
-        let destination = |departure: &Departure<Route>| departure.route[1];
-        originals.sort_by_key(destination);
-        for pair in originals.chunk_by(|one, next| destination(one) == destination(next)) {
-            let gaps = pair.len().isqrt().max(FEWEST_GAPS);
-            let latest_start = pair.len().checked_sub(gaps + 1).filter(|_| self.keeps_peaks);
-            if latest_start.is_some() != is_busy {
-                continue;
-            }
-            for (place, &Departure { time, trip, route }) in pair.iter().enumerate() {
-                let spread_ms = latest_start.map_or(longest_ms, |latest| {
-                    let start = place.saturating_sub(gaps / 2).min(latest);
-                    (pair[start + gaps].time - pair[start].time).clamp(SECOND_MS, longest_ms)
-                });
-                let count = self.count_of(trip);
-                clones.extend((0..count).map(|clone| {
-                    let trip = trip + clone * file.trips();
-                    let offset_ms = (Time::from(clone) * spread_ms
-                        + mix(mix(self.seed) ^ u64::from(trip)) % spread_ms)
-                        / Time::from(count);
-                    // Those that would fall outside the period are mirrored back into it.
-                    let time = first + (time + offset_ms).abs_diff(first + spread_ms / 2);
-                    Departure { time: last - time.abs_diff(last), trip, route }
-                }));
-            }
+    /// As the results of earlier editions have them.
+    fn spread(&self, file: &Compiled, origin: LpId) -> Vec<Departure<Route>> {
+        let [first, last] = self.period(file);
+        let (spread_ms, mut clones) = (SPREAD_MS.min(last.saturating_sub(first)), Vec::new());
+        for Departure { time, trip, route } in file.departures(origin, self.seed) {
+            let count = self.count_of(trip);
+            clones.extend((0..count).map(|clone| {
+                let trip = trip + clone * file.trips();
+                let offset_ms = (Time::from(clone) * spread_ms
+                    + mix(mix(self.seed) ^ u64::from(trip)) % spread_ms)
+                    / Time::from(count);
+                // Those that would fall outside the period are mirrored back into it.
+                let time = first + (time + offset_ms).abs_diff(first + spread_ms / 2);
+                Departure { time: last - time.abs_diff(last), trip, route }
+            }));
         }
         clones
-    }
-}
-
-/// How many clones have left before each second.
-struct Profile {
-    once_spread: Vec<f64>,
-    wanted: Vec<f64>,
-}
-
-impl Profile {
-    fn of(clones: &Clones, file: &Compiled, is_busy: bool) -> Self {
-        let (mut once_spread, mut wanted) = (RateChanges::default(), RateChanges::default());
-        for origin in 0..file.intersections() {
-            let spread = clones.spread(file, origin, is_busy);
-            let originals =
-                BTreeSet::from_iter(spread.iter().map(|it| it.trip).filter(|&it| it < file.trips()));
-            spread.iter().for_each(|it| once_spread.add(it.time..it.time + 1, 1));
-            file.each_departure(origin, clones.seed, |Period { start, length }, departure| {
-                let (start, length) = match (Time::from(start), Time::from(length)) {
-                    (fixed, 0) => (fixed - fixed % EDGE_MS, EDGE_MS),
-                    period => period,
-                };
-                if originals.contains(&departure.trip) {
-                    wanted.add(start..start + length, clones.count_of(departure.trip));
-                }
-            });
-        }
-        Self { once_spread: once_spread.totals(), wanted: wanted.totals() }
-    }
-
-    /// The moment by which as many clones should have left as have by this one, once they are spread.
-    fn restore(&self, time: Time) -> Time {
-        let (second, part) =
-            ((time / SECOND_MS) as usize, ((time % SECOND_MS) as f64 + 0.5) / SECOND_MS as f64);
-        let (spread, wanted) = (&self.once_spread, &self.wanted);
-        let earlier = spread[second] + part * (spread[second + 1] - spread[second]);
-        let second = wanted[1..wanted.len() - 1].partition_point(|&left| left <= earlier);
-        let part = (earlier - wanted[second]) / (wanted[second + 1] - wanted[second]);
-        second as Time * SECOND_MS + ((part * SECOND_MS as f64) as Time).min(SECOND_MS - 1)
-    }
-}
-
-/// By second: how many more trips leave in it than in the one before.
-#[derive(Default)]
-struct RateChanges(Vec<f64>);
-
-impl RateChanges {
-    fn add(&mut self, span: Range<Time>, trips: u32) {
-        let (start, end) = ((span.start / SECOND_MS) as usize, span.end.div_ceil(SECOND_MS) as usize);
-        self.0.resize(self.0.len().max(end + 1), 0.0);
-        let rate = f64::from(trips) / (end - start) as f64;
-        self.0[start] += rate;
-        self.0[end] -= rate;
-    }
-
-    fn totals(self) -> Vec<f64> {
-        let (mut rate, mut total) = (0.0_f64, 0.0);
-        let before = |change: f64| {
-            total += rate.max(0.0);
-            rate += change;
-            total
-        };
-        self.0.into_iter().map(before).collect()
     }
 }

@@ -32,7 +32,7 @@ fn tangle(seed: u64) -> (Vec<Road>, Rules) {
         }
         let classes = [Classes::ALL, Classes::from_iter([0]), Classes::from_iter([1])][below(3)];
         match (&links[..], below(2)) {
-            (&[link], 0) => rules.tolls.push(Toll { link, classes, hours, price: below(9) as f64 }),
+            (&[link], 0) => rules.tolls.push(Toll::new(link, classes, hours, below(9) as f64)),
             (&[from, to], 0) => rules.penalties.push(Penalty { links: [from, to], classes, hours, ms: 4000 }),
             _ => rules.bans.push(Ban { links, classes, hours }),
         }

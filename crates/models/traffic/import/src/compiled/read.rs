@@ -6,7 +6,7 @@ use bytemuck::{Pod, pod_read_unaligned};
 use bytes::{Buf, Bytes};
 use tidewarp_model::LpId;
 use tidewarp_model::hash::mix;
-use tidewarp_traffic::rules::{ClassId, Green, Hours, Movement, Rules, SignalPlan};
+use tidewarp_traffic::rules::{ClassId, Green, Hours, Movement, Rules, SignalPlan, Toll};
 use tidewarp_traffic::{Departure, MAX_DEGREE};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -265,13 +265,17 @@ impl Compiled {
 
 fn rules_of_version_9(bytes: &[u8]) -> Option<Rules> {
     type Plan = (Hours, u32, u32, Vec<([u32; 2], Option<f64>, Vec<Green>)>);
-    let (classes, tolls, bans, penalties, variations, plans): (_, _, _, _, _, Vec<Plan>) =
+    let (classes, tolls, bans, penalties, variations, plans): (_, Vec<_>, _, _, _, Vec<Plan>) =
         postcard::from_bytes(bytes).ok()?;
     let plan = |(hours, cycle_ms, offset_ms, movements): Plan| {
         let movements =
             movements.into_iter().map(|(links, lanes, greens)| Movement::new(links, lanes, greens));
         SignalPlan { hours, cycle_ms, offset_ms, movements: movements.collect() }
     };
+    let tolls = tolls
+        .into_iter()
+        .map(|(link, classes, hours, price)| Toll::new(link, classes, hours, price))
+        .collect();
     let signal_plans = plans.into_iter().map(plan).collect();
     Some(Rules { classes, tolls, bans, penalties, variations, signal_plans, narrows: Vec::new() })
 }

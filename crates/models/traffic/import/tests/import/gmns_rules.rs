@@ -212,3 +212,25 @@ fn an_event_in_the_settings_holds_for_all_the_trips_of_its_period() {
         "b".repeat(100) + &"r".repeat(100)
     );
 }
+
+#[test]
+fn a_word_that_is_not_understood_admits_no_whole_class() {
+    let files = |uses: &str| {
+        let links = format!("a,1,2,1000,{uses}\nb,1,3,2000,all\nc,3,2,2000,all\n");
+        crate::rig::Files::new("gmns")
+            .with("node.csv", "node_id,x_coord,y_coord\n1,0,0\n2,1000,0\n3,500,1900\n")
+            .with("link.csv", format!("link_id,from_node_id,to_node_id,length,allowed_uses\n{links}"))
+            .with("demand.csv", "origin,destination,car,truck\n1,2,1,1\n")
+    };
+    for word in ["authorized", "police", "electric", "resident", "xyzzy"] {
+        for kind in ["cars", "auto", "motor_vehicles", "trucks", "sov", "passenger_cars"] {
+            for name in [format!("{word}_{kind}"), format!("{word} {kind}"), format!("{kind}-{word}")] {
+                assert!(files(&format!("bus;{name}")).refusal(&[]).contains(word), "{name}");
+            }
+        }
+    }
+    for name in ["all_vehicles", "general_purpose", "motor vehicles only", "private_cars;heavy_trucks"] {
+        assert_eq!(files(name).import(&[]).routes(), ["a"; 2], "{name}");
+    }
+    assert_eq!(files("school_bus").import(&[]).routes(), ["b c"; 2]);
+}

@@ -1,8 +1,11 @@
 //! The rules of the road that a map gives.
 
+use tidewarp_model::hash::mix;
+use tidewarp_traffic::rules::{MONEY_PARTS, Rulebook};
+
 use crate::osm::{block, map};
 use crate::pbf::{Relation, with_relations};
-use crate::rig::Files;
+use crate::rig::{Files, Import, at};
 
 const DIRECT: &str = "10-1";
 const ROUND: &str = "11-1r";
@@ -170,8 +173,10 @@ fn a_charge_is_paid_once_by_those_whom_it_is_for() {
             (14, vec![3, 4], street),
             (15, vec![1, 5], "highway=primary,oneway=yes"),
         ];
-        // Each carriageway, and the ramp onto one of them.
-        assert_eq!(map(&nodes, &ways, "1,4").import(&[]).tolls("07:00"), [9.0], "{booth}");
+        let import = map(&nodes, &ways, "1,4").import(&[]);
+        for route in ["10-1 11-1 12-1 14-1", "14-1r 13-1 10-1r", "15-1 12-1 14-1"] {
+            assert_eq!(paid(&import, route), 3.0, "{booth}: {route}");
+        }
     }
 }
 
@@ -188,7 +193,45 @@ fn neither_a_bend_nor_a_free_ramp_adds_a_charge() {
         (14, vec![1, 3], "highway=primary,oneway=yes,toll=no"),
     ];
     for ways in [&ways[..4], &ways[..]] {
-        assert_eq!(map(&nodes, ways, "1,4").import(&[]).tolls("07:00"), [3.0]);
+        assert_eq!(paid(&map(&nodes, ways, "1,4").import(&[]), "10-1 11-1 12-1 13-1"), 3.0);
+    }
+    assert_eq!(paid(&map(&nodes, &ways, "1,4").import(&[]), "13-1 14-1"), 0.0);
+}
+
+fn paid(import: &Import, route: &str) -> f64 {
+    let (rulebook, labels) = (Rulebook::new(import.rules()), import.labels());
+    let number = |id| labels.links.iter().position(|link| link.id == id).unwrap() as u32;
+    let links = Vec::from_iter(route.split(' ').map(number));
+    let toll = |step| rulebook.entry(&links[..step], links[step], 0, at("07:00"), 0).toll;
+    (0..links.len()).map(toll).sum::<u64>() as f64 / MONEY_PARTS
+}
+
+/// A ring with chords, whose nodes lie anywhere. The oracle counts the runs of one price along each driven route.
+#[test]
+fn each_passage_of_a_drawn_toll_road_pays_once() {
+    for seed in 0..30 {
+        let draw = |of: i64, choices: u64| mix(mix(seed) ^ of as u64) % choices;
+        let nodes = Vec::from_iter((1..=8).map(|id| (id, [id, 10 + id].map(|of| draw(of, 5000) as f64), "")));
+        let cents = |way: i64| [0, 0, 3, 3, 3, 7][draw(100 + way, 6) as usize];
+        let tags = Vec::from_iter((0..14).map(|way| {
+            let toll = if cents(way) > 0 { format!("yes,charge=0.0{} EUR", cents(way)) } else { "no".into() };
+            let more =
+                ["", ",oneway=yes", ",maxspeed:conditional=30 @ (07:20-07:40)"][draw(200 + way, 3) as usize];
+            format!("highway=primary,toll={toll}{more}")
+        }));
+        let ends = |way: i64| vec![1 + way % 8, 1 + (way + if way < 8 { 1 } else { 3 }) % 8];
+        let ways = Vec::from_iter((0..14).map(|way| (10 + way, ends(way), tags[way as usize].as_str())));
+        let pairs =
+            (0..64).filter(|it| it / 8 != it % 8).map(|it| format!("{},{},1\n", 1 + it / 8, 1 + it % 8));
+        let demand = format!("origin,destination,trips\n{}", String::from_iter(pairs));
+        let import = map(&nodes, &ways, "").with("demand.csv", demand).import(&[]);
+        for trip in import.run("") {
+            let mut prices =
+                Vec::from_iter(trip.route.split(' ').map(|id| cents(id[..2].parse::<i64>().unwrap() - 10)));
+            prices.dedup();
+            let cents = (100.0 * paid(&import, &trip.route)).round() as u64;
+            assert_eq!(cents, prices.iter().sum::<u64>(), "{seed}: {}", trip.route);
+        }
     }
 }
 

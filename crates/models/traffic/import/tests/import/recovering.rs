@@ -109,3 +109,35 @@ fn a_crowd_of_sparse_pairs_gives_a_steady_road_no_peak() {
     let share = misplaced([&files.import(&[]).scenario(""), &clones], true);
     assert!(share < 0.03, "{share}");
 }
+
+/// Tables and plans, sparse pairs and busy ones: each has its own trips' profile, with or without the other origins.
+#[test]
+fn every_pairs_clones_keep_its_own_quarters_whatever_leaves_elsewhere() {
+    for seed in 0..12 {
+        let (each, are_plans) = ([3, 10, 100][seed as usize % 3], seed % 2 == 0);
+        let row = |row: u64| {
+            let draw = |of: u64, choices: u64| mix(mix(seed) ^ (8 * row + of)) % choices;
+            let (from, quarter) = (1 + row / 40, if row < 40 { draw(0, 8) } else { 3 });
+            let (to, minute) = (4 + draw(1, 1 + 3 * seed), 15 * quarter);
+            let clock = |minute: u64| format!("{:02}:{:02}", 7 + minute / 60, minute % 60);
+            match are_plans {
+                true => format!("{from},{to},{}\n", clock(minute + draw(2, 15))),
+                false => format!("{from},{to},{},{}-{}\n", 1 + draw(2, 3), clock(minute), clock(minute + 15)),
+            }
+        };
+        let quarters = |rows: u64, clones: u64, weight: u64| {
+            let headings = if are_plans { "depart" } else { "trips,time_period" };
+            let demand = format!("origin,destination,{headings}\n{}", String::from_iter((0..rows).map(row)));
+            let mut scenario = star(40, "").with("demand.csv", demand).import(&[]).scenario("");
+            scenario.overrides.push(format!("network.clones={clones}"));
+            let mut counts = BTreeMap::<_, u64>::new();
+            for trip in ImportedTrips::of(&scenario).unwrap().all {
+                *counts.entry((trip.origin, trip.destination, trip.depart / 900_000)).or_default() += weight;
+            }
+            counts
+        };
+        for rows in [40, 120] {
+            assert_eq!(quarters(rows, each, 1), quarters(rows, 1, each), "{seed}");
+        }
+    }
+}

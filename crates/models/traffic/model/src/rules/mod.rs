@@ -41,12 +41,22 @@ pub struct Hours {
 }
 
 /// It is paid on entering the link. Tolls that overlap add up.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Toll {
     pub link: u32,
     pub classes: Classes,
     pub hours: Hours,
     pub price: f64,
+    /// The turns into the link that stay on one toll road, and so have been paid for.
+    #[serde(default)]
+    pub paid_turns: Vec<[u32; 2]>,
+}
+
+impl Toll {
+    /// One that is paid wherever a vehicle comes from.
+    pub fn new(link: u32, classes: Classes, hours: Hours, price: f64) -> Self {
+        Self { link, classes, hours, price, paid_turns: Vec::new() }
+    }
 }
 
 /// These classes may not drive these links one after the other. One link is a road that they may not use, two are a
@@ -248,12 +258,13 @@ impl Rules {
             .chain(self.variations.iter().map(|variation| variation.hours))
     }
 
-    /// The links of every ban, penalty and movement.
+    /// The links of every ban, penalty, paid turn and movement.
     pub fn turns(&self) -> impl Iterator<Item = &[u32]> {
         self.bans
             .iter()
             .map(|ban| &ban.links[..])
             .chain(self.penalties.iter().map(|penalty| &penalty.links[..]))
+            .chain(self.tolls.iter().flat_map(|toll| &toll.paid_turns).map(|turn| &turn[..]))
             .chain(
                 self.signal_plans.iter().flat_map(|plan| &plan.movements).map(|movement| &movement.links[..]),
             )
@@ -292,7 +303,7 @@ impl Rules {
     /// Every link's number, wherever a rule has one.
     pub fn links_mut(&mut self) -> impl Iterator<Item = &mut u32> {
         let movements = self.signal_plans.iter_mut().flat_map(|plan| &mut plan.movements);
-        (self.tolls.iter_mut().map(|toll| &mut toll.link))
+        (self.tolls.iter_mut().flat_map(|toll| toll.paid_turns.iter_mut().flatten().chain([&mut toll.link])))
             .chain(self.bans.iter_mut().flat_map(|ban| &mut ban.links))
             .chain(self.penalties.iter_mut().flat_map(|penalty| &mut penalty.links))
             .chain(self.variations.iter_mut().map(|variation| &mut variation.link))

@@ -165,7 +165,11 @@ impl Rulebook {
         let penalties = penalties.iter().filter(|Penalty { links, classes, hours, .. }| {
             behind.last() == Some(&links[0]) && classes.has(class) && hours.contains(time)
         });
-        let tolls = tolls.iter().filter(|toll| toll.classes.has(class) && toll.hours.contains(time));
+        let tolls = tolls.iter().filter(|toll| {
+            toll.classes.has(class)
+                && toll.hours.contains(time)
+                && toll.paid_turns.iter().all(|turn| behind.last() != Some(&turn[0]))
+        });
         Entry {
             is_banned: bans.iter().any(is_broken),
             penalty_ms: penalties.map(|penalty| penalty.ms).fold(0, u32::saturating_add),

@@ -21,7 +21,7 @@ pub fn toll(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
     for link in links {
         let tolls = &mut editor.rules_of(&link).tolls;
         lift(tolls, |toll| toll.link == link.id, classes, hours);
-        tolls.push(Toll { link: link.id, classes, hours, price });
+        tolls.push(Toll::new(link.id, classes, hours, price));
     }
     Ok(())
 }

@@ -139,12 +139,9 @@ impl<'a> LinkDay<'a> {
                 match rules.tolls[first..].iter_mut().find(|toll| (toll.hours, toll.price) == (hours, price))
                 {
                     Some(toll) => toll.classes = toll.classes.with(classes),
-                    None => rules.tolls.extend((price > 0.0).then_some(Toll {
-                        link: number,
-                        classes,
-                        hours,
-                        price,
-                    })),
+                    None => {
+                        rules.tolls.extend((price > 0.0).then_some(Toll::new(number, classes, hours, price)))
+                    }
                 }
             }
         }

@@ -15,6 +15,10 @@ use crate::problem::{Errors, Located, Result};
 /// Beside another word, these are part of its name.
 const QUALIFIED: [&str; 8] =
     ["vehicle", "vehicles", "passenger", "parking", "ferry", "heavy", "motor", "all"];
+/// In the name of a use, these ask for no permit, errand or fuel.
+const PLAIN: &str = "road traffic mixed purpose lane lanes mode modes use uses user users type types class classes veh \
+    and or other only light medium duty private personal goods single multi unit occupant occupancy alone drove shared \
+    pool plus";
 /// AequilibraE's modes, unless a project defines more: car, transit, walk and bicycle.
 const USUAL_LETTERS: &str = "ctwb";
 
@@ -197,7 +201,9 @@ impl Uses {
         };
         let is_known = |name: &str| {
             (self.modes.defines(name) && defines_cars())
-                || (self.modes.meaning(name).is_some() && !self.is_of_some_vehicles(name))
+                || (self.modes.meaning(name).is_some()
+                    && !(self.is_of_some_vehicles(name)
+                        && self.classes.iter().any(|class| self.modes.fit(name, class).is_some())))
                 || self.groups.contains_key(name)
                 || self.classes.iter().any(|class| self.admits(name, class))
         };
@@ -284,16 +290,13 @@ impl Uses {
         }
     }
 
-    /// Such as `authorized vehicles`, where nothing says which those are.
+    /// Such as `authorized cars`: a word that is not understood may leave out any of them.
     fn is_of_some_vehicles(&self, name: &str) -> bool {
-        let plain =
-            ["", "vehicle", "vehicles", "road", "light", "duty", "private", "personal", "other", "only"];
-        let mut others = words_of(name).filter(|word| !plain.contains(word)).peekable();
-        name.contains("vehicle")
-            && !(self.modes.defines(name) || self.groups.contains_key(name))
-            && self.modes.meaning(name) == Some(Meaning::MotorTraffic)
-            && others.peek().is_some()
-            && others.all(|word| self.modes.meaning(word).is_none())
+        let is_understood = |word: &str| {
+            let stem = word.trim_matches(char::is_numeric);
+            stem.is_empty() || self.modes.meaning(word).is_some() || PLAIN.split(' ').any(|it| it == stem)
+        };
+        !(self.modes.defines(name) || self.groups.contains_key(name) || words_of(name).all(is_understood))
     }
 
     fn admits(&self, name: &str, class: &Class) -> bool {

@@ -64,7 +64,7 @@ pub fn read(path: &Path, roads: &mut Roads, notes: &mut Notes) -> Result<()> {
         roads.rules.tolls.extend(changes.windows(2).filter_map(|ends| {
             let (_, amount) = costs.iter().find(|(hours, _)| hours.contains(ends[0].into()))?;
             let hours = Hours { from: ends[0], to: ends[1] };
-            Some(Toll { link: link as u32, classes: Classes::ALL, hours, price: amount * units })
+            Some(Toll::new(link as u32, Classes::ALL, hours, amount * units))
         }));
     }
     Ok(())

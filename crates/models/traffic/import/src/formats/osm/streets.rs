@@ -38,10 +38,6 @@ impl Stretch<'_> {
         self.way.road.directions.contains(&None)
     }
 
-    pub fn is_reverse_of(&self, other: &Self) -> bool {
-        self.nodes.iter().eq(other.nodes.iter().rev())
-    }
-
     /// Metres east and north along the straight piece that ends at one of its nodes.
     pub fn heading_into(&self, node: usize) -> Point {
         let (before, end) = (self.shape[node - 1], self.shape[node]);

@@ -1,6 +1,6 @@
 //! Tolls, from `charge` on a way or on its toll booth.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use tidewarp_traffic::rules::{Class, Classes, Hours, Toll};
 
@@ -18,8 +18,6 @@ pub struct Charges {
     sides: [Vec<Charge>; 2],
     /// It has a toll for someone, and does not say how much.
     pub lack_a_price: bool,
-    /// It is tagged `toll=no`.
-    are_denied: bool,
 }
 
 type Charge = (Hours, Classes, Price);
@@ -54,7 +52,6 @@ impl Charges {
             let is_for_some = limits().next().is_some();
             let says_when_or_where = limits()
                 .any(|(key, _)| key.split(':').any(|part| part == "conditional" || SIDES.contains(&part)));
-            charges.are_denied |= !is_for_some && tags.get("toll") == Some(&"no");
             let faced = SIDES
                 .iter()
                 .position(|side| tags.contains_key("barrier") && tags.get("direction") == Some(side));
@@ -116,71 +113,58 @@ impl Stretch<'_> {
     fn charges(&self) -> &[Charge] {
         &self.way.road.charges.sides[self.side]
     }
+}
 
-    /// Whether it leads back where the other came from, as the opposite carriageway does. Where no other road
-    /// comes in, a turn of up to 160 degrees is only a bend.
-    fn turns_back_from(&self, before: &Self, is_a_junction: bool) -> bool {
-        let ([x, y], [east, north]) = (before.heading_into(before.shape.len() - 1), self.heading_into(1));
-        let cosine = if is_a_junction { -0.5 } else { -0.94 };
-        let is_sharp = x * east + y * north < cosine * libm::hypot(x, y) * libm::hypot(east, north);
-        self.ends()[1] == before.ends()[0] || (self.is_one_way() && before.is_one_way() && is_sharp)
+/// Each piece of a toll road bears the charge for the whole. So a vehicle pays it on entering any piece, unless it
+/// comes from another with that charge, or through a booth that takes it.
+pub fn add(links: &[(u32, Stretch)], extract: &Extract, roads: &mut Roads, notes: &mut Notes) {
+    let [mut leaving, mut entering] = [(); 2].map(|()| HashMap::<i64, Vec<usize>>::new());
+    for (at, (_, stretch)) in links.iter().enumerate() {
+        leaving.entry(stretch.ends()[0]).or_default().push(at);
+        entering.entry(stretch.ends()[1]).or_default().push(at);
+    }
+    let charges = Vec::from_iter(links.iter().map(|(_, stretch)| {
+        if !stretch.charges().is_empty() {
+            return stretch.charges().to_vec();
+        }
+        let booths =
+            stretch.nodes[1..].iter().map(|node| (node, &extract.nodes[node].charges.sides[stretch.side]));
+        // One that stands where a toll road begins is that road's.
+        let own = booths.filter(|&(node, booth)| {
+            leaving.get(node).into_iter().flatten().all(|&exit| links[exit].1.charges() != booth)
+        });
+        own.flat_map(|(_, booth)| booth).copied().collect()
+    }));
+    for ((link, stretch), due) in links.iter().zip(&charges) {
+        for &(hours, classes, price) in due {
+            let amount = match price {
+                Price::AMetre(amount) => amount * stretch.length_m,
+                Price::Once(amount) => amount,
+            };
+            let mut paid = Vec::new();
+            for &before in entering.get(&stretch.nodes[0]).into_iter().flatten() {
+                let are_two_booths = stretch.charges().is_empty() && links[before].1.charges().is_empty();
+                if matches!(price, Price::Once(_)) && !are_two_booths {
+                    let same = charges[before].iter().filter(|it| (it.1, it.2) == (classes, price));
+                    paid.extend(same.map(|it| (links[before].0, it.0)));
+                }
+            }
+            roads.rules.tolls.extend(unless_paid(&Toll::new(*link, classes, hours, amount), &paid));
+        }
+    }
+    if roads.rules.tolls.iter().any(|toll| !toll.paid_turns.is_empty()) {
+        notes
+            .guess("a charge that links repeat one after the other is paid once, where a vehicle joins them");
     }
 }
 
-/// Each piece of a toll road bears the charge for the whole, so that is paid where a vehicle joins the road.
-pub fn add(links: &[(u32, Stretch)], extract: &Extract, roads: &mut Roads, notes: &mut Notes) {
-    let [mut leaving, mut entering] = [(); 2].map(|()| HashMap::<i64, Vec<&Stretch>>::new());
-    for (_, stretch) in links {
-        leaving.entry(stretch.ends()[0]).or_default().push(stretch);
-        entering.entry(stretch.ends()[1]).or_default().push(stretch);
-    }
-    let is_once = |charge: &&Charge| matches!(charge.2, Price::Once(_));
-    let continues = |stretch: &Stretch| {
-        let mut before = entering.get(&stretch.nodes[0]).into_iter().flatten();
-        let is_a_junction = before.clone().count() > 1;
-        stretch.charges().iter().any(|it| is_once(&it))
-            && before.any(|before| {
-                before.charges() == stretch.charges() && !stretch.turns_back_from(before, is_a_junction)
-            })
+/// The parts of a toll that is not due after some links in some hours. Other tags may cut each way's day differently.
+fn unless_paid(toll: &Toll, paid: &[(u32, Hours)]) -> Vec<Toll> {
+    let edges = paid.iter().map(|it| it.1).chain([toll.hours]).flat_map(|hours| [hours.from, hours.to]);
+    let edges = BTreeSet::from_iter(edges.map(|edge| edge.clamp(toll.hours.from, toll.hours.to)));
+    let part = |(&from, &to): (&u32, &u32)| {
+        let turns = paid.iter().filter(|it| it.1.contains(from.into())).map(|it| [it.0, toll.link]);
+        Toll { hours: Hours { from, to }, paid_turns: turns.collect(), ..*toll }
     };
-    let mut free_entries = 0;
-    for (link, stretch) in links {
-        let (own, has_paid) = (stretch.charges(), continues(stretch));
-        let mut due = Vec::from_iter(own.iter().filter(|charge| !(has_paid && is_once(charge))));
-        if own.is_empty() {
-            let exits = leaving.get(&stretch.ends()[1]).into_iter().flatten();
-            let exits = Vec::from_iter(exits.filter(|exit| !exit.is_reverse_of(stretch)));
-            let booths =
-                stretch.nodes[1..].iter().map(|node| &extract.nodes[node].charges.sides[stretch.side]);
-            due.extend(
-                booths
-                    .filter(|&booth| !exits.iter().any(|exit| exit.charges() == booth && !continues(exit)))
-                    .flatten(),
-            );
-            if let Some(road) = exits.iter().find(|exit| continues(exit)).filter(|_| due.is_empty()) {
-                if !stretch.way.road.charges.are_denied
-                    && exits.iter().all(|exit| exit.charges() == road.charges() && continues(exit))
-                {
-                    due.extend(road.charges().iter().filter(is_once));
-                } else {
-                    free_entries += 1;
-                }
-            }
-        }
-        for &(hours, classes, price) in due {
-            let price = match price {
-                Price::AMetre(price) => price * stretch.length_m,
-                Price::Once(price) => price,
-            };
-            roads.rules.tolls.push(Toll { link: *link, classes, hours, price });
-        }
-    }
-    if links.iter().any(|(_, stretch)| continues(stretch)) {
-        notes.guess("a charge that ways repeat one after the other is paid once, on the first of them or on a road that joins them");
-    }
-    if free_entries > 0 {
-        notes.unused(format!(
-            "the charge for joining a toll road midway, from links that lead elsewhere too or have toll=no: {free_entries}"
-        ));
-    }
+    edges.iter().zip(edges.iter().skip(1)).map(part).collect()
 }

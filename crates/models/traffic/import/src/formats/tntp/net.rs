@@ -278,7 +278,7 @@ impl Net {
                 };
                 let (number, price) = (roads.links.len(), row.toll * toll_unit);
                 roads.add_link(link, true, row, notes)?;
-                let toll = Toll { link: number as u32, classes: Classes::ALL, hours: Hours::ALWAYS, price };
+                let toll = Toll::new(number as u32, Classes::ALL, Hours::ALWAYS, price);
                 roads.rules.tolls.extend((price > 0.0 && number < roads.links.len()).then_some(toll));
             }
         }
