@@ -1,10 +1,11 @@
 //! Whether one class of the table being added only adds up others.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tidewarp_traffic::rules::ClassId;
 
-use super::{OdTable, PARTS};
+use super::{Cell, OdTable, PARTS};
+use crate::demand::Period;
 
 /// For how many pairs of zones and periods a class is the sum of the others, is not, or stands alone.
 #[derive(Default)]
@@ -14,7 +15,91 @@ pub struct Agreement {
     pub alone: usize,
 }
 
+/// The table being added, with a column for each class or for each period.
+pub struct Columns {
+    rows: Vec<Vec<f64>>,
+    /// What one of the file's trips has become.
+    trip: f64,
+}
+
+impl Columns {
+    /// In every row, but for rounding. That must be slight in all, since any small figures agree to within a trip.
+    pub fn add_up(&self, whole: usize, parts: &[usize]) -> bool {
+        let miss = |row: &Vec<f64>| (row[whole] - parts.iter().map(|&part| row[part]).sum::<f64>()).abs();
+        let slack = 0.5 * (parts.len() + 1) as f64 * self.trip;
+        parts.len() > 1
+            && self.rows.iter().all(|row| miss(row) <= slack)
+            && self.rows.iter().map(miss).sum::<f64>() <= 0.02 * self.total(whole)
+    }
+
+    /// A table that was split by fixed shares, such as 50, 30 and 20%, adds up without having a subtotal.
+    pub fn shares_vary(&self, whole: usize, parts: &[usize]) -> bool {
+        let varies = |&part: &usize| {
+            let share = self.total(part) / self.total(whole);
+            self.rows.iter().any(|row| (row[part] - share * row[whole]).abs() > self.trip)
+        };
+        parts.iter().any(varies)
+    }
+
+    pub fn may_hold(&self, whole: usize, part: usize) -> bool {
+        whole != part && self.rows.iter().all(|row| row[part] <= row[whole] + self.trip)
+    }
+
+    fn total(&self, column: usize) -> f64 {
+        self.rows.iter().map(|row| row[column]).sum()
+    }
+}
+
 impl OdTable {
+    fn columns<Row: Ord>(&self, count: usize, place: impl Fn(&Cell) -> Option<(Row, usize)>) -> Columns {
+        let mut rows = BTreeMap::new();
+        for cell in &self.cells[self.first_cell..] {
+            if let Some((row, column)) = place(cell) {
+                rows.entry(row).or_insert_with(|| vec![0.0; count])[column] +=
+                    cell.parts as f64 / PARTS as f64;
+            }
+        }
+        Columns { rows: rows.into_values().collect(), trip: self.scale }
+    }
+
+    pub fn by_class(&self, classes: &[Option<ClassId>]) -> Columns {
+        self.columns(classes.len(), |cell| {
+            Some(((cell.group.profile, cell.ends), classes.iter().position(|&it| it == cell.group.class)?))
+        })
+    }
+
+    /// Takes out each period whose trips are the sum of those of the shortest periods within it, and gives them.
+    pub fn drop_sums_of_periods(&mut self) -> Vec<Period> {
+        let end = |it: Period| it.start + it.length;
+        let spans = Vec::from_iter(self.profiles.iter().map(|profile| {
+            profile.parts().reduce(|first, last| Period { length: end(last) - first.start, ..first })
+        }));
+        let span = |cell: &Cell| spans[cell.group.profile as usize].filter(|it| it.length > 0);
+        let all = Vec::from_iter(BTreeSet::from_iter(self.cells[self.first_cell..].iter().filter_map(span)));
+        let holds = |whole: Period, part: Period| {
+            whole != part && whole.start <= part.start && end(part) <= end(whole)
+        };
+        let (wholes, shortest): (Vec<_>, Vec<_>) =
+            (0..all.len()).partition(|&at| all.iter().any(|&part| holds(all[at], part)));
+        if wholes.is_empty() {
+            return Vec::new();
+        }
+        let columns = self.columns(all.len(), |cell| {
+            Some(((cell.group.class, cell.ends), all.binary_search(&span(cell)?).ok()?))
+        });
+        let is_a_sum = |&whole: &usize| {
+            columns.add_up(
+                whole,
+                &Vec::from_iter(shortest.iter().copied().filter(|&at| holds(all[whole], all[at]))),
+            )
+        };
+        let sums = Vec::from_iter(wholes.into_iter().filter(is_a_sum).map(|at| all[at]));
+        self.cells
+            .extract_if(self.first_cell.., |cell| span(cell).is_some_and(|it| sums.contains(&it)))
+            .for_each(drop);
+        sums
+    }
+
     /// The name and the trips of each class, where `None` is for those that are not driven.
     pub fn totals(&self) -> Vec<(Option<ClassId>, String, f64)> {
         let mut totals = BTreeMap::<_, u64>::new();
@@ -52,7 +137,7 @@ impl OdTable {
     /// Takes a class's trips out wherever the others have some.
     pub fn drop_sum(&mut self, class: ClassId, others: &[Option<ClassId>]) {
         let sums = self.by_pair(others);
-        let is_sum = |cell: &mut super::Cell| {
+        let is_sum = |cell: &mut Cell| {
             cell.group.class == Some(class) && sums.contains_key(&(cell.group.profile, cell.ends))
         };
         self.cells.extract_if(self.first_cell.., is_sum).for_each(drop);

@@ -232,3 +232,39 @@ fn rounding_keeps_every_period_origin_and_pair_within_one_trip() {
         }
     }
 }
+
+#[test]
+fn the_figures_show_a_subtotal_whatever_it_is_called() {
+    for seed in 0..20 {
+        let rows = (0..).zip(["A,B", "A,D", "B,D"]).map(|(row, pair)| {
+            let [x, y, z] = [0, 1, 2].map(|of| 10 + tidewarp_model::hash::mix(16 * seed + 4 * row + of) % 90);
+            let sum = if seed % 2 == 0 { x + y } else { x + y + z };
+            (format!("{pair},red,{x}\n{pair},green,{y}\n{pair},blue,{z}\n"), format!("{pair},grey,{sum}\n"))
+        });
+        let (clean, sums): (String, String) = rows.unzip();
+        let trips = |more: &str| with(&format!("o,d,class,trips\n{more}{clean}")).import(&[]).summary.trips;
+        assert_eq!(trips(&sums), trips(""), "{seed}");
+    }
+    for headings in [
+        "car,light_truck,heavy_truck,commercial_trucks",
+        "truck,sov,hov2,private_cars",
+        "da,sr2,sr3,shared_ride",
+    ] {
+        assert_eq!(
+            with(&format!("o,d,{headings}\nA,D,25,7,3,10\n")).import(&[]).summary.trips,
+            35,
+            "{headings}"
+        );
+    }
+    assert!(with("o,d,light_truck,medium_truck,heavy_truck\nA,D,5,3,2\n").import(&[]).has_note("subtotal"));
+    for (both, trips) in [(15, 15), (20, 35)] {
+        let demand =
+            format!("o,d,period,trips\nA,D,07:00-08:00,10\nA,D,08:00-09:00,5\nA,D,07:00-09:00,{both}\n");
+        assert_eq!(with(&demand).import(&[]).summary.trips, trips);
+    }
+    let trips = |demand| with(demand).import(&[]).summary.trips;
+    assert_eq!(
+        trips("o,d,car,truck,bus,heavy_vehicles\nA,D,25,7,3,10\n"),
+        trips("o,d,car,truck,bus\nA,D,25,7,3\n")
+    );
+}

@@ -68,10 +68,7 @@ fn tolls_are_paid_by_their_classes_in_their_hours_and_each_class_has_its_totals(
     let trucks = Classes::from_iter([1]);
     // Trip `n` enters the second link after `10 * (n + 1)` seconds, so trips 5 to 10 meet these hours.
     let hours = Hours { from: MINUTE, to: 2 * MINUTE };
-    let tolls = vec![
-        Toll::new(0, trucks, Hours::ALWAYS, 0.125),
-        Toll::new(1, Classes::ALL, hours, 2.0),
-    ];
+    let tolls = vec![Toll::new(0, trucks, Hours::ALWAYS, 0.125), Toll::new(1, Classes::ALL, hours, 2.0)];
     let bans = vec![Ban { links: vec![0, 1], classes: trucks, hours }];
     for output in runs(roads, Rules { tolls, bans, ..with_trucks(1.0) }) {
         let totals = |names: [&str; 3]| names.map(|name| output.totals[name]);
@@ -169,7 +166,7 @@ fn a_plan_for_some_hours_takes_over_from_the_usual_one_at_once() {
 #[test]
 fn a_rule_that_is_lifted_for_some_classes_and_hours_holds_for_the_rest() {
     let mut rules = with_trucks(1.0);
-    rules.tolls.push(Toll::new(0, Classes::ALL, Hours { from: 10, to: 40), price: 1e-6 });
+    rules.tolls.push(Toll::new(0, Classes::ALL, Hours { from: 10, to: 40 }, 1e-6));
     lift(&mut rules.tolls, |_| true, Classes::from_iter([1]), Hours { from: 20, to: 30 });
     let rulebook = Rulebook::new(rules);
     let tolls =

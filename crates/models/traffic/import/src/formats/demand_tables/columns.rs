@@ -102,6 +102,13 @@ pub fn read(file: &DemandFile, options: &Options, trips: &mut OdTable, notes: &m
     if says.class && !lists_trips {
         overlaps::refuse_years(trips, &table.heading_place())?;
         overlaps::drop_subtotals(trips, &file.modes, &table.heading_place(), notes)?;
+        overlaps::drop_unnamed_sums(trips, &file.modes, &table.heading_place(), notes);
+    }
+    if says.when && !lists_trips {
+        for period in trips.drop_sums_of_periods() {
+            let name = crate::notes::file_name(&file.path);
+            notes.unused(format!("the period {period} of {name}, which only adds up shorter ones there"));
+        }
     }
     Ok(says)
 }

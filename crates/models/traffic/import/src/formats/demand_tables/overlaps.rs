@@ -108,3 +108,73 @@ pub fn drop_subtotals(trips: &mut OdTable, modes: &Modes, at: &Place, notes: &mu
     }
     Ok(())
 }
+
+/// What the trips that make no vehicles are called together. A column of trips by bus is among them.
+const NOT_DRIVEN: &str = "not driven";
+/// Every choice among so many classes is tried as the parts of another.
+const MOST_PARTS: usize = 12;
+/// These may describe a whole kind of vehicles, as in `private cars`.
+const EPITHETS: [&str; 4] = ["private", "commercial", "shared", "ride"];
+
+/// Whatever it is called, a class is a subtotal if it is the sum of others in every row while their shares vary.
+/// Fixed shares prove nothing, so there the names decide, and the doubt is told.
+pub fn drop_unnamed_sums(trips: &mut OdTable, modes: &Modes, at: &Place, notes: &mut Notes) {
+    let mut totals = trips.totals();
+    totals.iter_mut().filter(|it| it.0.is_none()).for_each(|it| it.1 = NOT_DRIVEN.into());
+    totals.sort_by(|one, other| one.2.total_cmp(&other.2));
+    if totals.len() < 3 {
+        return;
+    }
+    let classes = Vec::from_iter(totals.iter().map(|it| it.0));
+    let (columns, mut kept) = (trips.by_class(&classes), Vec::new());
+    for (whole, (class, name, total)) in totals.iter().enumerate() {
+        let smaller = kept.iter().copied().filter(|&part| columns.may_hold(whole, part));
+        let smaller = Vec::from_iter(smaller.rev().take(MOST_PARTS));
+        let choices = (0..1_u32 << smaller.len()).map(|bits| {
+            Vec::from_iter((0..smaller.len()).filter(|at| bits >> at & 1 == 1).map(|at| smaller[at]))
+        });
+        let sums = Vec::from_iter(choices.filter(|parts| {
+            (parts.iter().map(|&part| totals[part].2).sum::<f64>() - total).abs() <= 0.02 * total
+                && columns.add_up(whole, parts)
+        }));
+        let names = |parts: &[usize]| Vec::from_iter(parts.iter().map(|&part| totals[part].1.as_str()));
+        let says = |parts: &[usize]| {
+            format!(
+                "`{name}` of {}, which equals `{}` in every row",
+                file_name(&at.path),
+                names(parts).join("` + `")
+            )
+        };
+        let proven = sums
+            .iter()
+            .find(|parts| columns.shares_vary(whole, parts) || stands_for(name, &names(parts), modes));
+        if let Some((parts, class)) = proven.zip(*class) {
+            trips.drop_sum(class, &[Some(class)]);
+            notes.unused(says(parts));
+            continue;
+        }
+        if let Some(parts) = sums.first().filter(|_| class.is_some()) {
+            notes.guess(format!(
+                "{}, is taken for further trips (delete it if it is their subtotal)",
+                says(parts)
+            ));
+        }
+        kept.push(whole);
+    }
+}
+
+fn stands_for(whole: &str, parts: &[&str], modes: &Modes) -> bool {
+    use Meaning::{Buses, Cars, Pools, SomeCars, Trucks};
+    let (own, meanings) = (modes.meaning(whole), Vec::from_iter(parts.iter().map(|it| modes.meaning(it))));
+    let plain = Vec::from_iter(words_of(whole).filter(|word| !EPITHETS.contains(word))).join("_");
+    if plain.starts_with("heavy_veh") {
+        let mut others = parts.iter().zip(meanings).filter(|it| it.1 != Some(Trucks)).peekable();
+        return others.peek().is_some() && others.all(|(&part, it)| part == NOT_DRIVEN || it == Some(Buses));
+    }
+    // `private_cars` may stand beside `company_cars`, car pools and taxis.
+    let are_beside =
+        own == Some(Cars) && meanings.iter().all(|it| matches!(it, Some(Cars | SomeCars | Pools(_))));
+    own.is_some()
+        && !are_beside
+        && parts.iter().zip(meanings).all(|(part, it)| may_include(own, it) && covers(&plain, part))
+}

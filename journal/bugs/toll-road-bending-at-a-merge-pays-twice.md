@@ -1,0 +1,13 @@
+# A toll road that bent at a merge was paid twice
+
+**Who found it.** Independent testing of the fixes to the importer.
+
+**How it showed.** 100 cars paid 600 for 300.
+
+**The cause.** A sharp bend was taken for the opposite carriageway.
+
+**The fix.** Every piece has the toll, with the turns that have already paid it. [The design](../imports-without-guesses.md) has the reasons.
+
+**The test.** `each_passage_of_a_drawn_toll_road_pays_once`, in the import's tests.
+
+**The cost.** Version 10 of `network.bin` gains a field. Searches have a vertex for each link of a toll road.
