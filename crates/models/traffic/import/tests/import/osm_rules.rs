@@ -220,7 +220,8 @@ fn each_passage_of_a_drawn_toll_road_pays_once() {
             format!("highway=primary,toll={toll}{more}")
         }));
         let ends = |way: i64| vec![1 + way % 8, 1 + (way + if way < 8 { 1 } else { 3 }) % 8];
-        let ways = Vec::from_iter((0..14).map(|way| (10 + way, ends(way), tags[way as usize].as_str())));
+        let ways =
+            Vec::from_iter((0..14).map(|way| (10 + way as u64, ends(way), tags[way as usize].as_str())));
         let pairs =
             (0..64).filter(|it| it / 8 != it % 8).map(|it| format!("{},{},1\n", 1 + it / 8, 1 + it % 8));
         let demand = format!("origin,destination,trips\n{}", String::from_iter(pairs));
