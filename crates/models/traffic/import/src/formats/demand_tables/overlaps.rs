@@ -167,7 +167,7 @@ fn stands_for(whole: &str, parts: &[&str], modes: &Modes) -> bool {
     use Meaning::{Buses, Cars, Pools, SomeCars, Trucks};
     let (own, meanings) = (modes.meaning(whole), Vec::from_iter(parts.iter().map(|it| modes.meaning(it))));
     let plain = Vec::from_iter(words_of(whole).filter(|word| !EPITHETS.contains(word))).join("_");
-    if plain.starts_with("heavy_veh") {
+    if plain == "heavy" || plain.starts_with("heavy_veh") {
         let mut others = parts.iter().zip(meanings).filter(|it| it.1 != Some(Trucks)).peekable();
         return others.peek().is_some() && others.all(|(&part, it)| part == NOT_DRIVEN || it == Some(Buses));
     }
