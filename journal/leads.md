@@ -117,6 +117,13 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - A copied study's `cancel` and `--copies` act on the original's runs, and copies of earlier releases' folders are not recognised.
 - A file of the user's with just an agent's name, under `machines/N/saved`, is taken for the agent's. Links are checked only once.
 
+**Stops and stalls**
+- Seen, and new since memory is counted: PHOLD with 400,000 LPs, `--workers 2 --memory 62MiB --churn 0.5` and state at 78% of the budgets stops for lack of room. With 63 MiB it finishes.
+- Seen: fast churn with slow events and a large `--step` crawls at a few events a second.
+- Seen: `--dead`, given while another host is off, replaces etcd when that host returns, and running runs lose their GVT.
+- A manifest that takes over 20 s to cross a link may show no progress. A run that waits for a lost piece copies no other that takes over 3 s.
+- Agents' own removals, and `Writer::remove_all`, may need [the same syncs](bugs/removed-folder-comes-back-over-a-saved-one.md) on a file system with no journal.
+
 **Commands and folders**
 - Seen: `status` advises `resume` for a salvaged folder.
 - Seen: a kill early in `resume --iterations` leaves `study.json` finished while `status` says stopped.
@@ -127,6 +134,7 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - Seen: two ways that merge into a narrow link converged at a gap of 0, with true gaps of 3% to 15%. An unconverged study had a route that goes six times round a block.
 - Seen: `measure` charges a closure just after a bottleneck with 317 hours, where it adds 197.
 - A gap that swings in one part of a network may excuse routes that are stuck in another. Other traffic may dilute the test for blocked forks, and only one case may get sparing choice.
+- Seen: a saturated class with a queue jump starves the others, even in their own greens.
 - Routes give a U-turn no light, though it waits in the main lane group.
 - Seen: a sample's estimate of a signal's cost is low, though its interval covers the truth.
 - Seen: Anaheim has four diversions on a day with no project. Drivers who wait at an origin get no news, and a desk holds 1,024 bulletins.
