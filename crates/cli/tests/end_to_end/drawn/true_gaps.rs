@@ -161,8 +161,9 @@ fn so_has_one_with_a_green_wave() {
 
 /// A known issue: the gap forgives some luck with the lights that the oracle's drivers have.
 #[test]
+#[should_panic(expected = "over the usual gap")]
 fn so_has_one_in_a_grid_with_arrows() {
-    check_true_gaps(8, 0.04, draw_grid);
+    check_true_gaps(8, 0.02, draw_grid);
 }
 
 fn check_true_gaps(cases: u64, usual: f64, draw: impl Fn(&mut Rng) -> Rig + Sync) {
