@@ -54,6 +54,7 @@ pub fn relieve(draft: &mut Draft, budget: u64) -> Result<(), NoRoom> {
 }
 
 /// A worker with room that is beside the tile or on its machine, or else the emptiest worker, if it would stay clearly emptier than this one.
+/// Any room will do if the run would otherwise stop.
 fn receiver(draft: &Draft, tile: usize, budget: u64) -> Option<usize> {
     let (held, worker, bytes) = (&draft.held_bytes, draft.owner(tile), draft.limits.bytes[tile]);
     let neighbours = draft.graph.beside(tile).map(|other| draft.owner(other));
@@ -62,6 +63,8 @@ fn receiver(draft: &Draft, tile: usize, budget: u64) -> Option<usize> {
     emptiest_neighbour.filter(|&other| held[other] + bytes <= comfortable(budget)).or_else(|| {
         let limit =
             comfortable(budget).max(held[worker].saturating_sub(percent(budget, SHED_ABOVE - ACCEPT_UP_TO)));
+        let full = percent(budget, STOP_ABOVE);
+        let limit = if held[worker] > full { limit.max(full) } else { limit };
         (0..held.len()).min_by_key(|&other| held[other]).filter(|&other| held[other] + bytes <= limit)
     })
 }

@@ -39,3 +39,14 @@ fn a_full_worker_sheds_tiles_whatever_the_metric() {
         assert_eq!(plan_for_memory(metric, 120, 80).unwrap_err().total_bytes, 36_000);
     }
 }
+
+#[test]
+fn a_run_stops_only_if_no_worker_has_room_for_a_tile() {
+    for first in 81..=120 {
+        for others in 60..=80 {
+            let (excess, room) = ((100 * first - 8000_u64).div_ceil(first), (8000 - 100 * others) / first);
+            let plan = plan_for_memory(Metric::None, first, others);
+            assert_eq!(plan.is_ok(), excess <= 3 * room, "{first} and {others}: {plan:?}");
+        }
+    }
+}
