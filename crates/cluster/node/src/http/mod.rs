@@ -169,7 +169,8 @@ async fn demand_token(State(api): Shared, request: Request, next: Next) -> Respo
     }
     if is_readers || token.accepts_header(presented) {
         if let Some(handle) = request.extensions().get::<ConnectionHandle>() {
-            handle.admit(&api.budget.connections);
+            let access = if is_readers { budget::Access::Reading } else { budget::Access::Full };
+            handle.admit(&api.budget.connections, access);
         }
         return next.run(request).await;
     }

@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio_rustls::TlsAcceptor;
 
-use super::budget::{Connection, Connections};
+use super::budget::{Access, Connection, Connections};
 use super::dating::SentAfter;
 use super::generation::Inquiry;
 use super::socket::Socket;
@@ -37,10 +37,10 @@ pub(super) struct ConnectionHandle {
 }
 
 impl ConnectionHandle {
-    pub(super) fn admit(&self, among: &Connections) {
+    pub(super) fn admit(&self, among: &Connections, access: Access) {
         if !self.is_admitted() {
             self.admission.admit();
-            among.enter(&self.connection);
+            among.enter(&self.connection, access);
         }
     }
 

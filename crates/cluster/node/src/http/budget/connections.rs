@@ -21,7 +21,14 @@ const LONGEST_HOLD_ON_ALL_THE_ROOM: Duration = Duration::from_secs(20);
 
 pub(in crate::http) struct Connections {
     places: usize,
-    open: Mutex<Vec<Weak<Connection>>>,
+    open: Mutex<Vec<(Access, Weak<Connection>)>>,
+}
+
+/// What the token that a connection showed first lets it do.
+#[derive(Clone, Copy, PartialEq)]
+pub(in crate::http) enum Access {
+    Full,
+    Reading,
 }
 
 impl Connections {
@@ -32,23 +39,26 @@ impl Connections {
     }
 
     /// A newcomer always gets a place, so that no client can keep the others out. It may be that of the connection which has
-    /// been idle longest or, if none is, of the one which has been silent longest.
-    pub(in crate::http) fn enter(&self, newcomer: &Arc<Connection>) {
+    /// been idle longest or, if none is, of the one which has been silent longest among those of the token with more places.
+    pub(in crate::http) fn enter(&self, newcomer: &Arc<Connection>, access: Access) {
         let mut open = self.open.lock().expect("nothing panics while holding the lock");
-        open.retain(|connection| connection.strong_count() > 0);
+        open.retain(|(_, connection)| connection.strong_count() > 0);
         if open.len() >= self.places {
-            let placed: Vec<_> = open.iter().filter_map(Weak::upgrade).filter(|it| !it.is_cut()).collect();
-            let claim = |connection: &&Arc<Connection>| {
+            let placed = open.iter().filter_map(|(access, it)| Some((*access, it.upgrade()?)));
+            let placed: Vec<_> = placed.filter(|(_, it)| !it.is_cut()).collect();
+            let readers = placed.iter().filter(|(access, _)| *access == Access::Reading).count();
+            let majority = if 2 * readers >= placed.len() { Access::Reading } else { Access::Full };
+            let claim = |(access, connection): &&(Access, Arc<Connection>)| {
                 let activity = connection.activity();
-                (!activity.is_idle(), activity.moved_at)
+                (!activity.is_idle(), *access != majority, activity.moved_at)
             };
             if placed.len() >= self.places
-                && let Some(weakest) = placed.iter().min_by_key(claim)
+                && let Some((_, weakest)) = placed.iter().min_by_key(claim)
             {
                 weakest.cut();
             }
         }
-        open.push(Arc::downgrade(newcomer));
+        open.push((access, Arc::downgrade(newcomer)));
     }
 
     /// Cuts the readers that have stalled, and with `is_urgent` the one that needs longest to finish. So the quickest always
@@ -57,7 +67,7 @@ impl Connections {
     pub(super) fn win_back_room(&self, is_urgent: bool) -> bool {
         let open = self.open.lock().expect("nothing panics while holding the lock");
         let mut holders: Vec<_> =
-            open.iter().filter_map(Weak::upgrade).filter(|it| it.activity().unsent > 0).collect();
+            open.iter().filter_map(|(_, it)| it.upgrade()).filter(|it| it.activity().unsent > 0).collect();
         holders.iter().filter(|it| it.activity().moved_at.elapsed() > STALL).for_each(|it| it.cut());
         if is_urgent {
             holders.sort_by_cached_key(|it| it.activity().time_to_finish());

@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 pub(super) use self::answers::{Answers, Size, Source, Turn};
-pub(super) use self::connections::{Connection, Connections};
+pub(super) use self::connections::{Access, Connection, Connections};
 pub(super) use self::disk::{DiskJob, DiskJobs};
 pub(super) use self::requests::{Requests, Room};
 

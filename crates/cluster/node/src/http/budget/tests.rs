@@ -98,7 +98,7 @@ async fn a_body_that_has_all_come_is_not_blamed_for_a_pause_of_the_agent() {
 
 fn enter(connections: &Connections) -> Arc<Connection> {
     let connection = Connection::new();
-    connections.enter(&connection);
+    connections.enter(&connection, Access::Full);
     connection
 }
 
@@ -192,6 +192,22 @@ async fn a_newcomer_takes_the_place_of_the_idlest_connection() {
     let _requests = [&open[2], &open[3]].map(Connection::begin_request);
     enter(&connections);
     assert!(open[0].is_cut(), "of those at work, it has been silent longest");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_with_one_token_cuts_no_work_of_the_other() {
+    for (few, many) in [(Access::Full, Access::Reading), (Access::Reading, Access::Full)] {
+        let connections = Connections::new(512 << 20, 4 * 9);
+        let mut open = Vec::new();
+        for access in [few; 4].into_iter().chain([many; 20]) {
+            let connection = Connection::new();
+            connections.enter(&connection, access);
+            open.push((connection.begin_request(), connection));
+            sleep(LOOK_INTERVAL).await;
+        }
+        let kept: Vec<_> = (0..open.len()).filter(|&it| !open[it].1.is_cut()).collect();
+        assert_eq!(kept, [0, 1, 2, 3, 19, 20, 21, 22, 23]);
+    }
 }
 
 #[tokio::test(start_paused = true)]
