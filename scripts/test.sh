@@ -14,10 +14,10 @@ source scripts/side-by-side.sh
 
 # A group's share of the cores, and its stages. Only the last may compile: cargo would make the others wait for it.
 groups=(
-    "9 blackbox operations"
-    "7 cluster s3 pages systemd storm"
-    "8 cargo networks sweep crowd"
-    "8 scripts lint docs example python known_bugs"
+    "9 blackbox cluster"
+    "7 operations s3 systemd storm"
+    "8 cargo networks sweep crowd known_bugs"
+    "8 scripts lint docs example python pages"
 )
 quick=(cluster cargo scripts lint docs)
 

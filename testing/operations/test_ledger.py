@@ -89,7 +89,7 @@ def test_a_released_machine_never_has_the_last_copy(site, seed):
 
 
 @pytest.mark.skipif("TIDEWARP_MAIN_JOB" not in os.environ, reason="TIDEWARP_MAIN_JOB is not set")
-def test_the_main_job_outlives_a_drain_a_loss_and_a_cancel(site):
+def test_the_main_job_outlives_a_drain_a_loss_kills_a_pause_and_a_cancel(site):
     cluster = site.cluster(HOSTS).start(*range(8))
     ledger, finished, stopped = Ledger(cluster), cluster.finished(1), cluster.cancelled(2)
     words = ["run", PROJECT / "scenarios/tidewater.toml", "--workers", 16, "--memory", "2GiB", "--no-report"]
@@ -109,6 +109,14 @@ def test_the_main_job_outlives_a_drain_a_loss_and_a_cancel(site):
     ledger.erase(7)
     advance()
     ledger.erase(6)
+    advance()
+    for machine in (0, 4):
+        cluster.kill(machine)
+        cluster.start(machine)
+        advance()
+    cluster.agents[5].send_signal(signal.SIGSTOP)
+    time.sleep(5)
+    cluster.agents[5].send_signal(signal.SIGCONT)
     advance()
     site.run("cancel", "night")
     assert command.wait(300) == 3
