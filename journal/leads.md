@@ -104,6 +104,8 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 |---|---|
 | A long `--lead` makes a run crawl | [Mended](bugs/long-fixed-lead-makes-a-run-crawl.md) in the simulator. The real run with `--step 24000 --lead 4` was not repeated |
 | Other memory escapes a worker's budget, and one of 16 MiB was once seen at 44 | Queues, faults, waiting anti-messages and tiles' lists of LPs are [now counted](counted-memory.md). The program's pages and a study's shared graph are not. The 44 MiB was not tried for again |
+| With `--churn`, a run that nearly fills its memory stops | [Mended](bugs/run-that-fits-stops-for-lack-of-room.md) |
+| A deadlocked worker stalls a run until `--worker-timeout` | A true limit. From outside it looks just like a handler that waits and will return, so only a time can tell them apart. The stall is bounded, at 10 s by default, and the fourth promise allows it |
 | With 600 agents, every LP is moved four or five times | Open, and only read. The grid planner keeps only the last new grid's `surprise`, judged by one period, so a slow settling may go unlearnt |
 
 ## Not yet followed, since `9ef12375`
@@ -118,7 +120,6 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - A file of the user's with just an agent's name, under `machines/N/saved`, is taken for the agent's. Links are checked only once.
 
 **Stops and stalls**
-- Seen, and new since memory is counted: PHOLD with 400,000 LPs, `--workers 2 --memory 62MiB --churn 0.5` and state at 78% of the budgets stops for lack of room. With 63 MiB it finishes.
 - Seen: fast churn with slow events and a large `--step` crawls at a few events a second.
 - Seen: `--dead`, given while another host is off, replaces etcd when that host returns, and running runs lose their GVT.
 - A manifest that takes over 20 s to cross a link may show no progress. A run that waits for a lost piece copies no other that takes over 3 s.
