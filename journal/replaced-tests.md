@@ -836,3 +836,7 @@ A second reader found the allowance for a guest that only the record names exact
 `drawn::true_gaps::so_has_one_in_a_grid_with_arrows` had a bound of 4%, fitted to the open bug `luck-at-lights-hides-a-gap`. With the cure of
 [a worse bug](bugs/signal-on-a-slower-way-converges-a-third-short.md), one of its eight grids has 4.08%. A narrower cure gave the same. The test now asks for the true 2%,
 and is expected to fail there. It still fails outright over 5%, or if a grid does not converge. That is looser than it was, and has had no second reader.
+
+## The check of the gap at forks
+
+`benchmarks/check-gap.py` [lacked one of the reference's rules](bugs/check-of-the-gap-fails-on-berlin.md). It now allows a trip the doubt that it works out itself from the loading's crossings, with no tolerance. Forged crossings must fail it.

@@ -73,15 +73,30 @@ def test_an_independent_script_finds_the_same_gap(study, tmp_path):
     assert check_gap(forgiven, "1000") == 1
 
 
+def test_it_forgives_a_fork_only_what_its_other_way_did_not_offer(tmp_path):
+    links = ["1,2,200,3600", "2,3,150,1800", "3,5,150,600", "2,4,300,1800", "4,5,300,1800", "5,6,100,3600"]
+    lines = "".join(f"{index},{link},1,60\n" for index, link in enumerate(links))
+    (tmp_path / "link.csv").write_text("link_id,from_node_id,to_node_id,length,capacity,lanes,free_speed\n" + lines)
+    (tmp_path / "node.csv").write_text("node_id\n1\n2\n3\n4\n5\n6\n")
+    (tmp_path / "demand.csv").write_text("o_node_id,d_node_id,volume\n1,6,900\n")
+    options = ["--period", "07:00-08:00", "--length-unit", "m", "--speed-unit", "kph", "--accept", "demand"]
+    tidewarp("import", "gmns", tmp_path, *options, "--out", tmp_path / "roads")
+    tidewarp("assign", tmp_path / "roads/scenario.toml", "--sequential", "--no-report", "--out", tmp_path / "study")
+    assert check_gap(tmp_path / "study") == 0
+
+    forged = shutil.copytree(tmp_path / "study", tmp_path / "forged")
+    (part,) = (path.relative_to(forged) for path in forged.glob("runs/*-loading/crossings/*.parquet"))
+    sooner = f"""SELECT * REPLACE ((arrived + "left") // 2 AS "left") FROM '{tmp_path}/study/{part}'"""
+    duckdb.sql(f"COPY ({sooner}) TO '{forged / part}'")
+    assert check_gap(forged) == 1
+
+
 @pytest.mark.parametrize("network", NETWORKS, ids=lambda network: network.name)
 def test_the_router_is_dijkstra_on_every_published_network(network, tmp_path):
     tidewarp("import", network.parent.name, network, "--out", tmp_path / "roads")
     options = ["--iterations", "2", "--sequential", "--no-report", "--out", tmp_path / "study"]
     tidewarp("assign", tmp_path / "roads/scenario.toml", *options)
-    status = check_gap(tmp_path / "study", "10000")
-    if status == 1 and network.name == "berlin":
-        pytest.xfail("a known issue: the separate calculation does not confirm this study's gap")
-    assert status == 0
+    assert check_gap(tmp_path / "study", "10000") == 0
 
 
 def test_routes_are_what_was_driven_and_the_guides_select_link_query_works(study):
