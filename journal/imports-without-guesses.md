@@ -6,7 +6,7 @@ Each of these had been mended twice, and independent testing broke it again. The
 
 [Warping time onto a shared profile](recovering-a-demand.md) gives every member of a group the group's peak, however the groups are cut. Now **a clone leaves in
 its own trip's period**, and the profiles are gone. Grouping by shared roads was rejected, since routes change between iterations and departures must not.
-A narrower window around each trip would still blur the edges of a period. A fixed departure stands for five minutes, or for fifteen with over 15 clones. That threshold is a judgment.
+A narrower window around each trip would still blur the edges of a period. A fixed departure stands for five minutes, or for fifteen [where its clones would overload a side street](bugs/sampled-plans-lose-a-ten-minute-rush.md).
 
 ## Toll roads
 

@@ -16,7 +16,10 @@ use crate::demand::Period;
 const SPREAD_MS: Time = 1_800_000;
 const FIVE_MINUTES_MS: Time = 300_000;
 /// More clones of one trip than this in five minutes would make a queue of their own on a side street.
-const MOST_IN_FIVE_MINUTES: f64 = 15.0;
+const MOST_IN_FIVE_MINUTES: f64 = 50.0;
+const QUARTER_MS: Time = 3 * FIVE_MINUTES_MS;
+/// An origin with so many such trips in a quarter of an hour is no side street.
+const FEWEST_OF_A_BUSY_ORIGIN: u32 = 3;
 
 /// `network.clones`: how many trips each imported one becomes. Clone `n` of a trip has its number, plus `n` times the count of all.
 pub(crate) struct Clones {
@@ -72,12 +75,13 @@ impl Clones {
     }
 
     /// A plan's departure, or a very short period, stands for the five minutes or the quarter of an hour that it lies in.
-    fn period_of(&self, own: Period, time: Time) -> Period {
-        if Time::from(own.length) > FIVE_MINUTES_MS {
+    fn period_of(&self, own: Period, time: Time, in_quarter: u32) -> Period {
+        if Time::from(own.length) >= FIVE_MINUTES_MS {
             return own;
         }
-        let length = if self.each > MOST_IN_FIVE_MINUTES { 3 * FIVE_MINUTES_MS } else { FIVE_MINUTES_MS };
-        let start = if Time::from(own.length) == length { own.start.into() } else { time - time % length };
+        let would_queue = self.each > MOST_IN_FIVE_MINUTES && in_quarter < FEWEST_OF_A_BUSY_ORIGIN;
+        let length = if would_queue { QUARTER_MS } else { FIVE_MINUTES_MS };
+        let start = time - time % length;
         Period::new(start..start + length)
     }
 
@@ -85,10 +89,16 @@ impl Clones {
     fn in_their_periods(&self, file: &Compiled, origin: LpId) -> Vec<Departure<Route>> {
         let draw = |trip: u32| mix(mix(self.seed) ^ u64::from(trip));
         let mut periods = BTreeMap::<Period, BTreeMap<LpId, Vec<_>>>::new();
-        file.each_departure(origin, self.seed, |own, Departure { time, trip, route }| {
-            let clones = (0..self.count_of(trip)).map(|clone| (trip + clone * file.trips(), route));
-            periods.entry(self.period_of(own, time)).or_default().entry(route[1]).or_default().extend(clones);
+        let (mut trips, mut by_quarter) = (Vec::new(), BTreeMap::<Time, u32>::new());
+        file.each_departure(origin, self.seed, |own, departure| {
+            *by_quarter.entry(departure.time / QUARTER_MS).or_default() += 1;
+            trips.push((own, departure));
         });
+        for (own, Departure { time, trip, route }) in trips {
+            let period = self.period_of(own, time, by_quarter[&(time / QUARTER_MS)]);
+            let clones = (0..self.count_of(trip)).map(|clone| (trip + clone * file.trips(), route));
+            periods.entry(period).or_default().entry(route[1]).or_default().extend(clones);
+        }
         let mut departures = Vec::new();
         for (period, pairs) in periods {
             let mut clones = Vec::new();

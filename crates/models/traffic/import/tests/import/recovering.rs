@@ -141,3 +141,29 @@ fn every_pairs_clones_keep_its_own_quarters_whatever_leaves_elsewhere() {
         }
     }
 }
+
+/// The rush is a table of five-minute periods, plans from one place, or plans from many.
+#[test]
+fn clones_keep_a_rush_of_ten_minutes_wherever_it_lies() {
+    for (form, each) in [(0, 20), (0, 100), (1, 20), (1, 100), (2, 20), (2, 50)] {
+        for first in [0, 5, 10] {
+            let row = |row: u64| {
+                let (minute, start) = (first + row / 3, first + row / 15 * 5);
+                match form {
+                    0 => format!("{},40,1,07:{start:02}-07:{:02}\n", row + 1, start + 5),
+                    1 => format!("1,40,07:{minute:02}\n"),
+                    _ => format!("{},40,07:{minute:02}\n", row + 1),
+                }
+            };
+            let headings = if form == 0 { "trips,time_period" } else { "depart" };
+            let demand = format!("origin,destination,{headings}\n{}", String::from_iter((0..30).map(row)));
+            let mut scenario = star(40, "").with("demand.csv", demand).import(&[]).scenario("");
+            scenario.overrides.push(format!("network.clones={each}"));
+            let mut counts = BTreeMap::<_, u64>::new();
+            for trip in ImportedTrips::of(&scenario).unwrap().all {
+                *counts.entry(trip.depart / 300_000 * 5 - 420).or_default() += 1;
+            }
+            assert_eq!(counts, [(first, 15 * each), (first + 5, 15 * each)].into(), "{form} {each}");
+        }
+    }
+}
