@@ -803,6 +803,7 @@ The reader was a model that had made none of them.
 | Tests that need namespaces or `strace` | They passed without them. They now fail, and `scripts/test.sh` skips them by name |
 | The loss of a stranger | The run's epoch must be the same before and after |
 | `a_machine_keeps_its_inputs…` | It demands no recovery, so it runs alone. `pacing::with_pacing…` is kept apart from the two tests that take every core |
+
 ## Telling slow from dead
 
 | test | why it changed | what stands in its place |
@@ -811,6 +812,7 @@ The reader was a model that had made none of them.
 | `an_inventory_tells_of_its_headway_even_within_one_piece` | Its callback is gone | The same piece and the same least number of steps, counted between reads |
 | `in_a_large_cluster_only_two_starved_trials_in_a_row_make_a_machine_sick` | Starvation now needs another machine that does better | The same shares and verdicts, beside such a machine |
 | The kept case `queued-run-waits-behind-many-repairs` | Its path needed a slow disk to be taken for hung, which no attempt of 400 now does | The same faults and seed. Its path ends in a repair after the disk has turned slow |
+
 ## When each member of etcd got its own folder
 
 | test | as strict? |
@@ -824,6 +826,7 @@ under `queues.batch_credits=false`, and batches now give those very figures. So 
 
 **A guest that only the record names.** Seed 1650000302 failed the rule that a disk has only what some record has held. A record that has outlived its catalog enters the
 guests that it names as present, and the checker knew only of those among its items. It now takes such a name for a first join, and for nothing more.
+
 ## The crowd's checker
 
 It allowed 409 for an overtaken command only after a cancel or new settings. But a resumption that is still waiting gives way to a later one, as
@@ -835,8 +838,36 @@ A second reader found the allowance for a guest that only the record names exact
 
 `drawn::true_gaps::so_has_one_in_a_grid_with_arrows` had a bound of 4%, fitted to the open bug `luck-at-lights-hides-a-gap`. With the cure of
 [a worse bug](bugs/signal-on-a-slower-way-converges-a-third-short.md), one of its eight grids has 4.08%. A narrower cure gave the same. The test now asks for the true 2%,
-and is expected to fail there. It still fails outright over 5%, or if a grid does not converge. That is looser than it was, and has had no second reader.
+and is expected to fail there. It still fails outright over 5%, or if a grid does not converge. That is looser than it was.
 
 ## The check of the gap at forks
 
 `benchmarks/check-gap.py` [lacked one of the reference's rules](bugs/check-of-the-gap-fails-on-berlin.md). It now allows a trip the doubt that it works out itself from the loading's crossings, with no tolerance. Forged crossings must fail it.
+
+## A second reading of the changes since `3e5f2ed7`
+
+The reader was a model that had made none of them. It ran the link's delay and the kept case. The rest was read, and no planted bug was tried.
+
+| test | as strict? | was the old one wrong? | what it hides, and what would mend that |
+|---|---|---|---|
+| `so_has_one_in_a_grid_with_arrows` | **No.** All eight grids may now reach 5% | No. It caught a cure that made one grid worse | That cost, and any further slide from 4% to 5%. It should also fail outright if two grids are over 4%, or one is over 4.1% |
+| `a_link_is_charged_only…` | **No,** by 0.001 | Its bound was fitted, and so is the new one | No new fault: with and without batches the figure is 0.15032. But the link is charged with 317 hours and adds 197, so the name claims too much. The guide promises only to charge the head of each queue |
+| The waits in `testing/operations` | **Only while a core is idle.** Otherwise 120 s become up to 600, and 180 become 900 | Yes, on crowded cores. None of these limits is a promised time | A slowdown or a passing spin in which the product itself fills the cores. A lasting hang still fails. Only other programs' use of the cores should stop the clock |
+| The simulator: a finish that names no GVT | It allows one more stop, for a piece of the last checkpoint that no sound disk has | Yes. The guarantees demand that stop | Nothing found |
+| The simulator: state that an earlier record replaced | It allows one more removal, and is stricter for other runs | Yes. The agent had been told of a further checkpoint that was complete | Nothing found. The present record's checkpoints are guarded as before |
+| The simulator: resumptions in turn | It adds one patience for each calm refusal after an owner's second | Yes. Each may rightly take that long | Nothing found. A hang refuses nothing, and so gains no time |
+| The crowd's overtaking | **No, and wider than `http.md`,** which lets only a waiting or failing resumption give way | Yes, for today's product. The 409 is new since `9ef12375` | Any resumption that overlaps excuses a 409, even an equal one in a calm cluster. So only `a_second_resumption_waits_for_the_first` would see healthy ones displace each other. The excuse should need a fault or a lost piece |
+| `queued-run-waits-behind-many-repairs` | **No.** Any of 34 runs' repairs ends its path | Yes. A slow disk should not seem to hang | In attempts 0 to 2 the watched run is recorded as finished from its seventh second on, so it never waits behind the repairs. The old path did not demand that wait either. Do not count the case as this bug's guard until it is aimed again |
+| `a_chains_run_with_the_files_of_a_plain_one…` | Yes. Seven refusals stay, and the eighth became a mend that must verify and keep the foreign bytes | It was outdated | Nothing found |
+| The filler of 9 MiB | Yes. The write still fills the disk, and must fail | Yes. 8 MiB fit on an empty disk of 8 MiB | Nothing found |
+| `nor_does_through_traffic_go_round_it…`, which had no note here | **No.** Its second half is now `nor_should_it_when_that_queue_grows`, and is expected to fail | No. Its fix was undone | Nothing: the README lists the bug |
+| `check-gap.py` at forks | It forgives more, by a rule of the reference, and Berlin must pass again | Yes, against the reference | It shows that the rule is followed, and not that the rule is right. Only `drawn::true_gaps` tries that |
+
+Four older loosenings were read again.
+
+| test | its state |
+|---|---|
+| `two_machines_relays_cannot_be_reached` | **Open.** If nothing can reach either holder of a piece, the run stops after its patience, though both are up and can dial out. `a_run_whose_holders_are_both_filtered…` demands that stop, against the promise to carry on through one-way partitions. Nothing is lost |
+| `large_calls.rs` and `limits` | **They still differ.** The first leaves out the program and the inboxes, as the reference does. The second counts 8 MiB for the program, and allows 125% or 150% of the budget. At 32 MiB that is a heap of 32 or 40 MiB |
+| An allotment under an unsound coordinator | **The excuse stays.** It covers only machines that the last epoch left out. Nothing ties it to the [one recovery in sixteen](restarts.md) that lacked a second machine, which is still unexplained |
+| `speeds::` | It still runs alone. `wrong_speeds_are_unlearnt` shows the correction on the balancer's cost model. Nothing shows it on crowded machines |
