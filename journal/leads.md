@@ -108,6 +108,9 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 | A deadlocked worker stalls a run until `--worker-timeout` | A true limit. From outside it looks just like a handler that waits and will return, so only a time can tell them apart. The stall is bounded, at 10 s by default, and the fourth promise allows it |
 | With 600 agents, every LP is moved four or five times | Open, and only read. The grid planner keeps only the last new grid's `surprise`, judged by one period, so a slow settling may go unlearnt |
 
+**Imports, mended:** [counts by `station_lane`](bugs/counts-by-station-lane-are-each-taken-for-the-road.md), [two stations' lanes](bugs/two-stations-lanes-are-added-up.md),
+[a second unit](bugs/second-columns-unit-is-ignored.md), [a subtotal with gaps](bugs/subtotal-missing-from-some-rows-is-added.md) and [a toll road with one](bugs/unpriced-piece-makes-a-toll-road-charge-twice.md).
+
 ## Not yet followed, since `9ef12375`
 
 None has a reproducer. "Seen" means on the real program; the rest are from reading.
@@ -142,7 +145,3 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - `rank` tests regions after every stage, and `compare` only at the end. A fork's clock keeps a truck's debt at an incident's rate.
 - A paid penalty into a short jammed link lends it room. `volume_over_capacity` is one figure for all of a link's lane groups.
 - The report page and a run's `links.fgb` leave out turn penalties, and vehicles that are on a link at the end.
-
-**Imports, all seen**
-- Counts by `station_lane` or `Counter channel` are each set against the whole road. Two stations' lanes on one link are added up.
-- In `am (veh/h),pm (veh/15 min)` the second unit is ignored.

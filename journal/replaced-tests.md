@@ -819,6 +819,16 @@ The reader was a model that had made none of them.
 |---|---|
 | `write_on_full_disk` in the register's `full_disk.rs` | It filled a disk of 8 MiB with a file of 8 MiB, and demanded that this fail. That relied on etcd's certificates lying there. The file now has 9 MiB, and the demands are the same |
 
+## When a toll road came to be charged by the turn onto it
+
+Two tests in the import's `osm_rules.rs` summed the prices of all links. Every piece now bears the price, so they ask what routes pay. A second reader found that
+stricter about who pays, and a little looser about where, and closed the gap.
+
+| test | as strict? |
+|---|---|
+| `a_charge_is_paid_once_by_those_whom_it_is_for` | A sum of 9 became three routes that pay 3 each and cover every link. But charging only street 14, both ways, would have passed with a sum of 6. Each street must now be free as well. Its other cases are unchanged |
+| `neither_a_bend_nor_a_free_ramp_adds_a_charge` | Yes. A sum of 3 became a round that pays 3, and a free ramp, which cover every link. The way back must now be free without the ramp too |
+
 ## When batches stopped overfilling links
 
 `measuring::a_link_is_charged_only_with_the_delay_that_it_adds` allows 0.151 where it allowed 0.15. It had passed with 0.1492 only through the batches' error: the earlier program fails it with 0.1503

@@ -44,6 +44,7 @@ pub struct Options {
 pub fn assign(options: &Options, models: &Models) -> anyhow::Result<()> {
     let scenario = options.run.load_scenario()?;
     roads_of(&scenario).map_err(Exit::BadInput.mark())?;
+    tidewarp_import::check_for_route_choice(&scenario).map_err(Exit::BadInput.mark())?;
     let read_counts = |path: &PathBuf| {
         let text =
             std::fs::read(path).with_context(|| format!("{}: cannot read the counts", path.display()))?;

@@ -138,3 +138,38 @@ fn a_calibration_heeds_a_weight_of_zero_and_counts_car_pools_as_cars() {
     assert!((counts[0]["before"].as_f64().unwrap() - 600.0).abs() < 1.0, "{counts}");
     assert!(counts[0]["held_out"] == false && counts[1]["held_out"] == true, "{counts}");
 }
+
+#[test]
+fn a_count_is_the_sum_of_one_stations_lanes_on_one_day() {
+    let rig = study();
+    let write = |headings: &str, rows: &str| {
+        let rows = String::from_iter(rows.split(' ').map(|row| format!("main,7-8,{row}\n")));
+        rig.write("study/counts.csv", &format!("link_id,period,{headings},count\n{rows}"));
+    };
+    for (headings, rows, expected) in [
+        ("station_lane", "17-1,400 17-2,600", &[1000.0][..]),
+        ("Counter channel", "1,400 2,600", &[1000.0]),
+        ("station,lane_id", "A,A1,400 B,B1,300 A,A2,600 B,B2,680", &[1000.0, 980.0]),
+        ("station,lane", "A,1,400 B,2,680 B,1,300 A,2,600", &[1000.0, 980.0]),
+        ("day,lane", "Mon,1,7 Tue,2,9 Wed,1,400 Wed,2,600", &[1000.0]),
+        ("counter,lane", "A,1,400 B,2,600", &[1000.0]),
+        ("station,lane", "A,1,400 ,2,500 ,3,100", &[1000.0]),
+        ("Site No,lane_count", "A,2,1000 A,2,980", &[1000.0, 980.0]),
+        ("Site No", "A,1000 B,980", &[1000.0, 980.0]),
+    ] {
+        write(headings, rows);
+        rig.ok("report study");
+        let page = rig.page("study");
+        let counted =
+            page["counts"]["counts"].as_array().unwrap().iter().map(|it| it["counted"].as_f64().unwrap());
+        assert_eq!(Vec::from_iter(counted), expected, "{headings}: {rows}");
+    }
+    for (headings, rows, says) in [
+        ("station_lane", "A1,1 A2,1 B1,1 B2,1", "lanes of one station"),
+        ("station,lane", "A,1,1 A,2,1 B,3,1 B,4,1", "lie beside"),
+        ("station_turn", "left,1 right,1", "`station_turn` tells apart"),
+    ] {
+        write(headings, rows);
+        rig.refuses("report study", says);
+    }
+}

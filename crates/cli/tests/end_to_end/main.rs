@@ -31,6 +31,8 @@ mod measuring;
 mod origin_waits;
 mod pacing;
 mod parts;
+#[path = "../../../models/traffic/import/tests/import/pbf.rs"]
+mod pbf;
 mod ports;
 mod processes;
 mod ranking;
@@ -56,6 +58,7 @@ mod studies;
 mod studies_on_clusters;
 mod study_commands;
 mod study_figures;
+mod toll_roads;
 mod unfinished_folders;
 mod unproved_files;
 mod users_files;

@@ -120,6 +120,22 @@ fn an_import_is_run_and_studied(release: &str) {
     rig.ok("verify new-study/final");
 }
 
+#[test]
+fn no_route_is_chosen_over_a_link_that_an_import_barred_without_a_mark() {
+    for (release, has_marks) in [("bd93a2d", false), ("ca1633c", true)] {
+        let rig = rig_with(release);
+        let text = fs::read_to_string(rig.path("roads/scenario.toml")).unwrap();
+        let note = "#   note: links that no route may use, by --without-link: 1 (such as link.csv:2)";
+        rig.write("roads/scenario.toml", &format!("{note}\n{text}"));
+        rig.ok("run roads/scenario.toml --sequential --out again");
+        if has_marks {
+            rig.assign("--iterations 1", "new-study");
+        } else {
+            rig.refuses("assign roads/scenario.toml --sequential --out new-study", "did not mark the link");
+        }
+    }
+}
+
 fn finished_ones_keep_their_figures(release: &str) {
     let rig = rig_with(release);
     for (out, figure, runs) in [

@@ -25,6 +25,12 @@ pub fn has_original_rules(file: &[u8]) -> bool {
     is_first(file) || file.starts_with(b"TWROADS6")
 }
 
+/// Whether its import barred links, which only the scenario's opening comment tells before version 8. Nothing says which.
+pub fn hides_barred_links(file: &[u8], scenario: &str) -> bool {
+    matches!(file.strip_prefix(MAGIC), Some([b'2' | b'6' | b'7', ..]))
+        && scenario.contains("links that no route may use, by --without-link")
+}
+
 /// Any other file is handed back as it is. `None` if it is damaged.
 pub fn upgrade(file: Bytes) -> Option<Bytes> {
     if is_first(&file) { from_version_2(&file[MAGIC.len() + 1..]).map(Into::into) } else { Some(file) }

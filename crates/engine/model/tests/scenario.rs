@@ -155,3 +155,16 @@ fn a_table_of_very_many_keys_is_read_in_linear_time() {
     assert_eq!(scenario.read(|root| Ok(root.get("wells").entries()?.len())).unwrap(), 200_000);
     assert!(start.elapsed().as_secs() < 30);
 }
+
+#[test]
+fn an_identifier_keeps_its_spelling() {
+    for id in ["1_2", "-7_0", "+5", "0x1F", "12"] {
+        let text = format!("model = 'é'\na = {id} # remark\n[[t]]\nb.c = [ {{ d = {id} }} ]");
+        let scenario = Scenario::new("f", &text, &[format!("e= {id}"), format!("f=[main, {id}]")]).unwrap();
+        let root = scenario.root().unwrap();
+        let nested = root.get("t").list().unwrap()[0].get("b").get("c").list().unwrap()[0].get("d");
+        for setting in [root.get("a"), nested, root.get("e"), root.get("f").list().unwrap().remove(1)] {
+            assert_eq!(setting.identifier().unwrap(), id);
+        }
+    }
+}

@@ -56,7 +56,7 @@ impl<'a> Setting<'a> {
     /// A whole number within this range.
     pub fn integer<T: TryFrom<i128> + PartialOrd + Display>(&self, range: RangeInclusive<T>) -> Result<T> {
         self.expect(format_args!("a whole number from {} to {}", range.start(), range.end()), |value| {
-            let Value::Integer(integer) = *value else { return None };
+            let Value::Integer(integer, _) = *value else { return None };
             T::try_from(integer).ok().filter(|integer| range.contains(integer))
         })
     }
@@ -65,7 +65,7 @@ impl<'a> Setting<'a> {
     pub fn number(&self, range: RangeInclusive<f64>) -> Result<f64> {
         self.expect(format_args!("a number from {:?} to {:?}", range.start(), range.end()), |value| {
             let number = match *value {
-                Value::Integer(integer) => integer as f64,
+                Value::Integer(integer, _) => integer as f64,
                 Value::Float(float) => float,
                 _ => return None,
             };
@@ -84,10 +84,10 @@ impl<'a> Setting<'a> {
     }
 
     /// The name of something in the user's own data, which may be written as text or as a whole number.
+    /// A number keeps its spelling, so `1_2` is not `12`.
     pub fn identifier(&self) -> Result<String> {
         self.expect("text in quotes or a whole number", |value| match value {
-            Value::Text(text) => Some(text.clone()),
-            Value::Integer(integer) => Some(integer.to_string()),
+            Value::Text(text) | Value::Integer(_, text) => Some(text.clone()),
             _ => None,
         })
     }

@@ -50,7 +50,8 @@ pub struct Node {
 #[derive(Clone)]
 pub enum Value {
     Flag(bool),
-    Integer(i128),
+    /// With its spelling, since `1_2` may be a name.
+    Integer(i128, String),
     Float(f64),
     Text(String),
     List(Vec<Rc<Node>>),
@@ -61,7 +62,7 @@ impl fmt::Display for Value {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Flag(flag) => write!(formatter, "{flag}"),
-            Self::Integer(integer) => write!(formatter, "{integer}"),
+            Self::Integer(integer, _) => write!(formatter, "{integer}"),
             Self::Float(float) => write!(formatter, "{float:?}"),
             Self::Text(text) => match text.char_indices().nth(QUOTED) {
                 Some((end, _)) => write!(formatter, "{:?}...", &text[..end]),
@@ -84,10 +85,11 @@ pub fn parse(scenario: &Scenario) -> Result<Rc<Node>, ScenarioError> {
         let place = Origin::Byte(byte).describe(scenario);
         ScenarioError(format!("{place}: `{line:.60}` is not valid TOML: {}", error.message()))
     })?;
-    let mut root = convert(&DeValue::Table(table.into_inner()), 0, 0, &Origin::Byte).map_err(|origin| {
-        let place = origin.describe(scenario);
-        ScenarioError(format!("{place}: lists and tables are nested more than {DEEPEST} deep"))
-    })?;
+    let mut root = convert(&DeValue::Table(table.into_inner()), "", &scenario.text, 0, 0, &Origin::Byte)
+        .map_err(|origin| {
+            let place = origin.describe(scenario);
+            ScenarioError(format!("{place}: lists and tables are nested more than {DEEPEST} deep"))
+        })?;
     for (index, setting) in scenario.overrides.iter().enumerate() {
         let origin = Origin::Override(index);
         apply_override(&mut root, setting, origin)
@@ -96,9 +98,11 @@ pub fn parse(scenario: &Scenario) -> Result<Rc<Node>, ScenarioError> {
     Ok(root)
 }
 
-/// Fails with the place of a value that lies too deep.
+/// `spelling` is the part of `source` that the value was read from. Fails with the place of a value that lies too deep.
 fn convert(
     value: &DeValue,
+    spelling: &str,
+    source: &str,
     byte: usize,
     depth: usize,
     origin: &dyn Fn(usize) -> Origin,
@@ -108,21 +112,31 @@ fn convert(
     }
     let value = match value {
         DeValue::Boolean(flag) => Value::Flag(*flag),
-        DeValue::Integer(integer) => i128::from_str_radix(integer.as_str(), integer.radix())
-            .map_or_else(|_| Value::Text(integer.to_string()), Value::Integer),
+        DeValue::Integer(integer) => i128::from_str_radix(integer.as_str(), integer.radix()).map_or_else(
+            |_| Value::Text(integer.to_string()),
+            |number| Value::Integer(number, spelling.into()),
+        ),
         DeValue::Float(float) => Value::Float(float.as_str().parse().unwrap_or(f64::NAN)),
         DeValue::String(text) => Value::Text(text.to_string()),
         DeValue::Datetime(time) => Value::Text(time.to_string()),
         DeValue::Array(items) => {
-            let items =
-                items.iter().map(|item| convert(item.get_ref(), item.span().start, depth + 1, origin));
+            let items = items.iter().map(|item| {
+                convert(item.get_ref(), &source[item.span()], source, item.span().start, depth + 1, origin)
+            });
             Value::List(items.collect::<Result<_, _>>()?)
         }
         DeValue::Table(table) => {
             let entry = |(key, value): (&toml::Spanned<toml::de::DeString>, &toml::Spanned<DeValue>)| {
                 Ok((
                     key.get_ref().to_string(),
-                    convert(value.get_ref(), key.span().start, depth + 1, origin)?,
+                    convert(
+                        value.get_ref(),
+                        &source[value.span()],
+                        source,
+                        key.span().start,
+                        depth + 1,
+                        origin,
+                    )?,
                 ))
             };
             Value::Table(table.iter().map(entry).collect::<Result<_, _>>()?)
@@ -135,7 +149,7 @@ fn convert(
 pub fn parse_loosely(text: &str, origin: Origin) -> Rc<Node> {
     let text = text.trim();
     if let Ok(value) = DeValue::parse(text)
-        && let Ok(node) = convert(value.get_ref(), 0, 0, &|_| origin)
+        && let Ok(node) = convert(value.get_ref(), &text[value.span()], text, 0, 0, &|_| origin)
     {
         return node;
     }

@@ -100,7 +100,7 @@ fn read(root: &Setting, file: &Compiled, edition: Edition) -> Result<Vec<(Incide
         if let Some(radius) = table.get("radius").optional() {
             return Err(radius.error("expected either `links`, or x, y and radius, and not both"));
         }
-        Ok(Extent { links: links_named(&table.get("links"), file, &ids, node_id)?, circle: None })
+        Ok(Extent { links: links_named(&table.get("links"), file, &ids, node_id, edition)?, circle: None })
     };
     tables.iter().map(|table| Ok((Incident::read(table)?, links(table)?))).collect()
 }
@@ -110,9 +110,14 @@ fn links_named(
     file: &Compiled,
     ids: &[String],
     node_id: impl Fn(LpId) -> String,
+    edition: Edition,
 ) -> Result<BTreeSet<u32>, ScenarioError> {
     let items = list.list()?;
-    let names = items.iter().map(Setting::identifier).collect::<Result<Vec<_>, _>>()?;
+    let name = |item: &Setting| {
+        let number = (edition < Edition::Corrections).then(|| item.integer(i128::MIN..=i128::MAX).ok());
+        number.flatten().map_or_else(|| item.identifier(), |number| Ok(number.to_string()))
+    };
+    let names = items.iter().map(name).collect::<Result<Vec<_>, _>>()?;
     let links = (0..)
         .zip(ids)
         .map(|(number, id)| (number, id.clone(), [file.link(number).from, file.link(number).to]));

@@ -48,7 +48,7 @@ pub use editions::earlier_rules;
 pub use formats::table::{Column, Table, parse_span};
 pub use labels::{IntersectionLabel, Labels, LinkLabel, LinkRow, csv_table};
 pub use link_names::{BadName, find_links};
-pub use network::{Imported, ImportedTraffic};
+pub use network::{Imported, ImportedTraffic, check_for_route_choice};
 pub use options::Options;
 pub use outline::Outline;
 pub use problem::{Errors, InputError, Located, Place};

@@ -51,6 +51,16 @@ pub fn file_error(root: &Setting, problem: &str) -> ScenarioError {
     root.get("files").get(FILE_KEY).error(format!("{problem}; run `tidewarp import` again"))
 }
 
+/// Refuses a network on which new routes would take links that its import barred.
+pub fn check_for_route_choice(scenario: &Scenario) -> Result<(), ScenarioError> {
+    let file = scenario.files.get(FILE_KEY);
+    if file.is_some_and(|file| tidewarp_legacy::network::hides_barred_links(file, &scenario.text)) {
+        let problem = "an earlier release imported this with --without-link and did not mark the link, so routes would use it";
+        return Err(file_error(&scenario.root()?, problem));
+    }
+    Ok(())
+}
+
 impl Network for Imported {
     type Guide = Timetable;
     type Route = Route;

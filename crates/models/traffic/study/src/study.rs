@@ -114,7 +114,11 @@ impl StudyRecord {
                 "the study in {} has the project `{name}`; expected one that was made without --project",
                 folder.path().display()
             ))),
-            record => Ok(record),
+            record => {
+                tidewarp_import::check_for_route_choice(&Chain::scenario_in(folder)?)
+                    .map_err(Exit::BadInput.mark())?;
+                Ok(record)
+            }
         }
     }
 

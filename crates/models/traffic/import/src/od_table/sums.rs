@@ -22,31 +22,43 @@ pub struct Columns {
     trip: f64,
 }
 
+/// A subtotal may be missing from some rows, so it is judged by those that have it.
 impl Columns {
-    /// In every row, but for rounding. That must be slight in all, since any small figures agree to within a trip.
+    /// In each such row, but for rounding. That must be slight in all, since any small figures agree to within a trip.
     pub fn add_up(&self, whole: usize, parts: &[usize]) -> bool {
         let miss = |row: &Vec<f64>| (row[whole] - parts.iter().map(|&part| row[part]).sum::<f64>()).abs();
         let slack = 0.5 * (parts.len() + 1) as f64 * self.trip;
-        parts.len() > 1
-            && self.rows.iter().all(|row| miss(row) <= slack)
-            && self.rows.iter().map(miss).sum::<f64>() <= 0.02 * self.total(whole)
+        parts.iter().filter(|&&part| self.rows_with(whole).any(|row| row[part] > 0.0)).count() > 1
+            && self.rows_with(whole).all(|row| miss(row) <= slack)
+            && self.rows_with(whole).map(miss).sum::<f64>() <= 0.02 * self.total_beside(whole, whole)
     }
 
     /// A table that was split by fixed shares, such as 50, 30 and 20%, adds up without having a subtotal.
     pub fn shares_vary(&self, whole: usize, parts: &[usize]) -> bool {
         let varies = |&part: &usize| {
-            let share = self.total(part) / self.total(whole);
-            self.rows.iter().any(|row| (row[part] - share * row[whole]).abs() > self.trip)
+            let share = self.total_beside(whole, part) / self.total_beside(whole, whole);
+            self.rows_with(whole).any(|row| (row[part] - share * row[whole]).abs() > self.trip)
         };
         parts.iter().any(varies)
     }
 
-    pub fn may_hold(&self, whole: usize, part: usize) -> bool {
-        whole != part && self.rows.iter().all(|row| row[part] <= row[whole] + self.trip)
+    /// A class that has only a few of its parts' rows may add up by chance.
+    pub fn is_rare(&self, whole: usize, parts: &[usize]) -> bool {
+        const ENOUGH_ROWS: usize = 8;
+        let of_parts = self.rows.iter().filter(|row| parts.iter().any(|&part| row[part] > 0.0));
+        self.rows_with(whole).count() < ENOUGH_ROWS.min(of_parts.count().div_ceil(2))
     }
 
-    fn total(&self, column: usize) -> f64 {
-        self.rows.iter().map(|row| row[column]).sum()
+    pub fn may_hold(&self, whole: usize, part: usize) -> bool {
+        whole != part && self.rows_with(whole).all(|row| row[part] <= row[whole] + self.trip)
+    }
+
+    pub fn total_beside(&self, whole: usize, column: usize) -> f64 {
+        self.rows_with(whole).map(|row| row[column]).sum()
+    }
+
+    fn rows_with(&self, whole: usize) -> impl Iterator<Item = &Vec<f64>> {
+        self.rows.iter().filter(move |row| row[whole] > 0.0)
     }
 }
 

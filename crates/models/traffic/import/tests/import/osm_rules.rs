@@ -177,6 +177,9 @@ fn a_charge_is_paid_once_by_those_whom_it_is_for() {
         for route in ["10-1 11-1 12-1 14-1", "14-1r 13-1 10-1r", "15-1 12-1 14-1"] {
             assert_eq!(paid(&import, route), 3.0, "{booth}: {route}");
         }
+        for street in ["10-1", "10-1r", "14-1", "14-1r", "15-1"] {
+            assert_eq!(paid(&import, street), 0.0, "{booth}: {street}");
+        }
     }
 }
 
@@ -194,6 +197,7 @@ fn neither_a_bend_nor_a_free_ramp_adds_a_charge() {
     ];
     for ways in [&ways[..4], &ways[..]] {
         assert_eq!(paid(&map(&nodes, ways, "1,4").import(&[]), "10-1 11-1 12-1 13-1"), 3.0);
+        assert_eq!(paid(&map(&nodes, ways, "1,4").import(&[]), "13-1"), 0.0);
     }
     assert_eq!(paid(&map(&nodes, &ways, "1,4").import(&[]), "13-1 14-1"), 0.0);
 }
@@ -242,4 +246,27 @@ fn a_maps_zones_have_the_decimal_mark() {
     let files = files.edit("demand.csv", "1,2,1", "1,2,20");
     assert!(files.refusal(&[]).contains("--decimal-mark"));
     assert!(files.import(&["--decimal-mark", "point"]).summary.trips > 0);
+}
+
+#[test]
+fn a_piece_without_a_price_does_not_cut_a_toll_road_in_two() {
+    let nodes = Vec::from_iter((1..=7).map(|id| (id, [500.0 * id as f64, 300.0 * (id / 7) as f64], "")));
+    let (priced, unpriced) = ("highway=primary,toll=yes,charge=3 EUR", "highway=primary,toll=yes");
+    for side_road in ["highway=primary", unpriced] {
+        for (middle, through) in [(unpriced, 3.0), ("highway=primary,toll=no", 6.0)] {
+            let tags = [priced, middle, middle, priced, unpriced];
+            let mut ways = Vec::from_iter((1..).zip(tags).map(|(at, tags)| (9 + at, vec![at, at + 1], tags)));
+            ways.push((15, vec![7, 2], side_road));
+            let import = map(&nodes, &ways, "1,6").import(&[]);
+            for (route, due) in [
+                ("10-1 11-1 12-1 13-1 14-1", through),
+                ("14-1r 13-1r 12-1r 11-1r 10-1r", through),
+                ("15-1 11-1 12-1 13-1", 3.0),
+                ("14-1", 0.0),
+                ("15-1", 0.0),
+            ] {
+                assert_eq!(paid(&import, route), due, "{side_road}; {middle}: {route}");
+            }
+        }
+    }
 }

@@ -268,3 +268,33 @@ fn the_figures_show_a_subtotal_whatever_it_is_called() {
         trips("o,d,car,truck,bus\nA,D,25,7,3\n")
     );
 }
+
+#[test]
+fn a_subtotal_may_be_missing_from_some_rows() {
+    let import = |headings: &str, rows: &str| with(&format!("o,d,{headings}\n{rows}")).import(&[]);
+    for headings in [
+        "light_truck,heavy_truck,commercial_trucks",
+        "car_work,car_other,car",
+        "07:00-08:00,08:00-09:00,07:00-09:00",
+    ] {
+        for rows in ["A,B,20,10,30\nA,D,100,50,\nB,D,5,15,20\n", "A,B,20,10,30\nA,D,100,50,\nB,D,5,15,\n"] {
+            assert_eq!(import(headings, rows).summary.trips, 200, "{headings}: {rows}");
+        }
+    }
+    let rows = "A,B,red,20\nA,B,blue,10\nA,B,grey,30\nB,D,red,5\nB,D,blue,15\nB,D,grey,20\nA,D,red,150\n";
+    assert_eq!(import("class,trips", rows).summary.trips, 200);
+    let rare = import("class,trips", &format!("{rows}A,C,red,1\nC,D,red,1\n"));
+    assert!(rare.summary.trips == 252 && rare.has_note("subtotal"));
+}
+
+#[test]
+fn each_column_is_held_to_its_own_unit() {
+    let files = |pm: &str| {
+        let list = format!("periods = {{AM = '07:00-08:00', PM = '{pm}'}}\n[[table]]\nfile = 'demand.csv'\n");
+        with("o,d,am (veh/h),pm (veh/15 min)\nA,D,40,10\n").with("demand.toml", list)
+    };
+    assert!(files("16:00-17:00").refusal(&[]).contains("for 1 h and for 0.25 h"));
+    assert!(files("16:00-17:00").refusal(&["--demand-scale", "4"]).contains("no one scale"));
+    assert_eq!(files("16:00-16:15").import(&[]).summary.trips, 50);
+    assert!(with("o,d,car (veh/h),truck (veh/15 min)\nA,D,40,10\n").refusal(&[]).contains("no one scale"));
+}

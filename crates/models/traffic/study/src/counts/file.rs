@@ -1,6 +1,6 @@
 //! The rows of a file of counts, in the user's ids.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::hash::Hash;
 use std::ops::Range;
 use std::path::Path;
@@ -8,7 +8,7 @@ use std::path::Path;
 use tidewarp::Time;
 use tidewarp_import::{Column, Errors, InputError, Located, Place, Table, parse_span};
 
-use super::{HOUR_MS, other_columns};
+use super::{HOUR_MS, lanes, other_columns};
 
 /// Beside one of the first, a `volume` is some model's.
 const COUNTS: [&str; 10] = [
@@ -34,8 +34,7 @@ const DIRECTIONS: [&str; 5] = ["direction", "dir", "travel_direction", "travel_d
 const BOUNDS: [&str; 8] = ["nb", "sb", "eb", "wb", "northbound", "southbound", "eastbound", "westbound"];
 const CLASSES: [&str; 8] =
     ["class", "vehicle_class", "veh_class", "vehicle_type", "veh_type", "mode", "mode_type", "agent_type"];
-const EVERY_CLASS: [&str; 5] = ["all", "any", "total", "all vehicles", "vehicles"];
-const LANES: [&str; 7] = ["lane", "lane_id", "lane_num", "lane_number", "lane_no", "lane_nr", "lane_index"];
+pub const EVERY_CLASS: [&str; 5] = ["all", "any", "total", "all vehicles", "vehicles"];
 pub const BEGINNINGS: [&str; 3] = ["from", "start", "begin"];
 const ENDINGS: [&str; 3] = ["to", "end", "until"];
 const DAY: Time = 86_400_000;
@@ -96,7 +95,7 @@ pub fn read(
         table.take(column?)
     });
     let span = table.column(&["time_period", "period", "interval", "time"]).filter(|_| from.is_none());
-    let lane = table.column(&LANES);
+    let lane = lanes::column(&mut table);
     let [screenline, weight] = ["screenline", "weight"].map(|name| table.column(&[name]));
     let held_out = table.column(&["held_out", "holdout"]);
     let known =
@@ -161,7 +160,9 @@ pub fn read(
         _ => {}
     }
     other_columns::check(&table, &others, &rows)?;
-    Ok((with_lanes_added(rows, &mut unused), unused))
+    lane.map_or(Ok(()), |_| lanes::check_stations(&rows, table.heading(lane)))?;
+    let occasions = other_columns::occasions(&table, &others, &rows);
+    Ok((lanes::added_up(rows, &occasions, &mut unused)?, unused))
 }
 
 /// Beside a volume, `observed` may say whether or when that was counted.
@@ -186,38 +187,6 @@ fn names_of_counts(file: &Path, text: &[u8]) -> Result<Vec<&'static str>, InputE
     }
     let holds_no_counts = all_are(|cell| FLAGS.contains(&cell) || other_columns::is_a_date(cell));
     Ok(if holds_no_counts { others } else { COUNTS.to_vec() })
-}
-
-/// Rows that differ only in their lane make one count, unless a lane has none. One for all lanes stays as it is.
-fn with_lanes_added(rows: Vec<Row>, unused: &mut Vec<String>) -> Vec<Row> {
-    let (mut counts, mut sums) = (Vec::<Row>::new(), HashMap::<_, Vec<(usize, HashSet<String>)>>::new());
-    let mut all_lanes = HashMap::<_, HashSet<String>>::new();
-    let road = |row: &Row| Row { period: None, ..row.clone() }.subject();
-    for row in rows {
-        if let Some(lane) =
-            row.lane.clone().filter(|lane| !EVERY_CLASS.contains(&lane.to_lowercase().as_str()))
-        {
-            all_lanes.entry(road(&row)).or_default().insert(lane.clone());
-            let sums = sums.entry(row.subject()).or_default();
-            // A lane that comes again was counted on another day.
-            if let Some(at) =
-                sums.iter_mut().find_map(|(at, lanes)| lanes.insert(lane.clone()).then_some(*at))
-            {
-                counts[at].vehicles = counts[at].vehicles.zip(row.vehicles).map(|(sum, more)| sum + more);
-                continue;
-            }
-            sums.push((counts.len(), HashSet::from([lane])));
-        }
-        counts.push(row);
-    }
-    let mut partial = 0;
-    for (at, lanes) in sums.into_values().flatten() {
-        if counts[at].vehicles.is_none() || lanes != all_lanes[&road(&counts[at])] {
-            (counts[at].vehicles, partial) = (None, partial + 1);
-        }
-    }
-    unused.extend((partial > 0).then(|| format!("counts that lack one of their road's lanes: {partial}")));
-    counts
 }
 
 fn period(row: &Table, [from, to]: [Column; 2], span: Column) -> Result<Option<Range<Time>>, InputError> {

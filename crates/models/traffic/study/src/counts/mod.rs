@@ -2,6 +2,7 @@
 
 mod file;
 mod fit;
+mod lanes;
 mod other_columns;
 mod sites;
 

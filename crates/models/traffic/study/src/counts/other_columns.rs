@@ -12,7 +12,11 @@ const WORDS_OF_TIME: &str = "hr hh hhmm tod bin slot peak t t0";
 /// Beside one of these, `from` says where a link begins.
 const PLACES: &str = "node id name street road x y lon lat";
 /// Rows that these tell apart count the same traffic again.
-const OCCASIONS: &str = "date day dow weekday week month year season survey source station site counter";
+const OCCASIONS: &str = "date day dow weekday week month year season survey source";
+/// So do these, with a word that only names them. With any other, as in `station_turn`, they are parts of one.
+pub const STATIONS: &str = "station site counter";
+pub const LABELS: &str = "id no nr num number index name code ref reference key label description desc location address \
+    count counting traffic atc atr";
 /// These say nothing of which vehicles were counted.
 const REMARKS: &str = "id no number index row record count unnamed 0 name note notes comment comments description speed \
     mean avg occupancy quality status lanes volume flow model modelled modeled capacity length";
@@ -20,8 +24,21 @@ const REMARKS: &str = "id no number index row record count unnamed 0 name note n
 const ATTRIBUTES: &str = "type class zone district route ward region location area county borough sector corridor cordon \
     group category code pct percent percentage share ratio factor geh cap limit width truck trucks hgv heavy bus buses";
 
-fn has_word(heading: &str, words: &str) -> bool {
+pub fn has_word(heading: &str, words: &str) -> bool {
     heading.split('_').any(|word| words.split(' ').any(|it| it == word))
+}
+
+fn names_an_occasion(heading: &str) -> bool {
+    let last = heading.rsplit('_').find(|word| word.contains(char::is_alphabetic) && !has_word(word, LABELS));
+    has_word(heading, OCCASIONS) || last.is_some_and(|word| has_word(word, STATIONS))
+}
+
+/// Which of the rows' `others` say on what day, or at what station, they were counted.
+pub fn occasions(table: &Table, columns: &[usize], rows: &[Row]) -> Vec<usize> {
+    Vec::from_iter((0..columns.len()).filter(|&other| {
+        names_an_occasion(table.heading(Some(columns[other])))
+            || rows.iter().any(|row| is_a_date(&row.others[other]))
+    }))
 }
 
 /// `columns` are those of the rows' `others`.
@@ -39,7 +56,9 @@ pub fn check(table: &Table, columns: &[usize], rows: &[Row]) -> Result<(), Input
     let says_when = |&other: &usize| {
         let is_known = heading(other).is_empty()
             || table.label(columns[other]).contains('%')
-            || [OCCASIONS, REMARKS, PLACES, ATTRIBUTES].iter().any(|words| has_word(heading(other), words));
+            || [OCCASIONS, STATIONS, REMARKS, PLACES, ATTRIBUTES]
+                .iter()
+                .any(|words| has_word(heading(other), words));
         names_time(heading(other))
             || rows.iter().any(|row| is_time_of_day(&row.others[other]))
             || numbers_a_series(rows, other)
@@ -59,7 +78,7 @@ pub fn check(table: &Table, columns: &[usize], rows: &[Row]) -> Result<(), Input
     let mut firsts = HashMap::new();
     for row in rows.iter().filter(|row| row.vehicles.is_some()) {
         let is_an_occasion =
-            |&other: &usize| has_word(heading(other), OCCASIONS) || is_a_date(&row.others[other]);
+            |&other: &usize| names_an_occasion(heading(other)) || is_a_date(&row.others[other]);
         let occasion =
             Vec::from_iter((0..columns.len()).filter(is_an_occasion).map(|other| &row.others[other]));
         let first = *firsts.entry((row.subject(), &row.lane, occasion)).or_insert(row);

@@ -8,6 +8,7 @@ mod links;
 mod opened_turns;
 mod rules;
 mod signals;
+mod toll_roads;
 
 use std::path::Path;
 
@@ -112,6 +113,7 @@ impl Project {
         edits.iter().try_for_each(|(edit, table)| edit(&mut editor, table))?;
         additions::refuse_lone_nodes(&editor, &root.get("node").list()?)?;
         opened_turns::light(&mut editor).map_err(|problem| root.error(problem))?;
+        toll_roads::carry_on(&mut editor);
         let changes = editor.finish();
         let name = name.unwrap_or_else(|| path.file_stem().unwrap_or_default().to_string_lossy().into());
         let ends = edits.iter().filter_map(|(_, table)| figures::hours(table).ok()).map(|hours| hours.to);

@@ -56,7 +56,11 @@ pub fn read(file: &DemandFile, options: &Options, trips: &mut OdTable, notes: &m
         let class = file.class_named(&name, trips, &table.heading_place())?;
         trips.set_class(class);
     }
-    let rates = Vec::from_iter(volumes.iter().filter_map(|volume| table.hours_of_rate(volume.column)));
+    // A unit that is written only once may be meant for every column.
+    let first_rate = volumes.iter().find_map(|volume| table.hours_of_rate(volume.column));
+    let rates = Vec::from_iter(volumes.iter().filter_map(|volume| {
+        Some((volume.period.as_deref(), table.hours_of_rate(volume.column).or(first_rate)?))
+    }));
     if lists_trips {
         departures.expect_single_trips();
     }
@@ -97,7 +101,7 @@ pub fn read(file: &DemandFile, options: &Options, trips: &mut OdTable, notes: &m
         one_trip: lists_trips,
     };
     others.check(&table, &says, !lists_trips && trips.repeated_pairs() > 0, &file.modes)?;
-    departures.settle(rates.first().copied(), trips, notes)?;
+    departures.settle(&rates, trips, notes)?;
     vehicles.finish(&table, notes)?;
     if says.class && !lists_trips {
         overlaps::refuse_years(trips, &table.heading_place())?;

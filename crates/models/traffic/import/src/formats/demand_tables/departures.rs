@@ -3,7 +3,7 @@
 //! What `7` means depends on the other rows, so each text gets a profile at once, and its times at the end.
 
 use std::cell::Cell;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use tidewarp_model::Time;
 
@@ -33,6 +33,9 @@ const MOST_MINUTES: f64 = 2880.0;
 /// The vehicles of a row that gives a moment leave so far apart, at about half of what a lane passes, within a limit.
 const HEADWAY_MS: f64 = 4000.0;
 const LONGEST_SPREAD: Time = 15 * MINUTE;
+
+/// The period that a column's heading names, and the hours that it says each volume is for.
+type Rate<'a> = (Option<&'a str>, f64);
 
 enum When {
     Span(Period),
@@ -205,8 +208,8 @@ impl<'a> Departures<'a> {
         Some(time.round() as Time).filter(|&time| time < LATEST - HOUR).ok_or_else(wrong)
     }
 
-    /// Gives each profile its times, once every row has been read. `rate` is the hours that a heading says the volumes are for.
-    pub fn settle(self, rate: Option<f64>, trips: &mut OdTable, notes: &mut Notes) -> Result<()> {
+    /// Gives each profile its times, once every row has been read.
+    pub fn settle(self, rates: &[Rate], trips: &mut OdTable, notes: &mut Notes) -> Result<()> {
         if self.may_be_durations && !self.are_given() {
             notes.unused(format!(
                 "the numbers headed `time` in {} (--depart-unit)",
@@ -234,7 +237,7 @@ impl<'a> Departures<'a> {
         let periods = Vec::from_iter(self.times.iter().filter_map(|time| errors.keep(period(time))));
         errors.finish()?;
         let slice = self.slice(&periods, unit, notes);
-        rate.map_or(Ok(()), |hours| self.check_rate(hours, &periods, slice))?;
+        self.check_rates(rates, &periods, slice)?;
         for ((profile, ..), period) in self.times.iter().zip(periods) {
             let departures = match period.length {
                 0 => Profile::even(Period { length: slice as u32, ..period }),
@@ -246,15 +249,33 @@ impl<'a> Departures<'a> {
     }
 
     /// An hour's flow over two hours may be meant to go on for both, or to be spread over them.
-    fn check_rate(&self, hours: f64, of_rows: &[Period], slice: Time) -> Result<()> {
+    fn check_rates(&self, rates: &[Rate], of_rows: &[Period], slice: Time) -> Result<()> {
         let of_table = self.file.period.or(self.options.period).map_or(HOUR, |it| it.length.into());
-        let lengths = of_rows.iter().map(|it| if it.length == 0 { slice } else { it.length.into() });
-        let mut factors =
-            lengths.chain(of_rows.is_empty().then_some(of_table)).map(|it| it as f64 / HOUR as f64 / hours);
+        let mut factors = Vec::new();
+        for &(heading, hours) in rates {
+            let own = of_rows.iter().zip(&self.times).filter(|(_, (profile, ..))| {
+                heading.is_none_or(|name| self.profiles.get(name) == Some(profile))
+            });
+            let lengths = own.map(|(it, _)| if it.length == 0 { slice } else { it.length.into() });
+            let lengths = lengths.chain(of_rows.is_empty().then_some(of_table)).filter(|&it| it > 0);
+            factors.extend(
+                BTreeSet::from_iter(lengths).iter().map(|&it| (hours, it as f64 / HOUR as f64 / hours)),
+            );
+        }
+        let differ = |one: f64, other: f64| (one / other - 1.0).abs() > 0.02;
+        for &(hours, factor) in &factors {
+            if let Some((other, _)) = factors.iter().find(|it| it.0 != hours && differ(it.1, factor)) {
+                return Err(Place::whole(&self.file.path).error(
+                    format!("its headings give trips for {hours} h and for {other} h, so no one scale fits their periods"),
+                    "list each `column` in demand.toml with its own `scale`; or take the units out of the headings, if \
+                     they are all the trips",
+                ));
+            }
+        }
         let is_scaled = self.file.scale.or(self.options.demand_scale).is_some();
-        match factors.find(|&factor| factor > 0.0 && (factor - 1.0).abs() > 0.02 && !is_scaled) {
+        match factors.into_iter().find(|&(_, factor)| differ(factor, 1.0) && !is_scaled) {
             None => Ok(()),
-            Some(factor) => Err(Place::whole(&self.file.path).error(
+            Some((hours, factor)) => Err(Place::whole(&self.file.path).error(
                 format!("its heading gives trips for {hours} h, and they leave over {:.2} h", hours * factor),
                 format!(
                     "keep that rate with --demand-scale {factor:.3}; or take the unit out of the heading, if they \

@@ -75,8 +75,13 @@ pub fn drop_subtotals(trips: &mut OdTable, modes: &Modes, at: &Place, notes: &mu
             }
             let (parts, sums): (Vec<_>, Vec<f64>) = parts.map(|part| (part.0, part.2)).unzip();
             let driven = parts.iter().flatten().count();
-            let adds_up =
-                meaning.is_some() && driven > 1 && (sums.iter().sum::<f64>() - total).abs() <= 0.002 * total;
+            let adds_up_where_given = || {
+                let columns = trips.by_class(&[&parts[..], &[Some(class)]].concat());
+                columns.add_up(parts.len(), &Vec::from_iter(0..parts.len()))
+            };
+            let adds_up = meaning.is_some()
+                && driven > 1
+                && ((sums.iter().sum::<f64>() - total).abs() <= 0.002 * total || adds_up_where_given());
             if driven == 0 || !(is_called_so || adds_up) {
                 continue;
             }
@@ -116,7 +121,7 @@ const MOST_PARTS: usize = 12;
 /// These may describe a whole kind of vehicles, as in `private cars`.
 const EPITHETS: [&str; 4] = ["private", "commercial", "shared", "ride"];
 
-/// Whatever it is called, a class is a subtotal if it is the sum of others in every row while their shares vary.
+/// Whatever it is called, a class is a subtotal if it is the sum of others in each of its rows while their shares vary.
 /// Fixed shares prove nothing, so there the names decide, and the doubt is told.
 pub fn drop_unnamed_sums(trips: &mut OdTable, modes: &Modes, at: &Place, notes: &mut Notes) {
     let mut totals = trips.totals();
@@ -126,31 +131,39 @@ pub fn drop_unnamed_sums(trips: &mut OdTable, modes: &Modes, at: &Place, notes: 
         return;
     }
     let classes = Vec::from_iter(totals.iter().map(|it| it.0));
-    let (columns, mut kept) = (trips.by_class(&classes), Vec::new());
+    let (columns, mut dropped) = (trips.by_class(&classes), Vec::new());
     for (whole, (class, name, total)) in totals.iter().enumerate() {
-        let smaller = kept.iter().copied().filter(|&part| columns.may_hold(whole, part));
+        let beside = Vec::from_iter((0..totals.len()).map(|part| columns.total_beside(whole, part)));
+        let smaller = (0..totals.len()).filter(|&part| {
+            !dropped.contains(&part)
+                && 0.0 < beside[part]
+                && beside[part] < beside[whole]
+                && columns.may_hold(whole, part)
+        });
         let smaller = Vec::from_iter(smaller.rev().take(MOST_PARTS));
         let choices = (0..1_u32 << smaller.len()).map(|bits| {
             Vec::from_iter((0..smaller.len()).filter(|at| bits >> at & 1 == 1).map(|at| smaller[at]))
         });
         let sums = Vec::from_iter(choices.filter(|parts| {
-            (parts.iter().map(|&part| totals[part].2).sum::<f64>() - total).abs() <= 0.02 * total
+            (parts.iter().map(|&part| beside[part]).sum::<f64>() - total).abs() <= 0.02 * total
                 && columns.add_up(whole, parts)
         }));
         let names = |parts: &[usize]| Vec::from_iter(parts.iter().map(|&part| totals[part].1.as_str()));
         let says = |parts: &[usize]| {
             format!(
-                "`{name}` of {}, which equals `{}` in every row",
+                "`{name}` of {}, which equals `{}` in every row that has it",
                 file_name(&at.path),
                 names(parts).join("` + `")
             )
         };
-        let proven = sums
-            .iter()
-            .find(|parts| columns.shares_vary(whole, parts) || stands_for(name, &names(parts), modes));
+        let proven = sums.iter().find(|parts| {
+            (columns.shares_vary(whole, parts) && !columns.is_rare(whole, parts))
+                || stands_for(name, &names(parts), modes)
+        });
         if let Some((parts, class)) = proven.zip(*class) {
             trips.drop_sum(class, &[Some(class)]);
             notes.unused(says(parts));
+            dropped.push(whole);
             continue;
         }
         if let Some(parts) = sums.first().filter(|_| class.is_some()) {
@@ -159,7 +172,6 @@ pub fn drop_unnamed_sums(trips: &mut OdTable, modes: &Modes, at: &Place, notes: 
                 says(parts)
             ));
         }
-        kept.push(whole);
     }
 }
 

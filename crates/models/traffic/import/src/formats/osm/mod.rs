@@ -9,6 +9,7 @@ mod signals;
 mod speeds;
 mod streets;
 mod tags;
+mod toll_gaps;
 mod tolls;
 mod unused;
 mod zones;

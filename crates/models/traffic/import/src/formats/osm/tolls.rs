@@ -1,6 +1,6 @@
 //! Tolls, from `charge` on a way or on its toll booth.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tidewarp_traffic::rules::{Class, Classes, Hours, Toll};
 
@@ -9,6 +9,7 @@ use super::conditions::{Tags, Timetable};
 use super::extract::Extract;
 use super::streets::Stretch;
 use super::tags::Drivers;
+use super::toll_gaps;
 use crate::notes::Notes;
 use crate::roads::Roads;
 
@@ -16,6 +17,8 @@ use crate::roads::Roads;
 pub struct Charges {
     /// Along a way's nodes, and against them.
     sides: [Vec<Charge>; 2],
+    /// For each side, when and for whom there is a toll with no price.
+    unpriced: [Vec<(Hours, Classes)>; 2],
     /// It has a toll for someone, and does not say how much.
     pub lack_a_price: bool,
 }
@@ -66,6 +69,7 @@ impl Charges {
                             charges.sides[side].push((*hours, Classes::from_iter([id]), price))
                         }
                         (toll, None) => {
+                            charges.unpriced[side].extend(toll.map(|_| (*hours, Classes::from_iter([id]))));
                             charges.lack_a_price |=
                                 toll.is_some() || !tags.keys().any(|key| key.starts_with("toll:"))
                         }
@@ -123,7 +127,7 @@ pub fn add(links: &[(u32, Stretch)], extract: &Extract, roads: &mut Roads, notes
         leaving.entry(stretch.ends()[0]).or_default().push(at);
         entering.entry(stretch.ends()[1]).or_default().push(at);
     }
-    let charges = Vec::from_iter(links.iter().map(|(_, stretch)| {
+    let mut charges = Vec::from_iter(links.iter().map(|(_, stretch)| {
         if !stretch.charges().is_empty() {
             return stretch.charges().to_vec();
         }
@@ -135,6 +139,12 @@ pub fn add(links: &[(u32, Stretch)], extract: &Extract, roads: &mut Roads, notes
         });
         own.flat_map(|(_, booth)| booth).copied().collect()
     }));
+    let filled = fill_gaps(links, &mut charges);
+    if filled > 0 {
+        notes.guess(format!(
+            "links with a toll but no charge, given that of the toll road on both sides: {filled}"
+        ));
+    }
     for ((link, stretch), due) in links.iter().zip(&charges) {
         for &(hours, classes, price) in due {
             let amount = match price {
@@ -156,6 +166,39 @@ pub fn add(links: &[(u32, Stretch)], extract: &Extract, roads: &mut Roads, notes
         notes
             .guess("a charge that links repeat one after the other is paid once, where a vehicle joins them");
     }
+}
+
+/// Gives a road's charge to its pieces that lack one, or it would be due again after them. Says how many there are.
+fn fill_gaps(links: &[(u32, Stretch)], charges: &mut [Vec<Charge>]) -> usize {
+    let (mut priced, mut unpriced) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    for (at, (_, stretch)) in links.iter().enumerate() {
+        for &(hours, classes, price) in stretch.charges() {
+            if let Price::Once(amount) = price {
+                let class = (0..Classes::MOST as u8).find(|&id| classes.has(id));
+                priced.entry((class, amount.to_bits())).or_default().push((hours, stretch.ends()));
+            }
+        }
+        let own = &stretch.way.road.charges.unpriced[stretch.side];
+        unpriced.extend(
+            own.iter().filter(|_| charges[at].is_empty()).map(|&(hours, classes)| (hours, classes, at)),
+        );
+    }
+    let mut filled = BTreeSet::new();
+    for ((class, amount), pieces) in priced {
+        let classes = Classes::from_iter(class);
+        let all_hours = pieces.iter().map(|it| it.0).chain(unpriced.iter().map(|it| it.0));
+        let edges = BTreeSet::from_iter(all_hours.flat_map(|hours| [hours.from, hours.to]));
+        for (&from, &to) in edges.iter().zip(edges.iter().skip(1)) {
+            let road = Vec::from_iter(pieces.iter().filter(|it| it.0.contains(from.into())).map(|it| it.1));
+            let others = unpriced.iter().filter(|it| it.1 == classes && it.0.contains(from.into()));
+            let (others, ends): (Vec<_>, Vec<_>) = others.map(|it| (it.2, links[it.2].1.ends())).unzip();
+            for gap in toll_gaps::find(&road, &ends) {
+                charges[others[gap]].push((Hours { from, to }, classes, Price::Once(f64::from_bits(amount))));
+                filled.insert(others[gap]);
+            }
+        }
+    }
+    filled.len()
 }
 
 /// The parts of a toll that is not due after some links in some hours. Other tags may cut each way's day differently.

@@ -1,0 +1,35 @@
+//! Projects on a road whose charge is paid once.
+
+use crate::pbf::extract;
+use crate::rig::Rig;
+
+#[test]
+fn a_link_that_a_project_adds_does_not_cut_a_toll_road_in_two() {
+    let rig = Rig::new();
+    let nodes = Vec::from_iter((1..=6).map(|id| (id, [1000.0 * id as f64, 0.0], "")));
+    let tags =
+        |at| if (2..=4).contains(&at) { "highway=primary,toll=yes,charge=3 EUR" } else { "highway=primary" };
+    let ways = Vec::from_iter((1..=5).map(|at| (10 + at as u64, vec![at, at + 1], tags(at))));
+    std::fs::create_dir(rig.path("files")).unwrap();
+    std::fs::write(rig.path("files/map.osm.pbf"), extract(&nodes, &ways)).unwrap();
+    rig.write("files/demand.csv", "origin,destination,trips\n1,6,60\n6,1,40\n");
+    rig.ok("import osm files --period 07:00-08:00 --out roads");
+    rig.assign("", "study");
+
+    let add = |from: u32, to: u32, length_m: u32| {
+        format!(
+            "[[add]]\nid = {from}_{to}\nfrom = {from}\nto = {to}\nlength_m = {length_m}\nspeed_kph = 130\ntwo_way = true\n"
+        )
+    };
+    let split = "[[node]]\nid = 9\nx = 10.063\ny = 60\n[[close]]\nlinks = ['13-1']\n";
+    for (project, revenue) in [
+        (split.to_owned() + &add(3, 9, 500) + &add(9, 4, 500), 300.0),
+        (add(3, 4, 1000), 300.0),
+        (add(2, 5, 3000), 0.0),
+    ] {
+        assert!(rig.saving(&project, 8) > 0.2, "{project}");
+        let classes = &rig.json("project/project/summary.json")["model"];
+        assert_eq!(classes["classes"][0]["tolls"], revenue, "{project}{classes}");
+        std::fs::remove_dir_all(rig.path("project")).unwrap();
+    }
+}
