@@ -6,8 +6,8 @@
 
 **The cause.** A subtotal had to add up in every row of the table.
 
-**The fix.** A class or period is judged by the rows that have it. If it has under half of them and under eight, and its name says nothing, it is loaded and the doubt is told.
+**The fix.** A class or period is judged by the rows that have it. If a class has under half of them and under eight, and its name says nothing, it is loaded and the doubt is told.
 
 **The test.** `a_subtotal_may_be_missing_from_some_rows`, in the import's tests.
 
-**The cost.** Eight rows is a judgment. A subtotal whose parts are all missing from some row is still loaded, unless it is called a total.
+**The cost.** Eight rows is a judgment. A subtotal of classes whose parts are all missing from some row is still loaded, unless it is called a total.

@@ -22,14 +22,17 @@ fn a_link_that_a_project_adds_does_not_cut_a_toll_road_in_two() {
         )
     };
     let split = "[[node]]\nid = 9\nx = 10.063\ny = 60\n[[close]]\nlinks = ['13-1']\n";
-    for (project, revenue) in [
-        (split.to_owned() + &add(3, 9, 500) + &add(9, 4, 500), 300.0),
-        (add(3, 4, 1000), 300.0),
-        (add(2, 5, 3000), 0.0),
+    for (project, cents) in [
+        (split.to_owned() + &add(3, 9, 500) + &add(9, 4, 500), 30_000),
+        (add(3, 4, 1000), 30_000),
+        (add(2, 5, 3000), 0),
     ] {
         assert!(rig.saving(&project, 8) > 0.2, "{project}");
-        let classes = &rig.json("project/project/summary.json")["model"];
-        assert_eq!(classes["classes"][0]["tolls"], revenue, "{project}{classes}");
+        assert_eq!(
+            rig.json("project/project/summary.json")["model"]["toll_cents"].as_u64().unwrap_or(0),
+            cents,
+            "{project}"
+        );
         std::fs::remove_dir_all(rig.path("project")).unwrap();
     }
 }

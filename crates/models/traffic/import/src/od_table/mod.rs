@@ -1,5 +1,6 @@
 //! How the cells of origin-destination tables become whole trips, whatever their order.
 
+mod period_sums;
 mod rounding;
 mod sums;
 

@@ -1,11 +1,10 @@
 //! Whether one class of the table being added only adds up others.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 
 use tidewarp_traffic::rules::ClassId;
 
 use super::{Cell, OdTable, PARTS};
-use crate::demand::Period;
 
 /// For how many pairs of zones and periods a class is the sum of the others, is not, or stands alone.
 #[derive(Default)]
@@ -24,12 +23,19 @@ pub struct Columns {
 
 /// A subtotal may be missing from some rows, so it is judged by those that have it.
 impl Columns {
-    /// In each such row, but for rounding. That must be slight in all, since any small figures agree to within a trip.
     pub fn add_up(&self, whole: usize, parts: &[usize]) -> bool {
+        self.has_several(whole, parts) && self.agree(whole, parts)
+    }
+
+    pub fn has_several(&self, whole: usize, parts: &[usize]) -> bool {
+        parts.iter().filter(|&&part| self.rows_with(whole).any(|row| row[part] > 0.0)).count() > 1
+    }
+
+    /// In each such row, but for rounding. That must be slight in all, since any small figures agree to within a trip.
+    pub fn agree(&self, whole: usize, parts: &[usize]) -> bool {
         let miss = |row: &Vec<f64>| (row[whole] - parts.iter().map(|&part| row[part]).sum::<f64>()).abs();
         let slack = 0.5 * (parts.len() + 1) as f64 * self.trip;
-        parts.iter().filter(|&&part| self.rows_with(whole).any(|row| row[part] > 0.0)).count() > 1
-            && self.rows_with(whole).all(|row| miss(row) <= slack)
+        self.rows_with(whole).all(|row| miss(row) <= slack)
             && self.rows_with(whole).map(miss).sum::<f64>() <= 0.02 * self.total_beside(whole, whole)
     }
 
@@ -42,11 +48,21 @@ impl Columns {
         parts.iter().any(varies)
     }
 
-    /// A class that has only a few of its parts' rows may add up by chance.
+    /// So few may add up by chance.
+    pub fn has_few_rows(&self, whole: usize) -> bool {
+        self.rows_with(whole).count() < 8
+    }
+
+    /// Whether it has under half of its parts' rows.
     pub fn is_rare(&self, whole: usize, parts: &[usize]) -> bool {
-        const ENOUGH_ROWS: usize = 8;
         let of_parts = self.rows.iter().filter(|row| parts.iter().any(|&part| row[part] > 0.0));
-        self.rows_with(whole).count() < ENOUGH_ROWS.min(of_parts.count().div_ceil(2))
+        self.rows_with(whole).count() < of_parts.count().div_ceil(2)
+    }
+
+    /// Keeps only the rows that have some of these parts.
+    pub fn with_any_of(mut self, parts: &[usize]) -> Self {
+        self.rows.retain(|row| parts.iter().any(|&part| row[part] > 0.0));
+        self
     }
 
     pub fn may_hold(&self, whole: usize, part: usize) -> bool {
@@ -63,7 +79,11 @@ impl Columns {
 }
 
 impl OdTable {
-    fn columns<Row: Ord>(&self, count: usize, place: impl Fn(&Cell) -> Option<(Row, usize)>) -> Columns {
+    pub(super) fn columns<Row: Ord>(
+        &self,
+        count: usize,
+        place: impl Fn(&Cell) -> Option<(Row, usize)>,
+    ) -> Columns {
         let mut rows = BTreeMap::new();
         for cell in &self.cells[self.first_cell..] {
             if let Some((row, column)) = place(cell) {
@@ -78,38 +98,6 @@ impl OdTable {
         self.columns(classes.len(), |cell| {
             Some(((cell.group.profile, cell.ends), classes.iter().position(|&it| it == cell.group.class)?))
         })
-    }
-
-    /// Takes out each period whose trips are the sum of those of the shortest periods within it, and gives them.
-    pub fn drop_sums_of_periods(&mut self) -> Vec<Period> {
-        let end = |it: Period| it.start + it.length;
-        let spans = Vec::from_iter(self.profiles.iter().map(|profile| {
-            profile.parts().reduce(|first, last| Period { length: end(last) - first.start, ..first })
-        }));
-        let span = |cell: &Cell| spans[cell.group.profile as usize].filter(|it| it.length > 0);
-        let all = Vec::from_iter(BTreeSet::from_iter(self.cells[self.first_cell..].iter().filter_map(span)));
-        let holds = |whole: Period, part: Period| {
-            whole != part && whole.start <= part.start && end(part) <= end(whole)
-        };
-        let (wholes, shortest): (Vec<_>, Vec<_>) =
-            (0..all.len()).partition(|&at| all.iter().any(|&part| holds(all[at], part)));
-        if wholes.is_empty() {
-            return Vec::new();
-        }
-        let columns = self.columns(all.len(), |cell| {
-            Some(((cell.group.class, cell.ends), all.binary_search(&span(cell)?).ok()?))
-        });
-        let is_a_sum = |&whole: &usize| {
-            columns.add_up(
-                whole,
-                &Vec::from_iter(shortest.iter().copied().filter(|&at| holds(all[whole], all[at]))),
-            )
-        };
-        let sums = Vec::from_iter(wholes.into_iter().filter(is_a_sum).map(|at| all[at]));
-        self.cells
-            .extract_if(self.first_cell.., |cell| span(cell).is_some_and(|it| sums.contains(&it)))
-            .for_each(drop);
-        sums
     }
 
     /// The name and the trips of each class, where `None` is for those that are not driven.

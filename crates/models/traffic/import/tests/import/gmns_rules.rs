@@ -232,5 +232,27 @@ fn a_word_that_is_not_understood_admits_no_whole_class() {
     for name in ["all_vehicles", "general_purpose", "motor vehicles only", "private_cars;heavy_trucks"] {
         assert_eq!(files(name).import(&[]).routes(), ["a"; 2], "{name}");
     }
+    for name in [
+        "goods vehicles",
+        "medium duty vehicles",
+        "single unit vehicles",
+        "multi occupant vehicles",
+        "2+ vehicles",
+        "no cars",
+        "all except cars",
+    ] {
+        let cars = files(name).with("demand.csv", "o,d,trips\n1,2,1\n");
+        assert!(cars.refusal(&[]).contains(name), "{name}");
+    }
+    for name in ["sov_toll", "auto_toll", "standard car", "single occupant vehicles", "all except trucks"] {
+        assert_eq!(
+            files(name).with("demand.csv", "o,d,trips\n1,2,1\n").import(&[]).routes(),
+            ["a"],
+            "{name}"
+        );
+    }
+    let by_payment =
+        files("sov_toll").with("demand.csv", "o,d,class,trips\n1,2,sov_toll,1\n1,2,sov_free,1\n");
+    assert_eq!(by_payment.import(&[]).routes().iter().filter(|route| *route == "a").count(), 1);
     assert_eq!(files("school_bus").import(&[]).routes(), ["b c"; 2]);
 }

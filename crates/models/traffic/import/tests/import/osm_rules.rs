@@ -255,7 +255,8 @@ fn a_piece_without_a_price_does_not_cut_a_toll_road_in_two() {
     for side_road in ["highway=primary", unpriced] {
         for (middle, through) in [(unpriced, 3.0), ("highway=primary,toll=no", 6.0)] {
             let tags = [priced, middle, middle, priced, unpriced];
-            let mut ways = Vec::from_iter((1..).zip(tags).map(|(at, tags)| (9 + at, vec![at, at + 1], tags)));
+            let mut ways =
+                Vec::from_iter((1..).zip(tags).map(|(at, tags)| (9 + at as u64, vec![at, at + 1], tags)));
             ways.push((15, vec![7, 2], side_road));
             let import = map(&nodes, &ways, "1,6").import(&[]);
             for (route, due) in [

@@ -298,3 +298,25 @@ fn each_column_is_held_to_its_own_unit() {
     assert_eq!(files("16:00-16:15").import(&[]).summary.trips, 50);
     assert!(with("o,d,car (veh/h),truck (veh/15 min)\nA,D,40,10\n").refusal(&[]).contains("no one scale"));
 }
+
+#[test]
+fn a_subtotal_is_found_past_midnight_for_one_class_and_with_an_empty_part() {
+    for (demand, trips) in [
+        ("o,d,06:00-19:00,19:00-06:00,00:00-24:00\nA,D,37,5,42\n", 42),
+        ("o,d,19:00-24:00,00:00-06:00,19:00-06:00\nA,D,37,5,42\n", 42),
+        (
+            "o,d,class,07:00-08:00,08:00-09:00,07:00-09:00\nA,D,car,10,5,15\nA,D,truck,,,2\nA,D,van,3,0,3\n",
+            20,
+        ),
+        ("o,d,07:00-08:00,08:00-09:00,07:00-09:00\nA,D,10,5,15\nA,B,,,2\n", 17),
+        ("o,d,sov,hov2,hov3,hov\nA,D,100,30,0,30\nA,B,100,10,0,10\n", 240),
+        ("o,d,class,trips\nA,D,HOV2,30\nA,D,HOV3,0\nA,D,HOV,30\n", 30),
+        ("o,d,truck,bus,heavy vehicles\nA,D,30,0,30\n", 30),
+        ("o,d,car,truck,van\nA,D,30,30,0\n", 60),
+        ("o,d,car,truck,transit\nA,D,30,10,20\nA,B,50,40,10\n", 130),
+    ] {
+        assert_eq!(with(demand).import(&[]).summary.trips, trips, "{demand}");
+    }
+    let peaks = with("o,d,07:00-09:00,16:00-18:00,00:00-24:00\nA,D,10,12,70\n");
+    assert!(peaks.import(&[]).has_note("is not their sum"));
+}

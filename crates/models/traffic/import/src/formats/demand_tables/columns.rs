@@ -1,6 +1,8 @@
 //! A table with a row for each pair of zones, or for each trip. GMNS leaves it unspecified, so it goes under many
 //! headings.
 
+use std::collections::BTreeSet;
+
 use super::departures::Departures;
 use super::other_columns::OtherColumns;
 use super::vehicles::Vehicles;
@@ -67,6 +69,7 @@ pub fn read(file: &DemandFile, options: &Options, trips: &mut OdTable, notes: &m
 
     let ends = ends.map(|end| (end, table.heading(end).contains("node")));
     let mut others = OtherColumns::of(&table);
+    let mut with_zeros = BTreeSet::new();
     table.each_row(|row| {
         others.look_at(row);
         let [origin, destination] = ends.map(|(end, names_nodes)| {
@@ -91,6 +94,10 @@ pub fn read(file: &DemandFile, options: &Options, trips: &mut OdTable, notes: &m
                 let (class, each) = vehicles.of(row, mode.as_deref(), trips)?;
                 let group = Group { class, profile: departures.of(row, period.as_deref(), volume, trips)? };
                 trips.add_to(group, [origin.clone()?, destination.clone()?], volume * each, row)?;
+            } else if let Some(name) =
+                mode.as_deref().or(vehicles.name_in(row)).filter(|&it| !with_zeros.contains(it))
+            {
+                with_zeros.insert(name.to_owned());
             }
         }
         Ok(())
@@ -106,11 +113,18 @@ pub fn read(file: &DemandFile, options: &Options, trips: &mut OdTable, notes: &m
     if says.class && !lists_trips {
         overlaps::refuse_years(trips, &table.heading_place())?;
         overlaps::drop_subtotals(trips, &file.modes, &table.heading_place(), notes)?;
+        overlaps::drop_sums_of_one_part(trips, &with_zeros, &file.modes, &table.heading_place(), notes);
         overlaps::drop_unnamed_sums(trips, &file.modes, &table.heading_place(), notes);
     }
     if says.when && !lists_trips {
-        for period in trips.drop_sums_of_periods() {
-            let name = crate::notes::file_name(&file.path);
+        let (long, name) = (trips.drop_sums_of_periods(), crate::notes::file_name(&file.path));
+        for period in long.kept {
+            notes.guess(format!(
+                "the period {period} of {name} holds shorter ones and is not their sum, so it is taken for further trips \
+                 (subtract theirs if it includes them)"
+            ));
+        }
+        for period in long.dropped {
             notes.unused(format!("the period {period} of {name}, which only adds up shorter ones there"));
         }
     }

@@ -156,8 +156,14 @@ pub fn drop_unnamed_sums(trips: &mut OdTable, modes: &Modes, at: &Place, notes: 
                 names(parts).join("` + `")
             )
         };
+        let may_be_chance = |parts: &[usize]| {
+            let takes_trucks_for_cars =
+                matches!(modes.meaning(name), Some(Meaning::Cars | Meaning::LoneDrivers))
+                    && names(parts).iter().any(|part| modes.meaning(part) == Some(Meaning::Trucks));
+            columns.has_few_rows(whole) && (takes_trucks_for_cars || columns.is_rare(whole, parts))
+        };
         let proven = sums.iter().find(|parts| {
-            (columns.shares_vary(whole, parts) && !columns.is_rare(whole, parts))
+            (columns.shares_vary(whole, parts) && !may_be_chance(parts))
                 || stands_for(name, &names(parts), modes)
         });
         if let Some((parts, class)) = proven.zip(*class) {
@@ -170,6 +176,41 @@ pub fn drop_unnamed_sums(trips: &mut OdTable, modes: &Modes, at: &Place, notes: 
             notes.guess(format!(
                 "{}, is taken for further trips (delete it if it is their subtotal)",
                 says(parts)
+            ));
+        }
+    }
+}
+
+/// Where `hov3` has only zeros, `hov` equals `hov2`. `with_zeros` are the classes that have any.
+pub fn drop_sums_of_one_part(
+    trips: &mut OdTable,
+    with_zeros: &BTreeSet<String>,
+    modes: &Modes,
+    at: &Place,
+    notes: &mut Notes,
+) {
+    let (totals, mut dropped) = (trips.totals(), Vec::new());
+    let empty = with_zeros.iter().filter(|name| totals.iter().all(|it| !modes.are_alike(&it.1, name)));
+    let empty = Vec::from_iter(empty.map(|name| name.to_lowercase()));
+    for (whole, part) in totals.iter().flat_map(|whole| totals.iter().map(move |part| (whole, part))) {
+        let Some(class) = whole.0.filter(|_| whole.0 != part.0 && whole.2 == part.2) else { continue };
+        let [name, parts_name] = [whole, part].map(|it| it.1.to_lowercase());
+        let agree = || {
+            let columns = trips.by_class(&[whole.0, part.0]);
+            columns.agree(0, &[1]) && columns.agree(1, &[0])
+        };
+        if part.0.is_some()
+            && !dropped.contains(&part.0)
+            && empty.iter().any(|other| stands_for(&name, &[&parts_name, other], modes))
+            && agree()
+        {
+            trips.drop_sum(class, &[whole.0]);
+            dropped.push(whole.0);
+            notes.unused(format!(
+                "`{}` of {}, which equals `{}` in every row",
+                whole.1,
+                file_name(&at.path),
+                part.1
             ));
         }
     }

@@ -64,6 +64,10 @@ impl<'a> Vehicles<'a> {
         self.mode.or(self.class).is_some()
     }
 
+    pub fn name_in<'row>(&self, row: &'row Table) -> Option<&'row str> {
+        row.id(self.class).or(row.id(self.mode))
+    }
+
     /// `heading` is the mode of a column of trips, if it has one.
     pub fn of(&mut self, row: &Table, heading: Option<&str>, trips: &mut OdTable) -> Result<Kind> {
         let mode = match heading {

@@ -17,8 +17,12 @@ const QUALIFIED: [&str; 8] =
     ["vehicle", "vehicles", "passenger", "parking", "ferry", "heavy", "motor", "all"];
 /// In the name of a use, these ask for no permit, errand or fuel.
 const PLAIN: &str = "road traffic mixed purpose lane lanes mode modes use uses user users type types class classes veh \
-    and or other only light medium duty private personal goods single multi unit occupant occupancy alone drove shared \
-    pool plus";
+    and or other only light duty private personal standard regular normal ordinary";
+/// These describe trucks or car pools. Beside `vehicles` or `cars` they leave most out.
+const OF_A_KIND: &str = "medium goods single multi unit occupant occupancy alone drove shared pool plus";
+/// These leave nobody out, unless the trips are classed by whether they pay.
+const OF_PAYING: &str = "toll tolled pay free notoll nontoll";
+const EXCEPTIONS: [&str; 7] = ["no", "not", "non", "except", "excluding", "but", "without"];
 /// AequilibraE's modes, unless a project defines more: car, transit, walk and bicycle.
 const USUAL_LETTERS: &str = "ctwb";
 
@@ -266,8 +270,15 @@ impl Uses {
         let is_letter = |it: char| USUAL_LETTERS.contains(it) || self.modes.defines(&it.to_string());
         if is_made_of(&self.letters) {
             item.chars().filter_map(lettered).map(|it| it.names[0].to_lowercase()).collect()
-        } else if is_defined {
+        } else if is_defined || self.excepts_a_class(&lower) {
             vec![lower]
+        } else if let [
+            "single",
+            "occupant" | "occupancy",
+            "vehicle" | "vehicles" | "car" | "cars" | "auto" | "autos",
+        ] = Vec::from_iter(words_of(&lower))[..]
+        {
+            vec!["sov".into()]
         } else if self.modes.meaning(&lower).is_none() && is_made_of(&item.replace(|it| !is_letter(it), "")) {
             let name = |letter: char| {
                 if letter == 't' && !self.modes.defines("t") { "transit".into() } else { letter.into() }
@@ -290,11 +301,31 @@ impl Uses {
         }
     }
 
+    /// Such as `no cars`, which is no list of the uses `no` and `cars`.
+    fn excepts_a_class(&self, item: &str) -> bool {
+        let rest = item.split_whitespace().skip_while(|word| !EXCEPTIONS.contains(word));
+        let rest = Vec::from_iter(rest.filter(|word| !EXCEPTIONS.contains(word))).join(" ");
+        !rest.is_empty()
+            && self
+                .spell_out(&rest)
+                .iter()
+                .any(|name| self.classes.iter().any(|class| self.admits(name, class)))
+    }
+
     /// Such as `authorized cars`: a word that is not understood may leave out any of them.
     fn is_of_some_vehicles(&self, name: &str) -> bool {
-        let is_understood = |word: &str| {
-            let stem = word.trim_matches(char::is_numeric);
-            stem.is_empty() || self.modes.meaning(word).is_some() || PLAIN.split(' ').any(|it| it == stem)
+        let lists = |words: &str, word: &str| words.split(' ').any(|it| it == word);
+        let is_general = matches!(self.modes.meaning(name), Some(Meaning::MotorTraffic | Meaning::Cars));
+        let says_if_it_pays =
+            |class: &Class| OF_PAYING.split(' ').any(|word| class.name.to_lowercase().contains(word));
+        let is_understood = |word: &str| match word.trim_matches(char::is_numeric) {
+            "" => word.is_empty() || !(is_general && name.contains('+')),
+            stem => {
+                self.modes.meaning(word).is_some()
+                    || lists(PLAIN, stem)
+                    || (lists(OF_A_KIND, stem) && !is_general)
+                    || (lists(OF_PAYING, stem) && !self.classes.iter().any(says_if_it_pays))
+            }
         };
         !(self.modes.defines(name) || self.groups.contains_key(name) || words_of(name).all(is_understood))
     }

@@ -140,12 +140,14 @@ pub fn add(links: &[(u32, Stretch)], extract: &Extract, roads: &mut Roads, notes
         own.flat_map(|(_, booth)| booth).copied().collect()
     }));
     let filled = fill_gaps(links, &mut charges);
-    if filled > 0 {
+    if !filled.is_empty() {
         notes.guess(format!(
-            "links with a toll but no charge, given that of the toll road on both sides: {filled}"
+            "links with a toll but no charge, given that of the toll road on both sides: {}",
+            filled.len()
         ));
     }
-    for ((link, stretch), due) in links.iter().zip(&charges) {
+    let is_a_booths = |at: usize| links[at].1.charges().is_empty() && !filled.contains(&at);
+    for (at, ((link, stretch), due)) in links.iter().zip(&charges).enumerate() {
         for &(hours, classes, price) in due {
             let amount = match price {
                 Price::AMetre(amount) => amount * stretch.length_m,
@@ -153,7 +155,7 @@ pub fn add(links: &[(u32, Stretch)], extract: &Extract, roads: &mut Roads, notes
             };
             let mut paid = Vec::new();
             for &before in entering.get(&stretch.nodes[0]).into_iter().flatten() {
-                let are_two_booths = stretch.charges().is_empty() && links[before].1.charges().is_empty();
+                let are_two_booths = is_a_booths(at) && is_a_booths(before);
                 if matches!(price, Price::Once(_)) && !are_two_booths {
                     let same = charges[before].iter().filter(|it| (it.1, it.2) == (classes, price));
                     paid.extend(same.map(|it| (links[before].0, it.0)));
@@ -168,8 +170,8 @@ pub fn add(links: &[(u32, Stretch)], extract: &Extract, roads: &mut Roads, notes
     }
 }
 
-/// Gives a road's charge to its pieces that lack one, or it would be due again after them. Says how many there are.
-fn fill_gaps(links: &[(u32, Stretch)], charges: &mut [Vec<Charge>]) -> usize {
+/// Gives a road's charge to its pieces that lack one, or it would be due again after them. Says which they are.
+fn fill_gaps(links: &[(u32, Stretch)], charges: &mut [Vec<Charge>]) -> BTreeSet<usize> {
     let (mut priced, mut unpriced) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
     for (at, (_, stretch)) in links.iter().enumerate() {
         for &(hours, classes, price) in stretch.charges() {
@@ -198,7 +200,7 @@ fn fill_gaps(links: &[(u32, Stretch)], charges: &mut [Vec<Charge>]) -> usize {
             }
         }
     }
-    filled.len()
+    filled
 }
 
 /// The parts of a toll that is not due after some links in some hours. Other tags may cut each way's day differently.
