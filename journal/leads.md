@@ -78,6 +78,8 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 | A worker that waits for another run's maker gets no more time | Mended: `a_worker_has_more_time_while_another_runs_worker_makes_what_it_needs` |
 | A slow run's test failed once beside a deadly run | [A cause that fits](last-try.md#a-wrong-guess) is mended |
 | A disk seemed to hang at the start of the full-size study | Not brought about, since its logs and machines are gone. [A large write that is only slow](slow-is-not-dead.md) would explain it. With syncs of 1 s no disk seemed to hang. With syncs of 3 s all four did at first, and the run finished |
+| One recovery of 16 on 100 machines left out a healthy machine | **Unexplained,** and not tried again. Its reason was not logged, and those machines are gone |
+| Both holders of a piece have their ports filtered | **Open,** and a known issue. A cure would have them send pieces that nobody can ask them for. None was built |
 | A spare stays out because the coordinator's own network was slow | **Open.** It was one seed of 90,000, which was not kept, and it was not searched for again |
 | Above 300 machines a loss goes unseen for 4 s, and repairs give way to a run | **Open,** and not tried. Both spare a large cluster's coordinator and disks, and to undo them needs measurements at that size |
 | Two builds among the hosts can stop a run | **Open,** and not tried. To wait for the other build would leave a lasting mixture with no stop at all |
@@ -116,7 +118,7 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 None has a reproducer. "Seen" means on the real program; the rest are from reading.
 
 **Saved data**
-- Old disks can take back a run's `copies`. A read-only disk counts as a copy, against the wording of the guarantees.
+- Old disks can take back a run's `copies`.
 - A disk's test reads through the page cache.
 - An interim generation cannot see an id that only absent disks have used. A host with an empty disk doubts an old record for only 20 s.
 - A copied study's `cancel` and `--copies` act on the original's runs, and copies of earlier releases' folders are not recognised.

@@ -10,7 +10,7 @@ fn goes_on(machines: usize, blows: &[Blow]) {
     for seed in 0..4 {
         let story =
             finish_after(seed, machines, blows, |plan| plan.settings.patience = Duration::from_secs(3));
-        assert!(!needed_an_operator(&story), "seed {seed}");
+        assert!(!needed_an_operator(&story), "seed {seed} needed an operator");
     }
 }
 
@@ -52,6 +52,13 @@ fn a_run_whose_holders_are_both_filtered_stops_for_their_pieces_and_finishes_lat
     let blows = [1, 3].map(|machine| (Fault::FilteredPort, machine, 1000, 120_000));
     let story = finish_after(0, 5, &blows, |plan| plan.settings.patience = Duration::from_secs(3));
     assert!(story.marks.contains_key(&Mark::Stopped(Stop::MissingPieces)), "{story:?}");
+}
+
+/// A known issue: they can dial out, and so could send their pieces.
+#[test]
+#[should_panic(expected = "seed 0 needed an operator")]
+fn a_run_whose_holders_are_both_filtered_should_go_on() {
+    goes_on(5, &[1, 3].map(|machine| (Fault::FilteredPort, machine, 1000, 120_000)));
 }
 
 #[test]
