@@ -8,11 +8,11 @@ use crate::rules::ClassId;
 /// A row of the ledger. Its `link` ends at the row's intersection, and its `exit` leaves that. A link may have several queues.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum LedgerEntry {
-    /// A queue's first vehicle finds its exit full or shut. It has queued so long, beyond a red light.
-    Held { link: u32, queue: u32, exit: u16, is_shut: bool, queued_ms: u32 },
+    /// A queue's first vehicle finds its exit full or shut.
+    Held { link: u32, queue: u32, exit: u16, is_shut: bool },
     /// A vehicle leaves a queue that has been held up, so much later than it would have. Its own link kept it queueing so
-    /// long, beyond a red light.
-    Left { link: u32, queue: u32, queued_ms: u32, late_ms: u32 },
+    /// long, beyond a red light. It came on the link `on_link_ms` ago.
+    Left { link: u32, queue: u32, on_link_ms: u32, queued_ms: u32, late_ms: u32 },
     /// The first of the trips that start here finds its link full or shut.
     HeldAtOrigin { exit: u16, is_shut: bool },
     /// A trip gets on its first link, or the run ends first.
@@ -33,10 +33,10 @@ impl LedgerEntry {
 
     pub(crate) fn to_row(self) -> [u64; 6] {
         match self {
-            Self::Held { link, queue, exit, is_shut, queued_ms } => {
-                [0, link, queue, exit.into(), queued_ms, is_shut.into()]
+            Self::Held { link, queue, exit, is_shut } => {
+                [0, link, queue, exit.into(), 0, is_shut.into()]
             }
-            Self::Left { link, queue, queued_ms, late_ms } => [1, link, queue, 0, queued_ms, late_ms],
+            Self::Left { link, queue, on_link_ms, queued_ms, late_ms } => [1, link, queue, on_link_ms, queued_ms, late_ms],
             Self::HeldAtOrigin { exit, is_shut } => [2, 0, 0, exit.into(), 0, is_shut.into()],
             Self::LeftOrigin { exit, waited_ms } => [3, 0, 0, exit.into(), waited_ms, 0],
             Self::Penalty { exit, ms } => [4, 0, 0, exit.into(), ms, 0],
@@ -49,10 +49,10 @@ impl LedgerEntry {
     /// From a row without its time and intersection.
     pub fn of_row(row: &[u64]) -> Option<Self> {
         let [kind, link, queue, exit, ms, other] = row.first_chunk()?.map(|word| word as u32);
-        let (exit, is_shut) = (exit as u16, other != 0);
+        let (on_link_ms, exit, is_shut) = (exit, exit as u16, other != 0);
         Some(match kind {
-            0 => Self::Held { link, queue, exit, is_shut, queued_ms: ms },
-            1 => Self::Left { link, queue, queued_ms: ms, late_ms: other },
+            0 => Self::Held { link, queue, exit, is_shut },
+            1 => Self::Left { link, queue, on_link_ms, queued_ms: ms, late_ms: other },
             2 => Self::HeldAtOrigin { exit, is_shut },
             3 => Self::LeftOrigin { exit, waited_ms: ms },
             4 => Self::Penalty { exit, ms },

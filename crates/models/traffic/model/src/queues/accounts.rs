@@ -127,9 +127,7 @@ impl<N: Network> Intersection<'_, '_, N> {
             let account = self.account_mut(approach);
             (account.is_behind, account.unheld_exit) = (1, Stamp::of(last_exit));
         }
-        let waited_ms = self.lp.front(approach.into()).map_or(0, |first| { first.since }.age_at(now));
-        let queued_ms = self.beyond_red_ms(approach, waited_ms);
-        self.record(LedgerEntry::Held { link, queue: approach.into(), exit, is_shut, queued_ms });
+        self.record(LedgerEntry::Held { link, queue: approach.into(), exit, is_shut });
     }
 
     /// For an approach's first vehicle, which goes into the lay-by.
@@ -138,7 +136,7 @@ impl<N: Network> Intersection<'_, '_, N> {
             let (now, link, queue) = (self.now(), self.approach(approach).id, self.lay_by(approach) as u32);
             let account = self.account_mut(approach);
             (account.has_lay_by, account.lay_by) = (1, [since, Stamp::of(now)]);
-            self.record(LedgerEntry::Held { link, queue, exit, is_shut: true, queued_ms: 0 });
+            self.record(LedgerEntry::Held { link, queue, exit, is_shut: true });
         }
     }
 
@@ -156,17 +154,18 @@ impl<N: Network> Intersection<'_, '_, N> {
     fn record_lateness(&mut self, approach: u16, exit: u16, waited_ms: u32, time: Time) {
         let (road, mut account) = (self.approach(approach), self.account(approach));
         let (link, queue, arrived) = (road.id, approach.into(), time - Time::from(waited_ms));
+        let on_link_ms = (self.now().saturating_sub(arrived) as u32).saturating_add(self.driven_ms(road, arrived));
         if account.has_lay_by != 0 && waited_ms >= account.lay_by[0].age_at(time) {
             // Others have passed it meanwhile, so the second clock goes back.
             (account.has_lay_by, account.is_behind, account.unheld_exit) = (0, 1, account.lay_by[1]);
             self.record(LedgerEntry::Left {
                 link,
                 queue: self.lay_by(approach) as u32,
-                queued_ms: 0,
+                on_link_ms, queued_ms: 0,
                 late_ms: 0,
             });
-            self.record(LedgerEntry::Left { link, queue, queued_ms: 0, late_ms: 0 });
-            self.record(LedgerEntry::Held { link, queue, exit, is_shut: true, queued_ms: 0 });
+            self.record(LedgerEntry::Left { link, queue, on_link_ms, queued_ms: 0, late_ms: 0 });
+            self.record(LedgerEntry::Held { link, queue, exit, is_shut: true });
         }
         if account.is_behind == 0 {
             return;
@@ -191,7 +190,7 @@ impl<N: Network> Intersection<'_, '_, N> {
         account.is_behind = (unheld < time).into();
         *self.account_mut(approach) = account;
         let queued_ms = self.beyond_red_ms(approach, (unheld - arrived) as u32);
-        self.record(LedgerEntry::Left { link, queue, queued_ms, late_ms: (time - unheld) as u32 });
+        self.record(LedgerEntry::Left { link, queue, on_link_ms, queued_ms, late_ms: (time - unheld) as u32 });
     }
 
     /// For a vehicle that still stands on an approach, or else at its origin, when the run ends.

@@ -1,42 +1,13 @@
-//! Follows each vehicle's lateness from the exit that held it up to the link at the head of the queue.
+//! Follows each vehicle's lateness from the exit that held it up to the link that added it to the queue.
+//! `journal/ledger.md` has the reasons.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use tidewarp_model::Time;
 use tidewarp_traffic::Link;
 
-/// Smaller shares go to the other causes, or in a gridlock every link would have a share in every delay. A new cause
-/// begins with one headway of a wait that may last hours.
-const LEAST_SHARE: f64 = 1e-5;
-/// A queue that an exit keeps standing is held at least once in a signal's cycle.
-const LONGEST_CYCLE_MS: Time = 120_000;
-
-/// Milliseconds, or shares, by the link that is their cause.
-#[derive(Default)]
-struct Blame(Vec<(u32, f64)>);
-
-impl Blame {
-    fn of(link: u32, amount: f64) -> Self {
-        Self(vec![(link, amount)])
-    }
-
-    fn total(&self) -> f64 {
-        self.0.iter().map(|part| part.1).sum()
-    }
-
-    /// Adds so much, in the proportions of `like`.
-    fn add(&mut self, like: &Self, amount: f64) {
-        let total = like.total();
-        let kept = || like.0.iter().filter(|part| amount > 0.0 && part.1 > LEAST_SHARE * total);
-        let scale = amount / kept().map(|part| part.1).sum::<f64>();
-        for &(link, part) in kept() {
-            match self.0.iter_mut().find(|own| own.0 == link) {
-                Some(own) => own.1 += scale * part,
-                None => self.0.push((link, scale * part)),
-            }
-        }
-    }
-}
+use super::blame::{Blame, Spells, overlap_ms};
 
 /// One of the queues at a link's end, or with no number that of the trips which start on it.
 #[derive(Clone, Copy)]
@@ -45,21 +16,26 @@ pub struct QueueId {
     pub number: Option<u32>,
 }
 
+/// A vehicle that leaves a queue.
+#[derive(Clone, Copy)]
+pub struct Leaver {
+    /// When it came on the link.
+    pub entered: Time,
+    /// The wait that its own link caused.
+    pub queued_ms: u32,
+    pub late_ms: u32,
+}
+
 /// A queue that is later than it would be if no exit had held it up.
 #[derive(Default)]
 struct Queue {
     number: Option<u32>,
-    /// The wait that its own link causes.
-    queued_ms: f64,
-    /// The lateness of the last vehicle that left.
+    last: Option<Leaver>,
+    /// The lateness of that one.
     late: Blame,
     /// The time for which the first vehicle has been held, before any present hold.
     held: Blame,
     hold: Option<Hold>,
-    /// When the last hold ended.
-    freed: Time,
-    /// The mean lateness over about a cycle, and when the last vehicle left.
-    lately: (f64, Time),
 }
 
 struct Hold {
@@ -70,81 +46,101 @@ struct Hold {
     causes: Blame,
 }
 
-impl Hold {
-    fn length_ms(&self, now: Time) -> f64 {
-        now.saturating_sub(self.since).max(1) as f64
+#[derive(Default)]
+struct Road {
+    queues: Vec<Queue>,
+    /// When its end was held up.
+    holds: Spells,
+    /// When it kept vehicles out, and since when it has kept out each that waits now.
+    refusals: Spells,
+    refused_since: Vec<Time>,
+}
+
+impl Road {
+    fn at_end(&self) -> impl Iterator<Item = &Queue> {
+        self.queues.iter().filter(|queue| queue.number.is_some())
     }
 }
 
 /// By link.
 #[derive(Default)]
-pub struct Causes(HashMap<u32, Vec<Queue>>);
+pub struct Causes(HashMap<u32, Road>);
 
 impl Causes {
-    /// A queue's first vehicle, which has queued so long, finds the link `exit` full or shut.
-    pub fn hold(&mut self, id: QueueId, (exit, is_shut): (Link, bool), queued_ms: u32, now: Time) {
-        let mut queue = self.take(id, now);
-        queue.queued_ms = (f64::from(queued_ms) - queue.late.total() - queue.held.total()).max(0.0);
-        queue.hold = Some(Hold { since: now, exit, is_shut, causes: self.of_refusal(exit, is_shut, now) });
-        self.0.entry(id.link).or_default().push(queue);
+    /// A queue's first vehicle finds the link `exit` full or shut.
+    pub fn hold(&mut self, id: QueueId, exit: Link, is_shut: bool, now: Time) {
+        let queue = self.take(id, now);
+        let hold = Hold { since: now, exit, is_shut, causes: self.of_refusal(exit, is_shut, now..now + 1) };
+        self.road(exit.id).refused_since.push(now);
+        self.road(id.link).queues.push(Queue { hold: Some(hold), ..queue });
     }
 
-    /// Shares out the lateness of a vehicle that leaves. What its own holds do not explain it has from the one before it.
-    pub fn leave(&mut self, id: QueueId, queued_ms: u32, late_ms: u32, now: Time) -> &[(u32, f64)] {
-        let (Queue { late: before, held, freed, lately: (mean_ms, last_left), .. }, late_ms) =
-            (self.take(id, now), f64::from(late_ms));
-        // An exit that lets a queue shrink is not its cause.
-        let held_ms = if late_ms + held.total() < mean_ms { 0.0 } else { held.total() };
-        let weight = ((now - last_left) as f64 / LONGEST_CYCLE_MS as f64).min(1.0);
-        let own_ms = if before.0.is_empty() { late_ms } else { held_ms.min(late_ms) };
-        let mut late = Blame::default();
-        late.add(&held, own_ms);
-        late.add(&before, late_ms - own_ms);
-        if late.0.is_empty() {
-            return &[];
+    /// Shares out a vehicle's lateness. It has that of the one before it and its own holds, less the gap between the two.
+    pub fn leave(&mut self, id: QueueId, leaver: Leaver, now: Time) -> &[(u32, f64)] {
+        let (Queue { last, mut late, held, .. }, late_ms) = (self.take(id, now), f64::from(leaver.late_ms));
+        let road = self.road(id.link);
+        late.add(&held, held.total());
+        if let Some(last) = last.filter(|_| id.number.is_some()) {
+            // A gap that arose because the link was full has been charged to those who waited before it.
+            let (before_ms, refusals) = (late.total(), road.refusals.within(&(last.entered..leaver.entered)));
+            let less_queued_ms = f64::from(last.queued_ms) - f64::from(leaver.queued_ms);
+            late.take(&refusals, refusals.total().min(before_ms - late_ms + less_queued_ms));
+            // Such a gap makes some of the link's own queue look like lateness, until that queue shows again.
+            late.add_to(id.link, late_ms.min(before_ms) - late.total());
+            late.take(&Blame::of(id.link, 1.0), (late.total() - late_ms).min(-less_queued_ms));
         }
-        let queues = self.0.entry(id.link).or_default();
-        queues.push(Queue {
-            number: id.number,
-            queued_ms: queued_ms.into(),
-            late,
-            freed,
-            lately: (mean_ms + weight * (late_ms - mean_ms), now),
-            ..Queue::default()
-        });
-        &queues[queues.len() - 1].late.0
+        late.cut_to(late_ms);
+        late.scale_to(late_ms);
+        let is_late = !late.parts().is_empty();
+        road.queues
+            .extend(is_late.then(|| Queue { number: id.number, last: Some(leaver), late, ..Queue::default() }));
+        let earliest = road.at_end().map(|queue| queue.last.map_or(0, |last| last.entered)).min();
+        road.refusals.forget_before(earliest.unwrap_or(now));
+        road.queues.last().filter(|_| is_late).map_or(&[], |queue| queue.late.parts())
+    }
+
+    /// Lets go of the holds at a link's end that have had their effect at its start.
+    pub fn tidy(&mut self, link: &Link, now: Time) {
+        let road = self.road(link.id);
+        let earliest = road.refused_since.first().unwrap_or(&now);
+        road.holds.forget_before(earliest.saturating_sub(link.wave_ms.into()));
+    }
+
+    fn road(&mut self, link: u32) -> &mut Road {
+        self.0.entry(link).or_default()
     }
 
     /// Removes a queue, and ends its present hold.
     fn take(&mut self, id: QueueId, now: Time) -> Queue {
-        let Some(queues) = self.0.get_mut(&id.link) else {
-            return Queue { number: id.number, ..Queue::default() };
-        };
-        let queue = queues.extract_if(.., |queue| queue.number == id.number).next();
-        if queues.is_empty() {
-            self.0.remove(&id.link);
-        }
+        let queue = self.road(id.link).queues.extract_if(.., |queue| queue.number == id.number).next();
         let mut queue = queue.unwrap_or(Queue { number: id.number, ..Queue::default() });
-        if let Some(hold) = queue.hold.take() {
-            queue.freed = now;
-            queue.held.add(&self.of_refusal(hold.exit, hold.is_shut, now), hold.length_ms(now));
+        if let Some(Hold { since, exit, is_shut, .. }) = queue.hold.take() {
+            let causes = self.of_refusal(exit, is_shut, since..now.max(since + 1));
+            queue.held.add(&causes, causes.total());
+            if id.number.is_some() {
+                self.road(id.link).holds.push(since..now, &causes);
+            }
+            let exit = self.road(exit.id);
+            exit.refused_since.extract_if(.., |time| *time == since).next();
+            if exit.at_end().next().is_some() {
+                exit.refusals.push(since..now, &causes);
+            }
         }
         queue
     }
 
-    /// Why a link takes nobody. While it is held up itself, it is full for the reasons for which those on it wait.
-    fn of_refusal(&self, link: Link, is_shut: bool, now: Time) -> Blame {
-        let is_held = |queue: &&Queue| {
-            !is_shut
-                && (queue.hold.is_some() || now < queue.freed + Time::from(link.wave_ms) + LONGEST_CYCLE_MS)
-        };
-        let queues = || self.0.get(&link.id).into_iter().flatten().filter(is_held);
-        let mut causes = Blame::of(link.id, queues().map(|queue| queue.queued_ms).sum::<f64>().max(1.0));
-        for Queue { late, held, hold, .. } in queues() {
-            causes.add(late, late.total());
-            causes.add(held, held.total());
-            hold.iter().for_each(|hold| causes.add(&hold.causes, hold.length_ms(now)));
+    /// Why a link takes nobody in a period. A full one lacks the places that its end did not free a wave's time earlier. While
+    /// nothing held that up, the link itself is the cause.
+    fn of_refusal(&self, link: Link, is_shut: bool, Range { start, end }: Range<Time>) -> Blame {
+        let earlier = start.saturating_sub(link.wave_ms.into())..end.saturating_sub(link.wave_ms.into());
+        let mut passed_on = Blame::default();
+        if let Some(road) = self.0.get(&link.id).filter(|_| !is_shut) {
+            passed_on = road.holds.within(&earlier);
+            if let Some(hold) = road.at_end().filter_map(|queue| queue.hold.as_ref()).min_by_key(|it| it.since) {
+                passed_on.add(&hold.causes, overlap_ms(&(hold.since.max(road.holds.end())..end), &earlier));
+            }
         }
-        causes
+        passed_on.add_to(link.id, ((end - start) as f64 - passed_on.total()).round());
+        passed_on
     }
 }

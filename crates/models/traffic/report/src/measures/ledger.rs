@@ -7,7 +7,7 @@ use tidewarp_model::{LpId, Time};
 use tidewarp_traffic::{LedgerEntry, Link};
 
 use super::Case;
-use super::causes::{Causes, QueueId};
+use super::causes::{Causes, Leaver, QueueId};
 use crate::replay::Aside;
 use crate::roads::Roads;
 
@@ -69,25 +69,22 @@ impl Reader<'_> {
             links[exits[exits.binary_search_by_key(&(at as LpId, exit), |it| it.0).ok()?].1 as usize]
         };
         match LedgerEntry::of_row(entry)? {
-            LedgerEntry::Held { link, queue, exit, is_shut, queued_ms } => {
-                self.causes.hold(
-                    QueueId { link, number: Some(queue) },
-                    (link_of(exit)?, is_shut),
-                    queued_ms,
-                    now,
-                );
+            LedgerEntry::Held { link, queue, exit, is_shut } => {
+                self.causes.hold(QueueId { link, number: Some(queue) }, link_of(exit)?, is_shut, now);
+                self.causes.tidy(links[link as usize].as_ref()?, now);
             }
-            LedgerEntry::Left { link, queue, queued_ms, late_ms } => {
-                self.pass_on(QueueId { link, number: Some(queue) }, queued_ms, late_ms, now);
+            LedgerEntry::Left { link, queue, on_link_ms, queued_ms, late_ms } => {
+                let leaver = Leaver { entered: now.saturating_sub(on_link_ms.into()), queued_ms, late_ms };
+                self.pass_on(QueueId { link, number: Some(queue) }, leaver, now);
             }
             LedgerEntry::HeldAtOrigin { exit, is_shut } => {
                 let link = link_of(exit)?;
-                self.causes.hold(QueueId { link: link.id, number: None }, (link, is_shut), 0, now);
+                self.causes.hold(QueueId { link: link.id, number: None }, link, is_shut, now);
             }
             LedgerEntry::LeftOrigin { exit, waited_ms } => {
                 let link = link_of(exit)?.id;
                 self.add_delay(link, waited_ms);
-                self.pass_on(QueueId { link, number: None }, 0, waited_ms, now);
+                self.pass_on(QueueId { link, number: None }, Leaver { entered: now, queued_ms: 0, late_ms: waited_ms }, now);
             }
             LedgerEntry::Penalty { exit, ms } => self.add_delay(link_of(exit)?.id, ms),
             LedgerEntry::Unfinished { link, delay_ms } => self.add_delay(link, delay_ms),
@@ -104,8 +101,8 @@ impl Reader<'_> {
         self.sums.more_delay_ms[link as usize] += u64::from(ms);
     }
 
-    fn pass_on(&mut self, queue: QueueId, queued_ms: u32, late_ms: u32, now: Time) {
-        for &(cause, ms) in self.causes.leave(queue, queued_ms, late_ms, now) {
+    fn pass_on(&mut self, queue: QueueId, leaver: Leaver, now: Time) {
+        for &(cause, ms) in self.causes.leave(queue, leaver, now) {
             self.sums.net_caused_ms[queue.link as usize] -= ms;
             self.sums.net_caused_ms[cause as usize] += ms;
         }

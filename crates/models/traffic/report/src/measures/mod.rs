@@ -2,6 +2,7 @@
 
 mod access;
 mod areas;
+mod blame;
 mod causes;
 mod ledger;
 mod link_sums;
