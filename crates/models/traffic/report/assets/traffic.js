@@ -50,7 +50,7 @@ class TrafficReport {
     this.showUnfinished();
   }
 
-  totals({ trips, flows, expansion }, { summary }) {
+  totals({ trips, flows, expansion, unlisted_delay_ms: unlistedMs }, { summary }) {
     const [total, periods] = [(name) => sum(trips.sums, (sums) => sums[name]), flows.filter(Boolean)];
     const lastArrivals = trips.sums.findLastIndex(({ arrivals }) => arrivals);
     const isWhole = summary?.state === "finished";
@@ -67,7 +67,7 @@ class TrafficReport {
         meanTripMs: (total("travel_ms") + total("unfinished_ms")) / total("departures"),
         meanDelayMs: (total("delay_ms") + total("unfinished_delay_ms")) / total("departures"),
       },
-      linkDelayMs: periods.length ? sum(periods, (flow) => flow.delay_ms) : NaN,
+      linkDelayMs: periods.length ? sum(periods, (flow) => flow.delay_ms) + (unlistedMs ?? 0) : NaN,
       // A run gives these only at its end.
       unfinished: isWhole && total("departures") ? total("departures") - total("finished") : NaN,
       forced: isWhole ? expansion * summary.model.forced_releases : NaN,
@@ -121,12 +121,12 @@ class TrafficReport {
 
   /** What a figure lacks, for each run that has unfinished trips. */
   leftOut(name) {
-    return this.mornings.flatMap(({ unfinished, leastMeans }, isBaseline) => {
+    return this.mornings.flatMap(({ unfinished, leastMeans, unlisted_delay_ms: unlistedMs }, isBaseline) => {
       const trips = `${format.count(unfinished)} unfinished`;
       const whose = isBaseline ? "baseline, " : "";
       if (!unfinished) return [];
       if (name in leastMeans) return [`${whose}with ${trips}: over ${format.duration(leastMeans[name])}`];
-      return name === "linkDelayMs" ? [`${whose}without the last link of ${trips}`] : [];
+      return name === "linkDelayMs" && unlistedMs === null ? [`${whose}without the last link of ${trips}`] : [];
     });
   }
 
@@ -174,7 +174,9 @@ class TrafficReport {
     ];
     const lost = this.morning.connector_delay_ms;
     const connectors = lost ? ` The connectors of zones are left out, with ${format.hours(lost)} vehicle-hours.` : "";
-    const note = `The links on which most time was lost. The cause may lie further on, which tidewarp measure finds. Choose one to see it at its worst. ${this.originWaits()}${connectors}`;
+    const leftOut = " Turns' penalties and unfinished trips' last links are left out, and tidewarp measure has them.";
+    const unlisted = this.morning.unlisted_delay_ms === null ? leftOut : "";
+    const note = `The links on which most time was lost. The cause may lie further on, which tidewarp measure finds. Choose one to see it at its worst. ${this.originWaits()}${unlisted}${connectors}`;
     table(card(byId("links"), "Worst bottlenecks", note), bottlenecks, columns, {
       visit,
       otherwise: "Nobody was delayed.",

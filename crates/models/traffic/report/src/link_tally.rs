@@ -105,6 +105,11 @@ impl LinkTally {
         Ok(())
     }
 
+    pub fn add_delay(&self, link: u32, ms: u64) {
+        let (shard, place) = locate(link);
+        self.shards[shard].lock()[place].delay_ms += ms;
+    }
+
     /// Zeros if there is no such link.
     pub fn totals(&self, link: u32) -> LinkTotals {
         let (shard, place) = locate(link);

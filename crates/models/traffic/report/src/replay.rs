@@ -8,7 +8,7 @@ use tidewarp_model::{LpId, Model, ModelSpec, Scenario, Setting, Table, Time};
 use tidewarp_results::{Folder, Summary, hex};
 use tidewarp_rows::{RowDigest, read_words};
 use tidewarp_sequential::{Oracle, Outcome, Sequential};
-use tidewarp_traffic::{City, Traffic, aside_waits_table, link_stats_table};
+use tidewarp_traffic::{City, LedgerEntry, Traffic, aside_waits_table, link_stats_table};
 use tidewarp_web::report::{INTERRUPTED, Run};
 
 use crate::origin_waits::OriginWaits;
@@ -67,7 +67,11 @@ pub struct Aside<'a, Sums> {
     pub add: fn(&mut Sums, &[u64]),
 }
 
-impl<Sums> Aside<'_, Sums> {
+impl<'a, Sums> Aside<'a, Sums> {
+    pub fn ledger(empty: &'a dyn Fn() -> Sums, add: fn(&mut Sums, &[u64])) -> Self {
+        Self { name: "ledger", setting: "output.aside_ledger=true", table: LedgerEntry::table(), empty, add }
+    }
+
     /// As far as the run is saved. `None` after Ctrl-C, or if it has no `link_stats`, is too large, or does not come out the same.
     pub fn replay(&self, Run { folder, scenario, spec }: &Run, may_take_long: bool) -> Option<Sums> {
         let saved = Saved::in_folder(folder, spec)?;

@@ -125,6 +125,11 @@ impl Roads {
         self.network.incidents_on(link)
     }
 
+    /// Whether a rule may keep a vehicle between two links.
+    pub fn delays_turns(&self) -> bool {
+        self.network.rules_in_use().is_some_and(|rulebook| !rulebook.rules().penalties.is_empty())
+    }
+
     /// Whether it ends at a light at any time.
     pub fn has_signal(&self, link: &Link) -> bool {
         link.signal.is_some()

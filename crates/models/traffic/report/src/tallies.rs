@@ -19,6 +19,7 @@ use crate::origin_waits::OriginWaits;
 use crate::parts::Parts;
 use crate::roads::Roads;
 use crate::trip_tally::TripTally;
+use crate::unlisted_delays::unlisted_delays;
 use crate::{bottlenecks, replay};
 
 /// More would only wait for memory.
@@ -38,6 +39,8 @@ pub struct Morning {
     run: Run,
     /// Empty if the run wrote none, until they are found otherwise.
     pub waits: OnceLock<Option<OriginWaits>>,
+    /// The sum of the [`unlisted_delays`], once the links have them.
+    unlisted_ms: OnceLock<Option<u64>>,
     may_take_long: bool,
     trips: Mutex<TripTally>,
     classes: Option<ClassTally>,
@@ -69,7 +72,7 @@ impl Tallies {
 
     /// If the roads were empty for most of the span, it gives the sums of the busy hours alone, in finer periods.
     pub fn read_the_rest(&self) -> Result<Option<Self>> {
-        let read = |tallies: &Self| tallies.mornings().try_for_each(|it| it.read_while(cores(), &|| true));
+        let read = |tallies: &Self| tallies.mornings().try_for_each(Morning::read_the_rest);
         read(self)?;
         let Some(end) = self.early_end() else { return Ok(None) };
         let (Morning { run, may_take_long, .. }, baseline) = (&self.subject, self.baseline.as_ref());
@@ -118,6 +121,7 @@ impl Morning {
             trips: TripTally::new(&roads).into(),
             run: Run { folder: run.folder.clone(), scenario: run.scenario.clone(), spec: run.spec.clone() },
             waits: waits_table.map_or_else(OnceLock::new, |_| Some(OriginWaits::default()).into()),
+            unlisted_ms: OnceLock::new(),
             may_take_long,
             wait_parts: waits_table.map(|table| Parts::new(&run.folder, table, OriginWaits::COLUMNS)),
             link_parts: Parts::new(&run.folder, "link_stats", LinkTally::COLUMNS),
@@ -132,6 +136,20 @@ impl Morning {
 
     pub fn waits(&self) -> Option<&OriginWaits> {
         self.waits.get_or_init(|| replay::waits_of(&self.run, self.may_take_long)).as_ref()
+    }
+
+    fn read_the_rest(&self) -> Result<()> {
+        self.read_while(cores(), &|| true)?;
+        self.unlisted_ms.get_or_init(|| {
+            let has_trips = self.run.spec.tables.iter().any(|table| table.name == "trips");
+            if has_trips && !self.trips.lock().has_unfinished() && !self.roads.delays_turns() {
+                return Some(0);
+            }
+            let delays = unlisted_delays(&self.run, &self.roads, self.may_take_long)?;
+            delays.iter().for_each(|&(link, ms)| self.links.add_delay(link, ms));
+            Some(delays.iter().map(|&(_, ms)| ms).sum())
+        });
+        Ok(())
     }
 
     /// Sums parts until none is left, or `goes_on` says to stop.
@@ -166,6 +184,8 @@ impl Morning {
         json["classes"] = self.classes.as_ref().map_or(json!([]), |classes| classes.to_json(&self.roads));
         json["expansion"] = self.roads.expansion().into();
         json["has_origin_waits"] = self.waits().is_some().into();
+        let unlisted_ms = self.unlisted_ms.get().copied().flatten();
+        json["unlisted_delay_ms"] = unlisted_ms.map(|ms| (ms as f64 * self.roads.expansion()).round()).into();
         let mut worst = Default::default();
         thread::scope(|scope| {
             scope.spawn(|| worst = bottlenecks::worst(self, map));

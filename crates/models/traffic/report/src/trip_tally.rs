@@ -135,6 +135,10 @@ impl TripTally {
         Some(self.periods.start + (last as Time + 1) * self.periods.length)
     }
 
+    pub fn has_unfinished(&self) -> bool {
+        !self.stranded.is_empty()
+    }
+
     pub fn to_json(&self, roads: &Roads, map: &Map) -> Value {
         let mut crowded = Greatest::new(LISTED);
         self.stranded.iter().for_each(|(&at, &trips)| crowded.offer((trips, at)));

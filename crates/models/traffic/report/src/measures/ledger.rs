@@ -44,13 +44,7 @@ impl Ledger {
             };
             Reader { roads, links, exits: &exits, causes: Causes::default(), sums }
         };
-        let aside = Aside {
-            name: "ledger",
-            setting: "output.aside_ledger=true",
-            table: LedgerEntry::table(),
-            empty: &empty,
-            add: |reader, row| _ = reader.add(row),
-        };
+        let aside = Aside::ledger(&empty, |reader, row| _ = reader.add(row));
         if !case.run.spec.tables.contains(&aside.table) {
             return Ok(aside.replay(&case.run, true).map(|reader| reader.sums));
         }
