@@ -155,7 +155,7 @@ fn a_link_is_charged_only_with_the_delay_that_it_adds() {
     let [without, with] =
         ["unused", "on"].map(|out| rig.measured(&format!("of-{out}/classes.csv"), "all,")["delay_hours"]);
     assert!(
-        (share - (1.0 - without / with)).abs() < 0.151,
+        (share - (1.0 - without / with)).abs() < 0.01,
         "{share} of {with} hours, for {without} without it"
     );
 
@@ -164,6 +164,41 @@ fn a_link_is_charged_only_with_the_delay_that_it_adds() {
         (rig.share_caused("kept", "on"), rig.summary("kept").digest),
         (share, rig.summary("on").digest)
     );
+}
+
+/// The last link is too wide to delay anyone while it is open.
+#[test]
+fn a_closure_after_a_drawn_road_is_charged_with_what_it_adds() {
+    for seed in 0..16 {
+        let (rig, mut rng) = (Rig::new(), fastrand::Rng::with_seed(seed));
+        write_roads(&rig);
+        let links = String::from_iter((1..4).map(|from| {
+            let (metres, capacity, lanes) = (100 * rng.u32(1..15), 100 * rng.u32(6..19), rng.u32(1..3));
+            format!("l{from},{from},{},{metres},{capacity},60,{lanes}\n", from + 1)
+        }));
+        let heading = "link_id,from_node_id,to_node_id,length,capacity,free_speed,lanes";
+        rig.write("files/link.csv", &format!("{heading}\n{links}on,4,5,6000,1800,60,3\n"));
+        rig.write(
+            "files/demand.csv",
+            &format!("origin,destination,trips\n1,5,{}\n2,5,{}\n", rng.u32(400..1500), rng.u32(..400)),
+        );
+        rig.import("--accept demand");
+        let from = rng.u32(10..30);
+        let shut = format!(
+            "--set incident=[{{links=['on'],from='07:{from}',to='07:{}',capacity=0}}]",
+            from + rng.u32(5..30)
+        );
+        let [without, with] = [("open", ""), ("shut", &shut)].map(|(out, options)| {
+            rig.ok(&format!(
+                "run roads/scenario.toml --set end=14:00 {options} --sequential --no-report --out {out}"
+            ));
+            rig.json(&format!("{out}/summary.json"))["model"]["travel_ms"].as_f64().unwrap() / 3.6e6
+        });
+        rig.ok("measure shut --out measures");
+        let (charged, added) =
+            (rig.measured("measures/links.csv", ",on,")["delay_hours_caused"], with - without);
+        assert!((charged - added).abs() < 0.06 * added, "seed {seed}: {charged} hours for {added}");
+    }
 }
 
 #[test]
@@ -187,10 +222,11 @@ fn the_report_counts_those_who_still_wait_at_their_origins() {
     rig.write("files/demand.csv", "origin,destination,trips\n3,4,1800\n");
     rig.import("");
     rig.ok("run roads/scenario.toml --set end=08:00 --sequential --out run");
-    // Of 600 hours, those of the 67 cars that stand on the link are left out.
     let hours =
         rig.page("run")["traffic"]["mornings"][0]["bottlenecks"][0]["delay_ms"].as_f64().unwrap() / 3.6e6;
-    assert!((580.0..600.0).contains(&hours), "{hours}");
+    rig.ok("measure run --out measures");
+    let all = rig.measured("measures/classes.csv", "all,")["delay_hours"];
+    assert!((580.0..605.0).contains(&all) && (hours - all).abs() < 0.01, "{hours} of {all}");
 }
 
 #[test]

@@ -172,7 +172,7 @@ fn check(seed: u64) {
     let town = draw(seed);
     let (rig, passages) = (&town.rig, town.passages());
     rig.ok("measure run --out measures");
-    let mut caused = 0.0;
+    let (page, mut caused) = (rig.page("run"), 0.0);
     for (id, own) in &passages {
         let row = rig.measured("measures/links.csv", &format!(",{id},{},", &id[..1]));
         let (cars, hours) = town.peak(own, |it| it.cars);
@@ -190,6 +190,16 @@ fn check(seed: u64) {
                 "seed {seed}: {heading} of {id} is {figure}: {row:?}"
             );
         }
+        // Waits of under a second at origins are not recorded.
+        let listed = page["traffic"]["mornings"][0]["bottlenecks"].as_array().unwrap();
+        let shown = listed
+            .iter()
+            .find(|it| it["name"]["id"] == *id)
+            .map_or(0.0, |it| it["delay_ms"].as_f64().unwrap());
+        assert!(
+            (shown / HOUR as f64 - town.expansion * delay).abs() < 0.05,
+            "seed {seed}: the page has {shown} ms for {id}"
+        );
         caused += row["delay_hours_caused"];
     }
     let all = rig.measured("measures/classes.csv", "all,")["delay_hours"];

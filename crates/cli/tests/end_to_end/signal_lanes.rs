@@ -65,6 +65,16 @@ fn a_ban_that_a_queue_drives_through_has_no_verdict() {
 }
 
 #[test]
+fn a_ban_that_ends_costs_those_who_must_wait_for_that_as_much_as_a_closure() {
+    let rig = junction(1, "t,out,,,", "2,t", "1,4,sov,1200");
+    studied_hours(&rig);
+    let verdict = rig.judge("[[ban]]\nlinks = ['main', 'out']\nfrom = '08:15'\nto = '09:30'");
+    // The light passes 720 an hour from 07:05, and all the others lose the ban's 75 minutes.
+    let hours = verdict["vehicle_hours_saved"]["mean"].as_f64().unwrap();
+    assert!(verdict["effect"] == "costs" && (hours + 360.0 * 1.25).abs() < 20.0, "{verdict}");
+}
+
+#[test]
 fn an_added_lane_goes_to_no_bay() {
     for bay in ["2,2", "-2,-1"] {
         let rig =
@@ -120,6 +130,20 @@ fn car_pools_that_come_in_everyones_green_use_some_of_it() {
     // The long green passes 1,440, and the jump those who come in the other 50 s but for the clearance.
     let flow = hourly_flow(&rig);
     assert!(flow.abs_diff(1440 + 400 * 50 / 90) < 40, "{flow}");
+}
+
+#[test]
+fn a_saturated_class_with_a_queue_jump_leaves_the_others_their_part_of_the_green() {
+    let rig = junction(2, "t,out,,,all j,out,,,hov2", "2,t 1,j", "1,4,sov,300 1,4,hov2,2400");
+    rig.import("--accept demand");
+    rig.ok("run roads/scenario.toml --sequential --no-report --out run");
+    let totals = &rig.json("run/summary.json")["model"];
+    let [cars, pools] = ["sov", "hov2"].map(|class| {
+        let [ms, trips] =
+            ["travel_ms", "trips_finished"].map(|it| totals[format!("{class}.{it}")].as_f64().unwrap());
+        ms / trips / 60_000.0
+    });
+    assert!(cars < 1.1 * pools, "cars take {cars} minutes, and pools {pools}");
 }
 
 #[test]

@@ -194,7 +194,8 @@ fn a_project_that_connects_skipped_trips_is_not_judged_without_them() {
             Verdict::of(&rig, &project, "--iterations 2")
         };
         let suburb = add("D");
-        suburb.assert_withheld("new_trips", None);
+        // The bridge's queue grows for an hour to 200 cars, which take 800 s. The old trips wait half of that on average.
+        assert!(suburb.0["effect"] == "costs" && (suburb.saved("mean") + 66.7).abs() < 2.0, "{}", suburb.0);
         assert!(suburb.warns("a route to 500 trips") && add("A").0["effect"] != "unknown");
     }
 }

@@ -40,6 +40,11 @@ impl<N: BaseNetwork> Network for Choosing<N> {
 
     as_routed!();
 
+    #[inline(always)]
+    fn is_in_totals(trip: u32) -> bool {
+        !N::was_skipped(trip)
+    }
+
     fn accepts(scenario: &Scenario) -> bool {
         is_study_run::<N>(scenario, "choice")
     }

@@ -10,6 +10,7 @@ use tidewarp_model::{
 };
 use tidewarp_traffic::{Departure, Edition, Settings};
 
+use crate::connections::{ConnectedTrip, Connections};
 use crate::loading::is_study_run;
 use crate::plans::{Plan, Plans, emit_route, planning_spec, scattered};
 use crate::roads::{BaseNetwork, Roads};
@@ -24,6 +25,8 @@ pub struct FirstPlans<N> {
     of_a_sample: bool,
     /// Whether they are of other trips or another study, so that each is borrowed only if the roads [admit](Graph::admits) it.
     are_foreign: bool,
+    /// The trips that it adds.
+    connections: Option<Connections>,
     graph: OnceLock<Graph>,
 }
 
@@ -57,7 +60,9 @@ impl<N: BaseNetwork> Model for FirstPlans<N> {
                 (Settings::read(root)?, root.get("first_plans").get("of_a_sample").or(false).flag()?);
             let are_foreign = settings.edition >= Edition::Corrections
                 && (root.get("first_plans").get("of_another_study").or(false).flag()? || of_a_sample);
+            let connects = root.get("first_plans").get("connects").or(false).flag()?;
             Ok(Self {
+                connections: connects.then(|| Connections::read::<N>(scenario)).transpose()?,
                 roads: Roads::read(root, &settings)?,
                 routes,
                 of_a_sample,
@@ -112,12 +117,22 @@ impl<N: BaseNetwork> Model for FirstPlans<N> {
         {
             routes.entry(key(plan.trip, plan.route.destination)).or_default().push(plan);
         }
+        let mut connected = self.connections.iter().flat_map(|it| it.from(origin)).peekable();
+        let mut connect_before = |lp: &mut Context<Self>, until: Time| {
+            while let Some(ConnectedTrip { time, trip, destination, route }) =
+                connected.next_if(|it| it.time < until)
+            {
+                emit_route(lp, trip, time, destination, &graph.encode(origin, route.into_iter()));
+                *lp.state += 1;
+            }
+        };
         let departures = (0..).map_while(|index| network.departure(guide, origin, index));
         for Departure { time, trip, mut route } in
             departures.take_while(|next| next.time < self.roads.span.end)
         {
             // Only the first edition has trips from before the start.
             let (time, destination) = (time.max(self.roads.span.start), network.destination(route));
+            connect_before(lp, time);
             let nearest = routes.get(&key(trip, destination)).and_then(|alike| {
                 let before = alike.partition_point(|plan| plan.time < time).saturating_sub(1);
                 alike[before..].iter().take(2).min_by_key(|plan| plan.time.abs_diff(time))
@@ -140,6 +155,7 @@ impl<N: BaseNetwork> Model for FirstPlans<N> {
             }
             *lp.state += 1;
         }
+        connect_before(lp, Time::MAX);
     }
 
     fn close(&self, lp: &mut Context<Self>, _: &[(Time, u8)]) {

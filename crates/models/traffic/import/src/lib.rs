@@ -42,7 +42,7 @@ mod zoning;
 pub use all_trips::AllTrips;
 pub use caveats::{Caveats, Guess, Unit};
 pub use command::{Summary, import};
-pub use compiled::Unrouted;
+pub use compiled::{FIRST_SKIPPED_TRIP, Unrouted};
 pub use demand::{Leg, Reason};
 pub use editions::earlier_rules;
 pub use formats::table::{Column, Table, parse_span};

@@ -1,13 +1,13 @@
 //! A compiled network, as the traffic model sees it.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use tidewarp_model::{LpId, LpSet, Prefetcher, Scenario, ScenarioError, Setting, Tiling, Time};
 use tidewarp_traffic::rules::{ClassId, Rulebook, Rules};
 use tidewarp_traffic::{Departure, Edition, Incident, Link, Network, RoadClass, Sample, Settings, Traffic};
 
 use crate::clones::Clones;
-use crate::compiled::{Compiled, LinkRecord, Route, Unrouted};
+use crate::compiled::{Compiled, FIRST_SKIPPED_TRIP, LinkRecord, Route, Unrouted};
 use crate::formats::Factors;
 use crate::incidents::Incidents;
 use crate::provenance::Provenance;
@@ -34,6 +34,8 @@ pub struct Imported {
     /// One trip in so many departs. Only a trial run leaves any out.
     thinning: u32,
     clones: Clones,
+    /// For each kind of skipped trip, the number after its last, and its class.
+    skipped: OnceLock<Vec<(u32, ClassId)>>,
 }
 
 /// The departures of a tile's intersections.
@@ -85,6 +87,7 @@ impl Network for Imported {
             incidents: Incidents::read(root, &file, settings.edition)?,
             thinning: 1,
             clones: Clones::read(root, &file, settings)?,
+            skipped: OnceLock::new(),
             tiles: file.tiles(),
             file,
         })
@@ -106,6 +109,9 @@ impl Network for Imported {
 
     #[inline(always)]
     fn class_of(&self, trip: u32) -> ClassId {
+        if trip >= FIRST_SKIPPED_TRIP {
+            return self.class_of_skipped(trip);
+        }
         self.file.class_of(self.clones.original(&self.file, trip))
     }
 
@@ -199,6 +205,18 @@ impl Imported {
         all.map(|it| Unrouted { trips: self.clones.count(it.trips), ..it }).collect()
     }
 
+    #[cold]
+    fn class_of_skipped(&self, trip: u32) -> ClassId {
+        let with_end = |end: &mut u32, alike: Unrouted| {
+            *end += alike.trips;
+            Some((*end, alike.class as ClassId))
+        };
+        let skipped = self
+            .skipped
+            .get_or_init(|| self.unrouted().into_iter().scan(FIRST_SKIPPED_TRIP, with_end).collect());
+        skipped.get(skipped.partition_point(|it| it.0 <= trip)).map_or(0, |it| it.1)
+    }
+
     /// With its classes, even if no rule matters.
     pub fn rules(&self) -> &Rules {
         self.rulebook.rules()
@@ -211,6 +229,9 @@ impl Imported {
 
     /// The link at whose end a plan's trip starts, by the intersection and the exit that it leaves from.
     pub fn departure_link(&self, trip: u32) -> Option<(LpId, u16)> {
+        if trip >= FIRST_SKIPPED_TRIP {
+            return None;
+        }
         self.file.departure_link(self.clones.original(&self.file, trip)).map(|link| (link.from, link.exit))
     }
 

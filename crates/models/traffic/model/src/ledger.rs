@@ -33,10 +33,10 @@ impl LedgerEntry {
 
     pub(crate) fn to_row(self) -> [u64; 6] {
         match self {
-            Self::Held { link, queue, exit, is_shut } => {
-                [0, link, queue, exit.into(), 0, is_shut.into()]
+            Self::Held { link, queue, exit, is_shut } => [0, link, queue, exit.into(), 0, is_shut.into()],
+            Self::Left { link, queue, on_link_ms, queued_ms, late_ms } => {
+                [1, link, queue, on_link_ms, queued_ms, late_ms]
             }
-            Self::Left { link, queue, on_link_ms, queued_ms, late_ms } => [1, link, queue, on_link_ms, queued_ms, late_ms],
             Self::HeldAtOrigin { exit, is_shut } => [2, 0, 0, exit.into(), 0, is_shut.into()],
             Self::LeftOrigin { exit, waited_ms } => [3, 0, 0, exit.into(), waited_ms, 0],
             Self::Penalty { exit, ms } => [4, 0, 0, exit.into(), ms, 0],

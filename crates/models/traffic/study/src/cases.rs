@@ -122,17 +122,22 @@ impl<'a> Cases<'a> {
             Equilibrium::reseed(runner, &scenario, study.rule, &study.history, seed, is_of_a_sample)?
                 .with_overtime(OVERTIME_MS)
         })?;
-        let (regions, nothing) = (regions::starts(runner, terms, &starts, projects)?, Changes::new());
+        // A region is drawn round the trips that the study has.
+        let is_local = |it: &(String, &Project)| it.1.connected_trips == 0;
+        let local = Vec::from_iter(projects.iter().filter(|it| is_local(it)).cloned());
+        let mut drawn = regions::starts(runner, terms, &starts, &local)?.into_iter();
+        let regions = Vec::from_iter(
+            projects.iter().map(|it| is_local(it).then(|| drawn.next()).flatten().unwrap_or_default()),
+        );
         let shared = if regions.iter().any(Vec::is_empty) { &starts[..] } else { &[] };
-        let (mut bases, mut others, mut base_of) =
-            (vec![(BASE, BASE, &nothing, shared)], Vec::new(), Vec::new());
+        let (mut bases, mut others, mut base_of) = (vec![(BASE, BASE, None, shared)], Vec::new(), Vec::new());
         for ((name, project), region) in projects.iter().zip(&regions) {
             base_of.push(if region.is_empty() { 0 } else { bases.len() });
-            bases.extend((!region.is_empty()).then_some((BASE, BASE, &nothing, &region[..])));
+            bases.extend((!region.is_empty()).then_some((BASE, BASE, None, &region[..])));
             others.push((
                 &**name,
                 &*project.name,
-                &project.changes,
+                Some(*project),
                 if region.is_empty() { shared } else { region },
             ));
         }
@@ -291,7 +296,7 @@ impl<'a> Cases<'a> {
 
     /// Starts a project again, on the whole network.
     fn leave_region(&mut self, runner: &mut ChainRunner, project: usize) -> Result<()> {
-        let ((name, Project { name: title, changes, .. }), nothing) = (&self.named[project], Changes::new());
+        let (name, asked @ Project { name: title, .. }) = &self.named[project];
         note(format_args!("`{title}` has effects beyond its region, so it is judged on the whole network"));
         let base = take(&mut self.bases[take(&mut self.base_of[project])]);
         base.iter()
@@ -299,23 +304,29 @@ impl<'a> Cases<'a> {
             .try_for_each(|branch| branch.discard_with_whole(runner))?;
         runner.discard(base.iter().filter_map(|branch| branch.equilibrium.cordon()))?;
         if self.bases[0].is_empty() {
-            self.bases[0] = branches(runner, &[(BASE, BASE, &nothing, &self.starts)])?.remove(0);
+            self.bases[0] = branches(runner, &[(BASE, BASE, None, &self.starts)])?.remove(0);
         }
-        self.projects[project] = branches(runner, &[(name, title, changes, &self.starts)])?.remove(0);
+        self.projects[project] = branches(runner, &[(name, title, Some(*asked), &self.starts)])?.remove(0);
         Ok(())
     }
 }
 
-/// Each case is a name for its runs, a title, its changes and its starts. It gets a branch from each start.
+/// Each case is a name for its runs, a title, any project and its starts. It gets a branch from each start.
 fn branches(
     runner: &mut ChainRunner,
-    cases: &[(&str, &str, &Changes, &[Equilibrium])],
+    cases: &[(&str, &str, Option<&Project>, &[Equilibrium])],
 ) -> Result<Vec<Vec<Branch>>> {
+    let nothing = Changes::new();
     let mut wanted =
         Vec::from_iter(cases.iter().flat_map(|&case| (0..case.3.len()).map(move |seed| (case, seed))));
     let branches =
-        runner.side_by_side(&mut wanted, |runner, &mut ((name, title, changes, starts), seed)| {
-            let equilibrium = starts[seed].branch(runner, name, changes).map_err(naming(title))?;
+        runner.side_by_side(&mut wanted, |runner, &mut ((name, title, project, starts), seed)| {
+            let (start, changes) = (&starts[seed], project.map_or(&nothing, |it| &it.changes));
+            let connects = project.is_some_and(|it| it.connected_trips > 0);
+            let connected = connects.then(|| start.connect(runner, name, changes)).transpose()?;
+            let equilibrium =
+                connected.as_ref().unwrap_or(start).branch(runner, name, changes).map_err(naming(title))?;
+            runner.discard(connected.iter().map(Equilibrium::plans))?;
             Ok(Branch::new(format!("{title}, seed {} of {}", seed + 1, starts.len()), equilibrium))
         })?;
     let mut branches = branches.into_iter();

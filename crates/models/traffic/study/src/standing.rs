@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewarp_assign::Iteration;
+use tidewarp_traffic::rules::ClassTotals;
 
 use crate::interval::mean;
 use crate::study::{expanded, percent, unfinished_warning};
@@ -21,7 +22,6 @@ pub enum Cause {
     LockedUp,
     UnfinishedTrips,
     NotSettled,
-    NewTrips,
     BrokenBans,
     SampleOnly,
     CutShort,
@@ -71,22 +71,32 @@ pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -
     Some(Doubt { cause, case: Some(case.into()), text: format!("In the {case} case: {text}") })
 }
 
-/// The trips that a project adds to those which meet a ban and have no other way. They drive on, at no cost.
+/// The trips that a project adds to those which meet a ban and have no other way.
 pub struct AddedLate {
     trips: u64,
+    /// Whether they wait for its end. If not, they drive on at no cost.
+    wait: bool,
     is_tolerated: bool,
 }
 
 impl AddedLate {
     /// Given the averaged iterations of both cases.
-    pub fn of([base, project]: [Vec<&Iteration>; 2], expansion: f64) -> Option<Self> {
-        let [before, after] =
-            [&base, &project].map(|case| mean(case.iter().map(|it| it.late_trips() as f64)));
-        let added = after - before;
-        (added >= (NOISE_OF_LATE * before).max(1.0)).then(|| Self {
-            trips: expanded(added.round() as u64, expansion),
-            is_tolerated: added <= TOLERATED_LATE * mean(project.iter().map(|it| it.trips as f64)),
-        })
+    pub fn of([base, project]: [Vec<&Iteration>; 2], expansion: f64, has_long_bans: bool) -> Option<Self> {
+        let driving_on = |it: &Iteration| match it.loading.total(ClassTotals::BANS_BROKEN) {
+            Ok(broken) if !has_long_bans => it.late_trips().min(broken),
+            _ => it.late_trips(),
+        };
+        let added = |count: &dyn Fn(&Iteration) -> u64, wait: bool| {
+            let [before, after] = [&base, &project].map(|case| mean(case.iter().map(|it| count(it) as f64)));
+            let added = after - before;
+            (added >= (NOISE_OF_LATE * before).max(1.0)).then(|| Self {
+                trips: expanded(added.round() as u64, expansion),
+                wait,
+                is_tolerated: wait
+                    || added <= TOLERATED_LATE * mean(project.iter().map(|it| it.trips as f64)),
+            })
+        };
+        added(&driving_on, false).or_else(|| added(&|it| it.late_trips() - driving_on(it), true))
     }
 
     pub fn doubt(&self) -> Option<Doubt> {
@@ -98,6 +108,13 @@ impl AddedLate {
     }
 
     fn text(&self) -> String {
+        if self.wait {
+            return format!(
+                "With the project, about {} more trips come too late to keep clear of a ban's hours, and have no other way. \
+                 The figures have them wait off the road until it ends.",
+                self.trips
+            );
+        }
         format!(
             "With the project, {} more trips come too late to keep clear of a ban's hours, have no other way, and drive on. \
              The figures leave out what the ban would cost them. Check those hours, or give the trips another way.",

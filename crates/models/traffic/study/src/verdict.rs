@@ -189,15 +189,14 @@ impl Verdict {
             [&cases.base(project)[0], &cases.projects[project][0]].map(|it| it.hidden_after(iterations));
         margins.sample += hidden[0].zip(hidden[1]).map_or(0.0, |(base, project)| (base - project).abs());
         let new_trips = cases.project(project).connected_trips;
-        doubts.extend((new_trips > 0).then(|| Doubt {
-            cause: Cause::NewTrips,
-            case: None,
-            text: new_trips_warning(new_trips),
-        }));
         let averaged = |case: fn(&Seed) -> &Case| {
             Vec::from_iter(seeds.iter().flat_map(|seed| later_half(&case(seed).iterations)))
         };
-        let late = AddedLate::of([averaged(|seed| &seed.base), averaged(|seed| &seed.project)], expansion);
+        let late = AddedLate::of(
+            [averaged(|seed| &seed.base), averaged(|seed| &seed.project)],
+            expansion,
+            cases.project(project).has_long_bans,
+        );
         doubts.extend(late.as_ref().and_then(AddedLate::doubt));
         doubts.extend((expansion > 1.0).then(|| Doubt {
             cause: Cause::SampleOnly,
@@ -210,6 +209,7 @@ impl Verdict {
         let is_unproved = first.cordon().is_some() && (miss.is_none() || outgrows_region);
         let saved = margins.around(estimate.mean());
         let remarks = [
+            (new_trips > 0).then(|| new_trips_warning(new_trips)),
             late.as_ref().and_then(AddedLate::remark),
             estimate.is_moving().then(|| drift_warning(margins, iterations)),
             (margins.edge > margins.seeds.max(EDGE_SHARE * saved.mean.abs())).then(|| edge_warning(margins)),

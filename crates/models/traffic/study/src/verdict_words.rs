@@ -40,9 +40,8 @@ pub fn sample_warning(margins: Margins) -> String {
 
 pub fn new_trips_warning(trips: u64) -> String {
     format!(
-        "The project gives a route to {trips} trips that the import skipped for want of one. They have no time in the base to \
-         compare with, and these figures lack them and the delay that they would cause. Add the way that they take today \
-         to the network, however slow, and import it again."
+        "The project gives a route to {trips} trips that the import skipped for want of one. They have no time in the base, \
+         so the figures are those of all other trips, with the delay that the new ones cause them. What the new trips gain comes on top."
     )
 }
 
@@ -68,7 +67,6 @@ pub fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
             let why = match record.doubts.first().map(|doubt| doubt.cause) {
                 Some(Cause::SampleOnly) => "this is an estimate on a sample",
                 Some(Cause::BrokenBans) => "it brings trips into a ban that they cannot avoid",
-                Some(Cause::NewTrips) => "it connects trips that the base cannot make",
                 Some(Cause::CutShort) => "the work was cut short",
                 Some(Cause::LockedUp) => "the network locks up",
                 Some(Cause::UnfinishedTrips) => "some trips never arrive",

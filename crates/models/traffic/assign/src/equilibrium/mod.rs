@@ -167,12 +167,24 @@ impl Equilibrium {
         with(&scenario, self.later_end.map(|end| format!("end='{}'", format_clock(end))))
     }
 
+    /// With the trips too that the import skipped, and that these changes give a route. Only a branch with them can drive it.
+    pub fn connect(&self, runner: &mut dyn Runner, name: &str, changes: &Changes) -> Result<Self> {
+        let keys =
+            [project_key(changes)?, format!("first_plans={{routes='{}',connects=true}}", self.plans.id)];
+        let name = format!("{}{name}-connections", self.prefix);
+        let plans = runner.run(&name, with(&self.scenario, keys), &[&self.plans])?;
+        Ok(Self { trips: plans.total("trips")?, plans, ..self.clone() })
+    }
+
     /// Goes on from here on changed roads, with the same draws. Before the first loading, only the trips whose
     /// routes the changes close are moved.
     pub fn branch(&self, runner: &mut dyn Runner, name: &str, changes: &Changes) -> Result<Self> {
         let last = self.iterations.last().context("there is no iteration to branch from")?;
-        let branch =
+        let mut branch =
             Self { prefix: format!("{}{name}-", self.prefix), outset: Outset::Branch, ..self.clone() };
+        if Edition::number_for(&self.scenario)? >= Edition::Corrections as u32 {
+            branch.scenario.overrides.push("queues.waits_out_bans=true".into());
+        }
         branch.divert(runner, &format!("{}{name}-diversions", self.prefix), changes, &last.loading)
     }
 

@@ -154,14 +154,16 @@ impl<N: Network> Intersection<'_, '_, N> {
     fn record_lateness(&mut self, approach: u16, exit: u16, waited_ms: u32, time: Time) {
         let (road, mut account) = (self.approach(approach), self.account(approach));
         let (link, queue, arrived) = (road.id, approach.into(), time - Time::from(waited_ms));
-        let on_link_ms = (self.now().saturating_sub(arrived) as u32).saturating_add(self.driven_ms(road, arrived));
+        let on_link_ms =
+            (self.now().saturating_sub(arrived) as u32).saturating_add(self.driven_ms(road, arrived));
         if account.has_lay_by != 0 && waited_ms >= account.lay_by[0].age_at(time) {
             // Others have passed it meanwhile, so the second clock goes back.
             (account.has_lay_by, account.is_behind, account.unheld_exit) = (0, 1, account.lay_by[1]);
             self.record(LedgerEntry::Left {
                 link,
                 queue: self.lay_by(approach) as u32,
-                on_link_ms, queued_ms: 0,
+                on_link_ms,
+                queued_ms: 0,
                 late_ms: 0,
             });
             self.record(LedgerEntry::Left { link, queue, on_link_ms, queued_ms: 0, late_ms: 0 });
@@ -190,7 +192,13 @@ impl<N: Network> Intersection<'_, '_, N> {
         account.is_behind = (unheld < time).into();
         *self.account_mut(approach) = account;
         let queued_ms = self.beyond_red_ms(approach, (unheld - arrived) as u32);
-        self.record(LedgerEntry::Left { link, queue, on_link_ms, queued_ms, late_ms: (time - unheld) as u32 });
+        self.record(LedgerEntry::Left {
+            link,
+            queue,
+            on_link_ms,
+            queued_ms,
+            late_ms: (time - unheld) as u32,
+        });
     }
 
     /// For a vehicle that still stands on an approach, or else at its origin, when the run ends.

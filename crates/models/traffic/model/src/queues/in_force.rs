@@ -103,7 +103,8 @@ struct Loans {
     lent: u32,
     /// What the longest of their penalties needs.
     most: u32,
-    unused: [u32; 2],
+    /// The end of the last ban that anyone has waited out, and the time for which they will have the turn then.
+    after_ban: [u32; 2],
 }
 
 impl<'b, N: Network> Intersection<'_, 'b, N> {
@@ -194,6 +195,18 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
             cast(Loans { lent: lent + u32::from(places), most, ..loans });
         self.remind_at(time + Time::from(penalty_ms), Message::PenaltyServed { exit, places });
         true
+    }
+
+    /// When a vehicle that waits for a ban to be `lifted` makes its turn. They go one by one, as fast as their approach lets them.
+    pub fn turn_after_ban(&mut self, came_by: Option<&Approach>, exit: u16, lifted: u32, size: f64) -> Time {
+        let Some(road) = came_by else { return lifted.into() };
+        let loans @ Loans { after_ban: [known, taken_ms], .. } = cast(self.lp.cells()[self.loans_cell(exit)]);
+        let taken_ms = if known == lifted { taken_ms } else { 0 };
+        let turns = self.next_crossing(road, Time::from(lifted) + Time::from(taken_ms), i32::MIN.into());
+        let headway_ms = self.for_sample(road, turns).headway_despite(self.incidents(road.incidents), turns);
+        let taken_ms = ((turns - Time::from(lifted)) as f64 + size * f64::from(headway_ms)) as u32;
+        *self.lp.cell_mut(self.loans_cell(exit)) = cast(Loans { after_ban: [lifted, taken_ms], ..loans });
+        turns
     }
 
     pub fn end_loan(&mut self, exit: u16, places: u8) {

@@ -7,6 +7,7 @@ use tidewarp_model::Time;
 use super::constants::Approach;
 use super::in_force::Meter;
 use super::intersection::Intersection;
+use super::memory::Head;
 use super::stop_lines::Split;
 use crate::Network;
 use crate::rules::Lights;
@@ -77,32 +78,38 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     /// The first moment at which the link's capacity lets one more vehicle out of any of its lane groups.
     pub fn metered_time(&self, approach: u16) -> Time {
         let Some((meter, cell)) = self.meter(approach) else { return 0 };
-        let [due, _]: [Time; 2] = cast(self.lp.cells()[cell]);
+        let [due, guests_turn]: [Time; 2] = cast(self.lp.cells()[cell]);
         let headway_ms = (meter.flow * f64::from(self.in_force(approach).headway_ms)) as u32;
         let saved_up_ms = self.model.network.sample().map_or(0, |sample| sample.most_saved_up_ms(headway_ms));
         due.saturating_sub(Time::from(meter.red_ms) + Time::from(saved_up_ms))
+            .max(meter.shares.map_or(0, |_| guests_turn))
     }
 
     /// For a vehicle of this size that leaves now.
     #[inline(always)]
     pub fn pass_meter(&mut self, approach: u16, size: f64) {
         let Some((meter, cell)) = self.meter(approach) else { return };
-        let [due, _]: [Time; 2] = cast(self.lp.cells()[cell]);
+        let [due, mut guests_turn]: [Time; 2] = cast(self.lp.cells()[cell]);
         let mut whole = *self.approach(approach);
         whole.headway_ms = (size * meter.flow * f64::from(whole.headway_ms)).round() as u32;
         let due = whole.next_crossing(self.incidents(whole.incidents), due.max(self.now()), 0);
-        *self.lp.cell_mut(cell) = cast([due, 0]);
         if let Some(((place, part), split)) = meter.shares.zip(self.ever_split(approach)) {
-            self.use_green_of(split.approaches[place], part * size);
+            let (host, used_ms) =
+                (split.approaches[place], self.use_green_of(split.approaches[place], part * size));
+            // A group that waits for its own green keeps at least half of it.
+            if self.outflow(host).is_queued() && self.head(host).status != Head::IN_LINE {
+                guests_turn = self.now() + 2 * used_ms;
+            }
         }
+        *self.lp.cell_mut(cell) = cast([due, guests_turn]);
     }
 
-    /// So many vehicles of another group cross in this one's lanes now.
+    /// So many vehicles of another group cross in this one's lanes now. Gives how much of its green they take.
     #[inline(never)]
-    fn use_green_of(&mut self, group: u16, vehicles: f64) {
+    fn use_green_of(&mut self, group: u16, vehicles: f64) -> Time {
         let (now, road) = (self.now(), self.for_sample(self.approach(group), self.now()));
         if self.lights(&road).next_green(now) > now {
-            return;
+            return 0;
         }
         let (incidents, last_exit) =
             (self.incidents(road.incidents), self.outflow(group).last_exit_from(now));
@@ -112,6 +119,7 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         let last_exit = last_exit.max(-i64::from(headway_ms) - saved_up_ms as i64);
         let used_ms = (vehicles * f64::from(headway_ms)) as i64;
         self.outflow_mut(group).set_last_exit(now.wrapping_add_signed(last_exit + used_ms));
+        used_ms as Time
     }
 
     #[inline(always)]

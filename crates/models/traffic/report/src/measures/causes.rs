@@ -92,8 +92,12 @@ impl Causes {
         late.cut_to(late_ms);
         late.scale_to(late_ms);
         let is_late = !late.parts().is_empty();
-        road.queues
-            .extend(is_late.then(|| Queue { number: id.number, last: Some(leaver), late, ..Queue::default() }));
+        road.queues.extend(is_late.then(|| Queue {
+            number: id.number,
+            last: Some(leaver),
+            late,
+            ..Queue::default()
+        }));
         let earliest = road.at_end().map(|queue| queue.last.map_or(0, |last| last.entered)).min();
         road.refusals.forget_before(earliest.unwrap_or(now));
         road.queues.last().filter(|_| is_late).map_or(&[], |queue| queue.late.parts())
@@ -136,7 +140,9 @@ impl Causes {
         let mut passed_on = Blame::default();
         if let Some(road) = self.0.get(&link.id).filter(|_| !is_shut) {
             passed_on = road.holds.within(&earlier);
-            if let Some(hold) = road.at_end().filter_map(|queue| queue.hold.as_ref()).min_by_key(|it| it.since) {
+            if let Some(hold) =
+                road.at_end().filter_map(|queue| queue.hold.as_ref()).min_by_key(|it| it.since)
+            {
                 passed_on.add(&hold.causes, overlap_ms(&(hold.since.max(road.holds.end())..end), &earlier));
             }
         }

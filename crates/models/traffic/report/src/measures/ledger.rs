@@ -78,7 +78,11 @@ impl Reader<'_> {
             LedgerEntry::LeftOrigin { exit, waited_ms } => {
                 let link = link_of(exit)?.id;
                 self.add_delay(link, waited_ms);
-                self.pass_on(QueueId { link, number: None }, Leaver { entered: now, queued_ms: 0, late_ms: waited_ms }, now);
+                self.pass_on(
+                    QueueId { link, number: None },
+                    Leaver { entered: now, queued_ms: 0, late_ms: waited_ms },
+                    now,
+                );
             }
             LedgerEntry::Penalty { exit, ms } => self.add_delay(link_of(exit)?.id, ms),
             LedgerEntry::Unfinished { link, delay_ms } => self.add_delay(link, delay_ms),
