@@ -150,5 +150,6 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [today-less-usual](today-less-usual.md) | What makes a driver leave a route on a day with a surprise, and when does the day end? |
 | [diversion](diversion.md) | How can drivers act on live news, and the run stay exact? |
 | [reserved-lanes](reserved-lanes.md) | How does a link of one queue keep a lane for car pools? |
+| [trips-with-no-way](trips-with-no-way.md) | What is the verdict on a project that connects trips, or delays them into a ban? |
 | [ledger](ledger.md) | How does `measure` know which link caused a delay? |
 | [pages](pages.md) | How do two million intersections fit on one page? |

@@ -19,16 +19,19 @@ The ledger adds no event, so the digest of events proves that the replay is the 
 And carrying the cause on until the queue is gone is just the bug of the side street. So once a queue has been held, the model runs a second clock for it: when each vehicle would have
 left, with the same arrivals, had no exit refused anyone. The link keeps the wait up to that clock, and the rest is *lateness*.
 
-The reader shares lateness out. A vehicle's own time of being held goes to the exit that held it, and the rest is shared like the lateness of the vehicle before it. A shut exit is
-a cause. A full one is full for the reasons that its own vehicles wait, in the same proportions, apart from their red light. Those are taken at the time of the hold, because the links
-between a closure and the tail of its queue flow freely long before that tail has gone.
+The reader shares lateness out, so that each link gets what it adds. A vehicle has the lateness of the one before it and its own holds, less the gap between the two.
+
+- A hold is charged to a shut exit. For a full one, it goes to whatever held up that link's end a wave's time earlier, and else to the link.
+- A gap during which the link was full is taken from the causes of that, since those who waited upstream are charged with it.
+- Any other gap is taken from the most recent cause first. So a link that only lets a queue out gains nothing.
 
 **A wrong guess.** At first a full link always passed the blame on by its lateness. A test then gave a closure of ten minutes, after a saturated bottleneck, 98% of 797 hours,
-although 599 were lost without it. Vehicles reach the end of a full link only as fast as they leave it, so its second clock never catches up. Now a link passes the blame on only
-while it is being held, and for as long again as that takes to reach its start. And an exit is not charged for holds during which the queue shrinks. Judged from one vehicle to the next,
-that left a lone closure only 89% of its delay, since departures are uneven. It is judged against the mean of the last two minutes.
+although 599 were lost without it. Vehicles reach the end of a full link only as fast as they leave it, so its second clock never catches up. Next a link passed the blame on only
+while it was being held, and an exit was not charged for holds during which the queue shrank. Judged from one vehicle to the next,
+that left a lone closure only 89% of its delay, since departures are uneven. Judged against the mean of the last two minutes, that closure still got 313 hours, and added 197.
+On 48 drawn roads with forks, merges and signals, those rules charged a closure with 42% to 118% of what it added, and 6 were out by over 15%. The present ones give 86% to 114%, and 98% to 100% on the 24 with no merge.
 
-**What it is not.** The second clock keeps the arrivals that really came. So where two causes lie in one queue, a link's share is not just what removing it would save. That closure gets 313 hours, and adds 197.
+**What it is not.** The second clock keeps the arrivals that really came. So where two causes lie in one queue, a link's share is not just what removing it would save. A link keeps the queue of a platoon that a closure has sent it.
 Only a comparison gives the latter.
 
 **The check.** `crates/cli/tests/end_to_end/recount.rs` draws 40 towns, with trucks, samples, signal plans, penalties, slow hours, a closure and an early end. It recounts each link's

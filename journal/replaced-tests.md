@@ -881,3 +881,7 @@ Four older loosenings were read again.
 | `large_calls.rs` and `limits` | **They still differ.** The first leaves out the program and the inboxes, as the reference does. The second counts 8 MiB for the program, and allows 125% or 150% of the budget. At 32 MiB that is a heap of 32 or 40 MiB |
 | An allotment under an unsound coordinator | **The excuse stays.** It covers only machines that the last epoch left out. Nothing ties it to the [one recovery in sixteen](restarts.md) that lacked a second machine, which is still unexplained |
 | `speeds::` | It still runs alone. `wrong_speeds_are_unlearnt` shows the correction on the balancer's cost model. Nothing shows it on crowded machines |
+and is expected to fail there. It still fails outright over 5%, or if a grid does not converge. That is looser than it was, and has had no second reader.
+
+`verdicts::a_project_that_connects_skipped_trips_is_not_judged_without_them` demanded that the verdict be withheld. It now demands the [cost to the other trips](trips-with-no-way.md), within 3% of a calculation by hand.
+`measuring::the_report_counts_those_who_still_wait_at_their_origins` and `delays` in `testing/browser/test_report.py` expected a link's delay to lack those who stand on it at the end. Both now demand that they are counted.

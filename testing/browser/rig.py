@@ -49,6 +49,8 @@ def run_town(folder, bridges):
         folder / "town/scenario.toml",
         "--set",
         "end=08:15",
+        "--set",
+        "output.aside_ledger=true",
         "--workers",
         "2",
         "--out",

@@ -9,6 +9,7 @@ import pytest
 from playwright.sync_api import expect
 from rig import BRIDGE, PHOLD, SMALL, card, colours, figure, number, rows, tidewarp
 
+UNFINISHED = 5
 TINY = ["--set", "city.intersections=400", "--set", "demand.trips=500"]
 
 
@@ -21,10 +22,14 @@ def show(page, out):
 
 def delays(out):
     """Vehicle-hours by the user's name for each link, greatest first."""
+    parts = f"""SELECT link, volume * (mean_travel_ms - free_flow_ms) AS ms
+        FROM '{out}/link_stats/*.parquet' JOIN '{out}/links.csv' USING (link)"""
+    if (out / "aside_ledger").exists():
+        parts += f" UNION ALL SELECT link, ms FROM '{out}/aside_ledger/*.parquet' WHERE kind = {UNFINISHED}"
     return dict(
         duckdb.sql(f"""
-        SELECT [link_id, from_node_id, to_node_id], sum(volume * (mean_travel_ms - free_flow_ms)) / 3.6e6 AS hours
-        FROM '{out}/link_stats/*.parquet' JOIN '{out}/links.csv' USING (link)
+        SELECT [link_id, from_node_id, to_node_id], sum(ms) / 3.6e6 AS hours
+        FROM ({parts}) JOIN '{out}/links.csv' USING (link)
         GROUP BY ALL ORDER BY hours DESC""")
         .select("array_to_string(#1, '|'), hours")
         .fetchall()

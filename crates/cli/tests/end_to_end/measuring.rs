@@ -125,6 +125,10 @@ fn a_queue_is_charged_to_the_link_that_causes_it() {
     assert!(rig.measured("measures/links.csv", ",neck,")["delay_hours"] < 120.0);
     assert_eq!(rig.page("measures")["delay_hours"][0]["link_id"], "in");
 
+    rig.write("penalty.toml", "[[ban]]\nlinks = ['in', 'middle']\npenalty = '10s'\n");
+    rig.ok("run study --project penalty.toml --sequential --out slower");
+    assert_eq!(rig.page("slower")["traffic"]["mornings"][0]["unlisted_delay_ms"], 1200.0 * 10_000.0);
+
     // With a wide neck, all the delay is that of a closure.
     rig.write("works.toml", "[[change]]\nlinks = ['neck']\ncapacity_factor = 3\n[[close]]\nlinks = ['neck']\nfrom = '07:15'\nto = '07:30'\n");
     for informed in ["0%", "100%"] {
@@ -178,10 +182,7 @@ fn a_closure_after_a_drawn_road_is_charged_with_what_it_adds() {
         }));
         let heading = "link_id,from_node_id,to_node_id,length,capacity,free_speed,lanes";
         rig.write("files/link.csv", &format!("{heading}\n{links}on,4,5,6000,1800,60,3\n"));
-        rig.write(
-            "files/demand.csv",
-            &format!("origin,destination,trips\n1,5,{}\n2,5,{}\n", rng.u32(400..1500), rng.u32(..400)),
-        );
+        rig.write("files/demand.csv", &format!("origin,destination,trips\n1,5,{}\n", rng.u32(400..1500)));
         rig.import("--accept demand");
         let from = rng.u32(10..30);
         let shut = format!(
@@ -197,7 +198,7 @@ fn a_closure_after_a_drawn_road_is_charged_with_what_it_adds() {
         rig.ok("measure shut --out measures");
         let (charged, added) =
             (rig.measured("measures/links.csv", ",on,")["delay_hours_caused"], with - without);
-        assert!((charged - added).abs() < 0.06 * added, "seed {seed}: {charged} hours for {added}");
+        assert!((charged - added).abs() < 0.04 * added, "seed {seed}: {charged} hours for {added}");
     }
 }
 

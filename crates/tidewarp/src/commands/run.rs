@@ -12,6 +12,7 @@ use super::extended::{Extended, Extensible};
 use super::report::AfterRun;
 use crate::chain::needs_no_workers;
 use crate::distributed::{self, Start, local_files};
+use crate::earlier_runs::with_attached_runs;
 use crate::exit::Exit;
 use crate::finish::Stopwatch;
 use crate::hooks::Reviewer;
@@ -130,8 +131,11 @@ impl Launcher {
         let folder = Arc::new(Writer::create_for(out, &spec.tables, &needs).map_err(Exit::BadInput.mark())?);
         drop(needs);
         request.save(&folder, models)?;
-        let run =
-            Run { folder: Folder::clone(&folder), scenario: request.scenario.clone(), spec: spec.clone() };
+        let run = Run {
+            folder: Folder::clone(&folder),
+            scenario: with_attached_runs(request.scenario.clone()),
+            spec: spec.clone(),
+        };
         let reviewer = Reviewer { models, scenario: &run.scenario };
         let outcome = self.report.follow(&run, models, || {
             if self.sequential {

@@ -180,12 +180,14 @@ impl Equilibrium {
     /// routes the changes close are moved.
     pub fn branch(&self, runner: &mut dyn Runner, name: &str, changes: &Changes) -> Result<Self> {
         let last = self.iterations.last().context("there is no iteration to branch from")?;
-        let mut branch =
+        let branch =
             Self { prefix: format!("{}{name}-", self.prefix), outset: Outset::Branch, ..self.clone() };
+        let mut branch =
+            branch.divert(runner, &format!("{}{name}-diversions", self.prefix), changes, &last.loading)?;
         if Edition::number_for(&self.scenario)? >= Edition::Corrections as u32 {
             branch.scenario.overrides.push("queues.waits_out_bans=true".into());
         }
-        branch.divert(runner, &format!("{}{name}-diversions", self.prefix), changes, &last.loading)
+        Ok(branch)
     }
 
     /// The same before any iteration, and so by the times of empty roads.
