@@ -98,7 +98,11 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 |---|---|
 | Seed 1036 has a true gap of 6.8%, and 48 of 60 drawn studies converge | [Mended](bugs/forks-with-signals-converge-wrongly-or-not-at-all.md) |
 | The control of `study-converges-with-everyone-queued-for-an-arrow` has no verdict | Mended by [real lines](real-lines.md). It costs 19.3 hours, at a gap of 0.00% |
-| Trips that only a project connects get no verdict | Confirmed, and among the known issues. A network has no way yet to drive trips that its import skipped |
+| Trips that only a project connects get no verdict | [Mended](bugs/road-to-a-cut-off-place-gets-no-verdict.md) |
+| `measure` charges a closure with 317 hours, where it adds 197 | [Mended](bugs/closure-is-charged-with-a-bottlenecks-queue.md) |
+| The page and `links.fgb` leave out penalties and unfinished trips | [Mended](bugs/report-leaves-out-penalties-and-unfinished-trips.md) |
+| A saturated class with a queue jump starves the others | [Mended](bugs/queue-jump-starves-the-other-classes.md) |
+| Anaheim has diversions on a day with no project | [Confirmed](bugs/usual-queue-is-news.md), and among the known issues |
 
 ## The kernel, since `9ef12375`
 
@@ -138,12 +142,14 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 
 **Studies and traffic**
 - Seen: two ways that merge into a narrow link converged at a gap of 0, with true gaps of 3% to 15%. An unconverged study had a route that goes six times round a block.
-- Seen: `measure` charges a closure just after a bottleneck with 317 hours, where it adds 197.
 - A gap that swings in one part of a network may excuse routes that are stuck in another. Other traffic may dilute the test for blocked forks, and only one case may get sparing choice.
-- Seen: a saturated class with a queue jump starves the others, even in their own greens.
 - Routes give a U-turn no light, though it waits in the main lane group.
 - Seen: a sample's estimate of a signal's cost is low, though its interval covers the truth.
-- Seen: Anaheim has four diversions on a day with no project. Drivers who wait at an origin get no news, and a desk holds 1,024 bulletins.
+- Drivers who wait at an origin get no news, and a desk holds 1,024 bulletins.
 - `rank` tests regions after every stage, and `compare` only at the end. A fork's clock keeps a truck's debt at an incident's rate.
 - A paid penalty into a short jammed link lends it room. `volume_over_capacity` is one figure for all of a link's lane groups.
 - The report page and a run's `links.fgb` leave out turn penalties, and vehicles that are on a link at the end.
+
+**Imports, all seen**
+- Counts by `station_lane` or `Counter channel` are each set against the whole road. Two stations' lanes on one link are added up.
+- In `am (veh/h),pm (veh/15 min)` the second unit is ignored.

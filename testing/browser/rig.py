@@ -20,7 +20,7 @@ def tidewarp(*arguments):
     subprocess.run([PROGRAM, *arguments], check=True, timeout=600)
 
 
-def run_town(folder, bridges):
+def run_town(folder, bridges, end="08:15"):
     """A grid in Ohio's coordinates, whose west bank drives to its east bank. `bridges` gives their ids by row."""
     nodes, links = (
         ["node_id,x_coord,y_coord"],
@@ -48,7 +48,7 @@ def run_town(folder, bridges):
         "run",
         folder / "town/scenario.toml",
         "--set",
-        "end=08:15",
+        f"end={end}",
         "--set",
         "output.aside_ledger=true",
         "--workers",

@@ -7,7 +7,7 @@ from collections import Counter
 import duckdb
 import pytest
 from playwright.sync_api import expect
-from rig import BRIDGE, PHOLD, SMALL, card, colours, figure, number, rows, tidewarp
+from rig import BRIDGE, PHOLD, SMALL, card, colours, figure, number, rows, run_town, tidewarp
 
 UNFINISHED = 5
 TINY = ["--set", "city.intersections=400", "--set", "demand.trips=500"]
@@ -77,7 +77,6 @@ def test_figures_and_bottlenecks_are_those_of_the_tables(page, one_bridge):
     shown, expected = rows(page, "Worst bottlenecks"), with_waits(one_bridge)[:12]
     assert [name(row[0]) for row in shown] == [link for link, _ in expected]
     assert [number(row[1][0]) for row in shown] == pytest.approx([hours for _, hours in expected], abs=0.5)
-    assert BRIDGE in card(page, "Worst bottlenecks").inner_text()
 
     crowd = duckdb.sql(f"""SELECT node_id, count(*) FROM {trips} JOIN '{one_bridge}/intersections.csv' USING (lp)
         WHERE NOT finished GROUP BY lp, node_id ORDER BY 2 DESC, lp DESC""").fetchall()[0]
@@ -96,8 +95,11 @@ def test_the_slider_shows_the_jam_grow(page, one_bridge):
     expect(page.locator("#period-label")).not_to_have_text("07:45–08:00")
 
 
-def test_choosing_a_bottleneck_takes_the_map_to_it(page, one_bridge):
+def test_choosing_a_bottleneck_takes_the_map_to_it(page, tmp_path):
+    # Later the streets before the bridge have more delay than it has.
+    one_bridge = run_town(tmp_path, {7: BRIDGE}, end="07:30")
     show(page, one_bridge)
+    assert BRIDGE in card(page, "Worst bottlenecks").inner_text()
     card(page, "Worst bottlenecks").locator("tbody tr", has_text=BRIDGE).first.click()
     volume, travel_ms, free_flow_ms = duckdb.sql(f"""
         SELECT volume, mean_travel_ms, free_flow_ms FROM '{one_bridge}/link_stats/*.parquet'
