@@ -29,7 +29,7 @@ The reader shares lateness out, so that each link gets what it adds. A vehicle h
 although 599 were lost without it. Vehicles reach the end of a full link only as fast as they leave it, so its second clock never catches up. Next a link passed the blame on only
 while it was being held, and an exit was not charged for holds during which the queue shrank. Judged from one vehicle to the next,
 that left a lone closure only 89% of its delay, since departures are uneven. Judged against the mean of the last two minutes, that closure still got 313 hours, and added 197.
-On 48 drawn roads with forks, merges and signals, those rules charged a closure with 42% to 118% of what it added, and 6 were out by over 15%. The present ones give 86% to 114%, and 98% to 100% on the 24 with no merge.
+On 48 drawn roads with forks, merges and signals, those rules charged a closure with 42% to 118% of what it added, and 6 were out by over 15%. The present ones give 86% to 114%, and 98% to 100% on the 24 with no merge. The test draws 16 other such roads, and one is 8% over.
 
 **What it is not.** The second clock keeps the arrivals that really came. So where two causes lie in one queue, a link's share is not just what removing it would save. A link keeps the queue of a platoon that a closure has sent it, and the waits of those who merge with it. With an origin halfway, one closure got 462 hours of 544.
 Only a comparison gives the latter.
