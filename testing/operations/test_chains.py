@@ -99,3 +99,26 @@ def test_a_study_waits_out_its_patience_for_the_holders_of_its_input(site):
     cluster.start(*holders)
     assert exit_code(command, 180) == 0, (site.folder / "command.log").read_text()[-1000:]
     assert_right(site)
+
+
+def test_keep_spares_an_earlier_releases_study_until_it_has_finished_and_no_other_run(site, earlier):
+    site.run("example", "town", program=earlier)
+    cluster, out = site.cluster([0, 1, 2], program=earlier).start(), site.folder / "out"
+    words = ["assign", "town/scenario.toml", "--gap", 0, "--iterations", 999, "--cluster", cluster.url(), "--out", out]
+    command = site.spawn("command", *words, program=earlier)
+    until("some runs", lambda: len(runs(out)) >= 4)
+    command.terminate()
+    assert exit_code(command, 120) == 3
+    of_the_study = set(cluster.states())
+    cluster.run("run", "town/scenario.toml", "--set", "output.delays=true", "--no-report", "--out", "plain")
+    cluster.kill()
+    cluster = site.cluster([0, 1, 2], "--keep", "2s").start()
+    until("the plain run's deletion", lambda: set(cluster.states()) <= of_the_study)
+    assert set(cluster.states()) == of_the_study
+    # The last is made again if it is gone, as a calibration's count may be.
+    cluster.run("delete", json.loads((out / "chain-record.json").read_text())["runs"][-1]["id"])
+    limit = json.loads((out / "study.json").read_text())["iterations"] + 2
+    site.run("resume", out, "--iterations", limit, "--no-report")
+    site.run(*words[:5], limit, "--sequential", "--no-report", "--out", "right", program=earlier)
+    assert runs(out) == runs(site.folder / "right")
+    until("the deletion of the finished study's runs", lambda: not cluster.states())

@@ -42,9 +42,9 @@ impl SettingsPatch {
         serde_json::to_value(settings).and_then(serde_json::from_value).expect("settings are a JSON object")
     }
 
-    /// Ends [`Settings::held`].
-    pub fn release() -> Self {
-        Self(Map::from_iter([("held".into(), false.into())]))
+    /// Sets only [`Settings::held`].
+    pub fn held(is_held: bool) -> Self {
+        Self(Map::from_iter([("held".into(), is_held.into())]))
     }
 
     /// Whether it has every key that tunes the work.

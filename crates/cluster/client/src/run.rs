@@ -127,11 +127,11 @@ impl Run {
         self.post("/resume", &Resumption { settings: Some(settings), recompute, dead: dead.into() }).await
     }
 
-    /// Leaves a finished run that was [held](Settings::held) to the agents' `--keep`.
-    pub async fn release(&self) -> Result<(), Error> {
+    /// [Holds](Settings::held) a finished run, or leaves it to the agents' `--keep`.
+    pub async fn set_held(&self, is_held: bool) -> Result<(), Error> {
         self.post(
             "/resume",
-            &Resumption { settings: Some(SettingsPatch::release()), ..Resumption::default() },
+            &Resumption { settings: Some(SettingsPatch::held(is_held)), ..Resumption::default() },
         )
         .await
     }

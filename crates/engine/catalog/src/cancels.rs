@@ -145,6 +145,11 @@ impl Cancels {
         self.0.values().any(|it| it.holds % 2 == 1)
     }
 
+    /// The same, or such a hold has been ended.
+    pub fn has_been_held(&self) -> bool {
+        self.0.values().any(|it| it.holds > 0)
+    }
+
     pub fn set_held(&mut self, is_held: bool, present: Lineage) {
         if is_held {
             self.0.entry(Era::of(present)).or_default().holds |= 1;

@@ -4,6 +4,7 @@
 //! checksum, so a disk describes itself and a piece is good from any disk that has it intact.
 
 mod disk;
+mod earlier_studies;
 mod headway;
 mod holdups;
 mod id;

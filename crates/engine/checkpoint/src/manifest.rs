@@ -20,6 +20,9 @@ pub struct Manifest {
     /// The catalog's clock at that time, or 0 if there was no catalog yet to keep what users decide.
     #[serde(default, rename = "submitted")]
     pub submitted_at: u64,
+    /// Whether it was submitted to a release that has [`Settings::held`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub could_be_held: bool,
     /// See [`Manifest::cut_under`]. It is kept for the opening manifests that restate a checkpoint.
     #[serde(default)]
     pub restated_from: Option<Lineage>,
@@ -95,6 +98,7 @@ impl Manifest {
         ManifestSummary {
             has_moved: false,
             is_held: self.settings.held,
+            is_of_an_earlier_study: self.is_of_an_earlier_study(),
             patience: self.settings.patience,
             history: self.history(),
             id: self.id,
@@ -192,6 +196,8 @@ pub struct ManifestSummary {
     pub has_moved: bool,
     /// See [`Settings::held`].
     pub is_held: bool,
+    /// See [`Manifest::is_of_an_earlier_study`].
+    pub is_of_an_earlier_study: bool,
     /// See [`Settings::patience`].
     pub patience: Duration,
 }

@@ -38,6 +38,13 @@ impl Expiry {
 }
 
 impl Coordinator {
+    /// Only a hold that has been placed and ended shows that such a study is over.
+    fn may_serve_an_earlier_study(&self, entry: &Entry) -> bool {
+        let by_manifest = self.roster.manifests(entry.run()).next().map(|it| it.is_of_an_earlier_study);
+        // With no manifest in reach, any run of an earlier release may be one. Their entries note no patience.
+        !entry.cancels.has_been_held() && by_manifest.unwrap_or_else(|| entry.patience().is_none())
+    }
+
     pub(super) fn expire(&mut self, now: Duration) {
         let Some(keep) = self.expiry.keep.filter(|_| now >= self.expiry.next_look && self.record.has_room())
         else {
@@ -49,6 +56,9 @@ impl Coordinator {
         let (earlier, mut due) = (std::mem::take(&mut self.expiry.sightings), Vec::new());
         for entry in self.record.runs.items().filter_map(Item::entry) {
             let Some(Retention::Aged(written)) = entry.retention() else { continue };
+            if self.may_serve_an_earlier_study(entry) {
+ continue;
+}
             let key = (entry.run(), entry.decided);
             let first = earlier.get(&key).copied().unwrap_or(Sighting { at: now, age: written });
             self.expiry.sightings.insert(key, first);

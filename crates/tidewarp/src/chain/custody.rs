@@ -41,6 +41,8 @@ impl Chain<'_> {
         self.unconfirmed = record.left_with_agents(&self.folder).into_iter().collect();
         if is_on_cluster {
             record.nonce = fresh_nonce();
+            // An earlier release noted no home, and the agents hold its runs unasked.
+            record.holds_runs |= record.home.is_none();
             let here = identity_of(&self.folder)?;
             if record.home.replace(here.clone()).is_some_and(|home| home != here) {
                 note("This folder is a copy, so it leaves the original's runs on the cluster.");
@@ -80,6 +82,21 @@ impl Chain<'_> {
         self.record.begun.remove(name);
         self.record.unwanted.extend(self.request.engine.job().map(|_| id.clone()));
         self.record.forgotten.push(id);
+    }
+
+    /// `--keep` knows an earlier release's run for a study's only if it is made for other runs to read. Any other is fetched
+    /// at once, so only the last can be lost, and its inputs are still there to make it again.
+    pub(super) fn forget_if_expired(&mut self, name: &str, inputs: &[&str]) -> anyhow::Result<()> {
+        if let Some(last) = self.record.runs.last().filter(|it| it.name == name && it.is_inherited())
+            && last.place == Place::Agents
+            && self.is_on_cluster()
+            && !self.had_finished()
+            && !inputs.iter().any(|input| self.has_discarded(input))
+            && matches!(self.cluster()?.find(last.run.id.parse()?, &self.interrupt)?, Found::Nothing)
+        {
+            self.forget(name);
+        }
+        Ok(())
     }
 
     /// For a run that is about to be read. If the agents no longer have it, or another folder may delete it, the folder's copy serves.

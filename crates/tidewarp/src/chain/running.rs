@@ -80,6 +80,7 @@ impl<'a> Chain<'a> {
         inputs: &[&str],
     ) -> anyhow::Result<Next<'a>> {
         check_name(name)?;
+        self.forget_if_expired(name, inputs)?;
         if let Some(finished) = self.finished(name)? {
             return Ok(Next::Finished(finished));
         }

@@ -112,7 +112,12 @@ impl Cluster {
         let release = |id| async move {
             let run = Run { agents: self.agents.clone(), id };
             match run.status().await {
-                Ok(status) if status.state == "finished" => run.release().await,
+                Ok(status) if status.state == "finished" => {
+                    if run.manifest().await?.is_of_an_earlier_study() {
+                        run.set_held(true).await?;
+                    }
+                    run.set_held(false).await
+                }
                 Ok(_) | Err(Error::NotFound(_)) => Ok(()),
                 Err(error) => Err(error),
             }
