@@ -104,6 +104,23 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 | A saturated class with a queue jump starves the others | [Mended](bugs/queue-jump-starves-the-other-classes.md) |
 | Anaheim has diversions on a day with no project | [Confirmed](bugs/usual-queue-is-news.md), and among the known issues |
 
+## Folders and their commands, since `9ef12375`
+
+| lead | what came of it |
+|---|---|
+| A copied study's `cancel` and `--copies` act on the original's runs | [Mended](bugs/copy-cancels-its-originals-run.md) |
+| A user's file with just an agent's name is taken for the agent's | [Mended](bugs/users-file-with-an-agents-name-is-removed.md) |
+| Links are checked only once | [Mended](bugs/link-put-in-meanwhile-redirects-writes.md) for commands, and a known issue for local agents |
+| Agents' removals and `Writer::remove_all` may need syncs | Not brought about: 30 power cuts after local runs and studies, on ext4 with no journal, changed no part and nothing under `saved`. That has no folders in it, and is synced whenever a file is named. Removals of etcd's folders were not tried. The cuts found [another bug](bugs/power-cut-loses-a-local-registers-marker.md) |
+| `status` advises `resume` for a salvaged folder | [Mended](bugs/status-advises-resume-for-a-salvaged-folder.md) |
+| A kill early in `resume --iterations` leaves `study.json` finished | [Mended](bugs/killed-extension-leaves-study-json-finished.md) |
+| `report.html` keeps the old goal | [Mended](bugs/report-keeps-the-old-goal.md) |
+| [Three reports](bugs/large-city-report-leaves-out-origin-waits.md) leave out the waits at origins | Still so after Ctrl-C, and a known issue. No table has them, so it takes a replay, which Ctrl-C asks not to wait for, or another table in every small run |
+| A run of `bd93a2d` with early trips and an incident [cannot be mended](bugs/mended-run-mixes-editions.md) | Not brought about. Such a run of the town lost parts in 15 ways, and its summary too in 10. Each was resumed to its own digests, and verified. With no part and no summary left, it gets a later edition |
+| An unfinished comparison starts again after an upgrade | A true limit. Its cases must be treated alike, and the methods that chose its steps have since been corrected. Going on would either mix two methods in one interval, or keep the wrong one. Nothing is lost but time |
+| A run that `ca1633c` left going needs `resume`, and is computed again | A true limit. Its state has no version, so only its own build can load it. Only manifests showed a cancel then, so a disk cannot prove that it was not cancelled |
+| A deadline is missed while skims are written | [Confirmed](bugs/deadline-is-missed-while-skims-are-written.md), and a known issue |
+
 ## The kernel, since `9ef12375`
 
 | lead | what came of it |
@@ -125,20 +142,15 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - Old disks can take back a run's `copies`.
 - A disk's test reads through the page cache.
 - An interim generation cannot see an id that only absent disks have used. A host with an empty disk doubts an old record for only 20 s.
-- A copied study's `cancel` and `--copies` act on the original's runs, and copies of earlier releases' folders are not recognised.
-- A file of the user's with just an agent's name, under `machines/N/saved`, is taken for the agent's. Links are checked only once.
+- Copies of earlier releases' folders are not recognised.
 
 **Stops and stalls**
 - Seen: fast churn with slow events and a large `--step` crawls at a few events a second.
 - Seen: `--dead`, given while another host is off, replaces etcd when that host returns, and running runs lose their GVT.
 - A manifest that takes over 20 s to cross a link may show no progress. A run that waits for a lost piece copies no other that takes over 3 s.
-- Agents' own removals, and `Writer::remove_all`, may need [the same syncs](bugs/removed-folder-comes-back-over-a-saved-one.md) on a file system with no journal.
 
 **Commands and folders**
-- Seen: `status` advises `resume` for a salvaged folder.
-- Seen: a kill early in `resume --iterations` leaves `study.json` finished while `status` says stopped.
 - A drain's refusal is answered from memory. `timeout`'s second signal ends an agent's drain.
-- `report.html` keeps the old goal after a `resume --gap` that is already met.
 
 **Studies and traffic**
 - Seen: two ways that merge into a narrow link converged at a gap of 0, with true gaps of 3% to 15%. An unconverged study had a route that goes six times round a block.

@@ -885,3 +885,5 @@ and is expected to fail there. It still fails outright over 5%, or if a grid doe
 
 `verdicts::a_project_that_connects_skipped_trips_is_not_judged_without_them` demanded that the verdict be withheld. It now demands the [cost to the other trips](trips-with-no-way.md), within 3% of a calculation by hand.
 `measuring::the_report_counts_those_who_still_wait_at_their_origins` and `delays` in `testing/browser/test_report.py` expected a link's delay to lack those who stand on it at the end. Both now demand that they are counted.
+`every_file_of_a_study_is_synced_and_so_is_its_name` found a file's renaming by its whole path. Files are now [named through a handle on their
+folder](bugs/link-put-in-meanwhile-redirects-writes.md), so it finds that folder by the call that opened the handle. It asserts what it did. It has had no second reader.

@@ -31,9 +31,9 @@ from the study's own, and `report` would have nothing to go by. The marks cost t
 whether anything had been saved. A timeline that could not be read was replaced. A part whose presence could not be told ended the
 report's table. Each now fails, or errs on the side of keeping. A part that cannot be read still counts as damaged, since it is only set aside.
 
-**What is left.** The old drafts of an earlier build stay. In `machines/N/saved`, a file that has just the name of an agent's is taken for one.
+**What is left.** The old drafts of an earlier build stay. Files with just the names of an agent's were [mended later](users-file-with-an-agents-name-is-removed.md).
 The list of checksums and the agents' logs are added to in place, so they grow in a copy that was made with hard links too.
-The checks for links are made once, under the lock, and do not stop someone who can write to the folder while the command runs.
+The checks for links were made only once, which was [mended too, but for local agents](link-put-in-meanwhile-redirects-writes.md).
 
 The tests are in `crates/cli/tests/end_to_end/users_files.rs`.
 

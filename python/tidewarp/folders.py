@@ -171,7 +171,7 @@ class Results:
         if flaw and any(missing.startswith(f"{name}/") for missing in self.summary.get("missing", [])):
             warnings.warn(f"{flaw}, so only the rows before it are given", ResultWarning, stacklevel=3)
         elif flaw:
-            raise TidewarpError(f"{flaw}; tidewarp.resume({str(self.path)!r}) mends it")
+            raise TidewarpError(f"{flaw}; {_remedy(self.path)}")
         elif not (self.path / self.RECORD).exists():
             for file in parts.uncopied(self.path, name)[:1]:
                 warnings.warn(f"{file} is missing, so only the rows before it are given", ResultWarning, stacklevel=3)
@@ -311,7 +311,7 @@ class Run(Results):
                     return False
         if not file.exists() or parts.first_changed(self.path, [file]):
             flaw = "is not as it was written" if file.exists() else "is missing"
-            raise TidewarpError(f"{file} {flaw}; tidewarp.resume({str(self.path)!r}) mends it")
+            raise TidewarpError(f"{file} {flaw}; {_remedy(self.path)}")
         return True
 
     def _check_unproved(self, name: str, files: list[Path]) -> None:
@@ -515,3 +515,10 @@ def signed(table: pa.Table) -> pa.Table:
 
 def read_links(file: Path | io.BytesIO) -> pd.DataFrame:
     return pd.read_csv(file, dtype=TEXT_COLUMNS, keep_default_na=False)
+
+
+def _remedy(path: Path) -> str:
+    with contextlib.suppress(OSError, ValueError, AttributeError):
+        if json.loads((path / "run.json").read_bytes()).get("engine") == "salvaged":
+            return "tidewarp.salvage into a new folder gets all that the disks still have"
+    return f"tidewarp.resume({str(path)!r}) mends it"

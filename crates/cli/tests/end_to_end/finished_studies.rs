@@ -2,10 +2,12 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
 
 use serde_json::json;
 
 use crate::rig::{Rig, TOWN};
+use crate::users_files::town_with_study;
 
 const OUTPUTS: [&str; 5] =
     ["study.json", "iterations.parquet", "skims.parquet", "routes/part-000000.parquet", "final/summary.json"];
@@ -143,4 +145,35 @@ fn a_last_loading_that_was_killed_as_it_began_is_not_in_the_way() {
     rig.write(&format!("study/final/{}abc", tidewarp_results::Folder::DRAFT_PREFIX), "{}");
     rig.ok("resume study");
     assert_eq!(rig.summary("study/final").digest, digest);
+}
+
+#[test]
+fn a_kill_as_it_is_taken_further_leaves_its_record_agreeing_with_status() {
+    let rig = town_with_study();
+    for renaming in 3..=9 {
+        let out = format!("study-{renaming}");
+        rig.copy("study", &out);
+        let (mut strace, kill) =
+            (Command::new("strace"), format!("inject=/^rename:signal=KILL:when={renaming}"));
+        strace.args(["-o", "calls", "-e", &kill, env!("CARGO_BIN_EXE_tidewarp")]);
+        assert_ne!(
+            rig.start_as(strace, &format!("resume {out} --gap 0 --iterations 3")).wait().code,
+            Some(0)
+        );
+        let have_finished =
+            || [rig.status(&out), rig.json(&format!("{out}/study.json"))].map(|it| it["state"] == "finished");
+        let [by_status, by_record] = have_finished();
+        assert_eq!(by_status, by_record, "{out}");
+        rig.ok(&format!("resume {out} --no-report"));
+        assert_eq!(have_finished(), [true; 2], "{out}");
+    }
+}
+
+#[test]
+fn no_report_outlasts_its_goal() {
+    let rig = Rig::new();
+    rig.ok("example town");
+    rig.ok("assign town/scenario.toml --gap 10% --sequential --out study");
+    rig.start("resume study --gap 9% --no-report").exits_with(0).says("has converged");
+    assert!(!rig.path("study/report.html").exists());
 }

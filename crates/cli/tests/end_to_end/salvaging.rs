@@ -149,3 +149,14 @@ fn agents_name_a_read_that_fails_too() {
     }
     rig.start(&format!("follow {} --wait 5s", machines.through(0))).exits_with(3).says("Is a directory");
 }
+
+#[test]
+fn nothing_advises_resuming_a_salvaged_folder() {
+    let rig = Rig::new();
+    rig.ok(&format!("run {PHOLD} --workers 2 --no-report --out out"));
+    rig.ok("salvage out/machines/0 --out saved");
+    std::fs::remove_file(&rig.parts("saved", "events")[0]).unwrap();
+    for command in ["status saved", "report saved"] {
+        assert!(!rig.start(command).wait().says("`tidewarp salvage`").stderr.contains("resume"));
+    }
+}

@@ -7,7 +7,7 @@ use tidewarp_model::hash::mix;
 
 use crate::cluster::Machines;
 use crate::finished_studies::assign;
-use crate::rig::{PHOLD, Rig, poll};
+use crate::rig::{PHOLD, Rig, SLOWLY, poll};
 
 fn digests(rig: &Rig, study: &str) -> [Value; 2] {
     ["study.json", "final/summary.json"].map(|name| rig.json(&format!("{study}/{name}"))["digest"].clone())
@@ -119,4 +119,43 @@ fn a_study_that_is_taken_further_without_its_cluster_ends_by_its_deadline_unsett
         assert_eq!((&told["state"], &told["settled"]), (&"stopped".into(), &false.into()));
     }
     assert_eq!(places(), before, "a cluster that is out of reach has not deleted the runs");
+}
+
+#[test]
+fn a_copy_neither_cancels_nor_changes_its_originals_runs() {
+    let rig = Rig::new();
+    let machines = Machines::start(&rig);
+    let limit = stopped_study(&rig, &format!("{} --runs-at-once 1", machines.through(0)));
+    // Behind this run, the study's next one stays in the queue.
+    let endless =
+        format!("run {PHOLD} {SLOWLY} --set phold.end=1000000000000 {} --out ahead", machines.through(0));
+    let mut ahead = rig.start(&endless);
+    ahead.wait_until("it runs", || runs(&rig, &machines, "running").pop());
+    let mut study = rig.start(&format!("resume study --iterations {limit}"));
+    let queued = study.wait_until("it is queued", || runs(&rig, &machines, "queued").pop());
+    rig.copy("study", "copy");
+    rig.ok("cancel copy");
+    assert_eq!(runs(&rig, &machines, "queued"), [&*queued]);
+
+    let finished = runs(&rig, &machines, "finished");
+    let parts_kept = || {
+        let files =
+            machines.hosts.iter().flat_map(|host| fs::read_dir(rig.path(host).join("saved")).unwrap());
+        let names = files.map(|file| file.unwrap().file_name().into_string().unwrap());
+        names
+            .filter(|name| name.ends_with(".parquet") && finished.iter().any(|run| name.starts_with(run)))
+            .count()
+    };
+    let before = parts_kept();
+    let mut copy = rig.start("resume copy --copies 3");
+    copy.wait_until("it has a run of its own", || {
+        assert_eq!(parts_kept(), before);
+        (runs(&rig, &machines, "queued").len() == 2).then_some(())
+    });
+    rig.ok("cancel copy");
+    copy.exits_with(3);
+    assert_eq!(runs(&rig, &machines, "queued"), [&*queued]);
+    ahead.interrupt();
+    study.exits_with(0);
+    assert_undisturbed(&rig, "study", limit);
 }

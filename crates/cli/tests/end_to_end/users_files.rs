@@ -211,7 +211,8 @@ fn every_file_of_a_study_is_synced_and_so_is_its_name() {
     rig.ok("example town");
     let mut strace = Command::new("strace");
     strace.args(
-        "-f -y -o calls -e trace=fsync,fdatasync,rename,renameat,renameat2,/^(rmdir|unlinkat)$".split(' '),
+        "-f -y -o calls -e trace=openat,fsync,fdatasync,rename,renameat,renameat2,/^(rmdir|unlinkat)$"
+            .split(' '),
     );
     strace.arg(env!("CARGO_BIN_EXE_tidewarp")).args(STUDY.split(' ')).args([
         "--sequential",
@@ -223,8 +224,15 @@ fn every_file_of_a_study_is_synced_and_so_is_its_name() {
     let calls: Vec<_> = calls.lines().collect();
     let is_synced =
         |calls: &[&str], name: &str| calls.iter().any(|it| it.contains("sync(") && it.contains(name));
-    for (folder, file) in [("study/routes", "routes/part-000000.parquet"), ("study", "skims.omx")] {
-        let named = calls.iter().rposition(|call| call.contains(&format!("{file}\""))).unwrap();
+    for (folder, file) in [("study/routes", "part-000000.parquet"), ("study", "skims.omx")] {
+        // The folder is opened just before, and the file is named through it.
+        let is_in_folder = |at: usize| {
+            let Some(handle) = calls[at].rsplit('/').nth(1) else { return false };
+            let opened = calls[..at].iter().rfind(|call| call.contains(&format!("= {handle}<")));
+            opened.is_some_and(|call| call.ends_with(&format!("/{folder}>")))
+        };
+        let names_it = |at: usize| calls[at].contains("rename") && calls[at].contains(&format!("/{file}\""));
+        let named = (0..calls.len()).rfind(|&at| names_it(at) && is_in_folder(at)).unwrap();
         let draft = calls[named].split('"').nth(1).unwrap().rsplit('/').next().unwrap();
         assert!(is_synced(&calls[..named], draft), "the contents of {file}");
         assert!(is_synced(&calls[named..], &format!("/{folder}>")), "the name of {file}");
@@ -232,6 +240,17 @@ fn every_file_of_a_study_is_synced_and_so_is_its_name() {
     let removed = calls.iter().rposition(|call| call.contains("-loading\"")).unwrap();
     for name in ["-loading>(deleted)", "/study/runs>"] {
         assert!(is_synced(&calls[removed..], name), "{name} after {}", calls[removed]);
+    }
+}
+
+#[test]
+fn a_local_run_syncs_its_registers_marker_and_the_removal_of_its_credentials() {
+    let (rig, mut strace) = (Rig::new(), Command::new("strace"));
+    strace.args("-f --seccomp-bpf -y -o calls -e trace=fsync".split(' ')).arg(env!("CARGO_BIN_EXE_tidewarp"));
+    rig.start_as(strace, &format!("run {PHOLD} --workers 2 --no-report --out out")).exits_with(0);
+    let calls = fs::read_to_string(rig.path("calls")).unwrap();
+    for name in ["/current.0-0-0>", "/credentials>(deleted)"] {
+        assert!(calls.contains(name), "{name}");
     }
 }
 
@@ -257,6 +276,28 @@ fn a_local_study_frees_only_what_its_agents_wrote() {
     assert_kept(&rig, "study/set-aside/local/register/record/value.txt");
     let left = files(&rig.path("study/machines")).len() + files(&rig.path("study/local/register")).len();
     assert_eq!(left, names.len());
+}
+
+#[test]
+fn files_with_just_the_names_of_an_agents_are_set_aside() {
+    let rig = Rig::new();
+    rig.ok("example town");
+    rig.ok(&format!("{STUDY} --workers 2 --out study"));
+    rig.claim("study", "machines");
+    let piece = format!("2027010509300000-2027010509300000-{:032}.parquet", 1);
+    let names = [
+        "tombstones",
+        "catalog-room",
+        "tidewarp-trial",
+        "1-20270105.epoch",
+        "2027010509300000-1.deleted",
+        &piece,
+    ];
+    let names = names.map(|name| format!("machines/0/saved/{name}"));
+    names.iter().for_each(|name| plant(&rig, &format!("study/{name}")));
+    rig.ok("resume study --recompute");
+    names.iter().for_each(|name| assert_kept(&rig, &format!("study/set-aside/{name}")));
+    assert_eq!(files(&rig.path("study/set-aside/machines")).len(), names.len());
 }
 
 #[test]

@@ -58,7 +58,9 @@ impl FileRegister {
         // A rename onto a folder with something in it fails, so exactly one marker is ever made.
         let draft = parent.join(format!("draft.{:x}", fastrand::u64(..)));
         fs::create_dir_all(&draft)?;
-        File::create(Version::default().path(&draft, MARKER))?;
+        // With no journal, a folder's sync saves the marker's name but not its inode.
+        File::create(Version::default().path(&draft, MARKER))?.sync_all()?;
+        File::open(&draft)?.sync_all()?;
         match fs::rename(&draft, folder) {
             // File systems differ in which error they give for that.
             Err(_) if folder.is_dir() => fs::remove_dir_all(&draft),

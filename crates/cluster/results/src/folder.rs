@@ -2,7 +2,6 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
@@ -10,6 +9,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use tidewarp_format::RESULTS;
 
+use crate::anchor::path_through;
 use crate::index::Amendment;
 use crate::{Error, SetAside};
 
@@ -88,8 +88,13 @@ impl Folder {
     /// The same folder, even if it is moved and another takes its name.
     pub fn pinned(&self) -> Result<Self, Error> {
         let handle = File::open(self.root.join(".")).map_err(Error::at(&self.path))?;
-        let root = format!("/proc/self/fd/{}", handle.as_raw_fd()).into();
-        Ok(Self { root, handle: Some(handle.into()), ..self.clone() })
+        Ok(Self { root: path_through(&handle), handle: Some(handle.into()), ..self.clone() })
+    }
+
+    /// The same for a folder in this one, to which no link may lead.
+    pub(crate) fn pinned_within(&self, name: &Path) -> Result<Self, Error> {
+        let handle = self.open_folder(name).map_err(self.failed(name))?;
+        Ok(Self { root: path_through(&handle), handle: Some(handle.into()), ..self.within(name) })
     }
 
     /// A folder in this one.

@@ -1,5 +1,6 @@
 //! The folder that a run leaves its results in, and their check against a sequential run.
 
+mod anchor;
 mod audit;
 mod contents;
 mod folder;
@@ -51,8 +52,8 @@ pub enum Error {
     Outside(PathBuf),
     #[error("{}: {problem}", path.display())]
     UnknownVersion { path: PathBuf, problem: String },
-    #[error("in {folder}, {flaw}; `tidewarp resume {folder}` mends it")]
-    Flawed { folder: PathBuf, flaw: String },
+    #[error("in {folder}, {flaw}; {remedy}")]
+    Flawed { folder: PathBuf, flaw: String, remedy: String },
     #[error("{} was changed or removed after it had been checked; `tidewarp resume` restores it", .0.display())]
     PartChanged(PathBuf),
     #[error("the parts in the folder have the digest {found}, but the run's is {expected}")]

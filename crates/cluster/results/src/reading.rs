@@ -126,7 +126,16 @@ impl Folder {
     }
 
     pub(crate) fn flawed(&self, flaw: String) -> Error {
-        Error::Flawed { folder: self.path().into(), flaw }
+        Error::Flawed { folder: self.path().into(), flaw, remedy: self.remedy() }
+    }
+
+    /// What its user can do about a file that is missing or damaged.
+    pub fn remedy(&self) -> String {
+        let request = self.read_json::<serde_json::Value>(Self::REQUEST).ok().flatten();
+        match request.is_some_and(|it| it["engine"] == "salvaged") {
+            true => "`tidewarp salvage` into a new folder gets all that the disks still have".into(),
+            false => format!("`tidewarp resume {}` mends it", self.path().display()),
+        }
     }
 }
 

@@ -71,7 +71,7 @@ impl Folder {
         while self.has(&to)? {
             to.as_mut_os_string().push("~");
         }
-        keep(&self.place(name), &self.place(&to)).map_err(self.failed(name))?;
+        self.anchored(name, |from| self.anchored(&to, |to| keep(from, to))).map_err(self.failed(name))?;
         self.sync_names(parent_of(&to))?;
         self.moves().push(SetAside { from: self.path().join(name), to: self.path().join(to) });
         Ok(())

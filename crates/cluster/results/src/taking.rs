@@ -81,7 +81,7 @@ impl Writer {
     /// Takes a results folder within this one, and makes it if need be. It too is yet to be reserved.
     pub fn reopen_within(&self, name: &str) -> Result<Self, Error> {
         self.make_folder(name)?;
-        let inner = Self::lock(&self.within(name))?;
+        let inner = Self::lock(&self.pinned_within(name.as_ref())?)?;
         if self.is_vacant(name.as_ref())? {
             inner.update(|index| *index = Index::default())?;
         }
@@ -92,7 +92,7 @@ impl Writer {
     pub fn scratch_within(&self, name: &Path, tables: &[Table]) -> Result<Self, Error> {
         self.remove_tables(name)?;
         self.make_folder(name)?;
-        let mut inner = Self::lock(&self.within(name))?;
+        let mut inner = Self::lock(&self.pinned_within(name)?)?;
         inner.reserve(tables, &Needs::default())?;
         Ok(inner)
     }

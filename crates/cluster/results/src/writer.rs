@@ -114,21 +114,26 @@ impl Writer {
 
     /// Removes a folder with all that is in it, if it is its own.
     pub fn remove_all(&self, name: impl AsRef<Path>) -> Result<(), Error> {
-        self.remove_by(name.as_ref(), |name| match self.is_folder(name)? {
-            true => fs::remove_dir_all(self.place(name)).map_err(self.failed(name)),
-            false => self.unlink(name),
-        })
+        self.remove_by(name.as_ref(), |name| self.remove_tree(name))
+    }
+
+    fn remove_tree(&self, name: &Path) -> Result<(), Error> {
+        if !self.is_folder(name)? {
+            return self.unlink(name);
+        }
+        self.list(name)?.iter().try_for_each(|inner| self.remove_tree(inner))?;
+        self.remove_if_empty(name)
     }
 
     /// The same for a folder of tables. Whatever else has been put in it is set aside.
     pub fn remove_tables(&self, name: impl AsRef<Path>) -> Result<(), Error> {
         self.remove_by(name.as_ref(), |top| {
-            // It has an index of its own if it had a writer of its own. That goes last.
-            let inner = self.within(top);
-            if !self.is_folder(top)? || inner.has(Folder::REQUEST)? {
+            if !self.is_folder(top)? || self.has(top.join(Folder::REQUEST))? {
                 // With a request, it is a run that someone has put in the place of the tables.
                 return self.set_aside(top);
             }
+            // It has an index of its own if it had a writer of its own. That goes last.
+            let inner = self.pinned_within(top)?;
             let indexes = [self.index()?, inner.index()?];
             let is_index = inner.saved_index()?.is_some();
             inner.remove_inherited()?;
@@ -138,6 +143,7 @@ impl Writer {
                 }
             }
             inner.remove_index()?;
+            drop(inner);
             self.remove_if_empty(top)
         })
     }
@@ -160,7 +166,7 @@ impl Writer {
     /// The name is not synced.
     pub(crate) fn publish(&self, draft: Draft, name: &Path) -> Result<(), Error> {
         self.make_folders(parent_of(name))?;
-        draft.0.persist(self.place(name)).map_err(self.failed(name))
+        self.anchored(name, |place| Ok(draft.0.persist(place)?)).map_err(self.failed(name))
     }
 
     /// `after` is how many parts a tail follows.
@@ -286,7 +292,9 @@ impl Folder {
     }
 
     pub(crate) fn unlink(&self, name: &Path) -> Result<(), Error> {
-        unless_absent(fs::remove_file(self.place(name))).map(drop).map_err(self.failed(name))
+        unless_absent(self.anchored(name, |place| fs::remove_file(place)))
+            .map(drop)
+            .map_err(self.failed(name))
     }
 
     pub(crate) fn remove_if_empty(&self, name: &Path) -> Result<(), Error> {
@@ -294,7 +302,7 @@ impl Folder {
         // Some file systems cannot sync a removed folder, and need not.
         let folder = File::open(self.place(name).join("."));
         let sync = |(): &()| _ = folder.and_then(|folder| folder.sync_all());
-        match unless_absent(fs::remove_dir(self.place(name)).inspect(sync)) {
+        match unless_absent(self.anchored(name, |place| fs::remove_dir(place)).inspect(sync)) {
             Err(error) if matches!(error.kind(), ErrorKind::DirectoryNotEmpty | ErrorKind::ResourceBusy) => {
                 Ok(())
             }
@@ -307,7 +315,7 @@ impl Folder {
             return Ok(());
         }
         self.make_folders(parent_of(name))?;
-        match fs::create_dir(self.place(name)) {
+        match self.anchored(name, |place| fs::create_dir(place)) {
             // A report's files are written side by side.
             Err(_) if self.is_folder(name)? => {}
             made => made.map_err(self.failed(name))?,

@@ -3,6 +3,7 @@
 //! A checkpoint is a [`Manifest`] and the immutable pieces that it lists. Every file carries or is named by its
 //! checksum, so a disk describes itself and a piece is good from any disk that has it intact.
 
+mod authorship;
 mod disk;
 mod earlier_studies;
 mod headway;

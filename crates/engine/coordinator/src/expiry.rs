@@ -57,8 +57,8 @@ impl Coordinator {
         for entry in self.record.runs.items().filter_map(Item::entry) {
             let Some(Retention::Aged(written)) = entry.retention() else { continue };
             if self.may_serve_an_earlier_study(entry) {
- continue;
-}
+                continue;
+            }
             let key = (entry.run(), entry.decided);
             let first = earlier.get(&key).copied().unwrap_or(Sighting { at: now, age: written });
             self.expiry.sightings.insert(key, first);

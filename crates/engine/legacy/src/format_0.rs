@@ -157,7 +157,7 @@ impl OldManifest {
             submitted_in: id.epoch,
             submitted_at: 0,
             could_be_held: false,
-restated_from: None,
+            restated_from: None,
             owed: Default::default(),
             model_version: ModelVersion::Unnoted,
             state_version: None,

@@ -89,8 +89,11 @@ impl Chain<'_> {
 
 /// Says whether any was going.
 async fn cancel_runs(folder: &Folder, reason: &str, agents: Agents) -> anyhow::Result<bool> {
-    let mut was_going = false;
-    for id in Record::load(folder)?.under_way(folder)?.into_values() {
+    let (record, mut was_going) = (Record::load(folder)?, false);
+    if record.is_copied_to(folder)? {
+        return Ok(false);
+    }
+    for id in record.under_way(folder)?.into_values().filter(|id| !record.shared.contains(&id.to_string())) {
         let run = Run { agents: agents.clone(), id };
         match run.status().await {
             Ok(status) if matches!(&*status.state, "running" | "queued") => {

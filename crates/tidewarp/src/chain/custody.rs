@@ -12,7 +12,7 @@ use tidewarp_client::Error;
 use tidewarp_model::Scenario;
 use tidewarp_results::Folder;
 
-use super::record::Place;
+use super::record::{Place, Record};
 use super::{Chain, fresh_nonce};
 use crate::distributed::{Cluster, Found, Start};
 use crate::exit::{Exit, from_client};
@@ -24,6 +24,18 @@ pub(super) fn identity_of(folder: &Folder) -> anyhow::Result<String> {
     let found = fs::metadata(folder.place(""))?;
     let birth = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     Ok(format!("{:x}-{:x}", found.ino(), birth.unwrap_or_default().as_nanos()))
+}
+
+impl Record {
+    /// Whether its folder is a copy that no command has yet worked in. If so, the user is told.
+    pub(super) fn is_copied_to(&self, folder: &Folder) -> anyhow::Result<bool> {
+        let here = identity_of(folder)?;
+        let is_copy = self.home.as_ref().is_some_and(|home| *home != here);
+        if is_copy {
+            note("This folder is a copy, so it leaves the original's runs on the cluster.");
+        }
+        Ok(is_copy)
+    }
 }
 
 impl Chain<'_> {
@@ -43,20 +55,20 @@ impl Chain<'_> {
             record.nonce = fresh_nonce();
             // An earlier release noted no home, and the agents hold its runs unasked.
             record.holds_runs |= record.home.is_none();
-            let here = identity_of(&self.folder)?;
-            if record.home.replace(here.clone()).is_some_and(|home| home != here) {
-                note("This folder is a copy, so it leaves the original's runs on the cluster.");
+            if record.is_copied_to(&self.folder)? {
                 let begun = record.begun.values().map(ToString::to_string);
                 record.shared.extend(self.unconfirmed.iter().cloned().chain(begun));
             }
+            record.home = Some(identity_of(&self.folder)?);
         }
         Ok(())
     }
 
-    /// A run goes on only if the agents have it, with this very scenario. Otherwise it is submitted under a new id.
+    /// A run goes on only if it is this folder's own and the agents have it, with this very scenario. Otherwise it is submitted under a new id.
     pub(super) fn start(&mut self, name: &str, scenario: &Scenario) -> anyhow::Result<Start> {
         let Some(&id) = self.record.begun.get(name) else { return Ok(Start::Submit) };
         match self.cluster()?.find(id, &self.interrupt)? {
+            _ if self.record.shared.contains(&id.to_string()) => {}
             Found::Run(manifest) if manifest.history() != HistoryId::of(id, scenario) => {}
             // Its submission may still be on its way, so it is looked for again at the end.
             Found::Nothing => _ = self.record.begun.insert(id.to_string(), id),
@@ -124,9 +136,10 @@ impl Chain<'_> {
         Ok(())
     }
 
-    /// For the finished runs that the agents still keep.
+    /// For its own finished runs that the agents still keep.
     pub(super) fn set_copies(&self) -> anyhow::Result<()> {
-        for entry in self.record.runs.iter().filter(|entry| entry.place.is_with_agents()) {
+        let own = self.record.runs.iter().filter(|entry| !self.record.shared.contains(&entry.run.id));
+        for entry in own.filter(|entry| entry.place.is_with_agents()) {
             let (cluster, id) = (self.cluster()?, entry.run.id.parse()?);
             if !matches!(cluster.find(id, &self.interrupt)?, Found::Nothing) {
                 cluster.set_copies(id, &self.interrupt).map_err(from_client)?;

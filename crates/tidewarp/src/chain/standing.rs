@@ -28,7 +28,9 @@ impl Chain<'_> {
         let record = Record::load(folder)?;
         let ChainStatus { noun, mut lines, fields, .. } = C::chain_status(folder)?;
         let mut json = Value::Object(fields);
-        let (state, reason) = match (record.has_finished, is_in_use) {
+        // A command that takes it further says so first in its own file.
+        let has_finished = record.has_finished && json["state"] != "running";
+        let (state, reason) = match (has_finished, is_in_use) {
             (true, _) => ("finished", None),
             (false, true) => ("running", None),
             (false, false) => {
@@ -48,7 +50,7 @@ impl Chain<'_> {
         for (key, value) in [
             ("state", json!(state)),
             ("reason", json!(reason)),
-            ("settled", json!(record.has_finished && json["settled"] == true)),
+            ("settled", json!(has_finished && json["settled"] == true)),
             ("published_gvt", Value::Null),
             ("runs_finished", json!(record.runs.len())),
             ("last_run", json!(last)),

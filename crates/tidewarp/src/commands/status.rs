@@ -99,9 +99,9 @@ async fn of_run(run: &Run, target: &Target, models: &Models) -> anyhow::Result<(
 
 fn warn_of(missing: &[String], folder: &Folder) {
     if let Some(first) = missing.first() {
-        let (count, path) = (missing.len(), folder.path().display());
+        let (count, path, remedy) = (missing.len(), folder.path().display(), folder.remedy());
         note(format_args!(
-            "warning: {path} lacks {count} of the saved files: {first} is missing or damaged; `tidewarp resume {path}` mends it"
+            "warning: {path} lacks {count} of the saved files: {first} is missing or damaged; {remedy}"
         ));
     }
 }

@@ -33,7 +33,7 @@ pub fn manifest(sequence: u32, gvt: Time, parts: &[u64]) -> Manifest {
         is_catching_up: false,
         submitted_at: 0,
         could_be_held: true,
-restated_from: None,
+        restated_from: None,
         owed: Default::default(),
         model_version: Default::default(),
         state_version: None,

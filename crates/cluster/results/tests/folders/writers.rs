@@ -92,3 +92,27 @@ fn a_copy_of_a_runs_tables_is_freed_with_its_index_and_nothing_else() {
     assert_eq!(rig.folder().list("set-aside/runs/fetched").unwrap().len(), 1);
     assert!(!fs::read_to_string(rig.path(Folder::INDEX)).unwrap().contains("runs/"));
 }
+
+#[test]
+fn a_link_that_is_put_in_while_it_works_leads_no_change_out_of_the_folder() {
+    let (rig, outside) = (Rig::new(), Rig::new());
+    let writer = rig.begin().unwrap();
+    writer.write("runs/first/rows", MINE.as_bytes()).unwrap();
+    outside.put("first/rows", MINE);
+    rig.put("stray", MINE);
+    for name in ["runs", "events", Folder::SET_ASIDE] {
+        fs::remove_dir_all(rig.path(name)).ok();
+        std::os::unix::fs::symlink(outside.path(""), rig.path(name)).unwrap();
+    }
+    let outcomes = [
+        writer.write_part("events", &rows(0, 16)),
+        writer.write("runs/second/rows", b""),
+        writer.set_aside("stray".as_ref()),
+        writer.remove("runs/first/rows"),
+        writer.remove_tables("runs/first"),
+        writer.remove_all("runs/first"),
+    ];
+    assert!(outcomes.iter().all(Result::is_err), "{outcomes:?}");
+    assert_eq!(outside.names(), ["first"]);
+    outside.assert_kept("first/rows");
+}

@@ -242,7 +242,7 @@ fn first_manifest(
         submitted_in: earlier.map_or(findings.epoch, |earlier| earlier.submitted_in),
         submitted_at: earlier.map_or(0, |earlier| earlier.submitted_at),
         could_be_held: earlier.is_none_or(|earlier| earlier.could_be_held),
-restated_from: None,
+        restated_from: None,
         owed: Default::default(),
         model_version: launch.info.model_version,
         state_version: None,

@@ -46,6 +46,7 @@ impl Purpose {
             if new.goal == old.goal {
                 return Ok(());
             }
+            chain.folder().remove_derived()?;
             // A finished study's record is not written again.
             if let Some(record) = chain.folder().read_json(StudyRecord::NAME)? {
                 chain.folder().write_json(StudyRecord::NAME, &StudyRecord { goal: new.goal, ..record })?;
@@ -62,14 +63,14 @@ impl Purpose {
         let Some(last) = last else { return chain.amend_purpose(&Self::Study(new)) };
         let (state, goal) = (State::Running, new.goal);
         chain.go_back_to(&last.replanning.id, FINAL)?;
-        chain.amend_purpose(&Self::Study(new))?;
-        // Its history says what earlier commands chose to do.
+        // Its history says what earlier commands chose to do. It comes first, so that no kill leaves it alone saying "finished".
         let folder = chain.folder();
         if let Some(record) = folder.read_json(StudyRecord::NAME)? {
             folder.keep_a_copy(StudyRecord::NAME.as_ref())?;
             let record = StudyRecord { state, goal, converged: false, settled: false, ..record };
             folder.write_json(StudyRecord::NAME, &record)?;
         }
+        chain.amend_purpose(&Self::Study(new))?;
         chain.set_aside_outputs(&[StudyRecord::NAME])
     }
 }

@@ -2,7 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use tidewarp_checkpoint::is_stores_name;
+use tidewarp_checkpoint::{PieceStore, Tombstone, is_segment_name, is_stores_name, run_of};
+use tidewarp_node::RealDisk;
 use tidewarp_results::{Error, Folder, Writer};
 
 use crate::distributed::ClusterFile;
@@ -22,9 +23,35 @@ pub fn agents_with_data(folder: &Folder) -> Result<u32, Error> {
     Ok(data_folders(folder)?.iter().map(|&(number, _)| u32::from(number) + 1).max().unwrap_or(0))
 }
 
+/// Comes before agents start, since they replace their files unread. What may be a damaged piece, manifest or catalog
+/// is left for them to mend.
+pub fn make_way_for_agents(folder: &Writer) -> Result<(), Error> {
+    set_aside_namesakes(folder, |name| {
+        Tombstone::parse(name).is_some() || run_of(name).is_none() && !is_segment_name(name)
+    })
+}
+
+fn set_aside_namesakes(folder: &Writer, is_at_risk: impl Fn(&str) -> bool) -> Result<(), Error> {
+    for (_, data) in data_folders(folder)?.iter().filter(|it| folder.place(&it.1).join(SAVED).is_dir()) {
+        let disk = RealDisk::inside(folder.place(data));
+        // A disk that cannot be listed is its agent's to report.
+        for file in folder.list(data.join(SAVED)).unwrap_or_default() {
+            let name = name_of(&file);
+            if is_at_risk(name)
+                && folder.place(&file).is_file()
+                && PieceStore(&disk).is_namesake(name).unwrap_or(true)
+            {
+                folder.set_aside(&file)?;
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Removes all that the agents saved, and keeps their logs and whatever the user has put there.
 pub fn free(folder: &Writer) -> Result<(), Error> {
     if folder.owns(MACHINES)? {
+        set_aside_namesakes(folder, |_| true)?;
         for (_, name) in data_folders(folder)? {
             remove_files(folder, &name.join(SAVED), is_stores_name)?;
             folder.remove_empty(name)?;

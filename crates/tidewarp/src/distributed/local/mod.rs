@@ -67,6 +67,7 @@ impl LocalCluster {
         // Each command has new credentials, so a token that got out is soon worth nothing.
         folder.remove(ClusterFile::NAME).ok();
         [files::MACHINES, LOGS].iter().try_for_each(|name| folder.make_folder(name))?;
+        files::make_way_for_agents(folder)?;
         fs::set_permissions(folder.place(files::SHARED), Permissions::from_mode(0o700))?;
         folder.remove_all(CREDENTIALS)?;
         let token = Credentials::create(&folder.place(CREDENTIALS), &[Ipv4Addr::LOCALHOST.to_string()])?
