@@ -109,16 +109,19 @@ def test_keep_spares_an_earlier_releases_study_until_it_has_finished_and_no_othe
     until("some runs", lambda: len(runs(out)) >= 4)
     command.terminate()
     assert exit_code(command, 120) == 3
-    of_the_study = set(cluster.states())
+    cluster.run("assign", "town/scenario.toml", "--iterations", 1, "--no-report", "--out", "done")
+    site.run("delete", "done/final", program=earlier)
+    of_studies = set(cluster.states())
     cluster.run("run", "town/scenario.toml", "--set", "output.delays=true", "--no-report", "--out", "plain")
     cluster.kill()
     cluster = site.cluster([0, 1, 2], "--keep", "2s").start()
-    until("the plain run's deletion", lambda: set(cluster.states()) <= of_the_study)
-    assert set(cluster.states()) == of_the_study
+    until("the plain run's deletion", lambda: set(cluster.states()) <= of_studies)
+    assert set(cluster.states()) == of_studies
     # The last is made again if it is gone, as a calibration's count may be.
     cluster.run("delete", json.loads((out / "chain-record.json").read_text())["runs"][-1]["id"])
     limit = json.loads((out / "study.json").read_text())["iterations"] + 2
     site.run("resume", out, "--iterations", limit, "--no-report")
     site.run(*words[:5], limit, "--sequential", "--no-report", "--out", "right", program=earlier)
     assert runs(out) == runs(site.folder / "right")
-    until("the deletion of the finished study's runs", lambda: not cluster.states())
+    site.run("resume", "done", "--no-report")
+    until("the deletion of the finished studies' runs", lambda: not cluster.states())

@@ -211,7 +211,7 @@ fn every_file_of_a_study_is_synced_and_so_is_its_name() {
     rig.ok("example town");
     let mut strace = Command::new("strace");
     strace.args(
-        "-f -y -o calls -e trace=openat,fsync,fdatasync,rename,renameat,renameat2,/^(rmdir|unlinkat)$"
+        "-f -y -o calls -e trace=/^open,fsync,fdatasync,rename,renameat,renameat2,/^(rmdir|unlinkat)$"
             .split(' '),
     );
     strace.arg(env!("CARGO_BIN_EXE_tidewarp")).args(STUDY.split(' ')).args([

@@ -21,7 +21,7 @@ pub struct Manifest {
     #[serde(default, rename = "submitted")]
     pub submitted_at: u64,
     /// Whether it was submitted to a release that has [`Settings::held`].
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     pub could_be_held: bool,
     /// See [`Manifest::cut_under`]. It is kept for the opening manifests that restate a checkpoint.
     #[serde(default)]
