@@ -7,7 +7,8 @@ read.
 
 **The cause.** The empty file was made and renamed, and only its folder was synced. So its name reached the disk, and its inode did not.
 
-**The fix.** The marker and its folder are synced when they are made. `Writer::remove_all` now [syncs a removed
+**The fix.** The marker and its folder are synced when they are made, and it then outlasted 30 cuts.
+`Writer::remove_all` now [syncs a removed
 folder](removed-folder-comes-back-over-a-saved-one.md) too, though no cut showed a need.
 
 **The test.** `a_local_run_syncs_its_registers_marker_and_the_removal_of_its_credentials` in `crates/cli/tests/end_to_end/users_files.rs`.
