@@ -2,8 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -21,14 +19,13 @@ use object_store::{
     PutResult, RetryConfig,
 };
 use reqwest::Url;
-use tidewarp_checkpoint::{
-    Headway, PORTION_BYTES, Parcel, RunId, Storage, is_stores_name, run_of, trial_name,
-};
+use tidewarp_checkpoint::{Headway, Parcel, RunId, Storage, is_stores_name, run_of, trial_name};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::trust::Trust;
+use super::upload_pace::{PART_BYTES, PATIENCE_FACTOR, UploadPace};
 use super::writeback::write_back;
 
 /// After this a request fails like one to a broken disk, and the cluster carries on without this machine's copy.
@@ -38,13 +35,8 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 const LEAST_BYTES_A_SECOND: usize = 10_000;
 /// Meanwhile an empty object is written this often, which tells a slow line from a store that hangs.
 const SOUNDING_GAP: Duration = Duration::from_secs(1);
-/// It cannot tell that from a request that was lost. So a piece is sent again if a request for it takes this long, or this
-/// many times as long as a part has lately taken, or as the last try was given.
-const LEAST_PATIENCE: Duration = Duration::from_secs(10);
-const PATIENCE_FOR_USUAL: u32 = 4;
 
-/// A larger object is sent in parts, which a store wants to be at least this large, and at most so many.
-const PART_BYTES: usize = 5 << 20;
+/// A store takes an object in at most so many.
 const MOST_PARTS: usize = 10_000;
 /// What is on its way to the store may take this much memory.
 const UPLOAD_BYTES: usize = 4 * PART_BYTES;
@@ -66,7 +58,7 @@ pub struct Bucket {
     is_on_this_machine: bool,
     runtime: Arc<Runtime>,
     upload_room: Arc<Semaphore>,
-    part_milliseconds: Arc<AtomicU64>,
+    upload_pace: Arc<UploadPace>,
     /// Whether each object was intact.
     checked: Arc<Mutex<BTreeMap<Path, bool>>>,
     trust: Arc<Mutex<Trust>>,
@@ -101,7 +93,7 @@ impl Bucket {
             is_on_this_machine: url.scheme() == "file",
             runtime: runtime.into(),
             upload_room: Semaphore::new(UPLOAD_BYTES).into(),
-            part_milliseconds: Arc::default(),
+            upload_pace: Arc::default(),
             checked: Arc::default(),
             trust: Arc::default(),
         })
@@ -367,19 +359,14 @@ impl Storage for Bucket {
     fn put_parcel(&self, name: &str, parcel: &Parcel) -> io::Result<()> {
         let room = self.upload_room.acquire_many(parcel.len().min(PART_BYTES) as u32);
         let _room = self.wait_and_sound(Duration::MAX, room);
-        let mut usual = Duration::from_millis(self.part_milliseconds.load(Relaxed));
+        let mut patience = self.upload_pace.first_patience(parcel.len());
         loop {
-            let (began, patience) = (Instant::now(), LEAST_PATIENCE.max(usual * PATIENCE_FOR_USUAL));
+            let began = Instant::now();
             match self.send_parcel(name, parcel, patience) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted && began.elapsed() >= patience => {
-                    usual = patience
+                    patience *= PATIENCE_FACTOR
                 }
-                Ok(()) if parcel.len() >= PORTION_BYTES => {
-                    let part = began.elapsed().as_millis() * PART_BYTES as u128 / parcel.len() as u128;
-                    self.part_milliseconds.store(part as u64, Relaxed);
-                    return Ok(());
-                }
-                outcome => return outcome,
+                outcome => return outcome.inspect(|()| self.upload_pace.note(parcel.len(), began.elapsed())),
             }
         }
     }

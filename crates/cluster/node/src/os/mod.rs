@@ -11,6 +11,7 @@ pub(crate) mod room;
 pub(crate) mod speed;
 pub(crate) mod spool;
 mod trust;
+mod upload_pace;
 mod writeback;
 
 use std::sync::Arc;
