@@ -80,7 +80,7 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 | A disk seemed to hang at the start of the full-size study | Not brought about, since its logs and machines are gone. [A large write that is only slow](slow-is-not-dead.md) would explain it. With syncs of 1 s no disk seemed to hang. With syncs of 3 s all four did at first, and the run finished |
 | One recovery of 16 on 100 machines left out a healthy machine | **Unexplained,** and not tried again. Its reason was not logged, and those machines are gone |
 | Both holders of a piece have their ports filtered | **Open,** and a known issue. A cure would have them send pieces that nobody can ask them for. None was built |
-| A spare stays out because the coordinator's own network was slow | **Open.** It was one seed of 90,000, which was not kept, and it was not searched for again |
+| A spare stays out because the coordinator's own network was slow | **Open,** and a known issue. Seed 2100016833 at `aa01c0ec` showed it, and is kept as a case. The coordinator cannot tell whose the lapses were, and to ignore them would give work to machines that really pause |
 | Above 300 machines a loss goes unseen for 4 s, and repairs give way to a run | **Open,** and not tried. Both spare a large cluster's coordinator and disks, and to undo them needs measurements at that size |
 | Two builds among the hosts can stop a run | **Open,** and not tried. To wait for the other build would leave a lasting mixture with no stop at all |
 

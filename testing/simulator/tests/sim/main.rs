@@ -9,6 +9,7 @@ mod copies;
 mod costs;
 mod drains;
 mod kills;
+mod known_bugs;
 mod large;
 mod many_machines;
 mod members;
