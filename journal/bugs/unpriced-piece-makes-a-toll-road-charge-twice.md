@@ -10,4 +10,4 @@
 
 **The test.** `a_piece_without_a_price_does_not_cut_a_toll_road_in_two` in the import's tests, and `crates/cli/tests/end_to_end/toll_roads.rs`.
 
-**The cost.** Whoever drives only on such a piece now pays. A way with no `toll` tag still ends a toll road, as the road between two toll bridges must. So does an added link beside an open piece, if free roads lead onto it too.
+**The cost.** Whoever drives only on such a piece now pays. A way with no `toll` tag still ends a toll road, as the road between two toll bridges must. So does an added link beside an open piece, if free roads lead onto it too, unless a `[[toll]]` gives it the road's price.

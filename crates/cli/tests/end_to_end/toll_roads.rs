@@ -25,6 +25,7 @@ fn a_link_that_a_project_adds_does_not_cut_a_toll_road_in_two() {
     for (project, cents) in [
         (split.to_owned() + &add(3, 9, 500) + &add(9, 4, 500), 30_000),
         (add(3, 4, 1000), 30_000),
+        (add(2, 3, 1000) + "[[toll]]\nlinks = [2_3]\nprice = 3", 30_000),
         (add(2, 5, 3000), 0),
     ] {
         assert!(rig.saving(&project, 8) > 0.2, "{project}");

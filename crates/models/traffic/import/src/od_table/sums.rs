@@ -100,6 +100,12 @@ impl OdTable {
         })
     }
 
+    /// In the rows that have both the class and some of these parts.
+    pub fn adds_up_beside(&self, class: ClassId, parts: &[Option<ClassId>]) -> bool {
+        let others = Vec::from_iter(0..parts.len());
+        self.by_class(&[parts, &[Some(class)]].concat()).with_any_of(&others).add_up(parts.len(), &others)
+    }
+
     /// The name and the trips of each class, where `None` is for those that are not driven.
     pub fn totals(&self) -> Vec<(Option<ClassId>, String, f64)> {
         let mut totals = BTreeMap::<_, u64>::new();

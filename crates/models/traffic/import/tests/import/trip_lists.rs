@@ -277,7 +277,11 @@ fn a_subtotal_may_be_missing_from_some_rows() {
         "car_work,car_other,car",
         "07:00-08:00,08:00-09:00,07:00-09:00",
     ] {
-        for rows in ["A,B,20,10,30\nA,D,100,50,\nB,D,5,15,20\n", "A,B,20,10,30\nA,D,100,50,\nB,D,5,15,\n"] {
+        for rows in [
+            "A,B,20,10,30\nA,D,100,50,\nB,D,5,15,20\n",
+            "A,B,20,10,30\nA,D,100,50,\nB,D,5,15,\n",
+            "A,B,20,10,30\nA,D,,,150\nB,D,5,15,20\n",
+        ] {
             assert_eq!(import(headings, rows).summary.trips, 200, "{headings}: {rows}");
         }
     }

@@ -9,15 +9,19 @@ use tidewarp_traffic::rules::Toll;
 use super::editor::Editor;
 
 /// Added links that leave a toll road and come back to it become part of it, if they replace closed pieces or can be
-/// reached only from it. One with a `[[toll]]` of its own does not.
+/// reached only from it. One with a `[[toll]]` of its own does so only if that is the price of a piece next to it.
 pub fn carry_on(editor: &mut Editor) {
-    let pieces = new_pieces(editor);
-    for (link, model) in pieces.values() {
+    if editor.rules().tolls.iter().all(|toll| toll.paid_turns.is_empty()) {
+        return;
+    }
+    let (mut pieces, unpriced) = (priced_alike(editor), new_pieces(editor));
+    for (link, model) in unpriced.values() {
+        pieces.insert(link.id, *link);
         let tolls = editor.roads.rules.tolls.iter().filter(|toll| toll.link == *model);
         let tolls = Vec::from_iter(tolls.map(|it| Toll::new(link.id, it.classes, it.hours, it.price)));
         editor.rules_of(link).tolls.extend(tolls);
     }
-    for &(link, _) in pieces.values() {
+    for &link in pieces.values() {
         let before = editor.links.iter().filter(|it| it.to == link.from).map(|&it| [it, link]);
         let after = editor.links.iter().filter(|it| it.from == link.to && !pieces.contains_key(&it.id));
         for turn in Vec::from_iter(before.chain(after.map(|&it| [link, it]))) {
@@ -42,12 +46,29 @@ fn waive_repeated_charge(editor: &mut Editor, [from, to]: [Link; 2], is_new: boo
     }
 }
 
+fn is_added(editor: &Editor, link: &Link) -> bool {
+    editor.changes.get(&link.id).is_some_and(|change| change.added_as.is_some())
+}
+
+fn priced_alike(editor: &Editor) -> BTreeMap<u32, Link> {
+    let links = BTreeMap::from_iter(editor.links.iter().map(|link| (link.id, link)));
+    let (tolls, mut pieces) = (&editor.rules().tolls, BTreeMap::new());
+    let own = Vec::from_iter(tolls.iter().filter(|toll| is_added(editor, links[&toll.link])));
+    let mut waiting = Vec::from_iter(tolls.iter().filter(|toll| !toll.paid_turns.is_empty()));
+    while let Some(piece) = waiting.pop() {
+        for &toll in own.iter().filter(|toll| toll.price == piece.price) {
+            let [link, other] = [toll, piece].map(|it| links[&it.link]);
+            if (link.from == other.to || link.to == other.from) && pieces.insert(link.id, *link).is_none() {
+                waiting.push(toll);
+            }
+        }
+    }
+    pieces
+}
+
 /// By their numbers, each with the imported link whose tolls it takes.
 fn new_pieces(editor: &Editor) -> BTreeMap<u32, (Link, u32)> {
     let (tolls, mut pieces) = (&editor.rules().tolls, BTreeMap::new());
-    if tolls.iter().all(|toll| toll.paid_turns.is_empty()) {
-        return pieces;
-    }
     let links = BTreeMap::from_iter(editor.links.iter().map(|link| (link.id, link)));
     let mut onward = BTreeMap::<u32, Vec<u32>>::new();
     for &[from, to] in tolls.iter().flat_map(|toll| &toll.paid_turns) {
@@ -55,10 +76,13 @@ fn new_pieces(editor: &Editor) -> BTreeMap<u32, (Link, u32)> {
     }
     let next = |link: u32| onward.get(&link).into_iter().flatten().copied();
     let is_open = |link: u32| !editor.changes.get(&link).is_some_and(|change| change.closed);
-    let added = Vec::from_iter(editor.links.iter().copied().filter(|link| {
-        editor.changes.get(&link.id).is_some_and(|change| change.added_as.is_some())
-            && tolls.iter().all(|toll| toll.link != link.id)
-    }));
+    let added = Vec::from_iter(
+        editor
+            .links
+            .iter()
+            .copied()
+            .filter(|link| is_added(editor, link) && tolls.iter().all(|toll| toll.link != link.id)),
+    );
     for &before in onward.keys().filter(|&&link| is_open(link)) {
         let ways = ways_from(links[&before].to, &added);
         let is_fed_only_by_the_road = |way: &[Link]| {

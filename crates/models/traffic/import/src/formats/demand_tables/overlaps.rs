@@ -75,18 +75,17 @@ pub fn drop_subtotals(trips: &mut OdTable, modes: &Modes, at: &Place, notes: &mu
             }
             let (parts, sums): (Vec<_>, Vec<f64>) = parts.map(|part| (part.0, part.2)).unzip();
             let driven = parts.iter().flatten().count();
-            let adds_up_where_given = || {
-                let columns = trips.by_class(&[&parts[..], &[Some(class)]].concat());
-                columns.add_up(parts.len(), &Vec::from_iter(0..parts.len()))
-            };
             let adds_up = meaning.is_some()
                 && driven > 1
-                && ((sums.iter().sum::<f64>() - total).abs() <= 0.002 * total || adds_up_where_given());
+                && ((sums.iter().sum::<f64>() - total).abs() <= 0.002 * total
+                    || trips.adds_up_beside(class, &parts));
             if driven == 0 || !(is_called_so || adds_up) {
                 continue;
             }
             match trips.compare(class, &parts) {
-                Agreement { equal: 1.., unequal: 0, alone } if is_called_so || alone == 0 => {
+                Agreement { equal: 1.., unequal: 0, alone }
+                    if is_called_so || alone == 0 || trips.adds_up_beside(class, &parts) =>
+                {
                     trips.drop_sum(class, &parts);
                     totals.retain(|other| other.0 != Some(class) || alone > 0);
                     let text =
@@ -172,7 +171,15 @@ pub fn drop_unnamed_sums(trips: &mut OdTable, modes: &Modes, at: &Place, notes: 
             dropped.push(whole);
             continue;
         }
-        if let Some(parts) = sums.first().filter(|_| class.is_some()) {
+        // Some rows may have only the subtotal, and those keep it.
+        let named = (0..totals.len()).filter(|&part| {
+            part != whole && !dropped.contains(&part) && stands_for(name, &names(&[part]), modes)
+        });
+        let named = Vec::from_iter(named.map(|part| classes[part]));
+        if let Some(class) = class.filter(|&class| named.len() > 1 && trips.adds_up_beside(class, &named)) {
+            trips.drop_sum(class, &named);
+            notes.unused(format!("`{name}` of {}, where it only adds up other trips", file_name(&at.path)));
+        } else if let Some(parts) = sums.first().filter(|_| class.is_some()) {
             notes.guess(format!(
                 "{}, is taken for further trips (delete it if it is their subtotal)",
                 says(parts)
