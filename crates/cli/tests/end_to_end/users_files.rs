@@ -244,6 +244,26 @@ fn every_file_of_a_study_is_synced_and_so_is_its_name() {
 }
 
 #[test]
+fn a_new_folder_is_synced_before_its_name_and_a_file_in_its_place_is_set_aside() {
+    let (rig, mut strace) = (Rig::new(), Command::new("strace"));
+    strace.args("-y -o calls -e trace=fsync,/^mkdir,/^rename".split(' ')).arg(env!("CARGO_BIN_EXE_tidewarp"));
+    rig.start_as(strace, &format!("run {PHOLD} --sequential --no-report --out out")).exits_with(0);
+    let calls = fs::read_to_string(rig.path("calls")).unwrap();
+    let calls = Vec::from_iter(calls.lines());
+    for (named, synced) in [("/out\"", "/out>"), ("/events\"", "/events>"), ("/index.json\"", "/out>")] {
+        let next = calls[1 + calls.iter().rposition(|call| call.contains(named)).unwrap()];
+        assert!(next.starts_with("fsync") && next.contains(synced), "{next} follows {named}");
+    }
+    let expected = rig.results("out");
+    fs::remove_file(rig.path("out/summary.json")).unwrap();
+    fs::remove_dir_all(rig.path("out/events")).unwrap();
+    plant(&rig, "out/events");
+    rig.ok("resume out --no-report");
+    rig.assert_results("out", &expected);
+    assert_kept(&rig, "out/set-aside/events");
+}
+
+#[test]
 fn a_local_run_syncs_its_registers_marker_and_the_removal_of_its_credentials() {
     let (rig, mut strace) = (Rig::new(), Command::new("strace"));
     strace.args("-f --seccomp-bpf -y -o calls -e trace=fsync".split(' ')).arg(env!("CARGO_BIN_EXE_tidewarp"));

@@ -161,8 +161,7 @@ impl Folder {
         if self.amendments().is_empty() { Ok(()) } else { self.update(|_| ()).map(drop) }
     }
 
-    /// Gives the index as it now is, and its lock. Its contents are synced, and its name is not. If a power cut takes
-    /// that back, files are left unlisted, and `resume` checks them.
+    /// Gives the index as it now is, and its lock.
     pub(crate) fn update(&self, change: impl Fn(&mut Index)) -> Result<(Index, File), Error> {
         self.check_own_places()?;
         loop {
@@ -190,6 +189,8 @@ impl Folder {
                     let Some(lock) = self.save_index(&index, lock.is_some() || self.is_locked)? else {
                         continue;
                     };
+                    // With no journal, the old name would lead to whichever file is next given its inode.
+                    self.sync_names("")?;
                     lock
                 }
             };

@@ -66,9 +66,8 @@ impl Writer {
             index.names.extend(tables.iter().map(|table| PathBuf::from(&table.name)));
         })?;
         for Table { name, .. } in tables {
-            fs::create_dir_all(writer.place(name)).map_err(writer.failed(name))?;
+            writer.make_folders(name.as_ref())?;
         }
-        writer.sync_names("")?;
         writer.settle_in(tables, needs)?;
         Ok(writer)
     }
@@ -173,6 +172,9 @@ impl Writer {
         self.derived.clone_from(&needs.derived);
         self.is_reserved = true;
         self.list("")?.iter().filter(|name| is_draft(name)).try_for_each(|draft| self.unlink(draft))?;
+        for name in self.table_names.iter().filter(|name| self.place(name).is_file()) {
+            self.set_aside(name.as_ref())?;
+        }
         for (name, contents) in &needs.files {
             if !self.holds(name, contents)? {
                 // Even one of its own may have been edited.
@@ -221,8 +223,8 @@ fn make_path(path: &Path) -> std::io::Result<()> {
     let new: Vec<_> = path.ancestors().take_while(|folder| !folder.exists()).collect();
     fs::create_dir_all(&path)?;
     // A drop box can be written to, and not opened.
-    let parents = new.iter().filter_map(|folder| File::open(folder.parent()?).ok());
-    parents.into_iter().try_for_each(|parent| parent.sync_all())
+    let changed = new.iter().copied().chain(new.last().and_then(|top| top.parent()));
+    changed.filter_map(|folder| File::open(folder).ok()).try_for_each(|folder| folder.sync_all())
 }
 
 #[cfg(test)]

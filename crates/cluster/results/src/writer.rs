@@ -320,6 +320,8 @@ impl Folder {
             Err(_) if self.is_folder(name)? => {}
             made => made.map_err(self.failed(name))?,
         }
+        // Itself first. With no journal, its name could otherwise lead to the inode of a file that has been removed.
+        self.sync_names(name)?;
         self.sync_names(parent_of(name))
     }
 

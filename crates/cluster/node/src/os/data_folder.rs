@@ -59,8 +59,7 @@ pub(crate) fn lock(data: &Path, handover: Duration) -> anyhow::Result<File> {
 pub(crate) fn create_private(folder: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     make_private(folder);
-    let mut parents = folder.ancestors().skip(1).take(2).filter(|parent| parent.is_dir());
-    parents.try_for_each(|parent| File::open(parent)?.sync_all())
+    folder.ancestors().take(3).filter(|it| it.is_dir()).try_for_each(|it| File::open(it)?.sync_all())
 }
 
 /// Closes a folder, and the files yet to be made there, to other users, unless its disk is read-only.
