@@ -887,3 +887,7 @@ and is expected to fail there. It still fails outright over 5%, or if a grid doe
 `measuring::the_report_counts_those_who_still_wait_at_their_origins` and `delays` in `testing/browser/test_report.py` expected a link's delay to lack those who stand on it at the end. Both now demand that they are counted.
 `every_file_of_a_study_is_synced_and_so_is_its_name` found a file's renaming by its whole path. Files are now [named through a handle on their
 folder](bugs/link-put-in-meanwhile-redirects-writes.md), so it finds that folder by the call that opened the handle. It asserts what it did. It has had no second reader.
+
+`no_file_is_joined_to_rows_that_it_does_not_follow` held a folder with no summary to the rows that it gave with one. Without it, `follow` rightly reads a
+checkpoint that was saved just as the run was stopped. On crowded cores that came about in 14 of 142 tries, always with the earlier rows first.
+Such a folder is now held to an unharmed copy with no summary, which must begin with those rows. It has had no second reader.

@@ -47,7 +47,12 @@ fn no_file_is_joined_to_rows_that_it_does_not_follow() {
         (part_name(last + 1), Some(part(&rig, "out", last))),
         (Folder::TAIL.into(), Some(rig.path("earlier-tail"))),
     ];
-    for has_summary in [true, false] {
+    // With no summary, a checkpoint that was saved just as the run was stopped counts too.
+    rig.copy("out", "bare");
+    fs::remove_file(rig.path("bare").join(Folder::SUMMARY)).unwrap();
+    let saved = rig.start("follow bare").exits_with(3).stdout;
+    assert!(saved.starts_with(&rows));
+    for (has_summary, rows) in [(true, &rows), (false, &saved)] {
         for (file, source) in &harms {
             let out = &format!("{has_summary}-{file}");
             rig.copy("out", out);
