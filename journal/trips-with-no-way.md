@@ -19,3 +19,6 @@
 | **Only those with no lawful way wait, off the road, and then turn one by one** | Chosen. The wait is a turn's penalty, for which the model had everything. It is only in comparisons, where both cases have it, so runs and studies keep their rows |
 
 Only the chosen ones were built.
+
+**Two wrong guesses** showed with two ways into one banned link, whose closure costs 440 hours. With one clock for the exit, both approaches left at the pace of one, and the ban cost 500. Each approach now has its own.
+And routes never counted as settled, even after 80 iterations: the first who wait could always have beaten the ban by the other way, at the cost of someone else. A few of those are now allowed, and widen the interval. The bound of 5% is judged, not measured.

@@ -201,6 +201,24 @@ fn a_project_that_connects_skipped_trips_is_not_judged_without_them() {
 }
 
 #[test]
+fn those_who_wait_out_a_ban_on_two_ways_leave_by_both() {
+    let rig = study(
+        &["one,A,B,3,60,400", "other,A,B,3.2,60,320", "out,B,C,3,60,1800"],
+        "A,C,1200",
+        "--accept demand",
+    );
+    let bans = ["one", "other"]
+        .map(|it| format!("[[ban]]\nlinks = ['{it}', 'out']\nfrom = '08:15'\nto = '09:30'\n"));
+    let verdict = Verdict::of(&rig, &bans.concat(), "");
+    // They pass 720 an hour from 07:03, and all the others lose the ban's 75 minutes.
+    assert!(
+        verdict.0["effect"] == "costs" && (verdict.saved("mean") + 336.0 * 1.25).abs() < 15.0,
+        "{}",
+        verdict.0
+    );
+}
+
+#[test]
 fn there_is_no_verdict_before_routes_have_settled_and_by_default_it_waits_for_that() {
     let rig = study(&["old,A,C,30,60,1800"], "A,C,600", "");
     let project = "[[add]]\nid = 'new'\nfrom = 'A'\nto = 'C'\nlength_m = 30000\nspeed_kph = 90";

@@ -15,6 +15,9 @@ const TOLERATED_LATE: f64 = 0.01;
 /// A rise of the base's own late trips by this share is taken for noise.
 const NOISE_OF_LATE: f64 = 0.1;
 
+/// Of those who wait for a ban to end, this share may have been able to beat it by another route.
+const TOLERATED_RACERS: f64 = 0.05;
+
 /// Why a comparison gives no verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -45,7 +48,8 @@ pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -
     let is_tolerated = gap * bearing_of_routes(seeds) <= (TOLERATED_GOALS * goal).clamp(least, most);
     // A large network blocks some new fork now and then, however long it goes on.
     let is_blocked =
-        4 * all.iter().filter(|it| it.has_unchosen_queues() || it.breaks_bans()).count() > all.len();
+        4 * all.iter().filter(|it| it.has_unchosen_queues() || it.breaks_bans() && !is_a_race(it)).count()
+            > all.len();
     let (cause, text) = if let Some(locked_up) = all.iter().find(|iteration| iteration.is_locked_up()) {
         (Cause::LockedUp, unfinished_warning(locked_up, expansion)?)
     } else if any(Iteration::has_extra_storage) {
@@ -69,6 +73,19 @@ pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -
         return None;
     };
     Some(Doubt { cause, case: Some(case.into()), text: format!("In the {case} case: {text}") })
+}
+
+/// Where a queue runs into a ban, the first who have to wait could always have beaten it, each at the cost of another.
+fn is_a_race(iteration: &Iteration) -> bool {
+    racing_share(iteration) > 0.0
+}
+
+/// Their share of all who wait, or 0 if it is too large for that to be the reason.
+pub fn racing_share(iteration: &Iteration) -> f64 {
+    let broken = iteration.loading.total(ClassTotals::BANS_BROKEN).unwrap_or(0);
+    let waiting = iteration.late_trips().saturating_sub(broken).max(1);
+    let share = iteration.replanning.total("forbidden").unwrap_or(0) as f64 / waiting as f64;
+    if share <= TOLERATED_RACERS { share } else { 0.0 }
 }
 
 /// The trips that a project adds to those which meet a ban and have no other way.

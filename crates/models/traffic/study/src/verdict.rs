@@ -8,7 +8,7 @@ use crate::appraisal::Appraisal;
 use crate::cases::{BASE, Branch, Cases};
 use crate::interval::{CONFIDENCE, Interval, mean};
 use crate::margins::{Difference, Estimate, Margins, later_half};
-use crate::standing::{AddedLate, Cause, Doubt, doubt_of};
+use crate::standing::{AddedLate, Cause, Doubt, doubt_of, racing_share};
 use crate::study::expanded;
 use crate::verdict_words::{border_warning, drift_warning, edge_warning, new_trips_warning, sample_warning};
 
@@ -197,6 +197,8 @@ impl Verdict {
             expansion,
             cases.project(project).has_long_bans,
         );
+        let racing = mean(averaged(|seed| &seed.project).into_iter().map(racing_share));
+        margins.drift += racing * estimate.mean().abs();
         doubts.extend(late.as_ref().and_then(AddedLate::doubt));
         doubts.extend((expansion > 1.0).then(|| Doubt {
             cause: Cause::SampleOnly,

@@ -103,8 +103,7 @@ struct Loans {
     lent: u32,
     /// What the longest of their penalties needs.
     most: u32,
-    /// The end of the last ban that anyone has waited out, and the time for which they will have the turn then.
-    after_ban: [u32; 2],
+    unused: [u32; 2],
 }
 
 impl<'b, N: Network> Intersection<'_, 'b, N> {
@@ -198,14 +197,14 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     }
 
     /// When a vehicle that waits for a ban to be `lifted` makes its turn. They go one by one, as fast as their approach lets them.
-    pub fn turn_after_ban(&mut self, came_by: Option<&Approach>, exit: u16, lifted: u32, size: f64) -> Time {
-        let Some(road) = came_by else { return lifted.into() };
-        let loans @ Loans { after_ban: [known, taken_ms], .. } = cast(self.lp.cells()[self.loans_cell(exit)]);
-        let taken_ms = if known == lifted { taken_ms } else { 0 };
-        let turns = self.next_crossing(road, Time::from(lifted) + Time::from(taken_ms), i32::MIN.into());
+    pub fn turn_after_ban(&mut self, road: &Approach, lifted: Time, size: f64) -> Time {
+        let approach = (0..self.span.approaches).find(|&it| std::ptr::eq(self.approach(it), road));
+        // Where bans are waited out, one more cell for each approach follows those of the exits.
+        let cell = self.loans_cell(self.span.exits) + usize::from(approach.unwrap_or(0));
+        let [known, next]: [Time; 2] = cast(self.lp.cells()[cell]);
+        let turns = self.next_crossing(road, if known == lifted { next } else { lifted }, i32::MIN.into());
         let headway_ms = self.for_sample(road, turns).headway_despite(self.incidents(road.incidents), turns);
-        let taken_ms = ((turns - Time::from(lifted)) as f64 + size * f64::from(headway_ms)) as u32;
-        *self.lp.cell_mut(self.loans_cell(exit)) = cast(Loans { after_ban: [lifted, taken_ms], ..loans });
+        *self.lp.cell_mut(cell) = cast([lifted, turns + (size * f64::from(headway_ms)) as Time]);
         turns
     }
 

@@ -73,8 +73,9 @@ impl<N: Network> Intersection<'_, '_, N> {
             && let Some(lifted) = rulebook.end_of_ban(behind.as_slice(), link, class, time)
             && !self.model.network.has_lawful_way(ends, class, time)
         {
-            let turns = self.turn_after_ban(came_by, exit, lifted, rulebook.class(class).size);
-            entry = rulebook.entry(behind.as_slice(), link, class, lifted.into(), 0);
+            let (lifted, size) = (Time::from(lifted), rulebook.class(class).size);
+            let turns = came_by.map_or(lifted, |road| self.turn_after_ban(road, lifted, size));
+            entry = rulebook.entry(behind.as_slice(), link, class, lifted, 0);
             entry.penalty_ms = entry.penalty_ms.saturating_add((turns - time) as u32);
         }
         let Entry { is_banned, penalty_ms, toll } = entry;
