@@ -122,7 +122,7 @@ impl<N: BaseNetwork> Model for FirstPlans<N> {
             while let Some(ConnectedTrip { time, trip, destination, route }) =
                 connected.next_if(|it| it.time < until)
             {
-                emit_route(lp, trip, time, destination, &graph.encode(origin, route.into_iter()));
+                emit_route(lp, trip, time, destination, &graph.encode(origin, route));
                 *lp.state += 1;
             }
         };
