@@ -265,15 +265,15 @@ impl Request {
     }
 }
 
-/// A chain's run has no fingerprint in its index, so only their checksum vouches for its files.
+/// A chain's run has no fingerprint in its index, so only their checksum vouches for its files. They may also be missing.
 pub fn has_damaged_files(folder: &Folder) -> anyhow::Result<bool> {
     let check = || match folder.is_of_scenario("")? {
-        Some(_) => Ok(None),
-        None => folder.read(FILES)?.map(|files| folder.check_as_written(FILES.as_ref(), &files)).transpose(),
+        Some(_) => Ok(()),
+        None => folder.check_files(FILES.as_ref(), &[]),
     };
     match check() {
         Err(tidewarp_results::Error::Flawed { .. }) => Ok(true),
-        checked => checked.map(|_| false).map_err(Exit::BadInput.mark()),
+        checked => checked.map(|()| false).map_err(Exit::BadInput.mark()),
     }
 }
 

@@ -22,8 +22,11 @@ fn a_studys_copy_of_its_inputs_is_refused_until_the_study_has_mended_it() {
     let (rig, name) = (Rig::new(), "study/final/scenario-files.bin");
     rig.ok("example town");
     rig.ok("assign town/scenario.toml --iterations 1 --sequential --no-report --out study");
-    for seed in 0..8 {
+    for seed in 0..9 {
         let sound = flip_a_bit(&rig, name, seed);
+        if seed == 8 {
+            fs::remove_file(rig.path(name)).unwrap();
+        }
         for line in ["verify study", "report study", "verify study/final", "resume study/final"] {
             rig.start(line).exits_with(2).says("`tidewarp resume study/final/..` mend it");
         }

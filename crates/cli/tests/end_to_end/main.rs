@@ -15,6 +15,7 @@ mod deleting;
 mod described_outputs;
 mod diversion;
 mod drawn;
+mod earlier_work;
 mod editions;
 mod equality;
 mod extending;

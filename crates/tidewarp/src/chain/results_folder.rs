@@ -37,14 +37,30 @@ impl Chain<'_> {
             .is_ok_and(|saved| saved.inputs().any(|id| id == input))
     }
 
+    /// Whether the results folder of this name has lost what it takes to be mended alone.
+    pub fn lacks_inputs_in(&self, name: &str) -> anyhow::Result<bool> {
+        self.folder.check_no_links(name).map_err(Exit::BadInput.mark())?;
+        Ok(!has_results(&self.folder, name.as_ref()) || has_damaged_files(&self.folder.within(name))?)
+    }
+
     /// Refuses anyone else's run among the outputs that are about to be set aside.
     pub(super) fn check_old_results(&self) -> anyhow::Result<()> {
         for name in self.outputs.iter().filter(|_| self.record.has_old_outputs) {
-            if has_results(&self.folder, name.as_ref()) {
+            if has_results(&self.folder, name.as_ref())
+                && !(self.lacks_inputs_in(name)? && self.names_forgotten_run(name)?)
+            {
                 self.request_in(name, self.scenario(), &[])?;
             }
         }
         Ok(())
+    }
+
+    /// Shows that a results folder is the chain's own, though its inputs are lost.
+    fn names_forgotten_run(&self, name: &str) -> anyhow::Result<bool> {
+        self.folder.check_free(name)?;
+        let saved = self.folder.within(name).read_json::<Request>(Folder::REQUEST)?;
+        let mut overrides = saved.iter().flat_map(|saved| &saved.scenario.overrides);
+        Ok(overrides.any(|it| self.record.forgotten.iter().any(|id| it.contains(id))))
     }
 
     /// The rows of a run that is made anew must be neither lost nor mixed with the new ones.
@@ -63,7 +79,9 @@ impl Chain<'_> {
     /// Gives a run its copy of the inputs again, if its index shows that these are the ones that it had.
     fn mend_inputs(&mut self, name: &str, scenario: &Scenario, inputs: &[&str]) -> anyhow::Result<()> {
         let folder = self.folder.within(name);
-        if !folder.place(FILES).is_file() || !has_damaged_files(&folder)? {
+        if ![FILES, Folder::REQUEST].iter().any(|it| folder.place(it).is_file())
+            || !has_damaged_files(&folder)?
+        {
             return Ok(());
         }
         self.folder.check_no_links(name).and(self.folder.check_free(name)).map_err(Exit::BadInput.mark())?;

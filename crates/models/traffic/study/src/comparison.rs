@@ -11,7 +11,7 @@ use crate::runner::{ChainRunner, check_own};
 use crate::study::State;
 use crate::verdict::{PROJECT, Seed, Verdict};
 use crate::verdict_words::{CLONES, closing_report};
-use crate::{earlier_comparison, last_loadings, outputs, page};
+use crate::{earlier_work, last_loadings, outputs, page};
 
 /// What the user asked for.
 #[derive(Serialize, Deserialize)]
@@ -60,13 +60,13 @@ impl ComparisonRecord {
 
 impl Comparison {
     pub(crate) fn carry_out(&self, mut chain: Chain) -> Result<()> {
-        if earlier_comparison::is_one(&chain)? {
+        if earlier_work::is_one(&chain)? {
             let had_finished = chain.had_finished() && chain.has_finished(BASE);
-            match earlier_comparison::finished_record(&chain) {
+            match earlier_work::finished_record(&chain) {
                 Some(record) => {
-                    return earlier_comparison::mend(&mut chain).and_then(|()| finish(chain, &record));
+                    return earlier_work::mend(&mut chain).and_then(|()| finish(chain, &record));
                 }
-                None => earlier_comparison::begin_again(&mut chain, had_finished)?,
+                None => earlier_work::begin_again(&mut chain, had_finished)?,
             }
         }
         note(format_args!("The project changes {}", listing(&self.project.changed_links)));

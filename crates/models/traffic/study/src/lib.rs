@@ -12,7 +12,7 @@ mod changed_rules;
 mod comparison;
 mod counts;
 mod day;
-mod earlier_comparison;
+mod earlier_work;
 mod extension;
 mod guessed_units;
 mod last_loadings;

@@ -20,8 +20,9 @@ use tidewarp_assign::{Equilibrium, FinishedRun, Iteration, Runner, judged_loadin
 use tidewarp_import::ImportedTrips;
 
 use crate::counts::{Count, Counts, Fit};
+use crate::earlier_work;
 use crate::names::{roads_of, sample_factors};
-use crate::runner::ChainRunner;
+use crate::runner::{ChainRunner, digest_of_runs};
 use crate::study::{State, Study, StudyRecord, describe, percent};
 
 /// Rounds end once two in a row leave this share of the error.
@@ -79,7 +80,19 @@ impl Runner for InRound<'_, '_> {
 }
 
 impl Calibration {
-    pub(crate) fn carry_out(&self, chain: Chain) -> Result<()> {
+    pub(crate) fn carry_out(&self, mut chain: Chain) -> Result<()> {
+        if earlier_work::is_one(&chain)? {
+            let (had_finished, digest) = (chain.had_finished(), digest_of_runs(chain.folder())?);
+            match CalibrationRecord::of(chain.folder()) {
+                Ok(Some(record))
+                    if record.state == State::Finished && (had_finished || record.digest == digest) =>
+                {
+                    record.write_validation(chain.folder())?;
+                    return earlier_work::check_outputs(&chain).and_then(|()| record.finish(chain));
+                }
+                _ => earlier_work::begin_again(&mut chain, had_finished)?,
+            }
+        }
         let (mut runner, study) = (ChainRunner::new(chain, false), self.study.history.last());
         let (scenario, last) =
             (runner.chain.scenario().clone(), study.context("the study has no iteration")?);

@@ -9,6 +9,7 @@ use serde_json::json;
 use tidewarp::{Chain, Folder};
 use tidewarp_import::{ImportedTrips, Provenance, csv_table};
 use tidewarp_model::format_clock;
+use tidewarp_results::Writer;
 
 use super::cells::Cells;
 use super::{Calibration, Round};
@@ -77,6 +78,16 @@ pub struct Validated {
 
 impl CalibrationRecord {
     pub const NAME: &str = "calibration.json";
+
+    pub(super) fn of(folder: &Folder) -> Result<Option<Self>> {
+        let record = folder.read_json::<Self>(Self::NAME)?;
+        record.map(|record| check_own(folder, Self::NAME, &record.digest).map(|()| record)).transpose()
+    }
+
+    pub(super) fn write_validation(&self, folder: &Writer) -> Result<()> {
+        let headings = "link_id,screenline,class,from,to,held_out,count,before,after,geh_before,geh_after";
+        Ok(folder.write(VALIDATION, &csv_table(headings, self.counts.iter()))?)
+    }
 }
 
 fn rounded(number: f64) -> f64 {
@@ -142,8 +153,7 @@ pub(super) fn save(
 
     runner.chain.save_runs()?;
     let folder = runner.chain.folder();
-    let headings = "link_id,screenline,class,from,to,held_out,count,before,after,geh_before,geh_after";
-    folder.write(VALIDATION, &csv_table(headings, record.counts.iter()))?;
+    record.write_validation(folder)?;
     folder.write(DEMAND, &demand_table(cells, after)?)?;
     let remark = format!(
         "Calibrated to {} counts, which leaves {:.0} trips.",
@@ -229,9 +239,7 @@ impl CalibrationRecord {
 }
 
 pub fn write_page(folder: &Folder) -> Result<PathBuf> {
-    let record = folder.read_json::<CalibrationRecord>(CalibrationRecord::NAME)?;
-    let Some(record) = record else { return page::write_empty(folder) };
-    check_own(folder, CalibrationRecord::NAME, &record.digest)?;
+    let Some(record) = CalibrationRecord::of(folder)? else { return page::write_empty(folder) };
     let (body, script) =
         (include_str!("../../assets/calibration.html"), include_str!("../../assets/calibration.js"));
     page::write(folder, body, &[script], json!({ "calibration": record }))

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewarp::{Chain, note};
 
 use crate::cases::{Cases, Terms};
-use crate::earlier_comparison;
+use crate::earlier_work;
 use crate::project::Project;
 use crate::runner::ChainRunner;
 use crate::study::State;
@@ -27,13 +27,14 @@ pub struct Ranking {
 
 impl Ranking {
     pub(crate) fn carry_out(&self, mut chain: Chain) -> Result<()> {
-        if earlier_comparison::is_one(&chain)? {
+        if earlier_work::is_one(&chain)? {
             let had_finished = chain.had_finished();
             match RankingRecord::of(chain.folder()) {
                 Ok(Some(record)) if record.state == State::Finished => {
-                    return record.write_table(chain.folder()).and_then(|()| record.finish(chain));
+                    record.write_table(chain.folder())?;
+                    return earlier_work::check_outputs(&chain).and_then(|()| record.finish(chain));
                 }
-                _ => earlier_comparison::begin_again(&mut chain, had_finished)?,
+                _ => earlier_work::begin_again(&mut chain, had_finished)?,
             }
         }
         let mut runner = ChainRunner::new(chain, self.terms.keeps_iterations);
