@@ -131,7 +131,11 @@ impl Disk for RealDisk {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         self.forget(name);
-        fs::remove_file(self.folder.join(name))
+        fs::remove_file(self.folder.join(name)).inspect_err(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                self.by_run().insert((run_of(name), name.into()));
+            }
+        })
     }
 
     fn note_check(&self, name: &str, is_intact: bool) {
@@ -225,6 +229,17 @@ mod tests {
         disk.remove(&name(7, "removed")).unwrap();
         fs::remove_file(disk.folder.join(name(7, "vanished"))).unwrap();
         assert_eq!(disk.list_of(&[Some(RunId(7))]).unwrap(), [name(7, "listed"), name(7, "made")]);
+    }
+
+    #[test]
+    fn a_file_that_could_not_be_removed_is_still_found_among_many() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, name) = (RealDisk::inside(folder.path()), |run| format!("{}-file", RunId(run)));
+        (1..=2 * FEW_FILES as u64).for_each(|run| disk.write(&name(run), b"").unwrap());
+        fs::create_dir(disk.folder.join(name(0))).unwrap();
+        disk.list().unwrap();
+        disk.remove(&name(0)).unwrap_err();
+        assert_eq!(disk.list_of(&[Some(RunId(0))]).unwrap(), [name(0)]);
     }
 
     #[test]
