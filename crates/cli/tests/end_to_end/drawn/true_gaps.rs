@@ -76,6 +76,42 @@ fn draw_arrow(dice: &mut Rng) -> Rig {
     rig
 }
 
+/// Two ways merge into a narrow link. Side streets may leave both, with signals on the shorter or on both.
+fn draw_merge(dice: &mut Rng) -> Rig {
+    let (half, has_sides) = (dice.u32(1550..3000), dice.bool());
+    let mut links = vec![("OF", 2000, 5400), ("FA", 1500, 3600), ("AM", 1500, 1800), ("FB", half, 3600)];
+    links.extend([("BM", half, 1800), ("MN", 300, dice.u32(700..1100)), ("ND", 1000, 3600)]);
+    let mut trips = vec![("OD", dice.u32(1200..1500))];
+    if has_sides {
+        links.extend(["AU", "SA", "BV", "TB"].map(|id| (id, 100, 1800)));
+        trips.extend([("OU", 50), ("OV", 50)]);
+    }
+    let rig = network(&links, &trips);
+    if has_sides {
+        write_turns(&rig, &["FAM", "FAU", "SAM", "FBM", "FBV", "TBM"]);
+        let signals = [[&["FAM", "FAU"][..], &["SAM"]], [&["FBM", "FBV"], &["TBM"]]];
+        add_signals(&rig, 60, &signals[..dice.usize(1..=2)]);
+    }
+    rig.import("--accept demand");
+    rig
+}
+
+/// Both ways begin with one lane, and come to a signal with room to spare, which may have an arrow for its side street.
+fn draw_lit_ways(dice: &mut Rng) -> Rig {
+    let third = dice.u32(950..1500);
+    let mut links = vec![("OF", 3000, 5400), ("FA", 700, 1800), ("AB", 700, 5400), ("BM", 700, 5400)];
+    links.extend([("FW", third, 1800), ("WX", third, 5400), ("XM", third, 5400), ("MD", 1000, 5400)]);
+    links.extend(["BU", "SB", "XV", "TX"].map(|id| (id, 100, 1800)));
+    let joining = perhaps(dice, 100..300);
+    let rig = network(&links, &[("OD", dice.u32(2000..2400)), ("SD", joining), ("TD", joining)]);
+    let count = dice.usize(1..=2);
+    let (near, far) = (&["SBM", "ABU"][..count], &["TXM", "WXV"][..count]);
+    write_turns(&rig, &[&["ABM", "WXM"], near, far].concat());
+    add_signals(&rig, dice.u32(55..65), &[[&["ABM"], near], [&["WXM"], far]]);
+    rig.import("--accept demand");
+    rig
+}
+
 /// A street with five signals, whose blocks take about a cycle, or half as long again. The bypass is a little slower than a green wave.
 fn draw_wave(dice: &mut Rng) -> Rig {
     let block = dice.choice([1500, 1500, 1480, 2250]).unwrap();
@@ -136,6 +172,29 @@ fn so_has_one_with_a_signal_plan_on_a_forks_way() {
 }
 
 #[test]
+fn so_has_one_with_signals_on_both_ways() {
+    check_true_gaps(10, 0.005, draw_lit_ways);
+}
+
+#[test]
+fn so_has_one_whose_ways_merge_into_a_narrow_link() {
+    check_true_gaps(10, 0.02, draw_merge);
+}
+
+#[test]
+fn so_has_one_whose_narrow_way_is_joined_during_its_reds() {
+    check_true_gaps(4, 0.02, |dice| {
+        let mut links = vec![("OF", 200, 5400), ("FA", 150, 3600), ("AM", 150, dice.u32(540..620))];
+        links.extend([("FB", 330, 3600), ("BM", 330, 3600), ("MD", 100, 3600)]);
+        let rig = network(&links, &[("OD", 1300), ("AD", dice.u32(120..180))]);
+        write_turns(&rig, &["FAM"]);
+        add_signal(&rig, dice.u32(25..35), [&["FAM"], &[]]);
+        rig.import("--accept demand");
+        rig
+    });
+}
+
+#[test]
 fn so_has_one_with_an_overloaded_arrow() {
     check_true_gaps(12, 0.02, draw_arrow);
 }
@@ -178,7 +237,7 @@ fn check_true_gaps(cases: u64, usual: f64, draw: impl Fn(&mut Rng) -> Rig + Sync
         has_converged.then_some(gap)
     });
     let over = |limit: f64| gaps.iter().flatten().filter(|&&gap| gap > limit).count();
-    assert_eq!(over(0.05), 0, "some are over 5%");
+    assert!(over(0.04) <= 1 && over(0.041) == 0, "the worst are too large");
     assert!(10 * gaps.iter().flatten().count() >= 9 * gaps.len(), "too few converged");
     assert!(50 * over(usual) <= gaps.len(), "{} are over the usual gap", over(usual));
 }

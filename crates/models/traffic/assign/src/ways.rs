@@ -42,7 +42,7 @@ pub struct Step {
     pub is_recorded: u8,
     /// That of its fork.
     pub is_major: u8,
-    /// Whether its fork's choice hangs on lines at signals, on several ways, that its clocks do not have. A desk knows those better.
+    /// Whether its fork is one of a mesh of signals, where choice hangs on lines that its clocks do not have. A desk knows those better.
     pub is_blind: u8,
 }
 
@@ -118,6 +118,10 @@ impl Ways {
         let next = |&link: &_| {
             next_of_way(graph, follows_merge, link).filter(|(at, _)| forks.binary_search(at).is_err())
         };
+        let is_lit = |link: &Link| {
+            let mut groups = rulebook.into_iter().flat_map(|it| it.lane_groups(link.id));
+            groups.any(|group| group.lights.act_within(roads.span.clone()))
+        };
         let twins = Self::forks_of_twins(graph);
         for &fork in forks {
             // Positions have 16 bits.
@@ -134,11 +138,7 @@ impl Ways {
                     // One clock cannot stand for several queues.
                     let is_split = rulebook.is_some_and(|it| it.is_split_within(&link, &roads.span));
                     meets_groups |= is_split;
-                    meets_lights |= rulebook.is_some_and(|it| {
-                        it.lane_groups(link.id)
-                            .iter()
-                            .any(|group| group.lights.act_within(roads.span.clone()))
-                    });
+                    meets_lights |= is_lit(&link);
                     if is_split && last.is_some() {
                         break;
                     }
@@ -164,8 +164,11 @@ impl Ways {
                 lit_ways += usize::from(meets_lights);
             }
             let has_twins = twins.binary_search(&fork).is_ok();
+            let is_blind = lit_ways > 1
+                && !meet_in_sight(&links[before..])
+                && roads.links(&(fork..fork + 1).into()).iter().any(|link| link.to == fork && is_lit(link));
             for step in &mut links[before..] {
-                step.is_blind = (lit_ways > 1 && (meets_groups || !has_twins)).into();
+                step.is_blind = is_blind.into();
                 step.is_recorded =
                     (has_twins && !meets_groups && roads.edition >= Edition::Corrections).into();
             }
@@ -225,6 +228,14 @@ impl Ways {
         };
         lps.iter().flat_map(|lp| self.of_fork(lp)).chain(of_others).map(in_full).collect()
     }
+}
+
+/// Whether two of a fork's ways end at one node, and few others join either.
+fn meet_in_sight(steps: &[Step]) -> bool {
+    let lasts = steps.chunk_by(|one, next| one.way == next.way).filter_map(<[Step]>::last);
+    let mut ends = Vec::from_iter(lasts.filter(|step| step.is_guessed == 0).map(|step| step.to));
+    ends.sort_unstable();
+    ends.windows(2).any(|pair| pair[0] == pair[1])
 }
 
 fn link_from<N: BaseNetwork>(roads: &Roads<N>, from: LpId, id: u32) -> Link {

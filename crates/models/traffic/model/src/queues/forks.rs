@@ -15,14 +15,16 @@ use super::event::{Message, News, TRIP_ENDS, Vehicle, Waiting};
 use super::intersection::Intersection;
 use super::stop_lines::{StopLine, main_stop_line};
 use crate::incident::{next_opening, time_shut};
-use crate::{Edition, Network, Settings, Sight, WayLink};
+use crate::{Edition, Network, Settings, Sight, Turn, WayLink};
 
 /// An intersection is blocked once its exits have kept so many vehicles from crossing.
 const BLOCKING_CROSSINGS: u64 = 5;
 /// Lost crossings are counted in these parts of one.
 const PARTS: u64 = 256;
-/// A link's hold-ups are averaged over as many vehicles as stand on it, and over this many at least.
-const FEWEST_AVERAGED: u32 = 6;
+/// A link's hold-ups are averaged over this part of the vehicles that stand on it, and over so many at least.
+const AVERAGING: [u32; 2] = [4, 12];
+/// The same before [`Edition::Corrections`].
+const SLOW_AVERAGING: [u32; 2] = [1, 6];
 /// A link gets a row of volume for a bin in which it uses this part of its capacity.
 const BUSY_PART: u64 = 5;
 /// An exit gets a row for a bin in which it holds up its fork for this part of the time.
@@ -52,6 +54,8 @@ pub struct Post {
     watched: Vec<WayLink>,
     /// Its exits by which a way goes on through it.
     crossing: Vec<WayLink>,
+    /// Whether one of `ways` has lights. Its cells then end with a [`Lull`] for each.
+    has_lulls: bool,
 }
 
 impl Post {
@@ -67,6 +71,7 @@ impl Post {
             posts.resize_with(lps.len(), Self::default);
             if let Some(index) = lps.find(way.fork) {
                 let StopLine { link, lights, incidents, .. } = main_stop_line(network, settings, &way.link);
+                posts[index].has_lulls |= !lights.is_none() && settings.edition >= Edition::Corrections;
                 let incidents = IncidentList::intern(incidents, &lights, incident_lists);
                 posts[index].ways.push((way, Approach::new(&link, incidents, settings, network.sample())));
             }
@@ -83,7 +88,7 @@ impl Post {
     }
 
     pub fn cells(&self) -> usize {
-        2 * self.ways.len() + self.watched.len()
+        (2 + usize::from(self.has_lulls)) * self.ways.len() + self.watched.len()
     }
 
     pub fn bytes(&self) -> usize {
@@ -122,6 +127,15 @@ struct Watch {
     unused: [u32; 2],
 }
 
+/// The last break in the traffic that a [`Clock`] expects, as a red before its link makes. Those who join in time can use it.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Lull {
+    /// When the vehicle before it leaves the link, and when the one after it does.
+    from: Time,
+    to: Time,
+}
+
 /// A trip, and the link by which it came to the fork.
 type Driver = (u32, Option<u32>);
 
@@ -151,6 +165,11 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
 
     fn has_corrected_clocks(&self) -> bool {
         self.model.settings.edition >= Edition::Corrections
+    }
+
+    /// Whether a link's news tells how many have left it, and not how many stand there. Only so do those still on their way count.
+    fn is_counted(&self, way: &WayLink) -> bool {
+        way.link.from == way.fork || self.has_corrected_clocks()
     }
 
     /// The post's cells come before the last of all.
@@ -228,7 +247,40 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
             delay,
             Message::Turned { trip, links, skipped: turn.skipped, detour: turn.detour }.pack(),
         );
+        if self.has_corrected_clocks() {
+            self.tell_of_turn(post, (trip, Some(road.id)), (exit, route), &turn);
+        }
         (turn.exit, turn.route)
+    }
+
+    /// To the forks whose ways go on through this one. They have counted the driver by the old route.
+    fn tell_of_turn(
+        &mut self,
+        post: &Post,
+        (trip, came_by): Driver,
+        old: (u16, N::Route),
+        turn: &Turn<N::Route>,
+    ) {
+        for way @ &WayLink { position, .. } in
+            post.crossing.iter().filter(|way| way.junction_after == came_by)
+        {
+            let along = |route| self.model.network.links_along(way, route);
+            let message = match way.link.exit {
+                exit if exit == old.0 => Message::Strayed { position, links: along(old.1) },
+                exit if exit == turn.exit => Message::Joined { position, links: along(turn.route), trip },
+                _ => continue,
+            };
+            self.lp.send(way.fork, news_delay_ms(way), message.pack());
+        }
+    }
+
+    pub fn hear_of_straying(&mut self, position: usize, links: usize) {
+        let Some(post) = self.fork() else { return };
+        for position in position..position + links {
+            let clock: &mut Clock = cast_mut(self.lp.cell_mut(self.post_cell(post, 2 * position)));
+            clock.sent = clock.sent.wrapping_sub(1);
+            clock.leaves = clock.leaves.saturating_sub(post.ways[position].1.headway_ms.into());
+        }
     }
 
     /// When a vehicle that joined a lane group now would cross, if no exit held anybody up.
@@ -331,10 +383,14 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
                     ready = crosses(way.way);
                 }
                 time = self.by_clock(post, position, driver, if is_first { ready } else { time });
-                if (is_held || !is_first || are_alike) && self.is_plain_until(road, time) {
+                if (is_held || !self.is_counted(way) || are_alike) && self.is_plain_until(road, time) {
                     let (clock, heard): (Clock, Heard) =
                         (cast(cell(2 * position)), cast(cell(2 * position + 1)));
-                    let ahead = if is_first { clock.sent.wrapping_sub(heard.count) } else { heard.count };
+                    let ahead = match self.is_counted(way) {
+                        // One who turns back onto a way was never counted as sent.
+                        true => (clock.sent.wrapping_sub(heard.count) as i32).max(0) as u32,
+                        false => heard.count,
+                    };
                     let headway_ms = road.headway_ms.saturating_add(if is_held { heard.held_ms } else { 0 });
                     time = time.max(heard.left + (Time::from(ahead) + 1) * Time::from(headway_ms));
                 }
@@ -380,22 +436,50 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         }
     }
 
-    /// The vehicle stands for one that will join just ahead of the next that the fork sends.
+    /// The vehicle stands for one that will join just ahead of the next that the fork sends, unless a light can hold that back.
     pub fn hear_of_joining(&mut self, position: usize, links: usize, trip: u32) {
         let Some(post) = self.fork() else { return };
         let before = (0..position).filter(|&before| post.ways[before].0.way == post.ways[position].0.way);
+        if post.has_lulls && before.clone().any(|before| !self.lights(&post.ways[before].1).is_none()) {
+            let mut time = self.now() - news_delay_ms(&post.ways[position].0);
+            for position in position..position + links {
+                time = self.slip_in(post, position, trip, time);
+            }
+            return;
+        }
         let time = before.fold(self.now(), |time, before| self.by_clock(post, before, (trip, None), time));
         self.advance_clocks(post, position..position + links, (trip, None), time);
     }
 
-    /// For a vehicle that enters the first of these links at `time`.
+    fn lull_cell(&self, post: &Post, position: usize) -> usize {
+        self.post_cell(post, 2 * post.ways.len() + post.watched.len() + position)
+    }
+
+    /// For a vehicle that enters a link at `time`, perhaps ahead of some that its clock has already. Gives when it leaves.
+    fn slip_in(&mut self, post: &Post, position: usize, trip: u32, time: Time) -> Time {
+        let (road, clock, lull) =
+            (&post.ways[position].1, self.post_cell(post, 2 * position), self.lull_cell(post, position));
+        let (Lull { from, to }, link) = (cast(self.lp.cells()[lull]), position..position + 1);
+        if time + Time::from(road.free_flow_ms) >= to {
+            return self.advance_clocks(post, link, (trip, None), time);
+        }
+        let last = std::mem::replace(&mut cast_mut::<_, Clock>(self.lp.cell_mut(clock)).leaves, from);
+        let left = self.advance_clocks(post, link, (trip, None), time);
+        let Clock { leaves, .. } = cast_mut(self.lp.cell_mut(clock));
+        let pushed_ms = (*leaves + Time::from(road.headway_ms)).saturating_sub(to);
+        let from = std::mem::replace(leaves, last + pushed_ms);
+        *self.lp.cell_mut(lull) = cast(Lull { from, to: to + pushed_ms });
+        left
+    }
+
+    /// For a vehicle that enters the first of these links at `time`. Gives when it leaves the last.
     fn advance_clocks(
         &mut self,
         post: &Post,
         positions: Range<usize>,
         driver @ (trip, _): Driver,
         mut time: Time,
-    ) {
+    ) -> Time {
         let network = &self.model.network;
         let size = network.rulebook().map_or(1.0, |rulebook| rulebook.class(network.class_of(trip)).size);
         for (position, (_, road)) in positions.clone().zip(&post.ways[positions]) {
@@ -420,7 +504,11 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
                 sent: sent.wrapping_add(1),
                 held_ms,
             });
+            if post.has_lulls && time > leaves + Time::from(headway_ms) {
+                *self.lp.cell_mut(self.lull_cell(post, position)) = cast(Lull { from: leaves, to: time });
+            }
         }
+        time
     }
 
     /// For a vehicle that is about to leave an approach at `time`, having waited so long at its end.
@@ -435,11 +523,14 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         } else {
             0
         };
-        if let Some(post) = self.post()
-            && let Some(index) =
-                post.watched.iter().position(|way| way.link.approach == self.main_approach(approach))
-        {
-            self.send_news(post, index, [waited_ms, held_ms], time);
+        let Some(post) = self.post() else { return };
+        for (index, way) in post.watched.iter().enumerate() {
+            if way.link.approach == self.main_approach(approach) {
+                self.send_news(post, index, [waited_ms, held_ms], time);
+                if !self.has_corrected_clocks() {
+                    break;
+                }
+            }
         }
     }
 
@@ -465,14 +556,18 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         let (way, cell) = (&post.watched[index], self.post_cell(post, 2 * post.ways.len() + index));
         let (before, standing): (Watch, _) =
             (cast(self.lp.cells()[cell]), self.queue_length(way.link.approach) as u32);
-        let averaged = u64::from(standing.max(FEWEST_AVERAGED));
+        let [part, fewest] = if self.has_corrected_clocks() { AVERAGING } else { SLOW_AVERAGING };
+        let averaged = u64::from((standing / part).max(fewest));
         let held_ms = ((u64::from(before.held_ms) * (averaged - 1) + u64::from(held_ms)) / averaged) as u32;
         let (left, is_first) = (before.left.wrapping_add(1), way.link.from == way.fork);
         *self.lp.cell_mut(cell) = cast(Watch { left, held_ms, ..before });
         // Trips that start along a way can make a queue that the fork did not send.
         if held_ms > 0 || before.held_ms > 0 || (!is_first && waited_ms > 0) {
-            let news =
-                News { position: way.position, count: if is_first { left } else { standing }, held_ms };
+            let news = News {
+                position: way.position,
+                count: if self.is_counted(way) { left } else { standing },
+                held_ms,
+            };
             self.lp.send(way.fork, time - self.now() + news_delay_ms(way), Message::News(news).pack());
         }
     }
