@@ -131,6 +131,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [comparing-projects](comparing-projects.md) | How is a project's effect told from the noise? |
 | [choice-at-forks](choice-at-forks.md) | How can a study find the right hours behind a fork that a full link blocks? |
 | [forecast](forecast.md) | How can many drivers switch at once without overshooting? |
+| [counted-ways](counted-ways.md) | How does a fork know the queue at a far merge? |
 | [real-lines](real-lines.md) | How does a study settle where one vehicle can cost another a whole cycle? |
 | [hidden-queues](hidden-queues.md) | How does a study find a queue that hangs on a saving of seconds, or know that it has not? |
 | [sight-through-junctions](sight-through-junctions.md) | How are the hours found when the way round crosses a junction, and what is said of a near tie? |

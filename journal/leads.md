@@ -96,6 +96,7 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 
 | lead | what came of it |
 |---|---|
+| Two ways that merge into a narrow link converge with true gaps of 3% to 15% | Of 24 drawn, 20 had not converged, with true gaps of up to 18%, and none had converged wrongly. [Mended](counted-ways.md) |
 | Seed 1036 has a true gap of 6.8%, and 48 of 60 drawn studies converge | [Mended](bugs/forks-with-signals-converge-wrongly-or-not-at-all.md) |
 | The control of `study-converges-with-everyone-queued-for-an-arrow` has no verdict | Mended by [real lines](real-lines.md). It costs 19.3 hours, at a gap of 0.00% |
 | Trips that only a project connects get no verdict | [Mended](bugs/road-to-a-cut-off-place-gets-no-verdict.md) |
@@ -156,6 +157,8 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 
 **Studies and traffic**
 - Seen: two ways that merge into a narrow link converged at a gap of 0, with true gaps of 3% to 15%. An unconverged study had a route that goes six times round a block.
+- Seen: an unconverged study had a route that goes six times round a block.
+- Seen: `measure` charges a closure just after a bottleneck with 317 hours, where it adds 197.
 - A gap that swings in one part of a network may excuse routes that are stuck in another. Other traffic may dilute the test for blocked forks, and only one case may get sparing choice.
 - Routes give a U-turn no light, though it waits in the main lane group.
 - Seen: a sample's estimate of a signal's cost is low, though its interval covers the truth.

@@ -891,3 +891,7 @@ folder](bugs/link-put-in-meanwhile-redirects-writes.md), so it finds that folder
 `no_file_is_joined_to_rows_that_it_does_not_follow` held a folder with no summary to the rows that it gave with one. Without it, `follow` rightly reads a
 checkpoint that was saved just as the run was stopped. On crowded cores that came about in 14 of 142 tries, always with the earlier rows first.
 Such a folder is now held to an unharmed copy with no summary, which must begin with those rows. It has had no second reader.
+## The grids' bound again
+
+A second reader found `so_has_one_in_a_grid_with_arrows` looser than it had been. Its worst grid now has 4.02%. So every test of true gaps fails outright, with another message
+than the expected one, if two cases are over 4% or one is over 4.1%.

@@ -1,0 +1,12 @@
+# Forks in a row do not settle
+
+This is open.
+
+**Who found it.** `benchmarks/verdicts/tangles.py`.
+
+**How it shows.** About a third of those studies do not converge, and say so.
+
+**What was tried.** Forks now [count all who are ahead](../counted-ways.md), also through other forks. That more than halved the mean true gap of 40 tangles, but only one more converged.
+A fork still cannot know where those ahead will turn at the next, nor who will come to a merge from elsewhere. That may be the rest.
+
+**The test.** `testing/known-bugs/traffic/forks-in-a-row-do-not-settle`.
