@@ -6,7 +6,7 @@ This is open.
 
 **How it shows.** About a third of those studies do not converge, and say so.
 
-**What was tried.** Forks now [count all who are ahead](../counted-ways.md), also through other forks. That more than halved the mean true gap of 40 tangles, but only one more converged.
+**What was tried.** Forks now [count all who are ahead](../counted-ways.md), also through other forks. That more than halved the mean true gap of 40 tangles, but only one more converged. The test's case ends at a gap of 2.33%.
 A fork still cannot know where those ahead will turn at the next, nor who will come to a merge from elsewhere. That may be the rest.
 
 **The test.** `testing/known-bugs/traffic/forks-in-a-row-do-not-settle`.
