@@ -152,6 +152,9 @@ fn a_count_is_the_sum_of_one_stations_lanes_on_one_day() {
         ("station,lane_id", "A,A1,400 B,B1,300 A,A2,600 B,B2,680", &[1000.0, 980.0]),
         ("station,lane", "A,1,400 B,2,680 B,1,300 A,2,600", &[1000.0, 980.0]),
         ("day,lane", "Mon,1,7 Tue,2,9 Wed,1,400 Wed,2,600", &[1000.0]),
+        ("station,lane", "101,GP1,400 101,GP2,400 102,HOV1,200", &[1000.0]),
+        ("station,lane", "A,EB1,400 A,EB2,500 B,WB1,60 B,WB2,40", &[1000.0]),
+        ("channel", "A,600 B,400 Combined,1000", &[1000.0, 1000.0]),
         ("counter,lane", "A,1,400 B,2,600", &[1000.0]),
         ("station,lane", "A,1,400 ,2,500 ,3,100", &[1000.0]),
         ("Site No,lane_count", "A,2,1000 A,2,980", &[1000.0, 980.0]),
@@ -167,6 +170,8 @@ fn a_count_is_the_sum_of_one_stations_lanes_on_one_day() {
     for (headings, rows, says) in [
         ("station_lane", "A1,1 A2,1 B1,1 B2,1", "lanes of one station"),
         ("station,lane", "A,1,1 A,2,1 B,3,1 B,4,1", "lie beside"),
+        ("station,lane", "A,in1,1 A,in2,1 B,out1,1", "lie beside"),
+        ("channel", "A,1 B,1 A+B,2", "includes another"),
         ("station_turn", "left,1 right,1", "`station_turn` tells apart"),
     ] {
         write(headings, rows);

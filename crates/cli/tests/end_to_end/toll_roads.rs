@@ -6,13 +6,18 @@ use crate::rig::Rig;
 #[test]
 fn a_link_that_a_project_adds_does_not_cut_a_toll_road_in_two() {
     let rig = Rig::new();
-    let nodes = Vec::from_iter((1..=6).map(|id| (id, [1000.0 * id as f64, 0.0], "")));
+    let nodes = Vec::from_iter((1..=7).map(|id| (id, [1000.0 * id as f64, 0.0], "")).chain([(
+        8,
+        [3000.0, 500.0],
+        "",
+    )]));
     let tags =
-        |at| if (2..=4).contains(&at) { "highway=primary,toll=yes,charge=3 EUR" } else { "highway=primary" };
-    let ways = Vec::from_iter((1..=5).map(|at| (10 + at as u64, vec![at, at + 1], tags(at))));
+        |at| if (2..=5).contains(&at) { "highway=primary,toll=yes,charge=3 EUR" } else { "highway=primary" };
+    let mut ways = Vec::from_iter((1..=6).map(|at| (10 + at as u64, vec![at, at + 1], tags(at))));
+    ways.push((20, vec![8, 3], "highway=primary"));
     std::fs::create_dir(rig.path("files")).unwrap();
     std::fs::write(rig.path("files/map.osm.pbf"), extract(&nodes, &ways)).unwrap();
-    rig.write("files/demand.csv", "origin,destination,trips\n1,6,60\n6,1,40\n");
+    rig.write("files/demand.csv", "origin,destination,trips\n1,7,60\n7,1,40\n");
     rig.ok("import osm files --period 07:00-08:00 --out roads");
     rig.assign("", "study");
 
@@ -24,9 +29,10 @@ fn a_link_that_a_project_adds_does_not_cut_a_toll_road_in_two() {
     let split = "[[node]]\nid = 9\nx = 10.063\ny = 60\n[[close]]\nlinks = ['13-1']\n";
     for (project, cents) in [
         (split.to_owned() + &add(3, 9, 500) + &add(9, 4, 500), 30_000),
-        (add(3, 4, 1000), 30_000),
+        (add(4, 5, 1000), 30_000),
+        (add(3, 5, 2000) + "[[close]]\nlinks = ['13-1']", 30_000),
         (add(2, 3, 1000) + "[[toll]]\nlinks = [2_3]\nprice = 3", 30_000),
-        (add(2, 5, 3000), 0),
+        (add(2, 6, 4000), 0),
     ] {
         assert!(rig.saving(&project, 8) > 0.2, "{project}");
         assert_eq!(

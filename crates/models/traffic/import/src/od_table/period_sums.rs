@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use tidewarp_traffic::rules::ClassId;
 
+use super::sums::is_slight;
 use super::{Cell, OdTable};
 use crate::demand::Period;
 
@@ -39,6 +40,7 @@ impl OdTable {
         let mut found = LongPeriods::default();
         for whole in BTreeSet::from_iter(used.iter().map(|it| it.0)) {
             let (mut agreeing, mut is_proven) = (Vec::new(), false);
+            let (mut misses, mut total, mut all_parts) = (0.0, 0.0, BTreeSet::new());
             for &(_, class) in used.iter().filter(|it| it.0 == whole) {
                 let parts = shortest_within(whole, class, &used);
                 if parts.is_empty() {
@@ -50,13 +52,22 @@ impl OdTable {
                 });
                 let (last, others) = (parts.len(), Vec::from_iter(0..parts.len()));
                 let columns = columns.with_any_of(&others);
-                if columns.agree(last, &others) {
-                    is_proven |= columns.has_several(last, &others);
+                if let Some(miss) = columns.rounding(last, &others) {
+                    is_proven |= columns.add_up(last, &others);
+                    (misses, total) = (misses + miss, total + columns.total_beside(last, last));
+                    all_parts.extend(
+                        others
+                            .iter()
+                            .filter(|&&at| columns.total_beside(last, at) > 0.0)
+                            .map(|&at| parts[at]),
+                    );
                     agreeing.push((class, parts));
                 } else if columns.has_several(last, &others) {
                     found.kept.insert(whole);
                 }
             }
+            is_proven |= all_parts.len() > 1 && is_slight(misses, total);
+            found.kept.extend((!is_proven && all_parts.len() > 1).then_some(whole));
             for (class, parts) in agreeing.into_iter().filter(|_| is_proven) {
                 let is_in = |cell: &Cell, periods: &[Period]| {
                     cell.group.class == class && span(cell).is_some_and(|it| periods.contains(&it))

@@ -21,6 +21,10 @@ pub struct Columns {
     trip: f64,
 }
 
+pub fn is_slight(miss: f64, total: f64) -> bool {
+    miss <= 0.02 * total
+}
+
 /// A subtotal may be missing from some rows, so it is judged by those that have it.
 impl Columns {
     pub fn add_up(&self, whole: usize, parts: &[usize]) -> bool {
@@ -33,10 +37,14 @@ impl Columns {
 
     /// In each such row, but for rounding. That must be slight in all, since any small figures agree to within a trip.
     pub fn agree(&self, whole: usize, parts: &[usize]) -> bool {
+        self.rounding(whole, parts).is_some_and(|miss| is_slight(miss, self.total_beside(whole, whole)))
+    }
+
+    /// By how much the rows miss in all, if rounding explains each.
+    pub fn rounding(&self, whole: usize, parts: &[usize]) -> Option<f64> {
         let miss = |row: &Vec<f64>| (row[whole] - parts.iter().map(|&part| row[part]).sum::<f64>()).abs();
         let slack = 0.5 * (parts.len() + 1) as f64 * self.trip;
-        self.rows_with(whole).all(|row| miss(row) <= slack)
-            && self.rows_with(whole).map(miss).sum::<f64>() <= 0.02 * self.total_beside(whole, whole)
+        self.rows_with(whole).map(|row| Some(miss(row)).filter(|&miss| miss <= slack)).sum()
     }
 
     /// A table that was split by fixed shares, such as 50, 30 and 20%, adds up without having a subtotal.

@@ -239,6 +239,9 @@ fn a_word_that_is_not_understood_admits_no_whole_class() {
         "multi occupant vehicles",
         "2+ vehicles",
         "no cars",
+        "auto free",
+        "car-free",
+        "motor vehicle free",
         "all except cars",
     ] {
         let cars = files(name).with("demand.csv", "o,d,trips\n1,2,1\n");

@@ -313,6 +313,11 @@ fn a_subtotal_is_found_past_midnight_for_one_class_and_with_an_empty_part() {
             20,
         ),
         ("o,d,07:00-08:00,08:00-09:00,07:00-09:00\nA,D,10,5,15\nA,B,,,2\n", 17),
+        (
+            "o,d,class,07:00-08:00,08:00-09:00,07:00-09:00\nA,D,car,100,50,150\nA,D,truck,20,12,33\nA,D,van,20,0,21\n",
+            202,
+        ),
+        ("o,d,class,07:00-08:00,08:00-09:00,07:00-09:00\nA,D,car,100,0,100\nA,D,truck,0,30,30\n", 130),
         ("o,d,sov,hov2,hov3,hov\nA,D,100,30,0,30\nA,B,100,10,0,10\n", 240),
         ("o,d,class,trips\nA,D,HOV2,30\nA,D,HOV3,0\nA,D,HOV,30\n", 30),
         ("o,d,truck,bus,heavy vehicles\nA,D,30,0,30\n", 30),

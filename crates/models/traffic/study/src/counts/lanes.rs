@@ -10,6 +10,10 @@ use super::other_columns::{LABELS, STATIONS, has_word};
 const HEADINGS: [&str; 7] =
     ["lane", "lane_id", "lane_num", "lane_number", "lane_no", "lane_nr", "lane_index"];
 
+/// Lanes that are named by these lie beside each other, whatever stations count them.
+const KINDS: &str = "gp ml hov hot bus express aux general main nb sb eb wb";
+const SUMS: &str = "total totals sum combined both";
+
 type Lanes<'a> = BTreeSet<&'a str>;
 
 /// Such as `lane`, `station_lane` or `counter_channel`, but not `lane_width` or `lane_count`.
@@ -26,7 +30,11 @@ pub fn column(table: &mut Table) -> Column {
 }
 
 fn lane_of(row: &Row) -> Option<&str> {
-    row.lane.as_deref().filter(|lane| !EVERY_CLASS.contains(&lane.to_lowercase().as_str()))
+    row.lane.as_deref().filter(|lane| {
+        let name = lane.to_lowercase();
+        let first_word = name.split([' ', '_']).next().unwrap_or_default();
+        !EVERY_CLASS.contains(&first_word) && !has_word(first_word, SUMS)
+    })
 }
 
 /// What may name the station in a lane's name: `A` of `A2`, `17-` of `17-left`, or `101` of `1012`.
@@ -90,11 +98,28 @@ struct LaneRow<'a> {
 
 /// Each is given with the position of its first row.
 fn sums_of_road(road: &[LaneRow], occasions: &[usize]) -> Result<Vec<(usize, Option<f64>)>, InputError> {
+    let names = Lanes::from_iter(road.iter().map(|it| it.lane));
+    let joins_others =
+        |lane: &str| lane.split(['+', '&']).any(|part| part != lane && names.contains(part.trim()));
+    if let Some(sum) = road.iter().find(|it| joins_others(it.lane)) {
+        let problem = format!("the lane or channel `{}` includes another that is counted too", sum.lane);
+        return Err(sum
+            .row
+            .place
+            .clone()
+            .error(problem, "delete its rows, or call it total if it is the whole road"));
+    }
     // Each lane may have a counter of its own, or a day.
     let spans_lanes = |&other: &usize| {
-        let mut firsts = HashMap::new();
+        let (mut firsts, mut places) = (HashMap::new(), HashMap::new());
         road.iter().any(|it| *firsts.entry(&it.row.others[other]).or_insert(it.lane) != it.lane)
             && road.iter().all(|it| !it.row.others[other].is_empty())
+            && !road.iter().all(|it| {
+                let (kind, own) =
+                    (it.lane.trim_end_matches(|c: char| !c.is_alphabetic()), &it.row.others[other]);
+                KINDS.split(' ').any(|it| it.eq_ignore_ascii_case(kind))
+                    && *places.entry(kind).or_insert(own) == own
+            })
     };
     let occasions = Vec::from_iter(occasions.iter().copied().filter(spans_lanes));
     let mut lanes_at = BTreeMap::<_, Lanes>::new();
@@ -110,11 +135,15 @@ fn sums_of_road(road: &[LaneRow], occasions: &[usize]) -> Result<Vec<(usize, Opt
         }
     }
     let sets = BTreeSet::from_iter(lanes_at.values());
+    let names_its_station = |(occasion, lanes): &(&Vec<&String>, &Lanes)| {
+        occasion.iter().any(|station| lanes.iter().all(|lane| stem(lane).contains(station.as_str())))
+    };
+    let named = BTreeSet::from_iter(lanes_at.iter().filter(names_its_station).map(|it| it.1));
     let mut wholes = HashMap::new();
     for &own in &sets {
         let alike =
             sets.iter().filter(|set| set.iter().any(|it| own.iter().any(|lane| stem(lane) == stem(it))));
-        if let Some(other) = alike.clone().find(|set| set.is_disjoint(own))
+        if let Some(other) = sets.iter().find(|set| set.is_disjoint(own) && !named.contains(own))
             && !sets.iter().any(|set| set.is_superset(own) && set.is_superset(other))
         {
             let problem = format!(

@@ -8,7 +8,7 @@ use tidewarp_traffic::rules::Toll;
 
 use super::editor::Editor;
 
-/// Added links that leave a toll road and come back to it become part of it, if they replace closed pieces or can be
+/// Added links that leave a toll road and come back to it become part of it, if they pass a closed piece or can be
 /// reached only from it. One with a `[[toll]]` of its own does so only if that is the price of a piece next to it.
 pub fn carry_on(editor: &mut Editor) {
     if editor.rules().tolls.iter().all(|toll| toll.paid_turns.is_empty()) {
@@ -93,14 +93,14 @@ fn new_pieces(editor: &Editor) -> BTreeMap<u32, (Link, u32)> {
         };
         for first in next(before).filter(|_| !ways.is_empty()) {
             let (mut waiting, mut seen) = (vec![(first, !is_open(first))], BTreeSet::new());
-            while let Some((last, are_closed)) = waiting.pop() {
+            while let Some((last, is_cut)) = waiting.pop() {
                 if let Some(way) = ways.get(&links[&last].to)
                     && next(last).any(is_open)
-                    && (are_closed || is_fed_only_by_the_road(way))
+                    && (is_cut || is_fed_only_by_the_road(way))
                 {
                     pieces.extend(way.iter().map(|&link| (link.id, (link, first))));
                 }
-                let further = next(last).map(|link| (link, are_closed && !is_open(link)));
+                let further = next(last).map(|link| (link, is_cut || !is_open(link)));
                 waiting.extend(further.filter(|&step| seen.insert(step)));
             }
         }

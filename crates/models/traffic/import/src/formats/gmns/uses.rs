@@ -270,7 +270,7 @@ impl Uses {
         let is_letter = |it: char| USUAL_LETTERS.contains(it) || self.modes.defines(&it.to_string());
         if is_made_of(&self.letters) {
             item.chars().filter_map(lettered).map(|it| it.names[0].to_lowercase()).collect()
-        } else if is_defined || self.excepts_a_class(&lower) {
+        } else if is_defined || lower.ends_with(" free") || self.excepts_a_class(&lower) {
             vec![lower]
         } else if let [
             "single",
@@ -320,6 +320,16 @@ impl Uses {
             |class: &Class| OF_PAYING.split(' ').any(|word| class.name.to_lowercase().contains(word));
         let is_understood = |word: &str| match word.trim_matches(char::is_numeric) {
             "" => word.is_empty() || !(is_general && name.contains('+')),
+            // `car-free` is not about tolls, as `sov_free` is.
+            "free"
+                if !name.contains("toll")
+                    && !matches!(
+                        self.modes.meaning(name),
+                        Some(Meaning::LoneDrivers | Meaning::Pools(_))
+                    ) =>
+            {
+                false
+            }
             stem => {
                 self.modes.meaning(word).is_some()
                     || lists(PLAIN, stem)
