@@ -6,7 +6,7 @@
 
 **The cause.** Varying shares proved a subtotal, however few the rows.
 
-**The fix.** Under eight rows do not prove that cars include trucks. The doubt is told.
+**The fix.** Under eight rows do not prove that cars include trucks, or trucks cars. The doubt is told.
 
 **The test.** `a_subtotal_is_found_past_midnight_for_one_class_and_with_an_empty_part`, in the import's tests.
 

@@ -6,7 +6,7 @@
 
 **The cause.** Any heading with the word `station` or `counter` was taken to name repeated counts.
 
-**The fix.** A heading names a station only if that is its last word, apart from labels such as `id`. Lanes and channels are added up, and other parts are refused.
+**The fix.** A heading that also names a part, such as a lane or a turn, names no station. Allowing only labels such as `id` was tried, and refused `station_milepost`. Lanes and channels are added up, and other parts are refused.
 
 **The test.** `a_count_is_the_sum_of_one_stations_lanes_on_one_day`, in `crates/cli/tests/end_to_end/counts.rs`.
 

@@ -321,6 +321,8 @@ fn a_subtotal_is_found_past_midnight_for_one_class_and_with_an_empty_part() {
         ("o,d,sov,hov2,hov3,hov\nA,D,100,30,0,30\nA,B,100,10,0,10\n", 240),
         ("o,d,class,trips\nA,D,HOV2,30\nA,D,HOV3,0\nA,D,HOV,30\n", 30),
         ("o,d,truck,bus,heavy vehicles\nA,D,30,0,30\n", 30),
+        ("o,d,hov2,hov3,truck\nA,D,20,10,30\nA,B,5,15,20\nB,D,7,3,0\n", 110),
+        ("o,d,car (veh/h),bike (trips/day)\nA,D,30,9\n", 30),
         ("o,d,car,truck,van\nA,D,30,30,0\n", 60),
         ("o,d,car,truck,transit\nA,D,30,10,20\nA,B,50,40,10\n", 130),
     ] {

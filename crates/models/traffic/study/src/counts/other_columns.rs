@@ -13,8 +13,10 @@ const WORDS_OF_TIME: &str = "hr hh hhmm tod bin slot peak t t0";
 const PLACES: &str = "node id name street road x y lon lat";
 /// Rows that these tell apart count the same traffic again.
 const OCCASIONS: &str = "date day dow weekday week month year season survey source";
-/// So do these, with a word that only names them. With any other, as in `station_turn`, they are parts of one.
+/// So do these, unless they come with one of the next, as in `station_turn`.
 pub const STATIONS: &str = "station site counter";
+const PARTS: &str = "lane ln channel chan ch turn movement direction dir bound heading approach leg arm side carriageway \
+    position class vehicle detector loop sensor tube";
 pub const LABELS: &str = "id no nr num number index name code ref reference key label description desc location address \
     count counting traffic atc atr";
 /// These say nothing of which vehicles were counted.
@@ -29,14 +31,15 @@ pub fn has_word(heading: &str, words: &str) -> bool {
 }
 
 fn names_an_occasion(heading: &str) -> bool {
-    let last = heading.rsplit('_').find(|word| word.contains(char::is_alphabetic) && !has_word(word, LABELS));
-    has_word(heading, OCCASIONS) || last.is_some_and(|word| has_word(word, STATIONS))
+    has_word(heading, OCCASIONS) || (has_word(heading, STATIONS) && !has_word(heading, PARTS))
 }
 
 /// Which of the rows' `others` say on what day, or at what station, they were counted.
 pub fn occasions(table: &Table, columns: &[usize], rows: &[Row]) -> Vec<usize> {
     Vec::from_iter((0..columns.len()).filter(|&other| {
-        names_an_occasion(table.heading(Some(columns[other])))
+        // One lane of a count may be imputed, and the others measured.
+        let heading = table.heading(Some(columns[other]));
+        (names_an_occasion(heading) && !has_word(heading, "source"))
             || rows.iter().any(|row| is_a_date(&row.others[other]))
     }))
 }

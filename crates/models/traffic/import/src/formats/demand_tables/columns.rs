@@ -58,11 +58,15 @@ pub fn read(file: &DemandFile, options: &Options, trips: &mut OdTable, notes: &m
         let class = file.class_named(&name, trips, &table.heading_place())?;
         trips.set_class(class);
     }
+    let mut units = Vec::from_iter(volumes.iter().map(|volume| (volume, table.hours_of_rate(volume.column))));
+    units.retain(|(it, _)| {
+        it.mode.as_ref().is_none_or(|mode| file.modes.meaning(mode) != Some(Meaning::NoTraffic))
+    });
     // A unit that is written only once may be meant for every column.
-    let first_rate = volumes.iter().find_map(|volume| table.hours_of_rate(volume.column));
-    let rates = Vec::from_iter(volumes.iter().filter_map(|volume| {
-        Some((volume.period.as_deref(), table.hours_of_rate(volume.column).or(first_rate)?))
-    }));
+    let first_rate = units.iter().find_map(|it| it.1);
+    let rates = Vec::from_iter(
+        units.iter().filter_map(|(volume, rate)| Some((volume.period.as_deref(), rate.or(first_rate)?))),
+    );
     if lists_trips {
         departures.expect_single_trips();
     }

@@ -156,10 +156,14 @@ pub fn drop_unnamed_sums(trips: &mut OdTable, modes: &Modes, at: &Place, notes: 
             )
         };
         let may_be_chance = |parts: &[usize]| {
-            let takes_trucks_for_cars =
-                matches!(modes.meaning(name), Some(Meaning::Cars | Meaning::LoneDrivers))
-                    && names(parts).iter().any(|part| modes.meaning(part) == Some(Meaning::Trucks));
-            columns.has_few_rows(whole) && (takes_trucks_for_cars || columns.is_rare(whole, parts))
+            let is_of_trucks = |name: &str| match modes.meaning(name)? {
+                Meaning::Trucks => Some(true),
+                Meaning::Cars | Meaning::LoneDrivers | Meaning::Pools(_) => Some(false),
+                _ => None,
+            };
+            let mixes_kinds = is_of_trucks(name)
+                .is_some_and(|own| names(parts).iter().any(|part| is_of_trucks(part) == Some(!own)));
+            columns.has_few_rows(whole) && (mixes_kinds || columns.is_rare(whole, parts))
         };
         let proven = sums.iter().find(|parts| {
             (columns.shares_vary(whole, parts) && !may_be_chance(parts))
