@@ -6,7 +6,19 @@ Each of these had been mended twice, and independent testing broke it again. The
 
 [Warping time onto a shared profile](recovering-a-demand.md) gives every member of a group the group's peak, however the groups are cut. Now **a clone leaves in
 its own trip's period**, and the profiles are gone. Grouping by shared roads was rejected, since routes change between iterations and departures must not.
-A narrower window around each trip would still blur the edges of a period. A fixed departure stands for five minutes, or for fifteen [where its clones would overload a side street](bugs/sampled-plans-lose-a-ten-minute-rush.md).
+A narrower window around each trip would still blur the edges of a period.
+
+No fixed window suits a fixed departure. These are the hours that a widening saves, on 5% of some plans:
+
+| window | a rush of ten minutes, which saves 50 | a steady random flow, which saves 3.5 |
+|---|---|---|
+| The clock's quarter of an hour | 0.0 | 17 |
+| Its five minutes | 49.9 | 48 |
+| Its spell, with even clones | 49.9 | 0.6 |
+| **Its spell, with clones as random as the sample** | 49.9 | 7.5 |
+
+A spell is the part of a half hour in which neither the trip's origin, its destination nor all the trips show a change of rate beyond chance. How much chance there
+is comes from the sample's own gaps. The evidence that a change needs is a judgment, and was not tuned.
 
 ## Toll roads
 

@@ -895,3 +895,8 @@ Such a folder is now held to an unharmed copy with no summary, which must begin 
 
 A second reader found `so_has_one_in_a_grid_with_arrows` looser than it had been. Its worst grid now has 4.02%. So every test of true gaps fails outright, with another message
 than the expected one, if two cases are over 4% or one is over 4.1%.
+
+## Clones of random plans
+
+`every_pairs_clones_keep_its_own_quarters_whatever_leaves_elsewhere` demanded that clones keep the quarters of an origin whose plans leave at random, which
+[was a bug](bugs/clones-of-a-steady-flow-make-queues.md). That origin's pairs must now keep their half hours. Tables, and origins with a peak, must still keep their quarters exactly.

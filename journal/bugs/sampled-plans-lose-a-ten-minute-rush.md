@@ -7,10 +7,8 @@
 **The cause.** An earlier fix spread over 15 clones of a trip across the clock's quarter of an hour, lest they queue on a side street. But 16 in five
 minutes are under 200 an hour, and busy origins were spread too.
 
-**The fix.** The quarter is used only where it is needed: for over 50 clones, which is 600 an hour, at an origin with under three sampled trips in
-that quarter. A window of ten minutes within the quarter was rejected, since it would give a steady flow a false peak in the middle.
+**The fix.** A fixed departure stands for [its steady spell](../imports-without-guesses.md#clones), which ends where the sample shows a rush.
 
 **The test.** `clones_keep_a_rush_of_ten_minutes_wherever_it_lies`, which failed before.
 
-**The cost.** Less of a sample's chance is smoothed away. A sample of under 2% of plans from scattered origins still shows a rush only to the quarter
-of an hour.
+**The cost.** A rush that shares only a road, with scattered origins and destinations amid much other traffic, is still spread over its half hour.

@@ -11,15 +11,10 @@ use tidewarp_traffic::{Departure, Edition, Settings};
 
 use crate::compiled::{Compiled, Route};
 use crate::demand::Period;
+use crate::spells::{FIVE_MINUTES_MS, Spells};
 
 /// Editions before [`Edition::Corrections`] spread a trip's clones over so long.
 const SPREAD_MS: Time = 1_800_000;
-const FIVE_MINUTES_MS: Time = 300_000;
-/// More clones of one trip than this in five minutes would make a queue of their own on a side street.
-const MOST_IN_FIVE_MINUTES: f64 = 50.0;
-const QUARTER_MS: Time = 3 * FIVE_MINUTES_MS;
-/// An origin with so many such trips in a quarter of an hour is no side street.
-const FEWEST_OF_A_BUSY_ORIGIN: u32 = 3;
 
 /// `network.clones`: how many trips each imported one becomes. Clone `n` of a trip has its number, plus `n` times the count of all.
 pub(crate) struct Clones {
@@ -28,6 +23,7 @@ pub(crate) struct Clones {
     keeps_peaks: bool,
     /// When the imported trips leave.
     period: OnceLock<[Time; 2]>,
+    spells: OnceLock<Spells>,
 }
 
 impl Clones {
@@ -40,6 +36,7 @@ impl Clones {
             seed: settings.seed,
             keeps_peaks: settings.edition >= Edition::Corrections,
             period: OnceLock::new(),
+            spells: OnceLock::new(),
         })
     }
 
@@ -74,32 +71,35 @@ impl Clones {
         clones
     }
 
-    /// A plan's departure, or a very short period, stands for the five minutes or the quarter of an hour that it lies in.
-    fn period_of(&self, own: Period, time: Time, in_quarter: u32) -> Period {
-        if Time::from(own.length) >= FIVE_MINUTES_MS {
-            return own;
-        }
-        let would_queue = self.each > MOST_IN_FIVE_MINUTES && in_quarter < FEWEST_OF_A_BUSY_ORIGIN;
-        let length = if would_queue { QUARTER_MS } else { FIVE_MINUTES_MS };
-        let start = time - time % length;
-        Period::new(start..start + length)
+    fn spells(&self, file: &Compiled) -> &Spells {
+        self.spells.get_or_init(|| {
+            let mut trips = Vec::new();
+            for origin in 0..file.intersections() {
+                file.each_departure(origin, self.seed, |own, Departure { time, route, .. }| {
+                    trips.extend(is_fixed(own).then_some(([origin, route[1]], time)))
+                });
+            }
+            Spells::of(&trips)
+        })
     }
 
     /// Within a period the origin's clones are evenly spaced, and so are those of each destination among them.
+    /// Those of plans that leave at random do so too.
     fn in_their_periods(&self, file: &Compiled, origin: LpId) -> Vec<Departure<Route>> {
         let draw = |trip: u32| mix(mix(self.seed) ^ u64::from(trip));
-        let mut periods = BTreeMap::<Period, BTreeMap<LpId, Vec<_>>>::new();
-        let (mut trips, mut by_quarter) = (Vec::new(), BTreeMap::<Time, u32>::new());
-        file.each_departure(origin, self.seed, |own, departure| {
-            *by_quarter.entry(departure.time / QUARTER_MS).or_default() += 1;
-            trips.push((own, departure));
-        });
-        for (own, Departure { time, trip, route }) in trips {
-            let period = self.period_of(own, time, by_quarter[&(time / QUARTER_MS)]);
-            let clones = (0..self.count_of(trip)).map(|clone| (trip + clone * file.trips(), route));
-            periods.entry(period).or_default().entry(route[1]).or_default().extend(clones);
-        }
         let mut departures = Vec::new();
+        let mut periods = BTreeMap::<Period, BTreeMap<LpId, Vec<_>>>::new();
+        file.each_departure(origin, self.seed, |own, Departure { time, trip, route }| {
+            let spell = || Period::new(self.spells(file).around([origin, route[1]], time));
+            let period = if is_fixed(own) { spell() } else { own };
+            let clones = (0..self.count_of(trip)).map(|clone| (trip + clone * file.trips(), route));
+            if is_fixed(own) && self.spells(file).leave_at_random {
+                let anywhen = |trip| period.moment(0, 1, draw(trip));
+                departures.extend(clones.map(|(trip, route)| Departure { time: anywhen(trip), trip, route }));
+            } else {
+                periods.entry(period).or_default().entry(route[1]).or_default().extend(clones);
+            }
+        });
         for (period, pairs) in periods {
             let mut clones = Vec::new();
             for mut pair in pairs.into_values() {
@@ -148,4 +148,9 @@ impl Clones {
         }
         clones
     }
+}
+
+/// A plan's departure, or a very short period, stands for the spell that it lies in.
+fn is_fixed(period: Period) -> bool {
+    Time::from(period.length) < FIVE_MINUTES_MS
 }

@@ -33,6 +33,7 @@ mod reweighting;
 mod roads;
 mod routing;
 mod rules;
+mod spells;
 mod stranded;
 mod trial;
 mod trip_counts;

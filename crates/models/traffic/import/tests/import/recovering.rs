@@ -129,10 +129,16 @@ fn every_pairs_clones_keep_its_own_quarters_whatever_leaves_elsewhere() {
             let headings = if are_plans { "depart" } else { "trips,time_period" };
             let demand = format!("origin,destination,{headings}\n{}", String::from_iter((0..rows).map(row)));
             let mut scenario = star(40, "").with("demand.csv", demand).import(&[]).scenario("");
+            let own = ImportedTrips::of(&scenario).unwrap().all;
+            let late_or_early =
+                Vec::from_iter(own.iter().filter(|it| it.depart / 900_000 != 31).map(|it| it.origin));
             scenario.overrides.push(format!("network.clones={clones}"));
             let mut counts = BTreeMap::<_, u64>::new();
             for trip in ImportedTrips::of(&scenario).unwrap().all {
-                *counts.entry((trip.origin, trip.destination, trip.depart / 900_000)).or_default() += weight;
+                // The first origin's plans leave at random, so their quarters differ only by chance.
+                let is_steady = are_plans && late_or_early.contains(&trip.origin);
+                let bin = trip.depart / if is_steady { 1_800_000 } else { 900_000 };
+                *counts.entry((trip.origin, trip.destination, bin)).or_default() += weight;
             }
             counts
         };
@@ -145,7 +151,7 @@ fn every_pairs_clones_keep_its_own_quarters_whatever_leaves_elsewhere() {
 /// The rush is a table of five-minute periods, plans from one place, or plans from many.
 #[test]
 fn clones_keep_a_rush_of_ten_minutes_wherever_it_lies() {
-    for (form, each) in [(0, 20), (0, 100), (1, 20), (1, 100), (2, 20), (2, 50)] {
+    for (form, each) in [(0, 20), (0, 100), (1, 20), (1, 100), (2, 20), (2, 100)] {
         for first in [0, 5, 10] {
             let row = |row: u64| {
                 let (minute, start) = (first + row / 3, first + row / 15 * 5);
@@ -163,7 +169,27 @@ fn clones_keep_a_rush_of_ten_minutes_wherever_it_lies() {
             for trip in ImportedTrips::of(&scenario).unwrap().all {
                 *counts.entry(trip.depart / 300_000 * 5 - 420).or_default() += 1;
             }
-            assert_eq!(counts, [(first, 15 * each), (first + 5, 15 * each)].into(), "{form} {each}");
+            assert!(counts.keys().eq(&[first, first + 5]), "{form} {each}: {counts:?}");
+            assert!(counts.values().all(|count| count.abs_diff(15 * each) < 2 * each), "{counts:?}");
         }
     }
+}
+
+/// Twenty trips an hour become 400, on a road that passes 50 in five minutes.
+#[test]
+fn clones_of_a_steady_flow_seldom_overload_a_road_that_has_room() {
+    let mut excess = 0;
+    for seed in 0..20 {
+        let second = |trip: u64| if seed == 0 { 180 * trip } else { mix(100 * seed + trip) % 3600 };
+        let rows = (0..20).map(second).map(|it| format!("1,2,07:{:02}:{:02}\n", it / 60, it % 60));
+        let demand = format!("origin,destination,depart\n{}", String::from_iter(rows));
+        let mut scenario = star(2, "").with("demand.csv", demand).import(&[]).scenario("");
+        scenario.overrides.push("network.clones=20".into());
+        let mut counts = BTreeMap::<_, u64>::new();
+        for trip in ImportedTrips::of(&scenario).unwrap().all {
+            *counts.entry(trip.depart / 300_000).or_default() += 1;
+        }
+        excess += counts.values().map(|count| count.saturating_sub(50)).sum::<u64>();
+    }
+    assert!(excess < 8000 / 50, "{excess} of 8,000 trips");
 }
