@@ -226,6 +226,17 @@ def test_a_run_is_not_read_without_its_labels(town, label):
     assert run.expansion == 2 and "link_id" in run.links()
 
 
+def test_a_sample_salvaged_without_its_scenario_is_not_taken_for_the_whole(town):
+    with pytest.warns(tidewarp.ResultWarning):
+        run = tidewarp.run(town, out="out", workers=2, set={"network.sample": 0.25})
+    for piece in Path("out/machines").glob("*/saved/*.scenario"):
+        piece.unlink()
+    saved = tidewarp.salvage(*Path("out/machines").glob("[0-9]*"), out="saved")
+    assert saved.table("trips").num_rows == run.summary["rows"]["trips"]
+    with pytest.raises(tidewarp.TidewarpError, match="may be a sample"):
+        _ = saved.expansion
+
+
 def test_a_killed_run_takes_no_other_ones_warnings(town):
     run = tidewarp.run(town, out="out", sequential=True)
     with pytest.warns(tidewarp.ResultWarning):

@@ -230,7 +230,13 @@ class Run(Results):
     def expansion(self) -> float:
         """The real vehicles that each simulated one stands for. This run's tables count simulated ones."""
         file = self.path / "demand.json"
-        return float(json.load(self._label(file))["expansion"]) if self._is_label(file) else 1.0
+        if self._is_label(file):
+            return float(json.load(self._label(file))["expansion"])
+        if not (self.path / "run.json").exists():
+            raise TidewarpError(
+                f"{self.path} has no scenario, so its trips may be a sample; `table` gives the simulated vehicles"
+            )
+        return 1.0
 
     @property
     def unfinished(self) -> int:
