@@ -37,6 +37,20 @@ fn a_studys_copy_of_its_inputs_is_refused_until_the_study_has_mended_it() {
 }
 
 #[test]
+fn a_studys_copy_of_its_inputs_is_mended_without_its_index() {
+    let (rig, name) = (Rig::new(), "study/final/scenario-files.bin");
+    rig.ok("example town");
+    rig.ok("assign town/scenario.toml --iterations 1 --sequential --no-report --out study");
+    for seed in 0..4 {
+        fs::remove_file(rig.path("study/final/index.json")).unwrap();
+        let sound = flip_a_bit(&rig, name, seed);
+        rig.ok("resume study --no-report");
+        assert!(fs::read(rig.path(name)).unwrap() == sound, "seed {seed}");
+    }
+    rig.ok("verify study");
+}
+
+#[test]
 fn the_only_copy_of_a_scenarios_files_is_refused() {
     let rig = Rig::new();
     rig.ok("example town");

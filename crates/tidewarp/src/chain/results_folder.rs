@@ -87,10 +87,38 @@ impl Chain<'_> {
         self.folder.check_no_links(name).and(self.folder.check_free(name)).map_err(Exit::BadInput.mark())?;
         let files = postcard::to_stdvec(&self.with_attachments(scenario.clone(), inputs)?.files)?;
         if matches!(folder.check_as_written(FILES.as_ref(), &files), Ok(true)) {
-            note(format_args!("Mending {}.", folder.path().join(FILES).display()));
-            self.folder.reopen_within(name)?.write(FILES, &files)?;
+            self.write_inputs(name, &files)?;
         }
         Ok(())
+    }
+
+    /// The same for a finished run whose index is lost, by the fingerprint in its summary.
+    fn mend_unlisted_inputs(&self, name: &str, scenario: &Scenario, inputs: &[&str]) -> anyhow::Result<()> {
+        let folder = self.folder.within(name);
+        let right_files = || {
+            self.folder.check_no_links(name).and(self.folder.check_free(name)).ok()?;
+            let present = folder.read(FILES).ok()??;
+            if folder.check_as_written(FILES.as_ref(), &present).ok()? {
+                return None;
+            }
+            let noted = folder.summary().ok()??.scenario_fingerprint?;
+            let mut request = folder.read_json::<Request>(Folder::REQUEST).ok()??;
+            request.scenario.files = self.with_attachments(scenario.clone(), inputs).ok()?.files;
+            let files = postcard::to_stdvec(&request.scenario.files).ok()?;
+            (files != present && request.fingerprint() == noted).then_some(files)
+        };
+        if self.has_finished(name)
+            && folder.place(FILES).is_file()
+            && let Some(files) = right_files()
+        {
+            self.write_inputs(name, &files)?;
+        }
+        Ok(())
+    }
+
+    fn write_inputs(&self, name: &str, files: &[u8]) -> anyhow::Result<()> {
+        note(format_args!("Mending {}.", self.folder.path().join(name).join(FILES).display()));
+        Ok(self.folder.reopen_within(name)?.write(FILES, files)?)
     }
 
     /// What an earlier command asked for in that folder. Anyone else's run there is refused.
@@ -136,6 +164,7 @@ pub(super) fn run_into(
     };
     let (finished, stopwatch) = (chain.finished(name)?, Stopwatch::start());
     chain.mend_inputs(name, &scenario, inputs)?;
+    chain.mend_unlisted_inputs(name, &scenario, inputs)?;
     let saved = chain.request_in(name, &scenario, inputs).map_err(Exit::BadInput.mark())?;
     // A run that was begun without them goes on without them.
     let mut asides = models.hooks(&scenario).asides(&scenario);
