@@ -16,9 +16,6 @@
 | Add each one's time until the ban ends | By hand, this misses a fifth of the test's 450 hours: they cannot all leave at once |
 | Everyone who meets a ban waits | A driver who misjudged by a minute, and has another way, would lose hours. That noise would go into every verdict with a timed ban |
 | They wait on the road, as at a closure | Routes would have to learn of the blockage, and they do not know of its cause |
-| **Only those with no lawful way wait, off the road, and then turn one by one** | Chosen. The wait is a turn's penalty, for which the model had everything. It is only in comparisons, where both cases have it, so runs and studies keep their rows |
+| Only those with no lawful way wait, off the road, and then turn one by one | [Built, and undone](bugs/ban-that-a-queue-runs-into-gets-no-verdict.md). Such a project still gets no verdict |
 
-Only the chosen ones were built.
-
-**Two wrong guesses** showed with two ways into one banned link, whose closure costs 440 hours. With one clock for the exit, both approaches left at the pace of one, and the ban cost 500. Each approach now has its own.
-And routes never counted as settled, even after 80 iterations: the first who wait could always have beaten the ban by the other way, at the cost of someone else. A few of those are now allowed, and widen the interval. The bound of 5% is judged, not measured.
+Only the last of each table was built.

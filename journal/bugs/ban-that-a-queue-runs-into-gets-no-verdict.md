@@ -1,11 +1,16 @@
-# A ban that a queue runs into got no verdict
+# A ban that a queue runs into gets no verdict (open)
 
 **Found by** independent testing of the fixes to lanes, signals and routes. [An earlier fix](projects-ban-that-a-third-drive-through-has-no-effect.md) only withheld the verdict.
 
-**Cause.** A driver who was delayed into a ban drove on, so the ban cost nothing.
+**Cause.** A driver who is delayed into a ban drives on, so the ban costs nothing.
 
-**Fix.** In a comparison, [one who has no other way waits for its end](../trips-with-no-way.md).
+**Tried, and undone.** In `7e798279` and `d1b31744`, a comparison's drivers with no lawful way waited off the road for the ban's end, and then turned one by one. With one way or two into the
+banned link, that was within 5% of a calculation by hand, of 450 and 420 hours. But independent testing found confident verdicts that were wrong:
 
-**Test.** `signal_lanes::a_ban_that_ends_costs_those_who_must_wait_for_that_as_much_as_a_closure`, against a calculation by hand.
+- Drivers waited until 18:00 beside a way that opened at 09:00, since routes know nothing of waiting. That cost 3,276 hours for 260. A changeover from one ban to another cost 122 for 5.
+- Making a ban endless saved 126 hours, since 13 trucks waited in the base and drove on with the project.
+- Waits in the base took a widening's saving from 486 hours to 612, with no warning.
 
-**Cost.** A search for each driver who meets a ban in a comparison's loading. A ban that never ends has no finite cost, and a loading cannot see one of over two links. Those still get no verdict.
+**Left to try.** The router must price a wait first, so that a driver takes the way that opens soonest. Studies must then wait too, and a ban with no end must count as cutting trips off.
+
+**Test.** `testing/known-bugs/traffic/ban-that-a-queue-runs-into-gets-no-verdict`, which is expected to fail.

@@ -65,16 +65,6 @@ fn a_ban_that_a_queue_drives_through_has_no_verdict() {
 }
 
 #[test]
-fn a_ban_that_ends_costs_those_who_must_wait_for_that_as_much_as_a_closure() {
-    let rig = junction(1, "t,out,,,", "2,t", "1,4,sov,1200");
-    studied_hours(&rig);
-    let verdict = rig.judge("[[ban]]\nlinks = ['main', 'out']\nfrom = '08:15'\nto = '09:30'");
-    // The light passes 720 an hour from 07:05, and all the others lose the ban's 75 minutes.
-    let hours = verdict["vehicle_hours_saved"]["mean"].as_f64().unwrap();
-    assert!(verdict["effect"] == "costs" && (hours + 360.0 * 1.25).abs() < 20.0, "{verdict}");
-}
-
-#[test]
 fn an_added_lane_goes_to_no_bay() {
     for bay in ["2,2", "-2,-1"] {
         let rig =

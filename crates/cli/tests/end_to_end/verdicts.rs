@@ -201,21 +201,14 @@ fn a_project_that_connects_skipped_trips_is_not_judged_without_them() {
 }
 
 #[test]
-fn those_who_wait_out_a_ban_on_two_ways_leave_by_both() {
-    let rig = study(
-        &["one,A,B,3,60,400", "other,A,B,3.2,60,320", "out,B,C,3,60,1800"],
-        "A,C,1200",
-        "--accept demand",
-    );
-    let bans = ["one", "other"]
-        .map(|it| format!("[[ban]]\nlinks = ['{it}', 'out']\nfrom = '08:15'\nto = '09:30'\n"));
-    let verdict = Verdict::of(&rig, &bans.concat(), "");
-    // They pass 720 an hour from 07:03, and all the others lose the ban's 75 minutes.
-    assert!(
-        verdict.0["effect"] == "costs" && (verdict.saved("mean") + 336.0 * 1.25).abs() < 15.0,
-        "{}",
-        verdict.0
-    );
+fn so_it_is_not_if_it_connects_them_for_a_third_of_their_period() {
+    let links = ["in,A,B,3,60,1800", "bridge,B,C,3,60,900", "out,C,D,4.3,60,1800"];
+    let rig = study(&links, "A,C,600\nD,C,900", "--accept routes");
+    let road = "[[add]]\nid = 'new'\nfrom = 'D'\nto = 'B'\nlength_m = 3000\nspeed_kph = 60\ntwo_way = false";
+    let project = format!("{road}\n[[ban]]\nlinks = ['new', 'bridge']\nto = '07:42'");
+    let verdict = Verdict::of(&rig, &project, "--iterations 2");
+    // For 20 minutes the bridge's queue grows to 800 s, and 200 old trips wait half of that on average.
+    assert!(verdict.0["effect"] == "costs" && (verdict.saved("mean") + 22.2).abs() < 3.0, "{}", verdict.0);
 }
 
 #[test]

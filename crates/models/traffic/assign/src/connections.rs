@@ -3,7 +3,7 @@
 use tidewarp_import::{FIRST_SKIPPED_TRIP, Unrouted};
 use tidewarp_model::{LpId, Scenario, ScenarioError, Time};
 use tidewarp_traffic::Settings;
-use tidewarp_traffic::rules::ClassId;
+use tidewarp_traffic::rules::{ClassId, Hours};
 
 use crate::roads::{BaseNetwork, Roads};
 use crate::router::{ArcId, Graph, Search, Start};
@@ -14,6 +14,8 @@ pub struct Connections {
     /// With the project and without it, unless nothing was skipped.
     graphs: Option<[Graph; 2]>,
     settings: Settings,
+    /// Trips that leave within so long share a search.
+    shared_ms: Time,
 }
 
 pub struct ConnectedTrip {
@@ -34,7 +36,15 @@ impl Connections {
             (alike, next - alike.trips)
         }));
         let before = (!unrouted.is_empty()).then(|| roads.as_in(scenario)).transpose()?;
-        Ok(Self { graphs: before.map(|before| [&roads, &before].map(Graph::new)), unrouted, settings })
+        let rulebooks = before.iter().chain([&roads]).filter_map(Roads::rulebook);
+        let has_timed_bans = rulebooks.flat_map(|it| &it.rules().bans).any(|ban| ban.hours != Hours::ALWAYS);
+        let shared_ms = if has_timed_bans { Start::USUAL_CAUTION_MS.into() } else { Time::MAX };
+        Ok(Self {
+            shared_ms,
+            graphs: before.map(|before| [&roads, &before].map(Graph::new)),
+            unrouted,
+            settings,
+        })
     }
 
     pub fn origins(&self) -> Vec<LpId> {
@@ -46,30 +56,24 @@ impl Connections {
         let Some(graphs @ [graph, _]) = &self.graphs else { return Vec::new() };
         let own = &self.unrouted[self.unrouted.partition_point(|it| it.0.origin < origin)..];
         let own = &own[..own.partition_point(|it| it.0.origin == origin)];
-        let (mut searches, mut trips) = (<[Search; 2]>::default(), Vec::new());
-        let outset = |(alike, _): &(Unrouted, u32)| (alike.class as ClassId, alike.middle());
-        for together in own.chunk_by(|one, next| outset(one) == outset(next)) {
-            let (class, middle) = outset(&together[0]);
-            for (graph, search) in graphs.iter().zip(&mut searches) {
-                graph.cheapest_to_all(search, Start::new(origin, class, middle), graph.empty_clock(middle));
-            }
-            for (alike, first) in together {
-                let [Some(route), None] = [0, 1].map(|it| way(&graphs[it], &searches[it], alike)) else {
-                    continue;
-                };
-                for (time, trip) in alike.departures(*first, self.settings.seed) {
-                    let (start, arcs) = (Start::new(origin, class, time), route.iter().copied());
-                    if (self.settings.start..self.settings.end).contains(&time)
-                        && graph.cost_of(start, arcs, graph.empty_clock(time)).is_some()
-                    {
-                        trips.push(ConnectedTrip {
-                            time,
-                            trip,
-                            destination: alike.goals[1],
-                            route: route.clone(),
-                        });
-                    }
+        let mut due = Vec::from_iter(own.iter().flat_map(|(alike, first)| {
+            alike.departures(*first, self.settings.seed).map(move |(time, trip)| (alike, time, trip))
+        }));
+        due.retain(|(_, time, _)| (self.settings.start..self.settings.end).contains(time));
+        due.sort_unstable_by_key(|&(alike, time, trip)| (alike.class, time, trip));
+        let (mut searches, mut searched, mut trips) = (<[Search; 2]>::default(), None, Vec::new());
+        for (alike, time, trip) in due {
+            let (start, outset) =
+                (Start::new(origin, alike.class as ClassId, time), (alike.class, time / self.shared_ms));
+            if searched.replace(outset) != Some(outset) {
+                for (graph, search) in graphs.iter().zip(&mut searches) {
+                    graph.cheapest_to_all(search, start, graph.empty_clock(time));
                 }
+            }
+            if let [Some(route), None] = [0, 1].map(|it| way(&graphs[it], &searches[it], alike))
+                && graph.cost_of(start, route.iter().copied(), graph.empty_clock(time)).is_some()
+            {
+                trips.push(ConnectedTrip { time, trip, destination: alike.goals[1], route });
             }
         }
         trips.sort_unstable_by_key(|it| (it.time, it.trip));

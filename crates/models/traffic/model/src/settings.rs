@@ -29,8 +29,6 @@ pub struct Settings {
     pub stuck_ms: u32,
     /// Whether a link that is less than half full returns its places several at a time.
     pub(crate) batch_credits: bool,
-    /// Whether a driver who meets a ban, and has no [lawful way](crate::Network::has_lawful_way), waits for its end.
-    pub waits_out_bans: bool,
     pub edition: Edition,
 }
 
@@ -78,7 +76,6 @@ impl Settings {
             ledger_table: output.get("aside_ledger").or(false).flag()?.then_some(chosen),
             stuck_ms: queues.get("stuck").or("2m").duration(1000..=10 * DAY_MS)? as u32,
             batch_credits: queues.get("batch_credits").or(true).flag()?,
-            waits_out_bans: queues.get("waits_out_bans").or(false).flag()?,
             edition,
         })
     }

@@ -18,7 +18,6 @@ pub struct Roads {
     pub span: Range<Time>,
     pub bin_ms: Time,
     pub intersections: u32,
-    waits_out_bans: bool,
     network: Box<dyn AnyNetwork>,
     /// Only an imported network has them.
     labels: Option<Labels>,
@@ -73,7 +72,6 @@ impl Roads {
             span,
             bin_ms: settings.bin_ms,
             intersections,
-            waits_out_bans: settings.waits_out_bans,
             network: Box::new(network),
             labels,
             changes: Changes::new(),
@@ -129,10 +127,7 @@ impl Roads {
 
     /// Whether a rule may keep a vehicle between two links.
     pub fn delays_turns(&self) -> bool {
-        self.network.rules_in_use().is_some_and(|rulebook| {
-            let Rules { penalties, bans, .. } = rulebook.rules();
-            !penalties.is_empty() || (self.waits_out_bans && bans.iter().any(|ban| ban.hours.to < u32::MAX))
-        })
+        self.network.rules_in_use().is_some_and(|rulebook| !rulebook.rules().penalties.is_empty())
     }
 
     /// Whether it ends at a light at any time.

@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 use tidewarp_assign::Iteration;
-use tidewarp_traffic::rules::ClassTotals;
 
 use crate::interval::mean;
 use crate::study::{expanded, percent, unfinished_warning};
@@ -14,9 +13,6 @@ const TOLERATED_GAPS: [f64; 2] = [0.02, 0.05];
 const TOLERATED_LATE: f64 = 0.01;
 /// A rise of the base's own late trips by this share is taken for noise.
 const NOISE_OF_LATE: f64 = 0.1;
-
-/// Of those who wait for a ban to end, this share may have been able to beat it by another route.
-const TOLERATED_RACERS: f64 = 0.05;
 
 /// Why a comparison gives no verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,8 +44,7 @@ pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -
     let is_tolerated = gap * bearing_of_routes(seeds) <= (TOLERATED_GOALS * goal).clamp(least, most);
     // A large network blocks some new fork now and then, however long it goes on.
     let is_blocked =
-        4 * all.iter().filter(|it| it.has_unchosen_queues() || it.breaks_bans() && !is_a_race(it)).count()
-            > all.len();
+        4 * all.iter().filter(|it| it.has_unchosen_queues() || it.breaks_bans()).count() > all.len();
     let (cause, text) = if let Some(locked_up) = all.iter().find(|iteration| iteration.is_locked_up()) {
         (Cause::LockedUp, unfinished_warning(locked_up, expansion)?)
     } else if any(Iteration::has_extra_storage) {
@@ -75,45 +70,22 @@ pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -
     Some(Doubt { cause, case: Some(case.into()), text: format!("In the {case} case: {text}") })
 }
 
-/// Where a queue runs into a ban, the first who have to wait could always have beaten it, each at the cost of another.
-fn is_a_race(iteration: &Iteration) -> bool {
-    racing_share(iteration) > 0.0
-}
-
-/// Their share of all who wait, or 0 if it is too large for that to be the reason.
-pub fn racing_share(iteration: &Iteration) -> f64 {
-    let broken = iteration.loading.total(ClassTotals::BANS_BROKEN).unwrap_or(0);
-    let waiting = iteration.late_trips().saturating_sub(broken).max(1);
-    let share = iteration.replanning.total("forbidden").unwrap_or(0) as f64 / waiting as f64;
-    if share <= TOLERATED_RACERS { share } else { 0.0 }
-}
-
-/// The trips that a project adds to those which meet a ban and have no other way.
+/// The trips that a project adds to those which meet a ban and have no other way. They drive on, at no cost.
 pub struct AddedLate {
     trips: u64,
-    /// Whether they wait for its end. If not, they drive on at no cost.
-    wait: bool,
     is_tolerated: bool,
 }
 
 impl AddedLate {
     /// Given the averaged iterations of both cases.
-    pub fn of([base, project]: [Vec<&Iteration>; 2], expansion: f64, has_long_bans: bool) -> Option<Self> {
-        let driving_on = |it: &Iteration| match it.loading.total(ClassTotals::BANS_BROKEN) {
-            Ok(broken) if !has_long_bans => it.late_trips().min(broken),
-            _ => it.late_trips(),
-        };
-        let added = |count: &dyn Fn(&Iteration) -> u64, wait: bool| {
-            let [before, after] = [&base, &project].map(|case| mean(case.iter().map(|it| count(it) as f64)));
-            let added = after - before;
-            (added >= (NOISE_OF_LATE * before).max(1.0)).then(|| Self {
-                trips: expanded(added.round() as u64, expansion),
-                wait,
-                is_tolerated: wait
-                    || added <= TOLERATED_LATE * mean(project.iter().map(|it| it.trips as f64)),
-            })
-        };
-        added(&driving_on, false).or_else(|| added(&|it| it.late_trips() - driving_on(it), true))
+    pub fn of([base, project]: [Vec<&Iteration>; 2], expansion: f64) -> Option<Self> {
+        let [before, after] =
+            [&base, &project].map(|case| mean(case.iter().map(|it| it.late_trips() as f64)));
+        let added = after - before;
+        (added >= (NOISE_OF_LATE * before).max(1.0)).then(|| Self {
+            trips: expanded(added.round() as u64, expansion),
+            is_tolerated: added <= TOLERATED_LATE * mean(project.iter().map(|it| it.trips as f64)),
+        })
     }
 
     pub fn doubt(&self) -> Option<Doubt> {
@@ -125,13 +97,6 @@ impl AddedLate {
     }
 
     fn text(&self) -> String {
-        if self.wait {
-            return format!(
-                "With the project, about {} more trips come too late to keep clear of a ban's hours, and have no other way. \
-                 The figures have them wait off the road until it ends.",
-                self.trips
-            );
-        }
         format!(
             "With the project, {} more trips come too late to keep clear of a ban's hours, have no other way, and drive on. \
              The figures leave out what the ban would cost them. Check those hours, or give the trips another way.",

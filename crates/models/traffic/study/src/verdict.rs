@@ -8,7 +8,7 @@ use crate::appraisal::Appraisal;
 use crate::cases::{BASE, Branch, Cases};
 use crate::interval::{CONFIDENCE, Interval, mean};
 use crate::margins::{Difference, Estimate, Margins, later_half};
-use crate::standing::{AddedLate, Cause, Doubt, doubt_of, racing_share};
+use crate::standing::{AddedLate, Cause, Doubt, doubt_of};
 use crate::study::expanded;
 use crate::verdict_words::{border_warning, drift_warning, edge_warning, new_trips_warning, sample_warning};
 
@@ -192,13 +192,7 @@ impl Verdict {
         let averaged = |case: fn(&Seed) -> &Case| {
             Vec::from_iter(seeds.iter().flat_map(|seed| later_half(&case(seed).iterations)))
         };
-        let late = AddedLate::of(
-            [averaged(|seed| &seed.base), averaged(|seed| &seed.project)],
-            expansion,
-            cases.project(project).has_long_bans,
-        );
-        let racing = mean(averaged(|seed| &seed.project).into_iter().map(racing_share));
-        margins.drift += racing * estimate.mean().abs();
+        let late = AddedLate::of([averaged(|seed| &seed.base), averaged(|seed| &seed.project)], expansion);
         doubts.extend(late.as_ref().and_then(AddedLate::doubt));
         doubts.extend((expansion > 1.0).then(|| Doubt {
             cause: Cause::SampleOnly,

@@ -182,12 +182,7 @@ impl Equilibrium {
         let last = self.iterations.last().context("there is no iteration to branch from")?;
         let branch =
             Self { prefix: format!("{}{name}-", self.prefix), outset: Outset::Branch, ..self.clone() };
-        let mut branch =
-            branch.divert(runner, &format!("{}{name}-diversions", self.prefix), changes, &last.loading)?;
-        if Edition::number_for(&self.scenario)? >= Edition::Corrections as u32 {
-            branch.scenario.overrides.push("queues.waits_out_bans=true".into());
-        }
-        Ok(branch)
+        branch.divert(runner, &format!("{}{name}-diversions", self.prefix), changes, &last.loading)
     }
 
     /// The same before any iteration, and so by the times of empty roads.

@@ -27,10 +27,6 @@ pub struct Unrouted {
 }
 
 impl Unrouted {
-    pub fn middle(&self) -> Time {
-        Time::from(self.period[0]) + Time::from(self.period[1] / 2)
-    }
-
     /// When each leaves, and its number.
     pub fn departures(&self, first: u32, seed: u64) -> impl Iterator<Item = (Time, u32)> {
         let [start, length] = self.period;

@@ -196,18 +196,6 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         true
     }
 
-    /// When a vehicle that waits for a ban to be `lifted` makes its turn. They go one by one, as fast as their approach lets them.
-    pub fn turn_after_ban(&mut self, road: &Approach, lifted: Time, size: f64) -> Time {
-        let approach = (0..self.span.approaches).find(|&it| std::ptr::eq(self.approach(it), road));
-        // Where bans are waited out, one more cell for each approach follows those of the exits.
-        let cell = self.loans_cell(self.span.exits) + usize::from(approach.unwrap_or(0));
-        let [known, next]: [Time; 2] = cast(self.lp.cells()[cell]);
-        let turns = self.next_crossing(road, if known == lifted { next } else { lifted }, i32::MIN.into());
-        let headway_ms = self.for_sample(road, turns).headway_despite(self.incidents(road.incidents), turns);
-        *self.lp.cell_mut(cell) = cast([lifted, turns + (size * f64::from(headway_ms)) as Time]);
-        turns
-    }
-
     pub fn end_loan(&mut self, exit: u16, places: u8) {
         let loans: &mut Loans = cast_mut(self.lp.cell_mut(self.loans_cell(exit)));
         loans.lent = loans.lent.saturating_sub(places.into());

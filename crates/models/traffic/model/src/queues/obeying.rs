@@ -2,7 +2,7 @@
 //! its trip's number, so events are the same with rules as without.
 
 use bytemuck::{Pod, Zeroable, cast, cast_mut};
-use tidewarp_model::{LpId, Time};
+use tidewarp_model::Time;
 
 use super::constants::Approach;
 use super::event::Vehicle;
@@ -33,26 +33,14 @@ impl<N: Network> Intersection<'_, '_, N> {
     /// Charges a vehicle that is put on an exit at `time`. Gives the places that it takes, and the time that it needs
     /// beyond that of free flow.
     #[inline(always)]
-    pub fn enter(
-        &mut self,
-        came_by: Option<&Approach>,
-        exit: u16,
-        vehicle: Vehicle<N::Route>,
-        time: Time,
-    ) -> (u8, u32) {
-        let (model, Vehicle { trip, origin, route, .. }) = (self.model, vehicle);
+    pub fn enter(&mut self, came_by: Option<&Approach>, exit: u16, trip: u32, time: Time) -> (u8, u32) {
+        let model = self.model;
         let Some(rulebook) = model.network.rulebook() else { return (1, 0) };
         let link = self.lp.constants.ruled_link(self.span, came_by, exit);
         let places =
             if rulebook.has_sizes() { rulebook.class(model.network.class_of(trip)).places(trip) } else { 1 };
         link.map_or((places, 0), |link| {
-            self.meet_rules(
-                rulebook,
-                came_by,
-                (exit, link),
-                (trip, places, [origin, model.network.destination(route)]),
-                time,
-            )
+            self.meet_rules(rulebook, came_by, (exit, link), (trip, places), time)
         })
     }
 
@@ -62,23 +50,12 @@ impl<N: Network> Intersection<'_, '_, N> {
         rulebook: &Rulebook,
         came_by: Option<&Approach>,
         (exit, link): (u16, u32),
-        (trip, places, ends): (u32, u8, [LpId; 2]),
+        (trip, places): (u32, u8),
         time: Time,
     ) -> (u8, u32) {
         let (class, free_flow_ms) = (self.model.network.class_of(trip), self.exit(exit).free_flow_ms);
-        let behind = came_by.map(|road| road.id);
-        let mut entry = rulebook.entry(behind.as_slice(), link, class, time, 0);
-        if entry.is_banned
-            && self.model.settings.waits_out_bans
-            && let Some(lifted) = rulebook.end_of_ban(behind.as_slice(), link, class, time)
-            && !self.model.network.has_lawful_way(ends, class, time)
-        {
-            let (lifted, size) = (Time::from(lifted), rulebook.class(class).size);
-            let turns = came_by.map_or(lifted, |road| self.turn_after_ban(road, lifted, size));
-            entry = rulebook.entry(behind.as_slice(), link, class, lifted, 0);
-            entry.penalty_ms = entry.penalty_ms.saturating_add((turns - time) as u32);
-        }
-        let Entry { is_banned, penalty_ms, toll } = entry;
+        let Entry { is_banned, penalty_ms, toll } =
+            rulebook.entry(came_by.map(|road| road.id).as_slice(), link, class, time, 0);
         let toll = if N::is_in_totals(trip) { toll } else { 0 };
         if is_banned || toll > 0 {
             let counted: &mut Counted = cast_mut(self.lp.cell_mut(self.class_cell(class) + 1));

@@ -177,13 +177,6 @@ impl Rulebook {
         }
     }
 
-    /// When a vehicle that is banned from a link at `time` may first enter it, if ever.
-    pub fn end_of_ban(&self, behind: &[u32], link: u32, class: ClassId, time: Time) -> Option<u32> {
-        let ends =
-            self.of(link).bans.iter().map(|ban| ban.hours.to).filter(|&to| to < u32::MAX && time < to.into());
-        ends.filter(|&to| !self.entry(behind, link, class, to.into(), 0).is_banned).min()
-    }
-
     /// The time that a class would give to avoid a toll. It is cut to a day, so that a route's cost fits 32 bits.
     #[inline]
     pub fn worth_ms(&self, toll: u64, class: ClassId) -> u32 {

@@ -18,7 +18,6 @@ use serde::{Deserialize, Serialize};
 use tidewarp::{Scenario, ScenarioError, Setting, Time};
 use tidewarp_assign::Changes;
 use tidewarp_import::Provenance;
-use tidewarp_traffic::rules::Hours;
 
 use crate::changed_links::{self, ChangedLink};
 use crate::guessed_units::GuessedUnits;
@@ -43,9 +42,6 @@ pub struct Project {
     /// The trips that have a route only with it. Only a comparison drives them.
     #[serde(default)]
     pub connected_trips: u64,
-    /// Whether its roads may have a ban of over two links for some hours. A loading does not see those.
-    #[serde(default)]
-    pub has_long_bans: bool,
 }
 
 /// What gives a scenario's roads these changes.
@@ -121,11 +117,7 @@ impl Project {
         let changes = editor.finish();
         let name = name.unwrap_or_else(|| path.file_stem().unwrap_or_default().to_string_lossy().into());
         let ends = edits.iter().filter_map(|(_, table)| figures::hours(table).ok()).map(|hours| hours.to);
-        let rules = changes.values().filter_map(|change| change.rules.as_deref()).chain([&roads.rules]);
-        let has_long_bans =
-            rules.flat_map(|it| &it.bans).any(|ban| ban.links.len() > 2 && ban.hours != Hours::ALWAYS);
         Ok(Self {
-            has_long_bans,
             last_hour: ends.filter(|&to| to < u32::MAX).max().unwrap_or(0).into(),
             name,
             cost,
