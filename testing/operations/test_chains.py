@@ -125,3 +125,20 @@ def test_keep_spares_an_earlier_releases_study_until_it_has_finished_and_no_othe
     assert runs(out) == runs(site.folder / "right")
     site.run("resume", "done", "--no-report")
     until("the deletion of the finished studies' runs", lambda: not cluster.states())
+
+
+def test_a_copy_of_an_earlier_releases_study_leaves_the_originals_runs(site, earlier):
+    site.run("example", "town", program=earlier)
+    cluster, out = site.cluster([0, 1, 2], program=earlier).start(), site.folder / "out"
+    words = ["assign", "town/scenario.toml", "--gap", 0, "--iterations", 999, "--cluster", cluster.url(), "--out", out]
+    command = site.spawn("command", *words, program=earlier)
+    until("some runs", lambda: len(runs(out)) >= 4)
+    command.terminate()
+    assert exit_code(command, 120) == 3
+    cluster.kill()
+    site.cluster([0, 1, 2]).start()
+    shutil.copytree(out, site.folder / "copy")
+    limit = json.loads((out / "study.json").read_text())["iterations"] + 3
+    for folder in ("copy", "out"):
+        site.run("resume", folder, "--iterations", limit, "--no-report")
+    assert runs(out) == runs(site.folder / "copy")

@@ -3,6 +3,7 @@
 //! Between two commands the folder may have been copied or restored, and runs may have been deleted. So a command asks the
 //! agents about each earlier run before it relies on that, and on a cluster gives its own runs ids that no other command has.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::time::UNIX_EPOCH;
@@ -36,6 +37,10 @@ impl Record {
         }
         Ok(is_copy)
     }
+
+    fn may_delete(&self, id: &str) -> bool {
+        !self.shared.contains(id) && !self.perhaps_shared.contains(id)
+    }
 }
 
 impl Chain<'_> {
@@ -58,6 +63,10 @@ impl Chain<'_> {
             if record.is_copied_to(&self.folder)? {
                 let begun = record.begun.values().map(ToString::to_string);
                 record.shared.extend(self.unconfirmed.iter().cloned().chain(begun));
+            } else if record.home.is_none() {
+                // An unfinished run would just be made again.
+                let finished = record.runs.iter().filter(|entry| entry.place.is_with_agents());
+                record.perhaps_shared.extend(finished.map(|entry| entry.run.id.clone()));
             }
             record.home = Some(identity_of(&self.folder)?);
         }
@@ -150,7 +159,7 @@ impl Chain<'_> {
 
     /// Deletes a finished run that the saved record no longer needs, now or else later.
     pub(super) fn free(&mut self, id: &str) -> anyhow::Result<()> {
-        if !self.record.shared.contains(id) {
+        if self.record.may_delete(id) {
             let delete = if self.unconfirmed.contains(id) { Cluster::call_off } else { Cluster::delete };
             match delete(self.cluster()?, id.parse()?, &self.interrupt) {
                 Ok(()) | Err(Error::NotFound(_)) => {}
@@ -162,9 +171,9 @@ impl Chain<'_> {
 
     /// The record must have been saved. What cannot be deleted is left for the next command.
     pub(super) fn delete_unwanted(&mut self) -> anyhow::Result<()> {
-        self.record
-            .unwanted
-            .retain(|id| !self.record.shared.contains(id) && self.request.engine.job().is_some());
+        let mut unwanted = std::mem::take(&mut self.record.unwanted);
+        unwanted.retain(|id| self.record.may_delete(id) && self.request.engine.job().is_some());
+        self.record.unwanted = unwanted;
         while let Some(id) = self.record.unwanted.last() {
             if let Err(error) = self.cluster()?.call_off(id.parse()?, &self.interrupt) {
                 note(format_args!(
@@ -185,7 +194,8 @@ impl Chain<'_> {
         self.record.unwanted.extend(std::mem::take(&mut self.record.begun).values().map(ToString::to_string));
         self.delete_unwanted()?;
         let left = self.record.left_with_agents(&self.folder);
-        let own = left.iter().filter(|&id| !self.record.shared.contains(id)).map(|id| id.parse());
+        let left = BTreeSet::from_iter(left.iter().chain(&self.record.perhaps_shared));
+        let own = left.into_iter().filter(|&id| !self.record.shared.contains(id)).map(|id| id.parse());
         self.cluster()?.release(own.collect::<Result<_, _>>()?, &self.interrupt)?;
         self.record.holds_runs = !self.record.unwanted.is_empty();
         self.save()
