@@ -47,6 +47,20 @@ does while any of its agents has served throughout. The losing side's folders ar
 
 An offshoot of fewer than half still loses. It cannot be told from a trial on one disk, whose deletions must not count at home.
 
+## A folder that cannot join
+
+One disputed deletion, or a lost tie, kept a whole folder out, and with it the only copies of runs that nobody disputed. Now **a run that both sides keep can be read from any related folder.**
+Its files are linked into the home before the agent serves, and the folder itself is never changed.
+
+| option | why not |
+|---|---|
+| Let the folder join, and obey the deletion | It destroys a run that stayed at home, as the wrong guess above did |
+| Move all but the disputed runs | The folder is then of no use to the other side, which may be carrying on |
+| Take the other runs' entries too | A later entry from the other side may name pieces that never come |
+| Adopt the runs unasked | It needs a coordinator, and marks the home as another cluster's |
+
+These were weighed by reading. Pieces are named by their content, so they can do no harm. Manifests come too, unless the folder's entry shows work that the cluster's lacks. Runs that only the folder knows still need `adopt`.
+
 ## A record that nobody vouches for
 
 The first guess was that a lone machine must either believe the record in an operator's etcd or wait for the hosts, which would end the use of a minority.

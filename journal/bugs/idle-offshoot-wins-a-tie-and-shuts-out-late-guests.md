@@ -10,6 +10,6 @@
 
 **The test.** `a_lone_host_that_did_nothing_loses_a_tie` in `saved/verdict_tests.rs`.
 
-**The cost.** The lone host's folder is left untouched, so a part with no other copy needs `adopt`.
+**The cost.** The lone host's folder is left untouched.
 
-**What is left.** An idle offshoot of two hosts in four still wins, which is kept as `idle-offshoot-of-two-hosts-shuts-out-late-guests`. The root is that of the open `tie-shuts-out-the-disks-of-half-the-hosts`: one disputed run shuts out a whole folder.
+**What was left.** An idle offshoot of two hosts in four still wins. That [no longer shuts anyone out](idle-offshoot-of-two-hosts-shuts-out-late-guests.md).

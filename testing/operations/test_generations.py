@@ -79,3 +79,29 @@ def test_an_agent_starts_on_a_folder_whose_claim_is_damaged(site):
     cluster.boot(0)
     until("its answer or its end", lambda: cluster.ask("/runs")[0] == 200 or cluster.agents[0].poll())
     assert cluster.agents[0].poll() is None
+
+
+@pytest.mark.parametrize("losers", [[1, 2], [0, 3]], ids=["stayed at home", "made an offshoot"])
+def test_the_losers_of_a_tie_stay_whole_and_lend_the_only_copies_if_they(site, losers):
+    hosts = [0, 1, 2, 3]
+    cluster = site.cluster(hosts).start()
+    deleted, kept = cluster.finished(1, end=SHORT, copies=4), cluster.finished(2, copies=4)
+    cluster = change(cluster, [0, 3])
+    cluster.await_one_coordinator()
+    if 0 in losers:
+        cluster = change(cluster, hosts, up=[1, 2])
+    cluster.start(4, 5)
+    assert cluster.order(f"/runs/{deleted}", "DELETE") == 204
+    cluster.kill()
+    for machine in set(range(6)) - set(losers):
+        for file in site.folder.glob(f"d{machine}/saved*/{kept}-*"):
+            file.unlink()
+    folders = [f"d{machine}/saved" for machine in losers]
+    untouched = {it for it in site.files(*folders).items() if it[0].endswith((".parquet", ".scenario"))}
+
+    cluster = change(cluster, hosts, up=range(6))
+    cluster.await_one_coordinator()
+    until("the kept run alone", lambda: cluster.states() == {kept: "finished"})
+    assert cluster.gives(kept, 2)
+    cluster.run("delete", kept)
+    assert untouched and untouched <= site.files(*folders).items()

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use reqwest::Method;
 use tidewarp_api::INCOMPLETE_HEADER;
 use tidewarp_catalog::files;
-use tidewarp_node::RealDisk;
+use tidewarp_node::{RealDisk, SavedFolder};
 
 use crate::job::{ENDLESS, Job, settings, submission};
 use crate::moved_disks::*;
@@ -88,6 +88,20 @@ fn a_cluster_that_began_with_copies_of_anothers_disks_does_not_take_its_later_de
     eventually("its deletion to be refused", || second.log(2).contains("left untouched").then_some(()));
     finish(&second, OTHER);
     assert_serves_all_parts(&second, RUN);
+
+    let refusals = |cluster: &Cluster| cluster.log(2).matches("left untouched").count();
+    let knows_both = |folder: SavedFolder| {
+        let catalog = files::read(&*folder.storage).ok()?.catalog;
+        [RUN, OTHER].iter().all(|run| catalog.entry(run.parse().unwrap()).is_some()).then_some(())
+    };
+    eventually("the guest to know the runs", || {
+        SavedFolder::all_in(&second.data(2)).ok()?.into_iter().flatten().find_map(knows_both)
+    });
+    second.kill_together(0..3);
+    let before = refusals(&second);
+    second.boot(2);
+    eventually("the guest to refuse it alone too", || (refusals(&second) > before).then_some(()));
+    assert_serves_all_parts(&second.booted(), RUN);
 }
 
 fn assert_old_disks_are_taken_over_after_a_guest(stopped: usize) {

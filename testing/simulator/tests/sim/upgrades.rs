@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tidewarp_simulator::{Fault, Mark, PlannedFault, Story, Unscripted};
+use tidewarp_simulator::{Fault, Mark, PlannedFault, Stop, Story, Unscripted};
 
-use crate::wire::{finish, quiet_plan};
+use crate::wire::{finish, finish_after, quiet_plan};
 
 fn finish_despite(fault: Fault, seed: u64) -> Story {
     let mut plan = quiet_plan(seed);
@@ -23,6 +23,20 @@ fn finish_despite(fault: Fault, seed: u64) -> Story {
 fn an_agent_of_another_build_gives_way() {
     let stories = (0..100).map(|seed| finish_despite(Fault::OtherBuild, seed));
     assert!(stories.filter(|story| story.marks.contains_key(&Mark::OtherBuildInOffice)).count() >= 10);
+}
+
+/// A known issue: to an agent, one of another build is down. Of six machines, 1 and 4 keep copies together.
+#[test]
+#[should_panic(expected = "stopped for pieces that living machines had")]
+fn a_run_should_wait_for_holders_that_are_up_on_another_build() {
+    let blows = [(Fault::OtherBuild, 1, 8000, 60_000), (Fault::OtherBuild, 4, 0, 60_000)];
+    let story = finish_after(1, 6, &blows, |plan| {
+        (plan.settings.patience, plan.settings.workers) = (Duration::from_secs(3), Some(6));
+    });
+    assert!(
+        !story.marks.contains_key(&Mark::Stopped(Stop::MissingPieces)),
+        "it stopped for pieces that living machines had"
+    );
 }
 
 #[test]

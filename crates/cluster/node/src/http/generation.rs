@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Api;
 use crate::agent::Links;
-use crate::saved::{Descent, Home, Premises, Seat, Tenant, Verdict};
+use crate::saved::{Descent, Home, Loan, Premises, Seat, Tenant, Verdict};
 
 const SHORT_PAUSE: Duration = Duration::from_millis(50);
 const LONG_PAUSE: Duration = Duration::from_secs(2);
@@ -37,12 +37,25 @@ pub(super) struct Inquiry<'a> {
     was_confirmed: bool,
     grace_ends: Option<Instant>,
     disputed_at: Option<Instant>,
+    /// Those that the home has taken, or did not need.
+    loans: BTreeSet<Loan>,
 }
 
 impl<'a> Inquiry<'a> {
     pub(super) fn new(api: &'a Api, links: &'a Arc<Links>) -> Self {
         let (premises, home, began) = (&api.context.premises, api.context.home.as_ref(), Instant::now());
-        Self { api, links, premises, home, began, was_confirmed: false, grace_ends: None, disputed_at: None }
+        let loans = home.map(|it| it.loans().clone()).unwrap_or_default();
+        Self {
+            api,
+            links,
+            premises,
+            home,
+            began,
+            was_confirmed: false,
+            grace_ends: None,
+            disputed_at: None,
+            loans,
+        }
     }
 
     /// Ends when the agent is to serve something else, or with `None` if it is to stop serving and wait.
@@ -68,10 +81,11 @@ impl<'a> Inquiry<'a> {
             let is_agreed = matches!(&verdict, Verdict::Serve(it) if self.serves(it));
             match &verdict {
                 Verdict::Serve(descent) => match self.admit(descent, descent.latest.id, &heard).await {
-                    Some(mut seat) if !is_agreed || !seat.admitted.is_empty() => {
-                        let is_kept =
-                            |it: &String| is_agreed && self.home.is_some_and(|home| home.has_admitted(it));
+                    Some(seat) if !is_agreed => return Some(seat),
+                    Some(mut seat) if !seat.admitted.is_empty() || self.would_gain_by(&seat.loans).await => {
+                        let is_kept = |it: &String| self.home.is_some_and(|home| home.has_admitted(it));
                         seat.admitted.extend(api.tenants().into_keys().filter(is_kept));
+                        seat.loans.append(&mut self.loans);
                         return Some(seat);
                     }
                     None if !is_agreed && self.home.is_some() => return None,
@@ -207,37 +221,57 @@ impl<'a> Inquiry<'a> {
         let (lineup, home) = (self.api.context.identity.lineup, self.home.filter(|_| self.serves(served)));
         let mut folders = self.api.tenants();
         folders.retain(|suffix, _| home.is_none_or(|home| !home.has_admitted(suffix)));
-        let (own, mut akin): (Vec<_>, Vec<_>) =
+        let (own, mut others): (Vec<_>, Vec<_>) =
             folders.into_iter().partition(|it| it.1.belongs_to(served, lineup));
         let mut seat = Seat::new(served.clone());
         seat.admitted.extend(own.into_iter().map(|(suffix, _)| suffix));
         let first_hosts = self.api.context.identity.first_hosts();
-        akin.retain(|(_, it)| it.is_akin_to(served, lineup) || it.was_interim_of(first_hosts));
-        if akin.is_empty()
+        let is_akin = |it: &Tenant| it.is_akin_to(served, lineup) || it.was_interim_of(first_hosts);
+        others.retain(|(_, it)| is_akin(it) || (it.has_history && it.descent.is_related_to(served)));
+        if others.is_empty()
             || (home.is_some() && self.disputed_at.is_some_and(|it| it.elapsed() < DISPUTE_INTERVAL))
         {
             return Some(seat);
         }
         let is_news = self.disputed_at.replace(Instant::now()).is_none();
+        // A guest that hears no host must still go by what its home knows.
+        let here = &self.api.context.identity.address;
+        let asked = Vec::from_iter(heard.iter().filter(|it| *it != here).chain([here]).cloned());
         let (theirs, answered) =
-            self.api.used_ids_on(heard.to_vec(), |id| id == as_of || id == served.latest.id).await;
-        for (suffix, folder) in akin {
-            let here = vec![self.api.context.identity.address.clone()];
-            let (own, read) = self.api.used_ids_on(here, |id| id == folder.descent.latest.id).await;
-            (answered.len() == heard.len() && !read.is_empty()).then_some(())?;
-            match folder.dispute(&own, served, &theirs) {
-                None => {
+            self.api.used_ids_on(asked.clone(), |id| id == as_of || id == served.latest.id).await;
+        for (suffix, folder) in others {
+            let (own, read) =
+                self.api.used_ids_on(vec![here.clone()], |id| id == folder.descent.latest.id).await;
+            if is_akin(&folder) {
+                (answered.len() == asked.len() && !read.is_empty()).then_some(())?;
+                let Some(run) = folder.dispute(&own, served, &theirs) else {
                     seat.admitted.insert(suffix);
                     seat.missed.extend(own.living().filter(|run| theirs.deleted.contains(run)));
+                    continue;
+                };
+                if is_news {
+                    tracing::warn!(
+                        "`saved{suffix}` and this cluster differ on whether run {run} was deleted, and may have been \
+                         running apart. That folder is left untouched, and lends its files of the runs that both keep; \
+                         `tidewarp adopt` takes in any others"
+                    );
                 }
-                Some(run) if is_news => tracing::warn!(
-                    "`saved{suffix}` and this cluster differ on whether run {run} was deleted, and may have been running \
-                     apart. That folder is left untouched; `tidewarp adopt` takes in its other runs"
-                ),
-                Some(_) => {}
+            }
+            if !read.is_empty() {
+                seat.loans.extend(own.loans_to(&theirs, &suffix));
             }
         }
         Some(seat)
+    }
+
+    /// Whether the agent should start again to take these. Each counts once, since the cluster removes what it does not need.
+    async fn would_gain_by(&mut self, loans: &BTreeSet<Loan>) -> bool {
+        let new = loans - &self.loans;
+        if new.is_empty() {
+            return false;
+        }
+        let gains = self.api.at_home(move |home| home.would_gain_by(&new)).await;
+        gains.inspect(|_| self.loans.extend(loans.iter().cloned())).unwrap_or(false)
     }
 
     /// An offshoot takes no deletion from a disk that comes later, so it first gathers those in reach.

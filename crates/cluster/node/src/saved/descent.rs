@@ -102,6 +102,13 @@ impl Descent {
         self.ancestors().any(|id| id == other.latest.id)
     }
 
+    /// Whether one stems from the other, or both from a third.
+    pub(crate) fn is_related_to(&self, other: &Self) -> bool {
+        self.follows(other)
+            || other.follows(self)
+            || self.ancestors().any(|id| other.ancestors().any(|it| it == id))
+    }
+
     /// Whether it is a later generation of the same cluster.
     pub(crate) fn continues(&self, other: &Self) -> bool {
         self.latest.cluster == other.latest.cluster && self.follows(other)

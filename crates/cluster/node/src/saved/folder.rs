@@ -150,6 +150,7 @@ impl SavedFolder {
         let entries = catalog.items().filter_map(|it| it.entry());
         Ok(UsedIds {
             work: entries.map(|it| (it.run(), Work { gvt: it.gvt, cancels: it.cancels.clone() })).collect(),
+            histories: catalog.items().filter_map(|it| Some(it.entry()?.history)).collect(),
             held: catalog.items().filter_map(|it| Some(it.entry()?.run())).chain(saved).collect(),
             deleted: catalog.tombstones().iter().map(|it| it.run).collect(),
             retired: retired.tombstones().iter().map(|it| it.run).collect(),

@@ -16,9 +16,10 @@ use tidewarp_messages::{Provenance, Title};
 use super::folder::{
     ADOPTIONS_OF, DEAD_OF, HOSTS_OF, RECORD_OF, generation_named, shows_a_run, turn_mark, unused_suffix,
 };
+use super::loans::{self, epoch_of};
 use super::uniting::{add_segment, unite};
 use super::{
-    Descent, ForeignCopy, Generation, Owner, SavedFolder, Seat, Tenant, Volume, half_moved, unadopted,
+    Descent, ForeignCopy, Generation, Loan, Owner, SavedFolder, Seat, Tenant, Volume, half_moved, unadopted,
 };
 use crate::os::SharedStorage;
 
@@ -119,6 +120,12 @@ impl Home {
                 tracing::warn!(%error, "cannot unite this cluster's two folders");
             }
         }
+        if !home.seat.loans.is_empty()
+            && let Err(error) =
+                home.marked().and_then(|_| loans::borrow(&*home.volume, home.loans(), &home.suffix))
+        {
+            tracing::warn!(%error, "cannot take this cluster's files from the machine's other folders");
+        }
         // Only after the marks, or they would pass for the deletions of the folder's last cluster. If this fails, the
         // catalog brings them later.
         let missed = home.seat.missed.iter().map(|&run| Item::Deleted(Tombstone { run, copies: 1 }));
@@ -132,6 +139,14 @@ impl Home {
 
     pub(crate) fn has_admitted(&self, suffix: &str) -> bool {
         suffix == self.suffix || self.seat.admitted.contains(suffix)
+    }
+
+    pub(crate) fn loans(&self) -> &BTreeSet<Loan> {
+        &self.seat.loans
+    }
+
+    pub(crate) fn would_gain_by(&self, loans: &BTreeSet<Loan>) -> io::Result<bool> {
+        Ok(!loans::lacking(&*self.volume, loans, self)?.is_empty())
     }
 
     pub(crate) fn has_history(&self) -> bool {
@@ -262,8 +277,6 @@ impl Home {
                 copied.iter().try_for_each(|name| storage.put(name, &folder.storage.get(name)?))?;
                 self.volume.link(&folder.suffix, &self.suffix, &linked)
             };
-            let epoch_of =
-                |file: &FileId| if let FileId::Manifest(_, id) = file { Some(id.epoch) } else { None };
             let (manifests, pieces): (Vec<_>, _) =
                 copies.into_iter().flat_map(|it| it.lacking).partition(|it| epoch_of(it).is_some());
             take(pieces)?;

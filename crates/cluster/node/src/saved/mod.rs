@@ -8,6 +8,7 @@
 //! - A folder of an earlier generation is the cluster's own, with all its runs and deletions, however late it comes.
 //! - New hosts that lack most of the old ones are an *offshoot*, since the old cluster may be carrying on. Its folders
 //!   join unless they would delete one of the offshoot's runs.
+//! - A related folder that does not join gives the cluster its files of the runs that both keep: see [`Loan`].
 //! - Any other folder stays as it is. An operator may adopt its runs, which links or copies their files.
 
 #[cfg(test)]
@@ -17,6 +18,7 @@ mod folder;
 mod foreign;
 mod half_moved;
 mod home;
+mod loans;
 mod premises;
 #[cfg(test)]
 mod tests;
@@ -35,6 +37,7 @@ pub(crate) use descent::{Descent, Generation};
 pub use folder::{Owner, SavedFolder};
 pub(crate) use foreign::{ForeignCopy, Kinship};
 pub(crate) use home::{Home, Portion};
+pub(crate) use loans::Loan;
 pub(crate) use premises::{Premises, Seat};
 pub(crate) use verdict::{Tenant, UsedIds, Verdict};
 pub(crate) use volume::{AgentInBucket, DataFolder, Volume};

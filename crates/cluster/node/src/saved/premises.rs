@@ -9,7 +9,7 @@ use tidewarp_checkpoint::{ClusterId, RunId, Tombstone};
 
 use super::folder::unused_suffix;
 use super::uniting::add_segment;
-use super::{Descent, SavedFolder, Tenant, UsedIds, Volume};
+use super::{Descent, Loan, SavedFolder, Tenant, UsedIds, Volume};
 use crate::os::SharedStorage;
 
 /// What an agent serves.
@@ -20,11 +20,13 @@ pub(crate) struct Seat {
     pub admitted: BTreeSet<String>,
     /// The runs in them that it has deleted. They are gone before the agent serves it.
     pub missed: BTreeSet<RunId>,
+    /// From the related folders that are not admitted.
+    pub loans: BTreeSet<Loan>,
 }
 
 impl Seat {
     pub(crate) fn new(descent: Descent) -> Self {
-        Self { descent, admitted: BTreeSet::new(), missed: BTreeSet::new() }
+        Self { descent, admitted: BTreeSet::new(), missed: BTreeSet::new(), loans: BTreeSet::new() }
     }
 }
 

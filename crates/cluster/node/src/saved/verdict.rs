@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidewarp_catalog::Cancels;
-use tidewarp_checkpoint::{Address, Lineup, RunId};
+use tidewarp_checkpoint::{Address, HistoryId, Lineup, RunId};
 use tidewarp_model::Time;
 
-use super::Descent;
+use super::{Descent, Loan};
 
 /// One folder that has a label.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -105,6 +105,9 @@ pub(crate) struct UsedIds {
     /// Of those with an entry.
     #[serde(default)]
     pub work: BTreeMap<RunId, Work>,
+    /// Likewise.
+    #[serde(default)]
+    pub histories: BTreeSet<HistoryId>,
 }
 
 /// What has been done to a run. Its outcome and stamps are left out, since the mere absence of machines changes them.
@@ -132,6 +135,7 @@ impl UsedIds {
         self.held.extend(&other.held);
         self.deleted.extend(&other.deleted);
         self.retired.extend(&other.retired);
+        self.histories.extend(&other.histories);
         other.work.iter().for_each(|(&run, work)| self.work.entry(run).or_default().add(work));
     }
 
@@ -140,6 +144,18 @@ impl UsedIds {
         !self.deleted.is_subset(&other.deleted)
             || !self.held.is_subset(&(&other.held | &other.deleted))
             || kept.any(|(run, work)| work.has_news_for(other.work.get(run).unwrap_or(&Work::default())))
+    }
+
+    /// What a folder with these ids lends to a cluster with those: the runs that neither has ever deleted.
+    pub(crate) fn loans_to(&self, theirs: &Self, suffix: &str) -> Vec<Loan> {
+        let gone = [&self.deleted, &self.retired, &theirs.deleted, &theirs.retired];
+        let shared = theirs.histories.iter().filter(|it| gone.iter().all(|ids| !ids.contains(&it.run)));
+        let lend = |&history: &HistoryId| {
+            let both = self.work.get(&history.run).zip(theirs.work.get(&history.run));
+            let with_manifests = both.is_none_or(|(own, theirs)| !own.has_news_for(theirs));
+            Loan { suffix: suffix.into(), history, with_manifests }
+        };
+        shared.map(lend).collect()
     }
 
     pub(crate) fn living(&self) -> impl Iterator<Item = RunId> {

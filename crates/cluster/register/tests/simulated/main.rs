@@ -422,3 +422,27 @@ fn hosts_whose_list_has_lost_a_voter_form_no_second_etcd() {
         mend(&mut world, &everyone[..6]);
     }
 }
+
+/// How many etcds are formed once a host returns that was off while another was declared dead.
+fn etcds_formed_at_a_return(mut world: World) -> usize {
+    mend(&mut world, &[0, 1, 2, 3, 4, 5]);
+    [2, 5].into_iter().for_each(|host| world.crash(host));
+    world.run(Duration::from_secs(5));
+    world.declare_losses(0, &[2]);
+    mend(&mut world, &[0, 1, 3, 4]);
+    let reigns = world.reigns.len();
+    mend(&mut world, &[0, 1, 3, 4, 5]);
+    world.reigns.len() - reigns
+}
+
+#[test]
+fn the_record_outlasts_the_return_of_a_host_that_missed_a_declaration() {
+    assert!((0..20).all(|seed| etcds_formed_at_a_return(World::new(seed, 6)) == 0));
+}
+
+/// A known issue: only a new etcd can spread the members anew, and that waits for every host.
+#[test]
+#[should_panic(expected = "the record was lost")]
+fn so_should_it_in_a_cluster_with_zones() {
+    assert_eq!(etcds_formed_at_a_return(zoned(0, "abcabc")), 0, "the record was lost");
+}
