@@ -900,3 +900,5 @@ than the expected one, if two cases are over 4% or one is over 4.1%.
 
 `every_pairs_clones_keep_its_own_quarters_whatever_leaves_elsewhere` demanded that clones keep the quarters of an origin whose plans leave at random, which
 [was a bug](bugs/clones-of-a-steady-flow-make-queues.md). That origin's pairs must now keep their half hours. Tables, and origins with a peak, must still keep their quarters exactly.
+A second reader found the change justified, but the test less strict, since nothing held that origin apart from others' peaks. `clones_of_a_steady_flow_seldom_overload…` now does.
+With random clones, `clones_keep_a_rush_of_ten_minutes…` allows each half of the rush to be 13% out. No clone may leave the rush.

@@ -13,6 +13,8 @@ const PARTS: usize = 6;
 const HALF_HOUR_MS: Time = PARTS as Time * FIVE_MINUTES_MS;
 /// What a change of rate must add to the logarithm of the likelihood, among trips that leave at random.
 const EVIDENCE: f64 = 4.0;
+/// Fewer trips in a half hour cannot show that they have no part in the changes of all.
+const FEWEST_TO_DIFFER: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Group {
@@ -24,6 +26,9 @@ enum Group {
 /// A change in any of a trip's groups ends its spell. That moves no trip towards another's peak.
 pub(crate) struct Spells {
     changes: BTreeSet<(Group, Time)>,
+    /// The half hours in which a group does not follow the changes of all.
+    apart: BTreeSet<(Group, Time)>,
+    span: Range<Time>,
     /// Or else evenly.
     pub leave_at_random: bool,
 }
@@ -35,29 +40,48 @@ impl Spells {
         for &(ends, time) in trips {
             groups(ends).into_iter().for_each(|group| by_group.entry(group).or_default().push(time));
         }
-        let (mut changes, mut leave_at_random) = (BTreeSet::new(), false);
-        for (group, mut times) in by_group {
-            times.sort_unstable();
-            let evidence = EVIDENCE * randomness(&times);
+        by_group.values_mut().for_each(|times| times.sort_unstable());
+        let all = by_group.get(&Group::All).map_or(&[][..], Vec::as_slice);
+        let (mut changes, mut apart) = (BTreeSet::new(), BTreeSet::new());
+        for (&group, times) in &by_group {
+            let evidence = EVIDENCE * randomness(times);
             for half_hour in times.chunk_by(|one, other| one / HALF_HOUR_MS == other / HALF_HOUR_MS) {
                 changes.extend(changes_in(half_hour, evidence).map(|time| (group, time)));
-            }
-            if group == Group::All {
-                leave_at_random = randomness(&times) > 0.5;
-                let ends = [times[0], times[times.len() - 1] + FIVE_MINUTES_MS];
-                changes.extend(ends.map(|time| (group, time - time % FIVE_MINUTES_MS)));
+                if half_hour.len() >= FEWEST_TO_DIFFER && !follows(half_hour, all) {
+                    apart.insert((group, whole(half_hour[0], HALF_HOUR_MS).start));
+                }
             }
         }
-        Self { changes, leave_at_random }
+        let [first, last] = [all.first(), all.last()].map(|it| whole(*it.unwrap_or(&0), FIVE_MINUTES_MS));
+        Self { changes, apart, span: first.start..last.end, leave_at_random: randomness(all) > 0.5 }
     }
 
     pub fn around(&self, ends: [LpId; 2], time: Time) -> Range<Time> {
-        let first = time - time % HALF_HOUR_MS;
-        let of_group = |group| self.changes.range((group, first)..(group, first + HALF_HOUR_MS));
-        let changes = || groups(ends).into_iter().flat_map(of_group).map(|&(_, change)| change);
-        let start = changes().filter(|&change| change <= time).max().unwrap_or(first);
-        start..changes().filter(|&change| change > time).min().unwrap_or(first + HALF_HOUR_MS)
+        let (Range { start, end }, groups) = (whole(time, HALF_HOUR_MS), groups(ends));
+        let own = &groups[1..];
+        let groups = if own.iter().any(|&it| self.apart.contains(&(it, start))) { own } else { &groups };
+        let changes = groups.iter().flat_map(|&group| self.changes.range((group, start)..(group, end)));
+        changes.fold(start.max(self.span.start)..end.min(self.span.end), |spell, &(_, change)| {
+            if change <= time {
+                spell.start.max(change)..spell.end
+            } else {
+                spell.start..spell.end.min(change)
+            }
+        })
     }
+}
+
+fn whole(time: Time, length: Time) -> Range<Time> {
+    time - time % length..time - time % length + length
+}
+
+/// Whether the rates of all the trips explain these of one half hour clearly better than a steady rate does.
+fn follows(times: &[Time], all: &[Time]) -> bool {
+    let before = |end| all.partition_point(|&time| time < end);
+    let rate =
+        |span: Range<Time>| (before(span.end) - before(span.start)) as f64 / (span.end - span.start) as f64;
+    let gain = |&time: &Time| libm::log(rate(whole(time, FIVE_MINUTES_MS)) / rate(whole(time, HALF_HOUR_MS)));
+    times.iter().map(gain).sum::<f64>() > EVIDENCE
 }
 
 fn groups([origin, destination]: [LpId; 2]) -> [Group; 3] {
@@ -74,7 +98,7 @@ fn randomness(times: &[Time]) -> f64 {
 
 /// The likeliest division of a half hour's trips into steady spells.
 fn changes_in(times: &[Time], evidence: f64) -> impl Iterator<Item = Time> + use<> {
-    let first = times[0] - times[0] % HALF_HOUR_MS;
+    let first = whole(times[0], HALF_HOUR_MS).start;
     // Even trips' counts vary too, by rounding.
     let evidence = evidence.max(PARTS as f64 / times.len() as f64);
     let start = move |part: usize| first + part as Time * FIVE_MINUTES_MS;

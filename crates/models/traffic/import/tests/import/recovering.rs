@@ -175,21 +175,28 @@ fn clones_keep_a_rush_of_ten_minutes_wherever_it_lies() {
     }
 }
 
-/// Twenty trips an hour become 400, on a road that passes 50 in five minutes.
+/// Twenty trips an hour become 400, on a road that passes 50 in five minutes. Others may have a peak elsewhere.
 #[test]
 fn clones_of_a_steady_flow_seldom_overload_a_road_that_has_room() {
-    let mut excess = 0;
-    for seed in 0..20 {
-        let second = |trip: u64| if seed == 0 { 180 * trip } else { mix(100 * seed + trip) % 3600 };
-        let rows = (0..20).map(second).map(|it| format!("1,2,07:{:02}:{:02}\n", it / 60, it % 60));
-        let demand = format!("origin,destination,depart\n{}", String::from_iter(rows));
-        let mut scenario = star(2, "").with("demand.csv", demand).import(&[]).scenario("");
-        scenario.overrides.push("network.clones=20".into());
-        let mut counts = BTreeMap::<_, u64>::new();
-        for trip in ImportedTrips::of(&scenario).unwrap().all {
-            *counts.entry(trip.depart / 300_000).or_default() += 1;
+    for others in [0, 1000] {
+        let mut excess = 0;
+        for seed in 0..20 {
+            let draw = |trip: u64, seconds: u64| mix(10_000 * seed + trip) % seconds;
+            let steady = (0..20)
+                .map(|trip| ("1,2", if seed == 0 { 180 * trip } else { mix(100 * seed + trip) % 3600 }));
+            let peak = (0..others).map(|trip| ("3,4", draw(trip + 100, 1800) + draw(trip + 5000, 1800)));
+            let rows =
+                steady.chain(peak).map(|(pair, it)| format!("{pair},07:{:02}:{:02}\n", it / 60, it % 60));
+            let demand = format!("origin,destination,depart\n{}", String::from_iter(rows));
+            let mut scenario = star(4, "").with("demand.csv", demand).import(&[]).scenario("");
+            scenario.overrides.push("network.clones=20".into());
+            let mut counts = BTreeMap::<_, [u64; 12]>::new();
+            for trip in ImportedTrips::of(&scenario).unwrap().all {
+                counts.entry(trip.origin).or_default()[trip.depart as usize / 300_000 - 84] += 1;
+            }
+            let own = counts.values().find(|it| it.iter().sum::<u64>() == 400).unwrap();
+            excess += own.iter().map(|count| count.saturating_sub(50)).sum::<u64>();
         }
-        excess += counts.values().map(|count| count.saturating_sub(50)).sum::<u64>();
+        assert!(excess < 8000 / 50, "{excess} of 8,000 trips, beside {others}");
     }
-    assert!(excess < 8000 / 50, "{excess} of 8,000 trips");
 }
