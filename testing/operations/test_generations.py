@@ -105,3 +105,25 @@ def test_the_losers_of_a_tie_stay_whole_and_lend_the_only_copies_if_they(site, l
     assert cluster.gives(kept, 2)
     cluster.run("delete", kept)
     assert untouched and untouched <= site.files(*folders).items()
+
+
+@pytest.mark.parametrize("asked", [0, 4], ids=["host", "guest"])
+def test_the_cluster_goes_on_once_its_awaited_host_is_declared_dead_to_a(site, asked):
+    cluster = site.cluster([0, 1, 2]).start()
+    first = cluster.finished(1, end=SHORT)
+    cluster = change(cluster, [0, 1, 2, 3], up=[0, 1, 2, 4])
+    second = cluster.finished(2, end=SHORT)
+    declaration = {"dead": [site.address(3)]}
+    until("the declaration", lambda: cluster.ask(f"/runs/{second}/resume", "POST", declaration, machine=asked)[0] == 204)
+    until("both runs", lambda: cluster.status(first) and cluster.status(second))
+    assert cluster.order(f"/runs/{first}", "DELETE") == 204
+    assert set(change(cluster, [0, 1, 2], up=[0, 1, 2, 4]).states()) == {second}
+
+
+def test_an_interims_run_joins_half_of_its_hosts(site):
+    cluster = site.cluster([0, 1]).start()
+    runs = {cluster.finished(1, end=SHORT)}
+    cluster = change(cluster, [0, 1, 2, 3], up=[0, 1, 2])
+    runs.add(cluster.finished(2, end=SHORT))
+    cluster = change(cluster, [0, 1], up=[0, 1, 2])
+    until("both runs", lambda: set(cluster.states()) == runs)

@@ -227,7 +227,7 @@ impl Api {
         }
         let dead = [known, unknown].concat();
         self.doubt.rule_out(&dead);
-        if !hosts.is_empty() && self.context.coordination.is_operators() {
+        if !hosts.is_empty() && (self.context.coordination.is_operators() || self.is_interim()) {
             self.note_dead(dead.clone(), Vec::new()).await;
         }
         Ok(dead)

@@ -66,7 +66,10 @@ impl Tenant {
 
     /// Whether it took runs while most of these hosts waited for one that never came.
     pub(crate) fn was_interim_of(&self, first_hosts: &[Address]) -> bool {
-        self.is_any_interim() && self.is_mostly_among(first_hosts)
+        let shared = self.hosts.iter().filter(|host| first_hosts.contains(host)).count();
+        // The other half are no majority, so it cannot be going on among them.
+        let is_half = 2 * shared == self.hosts.len() && 2 * shared > first_hosts.len();
+        self.is_any_interim() && (is_half || self.is_mostly_among(first_hosts))
     }
 
     /// Whether it is part of that generation, whatever either has deleted.
