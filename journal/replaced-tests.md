@@ -902,3 +902,8 @@ than the expected one, if two cases are over 4% or one is over 4.1%.
 [was a bug](bugs/clones-of-a-steady-flow-make-queues.md). That origin's pairs must now keep their half hours. Tables, and origins with a peak, must still keep their quarters exactly.
 A second reader found the change justified, but the test less strict, since nothing held that origin apart from others' peaks. `clones_of_a_steady_flow_seldom_overload…` now does.
 With random clones, `clones_keep_a_rush_of_ten_minutes…` allows each half of the rush to be 13% out. No clone may leave the rush.
+
+## A full disk beside a missing member of etcd
+
+The story `disks` failed once, at a load of 130. A host had restarted 3 s before and had no member yet, and a full disk then ended another's. The rig notes a lost
+record whenever it has left etcd without a majority, but this one fault did not count the members, as the storm's does. It now counts those on the other machines.

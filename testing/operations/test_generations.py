@@ -67,6 +67,7 @@ def test_a_guest_is_declared_dead_without_its_port_and_beside_most_of_the_hosts(
     run = cluster.finished(1, end=SHORT, copies=5)
     names = [site.address(machine).split(":")[0] for machine in (1, 2, 4)]
     assert cluster.order("/dead", "POST", {"dead": names[2:]}) == 409
+    assert all(cluster.ask("/dead", "POST", {"dead": names[2:]}, machine=it)[0] != 204 for it in range(5))
     cluster.kill(1, 2, 4)
     assert cluster.order(f"/runs/{run}/resume", "POST", {"dead": names, "settings": {"copies": 2}}) == 204
     assert list(cluster.states()) == [run]
@@ -127,3 +128,19 @@ def test_an_interims_run_joins_half_of_its_hosts(site):
     runs.add(cluster.finished(2, end=SHORT))
     cluster = change(cluster, [0, 1], up=[0, 1, 2])
     until("both runs", lambda: set(cluster.states()) == runs)
+
+
+def test_a_drain_waits_for_the_adoption_of_work_that_was_only_lent(site):
+    cluster = site.cluster([0, 1, 2]).start(*range(4))
+    run = cluster.begun(1, copies=3)
+    assert cluster.order(f"/runs/{run}/cancel", "POST", {"reason": "lunch"}) == 204
+    cluster = change(cluster, [0], up=[0, 3])
+    assert cluster.order(f"/runs/{run}/resume", "POST", {"settings": {"copies": 2}}) == 204
+    until("a run's end", lambda: cluster.status(run).get("state") == "finished")
+    cluster = change(cluster, [0, 1, 2], up=range(5))
+    cluster.await_one_coordinator()
+    drain, log = site.spawn("drain", "drain", site.address(3)), site.folder / "drain.log"
+    until("the drain's reason", lambda: drain.poll() is not None or "adopt" in log.read_text())
+    assert drain.poll() is None
+    cluster.run("adopt", "--from", cluster.foreign()[0]["from"])
+    assert drain.wait(120) == 0

@@ -121,9 +121,10 @@ class Cluster:
             machine.kill()
         self.count_etcd_members(began)
 
-    def count_etcd_members(self, began):
+    def count_etcd_members(self, began, doomed=None):
         """After a fault that has killed some. None ever starts from a disk, so without a majority the record is gone."""
-        if not self.etcd and 2 * sum(machine.runs_etcd() for machine in self.machines) < self.etcd_members:
+        left = sum(machine.runs_etcd() for machine in self.machines if machine is not doomed)
+        if not self.etcd and 2 * left < self.etcd_members:
             self.on_record_lost(began)
 
     def switch_on(self, *machines):

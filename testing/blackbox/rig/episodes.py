@@ -152,6 +152,7 @@ def return_with_corrupt_disk(trial):
 
 def fill_disk(trial):
     machine = trial.any_machine()
+    trial.cluster.count_etcd_members(now(), doomed=machine)
     with trial.cluster.full(machine):
         trial.run.endure("fill a disk", machine)
 

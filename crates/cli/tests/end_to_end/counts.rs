@@ -155,6 +155,8 @@ fn a_count_is_the_sum_of_one_stations_lanes_on_one_day() {
         ("station,lane", "101,GP1,400 101,GP2,400 102,HOV1,200", &[1000.0]),
         ("station,lane", "A,EB1,400 A,EB2,500 B,WB1,60 B,WB2,40", &[1000.0]),
         ("channel", "A,600 B,400 Combined,1000", &[1000.0, 1000.0]),
+        ("lane", "all_purpose_1,400 all_purpose_2,400 hov,200 Grand_total,1000", &[1000.0, 1000.0]),
+        ("lane", "L,200 T,500 T+R,300", &[1000.0]),
         ("station_milepost", "1.5,1000 1.9,980", &[1000.0, 980.0]),
         ("source,lane", "loop,1,400 loop,2,500 imputed,3,100", &[1000.0]),
         ("counter,lane", "A,1,400 B,2,600", &[1000.0]),

@@ -31,6 +31,7 @@ fn a_link_that_a_project_adds_does_not_cut_a_toll_road_in_two() {
         (split.to_owned() + &add(3, 9, 500) + &add(9, 4, 500), 30_000),
         (add(4, 5, 1000), 30_000),
         (add(3, 5, 2000) + "[[close]]\nlinks = ['13-1']", 30_000),
+        (add(3, 5, 2000) + "[[close]]\nlinks = ['13-1']\nfrom = '06:00'\nto = '10:00'", 30_000),
         (add(2, 3, 1000) + "[[toll]]\nlinks = [2_3]\nprice = 3", 30_000),
         (add(2, 6, 4000), 0),
     ] {

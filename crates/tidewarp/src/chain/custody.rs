@@ -8,7 +8,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::time::UNIX_EPOCH;
 
-use tidewarp_checkpoint::HistoryId;
+use tidewarp_checkpoint::{HistoryId, Outcome};
 use tidewarp_client::Error;
 use tidewarp_model::Scenario;
 use tidewarp_results::Folder;
@@ -60,13 +60,12 @@ impl Chain<'_> {
             record.nonce = fresh_nonce();
             // An earlier release noted no home, and the agents hold its runs unasked.
             record.holds_runs |= record.home.is_none();
+            let earlier =
+                self.unconfirmed.iter().cloned().chain(record.begun.values().map(ToString::to_string));
             if record.is_copied_to(&self.folder)? {
-                let begun = record.begun.values().map(ToString::to_string);
-                record.shared.extend(self.unconfirmed.iter().cloned().chain(begun));
+                record.shared.extend(earlier);
             } else if record.home.is_none() {
-                // An unfinished run would just be made again.
-                let finished = record.runs.iter().filter(|entry| entry.place.is_with_agents());
-                record.perhaps_shared.extend(finished.map(|entry| entry.run.id.clone()));
+                record.perhaps_shared.extend(earlier);
             }
             record.home = Some(identity_of(&self.folder)?);
         }
@@ -171,9 +170,16 @@ impl Chain<'_> {
 
     /// The record must have been saved. What cannot be deleted is left for the next command.
     pub(super) fn delete_unwanted(&mut self) -> anyhow::Result<()> {
-        let mut unwanted = std::mem::take(&mut self.record.unwanted);
-        unwanted.retain(|id| self.record.may_delete(id) && self.request.engine.job().is_some());
-        self.record.unwanted = unwanted;
+        self.record
+            .unwanted
+            .retain(|id| !self.record.shared.contains(id) && self.request.engine.job().is_some());
+        for id in &self.record.perhaps_shared & &BTreeSet::from_iter(self.record.unwanted.clone()) {
+            // Another folder would just make an unfinished one again.
+            let found = self.cluster()?.find(id.parse()?, &self.interrupt)?;
+            if matches!(found, Found::Run(manifest) if manifest.outcome == Outcome::Finished) {
+                self.record.unwanted.retain(|it| *it != id);
+            }
+        }
         while let Some(id) = self.record.unwanted.last() {
             if let Err(error) = self.cluster()?.call_off(id.parse()?, &self.interrupt) {
                 note(format_args!(

@@ -71,7 +71,7 @@ pub struct Record {
     /// The ids of the runs that it had when it was copied. The original may need them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub shared: BTreeSet<String>,
-    /// The finished ones that an earlier release left, which did not note whether a folder was a copy.
+    /// Those that an earlier release left, which did not note whether a folder was a copy.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub perhaps_shared: BTreeSet<String>,
     /// The ids of runs that are yet to be deleted from the agents.

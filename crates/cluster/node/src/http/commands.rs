@@ -214,16 +214,21 @@ impl Api {
                 "{name} is not one of the cluster's hosts, nor known to have joined it"
             )));
         }
-        if !known.is_empty() && !request.was_passed_on() {
+        if known.contains(&identity.address) || unknown.contains(&identity.address) {
+            return Err(Failure::new(StatusCode::CONFLICT, Declaration::refusal(&identity.address)));
+        }
+        // The agent that passed it on has asked the hosts, but may not have known every guest.
+        let unasked = &known[if request.was_passed_on() { hosts.len() } else { 0 }..];
+        if !unasked.is_empty() {
             let search =
-                self.fetch_from_any(known.clone(), "/agent", |body| serde_json::from_slice(&body).ok());
+                self.fetch_from_any(unasked.to_vec(), "/agent", |body| serde_json::from_slice(&body).ok());
             if let Ok(Some(AgentStatus { address, .. })) = timeout(Declaration::TIME_TO_ANSWER, search).await
             {
                 return Err(Failure::new(StatusCode::CONFLICT, Declaration::refusal(&address)));
             }
-            if !hosts.is_empty() {
-                self.context.coordination.declare_dead(&hosts).await.map_err(Failure::unsure)?;
-            }
+        }
+        if !hosts.is_empty() && !request.was_passed_on() {
+            self.context.coordination.declare_dead(&hosts).await.map_err(Failure::unsure)?;
         }
         let dead = [known, unknown].concat();
         self.doubt.rule_out(&dead);

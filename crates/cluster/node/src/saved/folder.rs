@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tidewarp_catalog::Item;
 use tidewarp_catalog::files::{self, Stored};
 use tidewarp_checkpoint::{
-    ClusterId, Lineage, PieceStore, RunId, Storage, Tombstones, is_stores_name, run_of,
+    ClusterId, Lineage, Outcome, PieceStore, RunId, Storage, Tombstones, is_stores_name, run_of,
 };
 use tidewarp_legacy::disk::{Translation, name_parts, translate};
 
@@ -151,6 +151,12 @@ impl SavedFolder {
         Ok(UsedIds {
             work: entries.map(|it| (it.run(), Work { gvt: it.gvt, cancels: it.cancels.clone() })).collect(),
             histories: catalog.items().filter_map(|it| Some(it.entry()?.history)).collect(),
+            finished: catalog
+                .items()
+                .filter_map(|it| it.entry())
+                .filter(|it| it.outcome == Outcome::Finished)
+                .map(|it| it.run())
+                .collect(),
             held: catalog.items().filter_map(|it| Some(it.entry()?.run())).chain(saved).collect(),
             deleted: catalog.tombstones().iter().map(|it| it.run).collect(),
             retired: retired.tombstones().iter().map(|it| it.run).collect(),

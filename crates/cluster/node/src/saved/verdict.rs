@@ -111,6 +111,8 @@ pub(crate) struct UsedIds {
     /// Likewise.
     #[serde(default)]
     pub histories: BTreeSet<HistoryId>,
+    #[serde(default)]
+    pub finished: BTreeSet<RunId>,
 }
 
 /// What has been done to a run. Its outcome and stamps are left out, since the mere absence of machines changes them.
@@ -139,6 +141,7 @@ impl UsedIds {
         self.deleted.extend(&other.deleted);
         self.retired.extend(&other.retired);
         self.histories.extend(&other.histories);
+        self.finished.extend(&other.finished);
         other.work.iter().for_each(|(&run, work)| self.work.entry(run).or_default().add(work));
     }
 
@@ -150,15 +153,18 @@ impl UsedIds {
     }
 
     /// What a folder with these ids lends to a cluster with those: the runs that neither has ever deleted.
+    /// One that may have gone further here must be adopted, or its later parts would pass for the cluster's and get no copies.
     pub(crate) fn loans_to(&self, theirs: &Self, suffix: &str) -> Vec<Loan> {
         let gone = [&self.deleted, &self.retired, &theirs.deleted, &theirs.retired];
         let shared = theirs.histories.iter().filter(|it| gone.iter().all(|ids| !ids.contains(&it.run)));
         let lend = |&history: &HistoryId| {
             let both = self.work.get(&history.run).zip(theirs.work.get(&history.run));
             let with_manifests = both.is_none_or(|(own, theirs)| !own.has_news_for(theirs));
-            Loan { suffix: suffix.into(), history, with_manifests }
+            let is_no_further = theirs.finished.contains(&history.run)
+                || both.is_some_and(|(own, theirs)| own.gvt <= theirs.gvt);
+            is_no_further.then(|| Loan { suffix: suffix.into(), history, with_manifests })
         };
-        shared.map(lend).collect()
+        shared.filter_map(lend).collect()
     }
 
     pub(crate) fn living(&self) -> impl Iterator<Item = RunId> {

@@ -12,7 +12,8 @@ const HEADINGS: [&str; 7] =
 
 /// Lanes that are named by these lie beside each other, whatever stations count them.
 const KINDS: &str = "gp ml hov hot bus express aux general main nb sb eb wb";
-const SUMS: &str = "total totals sum combined both";
+const SUMS: &str = "grand total totals sum combined both";
+const OF_SUMS: &str = "of all both lane lanes channels directions ways road total combined";
 
 type Lanes<'a> = BTreeSet<&'a str>;
 
@@ -32,8 +33,11 @@ pub fn column(table: &mut Table) -> Column {
 fn lane_of(row: &Row) -> Option<&str> {
     row.lane.as_deref().filter(|lane| {
         let name = lane.to_lowercase();
-        let first_word = name.split([' ', '_']).next().unwrap_or_default();
-        !EVERY_CLASS.contains(&first_word) && !has_word(first_word, SUMS)
+        let mut words = name.split([' ', '_']);
+        let first_word = words.next().unwrap_or_default();
+        let may_be_sum = EVERY_CLASS.contains(&first_word) || has_word(first_word, SUMS);
+        // `all purpose 1` and `combined through/right` are lanes.
+        !(may_be_sum && (first_word.starts_with("total") || words.all(|word| has_word(word, OF_SUMS))))
     })
 }
 
@@ -100,7 +104,7 @@ struct LaneRow<'a> {
 fn sums_of_road(road: &[LaneRow], occasions: &[usize]) -> Result<Vec<(usize, Option<f64>)>, InputError> {
     let names = Lanes::from_iter(road.iter().map(|it| it.lane));
     let joins_others =
-        |lane: &str| lane.split(['+', '&']).any(|part| part != lane && names.contains(part.trim()));
+        |lane: &str| lane.split(['+', '&']).all(|part| part != lane && names.contains(part.trim()));
     if let Some(sum) = road.iter().find(|it| joins_others(it.lane)) {
         let problem = format!("the lane or channel `{}` includes another that is counted too", sum.lane);
         return Err(sum

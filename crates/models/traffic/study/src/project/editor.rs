@@ -23,6 +23,8 @@ pub struct Editor<'a> {
     pub links: Vec<Link>,
     pub added_nodes: Vec<AddedNode>,
     pub changes: Changes,
+    /// The links that the project closes for some hours.
+    pub under_works: BTreeSet<u32>,
     /// All the network's, and the links whose own may have been changed.
     rules: Rules,
     ruled: BTreeSet<u32>,
@@ -38,6 +40,7 @@ impl<'a> Editor<'a> {
         let (links, rules) = (roads.links().collect(), roads.rules.clone());
         let (added_nodes, changes, ruled) = Default::default();
         Self {
+            under_works: BTreeSet::new(),
             roads,
             guessed,
             trusts_lengths,

@@ -20,7 +20,10 @@ pub fn close(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> 
     for link in editor.links_of(table)? {
         match hours(table)? {
             Hours::ALWAYS => editor.change(&link).closed = true,
-            hours => editor.rules_of(&link).variations.push(Variation::closure(link.id, hours)),
+            hours => {
+                editor.under_works.insert(link.id);
+                editor.rules_of(&link).variations.push(Variation::closure(link.id, hours))
+            }
         }
     }
     Ok(())

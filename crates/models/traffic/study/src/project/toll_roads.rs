@@ -76,6 +76,7 @@ fn new_pieces(editor: &Editor) -> BTreeMap<u32, (Link, u32)> {
     }
     let next = |link: u32| onward.get(&link).into_iter().flatten().copied();
     let is_open = |link: u32| !editor.changes.get(&link).is_some_and(|change| change.closed);
+    let is_ever_shut = |link: u32| !is_open(link) || editor.under_works.contains(&link);
     let added = Vec::from_iter(
         editor
             .links
@@ -92,7 +93,7 @@ fn new_pieces(editor: &Editor) -> BTreeMap<u32, (Link, u32)> {
             })
         };
         for first in next(before).filter(|_| !ways.is_empty()) {
-            let (mut waiting, mut seen) = (vec![(first, !is_open(first))], BTreeSet::new());
+            let (mut waiting, mut seen) = (vec![(first, is_ever_shut(first))], BTreeSet::new());
             while let Some((last, is_cut)) = waiting.pop() {
                 if let Some(way) = ways.get(&links[&last].to)
                     && next(last).any(is_open)
@@ -100,7 +101,7 @@ fn new_pieces(editor: &Editor) -> BTreeMap<u32, (Link, u32)> {
                 {
                     pieces.extend(way.iter().map(|&link| (link.id, (link, first))));
                 }
-                let further = next(last).map(|link| (link, is_cut || !is_open(link)));
+                let further = next(last).map(|link| (link, is_cut || is_ever_shut(link)));
                 waiting.extend(further.filter(|&step| seen.insert(step)));
             }
         }
