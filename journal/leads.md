@@ -147,27 +147,28 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - Old disks can take back a run's `copies`.
 - A disk's test reads through the page cache.
 - An interim generation cannot see an id that only absent disks have used. A host with an empty disk doubts an old record for only 20 s.
-- Copies of earlier releases' folders are not recognised.
 
 **Stops and stalls**
 - Seen: fast churn with slow events and a large `--step` crawls at a few events a second.
 - A manifest that takes over 20 s to cross a link may show no progress. A run that waits for a lost piece copies no other that takes over 3 s.
 
 **Commands and folders**
+- Seen: a truncated `base/run.json` in an earlier release's comparison makes even `--recompute` exit with 2. With `final/`'s index and summary both gone, a changed input passes `verify`.
+- Seen once: after an upgrade and two changes of hosts, one of two hosts was restored from a backup of `9ef12375`, and a complete list lacked every run.
+- `--dead` judges etcd's majority by one read of a second, so a brief stall may replace a sound etcd.
 - A drain's refusal is answered from memory. `timeout`'s second signal ends an agent's drain.
 
 **Studies and traffic**
-- Seen: two ways that merge into a narrow link converged at a gap of 0, with true gaps of 3% to 15%. An unconverged study had a route that goes six times round a block.
 - Seen: an unconverged study had a route that goes six times round a block.
-- Seen: `measure` charges a closure just after a bottleneck with 317 hours, where it adds 197.
 - A gap that swings in one part of a network may excuse routes that are stuck in another. Other traffic may dilute the test for blocked forks, and only one case may get sparing choice.
+- Seen: long ways that merge into a bottleneck, and short ways with arrows, had not converged after 25 iterations. `9ef12375` took 2 to 4.
+- Seen: since the page counts unfinished trips, a jammed bridge can drop out of "Worst bottlenecks" behind the streets that queue for it.
 - Routes give a U-turn no light, though it waits in the main lane group.
 - Seen: a sample's estimate of a signal's cost is low, though its interval covers the truth.
 - Drivers who wait at an origin get no news, and a desk holds 1,024 bulletins.
 - `rank` tests regions after every stage, and `compare` only at the end. A fork's clock keeps a truck's debt at an incident's rate.
 - A paid penalty into a short jammed link lends it room. `volume_over_capacity` is one figure for all of a link's lane groups.
-- The report page and a run's `links.fgb` leave out turn penalties, and vehicles that are on a link at the end.
 
 **Imports, all seen**
-- Counts by `station_lane` or `Counter channel` are each set against the whole road. Two stations' lanes on one link are added up.
-- In `am (veh/h),pm (veh/15 min)` the second unit is ignored.
+- Morning and evening beside a larger daily total are added to it, and the import prints the doubt. Two dates with lanes of different kinds are added up. `auto_free` is refused as a use.
+- A link that a project adds beside an open piece of a toll road, and that free roads feed too, charges again unless its `[[toll]]` has the road's price.
