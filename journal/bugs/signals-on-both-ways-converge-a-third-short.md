@@ -7,7 +7,7 @@
 **The cause.** Signals on two ways took the choice from a fork's drivers. That was meant for grids. A side street was enough to hide that the ways meet.
 
 **The fix.** A fork loses its choice only if it has a signal itself, and no two ways that few others join meet in its sight. The busy grid's gaps are as they were, in all of eight iterations.
-A fork with a signal of its own, and with joining traffic or arrows at the signals on both ways, was not tried.
+A fork with a signal of its own and arrows on both ways needed [another fix](lit-fork-with-arrows-converges-a-third-short.md).
 
 **The test.** `drawn::true_gaps::so_has_one_with_signals_on_both_ways`.
 

@@ -213,6 +213,47 @@ fn a_signal_on_a_slower_way_keeps_nobody_there() {
     assert!(study["converged"] == true && study["vehicle_hours"].as_f64().unwrap() > 1100.0, "{study}");
 }
 
+/// The queue stands before the fork, so nobody gains by the longer way.
+#[test]
+fn so_has_one_with_a_signal_at_the_fork_and_arrows_on_both_ways() {
+    check_true_gaps(3, 0.005, |dice| {
+        let third = dice.u32(950..1100);
+        let mut links = vec![("OF", 3000, 5400), ("FA", 700, 1800), ("AB", 700, 5400), ("BM", 700, 5400)];
+        links.extend([("FW", third, 1800), ("WX", third, 5400), ("XM", third, 5400), ("MD", 1000, 5400)]);
+        links.extend(["BU", "SB", "XV", "TX"].map(|id| (id, 100, 1800)));
+        let rig = network(&links, &[("OD", 2000)]);
+        write_turns(&rig, &["OFA", "OFW", "ABM", "SBM", "ABU", "WXM", "TXM", "WXV"]);
+        add_signals(
+            &rig,
+            65,
+            &[[&["OFA", "OFW"], &[]], [&["ABM"], &["SBM", "ABU"]], [&["WXM"], &["TXM", "WXV"]]],
+        );
+        rig.import("--accept demand");
+        rig
+    });
+}
+
+#[test]
+fn so_has_one_with_trucks_at_nested_forks() {
+    check_true_gaps(3, 0.02, |dice| {
+        let mut links = vec![("OF", 2000, 5400), ("FG", 200, 3600), ("GA", 200, 1800), ("AM", 200, 700)];
+        links.extend([
+            ("GB", 260, 1800),
+            ("BM", 260, 700),
+            ("FC", 500, 1800),
+            ("CM", 500, 900),
+            ("MD", 1000, 5400),
+        ]);
+        let rig = network(&links, &[("OD", 1900)]);
+        write_trips(&rig, "trucks", &[("OD", dice.u32(90..110))]);
+        let tables =
+            "[[table]]\nfile = 'demand.csv'\n[[table]]\nfile = 'trucks.csv'\nclass = 'truck'\npce = 2.5\n";
+        rig.write("files/demand.toml", tables);
+        rig.import("--accept demand");
+        rig
+    });
+}
+
 #[test]
 fn so_has_one_with_a_green_wave() {
     check_true_gaps(12, 0.02, draw_wave);

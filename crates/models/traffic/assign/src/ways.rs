@@ -127,13 +127,20 @@ impl Ways {
             // Positions have 16 bits.
             let (before, longest) =
                 (links.len(), LONGEST_WAY.min(usize::from(u16::MAX) / graph.leaving(fork).len()));
-            let (mut lit_ways, mut meets_groups) = (0, false);
+            let (mut lit_ways, mut meets_groups, mut quiet_ends) = (0, false, Vec::new());
             for stretches in junctions.ways_from(fork, next) {
                 let way = (stretches[0].1 - graph.arc_id(fork, 0)) as u16;
                 let arcs = stretches.iter().flat_map(|&first| std::iter::successors(Some(first), next));
+                let whole = Vec::from_iter(arcs.take(longest));
+                let is_joined = |pair: &[(LpId, ArcId)]| {
+                    stretches.contains(&pair[1]) && junctions.many_join(pair[0].1, pair[1].1)
+                };
+                if !whole.windows(2).any(is_joined) {
+                    quiet_ends.extend(whole.last().map(|&(_, arc)| graph.arc(arc).to));
+                }
                 let mut last: Option<Step> = None;
                 let mut meets_lights = false;
-                for (from, arc) in arcs.take(longest) {
+                for (from, arc) in whole {
                     let link = link_from(roads, from, graph.link(arc));
                     // One clock cannot stand for several queues.
                     let is_split = rulebook.is_some_and(|it| it.is_split_within(&link, &roads.span));
@@ -165,7 +172,7 @@ impl Ways {
             }
             let has_twins = twins.binary_search(&fork).is_ok();
             let is_blind = lit_ways > 1
-                && !meet_in_sight(&links[before..])
+                && !any_meet(quiet_ends)
                 && roads.links(&(fork..fork + 1).into()).iter().any(|link| link.to == fork && is_lit(link));
             for step in &mut links[before..] {
                 step.is_blind = is_blind.into();
@@ -230,10 +237,8 @@ impl Ways {
     }
 }
 
-/// Whether two of a fork's ways end at one node, and few others join either.
-fn meet_in_sight(steps: &[Step]) -> bool {
-    let lasts = steps.chunk_by(|one, next| one.way == next.way).filter_map(<[Step]>::last);
-    let mut ends = Vec::from_iter(lasts.filter(|step| step.is_guessed == 0).map(|step| step.to));
+/// Whether two ways end at one node. That may lie beyond their last clocks.
+fn any_meet(mut ends: Vec<LpId>) -> bool {
     ends.sort_unstable();
     ends.windows(2).any(|pair| pair[0] == pair[1])
 }

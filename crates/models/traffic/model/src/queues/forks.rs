@@ -266,7 +266,7 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         {
             let along = |route| self.model.network.links_along(way, route);
             let message = match way.link.exit {
-                exit if exit == old.0 => Message::Strayed { position, links: along(old.1) },
+                exit if exit == old.0 => Message::Strayed { position, links: along(old.1), trip },
                 exit if exit == turn.exit => Message::Joined { position, links: along(turn.route), trip },
                 _ => continue,
             };
@@ -274,21 +274,27 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         }
     }
 
-    pub fn hear_of_straying(&mut self, position: usize, links: usize) {
+    pub fn hear_of_straying(&mut self, position: usize, links: usize, trip: u32) {
         let Some(post) = self.fork() else { return };
         for position in position..position + links {
+            let its_ms = self.size_of(trip) * f64::from(post.ways[position].1.headway_ms);
             let clock: &mut Clock = cast_mut(self.lp.cell_mut(self.post_cell(post, 2 * position)));
             clock.sent = clock.sent.wrapping_sub(1);
-            clock.leaves = clock.leaves.saturating_sub(post.ways[position].1.headway_ms.into());
+            clock.leaves = clock.leaves.saturating_sub(its_ms as Time);
         }
+    }
+
+    /// In cars.
+    fn size_of(&self, trip: u32) -> f64 {
+        let network = &self.model.network;
+        network.rulebook().map_or(1.0, |rulebook| rulebook.class(network.class_of(trip)).size)
     }
 
     /// When a vehicle that joined a lane group now would cross, if no exit held anybody up.
     fn after_queue(&self, group: u16, exit: u16) -> Time {
-        let (network, road) = (&self.model.network, self.approach(group));
+        let road = self.approach(group);
         self.lp.queue(group.into()).fold(self.ready_time(group, road, exit), |time, ahead| {
-            let size =
-                network.rulebook().map_or(1.0, |it| it.class(network.class_of(ahead.vehicle.trip)).size);
+            let size = self.size_of(ahead.vehicle.trip);
             self.next_crossing(road, time, ((size - 1.0) * f64::from(road.headway_ms)) as i64)
         })
     }
@@ -480,8 +486,7 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         driver @ (trip, _): Driver,
         mut time: Time,
     ) -> Time {
-        let network = &self.model.network;
-        let size = network.rulebook().map_or(1.0, |rulebook| rulebook.class(network.class_of(trip)).size);
+        let size = self.size_of(trip);
         for (position, (_, road)) in positions.clone().zip(&post.ways[positions]) {
             time = self.by_clock(post, position, driver, time);
             let cell = self.post_cell(post, 2 * position);
