@@ -6,7 +6,7 @@
 
 **The cause.** A way's clocks end before a link with several lane groups. Whether two ways meet was judged by their last clocks, so the fork passed for one of a grid, and its drivers lost their choice.
 
-**The fix.** It is judged by the whole ways. A fork with a signal still loses its choice if many join its ways at their signals. That case was not tried.
+**The fix.** It is judged by the whole ways. A fork with a signal still loses its choice if many join its ways at their signals. That is [still open](lit-fork-with-joined-ways-converges-a-third-short.md).
 
 **The test.** `drawn::true_gaps::so_has_one_with_a_signal_at_the_fork_and_arrows_on_both_ways`.
 
