@@ -1,6 +1,7 @@
 """Disks that hold several clusters or generations, copies of a store, and machines that are declared dead."""
 
 import shutil
+import time
 
 import pytest
 from conftest import submission, until
@@ -130,13 +131,14 @@ def test_an_interims_run_joins_half_of_its_hosts(site):
     until("both runs", lambda: set(cluster.states()) == runs)
 
 
-def test_a_drain_waits_for_the_adoption_of_work_that_was_only_lent(site):
+@pytest.mark.parametrize("gvt", [80_000_000, 200_000_000], ids=["under way", "finished"])
+def test_a_drain_waits_for_the_adoption_of_work_that_was_only_lent(site, gvt):
     cluster = site.cluster([0, 1, 2]).start(*range(4))
     run = cluster.begun(1, copies=3)
     assert cluster.order(f"/runs/{run}/cancel", "POST", {"reason": "lunch"}) == 204
     cluster = change(cluster, [0], up=[0, 3])
     assert cluster.order(f"/runs/{run}/resume", "POST", {"settings": {"copies": 2}}) == 204
-    until("a run's end", lambda: cluster.status(run).get("state") == "finished")
+    until("more work", lambda: (cluster.status(run).get("published_gvt") or 0) > gvt)
     cluster = change(cluster, [0, 1, 2], up=range(5))
     cluster.await_one_coordinator()
     drain, log = site.spawn("drain", "drain", site.address(3)), site.folder / "drain.log"
@@ -144,3 +146,15 @@ def test_a_drain_waits_for_the_adoption_of_work_that_was_only_lent(site):
     assert drain.poll() is None
     cluster.run("adopt", "--from", cluster.foreign()[0]["from"])
     assert drain.wait(120) == 0
+
+
+def test_declaring_an_old_host_dead_begins_no_new_cluster(site):
+    cluster = site.cluster([0, 1]).start()
+    runs = [cluster.finished(1, end=SHORT)]
+    cluster = change(cluster, [0, 1, 2], up=[0, 2])
+    runs.append(cluster.finished(2, end=SHORT))
+    declaration = {"dead": [site.address(1)]}
+    until("the declaration", lambda: cluster.ask(f"/runs/{runs[1]}/resume", "POST", declaration, machine=0)[0] == 204)
+    time.sleep(5)
+    cluster.start(1)
+    until("both runs", lambda: all(map(cluster.status, runs)))

@@ -156,6 +156,7 @@ fn a_count_is_the_sum_of_one_stations_lanes_on_one_day() {
         ("station,lane", "A,EB1,400 A,EB2,500 B,WB1,60 B,WB2,40", &[1000.0]),
         ("channel", "A,600 B,400 Combined,1000", &[1000.0, 1000.0]),
         ("lane", "all_purpose_1,400 all_purpose_2,400 hov,200 Grand_total,1000", &[1000.0, 1000.0]),
+        ("lane", "1,400 2,600 All_Vehicles,1000", &[1000.0, 1000.0]),
         ("lane", "L,200 T,500 T+R,300", &[1000.0]),
         ("station_milepost", "1.5,1000 1.9,980", &[1000.0, 980.0]),
         ("source,lane", "loop,1,400 loop,2,500 imputed,3,100", &[1000.0]),
@@ -176,6 +177,7 @@ fn a_count_is_the_sum_of_one_stations_lanes_on_one_day() {
         ("station,lane", "A,1,1 A,2,1 B,3,1 B,4,1", "lie beside"),
         ("station,lane", "A,in1,1 A,in2,1 B,out1,1", "lie beside"),
         ("channel", "A,1 B,1 A+B,2", "includes another"),
+        ("lane", "Lane1,1 Lane2,1 Lane1+2,2", "includes another"),
         ("station_turn", "left,1 right,1", "`station_turn` tells apart"),
     ] {
         write(headings, rows);

@@ -1,10 +1,50 @@
-//! Bugs that are open, and are among the known issues. Each test is expected to fail.
+//! Bugs that are open, and are among the known issues. Each case in `open-cases/` is expected to fail.
+
+use std::panic::catch_unwind;
 
 use tidewarp_simulator::Case;
 
+const MOST_ATTEMPTS: u64 = 400;
+
+fn fail_with(complaint: &str, names: &[&str]) {
+    for name in names {
+        let path = format!("{}/open-cases/{name}.ron", env!("CARGO_MANIFEST_DIR"));
+        let case = Case::parse(&std::fs::read_to_string(path).unwrap()).unwrap();
+        let failure = (0..MOST_ATTEMPTS).find_map(|it| catch_unwind(|| case.attempt(it, false)).err());
+        let failure = failure.unwrap_or_else(|| panic!("{name} no longer fails"));
+        let said = failure.downcast_ref::<String>().map(String::as_str).or(failure.downcast_ref().copied());
+        assert!(said.is_some_and(|it| it.contains(complaint)), "{name} fails otherwise: {said:?}");
+    }
+}
+
 #[test]
-#[should_panic(expected = "machines, and now has")]
+fn a_drain_should_leave_every_copy() {
+    fail_with(
+        "manifest has 1 copies",
+        &["drain-leaves-a-manifest-on-one-copy", "drain-leaves-a-manifest-on-one-copy-2"],
+    );
+    fail_with("which was offered, has 1 copies", &["drain-leaves-state-on-one-copy"]);
+}
+
+#[test]
+fn a_lifted_cancel_should_not_come_back() {
+    fail_with("a cancel from before the last resumption", &["lifted-cancel-comes-back"]);
+}
+
+#[test]
+fn a_deleted_run_should_not_be_listed_beside_its_tombstone() {
+    fail_with("has come back, though", &["deleted-run-is-in-an-incomplete-list"]);
+}
+
+#[test]
+fn a_run_should_not_wait_for_a_fault_that_it_can_do_without() {
+    fail_with(
+        "though it could go on",
+        &["run-waits-for-a-fault", "run-waits-for-a-fault-2", "run-waits-for-a-fault-3"],
+    );
+}
+
+#[test]
 fn a_run_should_keep_its_size_under_a_slow_coordinator() {
-    let case = Case::parse(include_str!("../../open-cases/slow-coordinator-keeps-a-spare-out.ron")).unwrap();
-    (0..400).for_each(|attempt| _ = case.attempt(attempt, false));
+    fail_with("machines, and now has", &["slow-coordinator-keeps-a-spare-out", "allotment-shrinks"]);
 }

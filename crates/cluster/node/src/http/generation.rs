@@ -76,8 +76,11 @@ impl<'a> Inquiry<'a> {
             let interim =
                 api.is_pressed.load(SeqCst).then(|| Tenant::empty(Descent::interim(identity.lineup)));
             let elsewhere = Vec::from_iter(later.chain(api.origin()).chain(interim));
-            let verdict =
-                self.decide(Verdict::of(identity.lineup, &self.without_the_dead(&hosts), &elsewhere)).await;
+            // A declaration may let the cluster go on, but must not put a new one in its place.
+            let verdict = match Verdict::of(identity.lineup, &self.without_the_dead(&hosts), &elsewhere) {
+                succession @ Verdict::Succeed(_) => succession,
+                _ => self.decide(Verdict::of(identity.lineup, &hosts, &elsewhere)).await,
+            };
             let hears_most = 2 * hosts.iter().flatten().count() > hosts.len();
             let is_agreed = matches!(&verdict, Verdict::Serve(it) if self.serves(it));
             match &verdict {

@@ -153,18 +153,16 @@ impl UsedIds {
     }
 
     /// What a folder with these ids lends to a cluster with those: the runs that neither has ever deleted.
-    /// One that may have gone further here must be adopted, or its later parts would pass for the cluster's and get no copies.
+    /// One that the cluster has not finished must be adopted, or any later parts would pass for the cluster's and get no copies.
     pub(crate) fn loans_to(&self, theirs: &Self, suffix: &str) -> Vec<Loan> {
         let gone = [&self.deleted, &self.retired, &theirs.deleted, &theirs.retired];
         let shared = theirs.histories.iter().filter(|it| gone.iter().all(|ids| !ids.contains(&it.run)));
         let lend = |&history: &HistoryId| {
             let both = self.work.get(&history.run).zip(theirs.work.get(&history.run));
             let with_manifests = both.is_none_or(|(own, theirs)| !own.has_news_for(theirs));
-            let is_no_further = theirs.finished.contains(&history.run)
-                || both.is_some_and(|(own, theirs)| own.gvt <= theirs.gvt);
-            is_no_further.then(|| Loan { suffix: suffix.into(), history, with_manifests })
+            Loan { suffix: suffix.into(), history, with_manifests }
         };
-        shared.filter_map(lend).collect()
+        shared.filter(|it| theirs.finished.contains(&it.run)).map(lend).collect()
     }
 
     pub(crate) fn living(&self) -> impl Iterator<Item = RunId> {

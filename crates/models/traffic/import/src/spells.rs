@@ -13,6 +13,8 @@ const PARTS: usize = 6;
 const HALF_HOUR_MS: Time = PARTS as Time * FIVE_MINUTES_MS;
 /// What a change of rate must add to the logarithm of the likelihood, among trips that leave at random.
 const EVIDENCE: f64 = 4.0;
+/// A few trips cannot give that much. Each is asked for a little less than being in the right quarter of an hour gives.
+const MOST_FOR_A_TRIP: f64 = 0.55;
 /// Fewer trips in a half hour cannot show that they have no part in the changes of all.
 const FEWEST_TO_DIFFER: usize = 4;
 
@@ -81,7 +83,7 @@ fn follows(times: &[Time], all: &[Time]) -> bool {
     let rate =
         |span: Range<Time>| (before(span.end) - before(span.start)) as f64 / (span.end - span.start) as f64;
     let gain = |&time: &Time| libm::log(rate(whole(time, FIVE_MINUTES_MS)) / rate(whole(time, HALF_HOUR_MS)));
-    times.iter().map(gain).sum::<f64>() > EVIDENCE
+    times.iter().map(gain).sum::<f64>() > EVIDENCE.min(MOST_FOR_A_TRIP * times.len() as f64)
 }
 
 fn groups([origin, destination]: [LpId; 2]) -> [Group; 3] {

@@ -200,3 +200,13 @@ fn clones_of_a_steady_flow_seldom_overload_a_road_that_has_room() {
         assert!(excess < 8000 / 50, "{excess} of 8,000 trips, beside {others}");
     }
 }
+
+#[test]
+fn clones_keep_a_rush_of_small_origins() {
+    let rush = (0..120).map(|trip| format!("{},{},07:{:02}\n", 1 + trip / 4, 31 + trip % 40, mix(trip) % 15));
+    let demand = format!("origin,destination,depart\n1,2,08:00\n{}", String::from_iter(rush));
+    let mut scenario = star(70, "").with("demand.csv", demand).import(&[]).scenario("");
+    scenario.overrides.push("network.clones=10".into());
+    let trips = ImportedTrips::of(&scenario).unwrap().all;
+    assert_eq!(trips.iter().filter(|trip| trip.depart / 900_000 == 28).count(), 1200);
+}

@@ -13,7 +13,7 @@ const HEADINGS: [&str; 7] =
 /// Lanes that are named by these lie beside each other, whatever stations count them.
 const KINDS: &str = "gp ml hov hot bus express aux general main nb sb eb wb";
 const SUMS: &str = "grand total totals sum combined both";
-const OF_SUMS: &str = "of all both lane lanes channels directions ways road total combined";
+const OF_LANES: &str = "purpose traffic through thru left right turn";
 
 type Lanes<'a> = BTreeSet<&'a str>;
 
@@ -33,11 +33,11 @@ pub fn column(table: &mut Table) -> Column {
 fn lane_of(row: &Row) -> Option<&str> {
     row.lane.as_deref().filter(|lane| {
         let name = lane.to_lowercase();
-        let mut words = name.split([' ', '_']);
+        let mut words = name.split([' ', '_', '/']);
         let first_word = words.next().unwrap_or_default();
         let may_be_sum = EVERY_CLASS.contains(&first_word) || has_word(first_word, SUMS);
         // `all purpose 1` and `combined through/right` are lanes.
-        !(may_be_sum && (first_word.starts_with("total") || words.all(|word| has_word(word, OF_SUMS))))
+        !may_be_sum || (!first_word.starts_with("total") && words.any(|word| has_word(word, OF_LANES)))
     })
 }
 
@@ -103,8 +103,11 @@ struct LaneRow<'a> {
 /// Each is given with the position of its first row.
 fn sums_of_road(road: &[LaneRow], occasions: &[usize]) -> Result<Vec<(usize, Option<f64>)>, InputError> {
     let names = Lanes::from_iter(road.iter().map(|it| it.lane));
-    let joins_others =
-        |lane: &str| lane.split(['+', '&']).all(|part| part != lane && names.contains(part.trim()));
+    let joins_others = |lane: &str| {
+        let is_counted =
+            |part: &str| !part.is_empty() && names.iter().any(|it| *it != lane && it.ends_with(part));
+        lane.split(['+', '&']).all(|part| part != lane && is_counted(part.trim()))
+    };
     if let Some(sum) = road.iter().find(|it| joins_others(it.lane)) {
         let problem = format!("the lane or channel `{}` includes another that is counted too", sum.lane);
         return Err(sum
@@ -112,6 +115,10 @@ fn sums_of_road(road: &[LaneRow], occasions: &[usize]) -> Result<Vec<(usize, Opt
             .place
             .clone()
             .error(problem, "delete its rows, or call it total if it is the whole road"));
+    }
+    if let Some(it) = road.iter().find(|it| names.len() > 1 && it.lane.eq_ignore_ascii_case("all traffic")) {
+        let problem = format!("cannot tell whether `{}` is a lane, or the sum of the lanes", it.lane);
+        return Err(it.row.place.clone().error(problem, "call it general, or total"));
     }
     // Each lane may have a counter of its own, or a day.
     let spans_lanes = |&other: &usize| {
