@@ -26,6 +26,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [gvt](gvt.md) | How is GVT found without stopping anyone? |
 | [pacing](pacing.md) | How far may a worker run ahead? |
 | [counted-memory](counted-memory.md) | How is a worker's memory always known, and acted on in time? |
+| [cost-of-the-corrections](cost-of-the-corrections.md) | What did the fixes since `9ef12375` cost the main job and a study? |
 | [transport](transport.md) | How do frames, pieces and readers share sockets and threads? |
 | [relay](relay.md) | How can the cost of frames follow machines, and not pairs of workers? |
 | [slow-machines](slow-machines.md) | Why did the first planners fail where workers share cores? |
