@@ -905,8 +905,9 @@ With random clones, `clones_keep_a_rush_of_ten_minutes…` allows each half of t
 
 ## A full disk beside a missing member of etcd
 
-The story `disks` failed once, at a load of 130. A host had restarted 3 s before and had no member yet, and a full disk then ended another's. The rig notes a lost
+The story `disks` failed now and then. A host had restarted 3 s before and had no member yet, and a full disk then ended another's. The rig notes a lost
 record whenever it has left etcd without a majority, but this one fault did not count the members, as the storm's does. It now counts those on the other machines.
+A second reader agreed that the test was wrong, and found the excuse barely wider than the guarantees allow. They also showed that the note must span the fault, which it now does.
 
 ## Folders and reports
 

@@ -121,10 +121,13 @@ class Cluster:
             machine.kill()
         self.count_etcd_members(began)
 
-    def count_etcd_members(self, began, doomed=None):
+    def lacks_etcd_majority(self, without=None):
+        left = sum(machine.runs_etcd() for machine in self.machines if machine is not without)
+        return not self.etcd and 2 * left < self.etcd_members
+
+    def count_etcd_members(self, began):
         """After a fault that has killed some. None ever starts from a disk, so without a majority the record is gone."""
-        left = sum(machine.runs_etcd() for machine in self.machines if machine is not doomed)
-        if not self.etcd and 2 * left < self.etcd_members:
+        if self.lacks_etcd_majority():
             self.on_record_lost(began)
 
     def switch_on(self, *machines):

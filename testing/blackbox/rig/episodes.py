@@ -152,9 +152,11 @@ def return_with_corrupt_disk(trial):
 
 def fill_disk(trial):
     machine = trial.any_machine()
-    trial.cluster.count_etcd_members(now(), doomed=machine)
+    began, costs_the_record = now(), trial.cluster.lacks_etcd_majority(without=machine)
     with trial.cluster.full(machine):
         trial.run.endure("fill a disk", machine)
+    if costs_the_record:
+        trial.cluster.on_record_lost(began)
 
 
 def reuse_the_folder(trial):
