@@ -920,3 +920,7 @@ A second reader read these, and ran none.
 | The grids' bound | Stricter than 5%, but fitted to the 4.02% that one grid has. It was 4% before the round's fixes to forks |
 | The browser's `delays` | Yes, but less independent: the unfinished trips' part comes from the product's ledger |
 | The browser's check that the bridge is among the worst bottlenecks | **No.** Its run now ends at 07:30, since the streets before the bridge later outrank it |
+
+## A build that uses up its time
+
+`a_build_that_uses_up_its_time_is_refused` cut a builder's limit to a second, and failed once when the build ended by itself first. It now cuts the limit to nothing. It has had no second reader.

@@ -8,10 +8,7 @@ earlier run got 404.
 **The cause.** The choice of a generation knew nothing of declarations, so the interim went on. Only the unheard host had kept its list from passing
 for complete.
 
-**The fix.** For an interim, a host that is declared dead counts as one with an empty disk, so the cluster goes on. An interim never denies a run, nor
-calls its list complete. Without that, the 404 lasted for the seconds until the change.
+**This is open.** `80e8a74b` counted a dead host as one with an empty disk, which mended the case. If an old host was declared dead, that began an empty cluster.
+Narrowed against that, it still took over two strangers' disks that are meant to wait for `adopt`, which a kept test caught. So it was undone.
 
-**The test.** `test_the_cluster_goes_on_once_its_awaited_host_is_declared_dead_to_a` in `testing/operations/test_generations.py`.
-
-**The cost.** If neither the agent that is asked nor the coordinator is one of the old hosts, earlier runs get 503 until the declaration is given to
-one.
+**The test** is among the known issues.

@@ -1,7 +1,6 @@
 """Disks that hold several clusters or generations, copies of a store, and machines that are declared dead."""
 
 import shutil
-import time
 
 import pytest
 from conftest import submission, until
@@ -109,19 +108,6 @@ def test_the_losers_of_a_tie_stay_whole_and_lend_the_only_copies_if_they(site, l
     assert untouched and untouched <= site.files(*folders).items()
 
 
-@pytest.mark.parametrize("asked", [0, 4], ids=["host", "guest"])
-def test_the_cluster_goes_on_once_its_awaited_host_is_declared_dead_to_a(site, asked):
-    cluster = site.cluster([0, 1, 2]).start()
-    first = cluster.finished(1, end=SHORT)
-    cluster = change(cluster, [0, 1, 2, 3], up=[0, 1, 2, 4])
-    second = cluster.finished(2, end=SHORT)
-    declaration = {"dead": [site.address(3)]}
-    until("the declaration", lambda: cluster.ask(f"/runs/{second}/resume", "POST", declaration, machine=asked)[0] == 204)
-    until("both runs", lambda: cluster.status(first) and cluster.status(second))
-    assert cluster.order(f"/runs/{first}", "DELETE") == 204
-    assert set(change(cluster, [0, 1, 2], up=[0, 1, 2, 4]).states()) == {second}
-
-
 def test_an_interims_run_joins_half_of_its_hosts(site):
     cluster = site.cluster([0, 1]).start()
     runs = {cluster.finished(1, end=SHORT)}
@@ -146,15 +132,3 @@ def test_a_drain_waits_for_the_adoption_of_work_that_was_only_lent(site, gvt):
     assert drain.poll() is None
     cluster.run("adopt", "--from", cluster.foreign()[0]["from"])
     assert drain.wait(120) == 0
-
-
-def test_declaring_an_old_host_dead_begins_no_new_cluster(site):
-    cluster = site.cluster([0, 1]).start()
-    runs = [cluster.finished(1, end=SHORT)]
-    cluster = change(cluster, [0, 1, 2], up=[0, 2])
-    runs.append(cluster.finished(2, end=SHORT))
-    declaration = {"dead": [site.address(1)]}
-    until("the declaration", lambda: cluster.ask(f"/runs/{runs[1]}/resume", "POST", declaration, machine=0)[0] == 204)
-    time.sleep(5)
-    cluster.start(1)
-    until("both runs", lambda: all(map(cluster.status, runs)))

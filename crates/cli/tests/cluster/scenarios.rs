@@ -139,7 +139,7 @@ fn a_build_that_uses_up_its_time_is_refused() {
         };
         let builder =
             eventually("a builder with a minute", || builders(&cluster).into_iter().find(has_limit));
-        prlimit(Some(builder), Resource::Cpu, Rlimit { current: Some(1), maximum: Some(60) }).unwrap();
+        prlimit(Some(builder), Resource::Cpu, Rlimit { current: Some(0), maximum: Some(60) }).unwrap();
         let (status, words) = slow.join().unwrap();
         assert!(status == StatusCode::BAD_REQUEST && words.contains("s to build"), "{status}: {words}");
     });

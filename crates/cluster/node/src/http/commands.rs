@@ -232,7 +232,7 @@ impl Api {
         }
         let dead = [known, unknown].concat();
         self.doubt.rule_out(&dead);
-        if !hosts.is_empty() && (self.context.coordination.is_operators() || self.is_interim()) {
+        if !hosts.is_empty() && self.context.coordination.is_operators() {
             self.note_dead(dead.clone(), Vec::new()).await;
         }
         Ok(dead)

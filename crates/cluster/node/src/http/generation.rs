@@ -76,11 +76,7 @@ impl<'a> Inquiry<'a> {
             let interim =
                 api.is_pressed.load(SeqCst).then(|| Tenant::empty(Descent::interim(identity.lineup)));
             let elsewhere = Vec::from_iter(later.chain(api.origin()).chain(interim));
-            // A declaration may let the cluster go on, but must not put a new one in its place.
-            let verdict = match Verdict::of(identity.lineup, &self.without_the_dead(&hosts), &elsewhere) {
-                succession @ Verdict::Succeed(_) => succession,
-                _ => self.decide(Verdict::of(identity.lineup, &hosts, &elsewhere)).await,
-            };
+            let verdict = self.decide(Verdict::of(identity.lineup, &hosts, &elsewhere)).await;
             let hears_most = 2 * hosts.iter().flatten().count() > hosts.len();
             let is_agreed = matches!(&verdict, Verdict::Serve(it) if self.serves(it));
             match &verdict {
@@ -133,18 +129,6 @@ impl<'a> Inquiry<'a> {
                 && api.context.agent.inspect(Agent::is_led).await
             {}
         }
-    }
-
-    /// The hosts that an interim need wait for no longer, since they have been declared dead.
-    fn given_up(&self) -> BTreeSet<Address> {
-        self.home.filter(|_| self.api.is_interim()).map(|home| home.dead()).unwrap_or_default()
-    }
-
-    /// They count as hosts with empty disks.
-    fn without_the_dead(&self, hosts: &Origins) -> Origins {
-        let (dead, first) = (self.given_up(), self.api.context.identity.first_hosts());
-        let origin = |(host, origin): (_, &Option<_>)| origin.clone().or(dead.contains(host).then(Vec::new));
-        first.iter().zip(hosts).map(origin).collect()
     }
 
     async fn decide(&self, verdict: Verdict) -> Verdict {
@@ -296,8 +280,7 @@ impl<'a> Inquiry<'a> {
         let (first, old) = (identity.first_hosts(), last.descent.latest.id);
         let own = self.premises.tenants.iter().find(|(_, it)| it.descent.latest.id == old);
         let suffix = own.filter(|_| first.contains(&identity.address))?.0.clone();
-        let (descent, dead) = (last.heir(identity.lineup, first), self.given_up());
-        let living = Vec::from_iter(first.iter().filter(|&host| !dead.contains(host)).cloned());
+        let descent = last.heir(identity.lineup, first);
         if !descent.continues(&last.descent) {
             let machines =
                 BTreeSet::from_iter(first.iter().chain(&last.hosts).chain(callers.keys()).cloned());
@@ -306,7 +289,7 @@ impl<'a> Inquiry<'a> {
                 .api
                 .used_ids_on(Vec::from_iter(machines), |id| id == old || id == descent.latest.id)
                 .await;
-            let mut awaited = living.iter().chain(last.hosts.iter().filter(|_| is_early));
+            let mut awaited = first.iter().chain(last.hosts.iter().filter(|_| is_early));
             awaited.all(|host| answered.contains(host)).then_some(())?;
             let (premises, suffix) = (self.premises.clone(), suffix.clone());
             let settled = self.api.survey(move || premises.settle(&suffix, &ids.deleted)).await;
@@ -316,7 +299,7 @@ impl<'a> Inquiry<'a> {
                 )
                 .ok()?;
         }
-        let mut seat = self.admit(&descent, old, &living).await?;
+        let mut seat = self.admit(&descent, old, first).await?;
         seat.admitted.insert(suffix);
         Some(seat)
     }

@@ -92,9 +92,6 @@ impl Api {
         let record = self.record().await?;
         let answer = self.context.agent.inspect(move |agent| agent.published(&record, run)).await;
         self.doubt.temper(answer.map_err(|reason| match reason {
-            NoAnswer::UnknownRun if self.is_interim() => {
-                Failure::unsure("the hosts have yet to take over their earlier runs")
-            }
             NoAnswer::UnknownRun => self.doubt.denial(format!("the cluster knows of no run {run}")),
             NoAnswer::Deleted => Failure::not_found(format!("run {run} has been deleted")),
             _ => Failure::unsure(reason),
@@ -108,9 +105,6 @@ impl Api {
         let mut may_know_better = self.doubt.awaited();
         may_know_better.retain(|host| !unheard.contains(host));
         unheard.append(&mut may_know_better);
-        if unheard.is_empty() && self.is_interim() {
-            unheard.clone_from(&self.awaited.borrow().hosts);
-        }
         let entries = entries.into_iter().map(|it| self.doubt.temper(it)).collect::<Result<_, _>>()?;
         Ok(RunList { entries, unheard })
     }
