@@ -30,6 +30,16 @@ impl Agent {
         }
     }
 
+    /// Whether it has adopted files that the coordinator may not yet know of.
+    pub fn has_untold_adoptions(&self) -> bool {
+        self.holdings_told < self.holdings_adopted
+    }
+
+    /// Whether an entry in the register may be behind what the machines have told the coordinator. Only that can deny it.
+    pub fn is_entering(&self, recorded: &Entry) -> bool {
+        self.election.coordinator().is_none_or(|it| it.is_entering(recorded))
+    }
+
     /// Those that the record knows of.
     pub fn cancels(&self, record: &Record, run: RunId) -> Result<Cancels, NoAnswer> {
         let (held, own) = (record.held(run), self.catalog.replica.catalog.get(run));

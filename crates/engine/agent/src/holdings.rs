@@ -124,6 +124,10 @@ impl Holdings {
         self.version += 1;
     }
 
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
     /// For a run that has been deleted, which the coordinator forgets by itself.
     pub fn forget(&mut self, run: RunId) {
         if let Some(old) = self.runs.remove(&run) {

@@ -170,6 +170,8 @@ pub struct Agent {
     /// The coordinator and term that it last sent a heartbeat to, and the version of the holdings that they have.
     addressee: Option<(Address, u64)>,
     holdings_told: u64,
+    /// The version of the holdings that has all the runs which an operator has had it adopt.
+    holdings_adopted: u64,
     heartbeat: HeartbeatTimer,
     next_tick: Duration,
 }
@@ -195,6 +197,7 @@ impl Agent {
             discarded: Vec::new(),
             addressee: None,
             holdings_told: 0,
+            holdings_adopted: 0,
             heartbeat: HeartbeatTimer::default(),
             next_tick: now,
         }
@@ -232,6 +235,7 @@ impl Agent {
         self.catalog.gain(now, catalog).into_iter().for_each(|run| self.forget_deleted(run));
         let runs = Vec::from_iter(gained.shares.iter().map(|share| share.manifest.history.run));
         self.holdings.take_in(gained);
+        self.holdings_adopted = self.holdings.version();
         for run in runs {
             if self.catalog.is_deleted(run) {
                 self.forget_deleted(run);

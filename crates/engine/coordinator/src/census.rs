@@ -46,6 +46,15 @@ impl Coordinator {
         }
     }
 
+    /// Whether manifests that it has heard of may yet revise an entry, as the register has that.
+    pub fn is_entering(&self, recorded: &Entry) -> bool {
+        let differs = |own: &Entry| (&own.outcome, own.manifest) != (&recorded.outcome, recorded.manifest);
+        recorded.lineage != self.record.lineage()
+            && recorded.outcome != Outcome::Finished
+            && (self.roster.has_news_of(recorded.run())
+                || self.record.entry(recorded.run()).is_some_and(differs))
+    }
+
     fn hold_against_manifests(&mut self, run: RunId) {
         let (present, entry) = (self.record.lineage(), self.record.entry(run));
         let is_wanted = |it: &&ManifestSummary| {

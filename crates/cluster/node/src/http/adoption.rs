@@ -12,7 +12,7 @@ use tidewarp_agent::{Agent, AgentInput, Saved};
 use tidewarp_api::{Adoption, ForeignRun, UNLABELLED};
 use tidewarp_catalog::files::Stored;
 use tidewarp_checkpoint::{Address, HistoryId, RunId};
-use tidewarp_coordinator::NoAnswer;
+use tidewarp_coordinator::{NoAnswer, Record};
 
 use super::budget::{Size, Source};
 use super::peers::BufferedRequest;
@@ -180,12 +180,26 @@ impl Api {
                 };
                 Found { from, run, scenario, machines, adoption, kinship: None }
             };
-            held.into_iter().map(judge).collect()
+            (held.into_iter().map(judge).collect(), record)
         };
-        let mut found: Vec<Found> = self.context.agent.inspect(judge).await;
+        let (mut found, record): (Vec<Found>, _) = self.context.agent.inspect(judge).await;
         self.compare_files(found.iter_mut().filter(|it| it.adoption == Ok(Adoption::Adopted)).collect())
             .await?;
-        Ok(found)
+        Ok(self.hold_back_half_entered(found, record).await)
+    }
+
+    /// An entry that was made from some of a run's disks may call a finished run stopped. By now the holders of each adopted
+    /// run have said that the coordinator knows their files.
+    async fn hold_back_half_entered(&self, mut found: Vec<Found>, record: Record) -> Vec<Found> {
+        let judge = move |agent: &Agent| {
+            for it in found.iter_mut().filter(|it| it.adoption == Ok(Adoption::Adopted)) {
+                if agent.published(&record, it.run).is_ok_and(|entry| agent.is_entering(&entry)) {
+                    it.adoption = Err(NoAnswer::CensusUnderWay);
+                }
+            }
+            found
+        };
+        self.context.agent.inspect(judge).await
     }
 
     /// An operator removes a folder whose runs are adopted, so that takes the word of each machine that holds one.
@@ -238,6 +252,9 @@ impl Api {
         };
         let copies = stream::iter(copies.await.map_err(Failure::unsure)?);
         let mut kinships: Vec<_> = copies.map(judge).buffer_unordered(MOST_ASKED_AT_ONCE).collect().await;
+        if self.context.agent.inspect(Agent::has_untold_adoptions).await {
+            kinships.iter_mut().for_each(|(.., kinship)| *kinship = Kinship::Unknown.max(*kinship));
+        }
         // Two folders may have one owner, and the last word counts.
         kinships.sort();
         Ok(kinships)

@@ -85,6 +85,19 @@ fn a_run_that_only_manifests_tell_of_is_entered_and_waits_if_an_earlier_release_
 }
 
 #[test]
+fn a_run_is_being_entered_until_the_register_has_what_all_its_disks_show() {
+    let last = Manifest { submitted_at: 0, ..manifest(2, FINAL) };
+    let mut coordinator = census(&[only(last.clone())]);
+    let of_one_disk = coordinator.own().clone();
+    assert!(!coordinator.is_entering(&of_one_disk));
+    coordinator.hear_disk(HOSTS[1], &[], holdings(&[last]));
+    assert!(coordinator.is_entering(&of_one_disk));
+    coordinator.take_census(LATER);
+    assert_eq!(coordinator.own().outcome, Finished);
+    assert!(coordinator.is_entering(&of_one_disk) && !coordinator.is_entering(coordinator.own()));
+}
+
+#[test]
 fn a_run_from_another_cluster_does_not_take_the_id_of_one_that_was_saved_here() {
     let (mut own, mut stray) = (manifest(2, FINAL), Manifest { submitted_at: 9, ..manifest(9, FINAL) });
     stray.pieces_mut().for_each(|piece| piece.id.history.scenario += 1);
