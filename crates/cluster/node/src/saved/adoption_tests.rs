@@ -64,3 +64,24 @@ fn a_repeated_adoption_replaces_no_good_piece() {
         PieceStore(&own).piece(part).unwrap();
     }
 }
+
+#[test]
+fn a_checkpoint_is_unadopted_until_the_home_has_it_or_one_as_far() {
+    let foreign = manifest(1, 50);
+    for (at_home, is_unadopted) in [
+        (None, true),
+        (Some(manifest(2, 30)), true),
+        (Some(manifest(2, 50)), false),
+        (Some(manifest(2, 70)), false),
+    ] {
+        let data = tempfile::tempdir().unwrap();
+        keep(&home(data.path(), THERE), &foreign);
+        let own = home(data.path(), HERE);
+        PieceStore(&own).keep_piece(foreign.scenario.id, b"").unwrap();
+        PieceStore(&own).keep_manifest(&foreign).unwrap();
+        at_home.iter().for_each(|it| keep(&own, it));
+        assert_eq!(own.provenance().unwrap().unadopted.contains(&HISTORY.run), is_unadopted);
+        own.adopt(Some(THERE), &runs(), true).unwrap();
+        assert_eq!(own.provenance().unwrap().unadopted, []);
+    }
+}

@@ -162,7 +162,12 @@ impl UsedIds {
             let with_manifests = both.is_none_or(|(own, theirs)| !own.has_news_for(theirs));
             Loan { suffix: suffix.into(), history, with_manifests }
         };
-        shared.filter(|it| theirs.finished.contains(&it.run)).map(lend).collect()
+        // The cluster stops a finished run once it has missed pieces for long enough, but keeps its GVT.
+        let has_ended = |run: &RunId| {
+            let gvt = |ids: &Self| ids.work.get(run).map(|it| it.gvt);
+            theirs.finished.contains(run) || (self.finished.contains(run) && gvt(self) == gvt(theirs))
+        };
+        shared.filter(|it| has_ended(&it.run)).map(lend).collect()
     }
 
     pub(crate) fn living(&self) -> impl Iterator<Item = RunId> {

@@ -225,3 +225,17 @@ fn a_cluster_keeps_its_id_and_every_disk_through_changes_absences_and_erasures_i
         }
     }
 }
+
+#[test]
+fn a_run_is_lent_only_if_the_cluster_has_reached_its_end() {
+    let history = tidewarp_fixtures::HISTORY;
+    let ids = |gvt, is_finished: bool| UsedIds {
+        histories: [history].into(),
+        work: [(history.run, Work { gvt, ..Work::default() })].into(),
+        finished: is_finished.then_some(history.run).into_iter().collect(),
+        ..UsedIds::default()
+    };
+    let is_lent = |own: UsedIds, theirs| !own.loans_to(&theirs, "").is_empty();
+    assert!(is_lent(ids(100, true), ids(100, false)) && is_lent(ids(50, false), ids(100, true)));
+    assert!(!is_lent(ids(100, true), ids(50, false)) && !is_lent(ids(50, false), ids(50, false)));
+}
