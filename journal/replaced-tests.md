@@ -924,3 +924,8 @@ A second reader read these, and ran none.
 ## A build that uses up its time
 
 `a_build_that_uses_up_its_time_is_refused` cut a builder's limit to a second, and failed once when the build ended by itself first. It now cuts the limit to nothing. It has had no second reader.
+
+## A cancel that gets 409
+
+The crowd's checker took any cancel that got only 409 for one with no effect. But an agent repeats a request by itself, so one can stop a run and then be overtaken. It now counts such a cancel
+if the run showed its reason, and a resumption overlapped it. A unit test that asked for 409 while the resumption was only waiting [now asks for 503](bugs/obeyed-cancel-gets-409.md), and for 409 once that is entered.

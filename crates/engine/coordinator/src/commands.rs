@@ -163,8 +163,11 @@ impl Coordinator {
         let is_repeat =
             self.record.entry(run).is_some_and(|entry| entry.cancels.are_newer_than(after, present));
         let is_lifted = self.record.entry(run).is_some_and(|entry| entry.cancels.in_force().is_none());
-        if is_repeat && (is_lifted || self.jobs.get(&run).is_some_and(|job| !job.is_repair())) {
+        if is_repeat && is_lifted {
             return Err(Refusal::Overtaken(run));
+        }
+        if is_repeat && self.jobs.get(&run).is_some_and(|job| !job.is_repair()) {
+            return Err(Refusal::NotYet("a later resumption may yet lift the cancel".into()));
         }
         let reason = StopReason::Cancelled(note.clone());
         let (is_listed, job) =

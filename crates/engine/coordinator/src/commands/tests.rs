@@ -46,6 +46,11 @@ fn a_resumption_is_refused_if_a_cancel_has_come_since_its_client_looked() {
     assert_eq!(refusal(&mut coordinator, resume(at_first())).unwrap().1, Refusal::Overtaken(run));
     let seen = coordinator.record.date();
     assert_eq!(refusal(&mut coordinator, resume(seen)), None);
+    assert!(matches!(refusal(&mut coordinator, cancel(run, at_first())), Some((_, Refusal::NotYet(_)))));
+    assert!(coordinator.jobs.contains_key(&run));
+    let mut resumed = coordinator.record.entry(run).unwrap().clone();
+    resumed.cancels.lift(seen, false, coordinator.record.lineage());
+    coordinator.record.decide(resumed);
     assert_eq!(refusal(&mut coordinator, cancel(run, at_first())).unwrap().1, Refusal::Overtaken(run));
 }
 
