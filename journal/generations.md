@@ -23,6 +23,8 @@ believe its record.**
   the new, which leaves too few to carry on. Any other change makes an offshoot, and a late disk that disputes a deletion with it is left untouched.
 - **A spell elsewhere from a power cut.** A machine that was off while its cluster left an operator's etcd has a disk and a record that agree. Alone,
   it sees just what it would if the others had died. So it [says only what holds in both cases](#a-record-that-nobody-vouches-for).
+- **A new host that never came from the last host of another cluster.** Two hosts that add a third have the same disks as two strangers in a cluster of three. Only the
+  silent disk could tell, so declaring it dead [decides nothing](bugs/declaring-the-awaited-host-dead-hides-every-run.md).
 - **Whether an earlier release used an id again.** So the tombstones that it set aside are never put back. They only keep disks and adoptions out.
 
 ## What was weighed

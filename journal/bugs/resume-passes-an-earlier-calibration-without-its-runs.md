@@ -1,9 +1,14 @@
-# `resume` passes an earlier calibration without its runs
+# `resume` passed an earlier calibration without its runs
 
-**This is open.** Independent testing of the fixes found it.
+**Who found it.** Independent testing of the fixes.
 
-**How it shows.** A finished calibration of `9ef12375` loses `runs/`. `resume` exits with 0, though `verify` exits with 4.
+**How it showed.** A finished calibration of `9ef12375` lost `runs/`. `resume` exited with 0, though `verify` exited with 4. So it was with that release's comparisons and rankings,
+and with some of the tables of this build's studies, comparisons and rankings.
 
-**The cause.** `check_outputs` looks only at the outputs. No fix was tried.
+**The cause.** `resume` missed a run's tables only if it happened to read them.
 
-**The test** is among the known issues.
+**The fix.** Every chain ends in `Chain::finish`, which now makes the same check as `verify` if the chain had finished before. It names what is lost, and exits with 3.
+
+**The test.** `test_resume_passes_no_finished_work_that_lacks_a_copy_of_a_runs_tables` in `testing/operations/test_chains.py`.
+
+**The cost.** `resume` of finished work reads `runs/` once. If tables are lost, it stops before it writes the report.

@@ -7,7 +7,7 @@ import signal
 import time
 
 import pytest
-from conftest import until
+from conftest import PROGRAM, release, until
 from test_slips import TOWN
 
 PROJECT, BRIEFLY = "town/project.toml", ["--seeds", 2, "--iterations", 3]
@@ -84,6 +84,25 @@ def test_work_outlives_a_shutdown_of_every_agent_and_then_deadlines(site, work):
     if (study := site.folder / "right/study.json").exists():
         site.run("resume", "out", "--iterations", json.loads(study.read_text())["iterations"])
     assert_right(site)
+
+
+@pytest.mark.parametrize("maker", ["this build", "9ef12375"])
+@pytest.mark.parametrize("command", ["assign", "compare", "rank", "calibrate"])
+def test_resume_passes_no_finished_work_that_lacks_a_copy_of_a_runs_tables(site, command, maker):
+    program = PROGRAM if maker == "this build" else release(maker)
+    site.run("example", "town", program=program)
+    (site.folder / "lane.toml").write_text('[[widen]]\nlinks = ["D2-E2"]\n')
+    study = ["assign", "town/scenario.toml", "--iterations", 2]
+    for words, out in (study, "study"), (study if command == "assign" else COMMANDS[command], "out"):
+        site.run(*words, "--sequential", "--no-report", "--out", out, program=program)
+    copies = list((site.folder / "out/runs").iterdir())
+    assert copies
+    for copy in copies:
+        aside = copy.rename(site.folder / "aside")
+        assert copy.name in site.run("resume", "out", "--no-report", code=3).stderr
+        aside.rename(copy)
+    site.run("resume", "out", "--no-report")
+    assert site.run("verify", "out", code=None).returncode != 4
 
 
 def test_a_study_waits_out_its_patience_for_the_holders_of_its_input(site):

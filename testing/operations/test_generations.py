@@ -108,6 +108,46 @@ def test_the_losers_of_a_tie_stay_whole_and_lend_the_only_copies_if_they(site, l
     assert untouched and untouched <= site.files(*folders).items()
 
 
+def interim_with_a_dead_host(site, options, old_hosts, hosts, dead):
+    """Gives the cluster, which has a guest, a run from before the change, and one from after it."""
+    cluster = site.cluster(old_hosts, *options).start()
+    first = cluster.finished(1, end=SHORT)
+    cluster = change(cluster, hosts, up=sorted({*hosts, 4} - {dead}))
+    second = cluster.finished(2, end=SHORT)
+    cluster.await_one_coordinator()
+    assert cluster.order(f"/runs/{second}/resume", "POST", {"dead": [site.address(dead)]}) == 204
+    return cluster, first, second
+
+
+def assert_is_in_doubt(cluster, run):
+    for machine in cluster.agents:
+        for method in ("GET", "DELETE"):
+            assert cluster.ask(f"/runs/{run}", method, machine=machine)[0] in (None, 503)
+        until("the list", lambda machine=machine: cluster.ask("/runs", machine=machine)[0] == 200)
+        assert cluster.headers["tidewarp-incomplete"]
+
+
+def test_no_run_is_denied_when_a_new_host_is_declared_dead_and_all_carry_on_without_it(site, etcd):
+    cluster, first, second = interim_with_a_dead_host(site, etcd, [0, 1, 2], [0, 1, 2, 3], dead=3)
+    assert_is_in_doubt(cluster, first)
+    assert set(change(cluster, [0, 1, 2], up=[0, 1, 2, 4]).states()) == {first, second}
+
+
+def test_no_run_is_denied_when_an_old_host_is_declared_dead_and_all_carry_on_at_its_return(site):
+    cluster, first, second = interim_with_a_dead_host(site, [], [0, 1], [0, 1, 2], dead=1)
+    assert_is_in_doubt(cluster, first)
+    cluster.start(1)
+    until("both runs", lambda: cluster.status(first) and cluster.status(second))
+
+
+def test_an_adoption_ends_the_interims_doubt_even_on_machines_that_had_nothing_to_adopt(site):
+    cluster, first, second = interim_with_a_dead_host(site, [], [0, 1], [0, 1, 2], dead=1)
+    cluster.run("adopt", "--from", cluster.foreign()[0]["from"])
+    for machine in cluster.agents:
+        until("a denial", lambda machine=machine: cluster.ask(f"/runs/{7:016x}", machine=machine)[0] == 404)
+    assert set(cluster.states()) == {first, second}
+
+
 def test_an_interims_run_joins_half_of_its_hosts(site):
     cluster = site.cluster([0, 1]).start()
     runs = {cluster.finished(1, end=SHORT)}

@@ -381,6 +381,8 @@ impl<'a> Chain<'a> {
         closing_report: &str,
         warnings: &[String],
     ) -> anyhow::Result<()> {
+        self.save_runs()?;
+        self.record.check_copies(&self.folder)?;
         self.record.has_finished = true;
         self.save()?;
         if let Err(error) = self.release_runs() {

@@ -154,6 +154,12 @@ impl Record {
         Ok(record)
     }
 
+    /// A finished chain has every copy that it notes. An unfinished one may have been killed while it discarded some.
+    pub fn check_copies(&self, chain: &Folder) -> anyhow::Result<()> {
+        let mut kept = self.runs.iter().filter(|it| self.has_finished && it.place.hash().is_some());
+        kept.try_for_each(|entry| entry.read(chain).map(drop))
+    }
+
     /// Forgets every run but those that it has adopted and still has intact, since their own chain may be gone.
     pub fn start_again(&mut self, nonce: u64, chain: &Folder) {
         if !self.has_finished {

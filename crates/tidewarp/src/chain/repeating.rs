@@ -55,9 +55,7 @@ impl Chain<'_> {
                 entry.place = Place::Discarded;
             }
         }
-        for entry in record.runs.iter().filter(|it| record.has_finished && it.place.hash().is_some()) {
-            entry.read(folder).map_err(Exit::Different.mark())?;
-        }
+        record.check_copies(folder).map_err(Exit::Different.mark())?;
         let own = Vec::from_iter(record.runs.iter().filter(|it| !it.name.starts_with(ADOPTED)));
         if own.is_empty() {
             anyhow::bail!("it is NOT verified: none of its own runs has finished yet");

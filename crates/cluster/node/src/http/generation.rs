@@ -99,9 +99,13 @@ impl<'a> Inquiry<'a> {
                 }
                 Verdict::Tie(..) | Verdict::Wait => {}
             }
-            let unheard = identity.first_hosts().iter().filter(|it| !heard.contains(it)).cloned();
+            let unheard =
+                Vec::from_iter(identity.first_hosts().iter().filter(|it| !heard.contains(it)).cloned());
+            let has_adopted =
+                hosts.iter().flatten().flatten().any(|it| it.has_adopted && self.serves(&it.descent));
+            api.doubt.review_interim(&unheard, has_adopted);
             let is_lasting = hears_most && verdict == Verdict::Wait && self.began.elapsed() >= BRIEF_WAIT;
-            api.awaited.send_replace(super::waiting::Awaited { hosts: unheard.collect(), is_lasting });
+            api.awaited.send_replace(super::waiting::Awaited { hosts: unheard, is_lasting });
             let dead = self.home.map(|home| home.dead()).unwrap_or_default();
             if heard.iter().any(|host| dead.contains(host)) {
                 api.note_dead(Vec::new(), heard.clone()).await;
@@ -122,7 +126,10 @@ impl<'a> Inquiry<'a> {
             (last, limit) = (hosts, super::peers::ANSWER_LIMIT.min(2 * limit));
 
             // A cluster at rest asks nothing.
-            let is_settled = is_agreed && hears_most && !api.is_interim() && self.disputed_at.is_none();
+            let is_settled = is_agreed
+                && hears_most
+                && api.doubt.interim_awaits().is_empty()
+                && self.disputed_at.is_none();
             sleep(SHORT_PAUSE).await;
             while timeout(if is_settled { LONG_PAUSE } else { pause }, callers.changed()).await.is_err()
                 && is_settled

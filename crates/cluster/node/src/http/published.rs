@@ -105,6 +105,9 @@ impl Api {
         let mut may_know_better = self.doubt.awaited();
         may_know_better.retain(|host| !unheard.contains(host));
         unheard.append(&mut may_know_better);
+        if unheard.is_empty() {
+            unheard = self.doubt.interim_awaits();
+        }
         let entries = entries.into_iter().map(|it| self.doubt.temper(it)).collect::<Result<_, _>>()?;
         Ok(RunList { entries, unheard })
     }

@@ -4,6 +4,9 @@
 //! the record is kept, but proves no more than a new one would:
 //! - No list is complete and no GVT is named until one of the first hosts is heard. A change of etcd needs them all.
 //! - No run is denied until half of them are. Some may have been left out of the list meanwhile, but not most.
+//!
+//! An interim's record lacks the earlier runs, whoever has been heard or declared dead. So it too denies no run, and gives no
+//! complete list.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -16,6 +19,7 @@ use tidewarp_coordinator::Record;
 use tokio::time::Instant;
 
 use super::{Context, Failure};
+use crate::saved::Descent;
 
 /// Agents that are started together hear each other within this, so a client is first only told to ask again.
 const MUSTER: Duration = Duration::from_secs(5);
@@ -23,6 +27,8 @@ const MUSTER: Duration = Duration::from_secs(5);
 pub(super) struct Doubt {
     /// The first hosts that may know better. It stays empty once it is.
     unheard: Mutex<Vec<Address>>,
+    /// The first hosts that an interim last waited for. It is empty only if the agent serves no interim, and then stays so.
+    interim_awaits: Mutex<Vec<Address>>,
     /// Of the record as it was first read. No other can know of a run that was submitted later.
     first_clock: OnceLock<Stamp>,
     has_heard_a_host: AtomicBool,
@@ -35,8 +41,12 @@ impl Doubt {
         let mut unheard = context.identity.first_hosts().to_vec();
         unheard.retain(|host| may_be_left_behind && *host != context.identity.address);
         let has_heard_a_host = context.identity.first_hosts().contains(&context.identity.address).into();
+        let is_interim = context.generation == Descent::interim(context.identity.lineup).latest;
+        let mut interim_awaits = context.identity.first_hosts().to_vec();
+        interim_awaits.retain(|host| is_interim && *host != context.identity.address);
         Self {
             unheard: unheard.into(),
+            interim_awaits: interim_awaits.into(),
             first_clock: OnceLock::new(),
             has_heard_a_host,
             began: Instant::now(),
@@ -46,6 +56,21 @@ impl Doubt {
     /// The hosts for want of which no list is complete, and no GVT sure.
     pub(super) fn awaited(&self) -> Vec<Address> {
         if self.has_heard_a_host.load(SeqCst) { Vec::new() } else { self.unheard.lock().unwrap().clone() }
+    }
+
+    pub(super) fn interim_awaits(&self) -> Vec<Address> {
+        self.interim_awaits.lock().unwrap().clone()
+    }
+
+    /// An interim that has heard every host still has to join the earlier runs. But one that a first host has made a cluster of
+    /// its own, by adopting runs, never will.
+    pub(super) fn review_interim(&self, unheard: &[Address], has_adopted: bool) {
+        let mut awaited = self.interim_awaits.lock().unwrap();
+        if has_adopted {
+            awaited.clear();
+        } else if !awaited.is_empty() && !unheard.is_empty() {
+            *awaited = unheard.into();
+        }
     }
 
     pub(super) fn is_over(&self) -> bool {
@@ -68,6 +93,13 @@ impl Doubt {
 
     /// For a run that the record does not know.
     pub(super) fn denial(&self, words: impl std::fmt::Display) -> Failure {
+        let awaited = self.interim_awaits().join(", ");
+        if !awaited.is_empty() {
+            return Failure::unsure(format!(
+                "the runs from before the change of hosts are waiting for {awaited}. Start its agent, or start every agent \
+                 again without it in --hosts. If the disks are another cluster's, `tidewarp adopt` takes in their runs"
+            ));
+        }
         if self.is_over() { Failure::not_found(words) } else { self.failure() }
     }
 

@@ -23,6 +23,9 @@ use super::{
 };
 use crate::os::SharedStorage;
 
+/// A disk that takes this much has room for a loan's links.
+const TRIAL_BYTES: usize = 64 << 10;
+
 /// It takes no other file until it has its marks. An agent must start on a disk that takes none even so, since that may
 /// hold the last copy of something.
 pub(crate) struct Home {
@@ -32,6 +35,8 @@ pub(crate) struct Home {
     suffix: String,
     storage: SharedStorage,
     turn: u32,
+    /// Whether its loans were put off, since the disk took no writes.
+    awaits_room: bool,
     is_marked: AtomicBool,
     has_history: AtomicBool,
     has_had_record: AtomicBool,
@@ -93,13 +98,14 @@ impl Home {
         let dead =
             Some(note(DEAD_OF, latest)).filter(|name| folders.iter().any(|it| it.names.contains(name)));
         let dead = dead.and_then(|name| PieceStore(&*storage).read_checked(&name).ok()).unwrap_or_default();
-        let home = Self {
+        let mut home = Self {
             seat,
             first_hosts,
             volume,
             suffix,
             storage,
             turn,
+            awaits_room: false,
             is_marked,
             has_history,
             has_had_record,
@@ -125,6 +131,11 @@ impl Home {
                 home.marked().and_then(|_| loans::borrow(&*home.volume, home.loans(), &home.suffix))
         {
             tracing::warn!(%error, "cannot take this cluster's files from the machine's other folders");
+            // Each try restarts the agent, so there is another only for a fault whose end can be seen.
+            if home.try_space(TRIAL_BYTES).is_err() {
+                home.seat.loans.clear();
+                home.awaits_room = true;
+            }
         }
         // Only after the marks, or they would pass for the deletions of the folder's last cluster. If this fails, the
         // catalog brings them later.
@@ -146,6 +157,9 @@ impl Home {
     }
 
     pub(crate) fn would_gain_by(&self, loans: &BTreeSet<Loan>) -> io::Result<bool> {
+        if self.awaits_room {
+            self.try_space(TRIAL_BYTES)?;
+        }
         Ok(!loans::lacking(&*self.volume, loans, self)?.is_empty())
     }
 

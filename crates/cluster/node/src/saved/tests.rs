@@ -154,6 +154,28 @@ fn folders_that_join_a_generation_lose_no_run_and_no_deletion_wherever_that_is_c
 }
 
 #[test]
+fn a_loan_that_the_disk_refused_is_wanted_again_once_that_takes_writes() {
+    let data = tempfile::tempdir().unwrap();
+    keep_piece(&home(data.path(), THERE), 1);
+    let history = HistoryId { run: RunId(1), scenario: 1 };
+    let loans = BTreeSet::from([Loan { suffix: String::new(), history, with_manifests: true }]);
+    let volume = Arc::new(Frail {
+        real: DataFolder(data.path().into()),
+        is_full: false,
+        changes_left: Arc::default(),
+    });
+    let open = || Home::open(volume.clone(), Seat { loans: loans.clone(), ..seat(HERE) }, &[]).unwrap();
+
+    let own = open();
+    assert!(own.loans().is_empty() && own.would_gain_by(&loans).is_err());
+    assert_eq!(own.provenance().unwrap().unadopted, [RunId(1)]);
+    volume.changes_left.store(usize::MAX, Relaxed);
+    assert!(own.would_gain_by(&loans).unwrap());
+    let own = open();
+    assert_eq!((own.loans(), runs_on(&own)), (&loans, vec![1]));
+}
+
+#[test]
 fn a_label_that_vanishes_is_made_again() {
     let data = tempfile::tempdir().unwrap();
     let own = home(data.path(), HERE);
