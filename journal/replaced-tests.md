@@ -924,3 +924,10 @@ A second reader read these, and ran none.
 ## A build that uses up its time
 
 `a_build_that_uses_up_its_time_is_refused` cut a builder's limit to a second, and failed once when the build ended by itself first. It now cuts the limit to nothing. It has had no second reader.
+
+## A tombstone whose bearer goes down
+
+In seed 2200045727 a new record had heard only disks without a run's tombstone. Its list had the run, and named the one holder as unheard. That machine then returned and passed the tombstone to a coordinator whose own copy
+of the catalog was not whole, and that so could record nothing yet. The checker allowed such a list only while the unheard machine was up: it passed the same answer for three seconds, and refused it when that machine lost power.
+It now also allows it if the machine is down, is still named as unheard, and has run with that very tombstone since the record began. A holder that had the tombstone before the record is excused no more than it was.
+The kept case is `deleted-run-is-in-an-incomplete-list`.

@@ -44,11 +44,25 @@ impl Coordinator {
         if !self.roster.is_draining(machine) {
             return None;
         }
-        let wait = self.drain_wait(now, machine).or_else(|| self.wait_for_voters(machine)).or_else(|| {
+        let wait = self.drain_wait(now, machine).or_else(|| self.wait_for_register(machine));
+        let wait = wait.or_else(|| self.wait_for_voters(machine)).or_else(|| {
             self.write_off(machine);
             (!self.is_departure_saved(machine)).then_some(DrainWait::Departure)
         });
         Some(wait.map_or(DrainVerdict::Drained, DrainVerdict::Waiting))
+    }
+
+    /// A repair or a deletion spares a machine only once the register has it, since a successor knows of no other.
+    fn wait_for_register(&self, machine: &Address) -> Option<DrainWait> {
+        self.roster.heartbeat(machine)?.draining.as_ref().filter(|it| !it.is_released)?;
+        let recorded = self.replication.recorded;
+        let mut unrecorded = self.record.recent.iter().filter(|it| it.0 > recorded).map(|(_, item)| item);
+        // The roster has forgotten who holds a deleted run.
+        let change = unrecorded
+            .find(|it| it.tombstone().is_some() || self.roster.held_by(machine, it.run()).is_some());
+        change
+            .map(|it| DrainWait::Copies(it.run()))
+            .or((self.record.floor > recorded).then_some(DrainWait::Census))
     }
 
     fn wait_for_voters(&self, machine: &Address) -> Option<DrainWait> {
@@ -110,5 +124,57 @@ impl Coordinator {
         let found = self.roster.runs_on(machine).filter(|(_, held)| held.manifests.iter().any(is_earlier));
         let mut runs = found.map(|(run, _)| run).chain(self.roster.runs_coming_to(machine));
         runs.find(|&run| self.record.runs.get(run).is_none())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_catalog::Standing;
+    use tidewarp_checkpoint::{Manifest, Share};
+    use tidewarp_fixtures::{FINAL, HISTORY, entry, heartbeat, manifest};
+
+    use super::*;
+    use crate::fixtures::{Recorder, holdings, in_office, record_with};
+
+    const LATER: Duration = Duration::from_secs(60);
+    const WAITING: Option<DrainVerdict> = Some(DrainVerdict::Waiting(DrainWait::Copies(HISTORY.run)));
+
+    fn held_by(epoch: u32, holders: [&str; 2]) -> Manifest {
+        let mut manifest = manifest(epoch, FINAL);
+        manifest.pieces_mut().for_each(|piece| piece.holders = holders.map(Into::into).into());
+        manifest
+    }
+
+    /// The verdicts on "c" before a change, after it, and once the register has it. A repair has just copied its run.
+    fn verdicts(change: impl FnOnce(&mut Coordinator, &Manifest)) -> [Option<DrainVerdict>; 3] {
+        let (old, new, machine) = (held_by(1, ["a", "c"]), held_by(2, ["a", "b"]), Address::from("c"));
+        let mut coordinator = in_office(record_with(&[entry(&old, Standing::Current)]));
+        for (host, manifest) in [("a", &new), ("b", &new), ("c", &old)] {
+            let Share { copysets, own_copysets, .. } = Share::of(manifest, &host.into());
+            let mut update = holdings(std::slice::from_ref(manifest));
+            let held = &mut update.runs[0].1.manifests[0];
+            (held.copysets, held.own_copysets) = (copysets, own_copysets);
+            coordinator.hear_disk(host, &[], update);
+        }
+        let leaving = AgentHeartbeat { draining: Some(Draining::default()), ..heartbeat() };
+        coordinator.roster.hear(Duration::ZERO, &machine, leaving, None);
+
+        let before = coordinator.judge_drain(LATER, &machine);
+        change(&mut coordinator, &new);
+        let unrecorded = coordinator.judge_drain(LATER, &machine);
+        coordinator.take_recorded(&coordinator.record.clone(), &mut Recorder::new("a".into()));
+        [before, unrecorded, coordinator.judge_drain(LATER, &machine)]
+    }
+
+    #[test]
+    fn a_repair_spares_a_machine_only_once_the_register_has_it() {
+        let verdicts = verdicts(|it, new| it.record.enter(entry(new, Standing::Current)));
+        assert_eq!(verdicts, [WAITING, WAITING, Some(DrainVerdict::Drained)]);
+    }
+
+    #[test]
+    fn a_deletion_spares_a_machine_only_once_the_register_has_it() {
+        let verdicts = verdicts(|it, _| it.delete(HISTORY.run).unwrap());
+        assert_eq!(verdicts, [WAITING, WAITING, Some(DrainVerdict::Drained)]);
     }
 }

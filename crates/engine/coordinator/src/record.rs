@@ -110,9 +110,9 @@ pub enum UnusableRecord {
 }
 
 impl Record {
-    /// What an empty register stands for.
+    /// What an empty register stands for. No client may read revision 0, which in a run's cancels means "never".
     pub(crate) fn new(lineage: Lineage) -> Self {
-        Self { epoch: EpochId { number: 0, lineage }, ..Self::default() }
+        Self { epoch: EpochId { number: 0, lineage }, revision: 1, ..Self::default() }
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, UnusableRecord> {

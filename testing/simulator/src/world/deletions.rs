@@ -129,10 +129,14 @@ impl World<'_> {
             // One that an unheard disk has just brought may spread before the record has it.
             let had_it =
                 holder.disk.catalog_before(self.checker.epochs_before(record.lineage())).is_deleted(run);
-            let has_one_returned = self
-                .machines
-                .iter()
-                .any(|it| it.agent.is_some() && !self.is_sound(it) && list.unheard.contains(&it.address));
+            let born = self.checker.lineages[&record.lineage()];
+            let came_and_went = |machine: &Machine| {
+                let mut tombstones = machine.items_had.iter().filter(|(item, _)| item.tombstone().is_some());
+                tombstones.any(|(item, ended)| item.run() == run && *ended > Some(born))
+            };
+            let mut unheard = self.machines.iter().filter(|it| list.unheard.contains(&it.address));
+            let has_one_returned =
+                unheard.any(|it| (it.agent.is_some() || came_and_went(it)) && !self.is_sound(it));
             let is_witness = holder.disk.tombstones().contains(run)
                 && (had_it || !has_one_returned || record.runs.is_deleted(run))
                 && self.owed_a_hearing(record).any(|machine| machine.address == holder.address);

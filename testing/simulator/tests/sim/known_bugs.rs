@@ -18,25 +18,6 @@ fn fail_with(complaint: &str, names: &[&str]) {
 }
 
 #[test]
-fn a_drain_should_leave_every_copy() {
-    fail_with(
-        "manifest has 1 copies",
-        &["drain-leaves-a-manifest-on-one-copy", "drain-leaves-a-manifest-on-one-copy-2"],
-    );
-    fail_with("which was offered, has 1 copies", &["drain-leaves-state-on-one-copy"]);
-}
-
-#[test]
-fn a_lifted_cancel_should_not_come_back() {
-    fail_with("a cancel from before the last resumption", &["lifted-cancel-comes-back"]);
-}
-
-#[test]
-fn a_deleted_run_should_not_be_listed_beside_its_tombstone() {
-    fail_with("has come back, though", &["deleted-run-is-in-an-incomplete-list"]);
-}
-
-#[test]
 fn a_run_should_not_wait_for_a_fault_that_it_can_do_without() {
     fail_with(
         "though it could go on",

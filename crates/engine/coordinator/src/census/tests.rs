@@ -327,6 +327,17 @@ fn a_cancel_overrules_any_resumption_that_is_not_known_to_follow_it() {
 }
 
 #[test]
+fn a_resumption_with_a_records_very_first_date_lifts_a_cancel_that_a_late_disk_brings() {
+    let mut coordinator = census(&[both(manifest(2, 50))]);
+    let mut resumed = coordinator.own().clone();
+    resumed.cancels.lift(Record::new(NEW).date(), false, NEW);
+    coordinator.record.decide(resumed);
+    let mut cancel = both(stopped(3, 50));
+    cancel.0.as_mut().unwrap().cancels.add(Date::new(Lineage(1), 3), "lunch".into());
+    assert_eq!(coordinator.after(&[cancel]).own().outcome, Running);
+}
+
+#[test]
 fn machines_that_keep_arriving_put_off_the_census_only_for_a_while() {
     let mut roster = Roster::new(Duration::ZERO, &config(), None);
     let is_ready = |second: u64| {
