@@ -1,13 +1,17 @@
-# A fork with a signal, whose ways many join, converges a third short (open)
+# A fork with a signal, whose ways many join, converged a third short
 
 **Who found it.** Trials of the fix for [arrows on both ways](lit-fork-with-arrows-converges-a-third-short.md).
 
-**How it shows.** On that bug's roads, 300 trips join each way at its signal. The study converges with 275 hours, and 256 of the fork's drivers on the longer way. `9ef12375` gives 403 hours, with 2 there.
+**How it showed.** On that bug's roads, 300 trips join each way at its signal. The study converged with 275 hours, and 256 of the fork's drivers on the longer way. `9ef12375` gives 403 hours. It now has 405, and none there.
 
-**The cause, by reading.** Ways that many join do not count as meeting, so the fork passes for one of a grid, and its drivers lose their choice.
+**The cause.** A fork that passed for one of a grid got all of [sparing choice](../sparing-choice.md), and so the impatience that is meant for locked links. After a minute in a moving queue, drivers took a way that they could see was slower.
+The earlier fixes had only narrowed which forks pass for that.
 
-**What was tried.** Judging by the whole ways leaves the figures as they were. Counting joined ways as meeting was not built: it may give the choice back in [busy grids](busy-grid-with-arrows-gets-no-verdict.md).
+**The fix.** Drivers grow impatient only where the whole study has sparing choice. There, such a fork still has this fault.
 
-**A related case.** If instead 150 of the 2,000 trips come from the fork's own side street, the study converges with 271 hours. It had 228 before the fix for arrows, and `9ef12375` gives 325. The right figure was not worked out.
+**What was tried.** Four of ten variants had 245 to 282 hours for 397 to 416, and the fix mends all four. So did counting joined ways as meeting, which would have left the cause.
+Dropping the 30 s of standing before a long exit as well changed nothing. Six grids with arrows kept their gaps and hours with the fix.
 
-**The test.** `testing/known-bugs/traffic/lit-fork-with-joined-ways-converges-a-third-short`, expected to fail.
+**The test.** `drawn::true_gaps::so_has_one_with_a_signal_at_the_fork_and_many_who_join_both_ways`.
+
+**The cost.** Such studies have other digests.

@@ -44,3 +44,34 @@ fn a_link_that_a_project_adds_does_not_cut_a_toll_road_in_two() {
         std::fs::remove_dir_all(rig.path("project")).unwrap();
     }
 }
+
+/// The road charges from 2 to 6, side streets meet it at 3 and 5, and the added link joins those.
+#[test]
+fn a_bypass_of_works_is_part_of_a_toll_road_only_while_they_last() {
+    let along = (1..=7).map(|id| (id, [1000.0 * id as f64, 0.0], ""));
+    let nodes = Vec::from_iter(along.chain([3, 4, 5].map(|at| (10 + at, [1000.0 * at as f64, 500.0], ""))));
+    let tags =
+        |at| if (2..=5).contains(&at) { "highway=primary,toll=yes,charge=3 EUR" } else { "highway=primary" };
+    let mut ways = Vec::from_iter((1..=6).map(|at| (10 + at as u64, vec![at, at + 1], tags(at))));
+    ways.extend([3, 4, 5].map(|at| (20 + at as u64, vec![at, 10 + at], "highway=primary")));
+    for (trip, [from, to], cents) in [
+        ("13,15", ["22:00", "23:00"], 0),
+        ("13,15", ["02:00", "03:00"], 0),
+        ("13,15", ["06:00", "10:00"], 30_000),
+        ("13,7", ["22:00", "23:00"], 30_000),
+        ("13,7", ["02:00", "03:00"], 30_000),
+        ("13,7", ["06:00", "10:00"], 30_000),
+        ("1,7", ["07:20", "07:40"], 30_000),
+    ] {
+        let rig = Rig::new();
+        std::fs::create_dir(rig.path("files")).unwrap();
+        std::fs::write(rig.path("files/map.osm.pbf"), extract(&nodes, &ways)).unwrap();
+        rig.write("files/demand.csv", &format!("origin,destination,trips\n{trip},100\n"));
+        rig.ok("import osm files --period 07:00-08:00 --out roads");
+        let added = "[[add]]\nid = 'new'\nfrom = 3\nto = 5\nlength_m = 2000\nspeed_kph = 130\n";
+        rig.write("works.toml", &format!("{added}[[close]]\nlinks = ['13-1']\nfrom = '{from}'\nto = '{to}'"));
+        rig.assign("--project works.toml", "study");
+        let paid = rig.json("study/final/summary.json")["model"]["toll_cents"].as_u64().unwrap_or(0);
+        assert_eq!(paid, cents, "{trip}, with works from {from}");
+    }
+}

@@ -233,6 +233,51 @@ fn so_has_one_with_a_signal_at_the_fork_and_arrows_on_both_ways() {
     });
 }
 
+/// A long wait in the queue before the fork is no reason to take the longer way.
+#[test]
+fn so_has_one_with_a_signal_at_the_fork_and_many_who_join_both_ways() {
+    check_true_gaps(3, 0.002, |dice| {
+        let third = dice.u32(950..1100);
+        let mut links = vec![("OF", 3000, 5400), ("FA", 700, 1800), ("AB", 700, 5400), ("BM", 700, 5400)];
+        links.extend([("FW", third, 1800), ("WX", third, 5400), ("XM", third, 5400), ("MD", 1000, 5400)]);
+        links.extend(["BU", "SB", "XV", "TX"].map(|id| (id, 100, 1800)));
+        let rig = network(&links, &[("OD", 2000), ("SD", 300), ("TD", 300)]);
+        write_turns(&rig, &["OFA", "OFW", "ABM", "SBM", "ABU", "WXM", "TXM", "WXV"]);
+        add_signals(
+            &rig,
+            65,
+            &[[&["OFA", "OFW"], &[]], [&["ABM"], &["SBM", "ABU"]], [&["WXM"], &["TXM", "WXV"]]],
+        );
+        rig.import("--accept demand");
+        rig
+    });
+}
+
+/// Those who wait at the side street's red choose first, and cross last.
+#[test]
+fn so_has_one_with_a_side_street_at_the_forks_signal() {
+    check_true_gaps(4, 0.02, |dice| {
+        let mut links = vec![("OF", 500, 5400), ("CM", 265, 5400), ("MD", 1000, 5400), ("FC", 265, 1800)];
+        links.extend([("FB", 270, 1800), ("BM", 270, 1800)]);
+        links.extend(["RF", "SB", "BU", "TC", "CV"].map(|id| (id, 100, 1800)));
+        let rig = network(&links, &[("OD", dice.u32(1400..1600)), ("RD", 150)]);
+        let signals = [
+            [["OFB", "OFC"], ["RFB", "RFC"]],
+            [["FBM", "FBU"], ["SBM", "SBU"]],
+            [["FCM", "FCV"], ["TCM", "TCV"]],
+        ];
+        write_turns(&rig, signals.as_flattened().as_flattened());
+        add_signals(&rig, 50, &signals.each_ref().map(|[one, other]| [&one[..], other]));
+        let greens = [("F", 61), ("B", 46), ("C", 40)]
+            .map(|(at, green)| format!("{at}0,{at},2,{green},5,1,1,1\n{at}1,{at},4,{},5,2,1,1", 80 - green));
+        let heading =
+            "timing_phase_id,timing_plan_id,signal_phase_num,min_green,clearance,barrier,ring,position";
+        write_table(&rig, "signal_timing_phase", heading, greens);
+        rig.import("--accept demand");
+        rig
+    });
+}
+
 #[test]
 fn so_has_one_with_trucks_at_nested_forks() {
     check_true_gaps(3, 0.02, |dice| {

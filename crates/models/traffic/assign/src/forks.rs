@@ -40,6 +40,7 @@ const CALM_VENTURE_MS: u32 = 60_000;
 /// Sparing choice is given wherever an exit had such a delay, since a block can lock in the first loading that fills it.
 const FOREWARNING_MS: u32 = 10_000;
 /// A locked link sends no news, and looks empty. So a driver who has stood for longer than this expects so many times the excess again.
+/// That holds only with sparing habits, in a network that may lock. Anywhere else a long wait is only a long queue.
 const PATIENCE_MS: u32 = 60_000;
 const IMPATIENCE: u32 = 2;
 const MOST_IMPATIENT_TURNS: u8 = 4;
@@ -193,7 +194,9 @@ impl Forks {
         let in_sight = self.in_sight(fork);
         let own_way = in_sight.iter().find(|link| link.way == sight.exit)?;
         let impatience_ms = match (own_way.only_overflows, own_way.is_short) {
-            (true, true) => sight.waited_ms.saturating_sub(PATIENCE_MS).saturating_mul(IMPATIENCE),
+            (true, true) if self.habits.is_sparing => {
+                sight.waited_ms.saturating_sub(PATIENCE_MS).saturating_mul(IMPATIENCE)
+            }
             (true, false) if sight.waited_ms < STANDING_MS => return None,
             _ => 0,
         };

@@ -11,8 +11,9 @@ use tidewarp_model::ColumnKind::{Bool, U32, U64};
 use tidewarp_model::{LpSet, Table, Time};
 
 use super::constants::{Approach, IncidentList, IncidentLists};
-use super::event::{Message, News, TRIP_ENDS, Vehicle, Waiting};
+use super::event::{Message, News, Stamp, TRIP_ENDS, Vehicle, Waiting};
 use super::intersection::Intersection;
+use super::memory::BOOKING_HORIZON_MS;
 use super::stop_lines::{StopLine, main_stop_line};
 use crate::incident::{next_opening, time_shut};
 use crate::{Edition, Network, Settings, Sight, Turn, WayLink};
@@ -139,6 +140,9 @@ struct Lull {
 /// A trip, and the link by which it came to the fork.
 type Driver = (u32, Option<u32>);
 
+/// A vehicle that is booked out, after when it crosses and its approach.
+type Booked<Route> = (Time, u16, Waiting<Route>);
+
 /// News is as quick as a vehicle on a short link. On a long one that would make it stale.
 fn news_delay_ms(way: &WayLink) -> Time {
     way.link.free_flow_ms.min(5000).into()
@@ -182,6 +186,11 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         usize::from(self.origin_queue(self.span.exits)) + usize::from(approach)
     }
 
+    /// Holds the vehicles from an approach's link that the clocks do not have yet, each with the time at which it crosses.
+    fn booked_queue(&self, approach: u16) -> usize {
+        self.chosen_queue(self.layout.approaches) + usize::from(approach)
+    }
+
     /// The exit and the route of a vehicle that has come to the head of its approach.
     #[inline(always)]
     pub fn reconsider(&mut self, approach: u16, exit: u16, vehicle: Vehicle<N::Route>) -> (u16, N::Route) {
@@ -219,11 +228,11 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         let (road, Vehicle { trip, origin, links, route, .. }) = (self.approach(approach), vehicle);
         let picks_lane = self.times_turns() && self.split(approach).is_some();
         let ready = if picks_lane { self.now() } else { self.ready_time(approach, road, exit) };
-        let crosses = |exit| {
-            if picks_lane { self.after_queue(self.lane_for(approach, exit, trip), exit) } else { ready }
+        let crosses = |here: &Self, exit| {
+            if picks_lane { here.after_queue(here.lane_for(approach, exit, trip), exit) } else { ready }
         };
-        let (fork, came_by, leaves) =
-            (self.lp.id(), (road.from, road.exit), &self.foresee(post, (trip, Some(road.id)), crosses));
+        let leaves = &self.foresee_behind_booked(post, (trip, Some(road.id)), crosses);
+        let (fork, came_by) = (self.lp.id(), (road.from, road.exit));
         let waited_ms = self.lp.front(approach.into()).map_or(0, |first| { first.since }.age_at(ready));
         let turn = self.model.network.turn(
             &Sight {
@@ -276,6 +285,7 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
 
     pub fn hear_of_straying(&mut self, position: usize, links: usize, trip: u32) {
         let Some(post) = self.fork() else { return };
+        self.count_crossed(post);
         for position in position..position + links {
             let its_ms = self.size_of(trip) * f64::from(post.ways[position].1.headway_ms);
             let clock: &mut Clock = cast_mut(self.lp.cell_mut(self.post_cell(post, 2 * position)));
@@ -369,6 +379,60 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         incidents.all(|it| self.has_corrected_clocks() && (it.to <= self.now() || time < it.from))
     }
 
+    /// Those of [`Self::booked_queue`] in the order of their crossings, each with its time and its approach.
+    fn booked(&self) -> Vec<Booked<N::Route>> {
+        let latest = self.now() + BOOKING_HORIZON_MS;
+        let mut booked = Vec::from_iter((0..self.layout.approaches).flat_map(|approach| {
+            let queue = self.lp.queue(self.booked_queue(approach));
+            queue.map(move |&it| (latest - Time::from({ it.since }.age_at(latest)), approach, it))
+        }));
+        booked.sort_by_key(|&(time, ..)| time);
+        booked
+    }
+
+    fn give_to_clocks(&mut self, post: &Post, (time, approach, waiting): Booked<N::Route>) {
+        self.count_sent(post, Some(self.approach(approach).id), waiting.exit, waiting.vehicle, time);
+    }
+
+    /// Gives the clocks the booked vehicles that have crossed by now.
+    fn count_crossed(&mut self, post: &Post) {
+        if self.model.network.rulebook().is_none() || post.ways.is_empty() {
+            return;
+        }
+        let booked = self.booked();
+        if booked.first().is_none_or(|&(time, ..)| time > self.now()) {
+            return;
+        }
+        for one @ (time, approach, waiting) in booked {
+            self.lp.pop_front(self.booked_queue(approach));
+            if time <= self.now() {
+                self.give_to_clocks(post, one);
+            } else {
+                self.lp.push_back(self.booked_queue(approach), waiting);
+            }
+        }
+    }
+
+    /// The clocks have the booked vehicles that cross before this driver only while the driver looks.
+    fn foresee_behind_booked(
+        &mut self,
+        post: &Post,
+        driver: Driver,
+        crosses: impl Fn(&Self, u16) -> Time,
+    ) -> Vec<Time> {
+        self.count_crossed(post);
+        let mut ahead = self.booked();
+        ahead.retain(|&(time, _, waiting)| time <= crosses(self, waiting.exit));
+        let (first, cells) = (self.post_cell(post, 0), if ahead.is_empty() { 0 } else { post.cells() });
+        let saved = self.lp.cells()[first..first + cells].to_vec();
+        ahead.into_iter().for_each(|one| self.give_to_clocks(post, one));
+        let leaves = self.foresee(post, driver, |exit| crosses(self, exit));
+        for (index, cell) in (first..).zip(saved) {
+            *self.lp.cell_mut(index) = cell;
+        }
+        leaves
+    }
+
     /// [`Sight::leaves`].
     fn foresee(&self, post: &Post, driver: Driver, crosses: impl Fn(u16) -> Time) -> Vec<Time> {
         let cell = |index| self.lp.cells()[self.post_cell(post, index)];
@@ -420,16 +484,19 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         time: Time,
     ) {
         let (Some(post), Vehicle { trip, route, .. }) = (self.post(), vehicle) else { return };
-        let came_by = came_by.map(|road| road.id);
-        if let Some(first) = post.ways.iter().position(|(way, _)| way.way == exit) {
-            let way = post.ways[first..].iter().take_while(|(way, _)| way.way == exit);
-            let has_junction = || way.clone().any(|(link, _)| link.junction_after.is_some());
-            let links = match self.has_corrected_clocks() || has_junction() {
-                true => self.model.network.links_along(&post.ways[first].0, route).into(),
-                false => way.count(),
-            };
-            self.advance_clocks(post, first..first + links, (trip, came_by), time);
+        self.count_crossed(post);
+        match came_by.and_then(|road| self.may_be_overtaken(post, road, exit, time)) {
+            Some(approach) => {
+                self.lp.push_back(
+                    self.booked_queue(approach),
+                    Waiting { since: Stamp::of(time), vehicle, exit },
+                );
+            }
+            None => {
+                self.count_sent(post, came_by.map(|road| road.id), exit, vehicle, time);
+            }
         }
+        let came_by = came_by.map(|road| road.id);
         let joins =
             |way: &WayLink| came_by.is_none() || way.junction_after.is_some_and(|it| Some(it) != came_by);
         for way in post.crossing.iter().filter(|way| way.link.exit == exit && joins(way)) {
@@ -442,9 +509,40 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         }
     }
 
+    /// A clock must get its vehicles in the order in which they cross. One that is booked out during a red crosses after some that
+    /// have yet to come by another link. Gives its own link's first approach, if that can be so.
+    fn may_be_overtaken(&self, post: &Post, road: &Approach, exit: u16, time: Time) -> Option<u16> {
+        let is_own = |&approach: &u16| self.approach(approach).id == road.id;
+        let may = time > self.now()
+            && self.has_corrected_clocks()
+            && !self.lights(road).is_none()
+            && post.ways.iter().any(|(way, _)| way.way == exit)
+            && !(0..self.span.approaches).all(|approach| is_own(&approach));
+        if may { (0..self.span.approaches).find(is_own) } else { None }
+    }
+
+    fn count_sent(
+        &mut self,
+        post: &Post,
+        came_by: Option<u32>,
+        exit: u16,
+        vehicle: Vehicle<N::Route>,
+        time: Time,
+    ) {
+        let Some(first) = post.ways.iter().position(|(way, _)| way.way == exit) else { return };
+        let way = post.ways[first..].iter().take_while(|(way, _)| way.way == exit);
+        let has_junction = || way.clone().any(|(link, _)| link.junction_after.is_some());
+        let links = match self.has_corrected_clocks() || has_junction() {
+            true => self.model.network.links_along(&post.ways[first].0, vehicle.route).into(),
+            false => way.count(),
+        };
+        self.advance_clocks(post, first..first + links, (vehicle.trip, came_by), time);
+    }
+
     /// The vehicle stands for one that will join just ahead of the next that the fork sends, unless a light can hold that back.
     pub fn hear_of_joining(&mut self, position: usize, links: usize, trip: u32) {
         let Some(post) = self.fork() else { return };
+        self.count_crossed(post);
         let before = (0..position).filter(|&before| post.ways[before].0.way == post.ways[position].0.way);
         if post.has_lulls && before.clone().any(|before| !self.lights(&post.ways[before].1).is_none()) {
             let mut time = self.now() - news_delay_ms(&post.ways[position].0);

@@ -21,7 +21,7 @@ pub fn close(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> 
         match hours(table)? {
             Hours::ALWAYS => editor.change(&link).closed = true,
             hours => {
-                editor.under_works.insert(link.id);
+                editor.under_works.push((link.id, hours));
                 editor.rules_of(&link).variations.push(Variation::closure(link.id, hours))
             }
         }
