@@ -154,7 +154,6 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 
 **Commands and folders**
 - Seen: a truncated `base/run.json` in an earlier release's comparison makes even `--recompute` exit with 2. With `final/`'s index and summary both gone, a changed input passes `verify`.
-- Seen once: after an upgrade and two changes of hosts, one of two hosts was restored from a backup of `9ef12375`, and a complete list lacked every run.
 - `--dead` judges etcd's majority by one read of a second, so a brief stall may replace a sound etcd.
 - Seen twice: with machines away, a cancel got 409 for being overtaken when only a resumption competed with it.
 - A drain's refusal is answered from memory. `timeout`'s second signal ends an agent's drain.

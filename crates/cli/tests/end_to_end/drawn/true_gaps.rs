@@ -300,6 +300,21 @@ fn so_has_one_with_trucks_at_nested_forks() {
 }
 
 #[test]
+fn so_has_one_with_road_works_behind_nested_forks() {
+    check_true_gaps(3, 0.02, |dice| {
+        let mut links = vec![("OF", 2000, 5400), ("FG", 400, 3600), ("GA", 400, 1800), ("AM", 400, 500)];
+        links.extend([("GB", 460, 1800), ("BM", 460, 500), ("FC", 800, 1800), ("CM", 800, 700)]);
+        links.push(("MD", 1000, 5400));
+        let rig = network(&links, &[("OD", dice.u32(1950..2050))]);
+        rig.import("--accept demand");
+        let scenario = fs::read_to_string(rig.path("roads/scenario.toml")).unwrap();
+        let works = "incident = [{ links = ['AM'], from = '07:15', to = '07:40', capacity = 0.5 }]";
+        rig.write("roads/scenario.toml", &format!("{works}\n{scenario}"));
+        rig
+    });
+}
+
+#[test]
 fn so_has_one_with_a_green_wave() {
     check_true_gaps(12, 0.02, draw_wave);
 }

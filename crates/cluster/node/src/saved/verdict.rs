@@ -212,10 +212,16 @@ impl Verdict {
         };
         let backers = |rival: &Tenant| {
             let is_loyal = |folders: &[&Tenant]| incumbent.is_some_and(|it| holds(folders, it));
+            // An earlier release gave a cluster a new id with its hosts. A disk of the old id is its own, unless most are.
+            let is_left_behind = |old: &&Tenant| {
+                rival.descent.was_formerly(&old.descent)
+                    && !is_most(heard.iter().filter(|folders| holds(folders, old)).count())
+            };
             // Where a cluster has been before, an empty disk is one of its own.
             let backs = |folders: &&Vec<&Tenant>| {
                 (holds(folders, rival) && !is_loyal(folders))
                     || (folders.is_empty() && rival.descent.has_had(lineup))
+                    || (incumbent.is_none() && folders.iter().any(is_left_behind))
             };
             heard.iter().filter(backs).count()
         };

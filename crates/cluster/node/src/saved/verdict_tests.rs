@@ -56,6 +56,17 @@ fn other_hosts_disks_are_taken_over_if_most_are_of_one_cluster_and_all_are_heard
 }
 
 #[test]
+fn a_disk_from_before_an_earlier_releases_change_of_hosts_backs_the_heir_unless_most_are_such() {
+    let old = tenant(Descent::first(FORMER), true);
+    let mut marks = Descent::first(MISTYPED).marks();
+    marks.push(format!("{}{}", super::descent::HEIR_OF, old.descent.latest.id));
+    let heir = tenant(Descent::read(&marks).unwrap(), true);
+    assert_eq!(verdict(&[Some(&[&heir]), Some(&[&old]), Some(&[])]), Verdict::Succeed(heir.clone()));
+    assert_eq!(verdict(&[Some(&[&heir]), Some(&[&old]), None]), Verdict::Wait);
+    assert_eq!(verdict(&[Some(&[&heir]), Some(&[&old]), Some(&[&old])]), Verdict::Succeed(old.clone()));
+}
+
+#[test]
 fn half_of_the_hosts_that_return_from_an_offshoot_tie_with_the_rest_unless_those_are_still_serving() {
     let own = tenant(Descent::first(PRESENT), true);
     let (offshoot, confirmed) =

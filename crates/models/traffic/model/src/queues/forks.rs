@@ -283,11 +283,22 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         }
     }
 
+    /// What a car that leaves a way's link at this time moves its clock by.
+    fn clocks_headway_ms(&self, road: &Approach, time: Time) -> u32 {
+        match self.has_corrected_clocks() {
+            true => self.for_sample(road, time).headway_despite(self.incidents(road.incidents), time),
+            false => road.headway_ms,
+        }
+    }
+
     pub fn hear_of_straying(&mut self, position: usize, links: usize, trip: u32) {
         let Some(post) = self.fork() else { return };
         self.count_crossed(post);
         for position in position..position + links {
-            let its_ms = self.size_of(trip) * f64::from(post.ways[position].1.headway_ms);
+            let Clock { leaves, .. } = cast(self.lp.cells()[self.post_cell(post, 2 * position)]);
+            let road = &post.ways[position].1;
+            let open = next_opening(self.incidents(road.incidents), leaves);
+            let its_ms = self.size_of(trip) * f64::from(self.clocks_headway_ms(road, open));
             let clock: &mut Clock = cast_mut(self.lp.cell_mut(self.post_cell(post, 2 * position)));
             clock.sent = clock.sent.wrapping_sub(1);
             clock.leaves = clock.leaves.saturating_sub(its_ms as Time);
@@ -589,10 +600,7 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
             time = self.by_clock(post, position, driver, time);
             let cell = self.post_cell(post, 2 * position);
             let Clock { leaves, sent, held_ms } = cast(self.lp.cells()[cell]);
-            let headway_ms = match self.has_corrected_clocks() {
-                true => self.for_sample(road, time).headway_despite(self.incidents(road.incidents), time),
-                false => road.headway_ms,
-            };
+            let headway_ms = self.clocks_headway_ms(road, time);
             let size_ms = ((size - 1.0) * f64::from(headway_ms)) as i64;
             let saved_up_ms = self.model.network.sample().map_or(0, |sample| {
                 self.for_sample(road, time).saved_up_ms(
