@@ -52,8 +52,12 @@ def test_delete_spares_a_run_that_went_on_after_its_folder_stopped(site, end):
 
 
 def test_delete_spares_a_stopped_run_whose_folder_lacks_its_tail(site):
-    interrupted(site, site.cluster([0, 1, 2]).start())
-    remove(site.folder / "out/events/tail.parquet")
+    cluster, tail = site.cluster([0, 1, 2]).start(), site.folder / "out/events/tail.parquet"
+    # A run that stops just at a part's end has no tail.
+    while cluster.status(interrupted(site, cluster))["tables"][0]["rows"] % pq.read_metadata(tail.with_name("part-000000.parquet")).num_rows == 0:
+        site.run("delete", "out")
+        remove(site.folder / "out")
+    remove(tail)
     site.run("delete", "out", code=2)
 
 

@@ -164,10 +164,8 @@ fn status_and_cancel_turn_to_the_folder_when_its_agents_end() {
 #[test]
 fn verify_is_not_misled_by_a_run_that_is_resumed_meanwhile() {
     let rig = Rig::new();
-    let mut run =
-        rig.start(&format!("run {PHOLD} --set phold.work_ns=100000 {ENDLESS} --sequential --out out"));
-    rig.wait_for_parts(&mut run, "out", 20);
-    run.interrupt();
+    let line = format!("run {PHOLD} --set phold.work_ns=100000 {ENDLESS} --sequential --out out");
+    crate::unfinished_folders::stop(&rig, &line, 20);
     let mut verify = rig.start("verify out");
     // By then it has listed the files, and has far to go.
     let process = verify.process();

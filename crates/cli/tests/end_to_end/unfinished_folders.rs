@@ -13,7 +13,7 @@ use crate::unproved_files::strip;
 const ENDLESS: &str = "--set phold.end=1000000000000";
 
 /// Leaves `out` stopped, with at least so many parts and with a tail.
-fn stop(rig: &Rig, line: &str, least_parts: usize) {
+pub fn stop(rig: &Rig, line: &str, least_parts: usize) {
     let mut run = rig.start(line);
     rig.wait_for_parts(&mut run, "out", least_parts);
     run.interrupt();
