@@ -931,3 +931,11 @@ In seed 2200045727 a new record had heard only disks without a run's tombstone. 
 of the catalog was not whole, and that so could record nothing yet. The checker allowed such a list only while the unheard machine was up: it passed the same answer for three seconds, and refused it when that machine lost power.
 It now also allows it if the machine is down, is still named as unheard, and has run with that very tombstone since the record began. A holder that had the tombstone before the record is excused no more than it was.
 The kept case is `deleted-run-is-in-an-incomplete-list`.
+
+## A guest with nobody to speak to
+
+In seed 2300004318 a power cut emptied every disk but one guest's, so the new record could not know of that guest. It returned while etcd held a record of an unknown format, which leaves the cluster with no coordinator.
+After 8 s the checker held that the guest had been heard, and faulted a list for omitting its run. Real agents give no list then: the simulator's readers see the record that the unknown one hides.
+With that fault cut short the seed passes, and the run is entered within half a second of its end. If a guest that no host names starts during that fault, its 8 s now count from that end.
+A first form took the guest for heard as soon as the record had it as present. That comes a moment before its catalog, and five attempts of eight failed.
+The kept case is `guest-returns-under-an-unknown-record`.

@@ -199,7 +199,9 @@ impl World<'_> {
             let deaf_until = self.machines[machine_at(&record.coordinator)].other_build_until;
             let is_deaf = !deaf_until.is_zero() && self.now < deaf_until + SETTLING;
             let can_know = is_known || !is_deaf || record.guests.contains(&machine.address);
-            (is_known && machine.disk_changed_at <= born) || (self.is_sound(machine) && can_know)
+            let has_spoken = is_known || machine.unled_until.is_none_or(|then| self.now >= then + SETTLING);
+            (is_known && machine.disk_changed_at <= born)
+                || (self.is_sound(machine) && can_know && has_spoken)
         });
         owed.map(|(_, machine)| machine)
     }

@@ -55,6 +55,8 @@ pub struct Machine {
     pub cut_from_register_until: Duration,
     /// When the last fault that touched it ends.
     pub disturbed_until: Duration,
+    /// If an agent of it has started under a record that nobody can read, when there could be a coordinator again.
+    pub unled_until: Option<Duration>,
     /// When its disk was last swapped for an old one.
     pub disk_changed_at: Duration,
     /// The checkpoints that its latest agent has been told are saved.
@@ -145,6 +147,9 @@ impl World<'_> {
         (machine.incarnation, machine.lives) = (config.incarnation, machine.lives + 1);
         if machine.lives > 1 {
             machine.disturbed_until = machine.disturbed_until.max(self.now);
+        }
+        if self.now < self.register.unknown_until {
+            machine.unled_until = Some(self.register.unknown_until);
         }
         machine.told_saved.clear();
         // It counts on what it reads now, as on what it writes later.
