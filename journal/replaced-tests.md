@@ -937,13 +937,6 @@ of the catalog was not whole, and that so could record nothing yet. The checker 
 It now also allows it if the machine is down, is still named as unheard, and has run with that very tombstone since the record began. A holder that had the tombstone before the record is excused no more than it was.
 The kept case is `deleted-run-is-in-an-incomplete-list`.
 
-## A guest with nobody to speak to
-
-In seed 2300004318 a power cut emptied every disk but one guest's, so the new record could not know of that guest. It returned while etcd held a record of an unknown format, which leaves the cluster with no coordinator.
-After 8 s the checker held that the guest had been heard, and faulted a list for omitting its run. Real agents give no list then: the simulator's readers see the record that the unknown one hides.
-With that fault cut short the seed passes, and the run is entered within half a second of its end. The guest's time to speak now counts from that end, as it does under a coordinator of another build.
-The kept case is `guest-returns-under-an-unknown-record`.
-
 ## A stop just at a part's end
 
 Two tests removed a stopped run's tail, and one failed when the run had stopped with exactly four parts' rows. Both now stop a run again until it has a tail. What they assert is unchanged.
