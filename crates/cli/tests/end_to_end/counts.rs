@@ -137,6 +137,12 @@ fn a_calibration_heeds_a_weight_of_zero_and_counts_car_pools_as_cars() {
     let counts = &rig.json("fitted/calibration.json")["counts"];
     assert!((counts[0]["before"].as_f64().unwrap() - 600.0).abs() < 1.0, "{counts}");
     assert!(counts[0]["held_out"] == false && counts[1]["held_out"] == true, "{counts}");
+    for (pools, cars, out) in [("2,1,hov2,0", 600.0, "elsewhere"), ("1,2,hov2,100", 500.0, "beside")] {
+        rig.write("counts.csv", &format!("A,B,class,count\n1,2,car,{cars}\n{pools}\n"));
+        rig.start(&format!("calibrate study --counts counts.csv --out {out}")).exits_with(0);
+        let counts = &rig.json(&format!("{out}/calibration.json"))["counts"];
+        assert!((counts[0]["before"].as_f64().unwrap() - cars).abs() < 1.0, "{counts}");
+    }
 }
 
 #[test]
@@ -158,6 +164,12 @@ fn a_count_is_the_sum_of_one_stations_lanes_on_one_day() {
         ("lane", "all_purpose_1,400 all_purpose_2,400 hov,200 Grand_total,1000", &[1000.0, 1000.0]),
         ("lane", "1,400 2,600 All_Vehicles,1000", &[1000.0, 1000.0]),
         ("lane", "L,200 T,500 T+R,300", &[1000.0]),
+        ("lane", "HOV,200 All_other_lanes,800", &[1000.0]),
+        ("lane", "HOV,200 All_GP_lanes,800", &[1000.0]),
+        ("lane", "EB_1,400 EB_2,600 EB_Total,1000", &[1000.0, 1000.0]),
+        ("lane", "1,400 2,600 All-lanes,1000", &[1000.0, 1000.0]),
+        ("lane", "EB_Total,900 WB_Total,100", &[1000.0]),
+        ("day,lane", "Mon,1,400 Mon,2,600 Tue,All_lanes,900", &[1000.0, 900.0]),
         ("station_milepost", "1.5,1000 1.9,980", &[1000.0, 980.0]),
         ("source,lane", "loop,1,400 loop,2,500 imputed,3,100", &[1000.0]),
         ("counter,lane", "A,1,400 B,2,600", &[1000.0]),
@@ -171,6 +183,16 @@ fn a_count_is_the_sum_of_one_stations_lanes_on_one_day() {
         let counted =
             page["counts"]["counts"].as_array().unwrap().iter().map(|it| it["counted"].as_f64().unwrap());
         assert_eq!(Vec::from_iter(counted), expected, "{headings}: {rows}");
+    }
+    for rows in [
+        "HOV,200 All_mixed_lanes,800",
+        "EB_1,400 EB_2,500 EB_Total,900 WB_1,100",
+        "GP1,400 GP2,400 All_GP_lanes,800 HOV,200",
+        "1,400 2,600 All_motor_traffic,1000",
+        "Total_EB,900 Total_WB,100",
+    ] {
+        write("lane", rows);
+        rig.refuses("report study", "is a lane, or the sum");
     }
     for (headings, rows, says) in [
         ("station_lane", "A1,1 A2,1 B1,1 B2,1", "lanes of one station"),

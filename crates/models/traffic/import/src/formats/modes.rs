@@ -69,7 +69,7 @@ const RIDERS: [&str; 5] = ["passenger", "passengers", "pass", "pax", "psgr"];
 const QUALIFIERS: &str = "a as of or and only drove alone free pay toll tolled notoll nontoll single shared pool ride hail share \
     occupant occupants occupancy light medium med small large private personal company rental electric goods duty unit \
     multi combination articulated rigid delivery service work business commute commuter commuting leisure other hbw hbo \
-    nhb low mid high income inc vot internal external through with ez pass ezpass purposes";
+    nhb low mid high income inc vot internal external through with without ez pass ezpass purposes";
 /// These leave out none of a kind of vehicles.
 const WHOLES: &str = "all any total totals sum subtotal grand of motor motorized motorised vehicle vehicles veh traffic \
     drive passenger hov carpool sr trip trips purpose purposes mode modes class classes type types user users person \
@@ -127,6 +127,39 @@ fn usual_meaning(name: &str) -> Option<Meaning> {
         _ if name.contains("truck") => Some(Meaning::Trucks),
         _ => [find(&[&words.concat()]), find(&words)].into_iter().flatten().min().map(|line| USAGE[line].0),
     }
+}
+
+/// An empty word stands where punctuation parts two others. An abbreviation's full stop does not.
+fn words_of_travel(name: &str) -> Vec<&str> {
+    let in_full = |word| if matches!(word, "veh" | "vehs") { "vehicle" } else { word };
+    name.split(". ").flat_map(words_of).map(in_full).collect()
+}
+
+/// A `passenger car` is a car. Beside drivers, a `car passenger` makes no further one.
+pub fn may_name_riders(name: &str) -> bool {
+    let name = name.to_lowercase();
+    let words = words_of_travel(&name);
+    (0..words.len()).any(|at| {
+        let sorts = ["light", "medium", "small", "large", "duty", "private", "electric"];
+        let next = words[at + 1..].iter().find(|word| !sorts.contains(word));
+        let is_the_cars = words[..at].iter().any(|word| matches!(*word, "with" | "without"))
+            || matches!(words[..=at], [.., "ez" | "toll", "pass"]);
+        RIDERS.contains(&words[at]) && !is_the_cars && next.is_none_or(|next| usual_meaning(next).is_none())
+    })
+}
+
+/// Trips are skipped as riders' only if every word is understood, and the name cannot be a vehicle's.
+fn surely_names_riders(words: &[&str]) -> bool {
+    let is_plain = |word: &&str| {
+        // A taxi has no row of its own driver, and a small number may say how many a car holds.
+        let may_be_a_cars =
+            ["driv", "taxi", "tnc", "hail", "single", "multi"].iter().any(|it| word.contains(it));
+        let is_a_year = word.len() == 4 && word.parse::<u16>().is_ok();
+        !may_be_a_cars && (RIDERS.contains(word) || *word == "in" || is_a_year || is_of_traffic(word))
+    };
+    // `Passenger - car` may stand beside `Driver - car`, or beside `Freight - truck`.
+    let heads_a_kind = matches!(words, [first, "", ..] if RIDERS.contains(first));
+    words.iter().all(is_plain) && !heads_a_kind
 }
 
 /// A mode, a type of agent or a use, as one file defines it.
@@ -194,27 +227,15 @@ impl Modes {
         if words.is_empty() { usual_meaning(name) } else { words.into_iter().find_map(usual_meaning) }
     }
 
-    /// How persons travel. Unlike [`Self::meaning`], it takes a name for traffic only if it understands every word.
+    /// How persons travel. Unlike [`Self::meaning`], it takes a name for traffic or for riders only if it understands every word.
     pub fn of_travel(&self, name: &str) -> Option<Meaning> {
         let (meaning, name) = (self.meaning(name)?, name.to_lowercase());
         if self.defines(&name) || [Meaning::NoTraffic, Meaning::Buses].contains(&meaning) {
             return Some(meaning);
         }
-        let words = Vec::from_iter(words_of(&name));
-        // A `passenger car` is a car. Beside drivers, a `car passenger` makes no further one.
-        let rides = |at: usize| {
-            let sorts = ["light", "medium", "small", "large", "duty", "private", "electric"];
-            let next = words[at + 1..].iter().find(|word| !sorts.contains(word));
-            let is_the_cars =
-                words[..at].contains(&"with") || matches!(words[..=at], [.., "ez" | "toll", "pass"]);
-            RIDERS.contains(&words[at])
-                && !is_the_cars
-                && next.is_none_or(|next| usual_meaning(next).is_none())
-        };
-        if (0..words.len()).any(rides) {
-            // A taxi has no row of its own driver.
-            let may_be_a_car = ["driv", "taxi", "tnc", "hail"].iter().any(|part| name.contains(part));
-            return (!may_be_a_car).then_some(Meaning::NoTraffic);
+        let words = words_of_travel(&name);
+        if may_name_riders(&name) {
+            return surely_names_riders(&words).then_some(Meaning::NoTraffic);
         }
         let is_known = |word: &&str| {
             let stem = word.trim_end_matches(char::is_numeric);

@@ -122,12 +122,51 @@ fn a_mode_is_driven_only_if_all_its_words_say_so() {
         ("Car with passenger", 7),
         ("Car EZ Pass", 7),
         ("Passenger in car", 5),
+        ("Car (passenger)", 5),
+        ("HOV2 passenger", 5),
+        ("passenger veh", 7),
+        ("pass. car", 7),
+        ("Car without passengers", 7),
     ] {
         assert_eq!(beside_drivers(mode).import(&[]).summary.trips, expected, "{mode}");
     }
     for mode in ["Cable car", "DRIVE_LR", "drive_access", "Car driver/passenger"] {
         assert!(beside_drivers(mode).refusal(&[]).contains(mode));
     }
+}
+
+#[test]
+fn a_mode_that_may_be_riders_or_their_vehicle_is_refused() {
+    for mode in [
+        "Carpool (2 passengers)",
+        "Carpool two passengers",
+        "HOV 3+ pax",
+        "Passenger - car",
+        "Passenger - truck",
+    ] {
+        let files = |heading| with(&format!("o,d,{heading},trips\nA,D,SOV,5\nA,D,{mode},2\n"));
+        assert!(files("mode").refusal(&[]).contains(mode));
+        assert!(files("how").refusal(&[]).contains("different modes"), "{mode}");
+    }
+}
+
+#[test]
+fn a_letter_in_brackets_may_name_a_class() {
+    let files = |headings| with(&format!("o,d,Car,{headings}\nA,D,100,25,15\n"));
+    for (headings, trips) in
+        [("Truck (M),Truck (H)", 140), ("Truck (S),Truck (L)", 140), ("Truck,Truck (h)", 125)]
+    {
+        assert_eq!(files(headings).import(&[]).summary.trips, trips, "{headings}");
+    }
+    for headings in ["Van,Truck (H)", "Truck,Truck (H)", "truck (m),truck (h)"] {
+        assert!(files(headings).refusal(&[]).contains("a unit or a class"), "{headings}");
+    }
+}
+
+#[test]
+fn lone_drivers_are_no_sum_of_car_pools() {
+    let import = with("o,d,sov,hov2,hov3\nA,D,30,20,10\nA,B,20,5,15\n").import(&[]);
+    assert!(import.summary.trips == 100 && import.has_note("subtotal"));
 }
 
 #[test]
@@ -169,6 +208,7 @@ fn no_trip_is_lost_to_a_word_of_its_heading() {
         "Cars (peak hour),Trucks (hour),Vans",
         "Car(s),Truck(s),Van(s)",
         "Cars (Option D),Trucks (scenario C),Vans",
+        "Cars (LOS C),Trucks (level of service D),Vans",
         "Passenger vehicles,Trucks,Vans",
         "Passenger veh,Trucks,Vans",
         "All other vehicles,Truck,Van",

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tidewarp_import::{Column, InputError, Table};
 
-use super::file::{EVERY_CLASS, Row};
+use super::file::Row;
+use super::lane_sums;
 use super::other_columns::{LABELS, STATIONS, has_word};
 
 const HEADINGS: [&str; 7] =
@@ -12,8 +13,6 @@ const HEADINGS: [&str; 7] =
 
 /// Lanes that are named by these lie beside each other, whatever stations count them.
 const KINDS: &str = "gp ml hov hot bus express aux general main nb sb eb wb";
-const SUMS: &str = "grand total totals sum combined both";
-const OF_LANES: &str = "purpose traffic through thru left right turn";
 
 type Lanes<'a> = BTreeSet<&'a str>;
 
@@ -31,14 +30,7 @@ pub fn column(table: &mut Table) -> Column {
 }
 
 fn lane_of(row: &Row) -> Option<&str> {
-    row.lane.as_deref().filter(|lane| {
-        let name = lane.to_lowercase();
-        let mut words = name.split([' ', '_', '/']);
-        let first_word = words.next().unwrap_or_default();
-        let may_be_sum = EVERY_CLASS.contains(&first_word) || has_word(first_word, SUMS);
-        // `all purpose 1` and `combined through/right` are lanes.
-        !may_be_sum || (!first_word.starts_with("total") && words.any(|word| has_word(word, OF_LANES)))
-    })
+    row.lane.as_deref().filter(|lane| lane_sums::reads_as_a_lane(lane))
 }
 
 /// What may name the station in a lane's name: `A` of `A2`, `17-` of `17-left`, or `101` of `1012`.
@@ -68,10 +60,11 @@ pub fn check_stations(rows: &[Row], heading: &str) -> Result<(), InputError> {
 /// Rows that differ only in their lane make one count, unless a lane has none. One for all lanes stays as it is.
 /// `occasions` are those of the rows' `others` that hold stations and days.
 pub fn added_up(
-    rows: Vec<Row>,
+    mut rows: Vec<Row>,
     occasions: &[usize],
     unused: &mut Vec<String>,
 ) -> Result<Vec<Row>, InputError> {
+    lane_sums::settle(&mut rows, occasions)?;
     let mut roads = HashMap::<_, Vec<_>>::new();
     for (at, row) in rows.iter().enumerate() {
         if let Some(lane) = lane_of(row) {

@@ -2,6 +2,7 @@
 
 mod file;
 mod fit;
+mod lane_sums;
 mod lanes;
 mod other_columns;
 mod sites;
@@ -125,9 +126,7 @@ impl Counts {
         let found = Vec::from_iter(
             rows.iter().map(|row| row.has_site().then(|| errors.keep(sites.find(row))).flatten()),
         );
-        let counted =
-            BTreeSet::from_iter(rows.iter().filter_map(|row| Some(row.class.as_ref()?.to_lowercase())));
-        let count = |row: &Row, site: &Option<(String, Vec<Link>)>, vehicles| {
+        let place = |row: &Row, site: &Option<(String, Vec<Link>)>| {
             let (link_id, links) = match site {
                 Some((name, links)) => (name.clone(), Vec::from_iter(links.iter().map(|link| link.id))),
                 None => {
@@ -141,10 +140,23 @@ impl Counts {
                 let fix = "give each of its links a row with the same screenline, which needs no count";
                 return Err(row.place.clone().error("no row says which links this screenline crosses", fix));
             }
+            Ok((link_id, links))
+        };
+        let placed = rows.iter().zip(&found).filter(|(row, site)| site.is_some() || !row.has_site());
+        let mut counted = BTreeMap::<BTreeSet<u32>, BTreeSet<String>>::new();
+        for (row, site) in placed.clone().filter(|(row, _)| row.vehicles.is_some()) {
+            if let Ok((_, links)) = place(row, site) {
+                let class = row.class.as_deref().map(str::to_lowercase);
+                counted.entry(BTreeSet::from_iter(links)).or_default().extend(class);
+            }
+        }
+        let count = |row: &Row, site: &Option<(String, Vec<Link>)>, vehicles| {
+            let (link_id, links) = place(row, site)?;
+            let counted = &counted[&BTreeSet::from_iter(links.iter().copied())];
             check_period(row, roads)?;
             let Row { screenline, period, class, weight, is_held_out, .. } = row.clone();
             let (classes, is_held_out) =
-                (classes_of(row, &counted, roads)?, is_held_out == Some(true) || weight == 0.0);
+                (classes_of(row, counted, roads)?, is_held_out == Some(true) || weight == 0.0);
             Ok(Count {
                 link_id,
                 screenline,
@@ -158,7 +170,6 @@ impl Counts {
                 is_a_sum: false,
             })
         };
-        let placed = rows.iter().zip(&found).filter(|(row, site)| site.is_some() || !row.has_site());
         let all =
             Vec::from_iter(placed.filter_map(|(row, site)| errors.keep(count(row, site, row.vehicles?))));
         errors.finish()?;
@@ -224,7 +235,7 @@ fn is_told_from_cars(class: &Class) -> bool {
     class.kind == VehicleKind::Car && has(&names) && !has(&["car", "auto"])
 }
 
-/// All classes of that kind which the file has not `counted` apart, or else the class of that name.
+/// All classes of that kind which are not `counted` apart on the same links, or else the class of that name.
 fn classes_of(row: &Row, counted: &BTreeSet<String>, roads: &Roads) -> Result<Classes, InputError> {
     let Some(name) = &row.class else { return Ok(Classes::ALL) };
     let kind = match name.to_lowercase().as_str() {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::columns::Says;
 use super::overlaps::names_a_sum;
-use crate::formats::modes::{Meaning, Modes};
+use crate::formats::modes::{Meaning, Modes, may_name_riders};
 use crate::formats::table::{Table, is_total, parse_span, parse_time_of_day};
 use crate::problem::{Errors, Result};
 
@@ -46,7 +46,10 @@ impl OtherColumns {
             let has_others = meanings
                 .iter()
                 .flatten()
-                .any(|it| matches!(it, Meaning::NoTraffic | Meaning::Buses | Meaning::Trucks));
+                .any(|it| matches!(it, Meaning::NoTraffic | Meaning::Buses | Meaning::Trucks))
+                || values
+                    .iter()
+                    .any(|it| modes.meaning(it).is_some() && !modes.defines(it) && may_name_riders(it));
             let (what, fix) = if !says.when && !is_duration && values.iter().any(is_time) {
                 ("times", "head it time_period or depart, or delete it")
             } else if !says.class && has_cars && has_others && values.iter().any(|value| value.len() > 1) {

@@ -28,6 +28,14 @@ pub fn may_include(whole: Option<Meaning>, part: Option<Meaning>) -> bool {
     }
 }
 
+/// Whether no vehicle is of both kinds.
+fn are_apart(one: Option<Meaning>, other: Option<Meaning>) -> bool {
+    use Meaning::{Cars, LoneDrivers, Pools, Trucks};
+    [one.zip(other), other.zip(one)]
+        .iter()
+        .any(|pair| matches!(pair, Some((Trucks, Cars | LoneDrivers | Pools(_)) | (LoneDrivers, Pools(_)))))
+}
+
 pub fn refuse_years(trips: &OdTable, at: &Place) -> Result<()> {
     let year = |name: &str| {
         name.split(|c: char| !c.is_ascii_digit())
@@ -156,13 +164,8 @@ pub fn drop_unnamed_sums(trips: &mut OdTable, modes: &Modes, at: &Place, notes: 
             )
         };
         let may_be_chance = |parts: &[usize]| {
-            let is_of_trucks = |name: &str| match modes.meaning(name)? {
-                Meaning::Trucks => Some(true),
-                Meaning::Cars | Meaning::LoneDrivers | Meaning::Pools(_) => Some(false),
-                _ => None,
-            };
-            let mixes_kinds = is_of_trucks(name)
-                .is_some_and(|own| names(parts).iter().any(|part| is_of_trucks(part) == Some(!own)));
+            let mixes_kinds =
+                names(parts).iter().any(|part| are_apart(modes.meaning(name), modes.meaning(part)));
             columns.has_few_rows(whole) && (mixes_kinds || columns.is_rare(whole, parts))
         };
         let proven = sums.iter().find(|parts| {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use tidewarp_traffic::rules::ClassId;
 
 use super::DemandFile;
-use crate::formats::modes::Meaning;
+use crate::formats::modes::{Meaning, may_name_riders};
 use crate::formats::table::{Column, Table};
 use crate::notes::{Notes, file_name};
 use crate::od_table::OdTable;
@@ -95,7 +95,9 @@ impl<'a> Vehicles<'a> {
     ) -> Result<Kind> {
         let modes = &self.file.modes;
         // Whatever else a row says of its trucks, they are driven. A heading may be of their loads or their share.
-        let of_trucks = modes.meaning(mode).filter(|&it| it == Meaning::Trucks && !is_a_heading);
+        let of_trucks = modes
+            .meaning(mode)
+            .filter(|&it| it == Meaning::Trucks && !is_a_heading && !may_name_riders(mode));
         let is_driven = match modes.of_travel(mode).or(of_trucks) {
             _ if !self.driven.is_empty() => {
                 self.driven.iter().any(|name| modes.are_alike(name, mode) || modes.are_alike(name, class))

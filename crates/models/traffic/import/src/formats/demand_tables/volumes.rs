@@ -47,6 +47,7 @@ pub fn find(table: &mut Table, file: &DemandFile, has_departures: bool) -> Resul
     if TRIP_IDS.map(|name| table.column(&[name])).iter().any(Option::is_some) {
         return Ok((only(table.column(&WEIGHTS).or_else(|| table.column(&["volume", "trips"]))), true));
     }
+    let in_doubt = settle_letters(table, file, has_periods);
     let mut named = Vec::from_iter(
         (0..table.headings().count()).filter_map(|at| by_its_heading(table, at, file, has_periods)),
     );
@@ -70,6 +71,11 @@ pub fn find(table: &mut Table, file: &DemandFile, has_departures: bool) -> Resul
         Some(at) if named.len() < 2 || !table.heading(Some(at)).starts_with("total") => {
             Ok((only(Some(at)), false))
         }
+        _ if let Some(at) = in_doubt.filter(|_| !named.is_empty()) => {
+            let problem =
+                format!("cannot tell whether the letter in `{}` is a unit or a class", table.label(at));
+            Err(table.heading_place().error(problem, "spell it out, as in (hours) or (heavy)"))
+        }
         _ if !named.is_empty() => {
             named.iter().flat_map(|volume| volume.column).for_each(|at| _ = table.take(at));
             mark_totals(&mut named, table, file);
@@ -82,6 +88,27 @@ pub fn find(table: &mut Table, file: &DemandFile, has_departures: bool) -> Resul
             Err(table.heading_place().error("there is no column volume", fix))
         }
     }
+}
+
+/// Capitals that tell apart all the columns of one mode, as in `Truck (M)` and `Truck (H)`, are no metres or hours.
+/// Gives a column whose letter may be either.
+fn settle_letters(table: &mut Table, file: &DemandFile, has_periods: bool) -> Column {
+    let (columns, mut in_doubt) = (0..table.headings().count(), None);
+    for at in columns.clone() {
+        let Some(letter) = table.letter(at).filter(|_| table.is_a_measure(at)) else { continue };
+        let mode = by_its_words(table, at, file, has_periods).and_then(|volume| volume.mode);
+        if mode.and_then(|mode| file.modes.is_driven(&mode)) != Some(true) {
+            continue;
+        }
+        let alike = columns.clone().filter(|&other| table.heading(Some(other)) == table.heading(Some(at)));
+        let letters = Vec::from_iter(alike.map(|other| table.letter(other)));
+        if letters.len() > 1 && letters.iter().all(|it| it.is_some_and(char::is_uppercase)) {
+            table.take_unit_for_a_remark(at);
+        } else if letter.is_uppercase() || !letters.contains(&None) {
+            in_doubt = in_doubt.or(Some(at));
+        }
+    }
+    in_doubt
 }
 
 fn is_period(word: &str, file: &DemandFile) -> bool {
@@ -109,6 +136,11 @@ fn by_its_heading(table: &Table, at: usize, file: &DemandFile, has_periods: bool
     if parse_span(table.label(at)).is_some() {
         return Some(Volume { column: Some(at), mode: None, period: Some(table.label(at).into()) });
     }
+    by_its_words(table, at, file, has_periods).filter(|_| !table.is_a_measure(at))
+}
+
+/// Whatever the heading has in brackets.
+fn by_its_words(table: &Table, at: usize, file: &DemandFile, has_periods: bool) -> Option<Volume> {
     let words = table.heading(Some(at)).split('_').filter(|word| !VOLUMES.contains(word));
     let (mut period, mut mode): (Vec<_>, Vec<_>) = words.partition(|word| is_period(word, file));
     if period.is_empty() && has_periods {
@@ -120,8 +152,7 @@ fn by_its_heading(table: &Table, at: usize, file: &DemandFile, has_periods: bool
     }) {
         mode.push("vehicles");
     }
-    let is_measure =
-        mode.iter().any(|word| MEASURES.split(' ').any(|it| it == *word)) || table.is_a_measure(at);
+    let is_measure = mode.iter().any(|word| MEASURES.split(' ').any(|it| it == *word));
     let [period, mode] = [period, mode].map(|words| Some(words.join("_")).filter(|name| !name.is_empty()));
     let is_known =
         mode.as_ref().map_or(period.is_some(), |mode| mode.len() > 1 && file.modes.meaning(mode).is_some());

@@ -17,7 +17,8 @@ const DAY_S: f64 = 86_400.0;
 const PLAIN: &str = "in of x # no number count total veh vehs vehicle vehicles trip trips pcu pcus pce pc car cars lanes \
                      dir direction deg degree degrees ° od";
 /// What follows one of these is a name, as in `option D`.
-const LABELS: &str = "option scenario case alt alternative variant plan type class zone route site";
+const LABELS: &str =
+    "option scenario case alt alternative variant plan type class zone route site los service";
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Price {
@@ -201,6 +202,19 @@ impl Table {
     pub(crate) fn take_without_unit(&mut self, column: usize) {
         self.rows.headings[column].unit = None;
         self.take(column);
+    }
+
+    /// The one letter that its heading has in brackets, as it is written.
+    pub(crate) fn letter(&self, column: usize) -> Option<char> {
+        let (_, rest) = self.label(column).split_once(['(', '['])?;
+        rest.trim_matches([')', ']', ' ']).parse().ok().filter(char::is_ascii_alphabetic)
+    }
+
+    /// What its heading has in brackets is no unit.
+    pub(crate) fn take_unit_for_a_remark(&mut self, column: usize) {
+        if let Some(unit) = &mut self.rows.headings[column].unit {
+            unit.terms = vec![(Term::Unknown, false.into())];
+        }
     }
 
     /// Whether its unit shows that a column counts nothing.
