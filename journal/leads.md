@@ -144,7 +144,6 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 None has a reproducer. "Seen" means on the real program; the rest are from reading.
 
 **Saved data**
-- Old disks can take back a run's `copies`.
 - A disk's test reads through the page cache.
 - An interim generation cannot see an id that only absent disks have used. A host with an empty disk doubts an old record for only 20 s.
 
@@ -156,7 +155,7 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - Seen: a truncated `base/run.json` in an earlier release's comparison makes even `--recompute` exit with 2. With `final/`'s index and summary both gone, a changed input passes `verify`.
 - Seen once: after an upgrade and two changes of hosts, one of two hosts was restored from a backup of `9ef12375`, and a complete list lacked every run.
 - `--dead` judges etcd's majority by one read of a second, so a brief stall may replace a sound etcd.
-- Seen twice: with machines away, a cancel got 409 for being overtaken when only a resumption competed with it.
+- Of two resumptions with one date, the last to arrive sets the workers and the like, [even if it was sent first](bugs/held-up-resumption-undoes-a-later-hold.md).
 - A drain's refusal is answered from memory. `timeout`'s second signal ends an agent's drain.
 
 **Studies and traffic**

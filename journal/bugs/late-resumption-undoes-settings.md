@@ -10,6 +10,7 @@ earlier is then refused as overtaken.
 **The tests.** `a_late_copy_of_a_resumption_undoes_no_later_settings` in `testing/simulator/tests/sim/orders.rs`.
 
 **The cost.** Such a run's entry takes a few more bytes. A cancel that was first sent before such a resumption, and arrives after it, is refused and must be given again.
+That [now holds only for a run that had stopped](resumption-alone-refuses-a-cancel.md).
 
 **Tried against it.** In the simulator, late copies came after a lost record, a power cut on all machines, a killed agent and a cancel, and while a later resumption was being saved.
 None undid anything. But on real agents [a date in the future shut out every later command](future-date-shuts-out-commands.md). That is mended.

@@ -1,9 +1,10 @@
 //! A resumption changes the settings that it names, and no others.
 
-use serde_json::json;
+use reqwest::Method;
+use serde_json::{Value, json};
 use tidewarp_checkpoint::Settings;
 
-use crate::job::{ENDLESS, Job, on_every_machine};
+use crate::job::{ENDLESS, Job, on_every_machine, settings};
 use crate::rig::{Cluster, eventually};
 
 #[test]
@@ -25,5 +26,51 @@ fn a_resumption_keeps_the_settings_that_it_leaves_out() {
         job.order(&cluster, "resume", json!({"settings": patch}));
         let changed = || Some(job.manifest(&cluster).settings).filter(|it| *it != before);
         assert_eq!(eventually("new settings", changed), expected);
+    }
+}
+
+fn date(cluster: &Cluster, job: &Job) -> String {
+    String::from_utf8(eventually("a date", || cluster.api.get(0, &format!("{}/cancels", job.path)))).unwrap()
+}
+
+fn answer(cluster: &Cluster, job: &Job, verb: &str, date: &str, body: &Value) -> u16 {
+    let path = format!("{}/{verb}?after={date}", job.path);
+    let send = || cluster.api.request(Method::POST, 0, &path).body(body.to_string()).send().ok();
+    eventually("an answer", || send().filter(|it| it.status() != 503)).status().as_u16()
+}
+
+#[test]
+fn a_resumption_overtakes_a_cancel_only_if_it_set_the_run_going() {
+    let cluster = Cluster::start(3);
+    let job = Job::submit(&cluster, &[ENDLESS], &settings());
+    for (first, patch, expected) in
+        [("cancel", json!({}), 409), ("resume", json!({}), 204), ("resume", json!({"lead": 4}), 204)]
+    {
+        job.order(&cluster, "resume", json!({}));
+        let early = date(&cluster, &job);
+        job.order(&cluster, first, json!({}));
+        job.order(&cluster, "resume", json!({"settings": patch}));
+        assert_eq!(answer(&cluster, &job, "cancel", &early, &json!({})), expected, "{first} {patch}");
+    }
+    let while_stopped = date(&cluster, &job);
+    // The date moves on.
+    Job::submit(&cluster, &[ENDLESS], &settings()).order(&cluster, "cancel", json!({}));
+    job.order(&cluster, "resume", json!({"settings": {}}));
+    assert_eq!(answer(&cluster, &job, "cancel", &while_stopped, &json!({})), 409);
+}
+
+#[test]
+fn of_two_resumptions_with_one_date_the_one_that_keeps_more_prevails() {
+    let cluster = Cluster::start(3);
+    let job = Job::submit(&cluster, &[], &settings());
+    job.wait_for_end(&cluster);
+    let resume =
+        |date: &str, patch: &Value| answer(&cluster, &job, "resume", date, &json!({"settings": patch}));
+    for [more, less] in [[true, false].map(|it| json!({"held": it})), [3, 2].map(|it| json!({"copies": it}))]
+    {
+        let shared = date(&cluster, &job);
+        assert_eq!([&more, &more, &less].map(|it| resume(&shared, it)), [204, 204, 409], "{less}");
+        let later = date(&cluster, &job);
+        assert_eq!([&less; 2].map(|it| resume(&later, it)), [204; 2], "{less}");
     }
 }

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::process::Output;
+use std::io::{BufRead, BufReader};
+use std::process::{Output, Stdio};
 
 use reqwest::{Method, StatusCode};
 use serde_json::json;
@@ -109,6 +110,36 @@ fn a_run_that_is_to_be_alone_keeps_later_ones_out_though_machines_are_free() {
     hold.release();
     first.finish(&cluster);
     later.into_iter().for_each(|mut job| _ = job.finish(&cluster));
+}
+
+#[test]
+fn a_running_run_that_is_to_be_alone_from_now_on_waits_its_turn() {
+    let cluster = Cluster::start(3);
+    let apart = Settings { machines: Some(1), ..settings() };
+    let jobs = ["seed=6", "seed=7"].map(|seed| Job::submit(&cluster, &[seed, ENDLESS], &apart));
+    for (limit, expected) in [(3, "running"), (2, "running"), (1, "queued")] {
+        jobs[0].order(&cluster, "resume", json!({ "settings": { "runs_at_once": limit } }));
+        assert_eq!(jobs.each_ref().map(|job| state(&cluster, job)), [expected, "running"]);
+    }
+    jobs[1].order(&cluster, "cancel", json!({}));
+    let gvt = jobs[0].manifest(&cluster).gvt;
+    eventually("progress", || (jobs[0].manifest(&cluster).gvt > gvt).then_some(()));
+}
+
+#[test]
+fn a_cancel_by_folder_calls_off_a_submission_that_waits_for_a_machine() {
+    let cluster = Cluster::start(3);
+    let (url, out) = (format!("https://{}", cluster.api.addresses[0]), cluster.path("out"));
+    let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/small.toml");
+    let mut run = cluster.command("run");
+    run.args([scenario, "--cluster", &url, "--copies", "4", "--patience", "60s", "--out"]).arg(&out);
+    let mut run = run.stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(run.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("run=")));
+    let cancel = cluster.command("cancel").arg(&out).args(["--reason", "lunch"]).output().unwrap();
+    let said = Vec::from_iter(lines).join("\n");
+    assert_eq!([cancel.status.code(), run.wait().unwrap().code()], [Some(0), Some(3)], "{cancel:?} {said}");
+    assert!(said.contains("lunch"), "{said}");
 }
 
 #[test]

@@ -52,9 +52,19 @@ struct Era(u64);
 impl Era {
     /// Of the cancels in version 1 of the catalog, which have stamps for revisions. No record has it.
     const STAMPED: Self = Self(0);
+    /// Marks the account of a record's resumptions with settings, which is kept apart from that of its cancels. No date has it.
+    const SETTINGS: u64 = 1 << 32;
 
     fn of(lineage: Lineage) -> Self {
         Self(u64::from(lineage.0) % (u64::MAX >> REVISION_BITS) + 1)
+    }
+
+    fn for_settings(self) -> Self {
+        Self(self.0 | Self::SETTINGS)
+    }
+
+    fn has(self, date: Date) -> bool {
+        self.for_settings() == date.era().for_settings()
     }
 }
 
@@ -88,29 +98,39 @@ impl Cancels {
         unlifted.max_by_key(|it| it.last.0 > it.followed).map(|it| &*it.last.1)
     }
 
-    /// Whether one is known to have come after the date.
+    /// Whether one is known to have come after the date. Settings that were given under the date's own record do not count.
     pub fn are_newer_than(&self, seen: Date, present: Lineage) -> bool {
-        self.0.iter().any(|(&era, it)| match era == seen.era() {
-            true => it.last.0 > seen.revision(),
+        self.0.iter().any(|(&era, it)| match era.has(seen) {
+            true => era == seen.era() && it.last.0 > seen.revision(),
             false if it.is_stamped_like(era, seen) => it.last.0 > seen.0,
-            false => it.last.0 > 0 && era == Era::of(present),
+            false => it.last.0 > 0 && era.has(Date::new(present, 0)),
         })
     }
 
-    /// Whether one is not known to have come before the date.
+    /// Whether one, or a resumption with settings, is not known to have come before the date.
     pub fn may_be_newer_than(&self, seen: Date, present: Lineage) -> bool {
-        self.0.iter().any(|(&era, it)| match era == seen.era() {
+        self.0.iter().any(|(&era, it)| match era.has(seen) {
             true => it.last.0 > seen.revision(),
             false if it.is_stamped_like(era, seen) => it.last.0 > seen.0,
             false => it.last.0 > it.followed && !seen.is_of(present),
         })
     }
 
+    /// Whether settings have been given with this very date. An idle record keeps its date, so either may be the later.
+    pub fn have_settings_dated(&self, seen: Date) -> bool {
+        let account = self.0.get(&seen.era().for_settings());
+        account.is_some_and(|it| it.last.0 > 0 && it.last.0 == seen.revision())
+    }
+
     /// Adds one that follows all that are here.
     pub fn add(&mut self, date: Date, words: String) {
-        let others = self.0.iter_mut().filter(|(era, _)| **era != date.era());
+        self.add_to(date.era(), date, words);
+    }
+
+    fn add_to(&mut self, account: Era, date: Date, words: String) {
+        let others = self.0.iter_mut().filter(|(era, _)| !era.has(date));
         others.for_each(|(_, it)| it.followed = it.last.0);
-        let account = self.0.entry(date.era()).or_default();
+        let account = self.0.entry(account).or_default();
         account.last = account.last.clone().max((date.revision(), words));
     }
 
@@ -126,18 +146,26 @@ impl Cancels {
         }
     }
 
-    /// For a resumption, which lifts none unless it follows them all. New settings count as a cancel that is lifted at once,
-    /// so that a late copy of an earlier command cannot undo them.
+    /// For a resumption, which lifts none unless it follows them all. Its settings are dated,
+    /// so that a late copy of an earlier resumption cannot undo them.
     pub fn lift(&mut self, seen: Date, has_settings: bool, present: Lineage) {
         if self.may_be_newer_than(seen, present) {
             return;
         }
         if has_settings {
-            self.add(seen, String::new());
+            self.add_to(seen.era().for_settings(), seen, String::new());
         }
         self.0.values_mut().for_each(|it| it.lifted = it.lifted.max(it.last.0));
         let account = self.0.entry(seen.era()).or_default();
         account.lifted = account.lifted.max(seen.revision());
+    }
+
+    /// For a resumption that sets a run going again, just before it lifts the cancels. An earlier cancel would undo that,
+    /// so this counts as one, of which any such is then a repeat.
+    pub fn note_restart(&mut self, seen: Date, present: Lineage) {
+        if !self.may_be_newer_than(seen, present) {
+            self.add(seen, String::new());
+        }
     }
 
     /// A resumption's hold lasts as a cancel does: until another resumption that knows of it ends it.

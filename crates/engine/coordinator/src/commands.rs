@@ -107,6 +107,11 @@ impl Coordinator {
         if settings_as_of.is_some_and(|it| it != entry.decided) {
             return Err(Refusal::NotYet("the run's settings may just have changed".into()));
         }
+        // Of two with one date, neither is known to be the later, so the one that keeps more prevails.
+        let keeps_less = |new: &Settings| (entry.is_held() && !new.held) || new.copies < entry.demand.copies;
+        if entry.cancels.have_settings_dated(after) && intent.settings().is_some_and(keeps_less) {
+            return Err(Refusal::Overtaken(run));
+        }
         if !self.jobs.get(&run).is_some_and(|job| job.has_done(&intent)) {
             let is_new_here = entry.is_at_work() && self.jobs.get(&run).is_none_or(Job::is_repair);
             let accepted = self.start(now, entry.history, intent)?;

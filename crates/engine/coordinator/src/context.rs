@@ -74,6 +74,8 @@ pub enum JobEvent {
     Short,
     /// The run goes back to the queue, where nobody waits behind it while its job looks for what it lacks.
     StandAside,
+    /// Its new settings do not let it go on beside the others, so it asks the queue again.
+    LostTurn,
     /// With the most machines that were too few. `None` once an epoch has shown that there is room.
     LacksRoomSince(Option<(Duration, usize)>),
     /// Another coordinator should try before the run is stopped.

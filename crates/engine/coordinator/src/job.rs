@@ -252,8 +252,11 @@ impl Job {
     }
 
     /// For the entry of a manifest that it has saved. Says whether that was at a user's command.
-    pub fn carry_out_command(&self, entry: &mut Entry, present: Lineage) -> bool {
+    pub fn carry_out_command(&self, entry: &mut Entry, was_going: bool, present: Lineage) -> bool {
         if let Intent::Resume { settings, after, .. } = &self.intent {
+            if settings.is_some() && !was_going && entry.outcome == Outcome::Running {
+                entry.cancels.note_restart(*after, present);
+            }
             entry.cancels.lift(*after, settings.is_some(), present);
             settings.iter().for_each(|it| entry.cancels.set_held(it.held, present));
         }
@@ -395,6 +398,10 @@ impl Job {
                     let settings = self.settings.clone().expect("work comes from a command or a manifest");
                     let demand = Demand::of(&info.spec, &settings);
                     let (run, pool) = (self.history.run, Pool::of(context.roster));
+                    if matches!(self.intent, Intent::Resume { .. }) && context.queue.loses_turn(run, demand) {
+                        context.events.push(JobEvent::LostTurn);
+                        return Ok(());
+                    }
                     let planned = findings.machines_planned();
                     let allotment = context.queue.allotment_of(run, planned, &pool).or_else(|| {
                         let offer = context.queue.offer(run, demand, &settings, context.record, &pool);

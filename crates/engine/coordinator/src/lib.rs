@@ -575,10 +575,11 @@ impl Coordinator {
                 }
                 entry.turn =
                     if entry.outcome == Outcome::Running { self.queue.turn(run) } else { Turn::Queued };
+                let was_going = self.record.entry(run).is_some_and(|old| old.outcome == Outcome::Running);
                 if self
                     .jobs
                     .get(&run)
-                    .is_some_and(|job| job.carry_out_command(&mut entry, self.record.lineage()))
+                    .is_some_and(|job| job.carry_out_command(&mut entry, was_going, self.record.lineage()))
                 {
                     self.record.decide(entry);
                     self.enter_guests();
@@ -596,6 +597,10 @@ impl Coordinator {
             }
             JobEvent::StandAside => {
                 self.queue.stand_aside(run);
+                self.requeue(run);
+            }
+            JobEvent::LostTurn => {
+                self.queue.end(run);
                 self.requeue(run);
             }
             JobEvent::LacksRoomSince(Some(since)) => _ = self.queue.without_room_since.insert(run, since),

@@ -1,6 +1,6 @@
 use std::time::Instant;
 
-use tidewarp_client::Run;
+use tidewarp_client::{Error, Run};
 use tidewarp_results::Folder;
 
 use crate::Chain;
@@ -8,7 +8,7 @@ use crate::distributed::block_on;
 use crate::exit::{Exit, from_client};
 use crate::options::{Doubt, FOLDER_INTERVAL, Place, Target};
 use crate::progress::say;
-use crate::request::Request;
+use crate::request::{Engine, Request};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -27,7 +27,7 @@ pub fn cancel(options: &Options) -> anyhow::Result<()> {
         let said = block_on(options.target.ask(Doubt::Refuse, async |place| match place {
             Place::Agents(run) => cancel_run(&run, options).await.map(Some),
             Place::Folder(folder) => Ok(has_ended(&folder)?.then(|| "The run had already ended.".into())),
-            Place::Submitting(_) => Ok(None),
+            Place::Submitting(folder, run) => call_off(&folder, &run, options).await,
         }))?;
         match said {
             Some(said) => return say(said + wait_for_command(options)?),
@@ -38,7 +38,24 @@ pub fn cancel(options: &Options) -> anyhow::Result<()> {
 
 async fn cancel_run(run: &Run, options: &Options) -> anyhow::Result<String> {
     run.cancel(&options.reason).await.map_err(from_client)?;
-    Ok(format!("Run {} is no longer running. What it saved is kept.", run.id))
+    Ok(stopped(run))
+}
+
+/// A cluster may keep a submission waiting for machines. A local one is soon saved, and is cancelled then.
+async fn call_off(folder: &Folder, run: &Run, options: &Options) -> anyhow::Result<Option<String>> {
+    if !matches!(Request::load(folder)?.engine, Engine::Cluster { .. }) {
+        return Ok(None);
+    }
+    match run.cancel(&options.reason).await {
+        Ok(()) => Ok(Some(stopped(run))),
+        // The submission has yet to arrive.
+        Err(Error::NotFound(_)) => Ok(None),
+        Err(failure) => Err(from_client(failure)),
+    }
+}
+
+fn stopped(run: &Run) -> String {
+    format!("Run {} is no longer running. What it saved is kept.", run.id)
 }
 
 /// A local run has no agents just after it starts, when they are waited for, and just before it ends.

@@ -61,7 +61,7 @@ pub fn follow(options: &Options, models: &Models) -> anyhow::Result<()> {
             match options.target.find(Doubt::Tell).await? {
                 Place::Agents(run) => return follow_run(&run, options, models).await,
                 Place::Folder(folder) => return follow_folder(&folder, options, models),
-                Place::Submitting(_) => tokio::time::sleep(FOLDER_INTERVAL).await,
+                Place::Submitting(..) => tokio::time::sleep(FOLDER_INTERVAL).await,
             }
         }
     });

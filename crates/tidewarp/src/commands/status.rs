@@ -39,7 +39,7 @@ pub fn status<C: Commands>(options: &Options, models: &Models) -> anyhow::Result
                 }
                 (answer, _) => answer,
             },
-            Place::Folder(folder) | Place::Submitting(folder) => of_folder(&folder, models),
+            Place::Folder(folder) | Place::Submitting(folder, _) => of_folder(&folder, models),
         }))?,
     };
     tell(answer)

@@ -98,7 +98,7 @@ pub enum Place {
     /// A folder with no agents to ask: its run is sequential, or has ended.
     Folder(Folder),
     /// A folder whose command is at work, and has yet to make its run known to the agents.
-    Submitting(Folder),
+    Submitting(Folder, Run),
 }
 
 /// What to do if no run is named, and the cluster may have several that could be meant.
@@ -188,7 +188,7 @@ impl Target {
         let run = Run { agents, id: job.run };
         if folder.is_in_use()? {
             match run.status().await {
-                Err(Error::NotFound(_)) => return Ok(Place::Submitting(folder)),
+                Err(Error::NotFound(_)) => return Ok(Place::Submitting(folder, run)),
                 Err(silence @ Error::Unanswered(_)) if folder.is_in_use()? => {
                     return Err(from_client(silence));
                 }

@@ -243,7 +243,7 @@ fn a_hold_outlasts_a_later_decision_that_did_not_know_of_it() {
     );
     let hold =
         crate::Intent::Resume { settings: Some(settings), recompute: false, after: Date::new(Lineage(1), 1) };
-    crate::Job::new(Duration::ZERO, HISTORY, hold).carry_out_command(&mut held, Lineage(1));
+    crate::Job::new(Duration::ZERO, HISTORY, hold).carry_out_command(&mut held, false, Lineage(1));
     let (held, later) = ((Some(held), None), both(manifest(9, FINAL)));
     for coordinator in [census(&[held.clone(), later.clone()]), census(&[later]).after(&[held])] {
         assert_eq!(coordinator.own().retention(), Some(tidewarp_catalog::Retention::Held));

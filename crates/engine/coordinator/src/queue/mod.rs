@@ -191,6 +191,12 @@ impl Queue {
         Some(if free < even + least { free } else { even }).filter(|_| free >= least)
     }
 
+    /// Whether a run has started, and is given a new limit that those of its class exceed.
+    pub fn loses_turn(&self, run: RunId, demand: Demand) -> bool {
+        self.started.get(&run).is_some_and(|it| it.demand.runs_at_once != demand.runs_at_once)
+            && demand.runs_at_once.is_some_and(|limit| self.class_of(demand).count() > limit as usize)
+    }
+
     /// The allotment of a run that has started. `planned` is what its manifest says.
     ///
     /// It has none yet if it was started with a limit, or by a coordinator that was lost before it saved one. Then it
