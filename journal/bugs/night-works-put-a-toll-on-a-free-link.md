@@ -4,11 +4,13 @@
 
 **How it showed.** A project adds a link past a toll road's piece, and closes that piece for an hour at night. The added link then charged the road's toll in the morning too.
 
-**The cause.** An added link was part of a toll road all day or not at all.
+**The cause.** Works at any hour made an added link part of the road.
 
-**The fix.** It is part of the road only while it passes a closed piece. At other hours it is free, and whoever comes off it onto the road pays.
+**The fix.** Works outside the run's hours change nothing. Those within them make the link part of the road for the whole run.
 
-**The test.** `toll_roads::a_bypass_of_works_is_part_of_a_toll_road_only_while_they_last`.
+**What failed.** A first fix made it part of the road only while the works lasted. But a toll knows only the link before it, and not who has paid, so
+[some paid twice](queue-on-a-bypass-pays-twice-after-works.md) and [some not at all](joiners-ride-free-around-a-toll-roads-works.md). It was undone.
 
-**The cost.** A toll knows only the link before it, and not who has paid. So that nobody on the bypass pays twice when the works end, the next piece waives its charge for as long as a full bypass, as added, needs to empty.
-Whoever joins by the bypass in those minutes, or just before the works, rides free. One who is held up on it for longer still pays again.
+**The test.** `toll_roads::a_bypass_of_works_is_part_of_a_toll_road_only_if_they_fall_within_the_run`.
+
+**What is left.** In a run that includes the works, a trip that uses only the added link pays at any hour. That is [a known issue](works-toll-a-bypass-for-the-whole-run.md).

@@ -6,7 +6,7 @@
 
 **The cause.** Only a closure for the whole day made an added link part of the road.
 
-**The fix.** Any closure by the project does, [while it lasts](night-works-put-a-toll-on-a-free-link.md).
+**The fix.** Any closure by the project does.
 
 **The test.** A case in `crates/cli/tests/end_to_end/toll_roads.rs`.
 

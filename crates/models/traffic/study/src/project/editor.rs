@@ -7,7 +7,7 @@ use tidewarp_assign::{AddedNode, Changes, LinkChange};
 use tidewarp_import::find_links;
 use tidewarp_report::Roads;
 use tidewarp_traffic::Link;
-use tidewarp_traffic::rules::{Classes, Hours, Movement, Rulebook, Rules, SignalPlan};
+use tidewarp_traffic::rules::{Classes, Movement, Rulebook, Rules, SignalPlan};
 
 use super::figures::{HOUR_MS, whole_ms};
 use crate::guessed_units::GuessedUnits;
@@ -23,8 +23,8 @@ pub struct Editor<'a> {
     pub links: Vec<Link>,
     pub added_nodes: Vec<AddedNode>,
     pub changes: Changes,
-    /// The links that the project closes for some hours.
-    pub under_works: Vec<(u32, Hours)>,
+    /// The links that the project closes for some of the run's hours.
+    pub under_works: BTreeSet<u32>,
     /// All the network's, and the links whose own may have been changed.
     rules: Rules,
     ruled: BTreeSet<u32>,
@@ -40,7 +40,7 @@ impl<'a> Editor<'a> {
         let (links, rules) = (roads.links().collect(), roads.rules.clone());
         let (added_nodes, changes, ruled) = Default::default();
         Self {
-            under_works: Vec::new(),
+            under_works: BTreeSet::new(),
             roads,
             guessed,
             trusts_lengths,

@@ -21,7 +21,9 @@ pub fn close(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> 
         match hours(table)? {
             Hours::ALWAYS => editor.change(&link).closed = true,
             hours => {
-                editor.under_works.push((link.id, hours));
+                if hours.overlaps(editor.roads.span.start, editor.roads.span.end.saturating_sub(1)) {
+                    editor.under_works.insert(link.id);
+                }
                 editor.rules_of(&link).variations.push(Variation::closure(link.id, hours))
             }
         }

@@ -2,33 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tidewarp::{LpId, Time};
+use tidewarp::LpId;
 use tidewarp_traffic::Link;
-use tidewarp_traffic::rules::{Classes, Hours, Timeline, Toll, lift};
+use tidewarp_traffic::rules::Toll;
 
 use super::editor::Editor;
 
-/// An added link that has no toll of its own.
-struct NewPiece {
-    link: Link,
-    /// The imported link whose tolls it takes.
-    model: u32,
-    /// The time that its way needs to empty, if it is full and nothing beyond holds it up.
-    clearing_ms: Time,
-}
-
-/// Added links that leave a toll road and come back to it are part of it while they pass a closed piece, or if they can be
+/// Added links that leave a toll road and come back to it become part of it, if they pass a closed piece or can be
 /// reached only from it. One with a `[[toll]]` of its own does so only if that is the price of a piece next to it.
 pub fn carry_on(editor: &mut Editor) {
     if editor.rules().tolls.iter().all(|toll| toll.paid_turns.is_empty()) {
         return;
     }
-    let (mut pieces, unpriced) = (priced_alike(editor), new_pieces(editor, |_| true));
-    let edges = editor.under_works.iter().flat_map(|(_, hours)| [hours.from, hours.to]).map(Time::from);
-    let road = Timeline::new(edges.filter(|_| !unpriced.is_empty()), |time| {
-        BTreeSet::from_iter(new_pieces(editor, |works| works.contains(time)).into_keys())
-    });
-    for NewPiece { link, model, .. } in unpriced.values() {
+    let (mut pieces, unpriced) = (priced_alike(editor), new_pieces(editor));
+    for (link, model) in unpriced.values() {
         pieces.insert(link.id, *link);
         let tolls = editor.roads.rules.tolls.iter().filter(|toll| toll.link == *model);
         let tolls = Vec::from_iter(tolls.map(|it| Toll::new(link.id, it.classes, it.hours, it.price)));
@@ -39,43 +26,6 @@ pub fn carry_on(editor: &mut Editor) {
         let after = editor.links.iter().filter(|it| it.from == link.to && !pieces.contains_key(&it.id));
         for turn in Vec::from_iter(before.chain(after.map(|&it| [link, it]))) {
             waive_repeated_charge(editor, turn, pieces.contains_key(&turn[1].id));
-        }
-    }
-    free_outside_works(editor, &unpriced, &road);
-}
-
-/// A bypass of works is an ordinary link at other hours. Those who are still on it when the works end have paid.
-/// `road` has the pieces that are part of a toll road at each moment.
-fn free_outside_works(editor: &mut Editor, pieces: &BTreeMap<u32, NewPiece>, road: &Timeline<BTreeSet<u32>>) {
-    let hours = |ends: [Time; 2]| {
-        let [from, to] = ends.map(|time| time.try_into().unwrap_or(Hours::ALWAYS.to));
-        Hours { from, to }
-    };
-    for NewPiece { link, clearing_ms, .. } in pieces.values() {
-        let is_piece = Timeline::new(road.changes(), |time| road.at(time).contains(&link.id));
-        for from in is_piece.changes().filter(|&time| !is_piece.at(time)) {
-            let (cleared, to) = (if from == 0 { 0 } else { from + clearing_ms }, is_piece.until(from));
-            lift(&mut editor.rules_of(link).tolls, |it| it.link == link.id, Classes::ALL, hours([from, to]));
-            charge_after(editor, link, hours([cleared, to]));
-        }
-    }
-}
-
-/// Makes those who come from a link pay in these hours, as anyone who joins the road does.
-fn charge_after(editor: &mut Editor, link: &Link, hours: Hours) {
-    let within = |it: &Toll| Hours { from: it.hours.from.max(hours.from), to: it.hours.to.min(hours.to) };
-    for next in Vec::from_iter(editor.links.iter().copied().filter(|it| it.from == link.to)) {
-        let turn = [link.id, next.id];
-        let is_waived = |it: &Toll| it.paid_turns.contains(&turn) && within(it).from < within(it).to;
-        let due = Vec::from_iter(editor.rules().tolls.iter().filter(|it| is_waived(it)).map(|it| Toll {
-            hours: within(it),
-            paid_turns: it.paid_turns.iter().copied().filter(|&paid| paid != turn).collect(),
-            ..*it
-        }));
-        if !due.is_empty() {
-            let tolls = &mut editor.rules_of(&next).tolls;
-            lift(tolls, is_waived, Classes::ALL, hours);
-            tolls.extend(due);
         }
     }
 }
@@ -116,8 +66,8 @@ fn priced_alike(editor: &Editor) -> BTreeMap<u32, Link> {
     pieces
 }
 
-/// By their numbers. `counts` tells by their hours which works do.
-fn new_pieces(editor: &Editor, counts: impl Fn(Hours) -> bool) -> BTreeMap<u32, NewPiece> {
+/// By their numbers, each with the imported link whose tolls it takes.
+fn new_pieces(editor: &Editor) -> BTreeMap<u32, (Link, u32)> {
     let (tolls, mut pieces) = (&editor.rules().tolls, BTreeMap::new());
     let links = BTreeMap::from_iter(editor.links.iter().map(|link| (link.id, link)));
     let mut onward = BTreeMap::<u32, Vec<u32>>::new();
@@ -126,9 +76,7 @@ fn new_pieces(editor: &Editor, counts: impl Fn(Hours) -> bool) -> BTreeMap<u32, 
     }
     let next = |link: u32| onward.get(&link).into_iter().flatten().copied();
     let is_open = |link: u32| !editor.changes.get(&link).is_some_and(|change| change.closed);
-    let is_shut = |link: u32| {
-        !is_open(link) || editor.under_works.iter().any(|&(id, hours)| id == link && counts(hours))
-    };
+    let is_ever_shut = |link: u32| !is_open(link) || editor.under_works.contains(&link);
     let added = Vec::from_iter(
         editor
             .links
@@ -145,29 +93,20 @@ fn new_pieces(editor: &Editor, counts: impl Fn(Hours) -> bool) -> BTreeMap<u32, 
             })
         };
         for first in next(before).filter(|_| !ways.is_empty()) {
-            let (mut waiting, mut seen) = (vec![(first, is_shut(first))], BTreeSet::new());
+            let (mut waiting, mut seen) = (vec![(first, is_ever_shut(first))], BTreeSet::new());
             while let Some((last, is_cut)) = waiting.pop() {
                 if let Some(way) = ways.get(&links[&last].to)
                     && next(last).any(is_open)
                     && (is_cut || is_fed_only_by_the_road(way))
                 {
-                    let clearing_ms = way.iter().map(clearing_ms).sum();
-                    for &link in way {
-                        let piece =
-                            pieces.entry(link.id).or_insert(NewPiece { link, model: first, clearing_ms });
-                        (piece.model, piece.clearing_ms) = (first, piece.clearing_ms.max(clearing_ms));
-                    }
+                    pieces.extend(way.iter().map(|&link| (link.id, (link, first))));
                 }
-                let further = next(last).map(|link| (link, is_cut || is_shut(link)));
+                let further = next(last).map(|link| (link, is_cut || is_ever_shut(link)));
                 waiting.extend(further.filter(|&step| seen.insert(step)));
             }
         }
     }
     pieces
-}
-
-fn clearing_ms(link: &Link) -> Time {
-    Time::from(link.free_flow_ms) + Time::from(link.places()) * Time::from(link.headway_ms)
 }
 
 /// The way with the fewest links to each node that they lead to.

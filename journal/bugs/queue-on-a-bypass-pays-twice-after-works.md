@@ -1,0 +1,11 @@
+# A queue on a bypass pays twice after works
+
+**Who found it.** Independent testing of the first fix for [night works](night-works-put-a-toll-on-a-free-link.md), which caused it.
+
+**How it showed.** A queue stood on a toll road's bypass as the works ended, and 1,500 trips paid 1,745 tolls.
+
+**The cause.** The bypass changed between free and tolled while vehicles were on it.
+
+**The fix.** That change was undone, so it is one or the other for a whole run.
+
+**The test.** `toll_roads::a_bypass_of_works_is_part_of_a_toll_road_only_if_they_fall_within_the_run` has works that begin and end among the trips, but no queue.
