@@ -196,9 +196,7 @@ impl World<'_> {
         let born = self.checker.lineages[&record.lineage()];
         let owed = (0..).zip(&self.machines).filter(move |&(id, machine)| {
             let is_known = id < self.plan.cluster.machines || self.is_named_by_the_hosts(machine, record);
-            let coordinator = &self.machines[machine_at(&record.coordinator)];
-            // While the register has a record that nobody can read, nobody coordinates.
-            let deaf_until = coordinator.other_build_until.max(self.register.unknown_until);
+            let deaf_until = self.machines[machine_at(&record.coordinator)].other_build_until;
             let is_deaf = !deaf_until.is_zero() && self.now < deaf_until + SETTLING;
             let can_know = is_known || !is_deaf || record.guests.contains(&machine.address);
             let has_spoken = is_known || machine.unled_until.is_none_or(|then| self.now >= then + SETTLING);
