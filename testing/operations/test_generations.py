@@ -130,6 +130,8 @@ def assert_is_in_doubt(cluster, run):
 def test_no_run_is_denied_when_a_new_host_is_declared_dead_and_all_carry_on_without_it(site, etcd):
     cluster, first, second = interim_with_a_dead_host(site, etcd, [0, 1, 2], [0, 1, 2, 3], dead=3)
     assert_is_in_doubt(cluster, first)
+    until("the denial of an unused id", lambda: cluster.ask(f"/runs/{7:016x}")[0] == 404)
+    assert_is_in_doubt(cluster, first)
     assert set(change(cluster, [0, 1, 2], up=[0, 1, 2, 4]).states()) == {first, second}
 
 
@@ -145,6 +147,7 @@ def test_an_adoption_ends_the_interims_doubt_even_on_machines_that_had_nothing_t
     cluster.run("adopt", "--from", cluster.foreign()[0]["from"])
     for machine in cluster.agents:
         until("a denial", lambda machine=machine: cluster.ask(f"/runs/{7:016x}", machine=machine)[0] == 404)
+        until("a whole list", lambda machine=machine: cluster.ask("/runs", machine=machine)[0] == 200 and "tidewarp-incomplete" not in cluster.headers)
     assert set(cluster.states()) == {first, second}
 
 

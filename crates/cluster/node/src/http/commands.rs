@@ -308,7 +308,7 @@ impl Api {
             | Refusal::OtherScenario(_)
             | Refusal::OtherFormat(_)
             | Refusal::Overtaken(_) => StatusCode::CONFLICT,
-            Refusal::UnknownRun(_) => return Err(self.doubt.denial(refusal)),
+            Refusal::UnknownRun(run) => return Err(self.denial(run, refusal.to_string()).await),
             Refusal::BadInput(_) => StatusCode::BAD_REQUEST,
             Refusal::Stopped(_) | Refusal::Unconfirmed(_) => StatusCode::GONE,
         };

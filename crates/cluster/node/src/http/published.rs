@@ -91,11 +91,14 @@ impl Api {
     pub(super) async fn entry(&self, run: RunId) -> Result<Entry, Failure> {
         let record = self.record().await?;
         let answer = self.context.agent.inspect(move |agent| agent.published(&record, run)).await;
-        self.doubt.temper(answer.map_err(|reason| match reason {
-            NoAnswer::UnknownRun => self.doubt.denial(format!("the cluster knows of no run {run}")),
-            NoAnswer::Deleted => Failure::not_found(format!("run {run} has been deleted")),
-            _ => Failure::unsure(reason),
-        })?)
+        match answer {
+            Ok(entry) => self.doubt.temper(entry),
+            Err(NoAnswer::UnknownRun) => {
+                Err(self.denial(run, format!("the cluster knows of no run {run}")).await)
+            }
+            Err(NoAnswer::Deleted) => Err(Failure::not_found(format!("run {run} has been deleted"))),
+            Err(reason) => Err(Failure::unsure(reason)),
+        }
     }
 
     pub(super) async fn entries(&self, after: Option<Place>, limit: usize) -> Result<RunList, Failure> {

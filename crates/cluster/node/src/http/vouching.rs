@@ -5,8 +5,8 @@
 //! - No list is complete and no GVT is named until one of the first hosts is heard. A change of etcd needs them all.
 //! - No run is denied until half of them are. Some may have been left out of the list meanwhile, but not most.
 //!
-//! An interim's record lacks the earlier runs, whoever has been heard or declared dead. So it too denies no run, and gives no
-//! complete list.
+//! An interim's record lacks the earlier runs, whoever has been heard or declared dead. So it denies none that a disk has had,
+//! and gives no complete list.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -93,13 +93,6 @@ impl Doubt {
 
     /// For a run that the record does not know.
     pub(super) fn denial(&self, words: impl std::fmt::Display) -> Failure {
-        let awaited = self.interim_awaits().join(", ");
-        if !awaited.is_empty() {
-            return Failure::unsure(format!(
-                "the runs from before the change of hosts are waiting for {awaited}. Start its agent, or start every agent \
-                 again without it in --hosts. If the disks are another cluster's, `tidewarp adopt` takes in their runs"
-            ));
-        }
         if self.is_over() { Failure::not_found(words) } else { self.failure() }
     }
 

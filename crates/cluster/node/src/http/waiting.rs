@@ -79,6 +79,18 @@ impl super::Api {
         Ok(())
     }
 
+    /// For a run that the record does not know. An interim denies only an id that it would give to a new run.
+    pub(super) async fn denial(&self, run: RunId, words: String) -> Failure {
+        let awaited = self.doubt.interim_awaits().join(", ");
+        if awaited.is_empty() || self.check_free_in_the_interim(run).await.is_ok() {
+            return self.doubt.denial(words);
+        }
+        Failure::unsure(format!(
+            "the runs from before the change of hosts are waiting for {awaited}. Start its agent, or start every agent \
+             again without it in --hosts. If the disks are another cluster's, `tidewarp adopt` takes in their runs"
+        ))
+    }
+
     pub(super) fn is_interim(&self) -> bool {
         let (home, lineup) = (self.context.home.as_ref(), self.context.identity.lineup);
         home.is_some_and(|home| home.tenant(false).1.is_interim(lineup))
