@@ -169,5 +169,7 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - A paid penalty into a short jammed link lends it room. `volume_over_capacity` is one figure for all of a link's lane groups.
 
 **Imports, all seen**
+- `Truck (total)` is added to `Truck (medium)` and `Truck (heavy)`, and `Car (persons)` to `Car (vehicles)`. A lane named `Subtotal` doubles a count.
+- The columns `Truck (M) trips` and `Truck (M/H)` are dropped, and the modes `Car w/ passenger` and `Truck pass-through` are skipped.
 - Morning and evening beside a larger daily total are added to it, and the import prints the doubt. Two dates with lanes of different kinds are added up. `auto_free` is refused as a use.
 - A link that a project adds beside an open piece of a toll road, and that free roads feed too, charges again unless its `[[toll]]` has the road's price.

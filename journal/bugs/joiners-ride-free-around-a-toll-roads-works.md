@@ -8,4 +8,4 @@
 
 **The fix.** That change was undone, so it is one or the other for a whole run.
 
-**The test.** `toll_roads::a_bypass_of_works_is_part_of_a_toll_road_only_if_they_fall_within_the_run` has works that begin and end among the trips, but no queue.
+**The test.** `toll_roads::a_bypass_of_works_is_part_of_a_toll_road_unless_they_end_before_the_run` has works that begin and end among the trips, but no queue.

@@ -137,7 +137,11 @@ fn a_calibration_heeds_a_weight_of_zero_and_counts_car_pools_as_cars() {
     let counts = &rig.json("fitted/calibration.json")["counts"];
     assert!((counts[0]["before"].as_f64().unwrap() - 600.0).abs() < 1.0, "{counts}");
     assert!(counts[0]["held_out"] == false && counts[1]["held_out"] == true, "{counts}");
-    for (pools, cars, out) in [("2,1,hov2,0", 600.0, "elsewhere"), ("1,2,hov2,100", 500.0, "beside")] {
+    for (pools, cars, out) in [
+        ("2,1,hov2,0", 600.0, "elsewhere"),
+        ("1,2,hov2,100", 500.0, "beside"),
+        ("1,2,hov2,n/a", 500.0, "missing"),
+    ] {
         rig.write("counts.csv", &format!("A,B,class,count\n1,2,car,{cars}\n{pools}\n"));
         rig.start(&format!("calibrate study --counts counts.csv --out {out}")).exits_with(0);
         let counts = &rig.json(&format!("{out}/calibration.json"))["counts"];
@@ -190,6 +194,8 @@ fn a_count_is_the_sum_of_one_stations_lanes_on_one_day() {
         "GP1,400 GP2,400 All_GP_lanes,800 HOV,200",
         "1,400 2,600 All_motor_traffic,1000",
         "Total_EB,900 Total_WB,100",
+        "EB_Total,500 WB_1,200 WB_2,305",
+        "1,200 2,305 3-4_combined,500",
     ] {
         write("lane", rows);
         rig.refuses("report study", "is a lane, or the sum");

@@ -47,7 +47,7 @@ fn a_link_that_a_project_adds_does_not_cut_a_toll_road_in_two() {
 
 /// The road charges from 2 to 6, side streets meet it at 3 and 5, and the added link joins those.
 #[test]
-fn a_bypass_of_works_is_part_of_a_toll_road_only_if_they_fall_within_the_run() {
+fn a_bypass_of_works_is_part_of_a_toll_road_unless_they_end_before_the_run() {
     let along = (1..=7).map(|id| (id, [1000.0 * id as f64, 0.0], ""));
     let nodes = Vec::from_iter(along.chain([3, 4, 5].map(|at| (10 + at, [1000.0 * at as f64, 500.0], ""))));
     let tags =
@@ -55,7 +55,6 @@ fn a_bypass_of_works_is_part_of_a_toll_road_only_if_they_fall_within_the_run() {
     let mut ways = Vec::from_iter((1..=6).map(|at| (10 + at as u64, vec![at, at + 1], tags(at))));
     ways.extend([3, 4, 5].map(|at| (20 + at as u64, vec![at, 10 + at], "highway=primary")));
     for (trip, [from, to], cents) in [
-        ("13,15", ["22:00", "23:00"], 0),
         ("13,15", ["02:00", "03:00"], 0),
         ("13,15", ["06:00", "10:00"], 30_000),
         ("13,7", ["22:00", "23:00"], 30_000),

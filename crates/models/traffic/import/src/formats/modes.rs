@@ -241,7 +241,8 @@ impl Modes {
             let stem = word.trim_end_matches(char::is_numeric);
             stem.is_empty() || self.meaning(word).is_some() || QUALIFIERS.split(' ').any(|it| it == stem)
         };
-        words.iter().all(is_known).then_some(meaning)
+        let lacks_a_vehicle = words.windows(2).any(|it| it[0] == "without" && !RIDERS.contains(&it[1]));
+        (words.iter().all(is_known) && !lacks_a_vehicle).then_some(meaning)
     }
 
     /// How closely a name fits a class, if the class is among those that it stands for.

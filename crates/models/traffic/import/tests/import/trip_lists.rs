@@ -164,6 +164,18 @@ fn a_letter_in_brackets_may_name_a_class() {
 }
 
 #[test]
+fn what_may_be_no_further_vehicles_is_refused() {
+    for (table, doubt) in [
+        ("o,d,mode,trips\nA,D,With car,5\nA,D,Without car,2\n", "Without car"),
+        ("o,d,Car (driver),Car (passenger)\nA,D,14,4\n", "counts vehicles"),
+        ("o,d,Car (veh),Car (pax)\nA,D,14,20\n", "counts vehicles"),
+        ("o,d,Car,Truck (M),Truck (H),Trucks\nA,D,100,25,15,40\n", "Heavy truck"),
+    ] {
+        assert!(with(table).refusal(&[]).contains(doubt), "{table}");
+    }
+}
+
+#[test]
 fn lone_drivers_are_no_sum_of_car_pools() {
     let import = with("o,d,sov,hov2,hov3\nA,D,30,20,10\nA,B,20,5,15\n").import(&[]);
     assert!(import.summary.trips == 100 && import.has_note("subtotal"));

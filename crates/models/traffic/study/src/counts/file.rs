@@ -107,7 +107,9 @@ pub fn read(
         let is_missing = |text: &str| ["-", "n/a", "nan"].contains(&text.to_lowercase().as_str());
         let count = count.filter(|_| !row.text(count).is_some_and(is_missing));
         let vehicles = row.amount_in(count)?;
-        if vehicles.is_none() && row.id(screenline).or(row.id(lane)).is_none() {
+        // A class is counted apart even where its figure is missing.
+        let apart = row.text(class).filter(|_| has_classes);
+        if vehicles.is_none() && row.id(screenline).or(row.id(lane)).or(apart).is_none() {
             return Ok(());
         }
         let own_class = row.text(class).filter(|class| !EVERY_CLASS.contains(&class.to_lowercase().as_str()));

@@ -41,6 +41,17 @@ fn names_no_part(name: &str) -> bool {
     words_of(name).all(|word| suggests_a_sum(&word) || has_word(&word, "of lane lanes channels directions"))
 }
 
+/// `EB total` leaves out `WB 1`, and `3-4 combined` leaves out `1`.
+fn may_include(sum: &str, lane: &str) -> bool {
+    let marks: [fn(&String) -> bool; 2] =
+        [|word| has_word(word, "nb sb eb wb") || word.ends_with("bound"), |word| word.parse::<u32>().is_ok()];
+    let [directions, numbers] = marks.map(|is| [sum, lane].map(|it| Vec::from_iter(words_of(it).filter(is))));
+    let spans =
+        |it: &String| numbers[0].first().zip(numbers[0].last()).is_none_or(|(a, b)| (a..=b).contains(&it));
+    (directions[0].is_empty() || directions[1].iter().all(|it| directions[0].contains(it)))
+        && numbers[1].iter().all(spans)
+}
+
 /// But for rounding, and for a few vehicles that were given to no lane.
 fn agree(count: f64, sum: f64) -> bool {
     (count - sum).abs() <= (0.02 * count).max(1.0)
@@ -91,7 +102,8 @@ fn is_a_sum(name: &str, all: &[Figures]) -> Option<bool> {
     let full = Vec::from_iter(all.iter().filter(|it| !it.beside.is_empty() && it.lanes().count() == lanes));
     let mostly = |test: fn(&Figures) -> bool| 2 * full.iter().filter(|it| test(it)).count() > full.len();
     if may_be_the_road(name) && lanes > 0 {
-        let adds_up = mostly(|it| agree(it.count, it.lanes().sum()));
+        let adds_up = mostly(|it| agree(it.count, it.lanes().sum()))
+            && full.iter().flat_map(|it| &it.beside).all(|(lane, _)| may_include(name, lane));
         (adds_up && (lanes > 1 || !reads_as_a_lane(name))).then_some(true)
     } else if reads_as_a_lane(name) {
         (!mostly(|it| it.adds_up_some())).then_some(false)

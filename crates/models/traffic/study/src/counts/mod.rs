@@ -123,9 +123,11 @@ impl Counts {
         let lasts_a_day = (roads.span.end - roads.span.start) as f64 >= 16.0 * HOUR_MS;
         let (rows, unused) = file::read(file.as_ref(), text, has_classes, lasts_a_day, &mut errors)?;
         let sites = Sites::of(&rows, roads);
-        let found = Vec::from_iter(
-            rows.iter().map(|row| row.has_site().then(|| errors.keep(sites.find(row))).flatten()),
-        );
+        let found = Vec::from_iter(rows.iter().map(|row| {
+            let site = row.has_site().then(|| sites.find(row))?;
+            let is_needed = row.vehicles.is_some() || row.screenline.is_some() || row.lane.is_some();
+            if is_needed { errors.keep(site) } else { site.ok() }
+        }));
         let place = |row: &Row, site: &Option<(String, Vec<Link>)>| {
             let (link_id, links) = match site {
                 Some((name, links)) => (name.clone(), Vec::from_iter(links.iter().map(|link| link.id))),
@@ -143,16 +145,16 @@ impl Counts {
             Ok((link_id, links))
         };
         let placed = rows.iter().zip(&found).filter(|(row, site)| site.is_some() || !row.has_site());
-        let mut counted = BTreeMap::<BTreeSet<u32>, BTreeSet<String>>::new();
-        for (row, site) in placed.clone().filter(|(row, _)| row.vehicles.is_some()) {
-            if let Ok((_, links)) = place(row, site) {
-                let class = row.class.as_deref().map(str::to_lowercase);
-                counted.entry(BTreeSet::from_iter(links)).or_default().extend(class);
+        let mut counted = BTreeMap::<String, BTreeSet<u32>>::new();
+        for (row, site) in placed.clone() {
+            if let (Some(class), Ok((_, links))) = (&row.class, place(row, site)) {
+                counted.entry(class.to_lowercase()).or_default().extend(links);
             }
         }
         let count = |row: &Row, site: &Option<(String, Vec<Link>)>, vehicles| {
             let (link_id, links) = place(row, site)?;
-            let counted = &counted[&BTreeSet::from_iter(links.iter().copied())];
+            let apart = counted.iter().filter(|(_, on)| links.iter().all(|link| on.contains(link)));
+            let counted = &BTreeSet::from_iter(apart.map(|(class, _)| class.clone()));
             check_period(row, roads)?;
             let Row { screenline, period, class, weight, is_held_out, .. } = row.clone();
             let (classes, is_held_out) =

@@ -23,7 +23,7 @@ pub struct Editor<'a> {
     pub links: Vec<Link>,
     pub added_nodes: Vec<AddedNode>,
     pub changes: Changes,
-    /// The links that the project closes for some of the run's hours.
+    /// The links that the project closes for some hours after the run's start.
     pub under_works: BTreeSet<u32>,
     /// All the network's, and the links whose own may have been changed.
     rules: Rules,

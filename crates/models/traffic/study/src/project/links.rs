@@ -21,7 +21,8 @@ pub fn close(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> 
         match hours(table)? {
             Hours::ALWAYS => editor.change(&link).closed = true,
             hours => {
-                if hours.overlaps(editor.roads.span.start, editor.roads.span.end.saturating_sub(1)) {
+                // Overtime or a day may take the run past its end.
+                if hours.overlaps(editor.roads.span.start, tidewarp::Time::MAX) {
                     editor.under_works.insert(link.id);
                 }
                 editor.rules_of(&link).variations.push(Variation::closure(link.id, hours))

@@ -2,7 +2,7 @@
 
 use super::DemandFile;
 use super::overlaps::may_include;
-use crate::formats::modes::{Meaning, covers};
+use crate::formats::modes::{Meaning, covers, may_name_riders};
 use crate::formats::table::{Column, Table, parse_span};
 use crate::problem::Result;
 
@@ -74,9 +74,10 @@ pub fn find(table: &mut Table, file: &DemandFile, has_departures: bool) -> Resul
         _ if let Some(at) = in_doubt.filter(|_| !named.is_empty()) => {
             let problem =
                 format!("cannot tell whether the letter in `{}` is a unit or a class", table.label(at));
-            Err(table.heading_place().error(problem, "spell it out, as in (hours) or (heavy)"))
+            Err(table.heading_place().error(problem, "spell it out, as in `Truck (hours)` or `Heavy truck`"))
         }
         _ if !named.is_empty() => {
+            refuse_riders_in_brackets(&named, table, file)?;
             named.iter().flat_map(|volume| volume.column).for_each(|at| _ = table.take(at));
             mark_totals(&mut named, table, file);
             Ok((named, false))
@@ -90,19 +91,40 @@ pub fn find(table: &mut Table, file: &DemandFile, has_departures: bool) -> Resul
     }
 }
 
+/// A column's mode is read without its brackets, so `Car (passenger)` would be added to `Car (driver)`.
+fn refuse_riders_in_brackets(named: &[Volume], table: &Table, file: &DemandFile) -> Result<()> {
+    let is_driven = |mode: &String| file.modes.is_driven(mode) == Some(true) && !may_name_riders(mode);
+    let driven = named.iter().filter(|it| it.mode.as_ref().is_some_and(is_driven)).flat_map(|it| it.column);
+    let has_a_twin =
+        |at| driven.clone().any(|it| it != at && table.heading(Some(it)) == table.heading(Some(at)));
+    match driven.clone().find(|&at| may_name_riders(table.label(at)) && has_a_twin(at)) {
+        Some(at) => {
+            let problem = format!("cannot tell whether `{}` counts vehicles", table.label(at));
+            Err(table.heading_place().error(problem, "delete it, or head it without brackets"))
+        }
+        None => Ok(()),
+    }
+}
+
 /// Capitals that tell apart all the columns of one mode, as in `Truck (M)` and `Truck (H)`, are no metres or hours.
 /// Gives a column whose letter may be either.
 fn settle_letters(table: &mut Table, file: &DemandFile, has_periods: bool) -> Column {
     let (columns, mut in_doubt) = (0..table.headings().count(), None);
     for at in columns.clone() {
         let Some(letter) = table.letter(at).filter(|_| table.is_a_measure(at)) else { continue };
-        let mode = by_its_words(table, at, file, has_periods).and_then(|volume| volume.mode);
-        if mode.and_then(|mode| file.modes.is_driven(&mode)) != Some(true) {
+        let mode = |at| by_its_words(table, at, file, has_periods).and_then(|volume| volume.mode);
+        let kind = |at| mode(at).map(|mode| (file.modes.meaning(&mode), mode));
+        // The parts would become one class, so their sum could not be recognised.
+        let may_have_a_sum = columns.clone().filter(|&other| table.letter(other).is_none()).any(|other| {
+            kind(other).zip(kind(at)).is_some_and(|(sum, own)| sum.0 == own.0 && covers(&sum.1, &own.1))
+        });
+        if mode(at).and_then(|mode| file.modes.is_driven(&mode)) != Some(true) {
             continue;
         }
         let alike = columns.clone().filter(|&other| table.heading(Some(other)) == table.heading(Some(at)));
         let letters = Vec::from_iter(alike.map(|other| table.letter(other)));
-        if letters.len() > 1 && letters.iter().all(|it| it.is_some_and(char::is_uppercase)) {
+        if letters.len() > 1 && !may_have_a_sum && letters.iter().all(|it| it.is_some_and(char::is_uppercase))
+        {
             table.take_unit_for_a_remark(at);
         } else if letter.is_uppercase() || !letters.contains(&None) {
             in_doubt = in_doubt.or(Some(at));
