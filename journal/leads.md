@@ -152,12 +152,14 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - A manifest that takes over 20 s to cross a link may show no progress. A run that waits for a lost piece copies no other that takes over 3 s.
 
 **Commands and folders**
+- Seen: in an interim, `resume --dead` of a run from before the change of hosts waits. Once, after a coordinator's death, `cancel` of a waiting submission exited with 3, and its `run` went on waiting.
 - Seen: a truncated `base/run.json` in an earlier release's comparison makes even `--recompute` exit with 2. With `final/`'s index and summary both gone, a changed input passes `verify`.
 - `--dead` judges etcd's majority by one read of a second, so a brief stall may replace a sound etcd.
 - Of two resumptions with one date, the last to arrive sets the workers and the like, [even if it was sent first](bugs/held-up-resumption-undoes-a-later-hold.md).
 - A drain's refusal is answered from memory. `timeout`'s second signal ends an agent's drain.
 
 **Studies and traffic**
+- Seen: nested forks with a side street at the first signal converge at 218 hours, and at 196 with `9ef12375`. Which is right is not known. A 5% sample of Chicago Sketch stalls at a gap of 3.66%.
 - Seen: an unconverged study had a route that goes six times round a block.
 - A gap that swings in one part of a network may excuse routes that are stuck in another. Other traffic may dilute the test for blocked forks, and only one case may get sparing choice.
 - Seen: long ways that merge into a bottleneck, and short ways with arrows, had not converged after 25 iterations. `9ef12375` took 2 to 4.
@@ -169,7 +171,7 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - A paid penalty into a short jammed link lends it room. `volume_over_capacity` is one figure for all of a link's lane groups.
 
 **Imports, all seen**
-- `Truck (total)` is added to `Truck (medium)` and `Truck (heavy)`, and `Car (persons)` to `Car (vehicles)`. A lane named `Subtotal` doubles a count.
+- `Car (persons)` is added to `Car (vehicles)`. A lane named `Subtotal` doubles a count.
 - The columns `Truck (M) trips` and `Truck (M/H)` are dropped, and the modes `Car w/ passenger` and `Truck pass-through` are skipped.
 - Morning and evening beside a larger daily total are added to it, and the import prints the doubt. Two dates with lanes of different kinds are added up. `auto_free` is refused as a use.
 - A link that a project adds beside an open piece of a toll road, and that free roads feed too, charges again unless its `[[toll]]` has the road's price.

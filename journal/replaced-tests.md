@@ -923,12 +923,12 @@ A second reader read these, and ran none.
 
 ## A build that uses up its time
 
-`a_build_that_uses_up_its_time_is_refused` cut a builder's limit to a second, and failed once when the build ended by itself first. It now cuts the limit to nothing. It has had no second reader.
+`a_build_that_uses_up_its_time_is_refused` cut a builder's limit to a second, and failed once when the build ended by itself first. It now cuts the limit to nothing. A second reader found it as strict.
 
 ## A cancel that gets 409
 
 The crowd's checker took any cancel that got only 409 for one with no effect. But an agent repeats a request by itself, so one can stop a run and then be overtaken. It now counts such a cancel
-if the run showed its reason, and a resumption overlapped it. A unit test that asked for 409 while the resumption was only waiting [now asks for 503](bugs/obeyed-cancel-gets-409.md), and for 409 once that is entered.
+if the run showed its reason, and a resumption that may have had effect overlapped it. A unit test that asked for 409 while the resumption was only waiting [now asks for 503](bugs/obeyed-cancel-gets-409.md), and for 409 once that is entered.
 
 ## A tombstone whose bearer goes down
 
@@ -948,3 +948,10 @@ After 8 s the checker held that the guest had been heard, and faulted a list for
 With that fault cut short the seed passes, and the run is entered within half a second of its end. If a guest that no host names starts during that fault, its 8 s now count from that end.
 A first form took the guest for heard as soon as the record had it as present. That comes a moment before its catalog, and five attempts of eight failed.
 The kept case is `guest-returns-under-an-unknown-record`.
+
+## The reading of those four
+
+Second readers found each old check wrong, and the two tests of tails as strict. The rest excuse a little more than they must:
+- The crowd's checker would pass a 409 while the resumption is only waiting. A unit test covers that.
+- The tombstone's excuse lasts as long as its bearer is down.
+- The guest's also covers one that had time to speak before the fault.

@@ -81,9 +81,11 @@ fn wait_for_command(options: &Options) -> anyhow::Result<&'static str> {
             return Ok(" A command is still at work on its folder.");
         }
         std::thread::sleep(FOLDER_INTERVAL);
-        // It may be a `resume` that had yet to reach the agents.
+        // It may be a `resume` that had yet to reach the agents, or have sent its submission again.
         block_on(target.ask(Doubt::Refuse, async |place| {
-            if let Place::Agents(run) = place
+            if let Place::Submitting(folder, run) = place {
+                call_off(&folder, &run, options).await?;
+            } else if let Place::Agents(run) = place
                 && folder.is_in_use()?
                 && run.status().await.is_ok_and(|it| matches!(&*it.state, "running" | "queued"))
             {
