@@ -144,6 +144,7 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 None has a reproducer. "Seen" means on the real program; the rest are from reading.
 
 **Saved data**
+- An agent that restarts between an adoption's pieces and its manifests may be drained with the only copies.
 - A disk's test reads through the page cache.
 - An interim generation cannot see an id that only absent disks have used. A host with an empty disk doubts an old record for only 20 s.
 
@@ -171,6 +172,7 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - A paid penalty into a short jammed link lends it room. `volume_over_capacity` is one figure for all of a link's lane groups.
 
 **Imports, all seen**
+- `Car (passenger)` is added to `Car driver` or `SOV`. These are needlessly refused: `Car (cash)` beside `Car (E-Z Pass)`, the mode `Car without toll`, the lane `Total 2 lanes`, `EB total` beside `Eastbound 1`, and a class's missing count whose time is `n/a` too.
 - `Car (persons)` is added to `Car (vehicles)`. A lane named `Subtotal` doubles a count.
 - The columns `Truck (M) trips` and `Truck (M/H)` are dropped, and the modes `Car w/ passenger` and `Truck pass-through` are skipped.
 - Morning and evening beside a larger daily total are added to it, and the import prints the doubt. Two dates with lanes of different kinds are added up. `auto_free` is refused as a use.

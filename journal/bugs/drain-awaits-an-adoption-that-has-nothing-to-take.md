@@ -1,13 +1,11 @@
 # A drain awaits an adoption that has nothing to take
 
-**Found by** independent testing of [the fix for unadopted checkpoints](drain-lets-go-of-a-shut-out-folders-only-checkpoint.md), which widened it.
+**This is open.** Independent testing of [the fix for unadopted checkpoints](drain-lets-go-of-a-shut-out-folders-only-checkpoint.md) found it, and that fix widened it.
 
-**How it showed.** A run in a shut-out folder was resumed, and got further. The machine's drain asked for `adopt`, which called the run here already.
+**How it shows.** A run in a shut-out folder is resumed, and gets further. The machine's drain asks for `adopt`, which calls the run here already.
 
-**The cause.** An agent compared its folders only at its start, and when it adopted something.
+**The cause.** An agent compares its folders only at its start, and when it has adopted something.
 
-**The fix.** It compares them again at each request of a drain that waits for an adoption.
+**What failed.** Comparing them again at each request of the drain [lost data](drain-lets-go-in-the-middle-of-an-adoption.md), and was undone.
 
-**The test** is `test_a_drain_that_awaits_an_adoption_compares_the_folders_again`.
-
-**The cost.** Such a drain lists the machine's folders every two seconds.
+**The test** is among the known issues.

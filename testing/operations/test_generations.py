@@ -160,7 +160,8 @@ def test_an_interims_run_joins_half_of_its_hosts(site):
     until("both runs", lambda: set(cluster.states()) == runs)
 
 
-def drain_that_awaits_an_adoption(site, gvt):
+@pytest.mark.parametrize("gvt", [80_000_000, 200_000_000], ids=["under way", "finished"])
+def test_a_drain_waits_for_the_adoption_of_work_that_was_only_lent(site, gvt):
     cluster = site.cluster([0, 1, 2]).start(*range(4))
     run = cluster.begun(1, copies=3)
     assert cluster.order(f"/runs/{run}/cancel", "POST", {"reason": "lunch"}) == 204
@@ -172,17 +173,5 @@ def drain_that_awaits_an_adoption(site, gvt):
     drain, log = site.spawn("drain", "drain", site.address(3)), site.folder / "drain.log"
     until("the drain's reason", lambda: drain.poll() is not None or "adopt" in log.read_text())
     assert drain.poll() is None
-    return cluster, drain
-
-
-def test_a_drain_that_awaits_an_adoption_compares_the_folders_again(site):
-    _, drain = drain_that_awaits_an_adoption(site, 4_000_000)
-    (site.folder / "d3/saved").rename(site.folder / "kept elsewhere")
-    assert drain.wait(120) == 0
-
-
-@pytest.mark.parametrize("gvt", [80_000_000, 200_000_000], ids=["under way", "finished"])
-def test_a_drain_waits_for_the_adoption_of_work_that_was_only_lent(site, gvt):
-    cluster, drain = drain_that_awaits_an_adoption(site, gvt)
     cluster.run("adopt", "--from", cluster.foreign()[0]["from"])
     assert drain.wait(120) == 0

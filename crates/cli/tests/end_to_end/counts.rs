@@ -195,6 +195,8 @@ fn a_count_is_the_sum_of_one_stations_lanes_on_one_day() {
         "1,400 2,600 All_motor_traffic,1000",
         "Total_EB,900 Total_WB,100",
         "EB_Total,500 WB_1,200 WB_2,305",
+        "EB_Total,500 WB1,200 WB2,305",
+        "East_Total,500 West_1,200 West_2,305",
         "1,200 2,305 3-4_combined,500",
     ] {
         write("lane", rows);

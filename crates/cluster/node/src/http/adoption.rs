@@ -277,14 +277,9 @@ impl Api {
         };
         if let Some(gained) = self.at_home(adopt).await.map_err(Failure::unsure)? {
             self.context.agent.tell(AgentInput::Gained(gained.into())).await;
-            self.review_provenance().await?;
+            let left = self.at_home(Home::provenance).await;
+            self.context.agent.tell(AgentInput::Provenance(left.map_err(Failure::unsure)?)).await;
         }
-        Ok(())
-    }
-
-    pub(super) async fn review_provenance(&self) -> Result<(), Failure> {
-        let left = self.at_home(Home::provenance).await.map_err(Failure::unsure)?;
-        self.context.agent.tell(AgentInput::Provenance(left)).await;
         Ok(())
     }
 }

@@ -21,11 +21,6 @@ const LONGEST_WAIT_FOR_A_MEMBER: Duration = Duration::from_secs(10);
 pub(super) async fn begin(State(api): Shared) -> Result<StatusCode, Failure> {
     let machine = &api.context.identity.address;
     let conflict = |why: String| Failure::new(StatusCode::CONFLICT, why);
-    // The run may have got further since the folders were last compared, and then `adopt` has nothing to take.
-    let verdict = api.context.agent.inspect(Agent::drain_verdict).await;
-    if matches!(verdict, Some(DrainVerdict::Waiting(DrainWait::Unadopted(_)))) {
-        api.review_provenance().await?;
-    }
     match api.drain(LONGEST_DRAIN_REQUEST, |_| true).await {
         Some(DrainVerdict::Drained) => Ok(StatusCode::NO_CONTENT),
         Some(DrainVerdict::Waiting(wait)) => Err(Failure::unsure(format!("it is still draining: {wait}"))),

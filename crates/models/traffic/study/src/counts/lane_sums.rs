@@ -43,9 +43,14 @@ fn names_no_part(name: &str) -> bool {
 
 /// `EB total` leaves out `WB 1`, and `3-4 combined` leaves out `1`.
 fn may_include(sum: &str, lane: &str) -> bool {
-    let marks: [fn(&String) -> bool; 2] =
-        [|word| has_word(word, "nb sb eb wb") || word.ends_with("bound"), |word| word.parse::<u32>().is_ok()];
-    let [directions, numbers] = marks.map(|is| [sum, lane].map(|it| Vec::from_iter(words_of(it).filter(is))));
+    let directions = [sum, lane].map(|name| {
+        let stems = words_of(name).map(|word| word.trim_end_matches(char::is_numeric).to_owned());
+        Vec::from_iter(
+            stems.filter(|it| has_word(it, "nb sb eb wb north south east west") || it.ends_with("bound")),
+        )
+    });
+    let numbers =
+        [sum, lane].map(|name| Vec::from_iter(words_of(name).filter(|it| it.parse::<u32>().is_ok())));
     let spans =
         |it: &String| numbers[0].first().zip(numbers[0].last()).is_none_or(|(a, b)| (a..=b).contains(&it));
     (directions[0].is_empty() || directions[1].iter().all(|it| directions[0].contains(it)))
