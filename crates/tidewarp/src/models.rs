@@ -84,6 +84,11 @@ impl Models {
         Ok(())
     }
 
+    /// Refuses a scenario that could not be run.
+    pub fn check(&self, scenario: &Scenario) -> anyhow::Result<()> {
+        self.build(scenario).map(drop)
+    }
+
     /// Whether a scenario, which is otherwise sound, reads any run but these.
     pub(crate) fn reads_beyond(&self, scenario: &Scenario, runs: Vec<String>) -> bool {
         let alone =

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use clap::{Arg, ArgMatches, value_parser};
-use tidewarp::{Exit, Folder, Models, RunOptions, note, say};
+use tidewarp::{Exit, Folder, Models, RunOptions, Scenario, note, say};
 use tidewarp_study::{Day, UsualDay};
 
 pub fn arguments() -> Vec<Arg> {
@@ -26,21 +26,39 @@ pub fn run(options: &RunOptions, own: &ArgMatches, models: &Models) -> Option<an
         let (study, project) = (Folder::at(&options.scenario), project.map(PathBuf::as_path));
         let mut day =
             Day::of(&study, project, informed.unwrap_or(0.0), &options.set).map_err(Exit::BadInput.mark())?;
+        let (out, quiet) = (Folder::at(&options.out), options.launcher.without_report());
+        let usual = out.within("usual");
+        // A folder that holds a run is about to be refused.
+        if let (UsualDay::Surveyed(scenario), false) = (&day.usual, out.has(Folder::REQUEST)?) {
+            models.check(&day.scenario)?;
+            // An earlier try may have been stopped after it.
+            if !has_finished(&usual, scenario, models) {
+                note(format_args!("News is what differs from a usual day, so that is driven first"));
+                quiet.run((**scenario).clone(), usual.path(), models)?;
+            }
+            day.take_surveys(&usual)?;
+        }
         options.launcher.run(std::mem::take(&mut day.scenario), &options.out, models)?;
-        let Some(summary) = Folder::at(&options.out).summary()? else { return Ok(()) };
+        let Some(summary) = out.summary()? else { return Ok(()) };
         match &day.usual {
             UsualDay::Study => say(day.closing_report(&summary, None)),
             UsualDay::Itself => say(day.closing_report(&summary, Some(&summary))),
             UsualDay::Driven(scenario) => {
-                let out = options.out.join("usual");
                 note(format_args!(
                     "The study is no whole day under these rules, so a usual one is driven too"
                 ));
-                options.launcher.without_report().run((**scenario).clone(), &out, models)?;
-                let usual = Folder::at(&out).summary()?;
-                usual.map_or(Ok(()), |usual| say(day.closing_report(&summary, Some(&usual))))
+                quiet.run((**scenario).clone(), usual.path(), models)?;
+                usual.summary()?.map_or(Ok(()), |usual| say(day.closing_report(&summary, Some(&usual))))
             }
+            UsualDay::Surveyed(_) => say(day.closing_report(&summary, usual.summary()?.as_ref())),
         }
     };
     Some(drive())
+}
+
+fn has_finished(folder: &Folder, scenario: &Scenario, models: &Models) -> bool {
+    let (Ok(run), Ok(Some(summary))) = (models.open_run(folder), folder.summary()) else { return false };
+    summary.is_complete(&run.spec)
+        && run.scenario.overrides.starts_with(&scenario.overrides)
+        && (&run.scenario.text, &run.scenario.files) == (&scenario.text, &scenario.files)
 }

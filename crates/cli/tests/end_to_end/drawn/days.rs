@@ -8,14 +8,14 @@ use super::{add_signals, each_case, network, write_table, write_turns};
 use crate::fork::hours;
 use crate::rig::Rig;
 
-const LINKS: &str = "link_id,from_node_id,to_node_id,length,capacity,lanes,free_speed";
-const QUICK: &str = "--no-report --skim-minutes 0 --iterations 6";
+pub const LINKS: &str = "link_id,from_node_id,to_node_id,length,capacity,lanes,free_speed";
+pub const QUICK: &str = "--no-report --skim-minutes 0 --iterations 6";
 
-fn link(from: &str, to: &str, metres: u32, capacity: u32, lanes: u32) -> String {
+pub fn link(from: &str, to: &str, metres: u32, capacity: u32, lanes: u32) -> String {
     format!("{from}-{to},{from},{to},{metres},{capacity},{lanes},60")
 }
 
-fn rows(rig: &Rig, out: &str, table: &str) -> Vec<BTreeMap<String, String>> {
+pub fn rows(rig: &Rig, out: &str, table: &str) -> Vec<BTreeMap<String, String>> {
     parse(&rig.ok(&format!("follow {out} --table {table}")))
 }
 
@@ -26,7 +26,7 @@ fn parse(csv: &str) -> Vec<BTreeMap<String, String>> {
 }
 
 /// Gives the time of all trips, and the diversions.
-fn day(rig: &Rig, out: &str, project: &str, options: &str) -> [u64; 2] {
+pub fn day(rig: &Rig, out: &str, project: &str, options: &str) -> [u64; 2] {
     rig.write("project.toml", project);
     let project = if project.is_empty() { "" } else { "--project project.toml" };
     let engine = if options.contains("--workers") { "" } else { "--sequential" };
@@ -167,7 +167,7 @@ fn nobody_breaks_a_new_ban_or_arrives_elsewhere() {
 }
 
 /// Links of two lanes with their metres, and trips from `A` to `E`. Gives the study's vehicle-hours too.
-fn studied(links: &[(&str, u32)], trips: u32) -> (Rig, f64) {
+pub fn studied(links: &[(&str, u32)], trips: u32) -> (Rig, f64) {
     let rig = network(&[], &[]);
     let nodes = BTreeSet::from_iter(links.iter().flat_map(|(id, _)| id.chars().map(String::from)));
     write_table(&rig, "node", "node_id", nodes);
@@ -222,7 +222,7 @@ fn a_new_speed_counts_on_a_road_that_had_a_queue() {
 }
 
 /// Those of a day with no surprise, on roads with a signal at `X`. Each of its two movements has a phase, with its green.
-fn diversions_at_a_signal(rig: &Rig, movements: [&str; 2], [first, second]: [u32; 2]) -> u64 {
+pub fn diversions_at_a_signal(rig: &Rig, movements: [&str; 2], [first, second]: [u32; 2]) -> u64 {
     let heading = "mvmt_id,node_id,ib_link_id,ob_link_id,type,start_ib_lane,end_ib_lane";
     write_table(rig, "movement", heading, [format!("1,X,{}\n2,X,{}", movements[0], movements[1])]);
     let phases = "timing_phase_id,timing_plan_id,signal_phase_num,min_green,clearance,ring,barrier,position";
@@ -263,10 +263,8 @@ fn nor_does_through_traffic_go_round_it() {
     [180, 260].into_iter().for_each(|turning| drop(check_through_traffic_stays(turning)));
 }
 
-/// A known issue: a lane group's queue is in the news as its whole link's.
 #[test]
-#[should_panic(expected = "through traffic went round")]
-fn nor_should_it_when_that_queue_grows() {
+fn a_new_queue_at_an_arrow_sends_no_through_traffic_round() {
     let plan = "[[signal]]\nnode = 'X'\ncycle = 90\ngreens = [\n\
                 { from = ['B-X'], to = ['X-N'], start = 0, length = 70 },\n\
                 { from = ['B-X'], to = ['X-E'], start = 75, length = 4 }]";

@@ -4,8 +4,10 @@
 
 mod borrowing;
 mod days;
+mod news;
 mod regions;
 mod true_gaps;
+mod u_turns;
 
 use std::ops::Range;
 use std::sync::Mutex;

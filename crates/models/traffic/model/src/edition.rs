@@ -15,16 +15,19 @@ pub enum Edition {
     HeadwaysRepaid,
     /// With the corrections that `docs/reference/formats.md` lists.
     Corrections,
+    /// With those that it lists next.
+    Refinements,
 }
 
 impl Edition {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 7] = [
         Self::Original,
         Self::First,
         Self::IncidentWaits,
         Self::PlacesGivenBack,
         Self::HeadwaysRepaid,
         Self::Corrections,
+        Self::Refinements,
     ];
 
     /// The last that runs did not note.

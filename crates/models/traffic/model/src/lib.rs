@@ -18,13 +18,15 @@ mod warnings;
 
 pub use choice::{Sight, Turn, WayLink};
 pub use edition::Edition;
-pub use guidance::{Bulletin, Bulletins, Call, Guidance, Intent, LinkPlace, Spot};
+pub use guidance::{
+    Bulletin, Bulletins, Call, Guidance, Intent, LinkPlace, Queue, Queuers, Spot, surveys_table,
+};
 pub use incident::{Circle, Incident, capacity_at};
 pub use ledger::LedgerEntry;
 pub use network::{Departure, Link, MAX_DEGREE, Network, RoadClass, Signal};
 pub use queues::{
     Traffic, aside_waits_table, choice_tables, delay_tables, incident_waits_table, link_stats_table,
-    trips_table, turn_tables,
+    main_lights, trips_table, turn_tables,
 };
 pub use sample::Sample;
 pub use settings::Settings;

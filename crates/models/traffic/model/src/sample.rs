@@ -61,7 +61,7 @@ impl Sample {
         let early = match edition {
             Edition::Original | Edition::First | Edition::IncidentWaits => return 0,
             Edition::PlacesGivenBack => (SAVED_HEADWAYS * (1.0 - self.share)).round() as u32,
-            Edition::HeadwaysRepaid | Edition::Corrections => 0,
+            Edition::HeadwaysRepaid | Edition::Corrections | Edition::Refinements => 0,
         };
         let places = self.places(link.places());
         let kept = link.places().saturating_sub(early).max(link.fewest_places());

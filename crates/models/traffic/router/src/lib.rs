@@ -14,5 +14,5 @@ mod stop_lines;
 pub use fan::{Entrances, FAN_ORIGINS, Fan, Wish};
 pub use landmarks::Landmarks;
 pub use roadmap::{Arc, ArcId, NEVER, Road, RoadArrays, Roadmap};
-pub use search::{Journey, Reach, Search, Start, Ties};
-pub use stop_lines::{Turn, TurnQueue};
+pub use search::{Clock, Journey, Reach, Search, Start, Ties};
+pub use stop_lines::{MainGroup, Turn, TurnQueue};

@@ -1,6 +1,6 @@
 //! The whole network in the form that searches want.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync;
 
@@ -8,7 +8,7 @@ use tidewarp_model::{Array, LpId, Time, prefetch};
 use tidewarp_traffic::rules::{Classes, Hours, LinkRules, Rulebook};
 
 use crate::histories::{Histories, Vertex};
-use crate::stop_lines::TurnQueue;
+use crate::stop_lines::{MainGroup, TurnQueue};
 
 /// A link's place in the roadmap: its exit, counted on from those of the intersections before.
 pub type ArcId = u32;
@@ -44,6 +44,7 @@ pub(crate) struct Ruled {
     /// By arc, whether its speed changes through the day.
     is_slowed: Vec<bool>,
     pub queue_ms: Option<TurnQueue>,
+    pub main_groups: HashMap<u32, MainGroup>,
     pub keeps_fronts: bool,
 }
 
@@ -84,6 +85,7 @@ impl Ruled {
             rows,
             is_slowed,
             queue_ms: None,
+            main_groups: HashMap::new(),
             keeps_fronts: false,
         }
     }

@@ -4,7 +4,8 @@ use anyhow::{Context, Result};
 use tidewarp::{Chain, Folder, Scenario, Summary, Time};
 use tidewarp_assign::DAYS_OVERTIME_MS;
 use tidewarp_model::{ModelVersion, format_clock};
-use tidewarp_traffic::{Edition, Incident};
+use tidewarp_rows::attachment_key;
+use tidewarp_traffic::{Edition, Incident, surveys_table};
 
 use crate::changed_links::listing;
 use crate::project::Project;
@@ -25,6 +26,8 @@ pub enum UsualDay {
     Itself,
     /// The day without its surprise, which has to be driven too.
     Driven(Box<Scenario>),
+    /// The same, but it comes first, since news is what differs from it. See [`Day::take_surveys`].
+    Surveyed(Box<Scenario>),
 }
 
 fn key_of(setting: &str) -> &str {
@@ -83,15 +86,30 @@ impl Day {
             "--set end: a day has all the study's trips; expected {} or later",
             format_clock(studys_end)
         );
-        let usual =
-            if last.unfinished == 0 && !sets("queues") && Edition::number_for(&usual)? == studys_edition {
-                UsualDay::Study
-            } else if usual.overrides == scenario.overrides {
-                UsualDay::Itself
-            } else {
-                UsualDay::Driven(usual.into())
-            };
+        let has_news = informed > 0.0 && Edition::number_for(&usual)? >= Edition::Refinements as u32;
+        let usual = if has_news && usual.overrides != scenario.overrides {
+            UsualDay::Surveyed(usual.into())
+        } else if last.unfinished == 0 && !sets("queues") && Edition::number_for(&usual)? == studys_edition {
+            UsualDay::Study
+        } else if usual.overrides == scenario.overrides {
+            UsualDay::Itself
+        } else {
+            UsualDay::Driven(usual.into())
+        };
         Ok(Self { study, scenario, usual })
+    }
+
+    /// From the finished results of [`UsualDay::Surveyed`].
+    pub fn take_surveys(&mut self, usual: &Folder) -> Result<()> {
+        const RUN: &str = "usual-day";
+        let table = surveys_table().name;
+        for (number, part) in usual.file_names(&table)?.into_iter().enumerate() {
+            let bytes =
+                usual.read(&part)?.with_context(|| format!("{} is gone", usual.place(&part).display()))?;
+            self.scenario.files.insert(attachment_key(RUN, &table, number), bytes.into());
+        }
+        self.scenario.overrides.push(format!("day.surveys='{RUN}'"));
+        Ok(())
     }
 
     /// What the day came to, against a usual one, or else against the study.

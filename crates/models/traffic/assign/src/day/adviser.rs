@@ -5,11 +5,12 @@ use std::cell::Cell;
 use std::sync::{Mutex, PoisonError};
 
 use tidewarp_model::Time;
-use tidewarp_traffic::Bulletins;
+use tidewarp_router::Clock;
+use tidewarp_traffic::{LinkPlace, Queue};
 
-use super::outlook::{Outlook, View};
+use super::outlook::{News, Outlook, View};
 use super::route::{DayRoute, LOOK_EVERY_MS, Prospect, Step};
-use crate::router::{ArcId, BIN_MS, Graph, Journey, Landmarks, NEVER, Search, Start};
+use crate::router::{ArcId, BIN_MS, Graph, Journey, Landmarks, NEVER, Search, Start, Turn};
 
 /// A link's delay is news if it is over its usual one by this much, or by one part in so many of the link's usual time. So a
 /// queue is news however short the links are that it stands on.
@@ -31,6 +32,26 @@ pub fn level_of(delay_ms: u32) -> u8 {
     u8::try_from((delay_ms / LEVEL_MS).isqrt()).unwrap_or(u8::MAX)
 }
 
+/// A clock that stops after [`MOST_LINKS_TRIED`].
+struct Budget<C> {
+    clock: C,
+    tried: Cell<u32>,
+    is_limited: bool,
+}
+
+impl<C: Clock> Clock for Budget<C> {
+    fn after(&self, arc: ArcId, elapsed_ms: u32) -> u32 {
+        match self.tried.replace(self.tried.get() + 1) {
+            MOST_LINKS_TRIED.. if self.is_limited => NEVER,
+            _ => self.clock.after(arc, elapsed_ms),
+        }
+    }
+
+    fn at_turn_ms(&self, turn: Turn, elapsed_ms: u32) -> u32 {
+        self.clock.at_turn_ms(turn, elapsed_ms)
+    }
+}
+
 pub struct Finder {
     landmarks: Landmarks,
     search: Mutex<Search>,
@@ -46,15 +67,12 @@ impl Finder {
         graph: &Graph,
         journey: Journey,
         limit_ms: u32,
-        clock: impl Fn(ArcId, u32) -> u32,
+        clock: impl Clock,
     ) -> Option<Vec<ArcId>> {
         // Each search starts afresh, so one that a panic cut short does no harm.
-        let (mut search, tried) = (self.search.lock().unwrap_or_else(PoisonError::into_inner), Cell::new(0));
-        let within_budget = |arc, elapsed_ms| match tried.replace(tried.get() + 1) {
-            MOST_LINKS_TRIED.. if limit_ms != NEVER => NEVER,
-            _ => clock(arc, elapsed_ms),
-        };
-        graph.cheapest(&mut search, &self.landmarks, journey, limit_ms, within_budget)?;
+        let mut search = self.search.lock().unwrap_or_else(PoisonError::into_inner);
+        let budget = Budget { clock, tried: Cell::new(0), is_limited: limit_ms != NEVER };
+        graph.cheapest_by(&mut search, &self.landmarks, journey, limit_ms, &budget)?;
         Some(journey.route(&search)).filter(|arcs| !arcs.is_empty())
     }
 }
@@ -102,13 +120,26 @@ impl Adviser {
         Self { finder: Finder::new(&outlook.today), outlook }
     }
 
-    pub fn is_news(&self, arc: ArcId, delay_ms: u32, now: Time) -> bool {
+    /// How much longer a queue's delay is than usual, if that is news.
+    pub fn news_ms(
+        &self,
+        link @ (from, exit): LinkPlace,
+        queue: Queue,
+        delay_ms: u32,
+        now: Time,
+    ) -> Option<u32> {
+        let arc = self.outlook.today.arc_id(from, exit);
         let alone_ms = self.outlook.today.alone_ms(arc, now);
-        let entered = now.saturating_sub(Time::from(alone_ms) + Time::from(delay_ms));
-        // The study's bins blur when its queues came and went.
-        let marks = (entered / BIN_MS..=now / BIN_MS + 1).map(|mark| mark * BIN_MS);
-        let usual_ms = marks.map(|mark| self.outlook.usual_delay_ms(arc, mark)).max().unwrap_or(0);
-        delay_ms.saturating_sub(usual_ms) > NEWS_MS.min(alone_ms.saturating_add(usual_ms) / NEWS_ONE_IN)
+        let by_the_study = || {
+            let entered = now.saturating_sub(Time::from(alone_ms) + Time::from(delay_ms));
+            // Its bins blur when its queues came and went.
+            let marks = (entered / BIN_MS..=now / BIN_MS + 1).map(|mark| mark * BIN_MS);
+            marks.map(|mark| self.outlook.usual_delay_ms(arc, mark)).max().unwrap_or(0)
+        };
+        let usual_ms =
+            self.outlook.surveys.as_ref().map_or_else(by_the_study, |it| it.delay_ms(link, queue, now));
+        Some(delay_ms.saturating_sub(usual_ms))
+            .filter(|&ms| ms > NEWS_MS.min(alone_ms.saturating_add(usual_ms) / NEWS_ONE_IN))
     }
 
     /// Whether an informed driver has a choice here, and either is due for a look or has had a link shut since the last.
@@ -129,14 +160,19 @@ impl Adviser {
         &self,
         driver @ Driver { start, route, .. }: Driver,
         draw: u16,
-        news: Option<Bulletins>,
+        news: Option<News>,
     ) -> Decision {
         let (outlook, graph, today) = (&self.outlook, &self.outlook.today, View::Today(news));
         let (prospect, saving_ms) = (route.prospect(), least_saving_ms(draw));
         let may_gain = outlook.may_be_cheaper && prospect == Prospect::Unknown;
-        let is_unusual = |arc| outlook.is_doubtful(arc) || news.is_some_and(|news| news(arc).is_some());
+        let is_unusual = |arc| {
+            outlook.is_doubtful(arc) || news.is_some_and(|news| (news.bulletins)(arc, &|_| true).is_some())
+        };
+        let is_a_turn = |queue| matches!(queue, Queue::Turn(_));
+        let has_news_here =
+            news.zip(start.came_by).is_some_and(|(news, arc)| (news.bulletins)(arc, &is_a_turn).is_some());
         if prospect == Prospect::Unchanged && news.is_none()
-            || !may_gain && !driver.arcs(graph).any(is_unusual)
+            || !may_gain && !has_news_here && !driver.arcs(graph).any(is_unusual)
         {
             return Decision::Keeps(Prospect::Unchanged);
         }

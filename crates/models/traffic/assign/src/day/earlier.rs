@@ -124,7 +124,7 @@ impl Adviser {
             } else {
                 times.delayed_ms(arc, entered)
             };
-            let travel_ms = usual_ms.max(news.and_then(|news| news(arc))).unwrap_or(0);
+            let travel_ms = usual_ms.max(news.and_then(|news| news(arc, &|_| true))).unwrap_or(0);
             elapsed_ms.saturating_add(travel_ms.max(graph.alone_ms(arc, entered)))
         }
     }
@@ -160,8 +160,9 @@ impl Adviser {
             return (route, false);
         };
         let steps = || route.steps_after(link, graph, long_routes);
-        let is_unusual =
-            |arc: ArcId| self.changed.contains(arc as usize) || news.is_some_and(|news| news(arc).is_some());
+        let is_unusual = |arc: ArcId| {
+            self.changed.contains(arc as usize) || news.is_some_and(|news| news(arc, &|_| true).is_some())
+        };
         let may_gain = self.has_bettered && prospect == Prospect::Unknown;
         if !may_gain && !steps().any(|(arc, _)| is_unusual(arc)) {
             return (route.with(Prospect::Unchanged), false);

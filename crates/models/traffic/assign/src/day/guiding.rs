@@ -3,10 +3,13 @@
 use std::ops::Range;
 
 use tidewarp_model::{LpId, Time};
-use tidewarp_traffic::{Bulletin, Bulletins, Call, Guidance, Intent, LinkPlace, Network, Spot};
+use tidewarp_traffic::{
+    Bulletin, Bulletins, Call, Edition, Guidance, Intent, LinkPlace, Network, Queue, Spot,
+};
 
 use super::adviser::{Adviser, Decision, Driver};
 use super::desks::Desks;
+use super::outlook::News;
 use super::route::{DayRoute, LOOK_EVERY_MS, straight_on};
 use super::{Advisers, Day};
 use crate::roads::BaseNetwork;
@@ -66,13 +69,7 @@ impl<N: BaseNetwork> Day<N> {
     }
 
     /// Says too whether the route is a new one. A fork that a project has made leaves no mark on those who pass it by.
-    fn look(
-        &self,
-        adviser: &Adviser,
-        driver: Driver,
-        trip: u32,
-        news: Option<Bulletins>,
-    ) -> (DayRoute, bool) {
+    fn look(&self, adviser: &Adviser, driver: Driver, trip: u32, news: Option<News>) -> (DayRoute, bool) {
         let (Driver { start, route, .. }, draw) = (driver, self.draw(trip) as u16);
         let (route, is_new) = match adviser.look(driver, draw, news) {
             Decision::Takes(other) => (other, true),
@@ -100,13 +97,23 @@ impl<N: BaseNetwork> Guidance<DayRoute> for Day<N> {
         Desks::of(intersection)
     }
 
-    fn bulletin(&self, (from, exit): LinkPlace, ms: u32, now: Time) -> Option<Bulletin<'_>> {
+    fn keeps_surveys(&self) -> bool {
+        self.informs_anyone() && self.usual_day.is_none() && self.routed.roads.edition >= Edition::Refinements
+    }
+
+    fn bulletin(
+        &self,
+        place @ (from, exit): LinkPlace,
+        queue: Queue,
+        ms: u32,
+        now: Time,
+    ) -> Option<Bulletin<'_>> {
         let ((advisers, desks), link) = (self.aids(), self.graph().arc_id(from, exit));
-        let is_news = match advisers {
-            Advisers::Present(adviser) => adviser.is_news(link, ms, now),
-            Advisers::Earlier(adviser) => adviser.is_news(link, ms, now),
+        let ms = match advisers {
+            Advisers::Present(adviser) => adviser.news_ms(place, queue, ms, now)?,
+            Advisers::Earlier(adviser) => adviser.is_news(link, ms, now).then_some(ms)?,
         };
-        is_news.then(|| Bulletin { link, desks: desks.near(from) })
+        Some(Bulletin { link, ms, desks: desks.near(from) })
     }
 
     fn headway_ms(&self, (from, exit): LinkPlace, now: Time) -> u32 {
@@ -159,7 +166,10 @@ impl<N: BaseNetwork> Guidance<DayRoute> for Day<N> {
         let (link, lead_ms, route) = route.at_desk(self.adviser().is_some())?;
         let start = self.start_after(link, trip, now + Time::from(lead_ms));
         let (route, has_diverted) = match &self.aids().0 {
-            Advisers::Present(adviser) => self.look(adviser, self.driver(start, None, route), trip, news),
+            Advisers::Present(adviser) => {
+                let news = news.map(|bulletins| News { bulletins, is_at_origin: false, place: None });
+                self.look(adviser, self.driver(start, None, route), trip, news)
+            }
             Advisers::Earlier(adviser) => {
                 let route = route.looking_again_at(start.depart + LOOK_EVERY_MS);
                 adviser.look_ahead(start, route, self.draw(trip) as u16, news, self.routed.long_routes())
@@ -174,8 +184,17 @@ impl<N: BaseNetwork> Guidance<DayRoute> for Day<N> {
         route.is_informed() && self.adviser().is_some_and(wants)
     }
 
-    fn advise(&self, spot: Spot, exit: u16, route: DayRoute, news: Option<Bulletins>) -> Intent<DayRoute> {
+    fn advise(
+        &self,
+        spot: Spot,
+        intent: Intent<DayRoute>,
+        behind: u8,
+        news: Option<Bulletins>,
+    ) -> Intent<DayRoute> {
+        let Intent { exit, route, .. } = intent;
         let driver = self.driver(self.start(spot), Some(exit), route);
+        let (is_at_origin, place) = (spot.came_by.is_none(), driver.next.map(|next| (next, behind)));
+        let news = news.map(|bulletins| News { bulletins, is_at_origin, place });
         let (route, is_new) =
             self.adviser().map_or((route, false), |it| self.look(it, driver, spot.trip, news));
         let other = is_new.then(|| self.with_first_exit(driver.start, route)).flatten();

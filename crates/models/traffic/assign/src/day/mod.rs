@@ -6,6 +6,7 @@ mod earlier;
 mod guiding;
 mod outlook;
 mod route;
+mod surveys;
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -14,6 +15,7 @@ use adviser::Adviser;
 use desks::Desks;
 use outlook::Outlook;
 use route::DayRoute;
+use surveys::UsualSurveys;
 use tidewarp_model::hash::mix;
 use tidewarp_model::{EarlierRun, LpId, LpSet, Prefetcher, Scenario, ScenarioError, Setting, Tiling, Time};
 use tidewarp_traffic::rules::{ClassId, Hours, Rulebook};
@@ -32,6 +34,8 @@ pub struct Day<N> {
     pub routed: Routed<N>,
     /// The study's last loading, which has the times that drivers are used to.
     usual: EarlierRun,
+    /// The same day without its surprise. If it is `None`, this is that day, or else it has an earlier edition.
+    usual_day: Option<EarlierRun>,
     /// `None` in earlier editions.
     usual_roads: Option<Roads<N>>,
     /// A trip is informed if its draw is under this many 2^32nds.
@@ -77,6 +81,7 @@ impl<N: BaseNetwork> Network for Day<N> {
         Ok(Self {
             usual_roads: is_corrected.then(|| routed.roads.as_in(&study)).transpose()?,
             usual: keys.get("usual").earlier_run()?,
+            usual_day: keys.get("surveys").optional().map(|it| it.earlier_run()).transpose()?,
             informed: (keys.get("informed").number(0.0..=1.0)? * (1_u64 << u32::BITS) as f64) as u64,
             seed: mix(!settings.seed),
             // The shortest link too may be driven by way of a desk.
@@ -97,8 +102,14 @@ impl<N: BaseNetwork> Network for Day<N> {
 
     fn guide(&self, lps: &LpSet) -> Guide {
         let roads = &self.routed.roads;
+        let surveys = || {
+            (roads.edition >= Edition::Refinements)
+                .then(|| self.usual_day.as_ref().map(UsualSurveys::read).unwrap_or_default())
+        };
         let advisers = || match &self.usual_roads {
-            Some(usual) => Advisers::Present(Adviser::new(Outlook::new([roads, usual], &self.usual)).into()),
+            Some(usual) => {
+                Advisers::Present(Adviser::new(Outlook::new([roads, usual], &self.usual, surveys())).into())
+            }
             None => Advisers::Earlier(earlier::Adviser::new(roads, &self.usual).into()),
         };
         self.aids.get_or_init(|| (advisers(), Desks::new(roads)));

@@ -1,15 +1,18 @@
 //! What a route costs today, and what it costs on a usual day. Nothing here asks what made the two differ.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
 use tidewarp_model::{EarlierRun, LpId, Time};
-use tidewarp_traffic::Bulletins;
+use tidewarp_router::Clock;
 use tidewarp_traffic::rules::{Ban, Hours, LinkRules};
+use tidewarp_traffic::{Bulletins, Queue};
 
 use super::DAYS_OVERTIME_MS;
+use super::surveys::UsualSurveys;
 use crate::roads::{BaseNetwork, Roads};
-use crate::router::{ArcId, Graph, NEVER, Start, TravelTimes};
+use crate::router::{ArcId, Graph, NEVER, Start, TravelTimes, Turn};
 
 /// The end of a closure or a ban that has none.
 const FOREVER: Time = Hours::ALWAYS.to as Time;
@@ -22,7 +25,80 @@ pub enum View<'a> {
     /// Today's, without the closures that come as a surprise.
     Calm,
     /// A new closure is unknown until it begins. From then on drivers are told how long it lasts.
-    Today(Option<Bulletins<'a>>),
+    Today(Option<News<'a>>),
+}
+
+/// The bulletins, as one driver hears them.
+#[derive(Clone, Copy)]
+pub struct News<'a> {
+    pub bulletins: Bulletins<'a>,
+    pub is_at_origin: bool,
+    /// The link that the driver already waits for, and the part of that queue which is behind, in 256ths.
+    pub place: Option<(ArcId, u8)>,
+}
+
+impl News<'_> {
+    /// What the wanted queues of a link cost a driver who is bound for `next`, and has driven for so long.
+    fn cost_ms(
+        self,
+        arc: ArcId,
+        next: Option<ArcId>,
+        elapsed_ms: u32,
+        is_wanted: &dyn Fn(Queue) -> bool,
+    ) -> u32 {
+        let own = self.place.filter(|&(awaited, _)| elapsed_ms == 0 && Some(awaited) == next);
+        let ahead = 256 - own.map_or(0, |(_, behind)| u64::from(behind));
+        (self.bulletins)(arc, is_wanted).map_or(0, |ms| (u64::from(ms) * ahead / 256) as u32)
+    }
+}
+
+/// The times of a view, for one who sets out at `now`.
+pub struct ViewClock<'a> {
+    outlook: &'a Outlook,
+    now: Time,
+    view: View<'a>,
+}
+
+impl Clock for ViewClock<'_> {
+    fn after(&self, arc: ArcId, elapsed_ms: u32) -> u32 {
+        let Self { outlook, now, view } = *self;
+        let (graph, mut entered, mut heard_ms) = (outlook.graph(view), now + Time::from(elapsed_ms), 0);
+        if let View::Today(Some(news)) = view {
+            if news.is_at_origin && elapsed_ms == 0 {
+                entered += Time::from(news.cost_ms(arc, Some(arc), 0, &|queue| queue == Queue::AtOrigin));
+            }
+            heard_ms = (news.bulletins)(arc, &|queue| queue == Queue::WholeLink).unwrap_or(0);
+        }
+        let is_known = |closure: &&Range<Time>| {
+            matches!(view, View::Today(_)) && closure.start <= now || !outlook.is_new(arc, closure)
+        };
+        let usual_ms = outlook.usual_delay_ms(arc, entered);
+        let delay_ms = if outlook.surveys.is_some() {
+            heard_ms.saturating_add(usual_ms)
+        } else {
+            heard_ms.max(usual_ms)
+        };
+        let (mut from, mut leaves) =
+            (entered, entered + Time::from(graph.alone_ms(arc, entered)) + Time::from(delay_ms));
+        // Its time passes only while the link is open.
+        while let Some(closure) = (graph.closures_of(arc).iter().filter(is_known))
+            .filter(|closure| closure.start <= leaves && from < closure.end)
+            .min_by_key(|closure| closure.start)
+        {
+            (from, leaves) = (closure.end, leaves + closure.end - closure.start.max(from));
+        }
+        if leaves < FOREVER { (leaves - now) as u32 } else { NEVER }
+    }
+
+    fn at_turn_ms(&self, Turn { from, to, class }: Turn, elapsed_ms: u32) -> u32 {
+        let (graph, View::Today(Some(news))) = (&self.outlook.today, self.view) else { return 0 };
+        let Some(&arc) = self.outlook.lit_arcs.get(&from) else { return 0 };
+        let exits = graph.leaving(graph.arc(arc).to);
+        let next = exits.clone().find(|&next| Some(graph.link(next)) == to);
+        let exit = next.map(|next| (next - exits.start) as u16);
+        let is_own = |queue| matches!(queue, Queue::Turn(it) if it.exit == exit && it.classes.has(class));
+        news.cost_ms(arc, next, elapsed_ms, &is_own)
+    }
 }
 
 pub struct Outlook {
@@ -30,6 +106,10 @@ pub struct Outlook {
     pub today: Graph,
     usual: Graph,
     times: TravelTimes,
+    /// `None` in earlier editions, whose news is of a queue's whole delay.
+    pub surveys: Option<UsualSurveys>,
+    /// Today's links that have a signal plan, by their numbers.
+    lit_arcs: HashMap<u32, ArcId>,
     /// These two only spare work, so they may err towards `true`. They have the arcs that may cost a lone driver something
     /// else than the study expected, and whether any may cost less.
     doubtful: FixedBitSet,
@@ -40,9 +120,16 @@ pub struct Outlook {
 }
 
 impl Outlook {
-    pub fn new<N: BaseNetwork>(roads: [&Roads<N>; 2], loading: &EarlierRun) -> Self {
+    pub fn new<N: BaseNetwork>(
+        roads: [&Roads<N>; 2],
+        loading: &EarlierRun,
+        surveys: Option<UsualSurveys>,
+    ) -> Self {
         let [today, usual] = roads.map(Graph::new);
+        let is_lit = |&arc: &ArcId| today.rules_for(arc).is_some_and(|(rules, link)| rules.has_plan(link));
         let mut outlook = Self {
+            surveys,
+            lit_arcs: (0..today.arcs() as ArcId).filter(is_lit).map(|arc| (today.link(arc), arc)).collect(),
             times: TravelTimes::read(loading, &usual),
             doubtful: FixedBitSet::with_capacity(today.arcs()),
             may_be_cheaper: false,
@@ -112,34 +199,15 @@ impl Outlook {
             .is_some_and(|&it| it <= by)
     }
 
-    /// For [`Graph::cost_of`](tidewarp_router::Roadmap::cost_of).
-    pub fn clock<'a>(&'a self, now: Time, view: View<'a>) -> impl Fn(ArcId, u32) -> u32 + Copy + 'a {
-        let graph = self.graph(view);
-        move |arc, elapsed_ms| {
-            let entered = now + Time::from(elapsed_ms);
-            let heard_ms = if let View::Today(Some(news)) = view { news(arc).unwrap_or(0) } else { 0 };
-            let is_known = |closure: &&Range<Time>| {
-                matches!(view, View::Today(_)) && closure.start <= now || !self.is_new(arc, closure)
-            };
-            let delay_ms = heard_ms.max(self.usual_delay_ms(arc, entered));
-            let (mut from, mut leaves) =
-                (entered, entered + Time::from(graph.alone_ms(arc, entered)) + Time::from(delay_ms));
-            // Its time passes only while the link is open.
-            while let Some(closure) = (graph.closures_of(arc).iter().filter(is_known))
-                .filter(|closure| closure.start <= leaves && from < closure.end)
-                .min_by_key(|closure| closure.start)
-            {
-                (from, leaves) = (closure.end, leaves + closure.end - closure.start.max(from));
-            }
-            if leaves < FOREVER { (leaves - now) as u32 } else { NEVER }
-        }
+    pub fn clock<'a>(&'a self, now: Time, view: View<'a>) -> ViewClock<'a> {
+        ViewClock { outlook: self, now, view }
     }
 
     /// `None` if it is closed or banned.
     pub fn cost_ms(&self, start: Start, route: &[ArcId], view: View) -> Option<u32> {
         // Trails are numbered by today's bans.
         let start = if matches!(view, View::Usual) { Start { trail: 0, ..start } } else { start };
-        Some(self.graph(view).cost_of(start, route.iter().copied(), self.clock(start.depart, view))?.cost_ms)
+        Some(self.graph(view).cost_by(start, route.iter().copied(), &self.clock(start.depart, view))?.cost_ms)
     }
 
     /// Whether a new closure has begun that lasts until midnight, or for as long as a usual day does.

@@ -1,6 +1,6 @@
 //! The roads that were read, as the router wants them.
 
-use tidewarp_router::{Arc, ArcId, NEVER, Road, Roadmap};
+use tidewarp_router::{Arc, ArcId, MainGroup, NEVER, Road, Roadmap};
 use tidewarp_traffic::rules::{Rulebook, Rules};
 
 use crate::roads::{Link, Roads};
@@ -31,7 +31,14 @@ impl Map {
             Road { link: number, from: link.from as u32, exit, arc }
         };
         let all = Vec::from_iter(roads.links.iter().zip(0..).map(road));
-        let roadmap = Roadmap::new(roads.nodes.len() as u32, &all, Some(&Rulebook::new(rules).into()));
+        let rulebook = Rulebook::new(rules).into();
+        let mut roadmap = Roadmap::new(roads.nodes.len() as u32, &all, Some(&rulebook));
+        let main_group = |road: &Road| {
+            let lights = rulebook.lane_groups(road.link).first()?.lights.clone();
+            let back = roadmap.leaving(road.arc.to).filter(|&arc| roadmap.arc(arc).to == road.from);
+            Some((road.link, MainGroup { lights, u_turns: back.map(|arc| roadmap.link(arc)).collect() }))
+        };
+        roadmap.set_main_groups(all.iter().filter_map(main_group).collect());
         let arcs = Vec::from_iter(all.iter().map(|road| roadmap.arc_id(road.from, road.exit)));
         let mut links = vec![0; roadmap.arcs()];
         arcs.iter().zip(0..).for_each(|(&arc, link)| links[arc as usize] = link);

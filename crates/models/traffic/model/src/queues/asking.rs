@@ -38,7 +38,7 @@ impl<'a, N: Network> Intersection<'a, '_, N> {
                 return self.ask(guidance, Asker::AtHome { index }, intent);
             }
             // The run has only just begun, so there is no news.
-            intent = guidance.advise(spot, exit, route, None);
+            intent = guidance.advise(spot, intent, 0, None);
         }
         if time > self.now() {
             self.remind_at(time, Message::SetsOut { index, intent })
@@ -54,32 +54,38 @@ impl<'a, N: Network> Intersection<'a, '_, N> {
 
     /// For those who wait on an approach, and want news.
     pub fn ask_for_queue(&mut self, approach: u16) {
+        let near = 1 + (NEAR_THE_HEAD_MS / self.in_force(approach).headway_ms.max(1)) as usize;
+        self.ask_for_first(near, approach.into(), Some(approach));
+        self.ask_for_first(usize::MAX, self.lay_by(approach), Some(approach));
+    }
+
+    /// Any of those who wait to get on an exit can leave by another.
+    pub fn ask_for_origin(&mut self, exit: u16) {
+        self.ask_for_first(usize::MAX, self.origin_queue(exit).into(), None);
+    }
+
+    fn ask_for_first(&mut self, count: usize, queue: usize, approach: Option<u16>) {
         let Some(guidance) = self.answering() else { return };
-        let (road, time) = (self.in_force(approach), self.now() + 2 * ASKING_MS);
-        let near =
-            self.lp.queue(approach.into()).take(1 + (NEAR_THE_HEAD_MS / road.headway_ms.max(1)) as usize);
-        let wants_news = |&Waiting { vehicle, exit, .. }: &Waiting<_>| {
-            let spot = self.spot(Some(approach), vehicle.trip, time);
+        let (length, time) = (self.lp.queue(queue).len(), self.now() + 2 * ASKING_MS);
+        let wants_news = |&(_, Waiting { vehicle, exit, .. }): &(usize, Waiting<_>)| {
+            let spot = self.spot(approach, vehicle.trip, time);
             exit != TRIP_ENDS && guidance.wants_news(spot, Some(exit), vehicle.route)
         };
-        let askers = near.chain(self.lp.queue(self.lay_by(approach))).copied().filter(wants_news);
-        for Waiting { since, vehicle: Vehicle { trip, route, .. }, exit } in Vec::from_iter(askers) {
-            let asker = Asker::InQueue { link: (road.from, road.exit), since };
+        let askers = Vec::from_iter(self.lp.queue(queue).copied().enumerate().take(count).filter(wants_news));
+        for (ahead, Waiting { since, vehicle: Vehicle { trip, route, .. }, exit }) in askers {
+            let behind = if self.is_refined() { (256 * (length - 1 - ahead) / length) as u8 } else { 0 };
+            let asker = Asker::InQueue { link: self.spot(approach, trip, time).came_by, since, behind };
             self.ask(guidance, asker, Intent { trip, exit, route, is_new: false });
         }
     }
 
     /// At a desk.
-    pub fn answer_question(
-        &mut self,
-        at: LpId,
-        asker: Asker,
-        Intent { trip, exit, route, .. }: Intent<N::Route>,
-    ) {
+    pub fn answer_question(&mut self, at: LpId, asker: Asker, intent: Intent<N::Route>) {
         let Some(guidance) = self.answering() else { return };
-        let came_by = if let Asker::InQueue { link, .. } = asker { Some(link) } else { None };
-        let spot = Spot { at, came_by, trip, time: self.now() + ASKING_MS };
-        let intent = self.with_news(|news| guidance.advise(spot, exit, route, news));
+        let (came_by, behind) =
+            if let Asker::InQueue { link, behind, .. } = asker { (link, behind) } else { (None, 0) };
+        let spot = Spot { at, came_by, trip: intent.trip, time: self.now() + ASKING_MS };
+        let intent = self.with_news(|news| guidance.advise(spot, intent, behind, news));
         let answer = match asker {
             Asker::AtHome { index } => Message::SetsOut { index, intent },
             Asker::InQueue { since, .. } => Message::Told { since, intent },
@@ -88,7 +94,7 @@ impl<'a, N: Network> Intersection<'a, '_, N> {
     }
 
     /// Holds the answers of one moment, so that a queue is gone through once for them all.
-    fn mailbox(&self) -> usize {
+    pub fn mailbox(&self) -> usize {
         self.lay_by(self.span.approaches) + 1
     }
 
@@ -147,6 +153,30 @@ impl<'a, N: Network> Intersection<'a, '_, N> {
                 self.leave_lay_by(approach);
             }
             turned.into_iter().for_each(|waiting| self.rejoin(approach, waiting));
+        }
+        for exit in 0..self.span.exits {
+            let queue = self.origin_queue(exit).into();
+            if answers.is_empty() || !self.lp.queue(queue).any(|&it| answers.contains_key(&key(it))) {
+                continue;
+            }
+            let mut turned = Vec::new();
+            for mut waiting in self.take_queue(queue) {
+                if let Some(Waiting { vehicle, exit, .. }) = answers.remove(&key(waiting)) {
+                    (waiting.exit, waiting.vehicle.route) = (exit, vehicle.route);
+                    if vehicle.links > 0 {
+                        self.count_diversion(vehicle.trip, self.lp.id());
+                    }
+                }
+                if waiting.exit == exit { self.lp.push_back(queue, waiting) } else { turned.push(waiting) }
+            }
+            if self.lp.front(queue).is_none() {
+                self.space_mut(exit).origin_in_line = 0;
+            }
+            for waiting in turned {
+                if !self.stays_at_home(waiting) {
+                    self.wait_at_origin(waiting);
+                }
+            }
         }
     }
 }

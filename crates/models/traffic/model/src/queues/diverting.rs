@@ -5,20 +5,20 @@ use tidewarp_model::ColumnKind::U32;
 use tidewarp_model::hash::mix;
 use tidewarp_model::{LpId, Table, Time};
 
-use super::constants::Approach;
+use super::constants::{Approach, IncidentList, Span};
 use super::event::{Message, Stamp, TRIP_ENDS, Vehicle, Waiting};
 use super::intersection::Intersection;
 use crate::incident::{next_opening, time_shut};
-use crate::{Bulletins, Call, Edition, Guidance, Incident, Network, Spot};
+use crate::{Bulletins, Call, Edition, Guidance, Incident, Network, Queue, Spot};
 
 /// An intersection with a queue looks at it this often. What it finds takes a while to be heard, and holds until the next.
-const SURVEY_MS: Time = 60_000;
-const LAG_MS: Time = 30_000;
+pub const SURVEY_MS: Time = 60_000;
+pub const LAG_MS: Time = 30_000;
 /// In earlier editions a shorter wait is never news.
 const LEAST_WAIT_MS: u32 = 60_000;
 /// A vehicle that is booked to leave within this time, but for a red light, is in no queue worth a look.
 const BRIEF_WAIT_MS: Time = 10_000;
-/// A desk's bulletins are a hash table. Where a bucket is full, the quickest link is forgotten.
+/// In earlier editions a desk's bulletins are a table of cells. Where a bucket is full, the quickest link is forgotten.
 const BUCKETS: usize = 256;
 const BUCKET: usize = 4;
 
@@ -29,7 +29,8 @@ pub fn diversions_table() -> Table {
     Table::new("diversions", &[("trip", U32), ("at", U32)])
 }
 
-/// An intersection's cells come before the last of all: at a desk the table of [`Heard`], and then these two.
+/// An intersection's cells come before the last of all: those of the [news](super::news), or in earlier editions a desk's
+/// table of [`Heard`]; and then these two.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 struct Tally {
@@ -54,8 +55,9 @@ struct Heard {
     travel_ms: u32,
 }
 
-pub fn cells<Route>(guidance: &dyn Guidance<Route>, lp: LpId) -> usize {
-    2 + if guidance.desk_of(lp) == lp { BUCKETS * BUCKET } else { 0 }
+pub fn cells<Route>(guidance: &dyn Guidance<Route>, lp: LpId, span: &Span, edition: Edition) -> usize {
+    let of_desk = if guidance.desk_of(lp) == lp { BUCKETS * BUCKET } else { 0 };
+    2 + if edition >= Edition::Refinements { span.approaches.into() } else { of_desk }
 }
 
 impl<'a, N: Network> Intersection<'a, '_, N> {
@@ -129,9 +131,12 @@ impl<'a, N: Network> Intersection<'a, '_, N> {
     #[inline(always)]
     pub fn with_news<T>(&self, read: impl FnOnce(Option<Bulletins>) -> T) -> T {
         let now = self.now();
-        let news = |link| {
+        let news = |link, is_wanted: &dyn Fn(Queue) -> bool| {
+            if self.is_refined() {
+                return self.filed_ms(link, is_wanted);
+            }
             self.bucket(link)
-                .find(|(_, it)| it.link == link && it.until > now)
+                .find(|(_, it)| it.link == link && it.until > now && is_wanted(Queue::WholeLink))
                 .map(|(_, heard)| heard.travel_ms)
         };
         read((self.timers().news_until > now).then_some(&news))
@@ -365,40 +370,52 @@ impl<'a, N: Network> Intersection<'a, '_, N> {
             let (road, is_corrected) = (self.approach(approach), self.has_corrected_days());
             let is_empty = |queue| self.lp.front(queue).is_none();
             let has_booked = is_corrected && self.queue_length(approach) > 0;
-            if is_empty(approach.into()) && is_empty(self.lay_by(approach)) && !has_booked {
+            let is_clear = is_empty(approach.into()) && is_empty(self.lay_by(approach)) && !has_booked;
+            let surge_ms = if self.is_refined() { self.surge_ms(approach) } else { 0 };
+            if is_clear && surge_ms == 0 {
                 continue;
             }
             self.watch_queues();
             self.ask_for_queue(approach);
-            if let Some(travel_ms) = if is_corrected {
+            if self.is_refined() {
+                self.survey_approach(approach, surge_ms);
+            } else if let Some(travel_ms) = if is_corrected {
                 self.delay_in_queue_ms(approach)
             } else {
                 self.time_with_queue_ms(approach)
             } && let Some(bulletin) = guidance.bulletin(
                 (road.from, road.exit),
+                Queue::WholeLink,
                 self.mean_of_lane_groups_ms(approach).unwrap_or(travel_ms),
                 now,
             ) {
-                let delay = LAG_MS.max(self.model.network.least_delay_ms());
-                let message = Message::Bulletin { link: bulletin.link, travel_ms }.pack();
-                bulletin.desks.iter().for_each(|&desk| self.lp.send(desk, delay, message));
+                let message =
+                    Message::Bulletin { link: bulletin.link, queue: Queue::WholeLink, ms: travel_ms };
+                self.tell(bulletin.desks, message);
             }
+        }
+        if self.is_refined() {
+            self.survey_origins();
         }
     }
 
     /// Without a red light and closures, which drivers reckon with anyway.
-    fn delay_in_queue_ms(&self, approach: u16) -> Option<u32> {
+    pub fn delay_in_queue_ms(&self, approach: u16) -> Option<u32> {
         let (road, now) = (self.approach(approach), self.now());
         let waited_ms = self.lp.front(approach.into()).map_or(0, |&Waiting { since, exit, .. }| {
-            let shut_ms = |incidents| time_shut(incidents, now - Time::from(since.age_at(now))..now) as u32;
-            since.age_at(now)
-                - shut_ms(self.incidents(road.incidents)).max(shut_ms(self.exits_incidents(exit)))
+            let of_exit = if exit == TRIP_ENDS { 0 } else { self.shut_ms(self.exit(exit).incidents, since) };
+            since.age_at(now) - self.shut_ms(road.incidents, since).max(of_exit)
         });
         let least_ms = waited_ms.max(self.time_through_full_exit_ms(approach).unwrap_or(0));
         self.likely_wait_ms(approach, least_ms).checked_sub(self.red_ms(road))
     }
 
-    /// A link's usual delay is a mean over its lane groups, so that is what decides whether any of their queues is news.
+    pub fn shut_ms(&self, incidents: IncidentList, since: Stamp) -> u32 {
+        let now = self.now();
+        time_shut(self.incidents(incidents), now - Time::from(since.age_at(now))..now) as u32
+    }
+
+    /// In earlier editions a link's usual delay is a mean over its lane groups, so that is what decides whether any of their queues is news.
     /// A group with no queue counts as if it flowed at capacity.
     fn mean_of_lane_groups_ms(&self, approach: u16) -> Option<u32> {
         let (split, now) = (self.split(approach).filter(|_| self.has_corrected_days())?, self.now());
@@ -453,8 +470,12 @@ impl<'a, N: Network> Intersection<'a, '_, N> {
         link.is_some_and(|link| 4 * self.lp.queue(self.lay_by(approach)).len() >= 3 * link.places() as usize)
     }
 
-    pub fn take_bulletin(&mut self, link: u32, travel_ms: u32) {
+    pub fn take_bulletin(&mut self, link: u32, queue: Queue, travel_ms: u32) {
         let (now, until) = (self.now(), self.now() + SURVEY_MS + 1);
+        if self.is_refined() {
+            self.timers_mut().news_until = until;
+            return self.file_bulletin(link, queue, travel_ms);
+        }
         let worth = |heard: Heard| (heard.link != link, heard.until > now, heard.travel_ms);
         let (cell, before) =
             self.bucket(link).min_by_key(|&(_, heard)| worth(heard)).expect("a bucket has cells");

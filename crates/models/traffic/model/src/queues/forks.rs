@@ -306,9 +306,15 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     }
 
     /// In cars.
-    fn size_of(&self, trip: u32) -> f64 {
+    pub fn size_of(&self, trip: u32) -> f64 {
         let network = &self.model.network;
         network.rulebook().map_or(1.0, |rulebook| rulebook.class(network.class_of(trip)).size)
+    }
+
+    /// See [`Approach::debt_ms`]. `None` in earlier editions.
+    fn debt_ms(&self, road: &Approach, time: Time, size: f64) -> Option<i64> {
+        let incidents = self.incidents(road.incidents);
+        self.is_refined().then(|| self.for_sample(road, time).debt_ms(incidents, time, size))
     }
 
     /// When a vehicle that joined a lane group now would cross, if no exit held anybody up.
@@ -316,7 +322,8 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         let road = self.approach(group);
         self.lp.queue(group.into()).fold(self.ready_time(group, road, exit), |time, ahead| {
             let size = self.size_of(ahead.vehicle.trip);
-            self.next_crossing(road, time, ((size - 1.0) * f64::from(road.headway_ms)) as i64)
+            let size_ms = ((size - 1.0) * f64::from(road.headway_ms)) as i64;
+            self.next_crossing(road, time, self.debt_ms(road, time, size).unwrap_or(size_ms))
         })
     }
 
@@ -602,6 +609,7 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
             let Clock { leaves, sent, held_ms } = cast(self.lp.cells()[cell]);
             let headway_ms = self.clocks_headway_ms(road, time);
             let size_ms = ((size - 1.0) * f64::from(headway_ms)) as i64;
+            let size_ms = self.debt_ms(road, time, size).unwrap_or(size_ms);
             let saved_up_ms = self.model.network.sample().map_or(0, |sample| {
                 self.for_sample(road, time).saved_up_ms(
                     self.incidents(road.incidents),

@@ -82,6 +82,27 @@ pub fn main_stop_line<N: Network>(network: &N, settings: &Settings, link: &Link)
     main.unwrap_or_else(|| StopLine::new(network, *link, Lights::NONE.clone()))
 }
 
+/// The lights of the main lane group of a link that has a plan. `around` has the links that leave its end.
+pub fn main_lights(rulebook: &Rulebook, link: &Link, around: &[Link]) -> Lights {
+    let groups = groups_through_the_day(rulebook, link, &link.onward(around), MAX_DEGREE);
+    Lights::in_turn(&Timeline::new(groups.changes(), |time| groups.at(time)[0].light.clone()))
+}
+
+fn groups_through_the_day(
+    rulebook: &Rulebook,
+    link: &Link,
+    onward: &[u32],
+    most: usize,
+) -> Timeline<Vec<GroupInForce>> {
+    let bans = onward.iter().flat_map(|&exit| rulebook.of(exit).bans);
+    let bans = bans.flat_map(|ban| [ban.hours.from, ban.hours.to]).map(Time::from);
+    Timeline::new(rulebook.changes_at_end(link.id).chain(bans), |time| {
+        let mut groups = rulebook.lane_groups_at(link.id, link.lanes.into(), onward, time);
+        groups.truncate(most);
+        groups
+    })
+}
+
 impl StopLine {
     fn new<N: Network>(network: &N, link: Link, lights: Lights) -> Self {
         Self { link, lights, incidents: network.incidents(&link), paces: None, split: None }
@@ -100,13 +121,7 @@ fn plan_by_plan<N: Network>(
     free: usize,
 ) -> Lines {
     let (rules, onward) = (rulebook.of(link.id), link.onward(exits.iter().copied()));
-    let bans = onward.iter().flat_map(|&exit| rulebook.of(exit).bans);
-    let bans = bans.flat_map(|ban| [ban.hours.from, ban.hours.to]).map(Time::from);
-    let groups = Timeline::new(rulebook.changes_at_end(link.id).chain(bans), |time| {
-        let mut groups = rulebook.lane_groups_at(link.id, link.lanes.into(), &onward, time);
-        groups.truncate(free + 1);
-        groups
-    });
+    let groups = groups_through_the_day(rulebook, link, &onward, free + 1);
     // A plan takes the place of the link's own signal, with which it might never be green at once.
     let whole = Link { signal: None, ..*link };
     let line = |place: usize| {

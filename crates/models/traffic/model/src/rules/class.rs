@@ -66,7 +66,7 @@ impl Class {
 
 /// A set of classes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Classes(u64);
+pub struct Classes(pub(crate) u64);
 
 impl Classes {
     pub const MOST: usize = 64;

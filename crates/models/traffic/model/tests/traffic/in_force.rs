@@ -89,3 +89,24 @@ fn places_that_are_kept_for_a_batch_do_not_fill_a_link_that_narrows() {
         run(&roads, &Rules { variations, ..Rules::default() }).trips.iter().all(|trip| trip.delay_ms == 0)
     );
 }
+
+#[test]
+fn a_jammed_link_lends_no_room_and_passes_its_capacity_again_once_it_clears() {
+    for (penalty_ms, jammed_headway_ms) in [(25_000, 40_000), (60_000, 20_000), (120_000, 50_000)] {
+        let mut roads = Roads::chain(&[2000; 2]);
+        roads.add_stream(1800, 2000, 0..2);
+        roads.add_incident(1, 0..90 * u64::from(MINUTE), 2000.0 / jammed_headway_ms as f64);
+        let penalty = Penalty { links: [0, 1], classes: Classes::ALL, hours: Hours::ALWAYS, ms: penalty_ms };
+        let output = run(&roads, &Rules { penalties: vec![penalty], ..Rules::default() });
+        let by = |link, minute: u64| output.exits(link).partition_point(|&it| it < minute * 60_000) as u64;
+        // The link's own places, and one for each vehicle that has yet to serve its penalty.
+        let most = STORAGE + u64::from(penalty_ms).div_ceil(jammed_headway_ms);
+        for minute in 60..90 {
+            let held = by(0, minute) - by(1, minute);
+            assert!((STORAGE - 2..=most).contains(&held), "{penalty_ms}: {held} at {minute}");
+        }
+        // The first who enter once it has cleared have their penalty to serve.
+        let lost = 30 * 30 - (by(1, 120) - by(1, 90));
+        assert!(lost <= u64::from(penalty_ms) / 2000, "{penalty_ms}: {lost}");
+    }
+}

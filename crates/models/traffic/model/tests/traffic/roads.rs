@@ -20,6 +20,8 @@ pub struct Roads {
     pub sample: Option<Sample>,
     /// Trips take its classes in turn.
     rulebook: Option<Arc<Rulebook>>,
+    /// Or else those that begin on this link are of the second class, and the rest of the first.
+    pub trucks_from: Option<u32>,
     incidents: Vec<(u32, Incident)>,
     /// In order of time, each with its links.
     trips: Vec<(Time, Vec<u32>)>,
@@ -108,6 +110,9 @@ impl Network for Roads {
     }
 
     fn class_of(&self, trip: u32) -> ClassId {
+        if let Some(link) = self.trucks_from {
+            return (self.trips[trip as usize].1[0] == link).into();
+        }
         self.rulebook
             .as_ref()
             .map_or(0, |rulebook| (trip as usize % rulebook.rules().classes.len()) as ClassId)

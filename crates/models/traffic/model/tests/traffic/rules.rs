@@ -173,3 +173,28 @@ fn a_rule_that_is_lifted_for_some_classes_and_hours_holds_for_the_rest() {
         |class| [9, 10, 19, 20, 29, 30, 39, 40].map(|time| rulebook.entry(&[], 0, class, time, 0).toll);
     assert_eq!([0, 1].map(tolls), [[0, 1, 1, 1, 1, 1, 1, 0], [0, 1, 1, 0, 0, 1, 1, 0]]);
 }
+
+#[test]
+fn a_merge_shares_out_places_whatever_the_size_of_those_who_take_them() {
+    for (size, headway_ms) in [0.5, 1.5, 2.0, 2.5, 3.0].into_iter().flat_map(|it| [(it, 3000), (it, 7000)]) {
+        // The trucks come by a road like that of the cars, by one of half its capacity, or from an origin, which counts as that.
+        for (first, trucks_headway_ms, share) in
+            [(Some(2), 2000, 0.5), (Some(2), 4000, 1.0 / 3.0), (None, 2000, 1.0 / 3.0)]
+        {
+            let mut roads = Roads::chain(&[2000, headway_ms]);
+            roads.add_link(3, 1, trucks_headway_ms);
+            roads.add_stream(1500, 1000, [0, 1]);
+            roads.add_stream((1000.0 / size) as u64, 500, first.into_iter().chain([1]));
+            roads.trucks_from = first.or(Some(1));
+            for output in runs(roads, with_trucks(size)) {
+                let is_counted = |time: &u64| (600_000..2_400_000).contains(time);
+                let cars = output.exits(0).into_iter().filter(is_counted).count() as f64;
+                let all = output.exits(1).into_iter().filter(is_counted).count() as f64;
+                let (places, trucks) = (1_800_000.0 / f64::from(headway_ms), size * (all - cars));
+                println!("{size} {headway_ms} {first:?} {trucks_headway_ms}: {cars} {trucks}");
+                assert_near(cars / places, 1.0 - share, 0.03);
+                assert_near(trucks / places, share, 0.03);
+            }
+        }
+    }
+}

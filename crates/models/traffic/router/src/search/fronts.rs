@@ -6,9 +6,9 @@ use std::collections::{BinaryHeap, HashMap};
 
 use tidewarp_model::LpId;
 
-use super::{Goal, Label, Reach, Search, Start};
+use super::{Clock, Goal, Label, Reach, Search, Start};
 use crate::histories::Vertex;
-use crate::roadmap::{ArcId, Roadmap, Ruled};
+use crate::roadmap::{Roadmap, Ruled};
 
 /// Tolls on every link would give a vertex thousands of ways. The cheapest are kept.
 const MOST_WAYS: usize = 8;
@@ -28,7 +28,7 @@ impl Roadmap {
         search: &mut Search,
         (start, goal): (Start, Goal),
         limit_ms: u32,
-        clock: &dyn Fn(ArcId, u32) -> u32,
+        clock: &impl Clock,
         least_remaining_ms: &dyn Fn(LpId) -> u32,
     ) {
         let (mut fronts, mut open) =
@@ -38,11 +38,11 @@ impl Roadmap {
             if let Some((previous, here)) = next.take() {
                 for id in self.leaving(ruled.histories.intersection(here.0)) {
                     let head = self.arc(id).to;
-                    let Some(there @ (to, reach)) = start.step(Some(ruled), here, (id, head), &clock) else {
+                    let Some(there @ (to, reach)) = start.step(Some(ruled), here, (id, head), clock) else {
                         continue;
                     };
                     let arrives = goal == Goal::Arc(id) || goal == Goal::Intersection(head);
-                    let reach = if arrives { start.finish(Some(ruled), there) } else { reach };
+                    let reach = if arrives { start.finish(Some(ruled), there, clock) } else { reach };
                     let least_ms =
                         reach.cost_ms.saturating_add(if arrives { 0 } else { least_remaining_ms(head) });
                     open.extend(

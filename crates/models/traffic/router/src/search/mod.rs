@@ -12,6 +12,26 @@ use tidewarp_traffic::rules::ClassId;
 use crate::histories::Vertex;
 use crate::landmarks::Landmarks;
 use crate::roadmap::{ArcId, NEVER, Roadmap, Ruled};
+use crate::stop_lines::Turn;
+
+/// The links' times, and any waits at the turns of signal plans beyond those that the roadmap knows of.
+pub trait Clock {
+    /// The time since the departure on leaving an arc, given that on entering it.
+    fn after(&self, arc: ArcId, elapsed_ms: u32) -> u32;
+
+    /// For one who comes to a turn so long after the departure.
+    #[inline(always)]
+    fn at_turn_ms(&self, _turn: Turn, _elapsed_ms: u32) -> u32 {
+        0
+    }
+}
+
+impl<F: Fn(ArcId, u32) -> u32> Clock for F {
+    #[inline(always)]
+    fn after(&self, arc: ArcId, elapsed_ms: u32) -> u32 {
+        self(arc, elapsed_ms)
+    }
+}
 
 /// Who sets out, from where and when.
 #[derive(Clone, Copy, Debug)]
@@ -124,10 +144,11 @@ impl Start {
 
     /// A trip that ends at a signal waits there too.
     #[inline(always)]
-    fn finish(self, ruled: Option<&Ruled>, (at, so_far): (Vertex, Reach)) -> Reach {
-        let now = self.depart + Time::from(so_far.elapsed_ms);
+    fn finish(self, ruled: Option<&Ruled>, (at, so_far): (Vertex, Reach), clock: &impl Clock) -> Reach {
         let ruled = ruled.filter(|_| so_far.elapsed_ms > 0);
-        let wait_ms = ruled.map_or(0, |ruled| ruled.stop_line_ms(self, ruled.histories.links(at), None, now));
+        let wait_ms = ruled.map_or(0, |ruled| {
+            ruled.stop_line_ms(self, ruled.histories.links(at), None, so_far.elapsed_ms, clock)
+        });
         Reach {
             cost_ms: so_far.cost_ms.saturating_add(wait_ms),
             elapsed_ms: so_far.elapsed_ms.saturating_add(wait_ms),
@@ -141,17 +162,17 @@ impl Start {
         ruled: Option<&Ruled>,
         (from, so_far): (Vertex, Reach),
         (arc, head): (ArcId, LpId),
-        clock: &impl Fn(ArcId, u32) -> u32,
+        clock: &impl Clock,
     ) -> Option<(Vertex, Reach)> {
         let Some(ruled @ Ruled { rulebook, links, histories, .. }) = ruled else {
-            let elapsed_ms = clock(arc, so_far.elapsed_ms);
+            let elapsed_ms = clock.after(arc, so_far.elapsed_ms);
             return Some((head, Reach { cost_ms: elapsed_ms, elapsed_ms })).filter(|_| elapsed_ms != NEVER);
         };
         match ruled.turns[ruled.rows[from as usize].wrapping_add(arc) as usize] {
             Ruled::BANNED => return None,
             Ruled::DEPENDS => {}
             to => {
-                let elapsed_ms = clock(arc, so_far.elapsed_ms);
+                let elapsed_ms = clock.after(arc, so_far.elapsed_ms);
                 let cost_ms = elapsed_ms.saturating_add(so_far.cost_ms - so_far.elapsed_ms);
                 return (cost_ms != NEVER).then_some((to, Reach { cost_ms, elapsed_ms }));
             }
@@ -162,13 +183,13 @@ impl Start {
         if entry.is_banned {
             return None;
         }
-        let wait_ms = ruled.stop_line_ms(self, behind, Some(link), now);
+        let wait_ms = ruled.stop_line_ms(self, behind, Some(link), so_far.elapsed_ms, clock);
         let turn_ms = if self.is_parked && so_far.elapsed_ms == 0 {
             0
         } else {
             wait_ms.saturating_add(entry.penalty_ms)
         };
-        let elapsed_ms = clock(arc, so_far.elapsed_ms.saturating_add(turn_ms));
+        let elapsed_ms = clock.after(arc, so_far.elapsed_ms.saturating_add(turn_ms));
         let tolls_ms =
             (so_far.cost_ms - so_far.elapsed_ms).saturating_add(rulebook.worth_ms(entry.toll, self.class));
         let cost_ms = elapsed_ms.saturating_add(tolls_ms);
@@ -207,11 +228,22 @@ impl Roadmap {
         arcs: impl IntoIterator<Item = ArcId>,
         clock: impl Fn(ArcId, u32) -> u32,
     ) -> Option<Reach> {
+        self.cost_by(start, arcs, &clock)
+    }
+
+    /// The same, by any [`Clock`].
+    #[inline]
+    pub fn cost_by(
+        &self,
+        start: Start,
+        arcs: impl IntoIterator<Item = ArcId>,
+        clock: &impl Clock,
+    ) -> Option<Reach> {
         let ruled = self.ruled.as_ref();
-        let step = |here, arc| start.step(ruled, here, (arc, self.arc(arc).to), &clock);
+        let step = |here, arc| start.step(ruled, here, (arc, self.arc(arc).to), clock);
         arcs.into_iter()
             .try_fold((start.vertex(ruled), Reach::default()), step)
-            .map(|end| start.finish(ruled, end))
+            .map(|end| start.finish(ruled, end, clock))
     }
 
     /// What a journey's cheapest route costs, if that is under the limit. A low limit ends most searches at once.
@@ -221,19 +253,33 @@ impl Roadmap {
         &self,
         search: &mut Search,
         landmarks: &Landmarks,
-        Journey { start, goal, last }: Journey,
+        journey: Journey,
         limit_ms: u32,
         clock: impl Fn(ArcId, u32) -> u32,
     ) -> Option<u32> {
+        self.cheapest_by(search, landmarks, journey, limit_ms, &clock)
+    }
+
+    /// The same, by any [`Clock`].
+    #[inline]
+    pub fn cheapest_by(
+        &self,
+        search: &mut Search,
+        landmarks: &Landmarks,
+        Journey { start, goal, last }: Journey,
+        limit_ms: u32,
+        clock: &impl Clock,
+    ) -> Option<u32> {
         let bound = landmarks.bounds_to(goal);
         let Some(ruled) = &self.ruled else {
-            self.explore(None, search, (start, Goal::Intersection(goal)), limit_ms, &clock, bound);
+            self.explore(None, search, (start, Goal::Intersection(goal)), limit_ms, clock, bound);
             let elapsed_ms = search.elapsed_ms(goal)?;
-            return Some(last.map_or(elapsed_ms, |arc| clock(arc, elapsed_ms))).filter(|&ms| ms < limit_ms);
+            return Some(last.map_or(elapsed_ms, |arc| clock.after(arc, elapsed_ms)))
+                .filter(|&ms| ms < limit_ms);
         };
         // The cheapest way to the goal may not be one from which the last arc can be entered.
         let ends = (start, last.map_or(Goal::Intersection(goal), Goal::Arc));
-        self.explore(Some(ruled), search, ends, limit_ms, &clock, bound);
+        self.explore(Some(ruled), search, ends, limit_ms, clock, bound);
         let end = if last.is_some() { search.end } else { search.arrival(goal) };
         Some(search.labels[end as usize].cost_ms).filter(|&ms| ms != NEVER)
     }
@@ -256,7 +302,7 @@ impl Roadmap {
         search: &mut Search,
         (start, goal): (Start, Goal),
         mut limit_ms: u32,
-        clock: &impl Fn(ArcId, u32) -> u32,
+        clock: &impl Clock,
         least_remaining_ms: impl Fn(LpId) -> u32,
     ) {
         let has_rules = ruled.is_some();
@@ -282,7 +328,7 @@ impl Roadmap {
                 let Some((to, reach)) = start.step(ruled, here, (id, arc.to), clock) else { continue };
                 let is_last = has_rules && goal == Goal::Arc(id);
                 let arrives = is_last || goal == Goal::Intersection(arc.to);
-                let reach = if arrives { start.finish(ruled, (to, reach)) } else { reach };
+                let reach = if arrives { start.finish(ruled, (to, reach), clock) } else { reach };
                 let to = if is_last { search.end } else { to };
                 let (known, before) = (search.labels[to as usize], search.reach_of(to, has_rules));
                 let wins_tie = || search.ties == Ties::LowerArc && (id, from) < (known.arc, known.previous);
