@@ -1,6 +1,6 @@
 //! What a client may be told of the runs. The record must come from a read that began after the client asked.
 
-use tidewarp_catalog::{Cancels, Date, Entry, Item, Place};
+use tidewarp_catalog::{Entry, Item, Place};
 use tidewarp_checkpoint::{Address, RunId};
 use tidewarp_coordinator::{Census, NoAnswer, Record};
 
@@ -40,26 +40,11 @@ impl Agent {
         self.election.coordinator().is_none_or(|it| it.is_entering(recorded))
     }
 
-    /// Those that the record knows of.
-    pub fn cancels(&self, record: &Record, run: RunId) -> Result<Cancels, NoAnswer> {
-        let (held, own) = (record.held(run), self.catalog.replica.catalog.get(run));
-        match held.as_ref().or(own) {
-            _ if record.census == Census::NotTaken => Err(NoAnswer::CensusUnderWay),
-            _ if held.is_none() && !self.has_the_rest(record, own.is_some()) => Err(NoAnswer::CopyBehind),
-            item => Ok(item.and_then(Item::entry).map(|it| it.cancels.clone()).unwrap_or_default()),
-        }
-    }
-
     /// The unlisted machines that its copy of the catalog knows to have joined, whether or not they have left.
     pub fn guests(&self) -> Vec<Address> {
         let address =
             |it: &Item| if let Item::Guest(guest) = it { Some(guest.address.clone()) } else { None };
         self.catalog.replica.catalog.items().filter_map(address).collect()
-    }
-
-    /// The latest that it has heard of the register reaching.
-    pub fn date(&self) -> Date {
-        self.catalog.replica.position.map_or(Date::default(), |it| Date::new(it.lineage, it.revision))
     }
 
     pub fn all_published(&self, record: &Record) -> Result<RunList, NoAnswer> {
@@ -97,7 +82,7 @@ impl Agent {
     }
 
     /// Whether its copy shows what the record leaves out, and nothing that the record is yet to hear of.
-    fn has_the_rest(&self, record: &Record, shows_something: bool) -> bool {
+    pub(crate) fn has_the_rest(&self, record: &Record, shows_something: bool) -> bool {
         record.is_completed_by(self.catalog.replica.position) || (record.floor == 0 && !shows_something)
     }
 

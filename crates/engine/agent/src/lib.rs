@@ -3,6 +3,7 @@
 #[cfg(test)]
 mod answer_tests;
 mod answers;
+mod cancels;
 mod catalog_keeper;
 mod comparison;
 mod copier;

@@ -7,24 +7,21 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tidewarp_agent::{Agent, AgentInput};
-use tidewarp_api::{AgentStatus, Cancellation, Declaration, Resumption, SettingsPatch, Submission};
+use tidewarp_api::{Cancellation, Resumption, SettingsPatch, Submission};
 use tidewarp_catalog::Stamp;
-use tidewarp_checkpoint::{Address, HistoryId, RunId, Settings};
+use tidewarp_checkpoint::{HistoryId, RunId, Settings};
 use tidewarp_format::SUBMISSION;
 use tidewarp_messages::{Command, Refusal};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::dating::Dating;
 use super::peers::BufferedRequest;
 use super::published::{Absence, retry_while_unsure};
 use super::{Api, Failure, Run, Shared};
-use crate::agent::is_named;
 
 /// Outlasts an election.
 const LONGEST_SEARCH: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
-const MOST_DEAD_GUESTS: usize = 1000;
 const LARGE_SUBMISSION: usize = 1 << 20;
 const LONGEST_QUOTED_STRING: usize = 64 << 10;
 
@@ -122,15 +119,6 @@ pub(super) async fn resume(
     Ok(search(&request, attempt).await.expect("every attempt gives an answer"))
 }
 
-/// For a client that must bring etcd back before it can ask for a run's cancels.
-pub(super) async fn declare_dead(
-    State(api): Shared,
-    request: BufferedRequest,
-) -> Result<StatusCode, Failure> {
-    let Declaration { dead } = json(&request.body)?;
-    api.declare_dead(dead, &request).await.map(|_| StatusCode::NO_CONTENT)
-}
-
 /// Tries until the answer is not 503, or the search for a coordinator has lasted too long. An attempt may end it with no answer.
 async fn search<F>(request: &BufferedRequest, attempt: impl Fn() -> F) -> Option<Response>
 where
@@ -147,7 +135,7 @@ where
     }
 }
 
-fn json<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {
+pub(super) fn json<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {
     if let Some(outline) = without_long_strings(body) {
         serde_json::from_slice::<T>(&outline).map_err(Failure::bad_input)?;
     }
@@ -179,65 +167,6 @@ fn without_long_strings(json: &[u8]) -> Option<Vec<u8>> {
 }
 
 impl Api {
-    /// Tells etcd's supervisors, and gives the machines' addresses.
-    async fn declare_dead(
-        &self,
-        dead: Vec<String>,
-        request: &BufferedRequest,
-    ) -> Result<Vec<Address>, Failure> {
-        let identity = &self.context.identity;
-        if dead.len() > identity.hosts.len() + MOST_DEAD_GUESTS {
-            return Err(Failure::bad_input("`dead` names far more machines than the cluster has"));
-        }
-        let hosts: Vec<usize> = dead.iter().filter_map(|name| identity.position_of(name)).collect();
-        let others = Vec::from_iter(dead.iter().filter(|name| identity.position_of(name).is_none()));
-        let guests =
-            if others.is_empty() { Vec::new() } else { self.context.agent.inspect(Agent::guests).await };
-        let (mut known, mut unknown) =
-            (Vec::from_iter(hosts.iter().map(|&it| identity.hosts[it].clone())), Vec::new());
-        for name in others {
-            match Vec::from_iter(guests.iter().filter(|guest| is_named(guest, name)))[..] {
-                [] => unknown.push(identity.on_own_port(name)),
-                [guest] => known.push(guest.clone()),
-                _ => {
-                    return Err(Failure::bad_input(format!(
-                        "{name} has had several agents, so give its port"
-                    )));
-                }
-            }
-        }
-        // Another disk may know it for a guest's. But while etcd is down, it is more likely that of a host, mistyped.
-        if let Some(name) = unknown.first()
-            && self.record().await.is_err()
-        {
-            return Err(Failure::bad_input(format!(
-                "{name} is not one of the cluster's hosts, nor known to have joined it"
-            )));
-        }
-        if known.contains(&identity.address) || unknown.contains(&identity.address) {
-            return Err(Failure::new(StatusCode::CONFLICT, Declaration::refusal(&identity.address)));
-        }
-        // The agent that passed it on has asked the hosts, but may not have known every guest.
-        let unasked = &known[if request.was_passed_on() { hosts.len() } else { 0 }..];
-        if !unasked.is_empty() {
-            let search =
-                self.fetch_from_any(unasked.to_vec(), "/agent", |body| serde_json::from_slice(&body).ok());
-            if let Ok(Some(AgentStatus { address, .. })) = timeout(Declaration::TIME_TO_ANSWER, search).await
-            {
-                return Err(Failure::new(StatusCode::CONFLICT, Declaration::refusal(&address)));
-            }
-        }
-        if !hosts.is_empty() && !request.was_passed_on() {
-            self.context.coordination.declare_dead(&hosts).await.map_err(Failure::unsure)?;
-        }
-        let dead = [known, unknown].concat();
-        self.doubt.rule_out(&dead);
-        if !hosts.is_empty() && self.context.coordination.is_operators() {
-            self.note_dead(dead.clone(), Vec::new()).await;
-        }
-        Ok(dead)
-    }
-
     /// The run's own, with the patch laid over them, and as of when. A run that is not there has none, and the coordinator says why.
     async fn settings_with(
         &self,
@@ -283,21 +212,8 @@ impl Api {
         self.obey(command.clone()).await
     }
 
-    pub(super) fn voters(&self) -> Vec<Address> {
-        self.context
-            .coordination
-            .voters()
-            .into_iter()
-            .map(|host| self.context.identity.hosts[host].clone())
-            .collect()
-    }
-
     async fn obey(&self, command: Command) -> Result<Response, Failure> {
-        if !self.doubt.is_over() {
-            // So that a run which is submitted now is known to be new.
-            self.record().await?;
-        }
-        self.context.agent.tell(AgentInput::Voters(self.voters())).await;
+        self.prepare_for_command().await?;
         let Err(refusal) = self.context.agent.command(command).await else {
             return Ok(StatusCode::NO_CONTENT.into_response());
         };

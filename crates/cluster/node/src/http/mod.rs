@@ -6,6 +6,7 @@ mod answering;
 mod budget;
 mod commands;
 mod dating;
+mod dead;
 mod drain;
 mod failure;
 mod folders;
@@ -120,7 +121,7 @@ impl Api {
 fn router(api: Arc<Api>) -> Router {
     let guarded = Router::new()
         .route("/lineage", get(results::lineage))
-        .route("/dead", post(commands::declare_dead))
+        .route("/dead", post(dead::declare))
         .route("/runs", get(results::list))
         .route("/runs/{run}", get(results::status).put(commands::submit).delete(commands::delete))
         .route("/runs/{run}/cancel", post(commands::cancel))
