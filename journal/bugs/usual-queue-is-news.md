@@ -1,4 +1,4 @@
-# A usual queue is news (open)
+# A usual queue is news
 
 **Found by** a developer. With no project and everyone informed, 7 of Anaheim's 104,694 trips divert, and the day is 0.1 hours shorter. Of 24 drawn merges with a detour, 5 have diversions.
 The worst has 30, and takes 223 hours for 231.
@@ -13,6 +13,6 @@ The worst has 30, and takes 223 hours for 231.
 
 Neither ends it, and the second would hide a real five minutes on top of a usual twenty. So neither was kept.
 
-**Left to try.** A study could record the same surveys, so that like is set against like.
+**Fix.** [Like is set against like](../like-against-like.md).
 
-**Test.** `testing/known-bugs/traffic/usual-queue-is-news`, which is expected to fail.
+**Test.** `a_usual_queue_is_no_news_in_the_whole_or_in_a_sample`.

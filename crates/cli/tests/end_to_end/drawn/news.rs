@@ -30,17 +30,22 @@ fn a_usual_queue_is_no_news_in_the_whole_or_in_a_sample() {
 /// The bottleneck's usual queue is twenty minutes long by eight o'clock. Works add a ninth to every wait, and to its growth.
 #[test]
 fn a_few_minutes_on_top_of_a_long_usual_queue_are_news() {
-    let rig = network(&[("AB", 1000, 3600), ("BE", 9000, 900), ("BR", 16_000, 3600), ("RE", 16_000, 3600)], &[("AE", 1200)]);
+    let rig = network(
+        &[("AB", 1000, 3600), ("BE", 9000, 900), ("BR", 16_000, 3600), ("RE", 16_000, 3600)],
+        &[("AE", 1200)],
+    );
     rig.import("--accept demand");
     rig.assign(QUICK, "study");
     let works = "[[change]]\nlinks = ['BE']\ncapacity_factor = 0.8";
-    let [everyone, nobody] = [100, 0].map(|it| day(&rig, &format!("day-{it}"), works, &format!("--informed {it}%")));
+    let [everyone, nobody] =
+        [100, 0].map(|it| day(&rig, &format!("day-{it}"), works, &format!("--informed {it}%")));
     assert!(everyone[1] > 50 && everyone[0] < nobody[0], "{everyone:?} {nobody:?}");
 }
 
 #[test]
 fn no_crowd_drives_into_a_narrowed_road_each_time_that_its_queue_has_cleared() {
-    let links = [("AB", 5000), ("BC", 60), ("CN", 60), ("ND", 3880), ("DE", 2000), ("BR", 2330), ("RD", 2330)];
+    let links =
+        [("AB", 5000), ("BC", 60), ("CN", 60), ("ND", 3880), ("DE", 2000), ("BR", 2330), ("RD", 2330)];
     let (rig, usual) = studied(&links, 2400);
     let crash = "[[change]]\nlinks = ['C-N']\ncapacity_factor = 0.02\nfrom = '07:15'\nto = '07:55'";
     let [travel_ms, diverted] = day(&rig, "day", crash, "--informed 100%");
@@ -54,7 +59,12 @@ fn no_crowd_drives_into_a_narrowed_road_each_time_that_its_queue_has_cleared() {
 #[test]
 fn those_who_wait_at_their_origin_hear_of_the_queue_there_and_leave_by_another_road() {
     let (rig, _) = studied(&[("AB", 30), ("BE", 2000), ("AR", 6000), ("RE", 6000)], 1800);
-    day(&rig, "day", "[[change]]\nlinks = ['A-B']\ncapacity_factor = 0.02\nfrom = '07:10'", "--informed 100%");
+    day(
+        &rig,
+        "day",
+        "[[change]]\nlinks = ['A-B']\ncapacity_factor = 0.02\nfrom = '07:10'",
+        "--informed 100%",
+    );
     let minutes = |trip: &std::collections::BTreeMap<String, String>| {
         (trip["time"].parse::<u64>().unwrap() - trip["depart"].parse::<u64>().unwrap()) / 60_000
     };
@@ -68,13 +78,23 @@ fn each_of_many_queues_is_heard_of_as_if_it_were_the_only_one() {
     let [few, many] = [100, 1600].map(|towns| {
         let rig = network(&[], &[]);
         let node = |name: char, town: u32| format!("{name}{town}");
-        write_table(&rig, "node", "node_id", (0..towns).flat_map(|town| ['A', 'E', 'R'].map(|it| node(it, town))));
+        write_table(
+            &rig,
+            "node",
+            "node_id",
+            (0..towns).flat_map(|town| ['A', 'E', 'R'].map(|it| node(it, town))),
+        );
         let roads = |town| {
             [('A', 'E', 2000), ('A', 'R', 3000), ('R', 'E', 3000)]
                 .map(|(from, to, metres)| link(&node(from, town), &node(to, town), metres, 1800, 1))
         };
         write_table(&rig, "link", LINKS, (0..towns).flat_map(roads));
-        write_table(&rig, "demand", "o_node_id,d_node_id,volume", (0..towns).map(|it| format!("A{it},E{it},40")));
+        write_table(
+            &rig,
+            "demand",
+            "o_node_id,d_node_id,volume",
+            (0..towns).map(|it| format!("A{it},E{it},40")),
+        );
         rig.import("--accept demand");
         rig.assign("--no-report --skim-minutes 0 --iterations 1", "study");
         let links = Vec::from_iter((0..towns).map(|it| format!("A{it}-E{it}")));

@@ -6,7 +6,8 @@ use crate::fork::hours;
 /// The turn from `OA` to `AC` is banned. By a U-turn at `B` the trip takes 240 s and a mean wait of 35 s, and by `OC` 255 s.
 #[test]
 fn routes_reckon_with_the_light_that_a_u_turn_waits_for() {
-    let links = [("OA", 1000), ("AB", 1000), ("BA", 1000), ("AC", 1000), ("OC", 4250), ("BX", 500), ("SB", 500)];
+    let links =
+        [("OA", 1000), ("AB", 1000), ("BA", 1000), ("AC", 1000), ("OC", 4250), ("BX", 500), ("SB", 500)];
     let rig = network(&links.map(|(id, metres)| (id, metres, 1800)), &[("OC", 60)]);
     write_turns(&rig, &["OAB", "BAC", "ABA", "ABX", "SBX"]);
     add_signals(&rig, 10, &[[&["ABX"], &["SBX"]]]);

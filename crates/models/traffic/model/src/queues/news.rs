@@ -47,10 +47,14 @@ impl<N: Network> Intersection<'_, '_, N> {
     /// The delay that a narrowed link has been seen to build up between two surveys. It is never reported as better than
     /// that, or each time that its queue had cleared, a crowd would drive in before the next news came.
     pub fn surge_ms(&mut self, approach: u16) -> u32 {
-        let (road, now, cell) = (self.approach(approach), self.now(), self.lp.cells().len() - 4 - usize::from(approach));
-        let (before, standing): (Growth, _) = (cast(self.lp.cells()[cell]), self.queue_length(approach) as u32);
-        let (incidents, usual_ms) = (self.incidents(road.incidents), self.model.network.headway_before_project(road.id));
-        let is_cut = usual_ms.is_some_and(|ms| ms > 0 && ms < road.headway_ms) && self.ever_split(approach).is_none();
+        let (road, now, cell) =
+            (self.approach(approach), self.now(), self.lp.cells().len() - 4 - usize::from(approach));
+        let (before, standing): (Growth, _) =
+            (cast(self.lp.cells()[cell]), self.queue_length(approach) as u32);
+        let (incidents, usual_ms) =
+            (self.incidents(road.incidents), self.model.network.headway_before_project(road.id));
+        let is_cut =
+            usual_ms.is_some_and(|ms| ms > 0 && ms < road.headway_ms) && self.ever_split(approach).is_none();
         let capacity = capacity_at(incidents, now).0;
         let is_narrowed = capacity > 0.0 && (capacity < 1.0 || is_cut);
         let surge = if is_narrowed { before.surge.max(standing.saturating_sub(before.standing)) } else { 0 };
