@@ -20,6 +20,7 @@ mod distributed;
 mod earlier_runs;
 mod exit;
 mod finish;
+mod hold;
 mod hooks;
 mod interrupt;
 mod models;

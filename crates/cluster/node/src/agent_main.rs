@@ -150,6 +150,7 @@ fn serve(machine: &Machine, seat: Option<Seat>) -> anyhow::Result<Option<Seat>> 
         budget_bytes: options.memory.as_u64(),
         changes_in_record: CHANGES_IN_RECORD,
         keep: options.keep,
+        hold: tidewarp_process::hold::time,
     };
     let greeting = Greeting {
         address: config.address.clone(),

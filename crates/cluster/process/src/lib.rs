@@ -1,5 +1,6 @@
 //! What a process asks of the operating system for itself and its children.
 
+pub mod hold;
 mod mounts;
 
 use std::fs::read_to_string;

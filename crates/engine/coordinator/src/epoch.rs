@@ -333,6 +333,9 @@ impl Epoch {
         }
         // There must be a cut at the end, and at the time of a checkpoint that is ahead. GVT waits there for it.
         let fixed_cut = self.ahead.as_ref().map_or(manifest.spec.end + 1, |ahead| ahead.gvt);
+        // So it does where a test holds the run, or where it is now if it has passed that.
+        let fixed_cut =
+            (context.roster.hold)().map_or(fixed_cut, |it| it.max(rounds.polled_gvt).min(fixed_cut));
         let gvt = rounds.gvt().min(fixed_cut);
         if gvt > manifest.spec.end {
             context.telemetry.note_last_event(now);

@@ -46,6 +46,8 @@ pub struct Rounds {
     /// `None` while a round is under way, and after the closing one.
     next_poll: Option<Duration>,
     gvt: Gvt,
+    /// The GVT that the workers were last told.
+    pub polled_gvt: Time,
     end: Time,
     /// See [`Poll::stop`].
     stop: Option<Time>,
@@ -81,6 +83,7 @@ impl Rounds {
             has_orders: false,
             next_poll: Some(now),
             gvt: Gvt::new(work.gvt),
+            polled_gvt: work.gvt,
             end: spec.end,
             stop: None,
             winding_down_since: None,
@@ -173,6 +176,7 @@ impl Rounds {
         children: usize,
     ) -> Poll {
         self.round += 1;
+        self.polled_gvt = gvt;
         // Workers may retreat to the GVT that they are told, so a later one that was held back no longer stands.
         self.gvt.time = self.gvt.time.min(gvt);
         self.is_closed = cut.is_some() && gvt > self.end;

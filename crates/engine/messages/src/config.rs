@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewarp_checkpoint::{Address, ClusterId};
+use tidewarp_model::Time;
 
 #[derive(Clone, Debug)]
 pub struct AgentConfig {
@@ -36,4 +37,6 @@ pub struct AgentConfig {
     pub changes_in_record: usize,
     /// After how long a finished run is deleted, when this agent coordinates.
     pub keep: Option<Duration>,
+    /// Gives the GVT at which a test now holds the runs that this agent coordinates.
+    pub hold: fn() -> Option<Time>,
 }

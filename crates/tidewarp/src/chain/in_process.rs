@@ -7,10 +7,10 @@ use super::lock_step;
 use super::record::Attachments;
 use super::spare_cores::{Core, share_out};
 use crate::exit::Exit;
+use crate::hold;
 use crate::interrupt::{self, Interrupt};
 use crate::models::AnyModel;
 use crate::progress::{Progress, Sample};
-use crate::sequential::EVENTS_IN_A_STEP;
 
 const ROWS_IN_A_PART: usize = 1 << 18;
 
@@ -28,7 +28,7 @@ pub fn simulate(
         model.start_sequential()
     };
     let (mut oracle, mut progress) = (started.map_err(Exit::Stopped.mark())?, Progress::brief(&spec));
-    while oracle.advance(EVENTS_IN_A_STEP).map_err(Exit::Stopped.mark())? {
+    while hold::advance(&mut *oracle, interrupt).map_err(Exit::Stopped.mark())? {
         if interrupt.is_raised() {
             return Err(Exit::Stopped.because(interrupt::REASON));
         }

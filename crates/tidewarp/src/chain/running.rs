@@ -12,6 +12,7 @@ use super::{Chain, ChainedRun, in_process};
 use crate::distributed::{Cluster, Order, Start, Tables};
 use crate::exit::Exit;
 use crate::finish::{Stopwatch, unless_stopped};
+use crate::hold;
 use crate::interrupt::{self, Interrupt};
 use crate::models::{AnyModel, Models};
 use crate::outlook::shown;
@@ -192,6 +193,7 @@ impl<'a> Chain<'a> {
     }
 
     pub(super) fn finished(&self, name: &str) -> anyhow::Result<Option<ChainedRun>> {
+        hold::wait_at(name, &self.interrupt);
         // A killed command may have left a run going on the cluster, and that must be reached to be stopped.
         let may_be_going = self.is_on_cluster() && !self.record.begun.is_empty();
         if self.interrupt.is_raised() && !may_be_going {

@@ -8,6 +8,7 @@ use tidewarp_client::{Run, Watch};
 use tidewarp_results::TimelineRow;
 use tokio::time::sleep;
 
+use crate::hold::Lookout;
 use crate::progress::{Progress, Sample, note};
 
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -47,7 +48,9 @@ impl<'a> Monitor<'a> {
         {
             note(format_args!("The run is queued behind others, and is safe on the cluster's disks."));
         }
+        let mut lookout = Lookout::default();
         loop {
+            lookout.see(self.watch.manifest().gvt);
             if let Ok(overview) = self.run.overview().await {
                 for incident in overview
                     .incidents

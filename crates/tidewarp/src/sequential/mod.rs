@@ -16,6 +16,7 @@ use tidewarp_sequential::{Outcome, Sequential};
 use self::catch_up::CatchUp;
 pub use self::catch_up::gives_rows_of;
 use crate::finish::{Stopwatch, finish, own_cpu_s};
+use crate::hold;
 use crate::hooks::Reviewer;
 use crate::interrupt::{self, Interrupt};
 use crate::models::AnyModel;
@@ -142,7 +143,7 @@ impl Run<'_> {
     ) -> anyhow::Result<Option<String>> {
         let mut progress = Progress::new(self.spec);
         while !interrupt.is_raised() {
-            let goes_on = match oracle.advance(EVENTS_IN_A_STEP) {
+            let goes_on = match hold::advance(oracle, interrupt) {
                 Ok(goes_on) => goes_on,
                 Err(fault) => return Ok(Some(fault.to_string())),
             };

@@ -11,6 +11,7 @@ pub use disks::Holders;
 use tidewarp_checkpoint::{Absent, Address, EpochId, RunId};
 use tidewarp_messages::copysets::{Site, Spread};
 use tidewarp_messages::{AgentConfig, AgentHeartbeat, Ailment, HoldingsUpdate, Trouble, timing};
+use tidewarp_model::Time;
 
 use super::detector::Detector;
 
@@ -19,6 +20,8 @@ pub struct Roster {
 
     /// See [`AgentConfig::clock_origin`].
     pub clock_origin: Duration,
+    /// See [`AgentConfig::hold`].
+    pub hold: fn() -> Option<Time>,
     hosts: Vec<Address>,
     /// The machines that are not among the hosts, and that it or its predecessor has heard from.
     guests: BTreeSet<Address>,
@@ -47,6 +50,7 @@ impl Roster {
             build: config.build,
 
             clock_origin: config.clock_origin,
+            hold: config.hold,
             hosts: config.hosts.clone(),
             guests: BTreeSet::new(),
             predecessor,
