@@ -56,6 +56,7 @@ pub struct Bucket {
     loose: Arc<Mutex<BTreeSet<Path>>>,
     folder: Path,
     is_on_this_machine: bool,
+    longest_silence: Duration,
     runtime: Arc<Runtime>,
     upload_room: Arc<Semaphore>,
     upload_pace: Arc<UploadPace>,
@@ -67,14 +68,14 @@ pub struct Bucket {
 impl Bucket {
     /// Takes `s3://BUCKET/FOLDER`, which the `AWS_*` environment variables configure, or `file:///FOLDER`.
     pub fn open(url: &str) -> anyhow::Result<Self> {
-        Self::open_with(url, AmazonS3Builder::from_env())
+        Self::open_with(url, AmazonS3Builder::from_env(), LONGEST_SILENCE)
     }
 
-    fn open_with(url: &str, s3: AmazonS3Builder) -> anyhow::Result<Self> {
+    fn open_with(url: &str, s3: AmazonS3Builder, longest_silence: Duration) -> anyhow::Result<Self> {
         let url = Url::parse(url).context("not a URL")?;
         let ([store, uploader], pager) = match url.scheme() {
             "s3" => {
-                let clients = s3_clients(s3.with_url(url.as_str()))?;
+                let clients = s3_clients(s3.with_url(url.as_str()), longest_silence)?;
                 (clients.clone().map(|it| it as Arc<dyn ObjectStore>), Some(clients[0].clone()))
             }
             "file" if url.host().is_none() => {
@@ -91,6 +92,7 @@ impl Bucket {
             loose: Arc::default(),
             folder: Path::from_url_path(url.path())?,
             is_on_this_machine: url.scheme() == "file",
+            longest_silence,
             runtime: runtime.into(),
             upload_room: Semaphore::new(UPLOAD_BYTES).into(),
             upload_pace: Arc::default(),
@@ -231,7 +233,7 @@ impl Bucket {
         request: impl Future<Output = object_store::Result<T>>,
     ) -> io::Result<T> {
         let for_size = Duration::from_secs((bytes / LEAST_BYTES_A_SECOND) as u64);
-        let limit = LONGEST_SILENCE + for_size;
+        let limit = self.longest_silence + for_size;
         let answer = self.wait_and_sound(for_size, async { timeout(limit.min(patience), request).await });
         if answer.is_err() && patience < limit {
             return Err(io::ErrorKind::Interrupted.into());
@@ -299,7 +301,7 @@ impl Bucket {
 }
 
 /// One that gives up on a silent store, and one for uploads. The library's own limit is on a request's whole time.
-fn s3_clients(mut s3: AmazonS3Builder) -> anyhow::Result<[Arc<AmazonS3>; 2]> {
+fn s3_clients(mut s3: AmazonS3Builder, longest_silence: Duration) -> anyhow::Result<[Arc<AmazonS3>; 2]> {
     let endpoint = [Key::S3Endpoint, Key::Endpoint].iter().find_map(|key| s3.get_config_value(key));
     let allows_http = s3.get_config_value(&Key::Client(ClientConfigKey::AllowHttp));
     ensure!(
@@ -314,7 +316,7 @@ fn s3_clients(mut s3: AmazonS3Builder) -> anyhow::Result<[Arc<AmazonS3>; 2]> {
         s3 = s3.with_config(Key::Client(ClientConfigKey::Timeout), "1year");
     }
     let silence = Key::Client(ClientConfigKey::ReadTimeout);
-    let longest = s3.get_config_value(&silence).unwrap_or(format!("{LONGEST_SILENCE:?}"));
+    let longest = s3.get_config_value(&silence).unwrap_or(format!("{longest_silence:?}"));
     Ok([Arc::new(s3.clone().with_config(silence, longest).build()?), Arc::new(s3.build()?)])
 }
 
@@ -452,11 +454,18 @@ mod tests {
 
     use super::*;
 
-    /// One a second, they take longer than a store may be silent.
+    /// For the tests that must outlast the limit on silence.
+    const SHORT_SILENCE: Duration = Duration::from_secs(6);
+    /// Together they take longer than that, and each takes a thirtieth of it.
     const STEPS: usize = 35;
+    const STEP: Duration = Duration::from_millis(200);
+
+    fn bucket_served_by(serve: fn(&str, &mut BufReader<TcpStream>)) -> Bucket {
+        bucket_that_allows(LONGEST_SILENCE, serve)
+    }
 
     /// An S3 on loopback, which is given each request's head in lower case.
-    fn bucket_served_by(serve: fn(&str, &mut BufReader<TcpStream>)) -> Bucket {
+    fn bucket_that_allows(silence: Duration, serve: fn(&str, &mut BufReader<TcpStream>)) -> Bucket {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let s3 = AmazonS3Builder::new().with_endpoint(format!("http://{}", listener.local_addr().unwrap()));
         thread::spawn(move || {
@@ -468,9 +477,11 @@ mod tests {
             }
         });
         let s3 = s3.with_access_key_id("test").with_secret_access_key("test");
-        let refusal = Bucket::open_with("s3://bucket/folder", s3.clone()).err();
+        // The library's own limit on a whole request is as long as ours on silence, so it shrinks with that.
+        let s3 = s3.with_config(Key::Client(ClientConfigKey::Timeout), format!("{silence:?}"));
+        let refusal = Bucket::open_with("s3://bucket/folder", s3.clone(), silence).err();
         assert!(refusal.is_some_and(|error| error.to_string().contains("AWS_ALLOW_HTTP=true")));
-        Bucket::open_with("s3://bucket/folder", s3.with_allow_http(true)).unwrap()
+        Bucket::open_with("s3://bucket/folder", s3.with_allow_http(true), silence).unwrap()
     }
 
     fn begin_answer(stream: &mut BufReader<TcpStream>, status: &str, length: usize) {
@@ -481,10 +492,10 @@ mod tests {
 
     #[test]
     fn a_slow_download_comes_to_its_end() {
-        let bucket = bucket_served_by(|_, stream| {
+        let bucket = bucket_that_allows(SHORT_SILENCE, |_, stream| {
             begin_answer(stream, "200 OK", STEPS);
             for _ in 0..STEPS {
-                thread::sleep(Duration::from_secs(1));
+                thread::sleep(STEP);
                 stream.get_mut().write_all(b"x").unwrap();
             }
         });
@@ -493,9 +504,9 @@ mod tests {
 
     #[test]
     fn a_slow_upload_comes_to_its_end() {
-        let bucket = bucket_served_by(|_, stream| {
+        let bucket = bucket_that_allows(SHORT_SILENCE, |_, stream| {
             for _ in 0..STEPS {
-                thread::sleep(Duration::from_secs(1));
+                thread::sleep(STEP);
                 stream.read_exact(&mut vec![0; 100_000]).unwrap();
             }
             begin_answer(stream, "200 OK", 0);
