@@ -254,3 +254,44 @@ pub fn breach_of(run: RunId, record: &Record, roster: &Roster) -> Option<(Entry,
     let entry = record.entry(run).cloned().or_else(unconfirmed)?;
     Breach::find(&entry, record.lineage(), roster).map(|breach| (entry, breach))
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_catalog::{Standing, Turn};
+    use tidewarp_checkpoint::HistoryId;
+    use tidewarp_fixtures::{FINAL, HISTORY, config, entry, manifest};
+
+    use super::*;
+    use crate::fixtures::record_with;
+
+    /// The whole seconds until each of 34 runs has been tried, if a try takes 10 ms and must ask every machine. One of the
+    /// runs is unfinished, and has this turn.
+    fn seconds_to_try_all(turn: Turn) -> u64 {
+        let finished = entry(&manifest(1, FINAL), Standing::Current);
+        let numbered = |run| Entry { history: HistoryId { run: RunId(run), ..HISTORY }, ..finished.clone() };
+        let mut entries = Vec::from_iter((100..133).map(numbered));
+        entries.push(Entry { turn, ..entry(&manifest(1, 5), Standing::Current) });
+        let mut record = record_with(&entries);
+        let (mut repairs, roster) = (Repairs::default(), Roster::new(Duration::ZERO, &config(), None));
+        for entry in entries {
+            repairs.note_change(entry.run());
+            record.runs.put(entry.into());
+        }
+        let mut tried = BTreeSet::new();
+        let have_all_been_tried = |&now: &Duration| {
+            repairs.look(now, &record, &roster, |_| false);
+            if let Some(job) = repairs.next(now, &record, &roster, &BTreeMap::new()) {
+                repairs.note_end(now, job.run(), None);
+                tried.insert(job.run());
+            }
+            tried.len() == 34
+        };
+        (0..10_000).map(|step| Duration::from_millis(10 * step)).find(have_all_been_tried).unwrap().as_secs()
+    }
+
+    /// A queued run may itself be waiting for its repair.
+    #[test]
+    fn repairs_spare_a_run_at_work_but_do_not_slow_down_for_a_queued_one() {
+        assert_eq!([Turn::Queued, Turn::Started].map(seconds_to_try_all), [1, 34]);
+    }
+}
