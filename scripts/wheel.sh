@@ -11,7 +11,7 @@ source scripts/packages.sh
 
 case "${1:-}" in
     "") tools=(ziglang) build=(--release --zig --compatibility manylinux2014) ;;
-    --quick) tools=() build=(--profile dev --compatibility linux) ;;
+    --quick) tools=() build=(--profile dev --features tidewarp/as-in-tests --compatibility linux) ;;
     *) echo "usage: scripts/wheel.sh [--quick]" >&2; exit 2 ;;
 esac
 
