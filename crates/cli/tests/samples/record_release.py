@@ -151,6 +151,21 @@ def studies():
         break_off(f"{line} --sequential", f"{out}-killed", signal.SIGKILL, has_runs(7))
 
 
+def planning():
+    """Rankings, regions, tolls and calibrations, which the samples have from `211d5a8e` on."""
+    Path("toll.toml").write_text('name = "Toll"\ncost = 2\n[[toll]]\nlinks = ["5-6"]\nprice = 1\n')
+    Path("counts.csv").write_text("link_id,count\n4-5,400\n6-7,410\n8-9,300\n10-11,310\n0-1,90\n")
+    short = "--seeds 2 --iterations 4"
+    for line, out in [
+        (f"rank study project.toml toll.toml {short}", "ranking"),
+        (f"compare study --project toll.toml {short}", "tolled"),
+        (f"compare study --project project.toml {short} --region 1", "region"),
+        ("calibrate study --counts counts.csv --rounds 2", "calibration"),
+    ]:
+        ok(f"{line} --sequential --out {out}")
+        break_off(f"{line} --workers 2", f"{out}-stopped", is_due=has_runs(6))
+
+
 def cluster():
     """The power is cut while one run goes on and another waits. The third disk is from before a deletion."""
     ok("credentials keys")
@@ -198,6 +213,8 @@ with tempfile.TemporaryDirectory() as work:
     if NAME != "state":
         if knows("assign"):
             studies()
+        if knows("rank"):
+            planning()
         cluster()
     time.sleep(1)
     with tarfile.open(SAMPLES / f"{NAME}.tar.xz", "w:xz") as archive:
