@@ -113,7 +113,7 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 |---|---|
 | A copied study's `cancel` and `--copies` act on the original's runs | [Mended](bugs/copy-cancels-its-originals-run.md) |
 | A user's file with just an agent's name is taken for the agent's | [Mended](bugs/users-file-with-an-agents-name-is-removed.md) |
-| Links are checked only once | [Mended](bugs/link-put-in-meanwhile-redirects-writes.md) for commands, and a known issue for local agents |
+| Links are checked only once | [Mended](bugs/link-put-in-meanwhile-redirects-writes.md) for commands, and [for local agents](bugs/local-agent-follows-a-link-put-in-while-it-runs.md) |
 | Agents' removals and `Writer::remove_all` may need syncs | Not brought about: 30 power cuts after local runs and studies, on ext4 with no journal, changed no part and nothing under `saved`. That has no folders in it, and is synced whenever a file is named. Removals of etcd's folders were not tried. The cuts found [another bug](bugs/power-cut-loses-a-local-registers-marker.md) |
 | `status` advises `resume` for a salvaged folder | [Mended](bugs/status-advises-resume-for-a-salvaged-folder.md) |
 | A kill early in `resume --iterations` leaves `study.json` finished | [Mended](bugs/killed-extension-leaves-study-json-finished.md) |
@@ -145,7 +145,6 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 
 **Saved data**
 - An agent that restarts between an adoption's pieces and its manifests may be drained with the only copies.
-- A disk's test reads through the page cache.
 - An interim generation cannot see an id that only absent disks have used. A host with an empty disk doubts an old record for only 20 s.
 
 **Stops and stalls**
@@ -154,10 +153,8 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 
 **Commands and folders**
 - Seen: in an interim, `resume --dead` of a run from before the change of hosts waits. Once, after a coordinator's death, `cancel` of a waiting submission exited with 3, and its `run` went on waiting.
-- Seen: a truncated `base/run.json` in an earlier release's comparison makes even `--recompute` exit with 2. With `final/`'s index and summary both gone, a changed input passes `verify`.
-- `--dead` judges etcd's majority by one read of a second, so a brief stall may replace a sound etcd.
+- Seen: a truncated `base/run.json` in an earlier release's comparison makes even `--recompute` exit with 2.
 - Of two resumptions with one date, the last to arrive sets the workers and the like, [even if it was sent first](bugs/held-up-resumption-undoes-a-later-hold.md).
-- A drain's refusal is answered from memory. `timeout`'s second signal ends an agent's drain.
 
 **Studies and traffic**
 - Seen: nested forks with a side street at the first signal converge at 218 hours, and at 196 with `9ef12375`. Which is right is not known. A 5% sample of Chicago Sketch stalls at a gap of 3.66%.

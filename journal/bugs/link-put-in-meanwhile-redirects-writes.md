@@ -8,7 +8,7 @@ folder.
 **The cause.** Links were looked for once, when the folder was taken.
 
 **The fix.** Every renaming, removal and new folder goes through a handle on its parent, which is opened a step at a time without following links.
-Local agents [still follow them](local-agent-follows-a-link-put-in-while-it-runs.md).
+Local agents [were mended later](local-agent-follows-a-link-put-in-while-it-runs.md).
 
 **The test.** `a_link_that_is_put_in_while_it_works_leads_no_change_out_of_the_folder` in `crates/cluster/results/tests/folders/writers.rs`.
 

@@ -7,9 +7,10 @@ results folder.
 
 **The cause.** Agents reach their files by paths, as the command does when it makes their credentials and logs.
 
-**The fix.** None: it is open. A cluster's agent shares that code, and its operator may well make `saved` a link, or remove it while the agent runs.
-So a local one needs a disk of another kind.
+**The fix.** A cluster's operator may well make `saved` a link, so only the command's own agents get the hidden option `--follow-no-links`. Their disk and their register
+are then a `Place`, which is opened a step at a time for each change, by the function that the results folder already used. To open it once at the start would have been simpler, but a folder
+that is removed under a living agent must be made again. No agent makes a file through a link in its last name.
 
-**The test.** `testing/known-bugs/clients/local-agent-follows-a-link-put-in-while-it-runs/repro`, which is expected to fail.
+**The test.** `a_local_agent_writes_through_no_link_that_is_put_in_while_it_runs` in `crates/cli/tests/end_to_end/secrets.rs`, which tries five places.
 
-**The cost.** None.
+**The cost.** Four more `open` calls for each file that a local agent writes.

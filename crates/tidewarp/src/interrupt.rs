@@ -13,8 +13,6 @@ use tidewarp_web::report;
 pub const REASON: &str = "interrupted; `tidewarp resume` carries on";
 /// For a folder that nothing writes to, and that has no summary.
 pub const KILLED: &str = "its command was killed; `tidewarp resume` carries on";
-/// `timeout` sends its one signal twice, to the command and to its group. Nobody presses a key again so soon.
-const ECHO: Duration = Duration::from_millis(150);
 
 pub struct Interrupt {
     raised: Arc<AtomicBool>,
@@ -32,7 +30,7 @@ impl Interrupt {
         let mut signals = Signals::new([SIGINT, SIGTERM])?;
         std::thread::Builder::new().spawn(move || {
             signals.forever().next();
-            std::thread::sleep(ECHO);
+            std::thread::sleep(tidewarp_process::SIGNALS_ECHO);
             is_heard.store(true, Ordering::Relaxed);
         })?;
         Ok(Self { raised, noticed_at: OnceLock::new() })

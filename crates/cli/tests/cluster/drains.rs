@@ -2,11 +2,15 @@
 
 use std::fs;
 use std::process::Output;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
+use reqwest::Method;
 use rustix::process::{Pid, Signal};
 use tidewarp_checkpoint::Outcome;
 
 use crate::job::{Job, settings};
+use crate::late_answers::behind_a_gate;
 use crate::rig::{Cluster, eventually, signal};
 
 fn drain(cluster: &Cluster, machines: &[usize], flags: &[&str]) -> Output {
@@ -98,4 +102,37 @@ fn a_drain_counts_the_members_that_serve_and_not_their_agents() {
     });
     signal(member, Signal::CONT);
     eventually("the drain", || drain(&cluster, &[1], &[]).status.success().then_some(()));
+}
+
+/// `timeout` signals its command, and then the command's group.
+#[test]
+fn the_echo_of_a_sigterm_does_not_end_a_drain() {
+    let mut cluster = Cluster::only_operators_etcd(4);
+    cluster.flags = &["--drain-timeout", "1h"];
+    let mut cluster = cluster.booted();
+    let mut job = Job::submit(&cluster, &[], &settings());
+    job.finish(&cluster);
+    let (leaving, began) = ([0, 2], Instant::now());
+    leaving.iter().for_each(|&machine| signal(cluster.agent_pid(machine), Signal::TERM));
+    std::thread::sleep(Duration::from_millis(10));
+    // On crowded cores it may be too late for an echo.
+    if began.elapsed() < Duration::from_millis(30) {
+        leaving.iter().for_each(|&machine| signal(cluster.agent_pid(machine), Signal::TERM));
+    }
+    cluster.wait_for_ends(&leaving);
+    assert_all_is_on(&cluster, &job, [1, 3]);
+}
+
+#[test]
+fn a_drain_is_refused_only_once_etcd_confirms_the_coordinator() {
+    let (mut cluster, gate) = (Cluster::only_operators_etcd(2), Arc::<Mutex<()>>::default());
+    let url = behind_a_gate(cluster.operators_etcd(), gate.clone());
+    (0..2).for_each(|machine| cluster.boot_with_etcd_at(machine, url.clone()));
+    (0..2).for_each(|machine| cluster.wait_until_healthy(machine));
+    let ask = || cluster.api.request(Method::POST, 0, "/drain").send().unwrap().status();
+    eventually("a refusal", || (ask() == 409).then_some(()));
+    let shut = gate.lock().unwrap();
+    assert_eq!(ask(), 503);
+    drop(shut);
+    eventually("the refusal again", || (ask() == 409).then_some(()));
 }

@@ -14,7 +14,7 @@ use crate::job::{ENDLESS, command, settings, submission};
 use crate::rig::{Cluster, eventually};
 
 /// Gives a URL that leads to etcd. Its answers wait for as long as the gate is locked.
-fn behind_a_gate(etcd: &str, gate: Arc<Mutex<()>>) -> String {
+pub fn behind_a_gate(etcd: &str, gate: Arc<Mutex<()>>) -> String {
     let (etcd, listener) = (etcd.replace("http://", ""), TcpListener::bind("127.0.0.1:0").unwrap());
     let url = format!("http://{}", listener.local_addr().unwrap());
     spawn(move || {

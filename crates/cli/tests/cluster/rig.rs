@@ -290,6 +290,10 @@ impl Cluster {
     /// Sends SIGTERM to these agents, and waits for them to end well.
     pub fn terminate(&mut self, machines: &[usize]) {
         machines.iter().for_each(|&machine| signal(self.agent_pid(machine), Signal::TERM));
+        self.wait_for_ends(machines);
+    }
+
+    pub fn wait_for_ends(&mut self, machines: &[usize]) {
         for &machine in machines {
             let ended = || self.agents[machine].as_mut().unwrap().try_wait().unwrap();
             assert!(eventually("an agent's end", ended).success());

@@ -417,3 +417,18 @@ fn but_not_a_stray_among_them() {
     rig.start("resume out --patience 1s").exits_with(3);
     assert_eq!(rig.summary("out").rows["link_delays"], rows);
 }
+
+#[test]
+fn a_run_that_stops_behind_its_folder_counts_a_later_tail_though_the_summary_is_gone() {
+    let rig = folder_ahead_of_its_agents();
+    let (parts, table) = (rig.parts("out", "link_delays"), "link_delays");
+    let (folder, tail) = (tidewarp_results::Folder::at(rig.path("out")), "out/link_delays/tail.parquet");
+    let rows = folder.rows_of(table).unwrap();
+    fs::rename(parts.last().unwrap(), rig.path(tail)).unwrap();
+    for name in ["index.json", "summary.json"] {
+        fs::remove_file(rig.path("out").join(name)).unwrap();
+    }
+    rig.start("resume out --patience 1s").exits_with(3);
+    assert!(rig.path(tail).exists());
+    assert_eq!(rig.summary("out").rows[table], rows);
+}

@@ -10,7 +10,7 @@ use crate::rig::Rig;
 use crate::samples::{files, manifest_in, unpack};
 
 for_each_release!(
-    [of_49da2ab, of_d2a2f1a, of_bd93a2d, of_ca1633c, of_9ef12375],
+    [of_49da2ab, of_d2a2f1a, of_bd93a2d, of_ca1633c, of_9ef12375, of_211d5a8e],
     [
         finished_runs_are_read_and_mended,
         unfinished_runs_are_carried_on,
@@ -195,6 +195,49 @@ fn unfinished_ones_are_carried_on(release: &str) {
         );
         ["base", "project"].iter().for_each(|run| drop(rig.ok(&format!("verify {out}/{run}"))));
         assert!(rig.ok(&format!("verify {out}")).contains("runs have the digests"));
+    }
+}
+
+/// The kinds of folder that the samples have from `211d5a8e` on, each with the file of its figures.
+const PLANNING: [(&str, &str); 4] = [
+    ("ranking", "ranking.json"),
+    ("tolled", "comparison.json"),
+    ("region", "comparison.json"),
+    ("calibration", "calibration.json"),
+];
+
+#[test]
+fn finished_rankings_regions_and_calibrations_keep_their_figures() {
+    let rig = rig_with("211d5a8e");
+    for (out, figures) in PLANNING {
+        let before = rig.json(&format!("{out}/{figures}"));
+        for command in ["verify", "status", "report", "resume", "report", "verify"] {
+            rig.ok(&format!("{command} {out}"));
+            assert_eq!(rig.json(&format!("{out}/{figures}")), before, "{command} {out}");
+        }
+    }
+    rig.ok("measure tolled --out measures");
+}
+
+#[test]
+fn a_studys_last_run_is_not_verified_by_inputs_that_nothing_vouches_for() {
+    let rig = rig_with("211d5a8e");
+    for name in ["index.json", "summary.json"] {
+        fs::remove_file(rig.path("study/final").join(name)).unwrap();
+    }
+    for folder in ["study", "study/final"] {
+        rig.start(&format!("verify {folder}")).exits_with(4).says("though its run had finished");
+    }
+}
+
+#[test]
+fn unfinished_rankings_regions_and_calibrations_are_carried_on() {
+    let rig = rig_with("211d5a8e");
+    for (out, figures) in PLANNING {
+        for command in ["verify", "status", "resume", "verify"] {
+            rig.ok(&format!("{command} {out}-stopped"));
+        }
+        assert!(rig.json(&format!("{out}-stopped/{figures}"))["digest"].is_string(), "{out}");
     }
 }
 

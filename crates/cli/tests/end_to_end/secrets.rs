@@ -163,3 +163,39 @@ fn the_command_serves_a_clusters_live_page_on_loopback_under_a_token_of_its_own(
         assert_eq!(ask(Method::POST, &format!("/runs/{id}/cancel"), &token).0, 405);
     }
 }
+
+/// Anyone may read the file's checksum in the index. Its salt alone can give it any checksum.
+#[test]
+fn the_checksum_of_a_local_runs_private_file_tells_nothing_of_its_token() {
+    let rig = Rig::new();
+    let files = ["one", "two"].map(|out| {
+        let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --set phold.end=1000000000000 --out {out}"));
+        rig.wait_for_workers(&mut run, out, 2);
+        let file = rig.json(&format!("{out}/cluster.json"));
+        let index = fs::read_to_string(rig.path(out).join("index.json")).unwrap();
+        let [token, salt] = ["token", "salt"].map(|key| file[key].as_str().unwrap().to_owned());
+        assert!(salt.len() >= 32 && salt != token && !index.contains(&salt) && !index.contains(&token));
+        salt
+    });
+    assert_ne!(files[0], files[1]);
+}
+
+#[test]
+fn a_local_agent_writes_through_no_link_that_is_put_in_while_it_runs() {
+    for place in ["machines/0/saved", "machines/0", "machines", "local/register", "local/register/record"] {
+        let rig = Rig::new();
+        let endless = "--set phold.end=1000000000000 --patience 1s --wait 1s";
+        let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} {endless} --no-report --out out"));
+        rig.wait_for_parts(&mut run, "out", 1);
+        let (inside, outside) = (rig.path("out").join(place), rig.path("outside"));
+        let agents = rig.wait_for_workers(&mut run, "out", 2).agents();
+        agents.iter().for_each(|agent| agent.signal(rustix::process::Signal::STOP));
+        rig.copy(&format!("out/{place}"), "outside");
+        fs::rename(&inside, rig.path("moved")).unwrap();
+        std::os::unix::fs::symlink(&outside, &inside).unwrap();
+        let before = crate::samples::files(&outside);
+        agents.iter().for_each(|agent| agent.signal(rustix::process::Signal::CONT));
+        run.exits_with(3);
+        assert!(crate::samples::files(&outside) == before, "{place}");
+    }
+}

@@ -118,6 +118,9 @@ fn serve(machine: &Machine, seat: Option<Seat>) -> anyhow::Result<Option<Seat>> 
     let disk: SharedStorage = match &home {
         Some(home) => home.clone(),
         None if is_waiting => premises.vacancy.clone(),
+        None if options.follow_no_links => {
+            Arc::new(crate::RealDisk::inside(&options.data).following_no_links())
+        }
         None => volume.open(""),
     };
     if home.is_some() {
@@ -233,9 +236,13 @@ fn serve(machine: &Machine, seat: Option<Seat>) -> anyhow::Result<Option<Seat>> 
         let drain_timeout = if options.local.is_some() { Duration::ZERO } else { options.drain_timeout };
         tokio::spawn(async move {
             terminated.recv().await;
+            let asked_again = async {
+                tokio::time::sleep(tidewarp_process::SIGNALS_ECHO).await;
+                signal(SignalKind::terminate()).ok()?.recv().await
+            };
             tokio::select! {
                 () = server.drain_before_exit(drain_timeout) => {}
-                _ = terminated.recv() => {}
+                Some(()) = asked_again => {}
             }
             server.let_streams_end().await;
             // Nothing needs saving: whatever was promised is already synced.

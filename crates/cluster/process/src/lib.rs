@@ -1,5 +1,6 @@
 //! What a process asks of the operating system for itself and its children.
 
+mod anchor;
 pub mod hold;
 mod mounts;
 
@@ -10,11 +11,15 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::time::Duration;
 
+pub use anchor::{Entered, Place, open_beneath, path_through};
 pub use mounts::file_system_of;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 
 /// This very program, even if its file has since been replaced.
 pub const EXECUTABLE: &str = "/proc/self/exe";
+
+/// `timeout` sends its one signal twice, to the command and to its group. Nobody asks again so soon on purpose.
+pub const SIGNALS_ECHO: Duration = Duration::from_millis(150);
 
 const BUDGET_FOR_AN_ARENA: u64 = 256 << 20;
 

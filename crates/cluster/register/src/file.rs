@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use bytes::Bytes;
+use tidewarp_process::{Entered, Place};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Swap, spares};
@@ -38,19 +39,26 @@ impl Version {
 }
 
 pub(crate) struct FileRegister {
-    folder: PathBuf,
-    spares: PathBuf,
+    folder: Place,
+    spares: Place,
     known_synced: Mutex<Version>,
 }
 
+/// The register's folders, for one read or swap.
+struct Visit<'a> {
+    folder: Entered,
+    spares: &'a Place,
+    known_synced: &'a Mutex<Version>,
+}
+
 impl FileRegister {
-    pub fn open(parent: &Path) -> io::Result<Self> {
-        let (folder, spares) = (parent.join("record"), parent.join("spares"));
-        if !folder.is_dir() {
-            Self::create(parent, &folder)?;
+    pub fn open(parent: &Place) -> io::Result<Self> {
+        let (folder, spares, parent) = (parent.join("record"), parent.join("spares"), parent.make()?);
+        if !folder.path.is_dir() {
+            Self::create(&parent, &parent.join("record"))?;
         }
-        File::open(parent)?.sync_all()?;
-        spares::replenish(&spares).ok();
+        File::open(&*parent)?.sync_all()?;
+        spares.make().and_then(|spares| spares::replenish(&spares)).ok();
         Ok(Self { folder, spares, known_synced: Mutex::default() })
     }
 
@@ -69,14 +77,24 @@ impl FileRegister {
     }
 
     pub fn folder(&self) -> &Path {
-        &self.folder
+        &self.folder.path
     }
 
     pub fn read(&self) -> io::Result<Option<Bytes>> {
-        Ok(self.read_versioned()?.1)
+        Ok(self.visit()?.read_versioned()?.1)
     }
 
     pub fn swap(&self, expected: &Option<Bytes>, new: &[u8]) -> io::Result<Swap> {
+        self.visit()?.swap(expected, new)
+    }
+
+    fn visit(&self) -> io::Result<Visit<'_>> {
+        Ok(Visit { folder: self.folder.enter()?, spares: &self.spares, known_synced: &self.known_synced })
+    }
+}
+
+impl Visit<'_> {
+    fn swap(&self, expected: &Option<Bytes>, new: &[u8]) -> io::Result<Swap> {
         loop {
             let (old, value) = self.read_versioned()?;
             if value != *expected {
@@ -95,7 +113,7 @@ impl FileRegister {
                 outcome => outcome?,
             }
             self.sync(next)?;
-            spares::give_back(&self.spares, &old.path(&self.folder, VALUE));
+            spares::give_back(self.spares, &old.path(&self.folder, VALUE));
             self.delete_superseded(next)?;
             return Ok(Swap::Done);
         }
@@ -104,12 +122,12 @@ impl FileRegister {
     fn write_value(&self, path: &Path, value: &[u8]) -> io::Result<()> {
         let written =
             File::create_new(path).and_then(|mut file| file.write_all(value).and_then(|()| file.sync_all()));
-        written.or_else(|error| spares::write(&self.spares, path, value).map_err(|_| error))
+        written.or_else(|error| spares::write(self.spares, path, value).map_err(|_| error))
     }
 
     /// For a value of this writer's own that will never be the present one.
     fn discard(&self, path: &Path) {
-        spares::give_back(&self.spares, path);
+        spares::give_back(self.spares, path);
         let _ = fs::remove_file(path);
     }
 
@@ -148,7 +166,7 @@ impl FileRegister {
 
     fn list(&self, prefix: &str) -> io::Result<Vec<Version>> {
         let mut versions = Vec::new();
-        for entry in fs::read_dir(&self.folder)? {
+        for entry in fs::read_dir(&*self.folder)? {
             versions.extend(Version::parse(&entry?.file_name().to_string_lossy(), prefix));
         }
         Ok(versions)
@@ -156,7 +174,7 @@ impl FileRegister {
 
     fn sync(&self, version: Version) -> io::Result<()> {
         if *self.known_synced.lock().unwrap() != version {
-            File::open(&self.folder)?.sync_all()?;
+            File::open(&*self.folder)?.sync_all()?;
             *self.known_synced.lock().unwrap() = version;
         }
         Ok(())

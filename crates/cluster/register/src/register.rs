@@ -1,10 +1,10 @@
 //! Read and compare-and-swap, the same over every backend.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewarp_process::Place;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
@@ -42,8 +42,9 @@ struct Reading {
 
 impl Register {
     /// A record in `folder`, which any number of processes on this machine may share.
-    pub fn file(folder: &Path) -> Result<Self> {
-        Ok(Self::new(Backend::File(Arc::new(FileRegister::open(folder).map_err(Error::at(folder))?))))
+    pub fn file(folder: impl Into<Place>) -> Result<Self> {
+        let folder = folder.into();
+        Ok(Self::new(Backend::File(Arc::new(FileRegister::open(&folder).map_err(Error::at(&folder.path))?))))
     }
 
     /// A record in the operator's etcd. Clusters that share an etcd need different names.

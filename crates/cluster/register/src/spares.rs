@@ -7,6 +7,8 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
+use tidewarp_process::Place;
+
 /// A writer that is killed in the middle of a swap takes one with it.
 const COUNT: usize = 8;
 const BYTES: usize = 64 << 10;
@@ -17,7 +19,6 @@ fn paths(folder: &Path) -> impl Iterator<Item = PathBuf> {
 
 /// Makes those that are missing, if there is room.
 pub fn replenish(folder: &Path) -> io::Result<()> {
-    fs::create_dir_all(folder)?;
     for spare in paths(folder).filter(|spare| !spare.exists()) {
         // Once it has its name, another process may take it and write to it.
         let draft = folder.join(format!("draft.{:x}", fastrand::u64(..)));
@@ -27,8 +28,9 @@ pub fn replenish(folder: &Path) -> io::Result<()> {
     Ok(())
 }
 
-pub fn write(folder: &Path, path: &Path, value: &[u8]) -> io::Result<()> {
-    paths(folder).find(|spare| fs::rename(spare, path).is_ok()).ok_or(ErrorKind::StorageFull)?;
+pub fn write(folder: &Place, path: &Path, value: &[u8]) -> io::Result<()> {
+    let folder = folder.enter()?;
+    paths(&folder).find(|spare| fs::rename(spare, path).is_ok()).ok_or(ErrorKind::StorageFull)?;
     let mut file = File::options().write(true).open(path)?;
     let length = (value.len() as u64).to_le_bytes();
     let padding = (file.metadata()?.len() as usize).saturating_sub(value.len() + length.len());
@@ -42,9 +44,10 @@ pub fn value_in(bytes: &[u8]) -> Option<&[u8]> {
 }
 
 /// Keeps a file as a spare if it will do for one, and one is missing. Nobody may be writing to it any more.
-pub fn give_back(folder: &Path, path: &Path) {
+pub fn give_back(folder: &Place, path: &Path) {
     if fs::metadata(path).is_ok_and(|file| file.len() >= BYTES as u64)
-        && let Some(spare) = paths(folder).find(|spare| !spare.exists())
+        && let Ok(folder) = folder.enter()
+        && let Some(spare) = paths(&folder).find(|spare| !spare.exists())
     {
         fs::rename(path, spare).ok();
     }

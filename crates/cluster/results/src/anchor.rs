@@ -2,10 +2,9 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::AsRawFd;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use rustix::fs::{Mode, OFlags, open, openat};
+use tidewarp_process::{open_beneath, path_through};
 
 use crate::Folder;
 use crate::writer::parent_of;
@@ -21,14 +20,7 @@ impl Folder {
         change(&path_through(&parent).join(name.file_name().unwrap_or_default()))
     }
 
-    /// Opens a folder in this one a step at a time, and fails at a link. The handle serves only to lead there.
     pub(crate) fn open_folder(&self, name: &Path) -> io::Result<File> {
-        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-        let step = |folder, inner| openat(folder, inner, flags | OFlags::NOFOLLOW, Mode::empty());
-        Ok(name.iter().try_fold(open(self.place("."), flags, Mode::empty())?, step)?.into())
+        open_beneath(&self.place("."), name)
     }
-}
-
-pub(crate) fn path_through(handle: &File) -> PathBuf {
-    format!("/proc/self/fd/{}", handle.as_raw_fd()).into()
 }

@@ -9,9 +9,9 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use tidewarp_format::RESULTS;
 
-use crate::anchor::path_through;
 use crate::index::Amendment;
 use crate::{Error, SetAside};
+use tidewarp_process::path_through;
 
 /// A JSON file's contents, with their version.
 #[derive(Serialize, Deserialize)]

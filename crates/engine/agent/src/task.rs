@@ -321,12 +321,13 @@ fn perform(
 fn keep(store: PieceStore, piece: PieceId, bytes: &Parcel) -> Result<(), DiskFault> {
     let was_bad = store.0.last_check(&piece.to_string()) == Some(false);
     store.keep_parcel(piece, bytes).map_err(refused)?;
-    if was_bad { store.read_through(piece, |_| ()).map_err(unreadable) } else { Ok(()) }
+    if was_bad { store.verify(FileId::Piece(piece)).map(drop).map_err(unreadable) } else { Ok(()) }
 }
 
-/// What has just been written comes back from memory, so only the samples show that the disk gives what it holds.
+/// What has just been written may come back from the device's own cache, so only the samples show that the disk gives what it holds.
 fn test_disk(store: PieceStore, refused_bytes: Option<usize>, samples: &[FileId]) -> Result<(), DiskFault> {
-    let reads = Vec::from_iter(samples.iter().map(|file| store.0.get_start(&file.to_string(), 1)));
+    let names = samples.iter().map(FileId::to_string).inspect(|name| store.0.evict(name));
+    let reads = Vec::from_iter(names.map(|name| store.0.get_start(&name, 1)));
     let errors = reads.iter().filter_map(|it| it.as_ref().err()).filter(|_| reads.iter().all(Result::is_err));
     let failures = Vec::from_iter(errors.filter(|it| it.kind() != io::ErrorKind::NotFound));
     let blame = |refusal| match failures.first() {

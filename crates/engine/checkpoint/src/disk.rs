@@ -26,6 +26,8 @@ pub trait Disk {
     fn read_start(&self, name: &str, _bytes: usize) -> io::Result<Bytes> {
         self.read(name)
     }
+    /// See [`crate::Storage::evict`].
+    fn evict(&self, _name: &str) {}
     fn remove(&self, name: &str) -> io::Result<()>;
     fn list(&self) -> io::Result<Vec<String>>;
     /// See [`crate::Storage::list_of`].

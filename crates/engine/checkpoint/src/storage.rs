@@ -44,6 +44,9 @@ pub trait Storage {
         self.delete(from)
     }
 
+    /// Has the next read of a file come from the device. The system's cache would hide a failing disk from a check.
+    fn evict(&self, _name: &str) {}
+
     /// Remembers whether a file was intact, for as long as this process lives, since a later one may have an older disk.
     fn note_check(&self, _name: &str, _is_intact: bool) {}
     /// What was last noted of a file. Writing to one that has been listed or checked gives `false`, but decay does not.
@@ -104,6 +107,10 @@ impl<D: Disk> Storage for D {
 
     fn move_file(&self, from: &str, to: &str) -> io::Result<()> {
         self.rename(from, to)
+    }
+
+    fn evict(&self, name: &str) {
+        Disk::evict(self, name)
     }
 
     fn note_check(&self, name: &str, is_intact: bool) {

@@ -225,8 +225,9 @@ impl PieceStore<'_> {
         flaws
     }
 
-    /// Gives the file's size.
+    /// Reads it from the device, and gives its size.
     pub fn verify(self, file: FileId) -> Result<usize, StoreError> {
+        self.0.evict(&file.to_string());
         match file {
             FileId::Piece(piece) => self.stream(piece, |_| ()).map(|((), bytes)| bytes),
             FileId::Manifest(..) => self.read(&file.to_string(), has_checksum).map(|bytes| bytes.len()),
@@ -349,6 +350,7 @@ impl PieceStore<'_> {
     /// Writes a small file, and reads it back. The inner error is the reading's. Only one such trial may be under way.
     pub fn try_round_trip(self) -> io::Result<Result<(), StoreError>> {
         self.keep_checked(TRIAL, Vec::from_iter(0..=u8::MAX))?;
+        self.0.evict(TRIAL);
         let read = self.read_checked(TRIAL).map(drop);
         self.0.delete(TRIAL).ok();
         Ok(read)

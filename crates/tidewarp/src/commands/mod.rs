@@ -100,7 +100,8 @@ impl<C: Commands> CommandLine<C> {
             Command::Salvage(options) => salvage::salvage(&options, &models),
             Command::Verify(options) => match Folder::at(&options.dir) {
                 folder if Chain::is_in(&folder) => verify_chain::verify::<C>(&folder, &models),
-                _ => verify::verify(options, &models),
+                folder => verify_chain::check_with_its_chain(&folder)
+                    .and_then(|()| verify::verify(options, &models)),
             },
             Command::Vet(options) => vet::vet(&options, &models),
             Command::Own(command) => command.carry_out(&models),

@@ -27,6 +27,19 @@ pub fn verify<C: Commands>(folder: &Folder, models: &Models) -> anyhow::Result<(
     say(Chain::repeat::<C>(folder, models)?)
 }
 
+/// A results folder in a chain's is held to the chain's record, which vouches for its inputs when nothing else is left.
+pub fn check_with_its_chain(folder: &Folder) -> anyhow::Result<()> {
+    let Ok(place) = folder.path().canonicalize() else { return Ok(()) };
+    match place.parent().map(Folder::at).zip(place.file_name().and_then(|name| name.to_str())) {
+        Some((around, name))
+            if Chain::is_in(&around) && !folder.has(Folder::INDEX)? && folder.summary()?.is_none() =>
+        {
+            Chain::check_results_in(&around, name).map_err(Exit::Different.mark())
+        }
+        _ => Ok(()),
+    }
+}
+
 fn check_files(folder: &Folder, name: &str, optional: &[&str]) -> anyhow::Result<()> {
     match folder.check_files(name.as_ref(), optional) {
         Err(flaw @ Error::Flawed { .. }) => Err(Exit::Different.mark()(flaw)),

@@ -24,7 +24,10 @@ impl Coordination {
         let unsupervised = |register| Ok(Self { register, is_one_of_few_voters: false, supervision: None });
         Supervision::remove_left_keys(&options.data.join("etcd"));
         if let Some(folder) = &options.local {
-            return unsupervised(Register::file(folder)?);
+            return unsupervised(Register::file(tidewarp_process::Place {
+                path: folder.clone(),
+                follows_links: !options.follow_no_links,
+            })?);
         }
         if !options.etcd.is_empty() {
             let AgentOptions { etcd_ca: authority, etcd_cert: certificate, etcd_key: key, .. } =

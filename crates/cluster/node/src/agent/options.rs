@@ -83,6 +83,9 @@ pub struct AgentOptions {
     /// Standard input is a socket that already listens on the agent's port, so that nobody else can take that
     #[arg(long, requires = "local")]
     pub listener_on_stdin: bool,
+    /// Write through no symbolic link in --data or --local, which lie in a results folder that others may write to
+    #[arg(long, requires = "local", conflicts_with = "store", hide = true)]
+    pub follow_no_links: bool,
     /// Die when this process, the agent's parent, does
     #[arg(long, value_name = "PID")]
     pub parent: Option<u32>,

@@ -21,10 +21,15 @@ const LONGEST_WAIT_FOR_A_MEMBER: Duration = Duration::from_secs(10);
 pub(super) async fn begin(State(api): Shared) -> Result<StatusCode, Failure> {
     let machine = &api.context.identity.address;
     let conflict = |why: String| Failure::new(StatusCode::CONFLICT, why);
+    let judge = api.context.agent.inspect(|agent| agent.coordinator().cloned()).await;
     match api.drain(LONGEST_DRAIN_REQUEST, |_| true).await {
         Some(DrainVerdict::Drained) => Ok(StatusCode::NO_CONTENT),
         Some(DrainVerdict::Waiting(wait)) => Err(Failure::unsure(format!("it is still draining: {wait}"))),
-        Some(DrainVerdict::Refused(why)) => Err(conflict(format!("{machine} cannot be drained: {why}"))),
+        // A coordinator that is cut off sees too few machines, and may not know that it has been replaced.
+        Some(DrainVerdict::Refused(why)) => match judge == Some(api.record().await?.coordinator) {
+            true => Err(conflict(format!("{machine} cannot be drained: {why}"))),
+            false => Err(Failure::unsure("the cluster's coordinator has just changed")),
+        },
         None => Err(conflict(format!("the drain of {machine} was undone"))),
     }
 }

@@ -149,7 +149,7 @@ impl Bucket {
     /// The library would make a missing folder with whatever access its parent hands down.
     fn path_to_write(&self, name: &str) -> io::Result<Path> {
         if let Some(folder) = self.mounted_folder().filter(|folder| !folder.is_dir()) {
-            super::data_folder::create_private(&folder)?;
+            super::data_folder::create_private(&(&folder).into())?;
         }
         self.note_name(name);
         Ok(self.path(name))

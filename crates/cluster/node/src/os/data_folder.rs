@@ -5,14 +5,15 @@
 //! in a file. A newcomer who finds another name there writes a question in its place, and is refused if a live holder puts
 //! its name back. A holder that was too slow to do so finds the newcomer's name, and ends. No clock is compared.
 
-use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use tidewarp_process::Place;
 
 const CLAIM: &str = "tidewarp-agent";
 const QUESTION: char = '?';
@@ -56,10 +57,9 @@ pub(crate) fn lock(data: &Path, handover: Duration) -> anyhow::Result<File> {
 }
 
 /// Makes a durable folder for saved files, which is never open to other users.
-pub(crate) fn create_private(folder: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    make_private(folder);
-    folder.ancestors().take(3).filter(|it| it.is_dir()).try_for_each(|it| File::open(it)?.sync_all())
+pub(crate) fn create_private(folder: &Place) -> io::Result<()> {
+    make_private(&folder.make()?);
+    folder.path.ancestors().take(3).filter(|it| it.is_dir()).try_for_each(|it| File::open(it)?.sync_all())
 }
 
 /// Closes a folder, and the files yet to be made there, to other users, unless its disk is read-only.

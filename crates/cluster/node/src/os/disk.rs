@@ -3,12 +3,14 @@
 use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Read, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
+use rustix::fs::{Advice, OFlags, fadvise};
 use tidewarp_checkpoint::{Disk, Headway, PORTION_BYTES, Parcel, RunId, run_of};
+use tidewarp_process::{Entered, Place};
 
 use super::writeback::write_back;
 
@@ -32,7 +34,7 @@ type Index = BTreeSet<(Option<RunId>, String)>;
 /// A folder on this machine.
 #[derive(Clone)]
 pub struct RealDisk {
-    folder: PathBuf,
+    folder: Place,
     seen: Arc<Mutex<HashMap<String, Seen>>>,
     /// Every file that it has listed or made, and has not removed.
     by_run: Arc<Mutex<Index>>,
@@ -47,32 +49,49 @@ impl RealDisk {
     }
 
     pub(crate) fn at(folder: PathBuf) -> Self {
-        Self { folder, seen: Arc::default(), by_run: Arc::default() }
+        Self { folder: folder.into(), seen: Arc::default(), by_run: Arc::default() }
+    }
+
+    /// The same folder, but nothing is written or removed through a symbolic link on the way to it.
+    pub(crate) fn following_no_links(mut self) -> Self {
+        self.folder.follows_links = false;
+        self
     }
 
     /// Takes in those of the files that it lacks. They are copied only where the file system has no hard links.
     pub(crate) fn link_from(&self, source: &Self, names: &[String]) -> io::Result<()> {
-        self.create()?;
+        let folder = self.create()?;
         for name in names {
-            match fs::hard_link(source.folder.join(name), self.folder.join(name)) {
+            match fs::hard_link(source.path(name), folder.join(name)) {
                 Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
                     tidewarp_checkpoint::Storage::put(self, name, &source.read(name)?)?
                 }
                 _ => {}
             }
         }
-        File::open(&self.folder)?.sync_all()
+        File::open(&*folder)?.sync_all()
     }
 
-    fn create(&self) -> io::Result<()> {
-        if !self.folder.is_dir() {
+    fn create(&self) -> io::Result<Entered> {
+        if !self.folder.path.is_dir() {
             super::data_folder::create_private(&self.folder)?;
         }
-        Ok(())
+        self.folder.enter()
+    }
+
+    fn create_file(&self, name: &str) -> io::Result<File> {
+        let mut options = File::options();
+        options.write(true).create(true).truncate(true).custom_flags(OFlags::NOFOLLOW.bits() as i32);
+        options.open(self.create()?.join(name))
+    }
+
+    /// For reading alone, since it may lead through a link.
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path.join(name)
     }
 
     fn stamp(&self, name: &str) -> Option<Stamp> {
-        let file = fs::metadata(self.folder.join(name)).ok()?;
+        let file = fs::metadata(self.path(name)).ok()?;
         Some((file.ino(), file.len(), [file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec()]))
     }
 
@@ -92,46 +111,50 @@ impl RealDisk {
 
 impl Disk for RealDisk {
     fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.create()?;
-        fs::write(self.folder.join(name), bytes)
+        self.create_file(name)?.write_all(bytes)
     }
 
     fn write_parcel(&self, name: &str, parcel: &Parcel) -> io::Result<()> {
-        self.create()?;
-        let mut file = BufWriter::with_capacity(SHORT_WRITE_BYTES, File::create(self.folder.join(name))?);
+        let mut file = BufWriter::with_capacity(SHORT_WRITE_BYTES, self.create_file(name)?);
         let mut write = |portion: &[u8]| file.write_all(portion).inspect(|()| Headway::note_step());
         parcel.pour(|bytes| bytes.chunks(PORTION_BYTES).try_for_each(&mut write)).and_then(|()| file.flush())
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {
-        let file = File::open(self.folder.join(name))?;
+        let file = File::open(self.path(name))?;
         write_back(&file).and_then(|()| file.sync_all()).inspect(|()| Headway::note_step())
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.folder.join(from), self.folder.join(to))?;
+        let folder = self.folder.enter()?;
+        fs::rename(folder.join(from), folder.join(to))?;
         self.forget(from);
         self.by_run().insert((run_of(to), to.into()));
-        File::open(&self.folder)?.sync_all()
+        File::open(&*folder)?.sync_all()
     }
 
     fn read(&self, name: &str) -> io::Result<Bytes> {
-        fs::read(self.folder.join(name)).map(Bytes::from)
+        fs::read(self.path(name)).map(Bytes::from)
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn Read + Send>> {
-        Ok(Box::new(File::open(self.folder.join(name))?))
+        Ok(Box::new(File::open(self.path(name))?))
     }
 
     fn read_start(&self, name: &str, bytes: usize) -> io::Result<Bytes> {
         let mut start = Vec::with_capacity(bytes);
-        File::open(self.folder.join(name))?.take(bytes as u64).read_to_end(&mut start)?;
+        File::open(self.path(name))?.take(bytes as u64).read_to_end(&mut start)?;
         Ok(start.into())
+    }
+
+    fn evict(&self, name: &str) {
+        // If that fails, so does the read that follows, or else it comes from memory as any other would.
+        File::open(self.path(name)).map(|file| fadvise(file, 0, None, Advice::DontNeed)).ok();
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
         self.forget(name);
-        fs::remove_file(self.folder.join(name)).inspect_err(|error| {
+        self.folder.enter().and_then(|folder| fs::remove_file(folder.join(name))).inspect_err(|error| {
             if error.kind() != io::ErrorKind::NotFound {
                 self.by_run().insert((run_of(name), name.into()));
             }
@@ -164,12 +187,12 @@ impl Disk for RealDisk {
             |&run: &Option<RunId>| index.range((run, String::new())..).take_while(move |it| it.0 == run);
         let mut names = Vec::from_iter(runs.iter().flat_map(files_of).map(|(_, name)| name.clone()));
         drop(index);
-        names.retain(|name| !matches!(self.folder.join(name).try_exists(), Ok(false)));
+        names.retain(|name| !matches!(self.path(name).try_exists(), Ok(false)));
         Ok(names)
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        let names: Vec<String> = match fs::read_dir(&self.folder) {
+        let names: Vec<String> = match fs::read_dir(&self.folder.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             entries => entries?
                 .map(|entry| Ok(entry?.file_name().to_string_lossy().into()))
@@ -213,8 +236,36 @@ mod tests {
         let disk = RealDisk::inside(folder.path());
         headway.clone().watch(|| disk.write_parcel("a", &vec![7; 3 << 20].into())).unwrap();
         assert!(headway.take());
-        headway.clone().watch(|| write_back(&File::open(disk.folder.join("a")).unwrap())).unwrap();
+        headway.clone().watch(|| write_back(&File::open(disk.path("a")).unwrap())).unwrap();
         assert!(headway.take());
+    }
+
+    #[test]
+    fn a_trial_and_a_scrub_read_from_the_device_and_not_from_memory() {
+        let folder = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        if tidewarp_process::file_system_of(folder.path()).as_deref() == Some("tmpfs") {
+            return eprintln!("skipped: the tests were built in memory, which has no device");
+        }
+        let bytes_from_device = || {
+            let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+            counts.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse::<usize>().ok()).unwrap()
+        };
+        let (disk, bytes) = (RealDisk::inside(folder.path()), vec![7; 1 << 20]);
+        let store = tidewarp_checkpoint::PieceStore(&disk);
+        let piece = tidewarp_checkpoint::PieceId::of(
+            tidewarp_fixtures::HISTORY,
+            tidewarp_checkpoint::PieceKind::Part,
+            &bytes,
+        );
+        store.keep_piece(piece, &bytes).unwrap();
+
+        let before = bytes_from_device();
+        store.try_round_trip().unwrap().unwrap();
+        let after_trial = bytes_from_device();
+        let flaws =
+            store.scrub(std::iter::empty(), &mut vec![tidewarp_checkpoint::FileId::Piece(piece)], usize::MAX);
+        assert!(flaws.bad.is_empty() && flaws.in_doubt.is_empty());
+        assert!(after_trial > before && bytes_from_device() >= after_trial + bytes.len());
     }
 
     #[test]
@@ -227,7 +278,7 @@ mod tests {
             tidewarp_checkpoint::Storage::put(&disk, &name(7, file), b"").unwrap();
         }
         disk.remove(&name(7, "removed")).unwrap();
-        fs::remove_file(disk.folder.join(name(7, "vanished"))).unwrap();
+        fs::remove_file(disk.path(&name(7, "vanished"))).unwrap();
         assert_eq!(disk.list_of(&[Some(RunId(7))]).unwrap(), [name(7, "listed"), name(7, "made")]);
     }
 
@@ -236,7 +287,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let (disk, name) = (RealDisk::inside(folder.path()), |run| format!("{}-file", RunId(run)));
         (1..=2 * FEW_FILES as u64).for_each(|run| disk.write(&name(run), b"").unwrap());
-        fs::create_dir(disk.folder.join(name(0))).unwrap();
+        fs::create_dir(disk.path(&name(0))).unwrap();
         disk.list().unwrap();
         disk.remove(&name(0)).unwrap_err();
         assert_eq!(disk.list_of(&[Some(RunId(0))]).unwrap(), [name(0)]);

@@ -395,6 +395,10 @@ impl Storage for Home {
         self.storage.list_of(runs)
     }
 
+    fn evict(&self, name: &str) {
+        self.storage.evict(name)
+    }
+
     fn note_check(&self, name: &str, is_intact: bool) {
         self.storage.note_check(name, is_intact)
     }

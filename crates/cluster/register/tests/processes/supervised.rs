@@ -175,6 +175,29 @@ fn only_a_declaration_replaces_a_dead_majority_and_it_outlasts_restarts() {
     assert_eq!((rig.records(), rig.member(0), rig.member(1)), (3, None, None));
 }
 
+#[test]
+fn a_declaration_during_a_stall_keeps_an_etcd_that_can_do_without_the_dead() {
+    let mut rig = formed(Rig::on_loopback(3), THREE);
+    let members = [1, 2].map(|host| rig.member(host));
+    rig.kill(&[0]);
+    rig.expect_progress(&[1, 2]);
+    signal(members[1].unwrap(), Signal::STOP);
+    rig.declare_dead(1, &[0]).unwrap_err();
+    signal(members[1].unwrap(), Signal::CONT);
+    rig.expect_progress(&[1, 2]);
+    assert_eq!((rig.records(), [1, 2].map(|host| rig.member(host))), (1, members));
+}
+
+#[test]
+fn a_declaration_names_a_dead_voter_that_it_left_out() {
+    let mut rig = formed(Rig::on_loopback(3), THREE);
+    rig.kill(&[0, 1]);
+    let refusal = rig.declare_dead(2, &[0]).unwrap_err();
+    assert!(refusal.ends_with(&format!("declared dead: {}", rig.addresses[1])), "{refusal}");
+    rig.declare_dead(2, &[0, 1]).unwrap();
+    rig.expect_progress(&[2]);
+}
+
 /// The simulated etcd takes this for granted.
 #[test]
 fn etcd_refuses_a_second_member_on_one_host() {

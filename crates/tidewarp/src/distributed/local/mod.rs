@@ -101,7 +101,7 @@ impl LocalCluster {
                 .arg(CREDENTIALS)
                 .arg("--local")
                 .arg(files::REGISTER);
-            agent.args(["--memory", &budget.to_string()]);
+            agent.args(["--follow-no-links", "--memory", &budget.to_string()]);
             agent.args(["--parent", &std::process::id().to_string()]);
             agent.stdout(log.try_clone()?).stderr(log);
             let agent_process = AgentProcess::start(agent, cluster.ports[index].try_clone()?)?;

@@ -35,6 +35,8 @@ use crate::{Error, Register, Result};
 const PATIENCE: Duration = Duration::from_secs(15);
 /// For the living hosts to tell their zones.
 const CANVASS: Duration = Duration::from_secs(3);
+/// For a host that is up to take a connection.
+const KNOCK: Duration = Duration::from_millis(500);
 
 pub struct SupervisionSettings {
     /// The same list, in the same order, on every machine.
@@ -91,7 +93,7 @@ struct View {
 
 struct Declaration {
     dead: Vec<HostId>,
-    /// Whether etcd still answers without them.
+    /// Whether etcd can do without them.
     has_quorum: bool,
     /// It is dropped once the view shows the declaration.
     _receipt: oneshot::Sender<()>,
@@ -192,13 +194,15 @@ impl Supervision {
     }
 
     /// Takes the operator's word that these hosts are dead, forms a new etcd on the first of the
-    /// others, and returns once it answers. If the present one still does, it is replaced only by one that is better spread.
+    /// others, and returns once it answers. If the present one can do without them, it is replaced only by one that is better spread.
     pub async fn declare_dead(&self, dead: &[usize]) -> Result<()> {
         if self.settings.me.is_some_and(|me| dead.contains(&me)) {
             return Err(Error::Settings("a host that was declared dead is the one answering".into()));
         }
         let deadline = Instant::now() + PATIENCE;
-        let (voters, has_quorum) = (self.voters(), self.register.read().await.is_ok());
+        let (voters, answers) = (self.voters(), self.register.read().await.is_ok());
+        // Its silence may be only a stall, and a new etcd would cost the record.
+        let has_quorum = answers || self.can_spare(dead);
         let (_receipt, is_taken) = oneshot::channel();
         self.declarations
             .send(Declaration { dead: dead.to_vec(), has_quorum, _receipt })
@@ -208,17 +212,39 @@ impl Supervision {
             let mut view = self.view.clone();
             let is_decided = |it: &View| !it.is_weighing_losses && it.voter_set.awaited().is_empty();
             timeout(CANVASS, view.wait_for(is_decided)).await.ok();
-            if self.voters() == voters {
+            if answers && self.voters() == voters {
                 return Ok(());
             }
         }
         loop {
             let Err(error) = self.register.read().await else { return Ok(()) };
             if Instant::now() > deadline {
-                let silent = self.names(self.view.borrow().voter_set.awaited());
+                let silent = self.names(&self.silent_hosts(dead).await);
                 return Err(if silent.is_empty() { error } else { Error::Silent(silent) });
             }
         }
+    }
+
+    /// Whether the voters are settled, and most of them are left to run members.
+    fn can_spare(&self, dead: &[HostId]) -> bool {
+        let View { voter_set, without_etcd, .. } = &*self.view.borrow();
+        let awaits_zones = voter_set.is_first() && self.settings.zone.is_some();
+        let left =
+            voter_set.voters().iter().filter(|host| !dead.contains(host) && !without_etcd.contains(host));
+        !awaits_zones && voter_set.awaited().is_empty() && left.count() >= voter_set.majority()
+    }
+
+    /// Those that a change of voters awaits, or else the voters that are off and were not declared dead.
+    async fn silent_hosts(&self, dead: &[HostId]) -> Vec<HostId> {
+        let voter_set = self.view.borrow().voter_set.clone();
+        let mut silent = Vec::from_iter(voter_set.awaited().iter().copied());
+        if silent.is_empty() {
+            for &host in voter_set.voters().iter().filter(|host| !dead.contains(host)) {
+                let call = tokio::net::TcpStream::connect(self.settings.hosts[host].supervisor_address());
+                silent.extend((!matches!(timeout(KNOCK, call).await, Ok(Ok(_)))).then_some(host));
+            }
+        }
+        silent
     }
 
     fn names<'a>(&self, hosts: impl IntoIterator<Item = &'a HostId>) -> Vec<String> {
