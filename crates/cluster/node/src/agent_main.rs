@@ -17,7 +17,7 @@ use tidewarp_agent::{Agent, AgentInput, Saved};
 use tidewarp_checkpoint::PieceStore;
 use tidewarp_credentials::Credentials;
 use tidewarp_kernel::Catalog;
-use tidewarp_messages::AgentConfig;
+use tidewarp_messages::{AgentConfig, Provenance};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
@@ -34,7 +34,7 @@ use crate::listener;
 use crate::os::spool::RealSpool;
 use crate::os::{SharedStorage, build, data_folder, room, speed};
 use crate::saved::{
-    Descent, Generation, Home, Premises, Seat, Verdict, Volume, open_volume, unreadable_catalog,
+    Descent, Generation, Home, Portion, Premises, Seat, Verdict, Volume, open_volume, unreadable_catalog,
 };
 use crate::transport::doors::Doors;
 use crate::transport::net;
@@ -126,9 +126,16 @@ fn serve(machine: &Machine, seat: Option<Seat>) -> anyhow::Result<Option<Seat>> 
     } else if is_waiting {
         tracing::info!("the hosts may have changed; the saved runs wait for the word of the first five");
     }
+    if let Some(Err(error)) = home.as_ref().map(|home| home.finish_adoption(&identity.address)) {
+        tracing::warn!(%error, "cannot finish an adoption that was cut short; repeat `tidewarp adopt`");
+    }
     let saved = Saved::recover(&*disk, &identity.address).context(UNREADABLE)?;
-    let provenance = home.as_ref().map(|home| home.provenance()).transpose()?.unwrap_or_default();
-    if provenance.has_foreign_runs {
+    let portions = home.as_ref().map(|home| home.portions()).transpose()?.unwrap_or_default();
+    let provenance = Provenance {
+        unadopted: portions.iter().flat_map(Portion::at_stake).collect(),
+        has_foreign_runs: portions.iter().any(|it| !it.runs.is_empty()),
+    };
+    if !provenance.unadopted.is_empty() {
         tracing::info!(
             "this machine holds runs that were saved under other hosts; `tidewarp runs` says more"
         );
@@ -247,7 +254,7 @@ fn serve(machine: &Machine, seat: Option<Seat>) -> anyhow::Result<Option<Seat>> 
         transfer.spawn(speed::remember(handle.clone(), options.data.clone(), config.cores));
     }
     transfer.spawn(server.clone().look_for_leftovers());
-    transfer.spawn(server.clone().poll_voters());
+    transfer.spawn(server.clone().attend_to_drains());
     let inquiry = (!is_local).then(|| transfer.spawn(server.find_other_seat(links.clone())));
     let mut agent = Agent::new(config, saved, Duration::ZERO);
     agent.take_note(Duration::ZERO, AgentInput::Title(home.map(|it| it.title()).unwrap_or_default()));

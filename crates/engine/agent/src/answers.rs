@@ -35,11 +35,6 @@ impl Agent {
         self.holdings_told < self.holdings_adopted
     }
 
-    /// Whether an entry in the register may be behind what the machines have told the coordinator. Only that can deny it.
-    pub fn is_entering(&self, recorded: &Entry) -> bool {
-        self.election.coordinator().is_none_or(|it| it.is_entering(recorded))
-    }
-
     /// The unlisted machines that its copy of the catalog knows to have joined, whether or not they have left.
     pub fn guests(&self) -> Vec<Address> {
         let address =

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewarp_checkpoint::Address;
+use tidewarp_checkpoint::{Address, RunId};
 use tidewarp_messages::timing::DRAIN_VERDICT;
 use tidewarp_messages::{DrainVerdict, DrainWait, Draining, LeaderHeartbeat, Vote};
 
@@ -27,11 +27,14 @@ impl Agent {
         self.drain.draining.is_some()
     }
 
+    /// A run that a drain must wait for, since another cluster's folder may have its only copy.
+    pub fn unadopted(&self) -> Option<RunId> {
+        self.provenance.unadopted.iter().copied().find(|&run| !self.catalog.is_deleted(run))
+    }
+
     /// For its next heartbeat.
     pub(super) fn draining(&self) -> Option<Draining> {
-        let draining = self.drain.draining.clone()?;
-        let unadopted = self.provenance.unadopted.iter().copied().find(|&run| !self.catalog.is_deleted(run));
-        Some(Draining { unadopted, ..draining })
+        self.drain.draining.clone().map(|it| Draining { unadopted: self.unadopted(), ..it })
     }
 
     pub(super) fn begin_drain(&mut self, now: Duration, voters: Vec<Address>) {

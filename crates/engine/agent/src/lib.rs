@@ -69,6 +69,8 @@ pub enum AgentInput {
     /// It replaces what was said before, and must come before the first tick.
     Provenance(Provenance),
     Title(Title),
+    /// It replaces [`Provenance::unadopted`].
+    Unadopted(Vec<RunId>),
     /// From an earlier life, or from timing the machine.
     Speed(Speed),
     /// The machine is to be switched off. See [`tidewarp_messages::Draining`].
@@ -80,7 +82,7 @@ pub enum AgentInput {
     Undrain,
     /// The hosts that run etcd's members, before a command.
     Voters(Vec<Address>),
-    /// What the disk has gained, from its cluster's parent or by adoption.
+    /// What the disk has gained by adoption.
     Gained(Box<Saved>),
     /// Scenarios that the disk had without a manifest, and the record as it was read since.
     Leftovers {
@@ -318,6 +320,7 @@ impl Agent {
                 self.provenance = provenance;
                 self.heartbeat.bring_forward(now);
             }
+            AgentInput::Unadopted(runs) => self.provenance.unadopted = runs,
             AgentInput::Title(title) => self.election.title = title,
             AgentInput::Speed(speed) => self.health.speed = speed,
             AgentInput::Drain { voters } => self.begin_drain(now, voters),

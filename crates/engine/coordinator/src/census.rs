@@ -46,15 +46,6 @@ impl Coordinator {
         }
     }
 
-    /// Whether manifests that it has heard of may yet revise an entry, as the register has that.
-    pub fn is_entering(&self, recorded: &Entry) -> bool {
-        let differs = |own: &Entry| (&own.outcome, own.manifest) != (&recorded.outcome, recorded.manifest);
-        recorded.lineage != self.record.lineage()
-            && recorded.outcome != Outcome::Finished
-            && (self.roster.has_news_of(recorded.run())
-                || self.record.entry(recorded.run()).is_some_and(differs))
-    }
-
     fn hold_against_manifests(&mut self, run: RunId) {
         let (present, entry) = (self.record.lineage(), self.record.entry(run));
         let is_wanted = |it: &&ManifestSummary| {
@@ -95,6 +86,13 @@ impl Coordinator {
 pub fn unsaved_entry(run: RunId, roster: &Roster) -> Option<Entry> {
     let entry = furthest(&Vec::from_iter(roster.manifests(run)), Reach::of(roster, run))?;
     Some(Entry { saved: CheckpointId::default(), ..entry })
+}
+
+/// What the manifests alone make of a run, given those on each disk.
+pub fn entry_on(disks: &[Vec<ManifestSummary>]) -> Option<Entry> {
+    let tidied = disks.iter().filter(|it| matches!(&it[..], [only] if only.outcome == Outcome::Finished));
+    let reach = Reach { disks: disks.len().max(2), tidied: tidied.count() };
+    furthest(&Vec::from_iter(disks.iter().flatten()), reach)
 }
 
 #[derive(Clone, Copy, Default)]

@@ -63,6 +63,7 @@ mod throttle;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+pub use census::entry_on;
 use confirmation::Confirmation;
 use context::{JobContext, JobEvent};
 pub use election::{Election, Swapped};

@@ -49,8 +49,7 @@ pub enum DrainWait {
     #[error("it still coordinates the cluster")]
     Handover,
     #[error(
-        "it holds run {0} as it was saved under other hosts, which cannot be copied until it is this cluster's. \
-         If the hosts have changed, start them all. Otherwise `adopt` the run, or move its folder away and restart the agent"
+        "it holds run {0} in another cluster's folder, of which no copies are made. `adopt` the run, or move that folder away"
     )]
     Unadopted(RunId),
     #[error(

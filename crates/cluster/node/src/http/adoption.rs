@@ -1,38 +1,27 @@
 //! Lists the runs that lie in other clusters' folders, and takes them in at an operator's word.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
 use tidewarp_agent::{Agent, AgentInput, Saved};
 use tidewarp_api::{Adoption, ForeignRun, UNLABELLED};
-use tidewarp_catalog::files::Stored;
-use tidewarp_checkpoint::{Address, HistoryId, RunId};
-use tidewarp_coordinator::{NoAnswer, Record};
+use tidewarp_checkpoint::{Address, RunId};
+use tidewarp_coordinator::NoAnswer;
+use tokio::time::{Instant, sleep};
 
 use super::budget::{Size, Source};
 use super::peers::BufferedRequest;
 use super::{Api, Failure, Shared};
-use crate::saved::{ForeignCopy, Home, Kinship, Owner};
+use crate::saved::{Account, ForeignCopy, Home, Kinship, Order, Owner};
 
 const MOST_ASKED_AT_ONCE: usize = 32;
-/// So many ids fit the body of a request.
-const MOST_RUNS_IN_AN_ORDER: usize = 10_000;
-
-/// From the coordinator to a machine: see [`Home::adopt`].
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Order {
-    from: Owner,
-    /// Each with its scenario.
-    runs: BTreeMap<RunId, u64>,
-    /// Those that the catalog lacks, and so takes from the other cluster's.
-    new: BTreeSet<RunId>,
-    with_manifests: bool,
-}
+/// So many entries fit the body of a request.
+const MOST_RUNS_IN_AN_ORDER: usize = 400;
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 
 struct Found {
     from: Owner,
@@ -43,7 +32,12 @@ struct Found {
     adoption: Result<Adoption, NoAnswer>,
     /// If this cluster has a run with its id and its scenario.
     kinship: Option<Kinship>,
+    /// Not if its own cluster has deleted it, or neither has a manifest of it in reach.
+    is_listed: bool,
 }
+
+/// The runs that lose nothing if these machines' folders of that cluster are lost.
+type Spared = Vec<(Owner, RunId, Vec<Address>)>;
 
 fn name_of(owner: Owner) -> String {
     owner.map_or(UNLABELLED.into(), |cluster| cluster.to_string())
@@ -56,7 +50,7 @@ fn describe(found: Vec<Found>) -> Response {
         adoption: adoption.unwrap_or(Adoption::Waiting),
         machines,
     };
-    Json(Vec::from_iter(found.into_iter().map(describe))).into_response()
+    Json(Vec::from_iter(found.into_iter().filter(|it| it.is_listed).map(describe))).into_response()
 }
 
 pub(super) async fn list(State(api): Shared, request: BufferedRequest) -> Result<Response, Failure> {
@@ -79,7 +73,7 @@ pub(super) async fn adopt(
         return Ok(response);
     }
     let mut found = api.find_foreign_runs().await?;
-    found.retain(|it| name_of(it.from) == from);
+    found.retain(|it| it.is_listed && name_of(it.from) == from);
     if found.is_empty() {
         return Err(Failure::not_found(format!("no machine that is up holds a run from {from}")));
     }
@@ -91,20 +85,13 @@ pub(super) async fn adopt(
             .iter()
             .filter(|it| it.adoption == Ok(Adoption::Waiting) && it.kinship != Some(Kinship::Unknown)),
     );
-    // A run is found by its manifests, so those come only once all its pieces have.
-    for with_manifests in [false, true] {
-        for some in wanted.chunks(MOST_RUNS_IN_AN_ORDER) {
-            let new = some.iter().filter(|it| it.kinship.is_none()).map(|it| it.run).collect();
-            let order = Order {
-                from: some[0].from,
-                runs: some.iter().map(|it| (it.run, it.scenario)).collect(),
-                new,
-                with_manifests,
-            };
-            let holders = BTreeSet::from_iter(some.iter().flat_map(|it| it.machines.clone()));
-            let give = |machine| api.give_order(machine, order.clone());
-            stream::iter(holders).map(give).buffer_unordered(MOST_ASKED_AT_ONCE).try_collect::<()>().await?;
-        }
+    for some in wanted.chunks(MOST_RUNS_IN_AN_ORDER) {
+        let new = some.iter().filter(|it| it.kinship.is_none()).map(|it| it.run).collect();
+        let runs = some.iter().map(|it| (it.run, it.scenario)).collect();
+        // A machine that has none of a run's files may know of its cancel.
+        let machines = api.machines().await?.into_iter().map(|(machine, _)| machine).collect();
+        let give = |machine, order| api.give_order(machine, order);
+        Order { from: some[0].from, runs, entries: None }.carry_out(new, machines, give).await?;
     }
     if let Some(Found { run, .. }) = found.iter().find(|it| it.kinship == Some(Kinship::Unknown)) {
         return Err(Failure::unsure(format!(
@@ -117,9 +104,14 @@ pub(super) async fn adopt(
     Ok(describe(found))
 }
 
-pub(super) async fn obey(State(api): Shared, request: BufferedRequest) -> Result<StatusCode, Failure> {
-    let order = serde_json::from_slice(&request.body).map_err(Failure::bad_input)?;
-    api.give_order(api.context.identity.address.clone(), order).await.map(|()| StatusCode::NO_CONTENT)
+pub(super) async fn obey(State(api): Shared, request: BufferedRequest) -> Result<Vec<u8>, Failure> {
+    let order = postcard::from_bytes(&request.body).map_err(Failure::bad_input)?;
+    let account = api.give_order(api.context.identity.address.clone(), order).await?;
+    postcard::to_stdvec(&account).map_err(Failure::unsure)
+}
+
+pub(super) async fn spared(State(api): Shared) -> Result<Json<Spared>, Failure> {
+    api.spared().await.map(Json)
 }
 
 pub(super) async fn kinships(State(api): Shared) -> Result<Json<Vec<(Owner, RunId, Kinship)>>, Failure> {
@@ -127,10 +119,47 @@ pub(super) async fn kinships(State(api): Shared) -> Result<Json<Vec<(Owner, RunI
 }
 
 impl Api {
-    async fn find_foreign_runs(&self) -> Result<Vec<Found>, Failure> {
+    /// For as long as the machine is draining, and its other folders may be needed.
+    pub(super) async fn review_foreign_runs_while_draining(&self) {
+        loop {
+            let began = Instant::now();
+            if self.context.agent.inspect(Agent::is_draining).await {
+                self.review_foreign_runs().await;
+            }
+            sleep(REVIEW_INTERVAL.max(4 * began.elapsed())).await;
+        }
+    }
+
+    /// A drain spares a run just when `adopt` shows it as here already, or as deleted.
+    pub(super) async fn review_foreign_runs(&self) -> Option<()> {
+        self.context.agent.inspect(Agent::unadopted).await?;
+        let (coordinator, here) = (self.coordinator().await?, &self.context.identity.address);
+        let spared = match coordinator == *here {
+            true => self.spared().await.ok()?,
+            false => self.ask_peer::<Spared>(&coordinator, "/disk/spared").await?,
+        };
+        let spared =
+            BTreeSet::from_iter(spared.iter().filter(|it| it.2.contains(here)).map(|it| (it.0, it.1)));
+        let portions = self.at_home(Home::portions).await.ok()?;
+        let at_stake = portions.iter().flat_map(|it| it.at_stake().map(|run| (it.owner, run)));
+        let unadopted = at_stake.filter(|it| !spared.contains(it)).map(|(_, run)| run).collect();
+        self.context.agent.tell(AgentInput::Unadopted(unadopted)).await;
+        Some(())
+    }
+
+    async fn spared(&self) -> Result<Spared, Failure> {
+        let mut found = self.find_foreign_runs().await?;
+        found.retain(|it| matches!(it.adoption, Ok(Adoption::Adopted | Adoption::DeletedHere)));
+        Ok(found.into_iter().map(|it| (it.from, it.run, it.machines)).collect())
+    }
+
+    async fn machines(&self) -> Result<Vec<(Address, bool)>, Failure> {
         let machines = self.context.agent.inspect(Agent::machines).await;
-        let machines =
-            machines.ok_or_else(|| Failure::unsure("the coordinator has yet to hear from the machines"))?;
+        machines.ok_or_else(|| Failure::unsure("the coordinator has yet to hear from the machines"))
+    }
+
+    async fn find_foreign_runs(&self) -> Result<Vec<Found>, Failure> {
+        let machines = self.machines().await?;
         if machines.iter().all(|(_, has_foreign_runs)| !has_foreign_runs) {
             return Ok(Vec::new());
         }
@@ -139,9 +168,8 @@ impl Api {
             self.portions_of(&machine).await.map(|portions| (machine, portions))
         };
         let answers = stream::iter(machines).map(ask).buffered(MOST_ASKED_AT_ONCE).try_collect::<Vec<_>>();
-        let (mut held, mut deleted) = (BTreeMap::<_, BTreeSet<u64>>::new(), BTreeSet::new());
-        let (mut inherited, mut holders) = (Vec::new(), BTreeMap::<_, Vec<Address>>::new());
-        let mut retired = BTreeSet::new();
+        let mut held = BTreeMap::<_, (Vec<Address>, BTreeSet<u64>, bool)>::new();
+        let (mut inherited, mut deleted, mut retired) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for (machine, portions) in answers.await.map_err(Failure::unsure)? {
             // A run that lies beside its parent's tombstone is a later one with that id. Any other may have missed it.
             for (portion, parent) in portions.iter().filter_map(|it| Some((it, Some(it.parent?)))) {
@@ -153,53 +181,43 @@ impl Api {
             for portion in portions {
                 retired.extend(portion.retired);
                 deleted.extend(portion.deleted.into_iter().map(|run| (portion.owner, run)));
-                for &run in BTreeSet::from_iter(portion.runs.keys().chain(&portion.with_pieces)) {
-                    holders.entry((portion.owner, run)).or_default().push(machine.clone());
-                }
-                for (run, scenarios) in portion.runs {
-                    held.entry((portion.owner, run)).or_default().extend(scenarios);
+                for (run, own) in portion.runs {
+                    let (machines, scenarios, has_manifest) = held.entry((portion.owner, run)).or_default();
+                    machines.push(machine.clone());
+                    scenarios.extend(own);
+                    *has_manifest |= portion.with_manifests.contains(&run);
                 }
             }
         }
         inherited.retain(|&(_, parent, run)| deleted.contains(&(parent, run)));
         deleted.extend(inherited.into_iter().map(|(heir, _, run)| (heir, run)));
-        held.retain(|key, _| !deleted.contains(key));
         let record = self.record().await?;
         let judge = move |agent: &Agent| {
-            let judge = |((from, run), scenarios): (_, BTreeSet<u64>)| {
-                let machines = holders.remove(&(from, run)).unwrap_or_default();
-                let scenario = scenarios.first().copied().unwrap_or_default();
-                let is_same = |own: HistoryId| scenarios.iter().all(|&scenario| scenario == own.scenario);
-                let adoption = match agent.published(&record, run) {
-                    Ok(entry) if is_same(entry.history) => Ok(Adoption::Adopted),
-                    Err(NoAnswer::UnknownRun) if retired.contains(&run) => Ok(Adoption::DeletedHere),
-                    Err(NoAnswer::UnknownRun) if scenarios.len() <= 1 => Ok(Adoption::Waiting),
-                    Ok(_) | Err(NoAnswer::UnknownRun) => Ok(Adoption::IdTaken),
-                    Err(NoAnswer::Deleted) => Ok(Adoption::DeletedHere),
-                    Err(doubt) => Err(doubt),
+            let judge =
+                |((from, run), (machines, scenarios, has_manifest)): (_, (_, BTreeSet<u64>, bool))| {
+                    let (published, is_deleted) =
+                        (agent.published(&record, run), deleted.contains(&(from, run)));
+                    let own = published.as_ref().ok().map(|it| it.history.scenario);
+                    let scenario = own.or(scenarios.first().copied()).unwrap_or_default();
+                    let is_same = scenarios.iter().all(|&it| it == scenario);
+                    let adoption = match published {
+                        _ if is_deleted => Ok(Adoption::DeletedHere),
+                        Ok(_) if is_same => Ok(Adoption::Adopted),
+                        Err(NoAnswer::UnknownRun) if retired.contains(&run) => Ok(Adoption::DeletedHere),
+                        Err(NoAnswer::UnknownRun) if is_same => Ok(Adoption::Waiting),
+                        Ok(_) | Err(NoAnswer::UnknownRun) => Ok(Adoption::IdTaken),
+                        Err(NoAnswer::Deleted) => Ok(Adoption::DeletedHere),
+                        Err(doubt) => Err(doubt),
+                    };
+                    let is_listed = !is_deleted && (has_manifest || adoption == Ok(Adoption::Adopted));
+                    Found { from, run, scenario, machines, adoption, kinship: None, is_listed }
                 };
-                Found { from, run, scenario, machines, adoption, kinship: None }
-            };
-            (held.into_iter().map(judge).collect(), record)
+            Vec::from_iter(held.into_iter().map(judge))
         };
-        let (mut found, record): (Vec<Found>, _) = self.context.agent.inspect(judge).await;
+        let mut found = self.context.agent.inspect(judge).await;
         self.compare_files(found.iter_mut().filter(|it| it.adoption == Ok(Adoption::Adopted)).collect())
             .await?;
-        Ok(self.hold_back_half_entered(found, record).await)
-    }
-
-    /// An entry that was made from some of a run's disks may call a finished run stopped. By now the holders of each adopted
-    /// run have said that the coordinator knows their files.
-    async fn hold_back_half_entered(&self, mut found: Vec<Found>, record: Record) -> Vec<Found> {
-        let judge = move |agent: &Agent| {
-            for it in found.iter_mut().filter(|it| it.adoption == Ok(Adoption::Adopted)) {
-                if agent.published(&record, it.run).is_ok_and(|entry| agent.is_entering(&entry)) {
-                    it.adoption = Err(NoAnswer::CensusUnderWay);
-                }
-            }
-            found
-        };
-        self.context.agent.inspect(judge).await
+        Ok(found)
     }
 
     /// An operator removes a folder whose runs are adopted, so that takes the word of each machine that holds one.
@@ -233,7 +251,7 @@ impl Api {
         let portions = self.at_home(Home::portions).await.map_err(Failure::unsure)?;
         let record = self.record().await?;
         let look_up = move |agent: &Agent| {
-            let runs = portions.into_iter().flat_map(|it| it.runs.into_keys().chain(it.with_pieces));
+            let runs = portions.into_iter().flat_map(|it| it.runs.into_keys());
             BTreeMap::from_iter(runs.filter_map(|run| Some((run, agent.published(&record, run).ok()?))))
         };
         let entries = &self.context.agent.inspect(look_up).await;
@@ -260,26 +278,12 @@ impl Api {
         Ok(kinships)
     }
 
-    async fn give_order(&self, machine: Address, order: Order) -> Result<(), Failure> {
+    async fn give_order(&self, machine: Address, order: Order) -> Result<Account, Failure> {
         if machine != self.context.identity.address {
             return self.post_to(&machine, "/disk/adopt", &order).await;
         }
-        let adopt = move |home: &Home| {
-            home.adopt(order.from, &order.runs, order.with_manifests)?;
-            if !order.with_manifests {
-                return Ok(None);
-            }
-            let Saved { mut runs, .. } = Saved::read(home, &machine)?;
-            runs.shares.retain(|it| order.runs.contains_key(&it.manifest.history.run));
-            runs.with_pieces.retain(|run| order.runs.contains_key(run));
-            let catalog = Stored { catalog: home.entries_of(order.from, &order.new)?, ..Stored::default() };
-            Ok(Some(Saved { runs, catalog }))
-        };
-        if let Some(gained) = self.at_home(adopt).await.map_err(Failure::unsure)? {
-            self.context.agent.tell(AgentInput::Gained(gained.into())).await;
-            let left = self.at_home(Home::provenance).await;
-            self.context.agent.tell(AgentInput::Provenance(left.map_err(Failure::unsure)?)).await;
-        }
-        Ok(())
+        let (agent, runtime) = (self.context.agent.clone(), self.context.foreground.clone());
+        let tell = move |gained: Saved| runtime.block_on(agent.tell(AgentInput::Gained(gained.into())));
+        self.at_home(move |home| home.obey(&order, &machine, tell)).await.map_err(Failure::unsure)
     }
 }

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use tidewarp_agent::{Agent, AgentInput};
 use tidewarp_api::LONGEST_DRAIN_REQUEST;
 use tidewarp_messages::{DrainVerdict, DrainWait, Vote};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Api, Context, Failure, Shared};
 
@@ -40,6 +40,7 @@ impl Api {
         if limit.is_zero() || !self.context.agent.inspect(Agent::is_led).await {
             return;
         }
+        timeout(LONGEST_DRAIN_REQUEST.min(limit), self.review_foreign_runs()).await.ok();
         let may_end =
             |it| !matches!(it, DrainWait::Coordinator | DrainWait::Unadopted(_) | DrainWait::OtherFormat(_));
         if let Some(DrainVerdict::Waiting(wait)) = self.drain(limit, may_end).await {

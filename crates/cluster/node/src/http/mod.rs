@@ -146,6 +146,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/disk/foreign", get(folders::portions))
         .route("/disk/ids", get(folders::used_ids))
         .route("/disk/kinship", get(adoption::kinships))
+        .route("/disk/spared", get(adoption::spared))
         .route("/disk/adopt", post(adoption::obey))
         .route("/drain", post(drain::begin).delete(drain::undo))
         .route("/agent", get(watching::agent))

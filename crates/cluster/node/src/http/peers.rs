@@ -143,16 +143,18 @@ impl Api {
         }
     }
 
-    pub(super) async fn post_to(
+    pub(super) async fn post_to<T: serde::de::DeserializeOwned>(
         &self,
         agent: &Address,
         path: &'static str,
         body: &impl serde::Serialize,
-    ) -> Result<(), Failure> {
-        let body = serde_json::to_vec(body).expect("plain data always encodes").into();
+    ) -> Result<T, Failure> {
+        let body = postcard::to_stdvec(body).expect("plain data always encodes").into();
         let request = BufferedRequest::new(Method::POST, Uri::from_static(path), body);
         let problem = match self.ask(&self.pools.passing_on, agent, &request).await {
-            Ok(answer) if answer.status().is_success() => return Ok(()),
+            Ok(answer) if answer.status().is_success() => {
+                return postcard::from_bytes(answer.body()).map_err(Failure::unsure);
+            }
             Ok(answer) => String::from_utf8_lossy(answer.body()).into_owned(),
             Err(error) => error.root_cause().to_string(),
         };

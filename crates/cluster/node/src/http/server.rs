@@ -98,8 +98,8 @@ impl Server {
         self.api.look_for_leftovers().await;
     }
 
-    pub(crate) async fn poll_voters(self: Arc<Self>) {
-        self.api.poll_voters().await;
+    pub(crate) async fn attend_to_drains(self: Arc<Self>) {
+        tokio::join!(self.api.poll_voters(), self.api.review_foreign_runs_while_draining());
     }
 
     /// See [`Inquiry::run`].

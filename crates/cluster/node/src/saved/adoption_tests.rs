@@ -5,7 +5,7 @@ use tidewarp_checkpoint::{Manifest, PieceStore, RunId, Storage};
 use tidewarp_fixtures::{FINAL, HISTORY, epoch, manifest};
 
 use super::tests::{HERE, THERE, home};
-use super::{Home, Kinship};
+use super::{Home, Kinship, Order};
 
 fn keep(disk: &Home, manifest: &Manifest) {
     manifest.pieces().for_each(|piece| PieceStore(disk).keep_piece(piece.id, b"").unwrap());
@@ -14,6 +14,11 @@ fn keep(disk: &Home, manifest: &Manifest) {
 
 fn runs() -> BTreeMap<RunId, u64> {
     [(HISTORY.run, HISTORY.scenario)].into()
+}
+
+fn adopt(own: &Home) {
+    own.obey(&Order { from: Some(THERE), runs: runs(), entries: Some(Vec::new()) }, &"a".into(), drop)
+        .unwrap();
 }
 
 fn kinship(own: &Home, published: &Manifest) -> Kinship {
@@ -33,7 +38,7 @@ fn a_folder_is_needed_while_the_home_lacks_a_piece_or_has_it_damaged() {
                 assert!(PieceStore(&own).piece(piece).is_err());
             }
             assert_eq!(kinship(&own, &published), Kinship::Needed, "{piece}");
-            own.adopt(Some(THERE), &runs(), true).unwrap();
+            adopt(&own);
             assert_eq!(kinship(&own, &published), Kinship::Redundant, "{piece}");
             PieceStore(&own).piece(piece).unwrap();
         }
@@ -60,28 +65,34 @@ fn a_repeated_adoption_replaces_no_good_piece() {
     let (old, own) = (home(data.path(), THERE), home(data.path(), HERE));
     for bytes in ["", "decay"] {
         old.put(&format!("{}-1-1-{:032x}.parquet", HISTORY.run, part.hash), bytes.as_bytes()).unwrap();
-        own.adopt(Some(THERE), &runs(), true).unwrap();
+        adopt(&own);
         PieceStore(&own).piece(part).unwrap();
     }
 }
 
 #[test]
-fn a_checkpoint_is_unadopted_until_the_home_has_it_or_one_as_far() {
+fn a_checkpoint_is_needed_until_the_home_has_it_or_the_cluster_is_as_far() {
     let foreign = manifest(1, 50);
-    for (at_home, is_unadopted) in [
-        (None, true),
-        (Some(manifest(2, 30)), true),
-        (Some(manifest(2, 50)), false),
-        (Some(manifest(2, 70)), false),
+    for (published, expected) in [
+        (foreign.clone(), Kinship::Needed),
+        (manifest(2, 30), Kinship::Needed),
+        (manifest(2, 50), Kinship::Redundant),
+        (manifest(2, 70), Kinship::Redundant),
     ] {
         let data = tempfile::tempdir().unwrap();
         keep(&home(data.path(), THERE), &foreign);
         let own = home(data.path(), HERE);
         PieceStore(&own).keep_piece(foreign.scenario.id, b"").unwrap();
         PieceStore(&own).keep_manifest(&foreign).unwrap();
-        at_home.iter().for_each(|it| keep(&own, it));
-        assert_eq!(own.provenance().unwrap().unadopted.contains(&HISTORY.run), is_unadopted);
-        own.adopt(Some(THERE), &runs(), true).unwrap();
-        assert_eq!(own.provenance().unwrap().unadopted, []);
+        assert_eq!(kinship(&own, &published), expected);
+        adopt(&own);
+        assert_eq!(kinship(&own, &published), Kinship::Redundant);
     }
+}
+
+#[test]
+fn so_is_a_part_that_no_manifest_in_reach_lists() {
+    let (data, part) = (tempfile::tempdir().unwrap(), manifest(1, FINAL).parts[0][0].piece.id);
+    PieceStore(&home(data.path(), THERE)).keep_piece(part, b"").unwrap();
+    assert_eq!(kinship(&home(data.path(), HERE), &manifest(2, 70)), Kinship::Needed);
 }

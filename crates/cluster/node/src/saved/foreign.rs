@@ -5,9 +5,71 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 use tidewarp_catalog::Entry;
-use tidewarp_checkpoint::{FileId, Manifest, PieceStore, RunId, Storage};
+use tidewarp_checkpoint::{ClusterId, FileId, Manifest, PieceStore, RunId, Storage};
+use tidewarp_legacy::disk::part_named;
 
-use super::{Owner, SavedFolder};
+use super::{Home, Owner, SavedFolder};
+
+/// What one machine holds or knows of another cluster.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Portion {
+    pub owner: Owner,
+    /// The cluster that an earlier release made that one of.
+    pub parent: Option<ClusterId>,
+    /// Those of which it has any file, each with the scenarios that its pieces name.
+    pub runs: BTreeMap<RunId, BTreeSet<u64>>,
+    pub with_manifests: BTreeSet<RunId>,
+    /// Those that are in a format which this build does not read, and so are not among `runs`.
+    pub unreadable: BTreeSet<RunId>,
+    pub deleted: BTreeSet<RunId>,
+    /// Those of them that it had deleted when an earlier release gave its disks to this cluster.
+    pub retired: BTreeSet<RunId>,
+}
+
+impl Portion {
+    /// The runs that would be lost with its folders, for all that this machine knows.
+    pub(crate) fn at_stake(&self) -> impl Iterator<Item = RunId> {
+        self.runs.keys().chain(&self.unreadable).copied().filter(|run| !self.deleted.contains(run))
+    }
+}
+
+impl Home {
+    /// One for each cluster that any folder knows of, leaving out the home's own runs and deletions.
+    pub(crate) fn portions(&self) -> io::Result<Vec<Portion>> {
+        let mut portions = BTreeMap::<Owner, Portion>::new();
+        for folder in self.folders()? {
+            let is_home = folder.suffix == self.suffix;
+            for owner in folder.clusters_known().filter(|&owner| !is_home || owner != folder.owner) {
+                let portion = portions.entry(owner).or_insert(Portion { owner, ..Portion::default() });
+                let deleted = Vec::from_iter(folder.deleted_by(owner)?.iter().map(|tombstone| tombstone.run));
+                portion.retired.extend(deleted.iter().filter(|_| is_home));
+                portion.deleted.extend(deleted);
+            }
+            let Some(portion) = portions.get_mut(&folder.owner).filter(|_| !is_home) else { continue };
+            portion.parent = portion.parent.or(folder.parent());
+            let contents = PieceStore(&*folder.storage).contents()?;
+            portion.unreadable.extend(contents.unreadable.keys());
+            portion.with_manifests.extend(contents.manifests.iter().map(|&(run, _)| run));
+            let old_parts = folder.names.iter().filter_map(|name| Some(part_named(name)?.0));
+            for run in portion.with_manifests.iter().copied().chain(old_parts) {
+                portion.runs.entry(run).or_default();
+            }
+            for history in contents.pieces.iter().map(|piece| piece.history) {
+                portion.runs.entry(history.run).or_default().insert(history.scenario);
+            }
+        }
+        Ok(portions.into_values().collect())
+    }
+
+    /// What the other folders have of these runs, each given with its scenario.
+    pub(crate) fn foreign_copies(&self, runs: &BTreeMap<RunId, u64>) -> io::Result<Vec<ForeignCopy>> {
+        let (_turn, mut copies) = (self.adopting.lock().unwrap(), Vec::new());
+        for mut folder in self.other_folders()? {
+            copies.extend(ForeignCopy::all_in(&mut folder, self, runs)?);
+        }
+        Ok(copies)
+    }
+}
 
 /// Of several machines' findings, the greatest counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,11 +86,11 @@ pub(crate) enum Kinship {
 pub(crate) struct ForeignCopy {
     pub from: Owner,
     pub run: RunId,
-    manifests: Vec<Manifest>,
+    pub(super) manifests: Vec<Manifest>,
     /// The folder's files that the home lacks.
     pub(super) lacking: BTreeSet<FileId>,
     /// Whether the read of a manifest failed.
-    is_in_doubt: bool,
+    pub(super) is_in_doubt: bool,
 }
 
 impl ForeignCopy {
@@ -86,11 +148,13 @@ impl ForeignCopy {
             self.lacking.contains(&FileId::Manifest(self.run, it.id))
                 || it.pieces().any(|piece| self.lacking.contains(&FileId::Piece(piece.id)))
         };
+        // A checkpoint on a machine that is down may list it.
+        let lasts = |file: &FileId| matches!(file, FileId::Piece(piece) if piece.kind.cut().is_none());
         if !self.manifests.iter().all(|it| it.agrees_with(published)) || ahead().any(may_diverge) {
             Kinship::Rival
         } else if self.is_in_doubt {
             Kinship::Unknown
-        } else if ahead().chain([published]).any(lacks_some_of) {
+        } else if ahead().chain([published]).any(lacks_some_of) || self.lacking.iter().any(lasts) {
             Kinship::Needed
         } else {
             Kinship::Redundant

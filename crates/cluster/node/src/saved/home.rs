@@ -1,26 +1,22 @@
 //! The folder of the agent's own cluster.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tidewarp_catalog::{Catalog, Item, files};
-use tidewarp_checkpoint::{Address, ClusterId, FileId, Parcel, PieceStore, RunId, Storage, Tombstone};
-use tidewarp_legacy::disk::part_named;
-use tidewarp_messages::{Provenance, Title};
+use tidewarp_catalog::Item;
+use tidewarp_checkpoint::{Address, Parcel, PieceStore, RunId, Storage, Tombstone};
+use tidewarp_messages::Title;
 
 use super::folder::{
     ADOPTIONS_OF, DEAD_OF, HOSTS_OF, RECORD_OF, generation_named, shows_a_run, turn_mark, unused_suffix,
 };
-use super::loans::{self, epoch_of};
+use super::loans;
 use super::uniting::{add_segment, unite};
-use super::{
-    Descent, ForeignCopy, Generation, Loan, Owner, SavedFolder, Seat, Tenant, Volume, half_moved, unadopted,
-};
+use super::{Descent, Generation, Loan, SavedFolder, Seat, Tenant, Volume, half_moved};
 use crate::os::SharedStorage;
 
 /// A disk that takes this much has room for a loan's links.
@@ -32,7 +28,7 @@ pub(crate) struct Home {
     seat: Seat,
     first_hosts: Vec<Address>,
     volume: Arc<dyn Volume>,
-    suffix: String,
+    pub(super) suffix: String,
     storage: SharedStorage,
     turn: u32,
     /// Whether its loans were put off, since the disk took no writes.
@@ -44,21 +40,8 @@ pub(crate) struct Home {
     dead: Mutex<BTreeSet<Address>>,
     /// Held while `dead` is written, so that a disk which hangs keeps nobody from reading it.
     noting_dead: Mutex<()>,
-}
-
-/// What one machine holds or knows of another cluster.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Portion {
-    pub owner: Owner,
-    /// That cluster's own.
-    pub parent: Option<ClusterId>,
-    /// Each with the scenarios that its pieces name.
-    pub runs: BTreeMap<RunId, BTreeSet<u64>>,
-    /// Those of which it has pieces, with or without a manifest.
-    pub with_pieces: BTreeSet<RunId>,
-    pub deleted: BTreeSet<RunId>,
-    /// Those of them that it had deleted when this cluster took over its disks.
-    pub retired: BTreeSet<RunId>,
+    /// Held from the first write of an adoption until the agent has been told of them.
+    pub(super) adopting: Mutex<()>,
 }
 
 impl Home {
@@ -112,6 +95,7 @@ impl Home {
             has_adopted,
             dead: Mutex::new(String::from_utf8_lossy(&dead).lines().map(Into::into).collect()),
             noting_dead: Mutex::default(),
+            adopting: Mutex::default(),
         };
         if let Err(error) = home.marked() {
             tracing::warn!(%error, "cannot note on the disk which cluster it serves, so it takes no writes yet");
@@ -223,93 +207,20 @@ impl Home {
         }
     }
 
-    pub(crate) fn provenance(&self) -> io::Result<Provenance> {
-        Ok(Provenance {
-            unadopted: Vec::from_iter(unadopted::runs(&SavedFolder::all_on(&*self.volume)?, &self.suffix)?),
-            has_foreign_runs: self.portions()?.iter().any(|portion| !portion.runs.is_empty()),
-        })
+    pub(super) fn folders(&self) -> io::Result<Vec<SavedFolder>> {
+        SavedFolder::all_on(&*self.volume)
     }
 
-    fn other_folders(&self) -> io::Result<impl Iterator<Item = SavedFolder>> {
-        Ok(SavedFolder::all_on(&*self.volume)?.into_iter().filter(|it| it.suffix != self.suffix))
+    pub(super) fn other_folders(&self) -> io::Result<impl Iterator<Item = SavedFolder>> {
+        Ok(self.folders()?.into_iter().filter(|it| it.suffix != self.suffix))
     }
 
-    /// One for each cluster that any folder knows of, leaving out the home's own runs and deletions.
-    pub(crate) fn portions(&self) -> io::Result<Vec<Portion>> {
-        let mut portions = BTreeMap::<Owner, Portion>::new();
-        for folder in SavedFolder::all_on(&*self.volume)? {
-            let is_home = folder.suffix == self.suffix;
-            for owner in folder.clusters_known().filter(|&owner| !is_home || owner != folder.owner) {
-                let portion = portions.entry(owner).or_insert(Portion { owner, ..Portion::default() });
-                let deleted = Vec::from_iter(folder.deleted_by(owner)?.iter().map(|tombstone| tombstone.run));
-                portion.retired.extend(deleted.iter().filter(|_| is_home));
-                portion.deleted.extend(deleted);
-            }
-            let Some(portion) = portions.get_mut(&folder.owner).filter(|_| !is_home) else { continue };
-            portion.parent = portion.parent.or(folder.parent());
-            let contents = PieceStore(&*folder.storage).contents()?;
-            contents.manifests.iter().for_each(|&(run, _)| _ = portion.runs.entry(run).or_default());
-            let old_parts = folder.names.iter().filter_map(|name| Some(part_named(name)?.0));
-            portion.with_pieces.extend(contents.pieces.iter().map(|it| it.history.run).chain(old_parts));
-            for history in contents.pieces.iter().map(|piece| piece.history) {
-                portion
-                    .runs
-                    .entry(history.run)
-                    .and_modify(|scenarios| _ = scenarios.insert(history.scenario));
-            }
+    pub(super) fn link(&self, from: &SavedFolder, names: &[String]) -> io::Result<()> {
+        if !self.has_adopted.load(SeqCst) {
+            self.put(&note(ADOPTIONS_OF, self.descent().latest), &[])?;
+            self.has_adopted.store(true, SeqCst);
         }
-        Ok(portions.into_values().collect())
-    }
-
-    /// What the other folders have of these runs, each given with its scenario.
-    pub(crate) fn foreign_copies(&self, runs: &BTreeMap<RunId, u64>) -> io::Result<Vec<ForeignCopy>> {
-        let mut copies = Vec::new();
-        for mut folder in self.other_folders()? {
-            copies.extend(ForeignCopy::all_in(&mut folder, self, runs)?);
-        }
-        Ok(copies)
-    }
-
-    /// Takes in the pieces of these runs, and perhaps their manifests, by which the cluster then finds them. A file of the
-    /// home is replaced only if it is damaged, and the other is not.
-    pub(crate) fn adopt(
-        &self,
-        from: Owner,
-        runs: &BTreeMap<RunId, u64>,
-        with_manifests: bool,
-    ) -> io::Result<()> {
-        self.put(&note(ADOPTIONS_OF, self.descent().latest), &[])?;
-        self.has_adopted.store(true, SeqCst);
-        for mut folder in self.other_folders()?.filter(|folder| folder.owner == from) {
-            let copies = ForeignCopy::all_in(&mut folder, self, runs)?;
-            let (present, storage) = (BTreeSet::from_iter(self.list()?), self.marked()?);
-            let take = |files: Vec<FileId>| {
-                let (copied, linked): (Vec<_>, Vec<_>) = files
-                    .iter()
-                    .map(ToString::to_string)
-                    .partition(|name| folder.translation.is_some() || present.contains(name));
-                copied.iter().try_for_each(|name| storage.put(name, &folder.storage.get(name)?))?;
-                self.volume.link(&folder.suffix, &self.suffix, &linked)
-            };
-            let (manifests, pieces): (Vec<_>, _) =
-                copies.into_iter().flat_map(|it| it.lacking).partition(|it| epoch_of(it).is_some());
-            take(pieces)?;
-            if let Some(epoch) = manifests.iter().filter_map(epoch_of).max().filter(|_| with_manifests) {
-                PieceStore(storage).keep_epoch(epoch)?;
-                take(manifests)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// What another cluster's catalog says of these runs.
-    pub(crate) fn entries_of(&self, from: Owner, runs: &BTreeSet<RunId>) -> io::Result<Catalog> {
-        let mut entries = Vec::new();
-        for folder in self.other_folders()?.filter(|folder| folder.owner == from) {
-            let catalog = files::read(&*folder.storage)?.catalog;
-            entries.extend(runs.iter().filter_map(|&run| catalog.entry(run)).cloned().map(Item::from));
-        }
-        Ok(entries.into_iter().collect())
+        self.marked().and_then(|_| self.volume.link(&from.suffix, &self.suffix, names))
     }
 
     /// It may be cut short at any point, and then leaves the folder in one of the cluster's earlier generations.

@@ -58,6 +58,6 @@ pub(super) fn borrow(volume: &dyn Volume, loans: &BTreeSet<Loan>, home: &str) ->
 }
 
 /// Of a manifest.
-pub(super) fn epoch_of(file: &FileId) -> Option<EpochId> {
+fn epoch_of(file: &FileId) -> Option<EpochId> {
     if let FileId::Manifest(_, id) = file { Some(id.epoch) } else { None }
 }

@@ -11,8 +11,11 @@
 //! - A related folder that does not join gives the cluster its files of the runs that both keep: see [`Loan`].
 //! - Any other folder stays as it is. An operator may adopt its runs, which links or copies their files.
 
+mod adoption;
 #[cfg(test)]
 mod adoption_tests;
+#[cfg(test)]
+mod crash_tests;
 mod descent;
 mod folder;
 mod foreign;
@@ -22,7 +25,6 @@ mod loans;
 mod premises;
 #[cfg(test)]
 mod tests;
-mod unadopted;
 mod uniting;
 #[cfg(test)]
 mod uniting_tests;
@@ -33,10 +35,11 @@ mod verdict_tests;
 mod volume;
 mod whereabouts;
 
+pub(crate) use adoption::{Account, Order};
 pub(crate) use descent::{Descent, Generation};
 pub use folder::{Owner, SavedFolder};
-pub(crate) use foreign::{ForeignCopy, Kinship};
-pub(crate) use home::{Home, Portion};
+pub(crate) use foreign::{ForeignCopy, Kinship, Portion};
+pub(crate) use home::Home;
 pub(crate) use loans::Loan;
 pub(crate) use premises::{Premises, Seat};
 pub(crate) use verdict::{Tenant, UsedIds, Verdict};

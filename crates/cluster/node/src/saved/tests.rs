@@ -80,7 +80,11 @@ pub(super) fn seat(cluster: ClusterId) -> Seat {
 }
 
 pub(super) fn home(data: &Path, cluster: ClusterId) -> Home {
-    Home::open(Arc::new(DataFolder(data.into())), seat(cluster), &[]).unwrap()
+    open(Arc::new(DataFolder(data.into())), cluster)
+}
+
+pub(super) fn open(volume: Arc<dyn Volume>, cluster: ClusterId) -> Home {
+    Home::open(volume, seat(cluster), &[]).unwrap()
 }
 
 fn frail(data: &Path, is_full: bool, changes: usize) -> Arc<dyn Volume> {
@@ -168,7 +172,7 @@ fn a_loan_that_the_disk_refused_is_wanted_again_once_that_takes_writes() {
 
     let own = open();
     assert!(own.loans().is_empty() && own.would_gain_by(&loans).is_err());
-    assert_eq!(own.provenance().unwrap().unadopted, [RunId(1)]);
+    assert!(own.portions().unwrap()[0].at_stake().eq([RunId(1)]));
     volume.changes_left.store(usize::MAX, Relaxed);
     assert!(own.would_gain_by(&loans).unwrap());
     let own = open();

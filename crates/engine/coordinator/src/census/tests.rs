@@ -85,16 +85,15 @@ fn a_run_that_only_manifests_tell_of_is_entered_and_waits_if_an_earlier_release_
 }
 
 #[test]
-fn a_run_is_being_entered_until_the_register_has_what_all_its_disks_show() {
+fn an_adopted_run_is_entered_as_all_its_disks_show_it_and_one_disk_does_not_take_that_back() {
     let last = Manifest { submitted_at: 0, ..manifest(2, FINAL) };
-    let mut coordinator = census(&[only(last.clone())]);
-    let of_one_disk = coordinator.own().clone();
-    assert!(!coordinator.is_entering(&of_one_disk));
-    coordinator.hear_disk(HOSTS[1], &[], holdings(&[last]));
-    assert!(coordinator.is_entering(&of_one_disk));
-    coordinator.take_census(LATER);
-    assert_eq!(coordinator.own().outcome, Finished);
-    assert!(coordinator.is_entering(&of_one_disk) && !coordinator.is_entering(coordinator.own()));
+    let mut coordinator = census(&[]);
+    coordinator.take_found(&super::entry_on(&[vec![last.summary()], vec![last.summary()]]).unwrap().into());
+    for host in &HOSTS[..2] {
+        coordinator.hear_disk(host, &[], holdings(std::slice::from_ref(&last)));
+        coordinator.take_census(LATER);
+        assert_eq!((&coordinator.own().outcome, coordinator.own().published_gvt()), (&Finished, Some(FINAL)));
+    }
 }
 
 #[test]

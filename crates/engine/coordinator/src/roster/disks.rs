@@ -72,11 +72,6 @@ impl Roster {
         std::mem::take(&mut self.changed_runs)
     }
 
-    /// Whether the census has yet to look at a change in the run's holdings.
-    pub fn has_news_of(&self, run: RunId) -> bool {
-        self.changed_runs.contains(&run)
-    }
-
     /// Has the census look at every run again.
     pub fn forget_census(&mut self) {
         self.changed_runs.extend(self.machines.values().flat_map(|machine| machine.disk.runs.keys()));

@@ -1,0 +1,153 @@
+//! Takes in another cluster's runs, so that a crash leaves each either wholly adopted or still foreign.
+//!
+//! 1. Every machine links its pieces, which shows the cluster nothing, and says what its folder knows of the runs.
+//! 2. That is merged into one entry for each run. The machine with its furthest manifest takes the entry and its manifests in one step.
+//! 3. The other machines take them too, which only adds copies.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tidewarp_agent::Saved;
+use tidewarp_catalog::files::{self, Stored};
+use tidewarp_catalog::{Catalog, Item};
+use tidewarp_checkpoint::{Address, FileId, ManifestSummary, PieceStore, RunId, Share, Storage};
+
+use super::{ForeignCopy, Home, Owner};
+
+/// An [`Order`] whose manifests are being linked. It takes effect for a run once the catalog has that.
+const UNDER_WAY: &str = "adoption-under-way";
+const MOST_ASKED_AT_ONCE: usize = 32;
+
+/// From the coordinator to a machine.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Order {
+    pub from: Owner,
+    /// Each with its scenario.
+    pub runs: BTreeMap<RunId, u64>,
+    /// Those that the cluster lacks. With `None`, only pieces are linked.
+    pub entries: Option<Vec<Item>>,
+}
+
+/// What one machine's folders know of an order's runs.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Account {
+    entries: Vec<Item>,
+    manifests: Vec<ManifestSummary>,
+}
+
+impl Order {
+    /// Has all the machines obey it. The runs that are not `new` keep the entries that the cluster has.
+    pub(crate) async fn carry_out<E, F: Future<Output = Result<Account, E>>>(
+        self,
+        new: BTreeSet<RunId>,
+        machines: Vec<Address>,
+        give: impl Fn(Address, Self) -> F,
+    ) -> Result<(), E> {
+        let give_all = |orders: Vec<(Address, Self)>| {
+            let answers = stream::iter(orders).map(|(machine, order)| give(machine, order));
+            answers.buffered(MOST_ASKED_AT_ONCE).try_collect::<Vec<_>>()
+        };
+        let accounts = give_all(machines.iter().map(|it| (it.clone(), self.clone())).collect()).await?;
+        let mut catalog = Catalog::from_iter(accounts.iter().flat_map(|it| it.entries.clone()));
+        let mut rounds = [BTreeMap::new(), BTreeMap::new()];
+        for (&run, &scenario) in &self.runs {
+            let of_run = |it: &Account| {
+                Vec::from_iter(it.manifests.iter().filter(|it| it.history.run == run).cloned())
+            };
+            let disks = Vec::from_iter(accounts.iter().map(of_run));
+            tidewarp_coordinator::entry_on(&disks).into_iter().for_each(|it| _ = catalog.merge(&it.into()));
+            let Some(entry) = catalog.entry(run) else { continue };
+            let reach = |disk: &[ManifestSummary]| {
+                (disk.iter().map(|it| it.gvt).max(), disk.iter().any(|it| it.id == entry.manifest))
+            };
+            let mut holders = Vec::from_iter(machines.iter().zip(&disks).filter(|(_, it)| !it.is_empty()));
+            holders.sort_by_key(|(_, disk)| std::cmp::Reverse(reach(disk)));
+            for (rank, (machine, _)) in holders.into_iter().enumerate() {
+                let blank = || Self { from: self.from, runs: BTreeMap::new(), entries: Some(Vec::new()) };
+                let order = rounds[rank.min(1)].entry(machine.clone()).or_insert_with(blank);
+                order.runs.insert(run, scenario);
+                order
+                    .entries
+                    .get_or_insert_default()
+                    .extend(new.contains(&run).then(|| entry.clone().into()));
+            }
+        }
+        for round in rounds {
+            give_all(round.into_iter().collect()).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Home {
+    /// It gives `tell` what the disk may have gained before anyone can see that it has, even if it fails.
+    pub(crate) fn obey(
+        &self,
+        order: &Order,
+        machine: &Address,
+        tell: impl FnOnce(Saved),
+    ) -> io::Result<Account> {
+        let (_turn, mut gained) = (self.adopting.lock().unwrap(), Saved::default());
+        let account = self.take(order, machine, &mut gained);
+        if !gained.runs.with_pieces.is_empty() {
+            tell(gained);
+        }
+        account
+    }
+
+    /// For when the agent starts, and has yet to read its disk.
+    pub(crate) fn finish_adoption(&self, machine: &Address) -> io::Result<()> {
+        let Ok(note) = PieceStore(self).read_checked(UNDER_WAY) else { return Ok(()) };
+        let (mut order, catalog) = (serde_json::from_slice::<Order>(&note)?, files::read(self)?.catalog);
+        order
+            .runs
+            .retain(|&run, scenario| catalog.entry(run).is_some_and(|it| it.history.scenario == *scenario));
+        self.obey(&order, machine, drop).map(drop)
+    }
+
+    fn take(&self, order: &Order, machine: &Address, gained: &mut Saved) -> io::Result<Account> {
+        let (mut account, mut manifests) = (Account::default(), Vec::new());
+        let (present, mut shares) = (BTreeSet::from_iter(self.list()?), Vec::new());
+        // A file of the home is replaced only if it is damaged, and the other is not.
+        let link = |folder: &super::SavedFolder, files: Vec<FileId>| {
+            let names = files.iter().map(ToString::to_string);
+            let (copied, linked): (Vec<_>, Vec<_>) =
+                names.partition(|name| folder.translation.is_some() || present.contains(name));
+            copied.iter().try_for_each(|name| self.put(name, &folder.storage.get(name)?))?;
+            self.link(folder, &linked)
+        };
+        for mut folder in self.other_folders()?.filter(|folder| folder.owner == order.from) {
+            let (copies, catalog) = (
+                ForeignCopy::all_in(&mut folder, self, &order.runs)?,
+                files::read(&*folder.storage)?.catalog,
+            );
+            if let Some(copy) = copies.iter().find(|it| it.is_in_doubt) {
+                return Err(io::Error::other(format!("a manifest of run {} cannot be read", copy.run)));
+            }
+            let entries = order.runs.iter().filter_map(|(&run, &scenario)| {
+                catalog.entry(run).filter(|it| it.history.scenario == scenario)
+            });
+            account.entries.extend(entries.cloned().map(Item::from));
+            gained.runs.with_pieces.extend(copies.iter().map(|it| it.run));
+            shares.extend(copies.iter().flat_map(|it| &it.manifests).map(|it| Share::of(it, machine)));
+            let lacking = copies.into_iter().flat_map(|it| it.lacking);
+            let (own_manifests, pieces) = lacking.partition(|it| matches!(it, FileId::Manifest(..)));
+            link(&folder, pieces)?;
+            manifests.push((folder, own_manifests));
+        }
+        account.manifests.extend(shares.iter().map(|it| it.manifest.clone()));
+        let Some(entries) = &order.entries else { return Ok(account) };
+
+        gained.runs.epoch = account.manifests.iter().map(|it| it.id.epoch).max().unwrap_or_default();
+        PieceStore(self).keep_epoch(gained.runs.epoch)?;
+        let note = Order { entries: Some(Vec::new()), ..order.clone() };
+        PieceStore(self).keep_checked(UNDER_WAY, serde_json::to_vec(&note)?)?;
+        let mut catalog = Stored { catalog: entries.iter().cloned().collect(), ..Stored::default() };
+        catalog.segments = files::write(self, catalog.clone(), entries.iter().map(Item::run).collect())?;
+        manifests.into_iter().try_for_each(|(folder, files)| link(&folder, files))?;
+        (gained.catalog, gained.runs.shares) = (catalog, shares);
+        self.delete(UNDER_WAY).map(|()| account)
+    }
+}

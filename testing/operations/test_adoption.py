@@ -1,0 +1,84 @@
+"""Adoptions that are cut short, and the drains that wait for them."""
+
+import os
+import shutil
+import time
+
+import pytest
+from conftest import until
+
+SHORT = 2_000_000
+HOSTS, OLD = [0, 1, 2], [3, 4, 5]
+
+
+def at_home(site, machine):
+    return [name for folder in site.folder.glob(f"d{machine}/saved-*") for name in os.listdir(folder)]
+
+
+def strangers(site):
+    """Gives a cluster whose guests bring another's runs. The last guest has missed a cancel, a hold and a deletion."""
+    old = site.cluster(OLD).start()
+    old.await_one_coordinator()
+    runs = {kind: old.finished(1, end=SHORT) for kind in ("held", "deleted")}
+    runs |= {"finished": old.finished(2), "cancelled": old.begun(3)}
+    old.kill(OLD[-1])
+    assert old.order(f"/runs/{runs['cancelled']}/cancel", "POST", {"reason": "lunch"}) == 204
+    assert old.order(f"/runs/{runs['held']}/resume", "POST", {"settings": {"held": True}}) == 204
+    assert old.order(f"/runs/{runs['deleted']}", "DELETE") == 204
+    old.kill()
+    cluster = site.cluster(HOSTS).start(*HOSTS, *OLD)
+    cluster.await_one_coordinator()
+    until("the runs to adopt", lambda: len(cluster.foreign()) == 3)
+    return cluster, runs, cluster.foreign()[0]["from"]
+
+
+@pytest.mark.parametrize("moment", [".parquet", "adoption-under-way", ".manifest"])
+def test_an_adoption_outlives_a_power_cut_and_no_machine_is_released_before_its_end(site, moment):
+    cluster, runs, origin = strangers(site)
+    adopt = site.spawn("adopt", "adopt", "--cluster", cluster.url(), "--from", origin)
+    while adopt.poll() is None and not any(name.endswith(moment) for it in OLD for name in at_home(site, it)):
+        pass
+    adopt.kill()
+    cluster.kill()
+    cluster.start(*HOSTS, *OLD).await_one_coordinator()
+    assert cluster.states().get(runs["cancelled"], "stopped") == "stopped"
+
+    drain, log = site.spawn("drain", "drain", *map(site.address, OLD)), site.folder / "drain.log"
+    until("the drain's end or its reason", lambda: drain.poll() is not None or "adopt" in log.read_text())
+    time.sleep(2)
+    if drain.poll() is None:
+        cluster.run("adopt", "--from", origin)
+    assert drain.wait(120) == 0
+    cluster.kill()
+    for machine in OLD:
+        shutil.rmtree(site.folder / f"d{machine}")
+
+    states = cluster.start().states()
+    assert states == {runs["held"]: "finished", runs["finished"]: "finished", runs["cancelled"]: "stopped"}
+    assert cluster.gives(runs["finished"], 2)
+    cluster.kill()
+    cluster.options = ["--keep", "1s"]
+    cluster.start()
+    until("--keep to delete what is not held", lambda: runs["finished"] not in cluster.states())
+    assert runs["held"] in cluster.states()
+    assert cluster.status(runs["cancelled"])["reason"].endswith("lunch")
+
+
+def test_a_drain_awaits_no_adoption_that_has_nothing_to_take(site):
+    """The guest's old folder has a checkpoint that the cluster has since passed."""
+    cluster = site.cluster(HOSTS).start(*HOSTS, 3)
+    cluster.await_one_coordinator()
+    run = cluster.submit(1, work_ns=50_000_000, copies=3)
+    until("a checkpoint", lambda: cluster.status(run).get("events_committed"))
+    assert cluster.order(f"/runs/{run}/cancel", "POST", {}) == 204
+    saved = cluster.status(run)["events_committed"]
+    cluster.kill(3)
+    shutil.copytree(site.folder / "d0/saved", site.folder / "d3/saved-00000000000000f1")
+    for mark in site.folder.glob("d3/saved-*/cluster-*"):
+        mark.rename(mark.with_name("cluster-00000000000000f1"))
+    cluster.start(3).await_one_coordinator()
+    assert cluster.order(f"/runs/{run}/resume", "POST", {}) == 204
+    until("a later checkpoint", lambda: cluster.status(run).get("events_committed", 0) > saved)
+    assert cluster.order(f"/runs/{run}/cancel", "POST", {}) == 204
+    cluster.run("adopt", "--from", "00000000000000f1")
+    assert site.spawn("drain", "drain", site.address(3)).wait(120) == 0
