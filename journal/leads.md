@@ -144,7 +144,6 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 None has a reproducer. "Seen" means on the real program; the rest are from reading.
 
 **Saved data**
-- An agent that restarts between an adoption's pieces and its manifests may be drained with the only copies.
 - A disk's test reads through the page cache.
 - An interim generation cannot see an id that only absent disks have used. A host with an empty disk doubts an old record for only 20 s.
 

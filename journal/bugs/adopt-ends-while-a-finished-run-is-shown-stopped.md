@@ -10,8 +10,8 @@ files were in place. The second disk's heartbeat, the census of it, or the write
 **The fix.** A run counts as adopted only once the register's entry reflects every holder. A holder vouches for its files only after the coordinator has acknowledged them, and the coordinator only when its census has
 looked at them and the register agrees. The same load then passed 759 times of 759.
 
-**What is left.** A request that is made while `adopt` is still at work can see the entry of one disk.
+**What was left.** A request that was made while `adopt` was still at work could see the entry of one disk. So [the entry is now made from all of them](../atomic-adoption.md) before any shows it, which replaced this fix.
 
-**The tests.** That one, unchanged, and `a_run_is_being_entered_until_the_register_has_what_all_its_disks_show`.
+**The tests.** That one, unchanged, and `an_adopted_run_is_entered_as_all_its_disks_show_it_and_one_disk_does_not_take_that_back`.
 
 **The cost.** `adopt` may ask once more. No format or message changed.

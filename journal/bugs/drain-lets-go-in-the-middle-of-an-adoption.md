@@ -6,6 +6,6 @@
 
 **The cause.** `adopt` links pieces first, and manifests in a second round. A drain that compared the folders between the two found nothing unadopted.
 
-**The fix.** That comparison was undone. By reading, an agent that restarts between the rounds could still do the same.
+**The fix.** That comparison was undone. An agent that restarted between the rounds still did the same, until [adoption became all or nothing](../atomic-adoption.md).
 
-**It has no test of its own.**
+**The tests** are named there.
