@@ -29,12 +29,12 @@ pub fn run(options: &RunOptions, own: &ArgMatches, models: &Models) -> Option<an
         let (out, quiet) = (Folder::at(&options.out), options.launcher.without_report());
         let usual = out.within("usual");
         // A folder that holds a run is about to be refused.
-        if let (UsualDay::Surveyed(scenario), false) = (&day.usual, out.has(Folder::REQUEST)?) {
+        if let (Some(scenario), false) = (&day.surveyed, out.has(Folder::REQUEST)?) {
             models.check(&day.scenario)?;
             // An earlier try may have been stopped after it.
             if !has_finished(&usual, scenario, models) {
                 note(format_args!("News is what differs from a usual day, so that is driven first"));
-                quiet.run((**scenario).clone(), usual.path(), models)?;
+                quiet.run(scenario.clone(), usual.path(), models)?;
             }
             day.take_surveys(&usual)?;
         }
@@ -44,13 +44,14 @@ pub fn run(options: &RunOptions, own: &ArgMatches, models: &Models) -> Option<an
             UsualDay::Study => say(day.closing_report(&summary, None)),
             UsualDay::Itself => say(day.closing_report(&summary, Some(&summary))),
             UsualDay::Driven(scenario) => {
-                note(format_args!(
-                    "The study is no whole day under these rules, so a usual one is driven too"
-                ));
-                quiet.run((**scenario).clone(), usual.path(), models)?;
+                if day.surveyed.is_none() {
+                    note(format_args!(
+                        "The study is no whole day under these rules, so a usual one is driven too"
+                    ));
+                    quiet.run((**scenario).clone(), usual.path(), models)?;
+                }
                 usual.summary()?.map_or(Ok(()), |usual| say(day.closing_report(&summary, Some(&usual))))
             }
-            UsualDay::Surveyed(_) => say(day.closing_report(&summary, usual.summary()?.as_ref())),
         }
     };
     Some(drive())

@@ -50,8 +50,9 @@ fn no_crowd_drives_into_a_narrowed_road_each_time_that_its_queue_has_cleared() {
     let crash = "[[change]]\nlinks = ['C-N']\ncapacity_factor = 0.02\nfrom = '07:15'\nto = '07:55'";
     let [travel_ms, diverted] = day(&rig, "day", crash, "--informed 100%");
     // The 40 who are caught leave every 50 s, which is 11 hours. The other 1,560 of those 40 minutes lose 40 s each, or 17 hours.
+    // And 140 stand behind them at the fork for the three minutes until the last has looked, which is 7 more.
     let lost = travel_ms as f64 / 3.6e6 - usual;
-    assert!((25.0..33.0).contains(&lost), "{lost}");
+    assert!((30.0..40.0).contains(&lost), "{lost}");
     // And the road is used again as soon as it is clear.
     assert!((1500..1680).contains(&diverted), "{diverted}");
 }
@@ -113,9 +114,9 @@ fn a_new_queue_at_an_arrow_sends_those_round_who_would_join_it() {
     let plan = "[[signal]]\nnode = 'X'\ncycle = 90\ngreens = [\n\
                 { from = ['B-X'], to = ['X-N'], start = 0, length = 70 },\n\
                 { from = ['B-X'], to = ['X-E'], start = 75, length = 4 }]";
-    // The arrow passes 80 an hour of the 180, and a few more stand in its queue at the end.
+    // The arrow passes 80 an hour of the 180, or a few less if it is ever idle.
     let [_, diverted] = day(&rig, "shortened", plan, "--informed 100%");
-    assert!((75..=105).contains(&diverted), "{diverted}");
+    assert!((75..=115).contains(&diverted), "{diverted}");
 }
 
 #[test]

@@ -16,6 +16,8 @@ pub struct Day {
     /// It holds the study's routes, so its results stand alone. The overrides before `day` are the study's.
     pub scenario: Scenario,
     pub usual: UsualDay,
+    /// The day without its surprise, if anyone is to hear news. That is what differs from it, so it is driven first.
+    pub surveyed: Option<Scenario>,
 }
 
 /// What a day is set against.
@@ -26,8 +28,6 @@ pub enum UsualDay {
     Itself,
     /// The day without its surprise, which has to be driven too.
     Driven(Box<Scenario>),
-    /// The same, but it comes first, since news is what differs from it. See [`Day::take_surveys`].
-    Surveyed(Box<Scenario>),
 }
 
 fn key_of(setting: &str) -> &str {
@@ -86,20 +86,20 @@ impl Day {
             "--set end: a day has all the study's trips; expected {} or later",
             format_clock(studys_end)
         );
-        let has_news = informed > 0.0 && Edition::number_for(&usual)? >= Edition::Refinements as u32;
-        let usual = if has_news && usual.overrides != scenario.overrides {
-            UsualDay::Surveyed(usual.into())
-        } else if last.unfinished == 0 && !sets("queues") && Edition::number_for(&usual)? == studys_edition {
+        let (edition, has_surprise) = (Edition::number_for(&usual)?, usual.overrides != scenario.overrides);
+        let has_news = has_surprise && informed > 0.0 && edition >= Edition::Refinements as u32;
+        let surveyed = has_news.then(|| usual.clone());
+        let usual = if last.unfinished == 0 && !sets("queues") && edition == studys_edition {
             UsualDay::Study
-        } else if usual.overrides == scenario.overrides {
-            UsualDay::Itself
-        } else {
+        } else if has_surprise {
             UsualDay::Driven(usual.into())
+        } else {
+            UsualDay::Itself
         };
-        Ok(Self { study, scenario, usual })
+        Ok(Self { study, scenario, usual, surveyed })
     }
 
-    /// From the finished results of [`UsualDay::Surveyed`].
+    /// From the finished results of [`Self::surveyed`].
     pub fn take_surveys(&mut self, usual: &Folder) -> Result<()> {
         const RUN: &str = "usual-day";
         let table = surveys_table().name;

@@ -5,7 +5,7 @@ use bytemuck::{Pod, Zeroable, cast, cast_mut};
 use tidewarp_model::Time;
 
 use super::constants::{Approach, batch_of};
-use super::event::{Message, Stamp};
+use super::event::Message;
 use super::intersection::Intersection;
 use crate::rules::{GroupInForce, LinkRules, Timeline};
 use crate::{Link, Network, Sample, Settings};
@@ -96,17 +96,14 @@ pub struct RuledExit {
     pub rooms: Timeline<Room>,
 }
 
-/// The places that an exit has lent to vehicles which are serving a turn's penalty.
+/// The places that an exit has lent to vehicles which are serving a turn's penalty. Later editions have [`super::penalties`].
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 struct Loans {
     lent: u32,
     /// What the longest of their penalties needs.
     most: u32,
-    /// When a place last came back, and how long after the one before. That is 0 unless the exit is jammed: a loan has
-    /// overfilled it since it was last half empty.
-    last_credit: Stamp,
-    gap_ms: u32,
+    unused: [u32; 2],
 }
 
 impl<'b, N: Network> Intersection<'_, 'b, N> {
@@ -181,17 +178,20 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     }
 
     /// A turn's penalty is to cost no capacity. So where the link's own places are too few for that, a vehicle that enters at
-    /// `time` borrows its places until it has served the penalty. Says whether it does. A jammed link lends only what the
-    /// penalty needs at the rate at which it moves.
+    /// `time` borrows its places until it has served the penalty. Says whether it does, which is only in earlier editions.
     pub fn lends(&mut self, exit: u16, places: u8, penalty_ms: u32, time: Time) -> bool {
         let (Some(ruled), Some(rulebook)) = (self.ruled_exit(exit), self.model.network.rulebook()) else {
             return false;
         };
         let link = rulebook.of(ruled.link.id).in_force(&ruled.link, time);
         let needed = Link { free_flow_ms: link.free_flow_ms.saturating_add(penalty_ms), ..link }.places();
-        let loans @ Loans { lent, most, gap_ms, .. } = cast(self.lp.cells()[self.loans_cell(exit)]);
+        if self.is_refined() {
+            self.begin_penalty(exit, places, [penalty_ms, needed - link.places()], time);
+            return false;
+        }
+        let loans @ Loans { lent, most, .. } = cast(self.lp.cells()[self.loans_cell(exit)]);
         let most = (needed - link.places()).max(if lent == 0 { 0 } else { most });
-        if lent >= most.min(penalty_ms.checked_div(gap_ms).unwrap_or(most)) {
+        if lent >= most {
             return false;
         }
         *self.lp.cell_mut(self.loans_cell(exit)) =
@@ -201,32 +201,16 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     }
 
     pub fn end_loan(&mut self, exit: u16, places: u8) {
-        let (overfills, now) = (self.is_refined() && !self.has_room(exit), self.now());
+        if self.is_refined() {
+            return self.end_penalty(exit, places);
+        }
         let loans: &mut Loans = cast_mut(self.lp.cell_mut(self.loans_cell(exit)));
         loans.lent = loans.lent.saturating_sub(places.into());
-        if overfills && loans.gap_ms == 0 {
-            (loans.last_credit, loans.gap_ms) = (Stamp::of(now), 1);
-        }
         let space = self.space_mut(exit);
         space.taken = space.taken.wrapping_add(places.into());
     }
 
-    /// For places that have come back now.
-    #[inline(always)]
-    pub fn time_credit(&mut self, exit: u16, places: u16) {
-        if self.ruled_exit(exit).is_none() || places == 0 {
-            return;
-        }
-        let loans: Loans = cast(self.lp.cells()[self.loans_cell(exit)]);
-        if loans.gap_ms > 0 {
-            let is_jammed = self.space(exit).taken > self.places(exit) / 2;
-            let gap_ms = (loans.last_credit.age_at(self.now()) / u32::from(places)).max(1);
-            let (last_credit, gap_ms) = (Stamp::of(self.now()), if is_jammed { gap_ms } else { 0 });
-            *self.lp.cell_mut(self.loans_cell(exit)) = cast(Loans { last_credit, gap_ms, ..loans });
-        }
-    }
-
-    fn loans_cell(&self, exit: u16) -> usize {
+    pub fn loans_cell(&self, exit: u16) -> usize {
         self.meter_cell(self.span.approaches + exit)
     }
 
