@@ -36,7 +36,9 @@ impl Hooks for TrafficHooks {
         let imported = TripCounts::of(scenario);
         let total = |name: &str| summary.model.get(name).and_then(|total| total.as_u64()).unwrap_or(0);
         let trips = imported.map(|trips| trips.within).or(summary.rows.get("trips").copied());
-        tidewarp_traffic::warnings(trips, total)
+        let interval =
+            Provenance::of(scenario).ok().and_then(|it| tidewarp_traffic::sample_interval(it.sample, total));
+        tidewarp_traffic::warnings(trips, total).into_iter().chain(interval).collect()
     }
 }
 

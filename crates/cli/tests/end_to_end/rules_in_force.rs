@@ -149,3 +149,19 @@ fn plans_and_lanes_that_change_over_queues_are_exact_on_workers_though_one_is_ki
     assert_eq!(rig.json("out/comparison.json")["digest"], rig.json("expected/comparison.json")["digest"]);
     rig.assert_results("out/project", &rig.results("expected/project"));
 }
+
+/// The 540 an hour to `out` fill nine tenths of one lane that is green for a third of the time, while the two lanes to `side` stand empty.
+#[test]
+fn a_links_load_is_that_of_its_fullest_lane_group() {
+    let rig = one_road(540);
+    let links = std::fs::read_to_string(rig.path("files/link.csv")).unwrap();
+    rig.write("files/link.csv", &format!("{links}side,3,5,2100,1,60,1800\n"));
+    rig.study_files();
+    rig.judge(
+        "[[signal]]\nnode = 3\ncycle = 90\ngreens = [\
+         { from = ['main'], to = ['out'], start = 0, length = 30, lanes = 1 },\
+         { from = ['main'], to = ['side'], start = 35, length = 50, lanes = 2 }]",
+    );
+    let load = rig.figure_of("main", "volume_over_capacity");
+    assert!((load - 0.9).abs() < 0.04, "{load}");
+}

@@ -2,10 +2,12 @@
 //!
 //! `DRAWN_SEEDS=1000..1500` draws other cases than the usual ones, and `--nocapture` shows each.
 
+mod bans;
 mod borrowing;
 mod days;
 mod news;
 mod regions;
+mod samples;
 mod true_gaps;
 mod u_turns;
 

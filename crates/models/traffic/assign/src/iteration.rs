@@ -20,6 +20,8 @@ const MOST_AT_STAKE: f64 = 0.01;
 const MOST_AVOIDABLE: f64 = 0.005;
 /// The share that may meet a ban which holds for only some hours, since each loading moves a few across its edges.
 const MOST_FORBIDDEN: f64 = 0.001;
+/// Where a queue runs into a ban, the first of those who wait could always have beaten it, each at the cost of another.
+const MOST_RACING: f64 = 0.05;
 /// An equilibrium is on a knife's edge if tipping it one way and the other makes a difference of this share of its hours.
 const EDGE_SHARE: f64 = 0.05;
 /// With a range as wide as this share, the hours say so little that a study has not converged.
@@ -127,12 +129,17 @@ impl Iteration {
     }
 
     pub fn breaks_bans(&self) -> bool {
-        self.replanning
-            .total("forbidden")
-            .is_ok_and(|trips| trips as f64 > MOST_FORBIDDEN * self.trips as f64)
+        self.replanning.total("forbidden").is_ok_and(|trips| {
+            trips as f64 > MOST_FORBIDDEN * self.trips as f64 + MOST_RACING * self.waiting_trips() as f64
+        })
     }
 
-    /// Those that meet a ban and have no other way. Earlier editions did not tell.
+    /// Those that meet a ban, have no other way, and wait for it to end.
+    pub fn waiting_trips(&self) -> u64 {
+        self.replanning.total("waiting").unwrap_or(0)
+    }
+
+    /// Those that meet a ban, have no other way, and cannot wait for it to end. Earlier editions did not tell.
     pub fn late_trips(&self) -> u64 {
         self.replanning.total("late").unwrap_or(0)
     }

@@ -11,6 +11,7 @@ use tidewarp_traffic::{Departure, Edition, Settings};
 
 use crate::compiled::{Compiled, Route};
 use crate::demand::Period;
+use crate::rushes::{Passing, Passings, Rushes};
 use crate::spells::{FIVE_MINUTES_MS, Spells};
 
 /// Editions before [`Edition::Corrections`] spread a trip's clones over so long.
@@ -20,10 +21,10 @@ const SPREAD_MS: Time = 1_800_000;
 pub(crate) struct Clones {
     each: f64,
     seed: u64,
-    keeps_peaks: bool,
+    edition: Edition,
     /// When the imported trips leave.
     period: OnceLock<[Time; 2]>,
-    spells: OnceLock<Spells>,
+    spells: OnceLock<(Spells, Rushes)>,
 }
 
 impl Clones {
@@ -34,7 +35,7 @@ impl Clones {
         Ok(Self {
             each: root.get("network").get("clones").or(1.0).number(1.0..=most)?,
             seed: settings.seed,
-            keeps_peaks: settings.edition >= Edition::Corrections,
+            edition: settings.edition,
             period: OnceLock::new(),
             spells: OnceLock::new(),
         })
@@ -64,22 +65,46 @@ impl Clones {
         if !self.exist() {
             return file.departures(origin, self.seed);
         }
-        let mut clones =
-            if self.keeps_peaks { self.in_their_periods(file, origin) } else { self.spread(file, origin) };
+        let mut clones = if self.edition >= Edition::Corrections {
+            self.in_their_periods(file, origin)
+        } else {
+            self.spread(file, origin)
+        };
         clones.sort_unstable_by_key(|departure| (departure.time, departure.trip));
         clones.shrink_to_fit();
         clones
     }
 
-    fn spells(&self, file: &Compiled) -> &Spells {
+    fn spells(&self, file: &Compiled) -> &(Spells, Rushes) {
         self.spells.get_or_init(|| {
-            let mut trips = Vec::new();
+            let (mut trips, mut passings) = (Vec::new(), Passings::default());
             for origin in 0..file.intersections() {
                 file.each_departure(origin, self.seed, |own, Departure { time, route, .. }| {
-                    trips.extend(is_fixed(own).then_some(([origin, route[1]], time)))
+                    if is_fixed(own) {
+                        trips.push(([origin, route[1]], time));
+                        self.passings(file, origin, route, time).for_each(|it| passings.add(it));
+                    }
                 });
             }
-            Spells::of(&trips)
+            (Spells::of(&trips), passings.draw(self.seed))
+        })
+    }
+
+    /// Earlier editions do not look at links.
+    fn passings(
+        &self,
+        file: &Compiled,
+        mut at: LpId,
+        mut route: Route,
+        mut time: Time,
+    ) -> impl Iterator<Item = Passing> {
+        let is_looked_at = self.edition >= Edition::Refinements;
+        std::iter::from_fn(move || {
+            let exit = file.next_exit(at, &mut route).filter(|_| is_looked_at)?;
+            let id = file.follow(at, &[exit]).next()?;
+            let link = file.link(id);
+            (at, time) = (link.to, time + Time::from(link.free_flow_ms));
+            Some((id, time))
         })
     }
 
@@ -90,10 +115,14 @@ impl Clones {
         let mut departures = Vec::new();
         let mut periods = BTreeMap::<Period, BTreeMap<LpId, Vec<_>>>::new();
         file.each_departure(origin, self.seed, |own, Departure { time, trip, route }| {
-            let spell = || Period::new(self.spells(file).around([origin, route[1]], time));
+            let spell = || {
+                let ((spells, rushes), passings) =
+                    (self.spells(file), self.passings(file, origin, route, time));
+                Period::new(rushes.narrow(spells.around([origin, route[1]], time), time, passings))
+            };
             let period = if is_fixed(own) { spell() } else { own };
             let clones = (0..self.count_of(trip)).map(|clone| (trip + clone * file.trips(), route));
-            if is_fixed(own) && self.spells(file).leave_at_random {
+            if is_fixed(own) && self.spells(file).0.leave_at_random {
                 let anywhen = |trip| period.moment(0, 1, draw(trip));
                 departures.extend(clones.map(|(trip, route)| Departure { time: anywhen(trip), trip, route }));
             } else {

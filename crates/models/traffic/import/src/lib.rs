@@ -33,6 +33,7 @@ mod reweighting;
 mod roads;
 mod routing;
 mod rules;
+mod rushes;
 mod spells;
 mod stranded;
 mod trial;

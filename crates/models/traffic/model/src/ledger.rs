@@ -23,6 +23,8 @@ pub enum LedgerEntry {
     Unfinished { link: u32, delay_ms: u32 },
     /// A vehicle of another size than a car's leaves a link, after so long.
     Sized { link: u32, class: ClassId, after_ms: u32 },
+    /// A vehicle leaves one of a link's lane groups after so long, and has used this much of that group's time.
+    Used { link: u32, queue: u32, after_ms: u32, ms: u32 },
 }
 
 impl LedgerEntry {
@@ -42,6 +44,7 @@ impl LedgerEntry {
             Self::Penalty { exit, ms } => [4, 0, 0, exit.into(), ms, 0],
             Self::Unfinished { link, delay_ms } => [5, link, 0, 0, delay_ms, 0],
             Self::Sized { link, class, after_ms } => [6, link, 0, 0, after_ms, class.into()],
+            Self::Used { link, queue, after_ms, ms } => [7, link, queue, 0, ms, after_ms],
         }
         .map(u64::from)
     }
@@ -58,6 +61,7 @@ impl LedgerEntry {
             4 => Self::Penalty { exit, ms },
             5 => Self::Unfinished { link, delay_ms: ms },
             6 => Self::Sized { link, class: other as ClassId, after_ms: ms },
+            7 => Self::Used { link, queue, after_ms: other, ms },
             _ => return None,
         })
     }

@@ -23,7 +23,7 @@ pub use guidance::{
 };
 pub use incident::{Circle, Incident, capacity_at};
 pub use ledger::LedgerEntry;
-pub use network::{Departure, Link, MAX_DEGREE, Network, RoadClass, Signal};
+pub use network::{Departure, Link, MAX_DEGREE, Network, Remedy, RoadClass, Signal};
 pub use queues::{
     Traffic, aside_waits_table, choice_tables, delay_tables, incident_waits_table, link_stats_table,
     main_lights, trips_table, turn_tables,
@@ -31,7 +31,7 @@ pub use queues::{
 pub use sample::Sample;
 pub use settings::Settings;
 pub use synthetic_city::City;
-pub use warnings::{shows_gridlock, warnings};
+pub use warnings::{sample_interval, shows_gridlock, warnings};
 
 /// Traffic in a city that is computed from the scenario's seed.
 pub type SyntheticTraffic = Traffic<City>;

@@ -18,6 +18,8 @@ const CHANCE_REFUSALS: u8 = 4;
 const MOST_GIVEN_BACK: f64 = 0.4;
 /// It waits so many more, until it has repaid. Both at once would hold a vehicle long enough to pass for gridlock.
 const REFUSALS_WHILE_REPAYING: u8 = 7;
+/// The margin of its hours, in roots of their summed doubts.
+const DEVIATIONS: f64 = 1.5;
 /// Times in cells have 32 bits, so none may be very long.
 const LONGEST_MS: f64 = 10.0 * 24.0 * 3_600_000.0;
 
@@ -28,6 +30,9 @@ pub struct Sample {
 }
 
 impl Sample {
+    /// The total that has the squares of each link's doubtful seconds.
+    pub const DOUBT: &str = "sample_doubt_s2";
+
     /// `None` for all of the trips.
     pub fn of(share: f64) -> Option<Self> {
         (share < 1.0).then_some(Self { share })
@@ -47,6 +52,16 @@ impl Sample {
     pub(crate) fn repaid_ms(self, long_waits: u32, headway_ms: u32) -> i32 {
         let headways = f64::from(long_waits.saturating_sub(CHANCE_WAITS)) * REPAID_AT_A_TIME;
         (headways.min(REPAID_HEADWAYS * (1.0 - self.share)) * f64::from(headway_ms)).min(LONGEST_MS) as i32
+    }
+
+    /// How much of a vehicle's wait it cannot vouch for.
+    pub(crate) fn doubtful_ms(self, headway_ms: u32) -> u64 {
+        (REPAID_HEADWAYS * (1.0 - self.share) * f64::from(headway_ms)) as u64
+    }
+
+    /// How far the hours of all the trips may be from a sample's, given its total [`Self::DOUBT`].
+    pub fn margin_hours(self, doubt: f64) -> f64 {
+        DEVIATIONS * doubt.sqrt() / 3600.0 / self.share
     }
 
     /// Adds one standard deviation of how many of the real vehicles on a full link are in the sample.

@@ -1,9 +1,13 @@
 //! Reasons not to take a finished run's figures at face value.
 
+use crate::Sample;
 use crate::rules::ClassTotals;
 
 /// Forced releases for each finished trip. `journal/import-checks.md` has the runs on either side of this.
 const MOST_FORCED: f64 = 0.025;
+
+/// A sample whose margin is under this share of its hours gives them without it.
+const NARROW_MARGIN: f64 = 0.1;
 
 pub fn shows_gridlock(forced_releases: u64, trips_finished: u64) -> bool {
     forced_releases as f64 > MOST_FORCED * trips_finished as f64
@@ -36,4 +40,20 @@ pub fn warnings(trips: Option<u64>, total: impl Fn(&str) -> u64) -> Vec<String> 
         ));
     }
     warnings
+}
+
+/// Gives the interval of a sample's hours, unless that is narrow.
+pub fn sample_interval(share: f64, total: impl Fn(&str) -> u64) -> Option<String> {
+    let (margin, hours) = (
+        Sample::of(share)?.margin_hours(total(Sample::DOUBT) as f64),
+        total("travel_ms") as f64 / 3.6e6 / share,
+    );
+    (hours > 0.0 && margin > NARROW_MARGIN * hours).then(|| {
+        format!(
+            "This sample is too small to tell its queues from chance. All the trips would take from {:.0} to {:.0} \
+             vehicle-hours, and the delays are as far in doubt. Import with a larger --sample for a closer figure.",
+            (hours - margin).max(0.0),
+            hours + margin
+        )
+    })
 }

@@ -127,7 +127,11 @@ impl Roads {
 
     /// Whether a rule may keep a vehicle between two links.
     pub fn delays_turns(&self) -> bool {
-        self.network.rules_in_use().is_some_and(|rulebook| !rulebook.rules().penalties.is_empty())
+        self.network.rules_in_use().is_some_and(|rulebook| {
+            let Rules { penalties, bans, .. } = rulebook.rules();
+            !penalties.is_empty()
+                || bans.iter().any(|ban| ban.hours != tidewarp_traffic::rules::Hours::ALWAYS)
+        })
     }
 
     /// Whether it ends at a light at any time.

@@ -81,10 +81,13 @@ impl AddedLate {
     pub fn of([base, project]: [Vec<&Iteration>; 2], expansion: f64) -> Option<Self> {
         let [before, after] =
             [&base, &project].map(|case| mean(case.iter().map(|it| it.late_trips() as f64)));
-        let added = after - before;
+        // One who waits in the one case and drives on in the other would make a saving or a cost out of nothing.
+        let has_waits = base.iter().chain(&project).any(|it| it.waiting_trips() > 0);
+        let added = if has_waits { (after - before).abs() } else { after - before };
         (added >= (NOISE_OF_LATE * before).max(1.0)).then(|| Self {
             trips: expanded(added.round() as u64, expansion),
-            is_tolerated: added <= TOLERATED_LATE * mean(project.iter().map(|it| it.trips as f64)),
+            is_tolerated: !has_waits
+                && added <= TOLERATED_LATE * mean(project.iter().map(|it| it.trips as f64)),
         })
     }
 
@@ -98,7 +101,7 @@ impl AddedLate {
 
     fn text(&self) -> String {
         format!(
-            "With the project, {} more trips come too late to keep clear of a ban's hours, have no other way, and drive on. \
+            "In one case, {} more trips come too late to keep clear of a ban that they cannot wait out, have no other way, and drive on. \
              The figures leave out what the ban would cost them. Check those hours, or give the trips another way.",
             self.trips
         )

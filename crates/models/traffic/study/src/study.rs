@@ -352,6 +352,9 @@ impl Study {
             .chain(blocked)
             .chain(edge)
             .chain(late_warning(last, expansion))
+            .chain(tidewarp_traffic::sample_interval(1.0 / expansion, |name| {
+                last.loading.total(name).unwrap_or(0)
+            }))
             .chain(unfinished_warning(last, expansion))
             .collect()
     }

@@ -2,7 +2,7 @@
 
 use tidewarp_model::Time;
 
-use super::{ArcId, Graph, Journey, Landmarks, NEVER, Router, Search, Start};
+use super::{ArcId, BIN_MS, Graph, Journey, Landmarks, NEVER, Router, Search, Start};
 use crate::plans::{Plan, Plans};
 
 #[derive(Debug, PartialEq)]
@@ -16,6 +16,23 @@ pub enum Lawfulness {
 }
 
 impl Router {
+    /// For a trip that is [late](Lawfulness::Late), the route on which it waits for the end of a ban, if it can. It keeps its own
+    /// for a small saving, since no route knows of the queue in which those who have waited then leave.
+    pub(crate) fn waiting_route(
+        &self,
+        search: &mut Search,
+        landmarks: &Landmarks,
+        journey: Journey,
+        route: &[ArcId],
+    ) -> Option<Vec<ArcId>> {
+        let journey = Journey { start: Start { waits: true, ..journey.start }, ..journey };
+        let own = self.reach(journey.start, route.iter().copied());
+        let limit_ms = own.map_or(NEVER, |own| own.cost_ms.saturating_sub(BIN_MS as u32));
+        self.cheapest(search, landmarks, journey, limit_ms)
+            .map(|_| journey.route(search))
+            .or(own.map(|_| route.into()))
+    }
+
     /// The journey is that of [`Self::journey`].
     pub(crate) fn lawfulness(
         &self,

@@ -210,3 +210,65 @@ fn clones_keep_a_rush_of_small_origins() {
     let trips = ImportedTrips::of(&scenario).unwrap().all;
     assert_eq!(trips.iter().filter(|trip| trip.depart / 900_000 == 28).count(), 1200);
 }
+
+/// The hours for which trips that come to a bridge at these seconds wait, if it passes one in two seconds.
+fn hours_at_a_bridge(mut seconds: Vec<f64>) -> f64 {
+    seconds.sort_by(f64::total_cmp);
+    let (mut free, mut waited) = (0.0_f64, 0.0);
+    for second in seconds {
+        (waited, free) = (waited + (free - second).max(0.0), free.max(second) + 2.0);
+    }
+    waited / 3600.0
+}
+
+/// Sampled trips between scattered places come to one bridge at these seconds after seven, from up to 15 minutes away. Many
+/// more leave steadily elsewhere. Gives the hours that 20 clones of each wait there, under five seeds.
+fn waits_of_clones(arrivals: &[u64]) -> [f64; 5] {
+    let spokes = (0..arrivals.len() as u64).map(|trip| (trip, 60 * (1 + mix(trip) % 15)));
+    let clock = |second: u64| format!("{:02}:{:02}:{:02}", second / 3600, second / 60 % 60, second % 60);
+    let (mut nodes, mut links) =
+        ("a\nb\nx\ny\n".to_owned(), "bridge,a,b,1000,60,9\nfar,x,y,1000,60,9\n".to_owned());
+    let mut demand =
+        String::from_iter((0..900).map(|trip| format!("x,y,{}\n", clock(6 * 3600 + mix(trip) % 10_800))));
+    for (trip, away) in spokes.clone() {
+        nodes += &format!("o{trip}\nd{trip}\n");
+        links += &format!("in{trip},o{trip},a,{},60,1\nout{trip},b,d{trip},1000,60,1\n", away / 60 * 1000);
+        demand += &format!("o{trip},d{trip},{}\n", clock(7 * 3600 + arrivals[trip as usize] - away));
+    }
+    let import = Files::new("gmns")
+        .with("config.csv", "long_length,speed\nmeter,kph\n")
+        .with("node.csv", format!("node_id\n{nodes}"))
+        .with("link.csv", format!("link_id,from_node_id,to_node_id,length,free_speed,lanes\n{links}"))
+        .with("demand.csv", format!("origin,destination,depart\n{demand}"))
+        .import(&[]);
+    [1, 2, 3, 4, 5].map(|seed| {
+        let mut scenario = import.scenario("");
+        scenario.overrides.extend(["network.clones=20".into(), format!("seed={seed}")]);
+        let trips = ImportedTrips::of(&scenario).unwrap();
+        let arrival = |trip: &tidewarp_import::ImportedTrip| {
+            Some(trips.length_m(trip)).filter(|&m| m > 2000.0).map(|m| trip.depart as f64 / 1000.0 + 0.06 * m)
+        };
+        hours_at_a_bridge(trips.all.iter().filter_map(arrival).collect())
+    })
+}
+
+/// Thirty trips in ten minutes are 600, which pass in twenty, and so wait for five on average.
+#[test]
+fn clones_keep_a_rush_that_shows_only_on_a_bridge() {
+    for first in [0, 130, 1500, 1790, 3300] {
+        let waits = waits_of_clones(&Vec::from_iter((0..30).map(|trip| first + 20 * trip)));
+        let mean = waits.iter().sum::<f64>() / 5.0;
+        println!("{first}: {waits:.0?}");
+        assert!((40.0..60.0).contains(&mean), "{first}: {waits:?}");
+    }
+}
+
+/// Sixty trips an hour are 1,200, which wait for under an hour in all. Each five minutes taken as they are would give tens.
+#[test]
+fn clones_of_a_steady_flow_seldom_make_a_rush_on_a_bridge() {
+    let draws = (0..12)
+        .map(|draw| waits_of_clones(&Vec::from_iter((0..60).map(|trip| mix(1000 * draw + trip) % 3600))));
+    let waits = Vec::from_iter(draws.flatten());
+    println!("{waits:.0?}");
+    assert!(waits.iter().sum::<f64>() < 6.0 * waits.len() as f64, "{waits:?}");
+}

@@ -148,6 +148,19 @@ impl<N: Network> Intersection<'_, '_, N> {
         if self.model.classes().get(usize::from(class)).is_some_and(|class| class.size != 1.0) {
             self.record(LedgerEntry::Sized { link, class, after_ms: (time - self.now()) as u32 });
         }
+        if self.is_refined() && self.split(approach).is_some() {
+            let road = self.approach(approach);
+            let mean = road.over_cycle(self.lights(road).green_share(time), 0);
+            let ms = (self.size_of(trip)
+                * f64::from(mean.headway_despite(self.incidents(road.incidents), time)))
+                as u32;
+            self.record(LedgerEntry::Used {
+                link,
+                queue: approach.into(),
+                after_ms: (time - self.now()) as u32,
+                ms,
+            });
+        }
         self.record_lateness(approach, exit, waited_ms, time);
     }
 

@@ -89,7 +89,7 @@ impl Room {
     }
 }
 
-/// An exit that has variations or penalties.
+/// An exit that has variations, penalties, or bans for some hours.
 #[derive(Clone)]
 pub struct RuledExit {
     pub link: Link,
@@ -215,6 +215,7 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     }
 
     /// An intersection with a ruled link has a cell for each approach and then for each exit, after those of the classes.
+    /// From [`crate::Edition::Refinements`] it then has one more for each approach.
     pub fn meter_cell(&self, approach: u16) -> usize {
         self.class_cell(self.model.classes().len() as u8) + usize::from(approach)
     }

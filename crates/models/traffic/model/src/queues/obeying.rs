@@ -2,13 +2,13 @@
 //! its trip's number, so events are the same with rules as without.
 
 use bytemuck::{Pod, Zeroable, cast, cast_mut};
-use tidewarp_model::Time;
+use tidewarp_model::{LpId, Time};
 
 use super::constants::Approach;
-use super::event::Vehicle;
+use super::event::{Message, Vehicle};
 use super::intersection::Intersection;
 use crate::rules::{ClassId, ClassTotals, Entry, MONEY_PARTS, Rulebook};
-use crate::{Edition, LedgerEntry, Network};
+use crate::{Edition, LedgerEntry, Network, Remedy};
 
 /// An intersection has these two cells for each class: for the trips that end there, and the vehicles that it sends on.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -33,14 +33,26 @@ impl<N: Network> Intersection<'_, '_, N> {
     /// Charges a vehicle that is put on an exit at `time`. Gives the places that it takes, and the time that it needs
     /// beyond that of free flow.
     #[inline(always)]
-    pub fn enter(&mut self, came_by: Option<&Approach>, exit: u16, trip: u32, time: Time) -> (u8, u32) {
-        let model = self.model;
+    pub fn enter(
+        &mut self,
+        came_by: Option<&Approach>,
+        exit: u16,
+        vehicle: Vehicle<N::Route>,
+        time: Time,
+    ) -> (u8, u32) {
+        let (model, Vehicle { trip, route, .. }) = (self.model, vehicle);
         let Some(rulebook) = model.network.rulebook() else { return (1, 0) };
         let link = self.lp.constants.ruled_link(self.span, came_by, exit);
         let places =
             if rulebook.has_sizes() { rulebook.class(model.network.class_of(trip)).places(trip) } else { 1 };
         link.map_or((places, 0), |link| {
-            self.meet_rules(rulebook, came_by, (exit, link), (trip, places), time)
+            self.meet_rules(
+                rulebook,
+                came_by,
+                (exit, link),
+                (trip, places, model.network.destination(route)),
+                time,
+            )
         })
     }
 
@@ -50,12 +62,25 @@ impl<N: Network> Intersection<'_, '_, N> {
         rulebook: &Rulebook,
         came_by: Option<&Approach>,
         (exit, link): (u16, u32),
-        (trip, places): (u32, u8),
+        (trip, places, destination): (u32, u8, LpId),
         time: Time,
     ) -> (u8, u32) {
         let (class, free_flow_ms) = (self.model.network.class_of(trip), self.exit(exit).free_flow_ms);
-        let Entry { is_banned, penalty_ms, toll } =
-            rulebook.entry(came_by.map(|road| road.id).as_slice(), link, class, time, 0);
+        let entry = |time| rulebook.entry(came_by.map(|road| road.id).as_slice(), link, class, time, 0);
+        let remedy = match entry(time).is_banned {
+            true => self.ruled_exit(exit).and_then(|_| self.remedy(came_by, exit, (trip, destination), time)),
+            false => came_by
+                .and_then(|it| self.ban_being_lifted(rulebook, it, (exit, link), trip, time))
+                .map(Remedy::Waits),
+        };
+        let (Entry { is_banned, penalty_ms, toll }, lost_ms) = match remedy {
+            None => (entry(time), 0),
+            Some(Remedy::GoesRound(ms)) => (entry(time), ms),
+            Some(Remedy::Waits(lifted)) => {
+                (entry(lifted), (self.turn_after_ban(came_by, trip, lifted) - time) as u32)
+            }
+        };
+        let penalty_ms = penalty_ms.saturating_add(lost_ms);
         let toll = if N::is_in_totals(trip) { toll } else { 0 };
         if is_banned || toll > 0 {
             let counted: &mut Counted = cast_mut(self.lp.cell_mut(self.class_cell(class) + 1));
@@ -67,7 +92,10 @@ impl<N: Network> Intersection<'_, '_, N> {
             self.record(LedgerEntry::Penalty { exit, ms });
         }
         let drive_ms = rulebook.of(link).drive_ms(free_flow_ms, time + Time::from(penalty_ms));
-        let borrows = penalty_ms > 0 && self.lends(exit, places, penalty_ms, time);
+        if lost_ms > 0 {
+            self.remind_at(time + Time::from(penalty_ms), Message::BanKept { exit, places });
+        }
+        let borrows = lost_ms > 0 || penalty_ms > 0 && self.lends(exit, places, penalty_ms, time);
         (if borrows { 0 } else { places }, drive_ms.saturating_sub(free_flow_ms).saturating_add(penalty_ms))
     }
 

@@ -177,6 +177,28 @@ impl Rulebook {
         }
     }
 
+    /// When a vehicle that [`Self::entry`] finds banned may first enter, if ever. No ban of over two links can be waited
+    /// out, since the queues do not see it.
+    pub fn end_of_ban(
+        &self,
+        behind: &[u32],
+        link: u32,
+        class: ClassId,
+        time: Time,
+        caution_ms: u32,
+    ) -> Option<Time> {
+        let last = &behind[behind.len().saturating_sub(1)..];
+        let is_banned =
+            |behind, time, caution_ms| self.entry(behind, link, class, time, caution_ms).is_banned;
+        if !is_banned(last, time, caution_ms) {
+            return None;
+        }
+        let ends = self.of(link).bans.iter().map(|ban| ban.hours.to).filter(|&to| to < Hours::ALWAYS.to);
+        let ends = ends.map(Time::from).filter(|&to| time < to + Time::from(caution_ms));
+        let is_ending = |to: Time| is_banned(last, to - 1, 0) && !is_banned(behind, to.max(time), 0);
+        ends.filter(|&to| is_ending(to)).min().map(|to| to.max(time))
+    }
+
     /// The time that a class would give to avoid a toll. It is cut to a day, so that a route's cost fits 32 bits.
     #[inline]
     pub fn worth_ms(&self, toll: u64, class: ClassId) -> u32 {

@@ -1,6 +1,6 @@
 //! Sums a run's ledger by link. A run that kept none is driven again for it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
 use tidewarp_model::{LpId, Time};
@@ -20,6 +20,8 @@ pub struct Ledger {
     pub net_caused_ms: Vec<f64>,
     /// By the end of a bin and a link: the cars that its vehicles count as, beyond one each.
     pub more_cars: HashMap<(Time, u32), f64>,
+    /// By a link and one of its lane groups, and by the end of a bin: the time that the group needed for its vehicles.
+    pub used_ms: HashMap<[u32; 2], BTreeMap<Time, Time>>,
 }
 
 struct Reader<'a> {
@@ -86,6 +88,11 @@ impl Reader<'_> {
             }
             LedgerEntry::Penalty { exit, ms } => self.add_delay(link_of(exit)?.id, ms),
             LedgerEntry::Unfinished { link, delay_ms } => self.add_delay(link, delay_ms),
+            LedgerEntry::Used { link, queue, after_ms, ms } => {
+                let end = self.roads.end_of_bin(now + Time::from(after_ms));
+                *self.sums.used_ms.entry([link, queue]).or_default().entry(end).or_default() +=
+                    Time::from(ms);
+            }
             LedgerEntry::Sized { link, class, after_ms } => {
                 let end = self.roads.end_of_bin(now + Time::from(after_ms));
                 *self.sums.more_cars.entry((end, link)).or_default() +=

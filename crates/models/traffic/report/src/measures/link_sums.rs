@@ -35,6 +35,8 @@ struct Sums {
     cars_lately: f64,
     peak_cars: f64,
     peak_end: Time,
+    /// The most of any such hour that one of its lane groups needed, if it has several.
+    group_ms: Time,
 }
 
 pub struct LinkSums {
@@ -94,6 +96,11 @@ impl LinkSums {
                 own.caused_ms = (own.delay_ms as f64 + net_ms).round() as u64;
             }
         }
+        for (&[link, _], bins) in ledger.iter().flat_map(|ledger| &ledger.used_ms) {
+            let in_hour = |&end: &Time| bins.range(end..end + peak_ms).map(|(_, ms)| ms).sum();
+            let own = &mut sums[link as usize];
+            own.group_ms = bins.keys().map(in_hour).fold(own.group_ms, Time::max);
+        }
         let volumes = case.seeds.as_ref().map(|seeds| seeds.volumes.clone());
         Ok(Self { links, sums, peak_ms, has_ledger: ledger.is_some(), volumes })
     }
@@ -128,7 +135,8 @@ impl Measured {
         let peak = peak_start..(peak_start + peak_ms).min(span.end);
         let load = link
             .filter(|_| sums.peak > 0)
-            .map_or(0.0, |link| sums.peak_cars / self.roads.capacity_in(link, peak));
+            .map_or(0.0, |link| sums.peak_cars / self.roads.capacity_in(link, peak))
+            .max(sums.group_ms as f64 / (span.end - span.start).min(*peak_ms) as f64);
         let counted_ms = (span.end - span.start).max(HOUR_MS).min(*peak_ms);
         let has_peak = counted_ms <= LONGEST_PEAK_MS;
         let has_cars = *has_ledger || self.roads.rules.classes.iter().all(|class| class.size == 1.0);

@@ -48,6 +48,8 @@ pub struct Start {
     pub is_parked: bool,
     /// A ban counts if it is in force within this time of the moment at which the driver expects to meet it.
     pub caution_ms: u32,
+    /// Whether the driver waits for the end of a ban, where that [can be done](tidewarp_traffic::rules::Rulebook::end_of_ban).
+    pub waits: bool,
     /// Where routes [follow the lights](Roadmap::follow_lights): whether there are no queues at them, and how far lights and queues are put forward.
     pub is_alone: bool,
     pub lights_ahead_ms: i32,
@@ -129,6 +131,7 @@ impl Start {
             trail: 0,
             is_parked: false,
             caution_ms: Self::USUAL_CAUTION_MS,
+            waits: false,
             is_alone: false,
             lights_ahead_ms: 0,
         }
@@ -179,17 +182,21 @@ impl Start {
         }
         let (link, now) = (links[arc as usize], self.depart + Time::from(so_far.elapsed_ms));
         let behind = histories.links(from);
-        let entry = rulebook.entry(behind, link, self.class, now, self.caution_ms);
+        let (mut entry, mut ready_ms) =
+            (rulebook.entry(behind, link, self.class, now, self.caution_ms), so_far.elapsed_ms);
         if entry.is_banned {
-            return None;
+            let lifted =
+                self.waits.then(|| rulebook.end_of_ban(behind, link, self.class, now, self.caution_ms))??;
+            (entry, ready_ms) =
+                (rulebook.entry(behind, link, self.class, lifted, 0), (lifted - self.depart) as u32);
         }
-        let wait_ms = ruled.stop_line_ms(self, behind, Some(link), so_far.elapsed_ms, clock);
+        let wait_ms = ruled.stop_line_ms(self, behind, Some(link), ready_ms, clock);
         let turn_ms = if self.is_parked && so_far.elapsed_ms == 0 {
             0
         } else {
             wait_ms.saturating_add(entry.penalty_ms)
         };
-        let elapsed_ms = clock.after(arc, so_far.elapsed_ms.saturating_add(turn_ms));
+        let elapsed_ms = clock.after(arc, ready_ms.saturating_add(turn_ms));
         let tolls_ms =
             (so_far.cost_ms - so_far.elapsed_ms).saturating_add(rulebook.worth_ms(entry.toll, self.class));
         let cost_ms = elapsed_ms.saturating_add(tolls_ms);

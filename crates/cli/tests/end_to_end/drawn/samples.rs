@@ -1,0 +1,49 @@
+//! A sample's hours, against those of all the trips.
+
+use super::{each_case, network};
+
+/// The hours of a run, and the interval that it gives them.
+fn hours_of(links: &[super::Link], trips: &[super::Trips], share: f64) -> [f64; 3] {
+    let rig = network(links, trips);
+    rig.import(&format!("--accept demand --sample {share}"));
+    rig.ok("run roads/scenario.toml --sequential --no-report --out out");
+    let summary = rig.summary("out");
+    let hours = summary.model["travel_ms"].as_f64().unwrap() / 3.6e6 / share;
+    let ends = summary.warnings.iter().find_map(|warning| {
+        let (low, rest) = warning.split_once("would take from ")?.1.split_once(" to ")?;
+        Some([low, rest.split_once(' ')?.0].map(|it| it.parse::<f64>().unwrap()))
+    });
+    let [low, high] = ends.unwrap_or([0.9 * hours, 1.1 * hours]);
+    [low, hours, high]
+}
+
+/// A queue for `FA` may grow back over `F`, and hold up the trips to `E`.
+#[test]
+fn a_samples_hours_are_within_a_tenth_or_come_with_an_interval_that_holds_the_truth() {
+    let outcomes = each_case(0..30, |seed, dice| {
+        let capacity = dice.u32(600..1800);
+        let links = [
+            ("OF", 2000, 5400),
+            ("FE", 1000, 3600),
+            ("FA", dice.u32(200..1500), capacity),
+            ("AD", 1000, 3600),
+        ];
+        let trips = [("OD", capacity * dice.u32(70..160) / 100), ("OE", dice.u32(200..1500))];
+        let share = dice.choice([0.01, 0.02, 0.05, 0.1, 0.25]).unwrap();
+        let ([_, whole, _], [low, hours, high]) =
+            (hours_of(&links, &trips, 1.0), hours_of(&links, &trips, share));
+        println!("{seed}: {hours:.0} ({low:.0} to {high:.0}) at {share} for {whole:.0}");
+        [(low..=high).contains(&whole), (hours / whole - 1.0).abs() > 0.1]
+    });
+    let [held, far_out] = [0, 1].map(|count| outcomes.iter().filter(|it| it[count]).count());
+    println!("{held} held, and {far_out} were far out");
+    assert!(20 * held >= 19 * outcomes.len() && far_out > 0, "{held} {far_out}");
+}
+
+#[test]
+fn a_sample_with_no_queue_or_with_a_long_one_needs_no_interval() {
+    for trips in [600, 4000] {
+        let [low, hours, _] = hours_of(&[("AB", 3000, 5400), ("BC", 3000, 1200)], &[("AC", trips)], 0.1);
+        assert_eq!(low, 0.9 * hours, "{trips}");
+    }
+}
