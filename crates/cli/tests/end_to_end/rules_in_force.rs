@@ -150,7 +150,7 @@ fn plans_and_lanes_that_change_over_queues_are_exact_on_workers_though_one_is_ki
     rig.assert_results("out/project", &rig.results("expected/project"));
 }
 
-/// The 540 an hour to `out` fill nine tenths of one lane that is green for a third of the time, while the two lanes to `side` stand empty.
+/// The trips to `out` have one lane that is green for a third of the time, and so passes 600 an hour, while the two lanes to `side` stand empty.
 #[test]
 fn a_links_load_is_that_of_its_fullest_lane_group() {
     let rig = one_road(540);
@@ -163,5 +163,6 @@ fn a_links_load_is_that_of_its_fullest_lane_group() {
          { from = ['main'], to = ['side'], start = 35, length = 50, lanes = 2 }]",
     );
     let load = rig.figure_of("main", "volume_over_capacity");
-    assert!((load - 0.9).abs() < 0.04, "{load}");
+    let volume = rig.figure_of("main", "peak_hour_volume");
+    assert!(volume > 480.0 && (load - volume / 600.0).abs() < 0.01, "{load} {volume}");
 }

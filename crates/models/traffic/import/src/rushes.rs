@@ -46,10 +46,11 @@ impl Rushes {
     /// What is left of the spell around a departure, if it ends at each change that the trip would meet.
     pub fn narrow(
         &self,
-        mut spell: Range<Time>,
+        whole: Range<Time>,
         depart: Time,
         route: impl Iterator<Item = Passing>,
     ) -> Range<Time> {
+        let mut spell = whole.start.saturating_sub(SHORTEST_SPELL_MS)..whole.end + SHORTEST_SPELL_MS;
         for (link, passes) in route {
             let ahead_ms = passes - depart;
             for hour in (spell.start + ahead_ms) / HOUR_MS..=(spell.end + ahead_ms) / HOUR_MS {
@@ -68,7 +69,10 @@ impl Rushes {
                 }
             }
         }
-        spell
+        // The clock's half hour must not leave a sliver either, so it gives way.
+        let (start, end) = (whole.start.max(spell.start), whole.end.min(spell.end));
+        let lacking_ms = SHORTEST_SPELL_MS.saturating_sub(end - start);
+        start.saturating_sub(lacking_ms).max(spell.start)..(end + lacking_ms).min(spell.end)
     }
 }
 

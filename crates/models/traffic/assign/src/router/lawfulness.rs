@@ -2,8 +2,12 @@
 
 use tidewarp_model::Time;
 
-use super::{ArcId, BIN_MS, Graph, Journey, Landmarks, NEVER, Router, Search, Start};
+use super::{ArcId, Graph, Journey, Landmarks, NEVER, Router, Search, Start};
 use crate::plans::{Plan, Plans};
+
+/// One who waits for the end of a ban takes another way only if that saves so much. No route knows of the queue in which
+/// those who have waited then leave, so they would all crowd into one that is a second shorter.
+pub(super) const WORTH_LEAVING_A_WAIT_MS: u32 = 300_000;
 
 #[derive(Debug, PartialEq)]
 pub enum Lawfulness {
@@ -16,8 +20,7 @@ pub enum Lawfulness {
 }
 
 impl Router {
-    /// For a trip that is [late](Lawfulness::Late), the route on which it waits for the end of a ban, if it can. It keeps its own
-    /// for a small saving, since no route knows of the queue in which those who have waited then leave.
+    /// For a trip that is [late](Lawfulness::Late), the route on which it waits for the end of a ban, if it can.
     pub(crate) fn waiting_route(
         &self,
         search: &mut Search,
@@ -27,7 +30,7 @@ impl Router {
     ) -> Option<Vec<ArcId>> {
         let journey = Journey { start: Start { waits: true, ..journey.start }, ..journey };
         let own = self.reach(journey.start, route.iter().copied());
-        let limit_ms = own.map_or(NEVER, |own| own.cost_ms.saturating_sub(BIN_MS as u32));
+        let limit_ms = own.map_or(NEVER, |own| own.cost_ms.saturating_sub(WORTH_LEAVING_A_WAIT_MS));
         self.cheapest(search, landmarks, journey, limit_ms)
             .map(|_| journey.route(search))
             .or(own.map(|_| route.into()))

@@ -16,11 +16,11 @@ impl<N: Network> Intersection<'_, '_, N> {
         &self,
         came_by: Option<&Approach>,
         exit: u16,
-        (trip, destination): (u32, LpId),
+        (trip, ends): (u32, [LpId; 2]),
         time: Time,
     ) -> Option<Remedy> {
         let spot = Spot { at: self.lp.id(), came_by: came_by.map(|it| (it.from, it.exit)), trip, time };
-        self.is_refined().then(|| self.model.network.remedy(spot, exit, destination))?
+        self.is_refined().then(|| self.model.network.remedy(spot, exit, ends))?
     }
 
     /// An approach's cell has the end of the last ban that anyone waits out, and when the next of them can turn.

@@ -40,7 +40,7 @@ impl<N: Network> Intersection<'_, '_, N> {
         vehicle: Vehicle<N::Route>,
         time: Time,
     ) -> (u8, u32) {
-        let (model, Vehicle { trip, route, .. }) = (self.model, vehicle);
+        let (model, Vehicle { trip, origin, route, .. }) = (self.model, vehicle);
         let Some(rulebook) = model.network.rulebook() else { return (1, 0) };
         let link = self.lp.constants.ruled_link(self.span, came_by, exit);
         let places =
@@ -50,7 +50,7 @@ impl<N: Network> Intersection<'_, '_, N> {
                 rulebook,
                 came_by,
                 (exit, link),
-                (trip, places, model.network.destination(route)),
+                (trip, places, [origin, model.network.destination(route)]),
                 time,
             )
         })
@@ -62,13 +62,13 @@ impl<N: Network> Intersection<'_, '_, N> {
         rulebook: &Rulebook,
         came_by: Option<&Approach>,
         (exit, link): (u16, u32),
-        (trip, places, destination): (u32, u8, LpId),
+        (trip, places, ends): (u32, u8, [LpId; 2]),
         time: Time,
     ) -> (u8, u32) {
         let (class, free_flow_ms) = (self.model.network.class_of(trip), self.exit(exit).free_flow_ms);
         let entry = |time| rulebook.entry(came_by.map(|road| road.id).as_slice(), link, class, time, 0);
         let remedy = match entry(time).is_banned {
-            true => self.ruled_exit(exit).and_then(|_| self.remedy(came_by, exit, (trip, destination), time)),
+            true => self.ruled_exit(exit).and_then(|_| self.remedy(came_by, exit, (trip, ends), time)),
             false => came_by
                 .and_then(|it| self.ban_being_lifted(rulebook, it, (exit, link), trip, time))
                 .map(Remedy::Waits),
