@@ -17,6 +17,7 @@ mod diversion;
 mod drawn;
 mod earlier_work;
 mod editions;
+mod emissions;
 mod equality;
 mod extending;
 mod file_systems;

@@ -25,6 +25,10 @@ pub struct Settings {
     pub(crate) origin_waits_table: Option<usize>,
     /// Where the [ledger](crate::LedgerEntry) is. It is the last, so only the whole model can tell.
     pub(crate) ledger_table: Option<usize>,
+    /// Where the [`crate::aside_speeds_table`] is, likewise, and how many traversals each of its rows stands for.
+    pub(crate) speeds_table: Option<(usize, u64)>,
+    /// Whether either of those two is written.
+    pub(crate) records_leaving: bool,
     /// How long a full link may hold up a vehicle before that is forced into it.
     pub stuck_ms: u32,
     /// Whether a link that is less than half full returns its places several at a time.
@@ -62,6 +66,8 @@ impl Settings {
         let has_incidents = !root.get("incident").list()?.is_empty();
         let edition = Edition::read(root)?;
         let has_incident_waits = has_incidents && edition >= Edition::IncidentWaits;
+        let ledger_table = output.get("aside_ledger").or(false).flag()?.then_some(chosen);
+        let weight = output.get("aside_speeds").or(0).integer(0..=1 << 20)?;
         Ok(Self {
             seed,
             start,
@@ -73,7 +79,9 @@ impl Settings {
             delay_tables,
             incident_waits_table: delay_tables.filter(|_| has_incident_waits).map(|first| first + 2),
             origin_waits_table: delay_tables.map(|first| first + 1).or(aside_waits_table),
-            ledger_table: output.get("aside_ledger").or(false).flag()?.then_some(chosen),
+            ledger_table,
+            speeds_table: (weight > 0).then_some((chosen, weight)),
+            records_leaving: ledger_table.is_some() || weight > 0,
             stuck_ms: queues.get("stuck").or("2m").duration(1000..=10 * DAY_MS)? as u32,
             batch_credits: queues.get("batch_credits").or(true).flag()?,
             edition,

@@ -22,6 +22,9 @@ pub struct Comparison {
     /// Whether it keeps sums of each seed's trips. A generated city has no zones, and too many origins for that.
     #[serde(default)]
     pub sums_trips: bool,
+    /// Whether it also keeps the distances that they drove at each speed.
+    #[serde(default)]
+    pub sums_speeds: bool,
     #[serde(flatten)]
     pub terms: Terms,
 }
@@ -112,6 +115,9 @@ impl Comparison {
         outputs::write_link_volumes(runner.chain.folder(), runner.chain.models(), &verdict.seeds)?;
         if self.sums_trips {
             outputs::write_trip_sums(runner.chain.folder(), &verdict.seeds)?;
+        }
+        if self.sums_speeds {
+            outputs::write_speed_sums(runner.chain.folder(), &verdict.seeds)?;
         }
         self.save(runner, verdict, State::Finished)
     }

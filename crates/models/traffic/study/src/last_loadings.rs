@@ -1,6 +1,6 @@
 //! How a comparison ends: with every case's volumes, and a results folder for each under the first seed.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
@@ -8,14 +8,17 @@ use tidewarp::{EarlierRun, Scenario};
 use tidewarp_assign::Iteration;
 use tidewarp_import::{Labels, TripZones};
 use tidewarp_model::Table;
-use tidewarp_report::measures::TripGroup;
-use tidewarp_traffic::{link_stats_table, trips_table};
+use tidewarp_report::measures::{Group, SpeedGroup, Start, TripGroup};
+use tidewarp_traffic::{aside_speeds_table, link_stats_table, trips_table};
 
 use crate::cases::{BASE, Branch, Cases};
 use crate::comparison::Comparison;
 use crate::outputs::write_case;
 use crate::runner::{ChainRunner, SideRunner};
 use crate::verdict::{PROJECT, Verdict};
+
+/// A loading with more traversals records the speeds of only a share of them, drawn at random.
+const MOST_SPEEDS: u64 = 8_000_000;
 
 pub fn drive(
     runner: &mut ChainRunner,
@@ -46,7 +49,7 @@ pub fn drive(
     let counted =
         runner.side_by_side(&mut all, |runner, (folder, (name, branch, loading))| match folder {
             Some(case) => runner.run_into(case, loading.clone(), &last(branch)?.plans).map(|()| None),
-            None => count(runner, name, branch, loading.clone(), asked.sums_trips).map(Some),
+            None => count(runner, name, branch, loading.clone(), asked).map(Some),
         })?;
     for (case, (_, branch, loading)) in with_folders {
         write_case(&mut runner.chain, case, loading, last(branch)?, asked.skim_period_ms)?;
@@ -61,10 +64,11 @@ pub fn drive(
     let counted = Vec::from_iter(counted.into_iter().flatten().map(|run| Counted {
         run,
         trips: trips.as_ref(),
+        has_speeds: asked.sums_speeds,
         zones: &zones,
     }));
     let (whole, by_seed) = counted.split_at(wholes.len() / 2);
-    let (other_volumes, other_trips) =
+    let (other_volumes, others) =
         whole.first().map(|whole| whole.without(&by_seed[1])).unwrap_or_default();
     let of_seeds =
         Vec::from_iter(verdict.seeds.iter_mut().flat_map(|seed| [&mut seed.project, &mut seed.base]));
@@ -75,7 +79,9 @@ pub fn drive(
         volumes.iter_mut().zip(&other_volumes).for_each(|(own, others)| *own += others);
         case.volumes =
             volumes.into_iter().map(|vehicles| (expansion * f64::from(vehicles)).round() as u32).collect();
-        case.trips = [&counted.trip_groups(&HashSet::new())[..], &other_trips].concat();
+        (case.trips, case.speeds) = counted.groups(&HashSet::new());
+        case.trips.extend(&others.0);
+        case.speeds.extend(&others.1);
     });
     Ok(())
 }
@@ -90,11 +96,16 @@ fn count(
     name: &str,
     branch: &Branch,
     loading: Scenario,
-    has_trips: bool,
+    asked: &Comparison,
 ) -> Result<EarlierRun> {
     let mut loading = branch.equilibrium.in_overtime(loading);
-    let tables = if has_trips { "output.tables=[link_stats,trips]" } else { "output.tables=[link_stats]" };
+    let tables = if asked.sums_trips { "output.tables=[link_stats,trips]" } else { "output.tables=[link_stats]" };
     loading.overrides.extend([tables, "output.bin=24000h"].map(String::from));
+    if asked.sums_speeds {
+        // With powers of two, the smaller of two cases' draws is a part of the larger.
+        let weight = last(branch)?.loading.total("traversals")?.div_ceil(MOST_SPEEDS).next_power_of_two();
+        loading.overrides.push(format!("output.aside_speeds={weight}"));
+    }
     let run = branch.equilibrium.run(runner, name, loading, &[&last(branch)?.plans])?;
     runner.side.chain().fetch(&run.id)
 }
@@ -103,8 +114,11 @@ fn count(
 struct Counted<'a> {
     run: EarlierRun,
     trips: Option<&'a Table>,
+    has_speeds: bool,
     zones: &'a TripZones,
 }
+
+type Groups = (Vec<TripGroup>, Vec<SpeedGroup>);
 
 impl Counted<'_> {
     fn volumes(&self) -> Vec<u32> {
@@ -122,23 +136,35 @@ impl Counted<'_> {
         self.trips.inspect(|table| self.run.read(table, EarlierRun::ALL_ROWS, |row| visit(row[2], row)));
     }
 
-    fn trip_groups(&self, left_out: &HashSet<u64>) -> Vec<TripGroup> {
-        let mut groups = BTreeMap::<_, TripGroup>::new();
+    fn groups(&self, left_out: &HashSet<u64>) -> Groups {
+        let (mut trips, mut speeds, mut starts) = (BTreeMap::new(), HashMap::new(), HashMap::new());
         self.each_trip(|number, row| {
             if !left_out.contains(&number) {
                 let (trip, _) = TripGroup::of_trip(row, self.zones);
-                let group = groups.entry(trip.key()).or_insert(TripGroup { sums: [0; _], ..trip });
-                group.sums.iter_mut().zip(trip.sums).for_each(|(sum, own)| *sum += own);
+                add(trips.entry(trip.start).or_insert(Group { sums: [0; _], ..trip }), trip.sums);
+                starts.insert(number, trip.start);
             }
         });
-        groups.into_values().collect()
+        if self.has_speeds {
+            self.run.read(&aside_speeds_table(), EarlierRun::ALL_ROWS, |row| {
+                let &[_, _, trip, distance_dm, travel_ms] = row else { unreachable!() };
+                let Some(&start): Option<&Start> = starts.get(&trip) else { return };
+                let kph = 360 * distance_dm / travel_ms.max(1);
+                add(speeds.entry((start, kph)).or_insert(Group { start, sums: [0; _] }), [distance_dm, travel_ms]);
+            });
+        }
+        (trips.into_values().collect(), BTreeMap::from_iter(speeds).into_values().collect())
     }
 
     /// The volumes and the trips that are not those of a region.
-    fn without(&self, region: &Self) -> (Vec<u32>, Vec<TripGroup>) {
+    fn without(&self, region: &Self) -> (Vec<u32>, Groups) {
         let (mut volumes, mut own) = (self.volumes(), HashSet::new());
         volumes.iter_mut().zip(region.volumes()).for_each(|(all, own)| *all = all.saturating_sub(own));
         region.each_trip(|number, _| own.extend([number]));
-        (volumes, self.trip_groups(&own))
+        (volumes, self.groups(&own))
     }
+}
+
+fn add<const N: usize>(group: &mut Group<N>, more: [u64; N]) {
+    group.sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
 }

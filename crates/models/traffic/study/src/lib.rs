@@ -52,7 +52,7 @@ pub use study::{Study, StudyRecord};
 use tidewarp::{Chain, Exit, Folder, Models};
 use tidewarp_assign::seed_draws_only_departures;
 use tidewarp_report::interval;
-use tidewarp_report::measures::TRIP_SUMS;
+use tidewarp_report::measures::{SPEED_SUMS, TRIP_SUMS};
 use verdict::PROJECT;
 
 /// The results folders that a study or a comparison holds.
@@ -87,7 +87,8 @@ impl Purpose {
                 [&[StudyRecord::NAME, study::FINAL], &outputs::OF_A_STUDY[..], skims].concat()
             }
             Self::Comparison(comparison) => {
-                let sums = comparison.sums_trips.then_some(TRIP_SUMS);
+                let sums = [comparison.sums_trips.then_some(TRIP_SUMS), comparison.sums_speeds.then_some(SPEED_SUMS)];
+let sums = Vec::from_iter(sums.into_iter().flatten());
                 [&[ComparisonRecord::NAME, BASE, PROJECT], &outputs::OF_A_COMPARISON[..], sums.as_slice()]
                     .concat()
             }

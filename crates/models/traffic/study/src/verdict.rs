@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewarp_assign::Iteration;
-use tidewarp_report::measures::TripGroup;
+use tidewarp_report::measures::{SpeedGroup, TripGroup};
 
 use crate::appraisal::Appraisal;
 use crate::cases::{BASE, Branch, Cases};
@@ -119,6 +119,8 @@ pub struct Case {
     /// Its trips likewise, if the network is imported.
     #[serde(skip)]
     pub trips: Vec<TripGroup>,
+    #[serde(skip)]
+    pub speeds: Vec<SpeedGroup>,
 }
 
 impl Case {
@@ -131,6 +133,7 @@ impl Case {
             iterations: iterations.into(),
             volumes: Vec::new(),
             trips: Vec::new(),
+            speeds: Vec::new(),
         }
     }
 }

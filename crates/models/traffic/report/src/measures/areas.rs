@@ -16,7 +16,13 @@ const NAMES: [&str; 4] = ["district", "district_id", "name", "id"];
 /// The district of whatever is in none of the user's.
 const ELSEWHERE: &str = "(elsewhere)";
 
-pub struct ZoneData(Vec<ZoneRow>, [bool; 2]);
+pub struct ZoneData {
+    rows: Vec<ZoneRow>,
+    /// Whether it has districts, and jobs.
+    has: [bool; 2],
+    /// What else it has, in words.
+    pub unused: Vec<String>,
+}
 
 struct ZoneRow {
     place: Place,
@@ -72,7 +78,7 @@ impl ZoneData {
             Ok(())
         })?;
         ensure!(!rows.is_empty(), "{}: it has no rows", file.display());
-        Ok(Self(rows, [district, jobs].map(|column| column.is_some())))
+        Ok(Self { rows, has: [district, jobs].map(|column| column.is_some()), unused: table.remainder() })
     }
 }
 
@@ -142,7 +148,7 @@ impl Areas {
             zones.iter().zip(0_usize..).map(|(zone, number)| (zone.id.as_str(), number)),
         );
         let (mut rows, mut errors) = (vec![None; zones.len()], Errors::default());
-        for row in data.iter().flat_map(|data| &data.0) {
+        for row in data.iter().flat_map(|data| &data.rows) {
             let problem = match numbers.get(row.id.as_str()) {
                 Some(&number) if rows[number].replace(row).is_none() => continue,
                 Some(_) => format!("zone `{}` has another row", row.id),
@@ -153,7 +159,7 @@ impl Areas {
         }
         errors.finish()?;
 
-        let [has_districts, has_jobs] = data.map_or([false; 2], |data| data.1);
+        let [has_districts, has_jobs] = data.map_or([false; 2], |data| data.has);
         let names: Vec<Option<&str>> = match outlines {
             Some(_) if has_districts => {
                 bail!("both --districts and --zone-data give districts; give them once")

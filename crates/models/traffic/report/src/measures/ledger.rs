@@ -45,12 +45,7 @@ impl Ledger {
             Reader { roads, links, exits: &exits, causes: Causes::default(), sums }
         };
         let aside = Aside::ledger(&empty, |reader, row| _ = reader.add(row));
-        if !case.run.spec.tables.contains(&aside.table) {
-            return Ok(aside.replay(&case.run, true).map(|reader| reader.sums));
-        }
-        let mut reader = empty();
-        case.read(&aside.table.name, |row| (aside.add)(&mut reader, row))?;
-        Ok(Some(reader.sums))
+        Ok(case.sum_aside(&aside)?.map(|reader| reader.sums))
     }
 }
 

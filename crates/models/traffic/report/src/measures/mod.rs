@@ -4,6 +4,7 @@ mod access;
 mod areas;
 mod blame;
 mod causes;
+mod emissions;
 mod ledger;
 mod link_sums;
 mod page;
@@ -18,19 +19,24 @@ use anyhow::{Context, Result};
 use areas::{Areas, Districts, ZoneData};
 use link_sums::LinkSums;
 use rates::Rates;
-pub use seeds::{LINK_VOLUMES, Seeds, TRIP_SUMS, TripGroup};
+pub use seeds::{Group, LINK_VOLUMES, SPEED_SUMS, Seeds, SpeedGroup, Start, TRIP_SUMS, TripGroup};
 use serde_json::json;
 use tidewarp_results::Folder;
 use tidewarp_web::report::Run;
 use travel::Travel;
 
 use crate::geometry::write_sheet;
+use crate::replay::Aside;
 use crate::roads::Roads;
 
 const UNKNOWN_ZONES: &str = "Zones that share a node have no figures, since this network does not say which trips are whose. \
                              Import it again.";
 const NO_LEDGER: &str = "Links have no delays, since the run could not be driven again here with the same events. \
                          Use a machine with 2 kB of memory for each intersection, or run it with `output.aside_ledger = true`.";
+const NO_SPEEDS: &str = "There are no emissions, since the run could not be driven again here with the same events. \
+                         Use a machine with 2 kB of memory for each intersection, or run it with `output.aside_speeds = 1`.";
+const FIRST_SEEDS_SPEEDS: &str = "Emissions are those of the first seed, so a small change may be chance. This comparison \
+                                  kept no speeds of its other seeds; compare again for their mean and its margin.";
 const UNLIKE_LINKS: &str =
     "Links have no changes, since these are neither two imports nor generated cities of one size and shape.";
 
@@ -118,6 +124,16 @@ impl Case {
         }
         Ok(())
     }
+
+    /// From the run's own table, or else by driving it again. `None` if that cannot be done here.
+    fn sum_aside<Sums>(&self, aside: &Aside<Sums>) -> Result<Option<Sums>> {
+        if !self.run.spec.tables.contains(&aside.table) {
+            return Ok(aside.replay(&self.run, true));
+        }
+        let mut sums = (aside.empty)();
+        self.read(&aside.table.name, |row| (aside.add)(&mut sums, row))?;
+        Ok(Some(sums))
+    }
 }
 
 /// `warnings` are those of the cases, and `name` heads the page.
@@ -133,7 +149,7 @@ pub fn measure(
     let rates = wishes.rates.as_deref().map(Rates::read).transpose()?.unwrap_or_default();
     let measured = |case: &Case| {
         let roads = Roads::of(&case.run.scenario)?.context("it is not a run of road traffic")?;
-        rates.check_names(&roads.rules.classes)?;
+        rates.of(&roads.rules.classes)?;
         let areas = Areas::new(&roads, zone_data.as_ref(), districts.as_ref())?;
         let (travel, links) =
             rayon::join(|| Travel::read(case, &roads, &areas, &rates), || LinkSums::read(case, &roads));
@@ -153,6 +169,16 @@ pub fn measure(
     if [&own].into_iter().chain(&base).any(|case| !case.links.has_ledger) {
         warnings.push(NO_LEDGER.into());
     }
+    if !rates.pollutants.is_empty() {
+        let seeds = [&own].into_iter().chain(&base).map(|case| case.travel.emitting_seeds).min();
+        match seeds.unwrap_or(0) {
+            0 => warnings.push(NO_SPEEDS.into()),
+            seeds if seeds < own.travel.seeds() => warnings.push(FIRST_SEEDS_SPEEDS.into()),
+            _ => {}
+        }
+    }
+    let unused = zone_data.iter().flat_map(|data| &data.unused).chain(&rates.unused);
+    warnings.extend(unused.map(|what| format!("Not used: {what}.")));
     let alike = base.as_ref().filter(|base| own.roads.check_links_match(&base.roads).is_ok());
     warnings.extend((alike.is_some() != base.is_some()).then(|| UNLIKE_LINKS.into()));
     let links = link_sums::sheet(&own, alike, wishes.units);

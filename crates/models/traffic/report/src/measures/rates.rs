@@ -13,12 +13,17 @@ const SPEEDS: [&str; 5] = ["speed_kph", "speed_kmh", "speed_km_h", "speed_mph", 
 const UNITS_FIX: &str =
     "put the units in the headings, as in speed_kph, speed_mph, co2_g_per_km and nox_g_per_mile";
 
+const MIXED_FIX: &str = "give each class one row for each speed, with the mean rate of its fleet. Head the column `class` if it \
+                         names the classes, or `note` if it is only a remark";
+
 #[derive(Default)]
 pub struct Rates {
     file: PathBuf,
     pub pollutants: Vec<String>,
     /// By the name of a class, in lower case, which is empty for all others.
     curves: BTreeMap<String, Curve>,
+    /// What else the file has, in words.
+    pub unused: Vec<String>,
 }
 
 /// Metres a second, rising, each with the grams of every pollutant for a metre.
@@ -36,42 +41,54 @@ impl Rates {
     pub fn read(file: &Path) -> Result<Self> {
         let mut table = Table::open(file, &SPEEDS, None)?;
         let ([speed], class) =
-            (table.required_columns([&SPEEDS])?, table.column(&["class", "vehicle_class", "mode"]));
-        let unclear = |at: usize| {
+            (table.required_columns([&SPEEDS])?, table.column(&["class", "vehicle_class", "vehicle_type", "mode"]));
+        let unclear = |table: &Table, at: usize| {
             table.heading_place().error(format!("`{}` has no known unit", table.label(at)), UNITS_FIX)
         };
         let (kph, mph, mile) = (1.0 / 3.6, Units::MILE_M / 3600.0, 1.0 / Units::MILE_M);
         let at = speed.context("it has no speeds")?;
         let speeds = [("_kph", kph), ("_kmh", kph), ("_km_h", kph), ("_mph", mph)];
-        let (_, metres_a_second) = split(&table, at, &speeds).ok_or_else(|| unclear(at))?;
+        let (_, metres_a_second) = split(&table, at, &speeds).ok_or_else(|| unclear(&table, at))?;
         let rates = [("_g_km", 1e-3), ("_g_mile", mile), ("_g_mi", mile), ("_mg_km", 1e-6), ("_kg_km", 1.0)];
-        let others = (0..table.headings().count())
-            .filter(|&at| ![speed, class].contains(&Some(at)) && !table.label(at).is_empty());
+        let others = Vec::from_iter(table.unread_columns());
         let (mut pollutants, mut columns, mut remarks) = (Vec::new(), Vec::new(), Vec::new());
         for at in others {
             match split(&table, at, &rates) {
                 Some((name, size)) => {
                     pollutants.push(name);
-                    columns.push((at, size));
+                    columns.push((table.take(at), size));
                 }
-                None => remarks.push((at, unclear(at))),
+                None => remarks.push(at),
             }
         }
-        let mut curves = BTreeMap::<_, Curve>::new();
+        let (mut curves, mut kinds) = (BTreeMap::<_, Curve>::new(), BTreeMap::new());
         table.each_row(|row| {
-            let has_number = |(at, _): &mut (usize, _)| row.number_in(Some(*at)).is_ok_and(|it| it.is_some());
-            if let Some((_, error)) = remarks.extract_if(.., has_number).next() {
-                return Err(error);
+            if let Some(&at) = remarks.iter().find(|&&at| row.number_in(Some(at)).is_ok_and(|it| it.is_some())) {
+                return Err(unclear(row, at));
             }
             let amount = |column| row.amount_in(column)?.ok_or_else(|| row.empty(column));
-            let name = row.text(class).unwrap_or_default().to_lowercase();
+            // A spreadsheet's merged cells leave a class's later rows blank.
+            let unnamed = || row.error("this row has no class", "name one in every row, or `all`");
+            let name = class.map_or(Ok("all"), |_| row.text(class).ok_or_else(unnamed))?.to_lowercase();
+            // Rows make one curve only if nothing but their speeds tells them apart.
+            for &at in &remarks {
+                let Some(text) = row.text(Some(at)).map(str::to_lowercase) else { continue };
+                let first = kinds.entry((name.clone(), at)).or_insert_with(|| text.clone());
+                if *first != text {
+                    let problem = format!(
+                        "`{}` is `{text}` here and `{first}` above, so these rates may be for unlike vehicles or roads",
+                        row.label(at)
+                    );
+                    return Err(row.error(problem, MIXED_FIX));
+                }
+            }
             let Curve(curve) = curves.entry(if name == "all" { String::new() } else { name }).or_default();
             let speed = amount(speed)? * metres_a_second;
             let place = curve.partition_point(|point| point.0 < speed);
             if curve.get(place).is_some_and(|point| point.0 == speed) {
                 return Err(row.error("another row has this class and speed", "keep one of them"));
             }
-            let grams = columns.iter().map(|&(at, size)| Ok(amount(Some(at))? * size));
+            let grams = columns.iter().map(|&(at, size)| Ok(amount(at)? * size));
             curve.insert(place, (speed, grams.collect::<Result<_, _>>()?));
             Ok(())
         })?;
@@ -80,27 +97,27 @@ impl Rates {
             "{}: there are no rates in it; {UNITS_FIX}",
             file.display()
         );
-        Ok(Self { file: file.into(), pollutants, curves })
+        Ok(Self { file: file.into(), pollutants, curves, unused: table.remainder() })
     }
 
-    /// That under its own name, or its kind's, or that for all. `None` if no rates were given.
-    pub fn of(&self, class: &Class) -> Result<Option<&Curve>> {
-        let kind = match class.kind {
-            VehicleKind::Car => "car",
-            VehicleKind::Truck => "truck",
-            VehicleKind::Bus => "bus",
+    /// For each class, the curve under its own name, or its kind's, or that for all. None if no rates were given.
+    pub fn of(&self, classes: &[Class]) -> Result<Vec<&Curve>> {
+        self.check_names(classes)?;
+        let of_class = |class: &Class| {
+            let kind = match class.kind {
+                VehicleKind::Car => "car",
+                VehicleKind::Truck => "truck",
+                VehicleKind::Bus => "bus",
+            };
+            let curve = [&class.name.to_lowercase(), kind, ""].into_iter().find_map(|name| self.curves.get(name));
+            let (file, name) = (self.file.display(), &class.name);
+            curve.with_context(|| format!("{file}: no row is for the class `{name}`, or for `{kind}` or `all`"))
         };
-        let curve = [&class.name.to_lowercase(), kind, ""].into_iter().find_map(|name| self.curves.get(name));
-        let (file, name) = (self.file.display(), &class.name);
-        anyhow::ensure!(
-            curve.is_some() || self.pollutants.is_empty(),
-            "{file}: no row is for the class `{name}`, or for `{kind}` or `all`"
-        );
-        Ok(curve)
+        classes.iter().filter(|_| !self.pollutants.is_empty()).map(of_class).collect()
     }
 
     /// A row with a misspelt class would otherwise be passed over.
-    pub fn check_names(&self, classes: &[Class]) -> Result<()> {
+    fn check_names(&self, classes: &[Class]) -> Result<()> {
         let own = Vec::from_iter(classes.iter().map(|class| class.name.to_lowercase()));
         for name in self.curves.keys() {
             anyhow::ensure!(
@@ -115,13 +132,14 @@ impl Rates {
 }
 
 impl Curve {
-    /// Adds a trip's grams. The rate runs straight between two speeds, and level beyond the first and the last.
-    pub fn add(&self, metres: f64, seconds: f64, sums: &mut [f64]) {
+    /// Adds the grams of a drive at one speed. The rate runs straight between two speeds, and level beyond the first and the last.
+    pub fn add(&self, metres: f64, seconds: f64, sums: &mut Vec<f64>) {
         let speed = metres / seconds.max(1e-3);
         let next = self.0.partition_point(|point| point.0 < speed);
         let ((low, slow), (high, fast)) =
             (&self.0[next.saturating_sub(1)], &self.0[next.min(self.0.len() - 1)]);
         let along = if high > low { (speed - low) / (high - low) } else { 0.0 };
+        sums.resize(slow.len(), 0.0);
         for (sum, (slow, fast)) in sums.iter_mut().zip(slow.iter().zip(fast)) {
             *sum += metres * (slow + along * (fast - slow));
         }

@@ -10,22 +10,35 @@ use tidewarp_results::Folder;
 use crate::parts::{batches, numbers};
 
 pub const TRIP_SUMS: &str = "trip_sums.parquet";
+pub const SPEED_SUMS: &str = "speed_sums.parquet";
 pub const LINK_VOLUMES: &str = "link_volumes.parquet";
 
-/// Simulated trips of one class from one intersection and zone, at about one speed.
-#[derive(Clone, Copy)]
-pub struct TripGroup {
+/// All that the measures need to know of whose a trip is.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Start {
     pub origin: u32,
     /// A position among the network's.
     pub zone: Option<u32>,
     pub class: u32,
-    /// As in [`Self::SUMS`].
-    pub sums: [u64; 5],
 }
 
-/// Both by seed.
+/// Sums over simulated trips that have one start.
+#[derive(Clone, Copy)]
+pub struct Group<const N: usize> {
+    pub start: Start,
+    pub sums: [u64; N],
+}
+
+/// Of whole trips.
+pub type TripGroup = Group<5>;
+/// Of the links that they drove at about one speed.
+pub type SpeedGroup = Group<2>;
+
+/// All by seed.
 pub struct Seeds {
     pub trips: Vec<Vec<TripGroup>>,
+    /// Empty if the comparison kept none.
+    pub speeds: Vec<Vec<SpeedGroup>>,
     /// Real vehicles, by the link's number.
     pub volumes: Vec<Vec<f64>>,
 }
@@ -42,48 +55,52 @@ impl TripGroup {
         };
         let sums = [1, 1 - finished, metres, time - depart, delay_ms];
         let [zone, _] = zones.of(trip as u32, [origin as u32, destination as u32]);
-        (
-            Self { origin: origin as u32, zone, class: class.first().map_or(0, |&class| class as u32), sums },
-            depart,
-        )
+        let class = class.first().map_or(0, |&class| class as u32);
+        (Self { start: Start { origin: origin as u32, zone, class }, sums }, depart)
     }
+}
 
-    /// The same for trips that can be summed without changing what they emit.
-    pub fn key(&self) -> (u32, Option<u32>, u32, u64) {
-        let [_, _, metres, travel_ms, _] = self.sums;
-        (self.origin, self.zone, self.class, 3600 * metres / travel_ms.max(1))
-    }
+impl SpeedGroup {
+    pub const SUMS: [&str; 2] = ["distance_dm", "travel_ms"];
 }
 
 impl Seeds {
     /// `None` if the comparison kept no sums of its trips.
     pub fn read(comparison: &Folder, case: &str) -> Result<Option<Self>> {
-        if !comparison.has(TRIP_SUMS)? {
+        let trips = groups(comparison, TRIP_SUMS, case, TripGroup::SUMS)?;
+        if trips.is_empty() {
             return Ok(None);
         }
-        let (mut trips, mut volumes) = (Vec::<Vec<_>>::new(), Vec::<Vec<_>>::new());
-        for batch in batches(comparison, TRIP_SUMS)? {
-            let cases = batch.column_by_name("case").and_then(|array| array.as_string_opt::<i32>());
-            let [seed, origin, class] = columns(&batch, ["seed", "origin", "class"])?;
-            let zones = batch.column_by_name("zone").and_then(|array| array.as_primitive_opt::<Int64Type>());
-            let sums = columns(&batch, TripGroup::SUMS)?;
-            for (row, _) in
-                (0..).zip(cases.context("the trips have no cases")?).filter(|it| it.1 == Some(case))
-            {
-                let (origin, class) = (origin[row] as u32, class[row] as u32);
-                let sums = sums.each_ref().map(|column| column[row] as u64);
-                let zone = zones.filter(|zones| zones.is_valid(row)).map(|zones| zones.value(row) as u32);
-                place(&mut trips, seed[row] - 1).push(TripGroup { origin, zone, class, sums });
-            }
-        }
+        let (speeds, mut volumes) = (groups(comparison, SPEED_SUMS, case, SpeedGroup::SUMS)?, Vec::<Vec<_>>::new());
         for batch in batches(comparison, LINK_VOLUMES)? {
             let [seed, link, vehicles] = columns(&batch, ["seed", "link", case])?;
             for row in 0..batch.num_rows() {
                 *place(place(&mut volumes, seed[row] - 1), link[row]) = vehicles[row] as f64;
             }
         }
-        Ok((!trips.is_empty() && volumes.len() == trips.len()).then_some(Self { trips, volumes }))
+        Ok((volumes.len() == trips.len()).then_some(Self { trips, speeds, volumes }))
     }
+}
+
+/// By seed. There are none if the file is not there.
+fn groups<const N: usize>(comparison: &Folder, file: &str, case: &str, names: [&str; N]) -> Result<Vec<Vec<Group<N>>>> {
+    let mut groups = Vec::<Vec<_>>::new();
+    if !comparison.has(file)? {
+        return Ok(groups);
+    }
+    for batch in batches(comparison, file)? {
+        let cases = batch.column_by_name("case").and_then(|array| array.as_string_opt::<i32>());
+        let [seed, origin, class] = columns(&batch, ["seed", "origin", "class"])?;
+        let zones = batch.column_by_name("zone").and_then(|array| array.as_primitive_opt::<Int64Type>());
+        let sums = columns(&batch, names)?;
+        for (row, _) in (0..).zip(cases.context("the trips have no cases")?).filter(|it| it.1 == Some(case)) {
+            let zone = zones.filter(|zones| zones.is_valid(row)).map(|zones| zones.value(row) as u32);
+            let start = Start { origin: origin[row] as u32, zone, class: class[row] as u32 };
+            let sums = sums.each_ref().map(|column| column[row] as u64);
+            place(&mut groups, seed[row] - 1).push(Group { start, sums });
+        }
+    }
+    Ok(groups)
 }
 
 fn columns<const N: usize>(batch: &RecordBatch, names: [&str; N]) -> Result<[Vec<i64>; N]> {

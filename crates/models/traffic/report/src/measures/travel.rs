@@ -7,8 +7,9 @@ use serde_json::Value;
 use tidewarp_model::Time;
 
 use super::areas::Areas;
+use super::emissions;
 use super::rates::Rates;
-use super::seeds::TripGroup;
+use super::seeds::{Start, TripGroup};
 use super::sheet::{Figures, Sheet};
 use super::{Case, Measured, Wishes};
 use crate::interval::{CONFIDENCE, Confidence};
@@ -31,14 +32,30 @@ struct Sums {
     jobs: f64,
 }
 
-/// By zone, district and class.
-type ByOrigin = BTreeMap<(Option<u32>, Option<u32>, usize), Sums>;
+/// Where trips count.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Source {
+    zone: Option<u32>,
+    district: Option<u32>,
+    pub class: usize,
+}
+
+type ByOrigin = BTreeMap<Source, Sums>;
 
 pub struct Travel {
     /// Under each seed.
     sums: Vec<ByOrigin>,
+    /// How many of those, from the first, have their emissions.
+    pub emitting_seeds: usize,
     /// By minute.
     departures: BTreeMap<Time, u64>,
+}
+
+impl Source {
+    pub fn of(Start { origin, zone, class }: Start, areas: &Areas) -> Self {
+        let zone = zone.or_else(|| areas.of_trips.only_one_at(origin));
+        Self { zone, district: areas.district(origin, zone), class: class as usize }
+    }
 }
 
 impl Sums {
@@ -49,26 +66,21 @@ impl Sums {
         self.travel_ms += other.travel_ms;
         self.delay_ms += other.delay_ms;
         self.jobs += other.trips * jobs_in_reach;
-        self.grams.resize(other.grams.len(), 0.0);
+        self.grams.resize(self.grams.len().max(other.grams.len()), 0.0);
         self.grams.iter_mut().zip(&other.grams).for_each(|(sum, more)| *sum += more);
     }
 }
 
 impl Travel {
     pub fn read(case: &Case, roads: &Roads, areas: &Areas, rates: &Rates) -> Result<Self> {
-        let curves = roads.rules.classes.iter().map(|class| rates.of(class)).collect::<Result<Vec<_>>>()?;
-        let none = Sums { grams: vec![0.0; rates.pollutants.len()], ..Sums::default() };
-        let add = |sums: &mut ByOrigin, &TripGroup { origin, zone, class, sums: more }: &TripGroup| {
-            let (zone, class) = (zone.or_else(|| areas.of_trips.only_one_at(origin)), class as usize);
-            let key = (zone, areas.district(origin, zone), class);
-            let (own, [trips, unfinished, metres, travel_ms, delay_ms]) =
-                (sums.entry(key).or_insert_with(|| none.clone()), more.map(|sum| sum as f64));
+        let add = |sums: &mut ByOrigin, group: &TripGroup| {
+            let own = sums.entry(Source::of(group.start, areas)).or_default();
+            let [trips, unfinished, metres, travel_ms, delay_ms] = group.sums.map(|sum| sum as f64);
             own.trips += trips;
             own.unfinished += unfinished;
             own.metres += metres;
             own.travel_ms += travel_ms;
             own.delay_ms += delay_ms;
-            curves[class].inspect(|curve| curve.add(metres, travel_ms / 1000.0, &mut own.grams));
         };
         let (mut of_run, mut departures) = (ByOrigin::new(), BTreeMap::new());
         case.read("trips", |row| {
@@ -81,9 +93,14 @@ impl Travel {
             groups.iter().for_each(|group| add(&mut sums, group));
             sums
         };
-        let sums =
+        let mut sums =
             case.seeds.as_ref().map_or(vec![of_run], |seeds| seeds.trips.iter().map(of_seed).collect());
-        Ok(Self { sums, departures })
+        let emitted = emissions::by_seed(case, roads, areas, rates)?;
+        let emitting_seeds = emitted.len();
+        for (sums, emitted) in sums.iter_mut().zip(emitted) {
+            emitted.into_iter().for_each(|(source, grams)| sums.entry(source).or_default().grams = grams);
+        }
+        Ok(Self { sums, emitting_seeds, departures })
     }
 
     pub fn seeds(&self) -> usize {
@@ -121,7 +138,7 @@ impl Measured {
     /// By the names of an area and of a class, which is `None` for all together.
     fn sums_by(&self, level: Level, of_seed: &ByOrigin) -> HashMap<(&str, Option<&str>), Sums> {
         let mut all = HashMap::<_, Sums>::new();
-        for (&(zone, district, class), sums) in of_seed {
+        for (&Source { zone, district, class }, sums) in of_seed {
             let (area, name) =
                 (self.area(level, zone, district), self.roads.rules.classes[class].name.as_str());
             let jobs = self
@@ -154,7 +171,10 @@ impl Measured {
             each("minutes_a_trip", &|it| 60.0 * hours(it) / it.trips),
         ];
         figures.extend(rates.pollutants.iter().enumerate().map(|(place, name)| {
-            each(&format!("{name}_kg"), &|it| expansion * it.grams.get(place).unwrap_or(&0.0) / 1000.0)
+            let known = sums[..self.travel.emitting_seeds].iter();
+            let mut kilos = Vec::from_iter(known.map(|it| expansion * it.grams.get(place).unwrap_or(&0.0) / 1000.0));
+            kilos.resize(kilos.len().max(1), f64::NAN);
+            (format!("{name}_kg"), kilos)
         }));
         // Only the first seed has skims.
         let jobs = jobs_of_zone.filter(|_| sums[0].trips == 0.0).unwrap_or(sums[0].jobs / sums[0].trips);

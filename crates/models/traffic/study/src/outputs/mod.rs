@@ -14,7 +14,7 @@ pub use iterations::write_iterations;
 pub use last_loading::{GAP_SAMPLE, prepare_last_iteration, write_case};
 pub use link_volumes::write_link_volumes;
 use tidewarp_report::measures::LINK_VOLUMES;
-pub use trip_sums::write_trip_sums;
+pub use trip_sums::{write_speed_sums, write_trip_sums};
 
 pub const ORIGIN_WAITS: &str = "origin_waits.parquet";
 pub const OF_A_STUDY: [&str; 6] =

@@ -201,7 +201,7 @@ impl Table {
                             self.heading(column)
                         );
                         let fix = "save it with no mark between thousands, and with more or fewer than three \
-                                   decimals; or import it with --decimal-mark point or comma";
+                                   decimals. An import also takes --decimal-mark point or comma";
                         return Err(self.error(problem, fix));
                     }
                 }
