@@ -10,7 +10,7 @@ def test_each_class_has_its_own_results():
     Path("node.csv").write_text("node_id\n1\n2\n")
     Path("link.csv").write_text("link_id,from_node_id,to_node_id,length,free_speed,toll\nroad,1,2,6,60,1.5\n")
     Path("demand.csv").write_text("origin,destination,trips,mode\n1,2,100,car\n1,2,20,truck\n")
-    network = tidewarp.import_network("gmns", ".", out="road", length_unit="km", speed_unit="kph")
+    network = tidewarp.import_network("gmns", ".", out="road", length_unit="km", speed_unit="kph", vot=20)
     study = tidewarp.assign(network, out="study", sequential=True)
     classes = study.classes().set_index("class_name")
     assert list(classes.loc["truck", ["vehicle_hours", "vehicle_km", "tolls"]]) == pytest.approx([2, 120, 30], rel=0.01)

@@ -425,9 +425,12 @@ class Comparison(Chain):
 
     @property
     def net_benefit(self) -> Interval | None:
-        """What the time saved is worth, in the tolls' unit, if there are several classes or anyone pays."""
-        appraisal = self.summary.get("appraisal")
-        return Interval(**appraisal["net_benefit"]) if appraisal else None
+        """What the time saved is worth, in the tolls' unit, if there are several classes or anyone pays.
+
+        It is for the simulated period, before the project's cost, and is `None` unless every class has a value of time.
+        """
+        worth = self.summary.get("appraisal", {}).get("net_benefit")
+        return Interval(**worth) if worth else None
 
     def classes(self) -> pd.DataFrame:
         """In the same cases, a row for each class, with its trips, hours and tolls in the base and the project."""

@@ -93,6 +93,7 @@ class ImportOptions(TypedDict, total=False):
     modes: Sequence[str]
     depart_unit: Literal["hours", "minutes", "seconds", "clock"]
     day: str
+    vot: float
     demand_scale: float
     sample: float
     rounds: int

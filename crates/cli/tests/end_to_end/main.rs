@@ -30,6 +30,7 @@ mod hosting;
 mod importing;
 mod late_options;
 mod measuring;
+mod money;
 mod origin_waits;
 mod pacing;
 mod parts;

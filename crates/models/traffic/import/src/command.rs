@@ -62,7 +62,7 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let mut notes = Notes::new(&options.accept);
     progress.begin("Reading the files");
     let Dataset { mut roads, mut demand, factors } = formats::read(options, &mut notes)?;
-    rules::settle(&mut roads, &Place::whole(&options.path), &mut notes)?;
+    rules::settle(&mut roads, options.vot, &Place::whole(&options.path), &mut notes)?;
     assign(&roads, &mut demand, options.rounds, factors.flow, progress, &mut notes);
     progress.begin("Compiling");
     roads.restore_unwanted();
@@ -78,7 +78,7 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
         demand.trips.iter().map(|trip| Time::from(trip.period.start)).min().unwrap_or(0) / HOUR * HOUR;
     let (mut notes, caveats) = notes.finish();
     let (sample, made_up) = (factors.flow.min(1.0), options.gravity.is_some());
-    let provenance = Provenance { sample, made_up, caveats: caveats.clone() };
+    let provenance = Provenance { sample, made_up, currency: roads.currency.clone(), caveats: caveats.clone() };
     let example = roads.unique_name(load.worst_link());
     let settings = |end, has_all| scenario_settings([start, end], factors, &provenance, has_all, &example);
     // The trial needs the memory more.

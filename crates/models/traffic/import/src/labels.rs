@@ -139,7 +139,7 @@ impl Labels {
         let tables = [csv_table("lp,node_id,x,y", intersections), csv_table(link_headings, links)];
         let classes = self.file.rules().map(|rules| rules.classes).unwrap_or_default();
         let rows =
-            (0_u32..).zip(&classes).map(|(id, it)| (id, &it.name, it.size, it.occupancy, it.money_an_hour()));
+            (0_u32..).zip(&classes).map(|(id, it)| (id, &it.name, it.size, it.occupancy, it.value_of_time));
         let classes = (classes.len() > 1).then(|| csv_table("class,class_name,pce,occupancy,vot", rows));
         let tables = tables.into_iter().map(Some).chain([persons, classes]);
         Self::TABLES.into_iter().zip(tables).filter_map(|(name, table)| Some((name, table?))).collect()

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use clap::{Parser, ValueEnum};
+use tidewarp_traffic::rules::Class;
 
 use crate::checks::Check;
 use crate::demand::Period;
@@ -96,6 +97,9 @@ pub struct Options {
     /// The day whose rules and signal plans apply, in files that tell days apart; otherwise Wednesday
     #[arg(long)]
     pub day: Option<Day>,
+    /// What a vehicle would pay to save an hour, in the tolls' currency, for the classes that the files give no such value
+    #[arg(long, value_name = "MONEY", value_parser = value_of_time)]
+    pub vot: Option<f64>,
     /// The matrix of trips, in an OMX file that has several
     #[arg(long, value_name = "NAME")]
     pub matrix: Option<String>,
@@ -160,6 +164,10 @@ fn positive(text: &str) -> Result<f64, &'static str> {
         .ok()
         .filter(|number: &f64| number.is_finite() && *number > 0.0)
         .ok_or("write a number above 0")
+}
+
+fn value_of_time(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|value| Class::VALUES_OF_TIME.contains(value)).ok_or("write a number from 0.01 to 1e9")
 }
 
 fn share(text: &str) -> Result<f64, &'static str> {

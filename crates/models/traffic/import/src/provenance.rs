@@ -10,12 +10,14 @@ pub struct Provenance {
     pub sample: f64,
     /// Whether a gravity model invented the trips.
     pub made_up: bool,
+    /// That of tolls, if the files named it.
+    pub currency: Option<String>,
     pub caveats: Caveats,
 }
 
 impl Default for Provenance {
     fn default() -> Self {
-        Self { sample: 1.0, made_up: false, caveats: Caveats::default() }
+        Self { sample: 1.0, made_up: false, currency: None, caveats: Caveats::default() }
     }
 }
 
@@ -29,6 +31,7 @@ impl Provenance {
         Ok(Self {
             sample: network.get("sample").or(1.0).number(0.0001..=1.0)?,
             made_up: network.get("made_up_demand").or(false).flag()?,
+            currency: network.get("currency").optional().map(|name| name.text()).transpose()?,
             caveats: Caveats::read(root)?,
         })
     }
@@ -67,6 +70,7 @@ impl Provenance {
             self.sample
         );
         let lines = [(self.sample < 1.0, sample.as_str()), (self.made_up, "made_up_demand = true\n")];
-        lines.into_iter().filter_map(|(differs, line)| differs.then_some(line)).collect()
+        let currency = self.currency.as_ref().map(|name| format!("currency = {}\n", serde_json::json!(name)));
+        lines.into_iter().filter_map(|(differs, line)| differs.then_some(line)).chain(currency.as_deref()).collect()
     }
 }

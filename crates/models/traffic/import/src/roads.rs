@@ -102,6 +102,8 @@ pub struct Roads {
     pub left_out: Vec<Link>,
     /// The coordinate system, such as `EPSG:3735`.
     pub crs: Option<String>,
+    /// That of tolls, or several, as the files name them.
+    pub currency: Option<String>,
     pub coordinates: Coordinates,
     /// They name links by their positions in `links`, which [`Self::sort`] keeps right.
     pub rules: Rules,

@@ -2,11 +2,13 @@
 
 use tidewarp_traffic::rules::{Class, Hours, Rulebook, Variation};
 
+use crate::money::weigh_tolls;
 use crate::notes::Notes;
 use crate::problem::{Place, Result};
 use crate::roads::Roads;
 
-pub fn settle(roads: &mut Roads, input: &Place, notes: &mut Notes) -> Result<()> {
+/// `vot` is the value of time of the classes that have none.
+pub fn settle(roads: &mut Roads, vot: Option<f64>, input: &Place, notes: &mut Notes) -> Result<()> {
     roads.rules.tidy();
     if !roads.rules.are_sound(roads.links.len() as u32) {
         let fix = "check the classes, the tolls, the signal plans and the changes through the day";
@@ -25,16 +27,16 @@ pub fn settle(roads: &mut Roads, input: &Place, notes: &mut Notes) -> Result<()>
         }
     }
 
-    let pays = |id| roads.rules.tolls.iter().any(|toll| toll.classes.has(id));
-    let classes = rulebook.rules().classes.iter().zip(0..);
-    let unvalued = classes.filter(|&(class, id)| class.value_of_time.is_none() && pays(id));
-    let names = Vec::from_iter(unvalued.map(|(class, _)| format!("`{}`", class.name)));
-    if !names.is_empty() {
-        notes.guess(format!(
-            "an hour is worth {} in the tolls' unit to {}, since nothing says (`vot`, in a list of tables)",
-            Class::USUAL_VALUE_OF_TIME,
-            names.join(", ")
-        ));
+    if let Some(value) = vot {
+        if roads.rules.classes.is_empty() {
+            roads.rules.classes.push(Class::named("car"));
+        }
+        if roads.rules.classes.iter().all(|class| class.value_of_time.is_some()) {
+            return Err(input.clone().error("--vot would have no effect, since every class has its own", "leave it out"));
+        }
+        roads.rules.classes.iter_mut().for_each(|class| _ = class.value_of_time.get_or_insert(value));
     }
+    let guess = weigh_tolls(&roads.rules, roads.currency.as_deref());
+    guess.map_err(|(problem, fix)| input.clone().error(problem, fix))?.into_iter().for_each(|it| notes.guess(it));
     Ok(())
 }

@@ -14,6 +14,7 @@ const EFFECTS = {
   none: ["No clear effect", COLOURS.grey],
   unknown: ["No verdict", COLOURS.orange],
 };
+const NO_RATIO = "Savings are for one simulated period, and costs are as you gave them, so no figure here is a benefit-cost ratio. ";
 const effectOf = (row) => EFFECTS[row.effect ?? "unknown"];
 
 /** Each bar reaches from zero to the mean, with the interval over it. Figures with no verdict do not stretch the scale. */
@@ -66,12 +67,12 @@ function showTable() {
     projects.some(places) && ["Could rank", places],
     [isByCost ? "Hours saved for a unit of cost" : "Saving", bars()],
     ["Vehicle-hours saved", (row) => withRange(row.vehicle_hours_saved)],
-    projects.some((row) => row.appraisal) && ["Net benefit, in money", (row) => withRange(row.appraisal?.net_benefit)],
+    projects.some((row) => row.appraisal?.net_benefit) && ["Worth of the time, in this one period", (row) => withRange(row.appraisal?.net_benefit)],
     hasCosts && ["Cost", (row) => (row.cost == null ? "" : written(row.cost))],
     hasCosts && ["Hours per cost", (row) => withRange(row.hours_per_cost)],
     ["Verdict", (row) => withRemark(effectOf(row)[0], `${row.settled ? "" : "not settled, "}${format.counted(row.iterations ?? 0, "iteration")}`)],
   ];
-  const note = `By vehicle-hours saved${isByCost ? " for a unit of cost" : ""}, with 95% intervals. Choose a project to see it below.`;
+  const note = `By vehicle-hours saved${isByCost ? " for a unit of cost" : ""}, with 95% intervals. ${hasCosts ? NO_RATIO : ""}Choose a project to see it below.`;
   const visit = (row) => {
     showProject(row);
     byId("details").scrollIntoView({ block: "nearest" });

@@ -72,15 +72,17 @@ function showChanges(changes, places, map) {
   table(card(byId("project"), "What the project changes", note), rows, CHANGE_COLUMNS, { visit: (row) => map?.visit(row.at) });
 }
 
-function showAppraisal({ net_benefit: { mean, low, high }, drivers_benefit, base_revenue, project_revenue, classes }) {
+function showAppraisal({ net_benefit: worth, drivers_benefit, base_revenue, project_revenue, classes }) {
   const money = (amount) => amount.toLocaleString("en-US", { maximumFractionDigits: 0, signDisplay: "exceptZero" });
   byId("study-figures").append(
-    figure("Net benefit", money(mean), `${money(low)} to ${money(high)}, in money`),
-    figure("Revenue", money(project_revenue - base_revenue), `a transfer; ${money(drivers_benefit)} is left to drivers`),
+    worth
+      ? figure("Worth of the time", money(worth.mean), `${money(worth.low)} to ${money(worth.high)} in this one period, before the project's cost`)
+      : figure("Worth of the time", "not known", "a class has no value of time"),
+    figure("Revenue", money(project_revenue - base_revenue), worth ? `a transfer; ${money(drivers_benefit)} is left to drivers` : "a transfer"),
   );
   const change = (field) => (row) => `${hoursText(row.base[field])} → ${hoursText(row.project[field])}`;
   table(card(byId("project"), "By class", "In the base, and with the project"), classes, [
-    ["Class", (row) => withRemark(row.name, `an hour is worth ${row.vot}`)],
+    ["Class", (row) => withRemark(row.name, row.vot == null ? "no value of time" : `an hour is worth ${row.vot}`)],
     ["Vehicle-hours", change("vehicle_hours")],
     ["Person-hours", change("person_hours")],
     ["Tolls", change("tolls")],

@@ -13,9 +13,10 @@ const HOUR_MS: f64 = 3_600_000.0;
 /// Sums of money are in the tolls' unit, for the simulated period.
 #[derive(Serialize, Deserialize)]
 pub struct Appraisal {
-    /// What the time saved is worth. It is the drivers' benefit plus the gain in revenue.
-    pub net_benefit: Interval,
-    pub drivers_benefit: f64,
+    /// What the time saved is worth, if every class that drives has a stated value of time. It is the drivers' benefit
+    /// plus the gain in revenue, and so is net of tolls, but not of what the project costs.
+    pub net_benefit: Option<Interval>,
+    pub drivers_benefit: Option<f64>,
     pub base_revenue: f64,
     pub project_revenue: f64,
     pub classes: Vec<ClassEffect>,
@@ -24,7 +25,7 @@ pub struct Appraisal {
 #[derive(Serialize, Deserialize)]
 pub struct ClassEffect {
     pub name: String,
-    pub vot: f64,
+    pub vot: Option<f64>,
     pub base: ClassFigures,
     pub project: ClassFigures,
 }
@@ -58,7 +59,7 @@ impl Appraisal {
             };
             let (base, project) =
                 (figures(|seed| &seed.base.iterations), figures(|seed| &seed.project.iterations));
-            ClassEffect { name: class.name.clone(), vot: class.money_an_hour(), base, project }
+            ClassEffect { name: class.name.clone(), vot: class.value_of_time, base, project }
         };
         let effects = Vec::from_iter(classes.iter().map(effect));
         let sum = |figure: fn(&ClassEffect) -> f64| effects.iter().map(figure).sum::<f64>();
@@ -67,14 +68,18 @@ impl Appraisal {
             return None;
         }
 
+        if effects.iter().any(|it| it.vot.is_none() && it.base.vehicle_hours + it.project.vehicle_hours > 0.0) {
+            return Some(Self { net_benefit: None, drivers_benefit: None, base_revenue, project_revenue, classes: effects });
+        }
+
         // The interval is that of vehicle-hours, with each class's weighed by its value of time.
         let hours = sum(|it| it.base.vehicle_hours).max(f64::MIN_POSITIVE);
-        let mean_vot = sum(|it| it.vot * it.base.vehicle_hours) / hours;
+        let mean_vot = sum(|it| it.vot.unwrap_or(0.0) * it.base.vehicle_hours) / hours;
         let weighed = |iterations: &[Iteration]| {
             Vec::from_iter(iterations.iter().map(|iteration| {
                 let worth = classes
                     .iter()
-                    .map(|class| totals(class, iteration).travel_ms as f64 * class.money_an_hour());
+                    .map(|class| totals(class, iteration).travel_ms as f64 * class.value_of_time.unwrap_or(0.0));
                 Iteration { travel_ms: (worth.sum::<f64>() / mean_vot).round() as u64, ..iteration.clone() }
             }))
         };
@@ -90,24 +95,27 @@ impl Appraisal {
         let Interval { mean, low, high } =
             Margins { edge: Seed::edge(seeds), border, ..margins }.around(estimate.mean());
         let net_benefit = Interval { mean: mean_vot * mean, low: mean_vot * low, high: mean_vot * high };
-        let drivers_benefit = net_benefit.mean - (project_revenue - base_revenue);
-        Some(Self { net_benefit, drivers_benefit, base_revenue, project_revenue, classes: effects })
+        let drivers_benefit = Some(net_benefit.mean - (project_revenue - base_revenue));
+        Some(Self { net_benefit: Some(net_benefit), drivers_benefit, base_revenue, project_revenue, classes: effects })
     }
 
     /// For a comparison's closing report. Each begins with a line break.
     pub fn lines(&self) -> String {
-        let Self { net_benefit: Interval { mean, low, high }, drivers_benefit, .. } = self;
         let revenue = self.project_revenue - self.base_revenue;
         let classes = self.classes.iter().map(|ClassEffect { name, vot, base, project }| {
+            let worth = vot.map(|vot| format!(", at {vot} an hour")).unwrap_or_default();
             format!(
-                "\n    {name}, at {vot} an hour: {:.1} → {:.1} vehicle-hours, {:.0} → {:.0} in tolls",
+                "\n    {name}{worth}: {:.1} → {:.1} vehicle-hours, {:.0} → {:.0} in tolls",
                 base.vehicle_hours, project.vehicle_hours, base.tolls, project.tolls
             )
         });
-        format!(
-            "\n  benefit  {mean:+.0} in money ({low:+.0} to {high:+.0}): {drivers_benefit:+.0} to drivers, {revenue:+.0} in revenue{}",
-            String::from_iter(classes)
-        )
+        let money = match self.net_benefit.zip(self.drivers_benefit) {
+            Some((Interval { mean, low, high }, drivers)) => {
+                format!("{mean:+.0} in money ({low:+.0} to {high:+.0}): {drivers:+.0} to drivers,")
+            }
+            None => "not in money, since a class has no value of time (import with --vot);".into(),
+        };
+        format!("\n  benefit  {money} {revenue:+.0} in revenue{}", String::from_iter(classes))
     }
 }
 

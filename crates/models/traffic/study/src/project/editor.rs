@@ -23,8 +23,6 @@ pub struct Editor<'a> {
     pub links: Vec<Link>,
     pub added_nodes: Vec<AddedNode>,
     pub changes: Changes,
-    /// The links that the project closes for some hours after the run's start.
-    pub under_works: BTreeSet<u32>,
     /// All the network's, and the links whose own may have been changed.
     rules: Rules,
     ruled: BTreeSet<u32>,
@@ -40,7 +38,6 @@ impl<'a> Editor<'a> {
         let (links, rules) = (roads.links().collect(), roads.rules.clone());
         let (added_nodes, changes, ruled) = Default::default();
         Self {
-            under_works: BTreeSet::new(),
             roads,
             guessed,
             trusts_lengths,
@@ -178,6 +175,14 @@ impl<'a> Editor<'a> {
         if items.is_empty() {
             return Err(list.error("expected a list of link ids"));
         }
+        self.each_road(&items)
+    }
+
+    pub fn road_named(&self, name: &Setting) -> Result<Vec<Link>, ScenarioError> {
+        Ok(self.each_road(std::slice::from_ref(name))?.concat())
+    }
+
+    fn each_road(&self, items: &[Setting]) -> Result<Vec<Vec<Link>>, ScenarioError> {
         let names = items.iter().map(Setting::identifier).collect::<Result<Vec<_>, _>>()?;
         let links = self.links.iter().map(|link| (*link, self.link_id(link), [link.from, link.to]));
         let found = find_links(names.clone(), links, |lp| self.node_id(lp));

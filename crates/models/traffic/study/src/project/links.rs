@@ -20,13 +20,7 @@ pub fn close(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> 
     for link in editor.links_of(table)? {
         match hours(table)? {
             Hours::ALWAYS => editor.change(&link).closed = true,
-            hours => {
-                // Overtime or a day may take the run past its end.
-                if hours.overlaps(editor.roads.span.start, tidewarp::Time::MAX) {
-                    editor.under_works.insert(link.id);
-                }
-                editor.rules_of(&link).variations.push(Variation::closure(link.id, hours))
-            }
+            hours => editor.rules_of(&link).variations.push(Variation::closure(link.id, hours)),
         }
     }
     Ok(())

@@ -17,7 +17,7 @@ use editor::Editor;
 use serde::{Deserialize, Serialize};
 use tidewarp::{Scenario, ScenarioError, Setting, Time};
 use tidewarp_assign::Changes;
-use tidewarp_import::Provenance;
+use tidewarp_import::{Provenance, weigh_tolls};
 
 use crate::changed_links::{self, ChangedLink};
 use crate::guessed_units::GuessedUnits;
@@ -36,6 +36,9 @@ pub struct Project {
     /// The import's guesses that the project confirms, and that its results therefore do not warn of.
     #[serde(default)]
     pub confirmed: Vec<String>,
+    /// What it leaves open itself, and its results warn of.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<String>,
     /// The latest `to` of its tables. Only a day needs it, which stores no project.
     #[serde(skip)]
     pub(crate) last_hour: Time,
@@ -52,7 +55,7 @@ pub(crate) fn as_override(changes: &Changes) -> Result<String> {
 type Edit = fn(&mut Editor, &Setting) -> Result<(), ScenarioError>;
 
 /// The kinds of table in the order in which they take effect, with their keys.
-const TABLES: [(&str, Edit, &str); 9] = [
+const TABLES: [(&str, Edit, &str); 10] = [
     ("node", additions::node, "id x y"),
     (
         "add",
@@ -67,6 +70,7 @@ const TABLES: [(&str, Edit, &str); 9] = [
         "links lanes capacity capacity_factor speed_kph speed_mph speed_factor from to",
     ),
     ("toll", rules::toll, "links cordon price classes from to"),
+    ("toll_road", toll_roads::join, "links part_of"),
     ("restrict", rules::restrict, "links classes allow from to"),
     ("ban", rules::ban, "links nodes classes penalty lift from to"),
     ("signal", signals::signal, "node cycle offset greens remove from to"),
@@ -83,8 +87,8 @@ impl Project {
         let (root, factors) = (source.root()?, sample_factors(scenario)?);
         let name = root.get("name").optional().map(|name| name.text()).transpose()?;
         let cost = root.get("cost").optional().map(|cost| cost.number(0.0..=1e18)).transpose()?;
-        let (confirm, guesses) = (root.get("confirm"), Provenance::of(scenario)?.caveats.guesses);
-        let (guessed, confirmed) = GuessedUnits::read(&confirm, guesses)?;
+        let (confirm, Provenance { caveats, currency, .. }) = (root.get("confirm"), Provenance::of(scenario)?);
+        let (guessed, confirmed) = GuessedUnits::read(&confirm, caveats.guesses)?;
         let trusts_lengths = confirm.get("lengths").or(false).flag()?;
         // A wrong key is named first, since it is the cause of whatever else would seem to be missing.
         let mut edits = Vec::new();
@@ -113,7 +117,11 @@ impl Project {
         edits.iter().try_for_each(|(edit, table)| edit(&mut editor, table))?;
         additions::refuse_lone_nodes(&editor, &root.get("node").list()?)?;
         opened_turns::light(&mut editor).map_err(|problem| root.error(problem))?;
-        toll_roads::carry_on(&mut editor);
+        let guess = weigh_tolls(editor.rules(), currency.as_deref())
+            .map_err(|(problem, fix)| root.error(format!("{problem}; {fix}")))?
+            .filter(|guess| Ok(Some(guess)) != weigh_tolls(&roads.rules, None).as_ref().map(Option::as_ref));
+        let guess = guess.map(|guess| format!("The project's tolls rest on a guess: {guess}."));
+        let doubts = guess.into_iter().chain(toll_roads::unpriced_beside_one(&editor)).collect();
         let changes = editor.finish();
         let name = name.unwrap_or_else(|| path.file_stem().unwrap_or_default().to_string_lossy().into());
         let ends = edits.iter().filter_map(|(_, table)| figures::hours(table).ok()).map(|hours| hours.to);
@@ -125,6 +133,7 @@ impl Project {
             connected_trips: connections::connected_trips(scenario, &changes)?,
             changes,
             confirmed,
+            doubts,
         })
     }
 
@@ -132,6 +141,6 @@ impl Project {
     pub(crate) fn warnings(&self, scenario: &Scenario) -> Vec<String> {
         let mut provenance = Provenance::of(scenario).unwrap_or_default();
         provenance.caveats.guesses.retain(|guess| !self.confirmed.contains(&guess.text));
-        [provenance.warnings(), left_out(scenario)].concat()
+        [provenance.warnings(), left_out(scenario), self.doubts.clone()].concat()
     }
 }

@@ -23,7 +23,7 @@ use crate::verdict_words::CLONES;
 
 const TABLE: &str = "ranking.csv";
 const HEADINGS: &str = "project,vehicle_hours_saved,low,high,effect,rank,best_rank,worst_rank,settled,iterations,\
-                        cost,hours_per_cost,hours_per_cost_low,hours_per_cost_high,net_benefit,benefit_per_cost";
+                        cost,hours_per_cost,hours_per_cost_low,hours_per_cost_high,net_benefit";
 pub const OUTPUTS: [&str; 3] = [RankingRecord::NAME, TABLE, "iterations.parquet"];
 
 /// `ranking.json`.
@@ -171,14 +171,13 @@ impl RankingRecord {
         };
         let rows = self.projects.iter().map(|it| {
             let verdict = it.verdict.as_ref();
-            let benefit = verdict.and_then(|it| it.appraisal.as_ref()).map(|it| it.net_benefit);
+            let benefit = verdict.and_then(|it| it.appraisal.as_ref()?.net_benefit);
             (
                 (&it.project, cells(verdict.map(|it| it.vehicle_hours_saved))),
                 verdict.map_or(Effect::Unknown, |it| it.effect),
                 (it.rank, it.best_rank, it.worst_rank, it.settled, verdict.map_or(0, |it| it.iterations)),
                 (it.cost, cells(it.hours_per_cost)),
-                [benefit, benefit.and_then(|benefit| per_cost(benefit, it.cost))]
-                    .map(|it| it.map(|it| it.mean)),
+                benefit.map(|it| it.mean),
             )
         });
         Ok(folder.write(TABLE, &csv_table(HEADINGS, rows))?)
@@ -210,7 +209,7 @@ impl RankingRecord {
             ))
         };
         let lines = String::from_iter(self.projects.iter().filter_map(line));
-        format!("rank  hours saved        low       high   per cost iterations  project{lines}")
+        format!("rank  hours saved        low       high hours/cost iterations  project{lines}")
     }
 
     fn closing_report(&self, folder: &Folder) -> String {

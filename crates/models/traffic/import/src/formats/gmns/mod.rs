@@ -57,6 +57,8 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let mut links =
         links::read(&path, geometry.as_deref(), &uses.modes, &mut settings, options, roads, notes)?;
 
+    roads.currency = settings.currency.clone();
+
     let files = settings.demand_files(folder, &uses.modes, options, notes)?;
     let mut trips = demand_tables::read(&files, options, &mut roads.rules, notes)?;
     uses.apply(&roads.rules.classes, &mut links, notes)?;

@@ -21,6 +21,7 @@ pub struct Charges {
     unpriced: [Vec<(Hours, Classes)>; 2],
     /// It has a toll for someone, and does not say how much.
     pub lack_a_price: bool,
+    currencies: BTreeSet<String>,
 }
 
 type Charge = (Hours, Classes, Price);
@@ -63,9 +64,10 @@ impl Charges {
                     let modes = modes_of(class, tags);
                     match (most_specific("toll", &modes, side, tags), price(&modes, side, tags)) {
                         (Some("no"), _) => {}
-                        (None, Some((_, Scope::Nothing))) if is_for_some => {}
-                        (None, Some((_, Scope::Unit))) if says_when_or_where => {}
-                        (_, Some((price, _))) => {
+                        (None, Some((_, _, Scope::Nothing))) if is_for_some => {}
+                        (None, Some((_, _, Scope::Unit))) if says_when_or_where => {}
+                        (_, Some((price, currency, _))) => {
+                            charges.currencies.extend((!currency.is_empty()).then_some(currency));
                             charges.sides[side].push((*hours, Classes::from_iter([id]), price))
                         }
                         (toll, None) => {
@@ -89,7 +91,7 @@ fn most_specific<'a>(key: &str, modes: &[&str], side: usize, tags: &Tags<'a>) ->
 }
 
 /// From a list such as `2.50 EUR/motorcar; 0.20 EUR/hgv/km`.
-fn price(modes: &[&str], side: usize, tags: &Tags) -> Option<(Price, Scope)> {
+fn price(modes: &[&str], side: usize, tags: &Tags) -> Option<(Price, String, Scope)> {
     let read = |entry: &str| {
         let mut parts = entry.split('/').map(str::trim);
         let text = parts.next()?;
@@ -97,20 +99,22 @@ fn price(modes: &[&str], side: usize, tags: &Tags) -> Option<(Price, Scope)> {
         // The point of `Rs.50` ends a word, and that of `$.50` begins a number.
         let is_a_fraction =
             currency.strip_suffix('.').is_some_and(|rest| !rest.ends_with(char::is_alphabetic));
-        let amount = amount.trim_end_matches(|letter: char| !letter.is_ascii_digit());
+        let (amount, after) = amount.split_at(amount.trim_end_matches(|it: char| !it.is_ascii_digit()).len());
+        let currency = format!("{currency} {after}").trim_matches([' ', '.', '-', ',']).to_uppercase();
         let amount = format!("{}{amount}", if is_a_fraction { "." } else { "" });
         let amount = amount.parse::<f64>().ok().filter(|amount| *amount < 1e9)?;
-        parts.try_fold((modes.len(), Price::Once(amount)), |(rank, price), unit| match unit {
+        let (rank, price) = parts.try_fold((modes.len(), Price::Once(amount)), |(rank, price), unit| match unit {
             "km" => Some((rank, Price::AMetre(amount / 1000.0))),
             "mi" | "mile" => Some((rank, Price::AMetre(amount / 1609.344))),
             "car" => Some((modes.iter().position(|&mode| mode == "motorcar")?, price)),
             unit => Some((modes.iter().position(|&mode| mode == unit)?, price)),
-        })
+        })?;
+        Some((rank, price, currency))
     };
     let list = most_specific("charge", modes, side, tags)?;
-    let (rank, price) = list.split(';').filter_map(read).min_by_key(|&(rank, _)| rank)?;
+    let (rank, price, currency) = list.split(';').filter_map(read).min_by_key(|&(rank, ..)| rank)?;
     let scope = if rank < modes.len() { Scope::Unit } else { Scope::Nothing };
-    Some((price, if tags.get("charge") == Some(&list) { scope } else { Scope::Key }))
+    Some((price, currency, if tags.get("charge") == Some(&list) { scope } else { Scope::Key }))
 }
 
 impl Stretch<'_> {
@@ -139,6 +143,13 @@ pub fn add(links: &[(u32, Stretch)], extract: &Extract, roads: &mut Roads, notes
         });
         own.flat_map(|(_, booth)| booth).copied().collect()
     }));
+    let of_booths = links.iter().flat_map(|(_, stretch)| &stretch.nodes).map(|node| &extract.nodes[node].charges);
+    let all = links.iter().map(|(_, stretch)| &stretch.way.road.charges).chain(of_booths);
+    let currencies = Vec::from_iter(BTreeSet::from_iter(all.flat_map(|it| &it.currencies).map(String::as_str)));
+    if currencies.len() > 1 {
+        notes.guess(format!("tolls in {} are taken to be in one currency", currencies.join(" and ")));
+    }
+    roads.currency = (!currencies.is_empty()).then(|| currencies.join(", "));
     let filled = fill_gaps(links, &mut charges);
     if !filled.is_empty() {
         notes.guess(format!(

@@ -18,6 +18,7 @@ use super::settings::Settings;
 use super::units::Units;
 use crate::formats::modes::Modes;
 use crate::formats::table::{Column, Table, Term};
+use crate::money::currency_in;
 use crate::notes::{Kind, Notes};
 use crate::options::{CapacityPer, Options};
 use crate::problem::{Errors, Located, Place, Result};
@@ -98,6 +99,10 @@ pub fn read(
         table.speed_unit(columns.speed).or(unit_in_name(&table, columns.speed)).or(settings.speed);
     settings.capacity_per =
         table.heed(columns.capacity, |term| if let Term::Per(what) = term { Some(what) } else { None });
+    let tolls = table.headings().enumerate().filter(|(_, heading)| heading.contains("toll"));
+    let mut currencies = tolls.filter_map(|(at, _)| currency_in(table.label(at)));
+    settings.currency = currencies.next().or(settings.currency.take());
+    drop(currencies);
     table.states(columns.link_capacity, Term::Per(CapacityPer::Link));
     let lanes = table.headings().position(|heading| heading == "lanes");
     table.states(lanes, Term::Per(CapacityPer::Link));

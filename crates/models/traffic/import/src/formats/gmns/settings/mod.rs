@@ -14,7 +14,7 @@ use super::table_named;
 use crate::demand::Period;
 use crate::formats::input::Folder;
 use crate::formats::modes::{Definition, Modes};
-use crate::formats::table::{Column, Table};
+use crate::formats::table::{Column, Table, says_something};
 use crate::notes::Notes;
 use crate::options::CapacityPer;
 use crate::problem::Result;
@@ -43,6 +43,7 @@ pub struct Settings {
     pub speed: Option<SpeedUnit>,
     pub crs: Option<String>,
     pub tolls_are_cents: bool,
+    pub currency: Option<String>,
     /// AequilibraE exports the capacity of a whole link under the specification's heading for that of a lane.
     pub capacities_are_links: bool,
     /// What the heading of the capacities says that they are for.
@@ -162,6 +163,7 @@ impl Settings {
             length = length.or(unit(row, long, lengths)?);
             speed = speed.or(unit(row, of_speed, "write kph, mph or m/s")?);
             self.crs = self.crs.take().or(row.id(crs).and_then(standard_crs));
+            self.currency = self.currency.take().or(row.text(currency).filter(|it| says_something(it)).map(String::from));
             let currency = row.text(currency).unwrap_or_default().to_lowercase();
             self.tolls_are_cents |= currency.contains("cent") || currency.contains("pence");
             Ok(())
