@@ -102,6 +102,7 @@ class ImportOptions(TypedDict, total=False):
     speed_unit: str
     time_unit: str | float
     capacity_per: Literal["lane", "link"]
+    undirected: Literal["both-ways", "one-way"]
     decimal_mark: Literal["point", "comma"]
     capacity_scale: float
     centroids: Literal["zones", "none"]

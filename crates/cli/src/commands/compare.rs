@@ -32,7 +32,13 @@ pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
     let project = Project::read(&options.project, &scenario).map_err(Exit::BadInput.mark())?;
     let sums_trips = roads_of(&scenario)?.is_imported();
     let launcher = options.launcher.for_parts(2 * terms.seeds as usize);
-    let purpose = Purpose::Comparison(Box::new(Comparison { project, skim_period_ms, sums_trips, sums_speeds: sums_trips, terms }));
+    let purpose = Purpose::Comparison(Box::new(Comparison {
+        project,
+        skim_period_ms,
+        sums_trips,
+        sums_speeds: sums_trips,
+        terms,
+    }));
     let outputs = Needs { names: purpose.outputs(), ..Needs::default() };
     let chain = launcher.start_chain(scenario, &purpose, &options.out, outputs, models)?;
     options.unattended.see_through::<super::TrafficCommand>(chain)

@@ -12,15 +12,31 @@ const TRUCKS: [f64; 6] = [1500.0, 1000.0, 800.0, 760.0, 900.0, 1200.0];
 fn studied(links: &[(u32, usize)]) -> Rig {
     let (rig, last) = (Rig::new(), links.len() + 1);
     fs::create_dir(rig.path("files")).unwrap();
-    rig.write("files/node.csv", &format!("node_id\n{}", String::from_iter((1..=last).map(|id| format!("{id}\n")))));
-    let row = |(from, (km, speed)): (usize, &(u32, usize))| format!("l{from},{from},{},{km},{},1800,4\n", from + 1, 20 * speed + 20);
+    rig.write(
+        "files/node.csv",
+        &format!("node_id\n{}", String::from_iter((1..=last).map(|id| format!("{id}\n")))),
+    );
+    let row = |(from, (km, speed)): (usize, &(u32, usize))| {
+        format!("l{from},{from},{},{km},{},1800,4\n", from + 1, 20 * speed + 20)
+    };
     let rows = String::from_iter((1..).zip(links).map(row));
-    rig.write("files/link.csv", &format!("link_id,from_node_id,to_node_id,length,free_speed,capacity,lanes\n{rows}"));
-    rig.write("files/demand.csv", &format!("origin,destination,trips,class\n1,{last},100,car\n2,{last},20,truck\n"));
+    rig.write(
+        "files/link.csv",
+        &format!("link_id,from_node_id,to_node_id,length,free_speed,capacity,lanes\n{rows}"),
+    );
+    rig.write(
+        "files/demand.csv",
+        &format!("origin,destination,trips,class\n1,{last},100,car\n2,{last},20,truck\n"),
+    );
     rig.import("--length-unit km --speed-unit kph");
     rig.assign("", "study");
-    let rows = (0..6).map(|at| format!("car\t{0}\t{1}\t1.125\ntruck\t{0}\t{2}\t0.42\n", 20 * at + 20, CARS[at], TRUCKS[at]));
-    rig.write("rates.csv", &format!("vehicle_type\tspeed_kph\tco2_g_per_km\tnox_g_per_km\n{}", String::from_iter(rows)));
+    let rows = (0..6).map(|at| {
+        format!("car\t{0}\t{1}\t1.125\ntruck\t{0}\t{2}\t0.42\n", 20 * at + 20, CARS[at], TRUCKS[at])
+    });
+    rig.write(
+        "rates.csv",
+        &format!("vehicle_type\tspeed_kph\tco2_g_per_km\tnox_g_per_km\n{}", String::from_iter(rows)),
+    );
     rig
 }
 
@@ -44,10 +60,13 @@ fn each_link_emits_at_the_rate_for_its_own_speed() {
         rig.ok("measure project --rates rates.csv --out seeds");
         // An earlier release kept no such sums.
         fs::remove_file(rig.path("project/speed_sums.parquet")).unwrap();
-        rig.start("measure project --rates rates.csv --out first").exits_with(0).says("Emissions are those of the first seed");
+        rig.start("measure project --rates rates.csv --out first")
+            .exits_with(0)
+            .says("Emissions are those of the first seed");
         for (class, (zone, name)) in [("1,all,", "car,"), ("2,all,", "truck,")].into_iter().enumerate() {
             for (file, keys) in [("zones", zone), ("classes", name)] {
-                let [today, seeds, first] = ["today", "seeds", "first"].map(|out| rig.measured(&format!("{out}/{file}.csv"), keys));
+                let [today, seeds, first] =
+                    ["today", "seeds", "first"].map(|out| rig.measured(&format!("{out}/{file}.csv"), keys));
                 let change = after[class] - before[class];
                 for (found, right) in [
                     (today["co2_kg"], before[class]),
@@ -56,7 +75,10 @@ fn each_link_emits_at_the_rate_for_its_own_speed() {
                     (seeds["co2_kg_change"], change),
                     (first["co2_kg_change"], change),
                 ] {
-                    assert!((found - right).abs() < 0.005 * right.abs() + 0.001, "seed {seed}, {keys} {found} for {right}");
+                    assert!(
+                        (found - right).abs() < 0.005 * right.abs() + 0.001,
+                        "seed {seed}, {keys} {found} for {right}"
+                    );
                 }
                 assert!(seeds.contains_key("co2_kg_margin") && !first.contains_key("co2_kg_margin"));
             }
@@ -83,15 +105,27 @@ fn a_run_may_keep_the_speeds_of_all_its_traversals_or_of_a_share() {
 fn rates_for_unlike_vehicles_never_make_one_curve() {
     let rig = studied(&[(1, 2), (1, 2)]);
     for (text, says) in [
-        ("fuel,speed_kph,co2_g_per_km\npetrol,10,200\ndiesel,20,900\n", "`fuel` is `diesel` here and `petrol` above"),
-        ("class,road_type,speed_kph,co2_g_per_km\nall,urban,10,200\nall,rural,90,100\n", "`road_type` is `rural`"),
-        ("class,speed_kph,co2_g_per_km\ncar,10,200\n,90,100\ntruck,15,900\n,80,800\n", "this row has no class"),
+        (
+            "fuel,speed_kph,co2_g_per_km\npetrol,10,200\ndiesel,20,900\n",
+            "`fuel` is `diesel` here and `petrol` above",
+        ),
+        (
+            "class,road_type,speed_kph,co2_g_per_km\nall,urban,10,200\nall,rural,90,100\n",
+            "`road_type` is `rural`",
+        ),
+        (
+            "class,speed_kph,co2_g_per_km\ncar,10,200\n,90,100\ntruck,15,900\n,80,800\n",
+            "this row has no class",
+        ),
     ] {
         rig.write("file", text);
         rig.refuses("measure study --rates file --out measures", says);
     }
     rig.write("file", "class,fuel,speed_kph,co2_g_per_km,note\ncar,petrol,10,200,a\ncar,petrol,90,200,b\ntruck,diesel,15,900,c\n");
     rig.write("zones.csv", "zone_id,district,emp_total\n1,West,10\n");
-    rig.start("measure study --rates file --zone-data zones.csv --out measures").exits_with(0).says("`fuel`").says("`emp_total`");
+    rig.start("measure study --rates file --zone-data zones.csv --out measures")
+        .exits_with(0)
+        .says("`fuel`")
+        .says("`emp_total`");
     assert!((rig.measured("measures/classes.csv", "all,")["co2_kg"] - 58.0).abs() < 0.01);
 }

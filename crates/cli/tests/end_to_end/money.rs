@@ -10,9 +10,13 @@ fn studied(currency: &str, options: &str) -> Rig {
     fs::create_dir(rig.path("files")).unwrap();
     rig.write("files/config.csv", &format!("long_length,speed,currency\nkm,kph,{currency}\n"));
     rig.write("files/node.csv", "node_id\n1\n2\n");
-    rig.write("files/link.csv", "link_id,from_node_id,to_node_id,length,free_speed,capacity,lanes\nroad,1,2,6,60,1800,4\n");
+    rig.write(
+        "files/link.csv",
+        "link_id,from_node_id,to_node_id,length,free_speed,capacity,lanes\nroad,1,2,6,60,1800,4\n",
+    );
     rig.write("files/od.csv", "origin,destination,trips\n1,2,600\n");
-    let tables = "[[table]]\nfile = 'od.csv'\n[[table]]\nfile = 'od.csv'\nclass = 'truck'\nscale = 0.2\nvot = 60\n";
+    let tables =
+        "[[table]]\nfile = 'od.csv'\n[[table]]\nfile = 'od.csv'\nclass = 'truck'\nscale = 0.2\nvot = 60\n";
     rig.write("files/demand.toml", tables);
     rig.import(options);
     rig.assign("", "study");

@@ -32,7 +32,10 @@ fn a_link_that_a_project_adds_does_not_cut_a_toll_road_in_two() {
         (split.to_owned() + &add(3, 9, 500) + &add(9, 4, 500) + &joins("3_9, 9_4"), 30_000),
         (add(4, 5, 1000) + &joins("4_5"), 30_000),
         (add(3, 5, 2000) + &joins("3_5") + "[[close]]\nlinks = ['13-1']", 30_000),
-        (add(3, 5, 2000) + &joins("3_5") + "[[close]]\nlinks = ['13-1']\nfrom = '06:00'\nto = '10:00'", 30_000),
+        (
+            add(3, 5, 2000) + &joins("3_5") + "[[close]]\nlinks = ['13-1']\nfrom = '06:00'\nto = '10:00'",
+            30_000,
+        ),
         (add(2, 3, 1000) + &joins("2_3"), 30_000),
         (add(1, 2, 1000) + &joins("1_2"), 30_000),
         (add(2, 6, 4000) + &joins("2_6"), 30_000),
@@ -61,8 +64,16 @@ fn a_bypass_of_works_is_part_of_a_toll_road_only_if_the_project_says_so() {
     let mut ways = Vec::from_iter((1..=6).map(|at| (10 + at as u64, vec![at, at + 1], tags(at))));
     ways.extend([3, 4, 5].map(|at| (20 + at as u64, vec![at, 10 + at], "highway=primary")));
     let hours = [["02:00", "03:00"], ["06:00", "10:00"], ["07:20", "07:40"], ["22:00", "23:00"]];
-    let cases = [("13,15", false, 0), ("13,15", true, 30_000), ("13,7", false, 30_000), ("13,7", true, 30_000), ("1,7", true, 30_000)];
-    for ((trip, is_part, cents), [from, to]) in cases.into_iter().flat_map(|case| hours.map(|hours| (case, hours))) {
+    let cases = [
+        ("13,15", false, 0),
+        ("13,15", true, 30_000),
+        ("13,7", false, 30_000),
+        ("13,7", true, 30_000),
+        ("1,7", true, 30_000),
+    ];
+    for ((trip, is_part, cents), [from, to]) in
+        cases.into_iter().flat_map(|case| hours.map(|hours| (case, hours)))
+    {
         let rig = Rig::new();
         std::fs::create_dir(rig.path("files")).unwrap();
         std::fs::write(rig.path("files/map.osm.pbf"), extract(&nodes, &ways)).unwrap();
@@ -70,7 +81,10 @@ fn a_bypass_of_works_is_part_of_a_toll_road_only_if_the_project_says_so() {
         rig.ok("import osm files --period 07:00-08:00 --out roads");
         let added = "[[add]]\nid = 'new'\nfrom = 3\nto = 5\nlength_m = 2000\nspeed_kph = 130\n";
         let stated = if is_part { "[[toll_road]]\nlinks = ['new']\npart_of = '13-1'\n" } else { "" };
-        rig.write("works.toml", &format!("{added}{stated}[[close]]\nlinks = ['13-1']\nfrom = '{from}'\nto = '{to}'"));
+        rig.write(
+            "works.toml",
+            &format!("{added}{stated}[[close]]\nlinks = ['13-1']\nfrom = '{from}'\nto = '{to}'"),
+        );
         rig.assign("--project works.toml", "study");
         let paid = rig.json("study/final/summary.json")["model"]["toll_cents"].as_u64().unwrap_or(0);
         assert_eq!(paid, cents, "{trip}, with works from {from}");
@@ -98,7 +112,10 @@ fn a_toll_in_a_currency_that_the_usual_value_does_not_fit_needs_a_value_of_time(
         assert_eq!(rig.json("study/final/summary.json")["model"]["toll_cents"], 500_000, "{charge}");
     }
     for charge in ["1 EUR", "$.50", "1.20", "1 CHF"] {
-        with_a_way_round(charge).start("import osm files --out roads").exits_with(0).says("an hour is worth 20");
+        with_a_way_round(charge)
+            .start("import osm files --out roads")
+            .exits_with(0)
+            .says("an hour is worth 20");
     }
 }
 

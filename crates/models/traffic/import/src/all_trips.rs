@@ -40,7 +40,7 @@ impl AllTrips {
         if factors.flow != 1.0 || demand.trips.len() <= trips {
             return None;
         }
-        rules::settle(&mut roads, &Place::whole(&options.path), &mut notes).ok()?;
+        rules::settle(&mut roads, options.vot, &Place::whole(&options.path), &mut notes).ok()?;
         // The sample's study will give better routes than more rounds would.
         assign(&roads, &mut demand, 1, factors.flow, progress, &mut notes);
         roads.restore_unwanted();

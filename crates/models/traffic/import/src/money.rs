@@ -35,9 +35,10 @@ pub fn weigh_tolls(rules: &Rules, currency: Option<&str>) -> Result<Option<Strin
     let names = Vec::from_iter(unvalued.map(|(class, _)| format!("`{}`", class.name))).join(", ");
     match currency {
         _ if names.is_empty() => Ok(None),
-        Some(currency) if !words(currency).iter().all(|word| is_among(word, USUAL)) => {
-            Err((format!("the tolls are in {currency}, and nothing says what an hour is worth in that to {names}"), FIX))
-        }
+        Some(currency) if !words(currency).iter().all(|word| is_among(word, USUAL)) => Err((
+            format!("the tolls are in {currency}, and nothing says what an hour is worth in that to {names}"),
+            FIX,
+        )),
         _ => Ok(Some(format!(
             "an hour is worth {usual} in the tolls' unit to {names}, as it might in dollars, euros or pounds, since nothing \
              says (--vot, or `vot` in a list of tables)"

@@ -24,6 +24,7 @@ pub struct Notes {
     remarks: Vec<String>,
     caveats: Caveats,
     tallies: Vec<Tally>,
+    reasons_to_leave_out: BTreeSet<&'static str>,
     files_read: BTreeSet<PathBuf>,
     /// These two are for every table of the import.
     pub decimal_mark: Option<DecimalMark>,
@@ -36,6 +37,13 @@ struct Tally {
     what: &'static str,
     count: u64,
     first: Place,
+}
+
+impl Tally {
+    fn text(&self) -> String {
+        let first = Place { path: file_name(&self.first.path).into(), ..self.first };
+        format!("{}: {} (such as {first})", self.what, self.count)
+    }
 }
 
 impl Notes {
@@ -87,6 +95,18 @@ impl Notes {
         }
     }
 
+    /// The same for a link that is left out of the network.
+    pub fn leave_out(&mut self, kind: Kind, what: &'static str, at: &impl Located) {
+        self.reasons_to_leave_out.insert(what);
+        self.tally(kind, what, at);
+    }
+
+    /// For the end of a problem that missing links may have caused. A refused import prints no notes.
+    pub fn links_left_out(&self) -> String {
+        let own = self.tallies.iter().filter(|tally| self.reasons_to_leave_out.contains(tally.what));
+        own.map(|tally| format!("; {}", tally.text())).collect()
+    }
+
     /// The files of the folder that are never named here are listed as unused.
     pub fn mark_read(&mut self, file: &Path) {
         self.files_read.extend(file.canonicalize());
@@ -99,10 +119,9 @@ impl Notes {
     /// The remarks, and the rest.
     pub fn finish(mut self) -> (Vec<String>, Caveats) {
         self.caveats.unused.splice(..0, self.remainders.take());
-        for Tally { kind, what, count, first } in std::mem::take(&mut self.tallies) {
-            let first = Place { path: file_name(&first.path).into(), ..first };
-            let text = format!("{what}: {count} (such as {first})");
-            match kind {
+        for tally in std::mem::take(&mut self.tallies) {
+            let text = tally.text();
+            match tally.kind {
                 Kind::Guess => self.guess(text),
                 Kind::Unused => self.unused(text),
                 Kind::Remark => self.remark(text),

@@ -36,6 +36,14 @@ pub enum CapacityPer {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Undirected {
+    /// It stands for the way back too, unless that has a row
+    BothWays,
+    /// Every direction has a row of its own
+    OneWay,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Centroids {
     /// Every node where a zone's trips start
     Zones,
@@ -134,6 +142,9 @@ pub struct Options {
     /// What the capacities of a GMNS or TNTP file are for
     #[arg(long, value_name = "WHAT")]
     pub capacity_per: Option<CapacityPer>,
+    /// What a row of a GMNS link.csv means that is not `directed`, instead of what the other rows imply
+    #[arg(long, value_name = "HOW")]
+    pub undirected: Option<Undirected>,
     /// Multiplies capacities that are not in vehicles an hour
     #[arg(long, value_name = "FACTOR", value_parser = positive)]
     pub capacity_scale: Option<f64>,
@@ -167,7 +178,10 @@ fn positive(text: &str) -> Result<f64, &'static str> {
 }
 
 fn value_of_time(text: &str) -> Result<f64, &'static str> {
-    text.parse().ok().filter(|value| Class::VALUES_OF_TIME.contains(value)).ok_or("write a number from 0.01 to 1e9")
+    text.parse()
+        .ok()
+        .filter(|value| Class::VALUES_OF_TIME.contains(value))
+        .ok_or("write a number from 0.01 to 1e9")
 }
 
 fn share(text: &str) -> Result<f64, &'static str> {

@@ -71,6 +71,10 @@ impl Provenance {
         );
         let lines = [(self.sample < 1.0, sample.as_str()), (self.made_up, "made_up_demand = true\n")];
         let currency = self.currency.as_ref().map(|name| format!("currency = {}\n", serde_json::json!(name)));
-        lines.into_iter().filter_map(|(differs, line)| differs.then_some(line)).chain(currency.as_deref()).collect()
+        lines
+            .into_iter()
+            .filter_map(|(differs, line)| differs.then_some(line))
+            .chain(currency.as_deref())
+            .collect()
     }
 }

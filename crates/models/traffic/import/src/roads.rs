@@ -288,7 +288,7 @@ impl Roads {
             let problem = format!("link `{id}` is {length_m:.0} m long and takes {free_flow_s:.0} s");
             return Err(at.error(problem, "correct its length and speed, or their units (--length-unit)"));
         };
-        notes.tally(kind, reason_to_leave_out, at);
+        notes.leave_out(kind, reason_to_leave_out, at);
         self.left_out.push(link);
         Ok(())
     }

@@ -32,11 +32,16 @@ pub fn settle(roads: &mut Roads, vot: Option<f64>, input: &Place, notes: &mut No
             roads.rules.classes.push(Class::named("car"));
         }
         if roads.rules.classes.iter().all(|class| class.value_of_time.is_some()) {
-            return Err(input.clone().error("--vot would have no effect, since every class has its own", "leave it out"));
+            return Err(input
+                .clone()
+                .error("--vot would have no effect, since every class has its own", "leave it out"));
         }
         roads.rules.classes.iter_mut().for_each(|class| _ = class.value_of_time.get_or_insert(value));
     }
     let guess = weigh_tolls(&roads.rules, roads.currency.as_deref());
-    guess.map_err(|(problem, fix)| input.clone().error(problem, fix))?.into_iter().for_each(|it| notes.guess(it));
+    guess
+        .map_err(|(problem, fix)| input.clone().error(problem, fix))?
+        .into_iter()
+        .for_each(|it| notes.guess(it));
     Ok(())
 }

@@ -68,8 +68,15 @@ impl Appraisal {
             return None;
         }
 
-        if effects.iter().any(|it| it.vot.is_none() && it.base.vehicle_hours + it.project.vehicle_hours > 0.0) {
-            return Some(Self { net_benefit: None, drivers_benefit: None, base_revenue, project_revenue, classes: effects });
+        if effects.iter().any(|it| it.vot.is_none() && it.base.vehicle_hours + it.project.vehicle_hours > 0.0)
+        {
+            return Some(Self {
+                net_benefit: None,
+                drivers_benefit: None,
+                base_revenue,
+                project_revenue,
+                classes: effects,
+            });
         }
 
         // The interval is that of vehicle-hours, with each class's weighed by its value of time.
@@ -77,9 +84,9 @@ impl Appraisal {
         let mean_vot = sum(|it| it.vot.unwrap_or(0.0) * it.base.vehicle_hours) / hours;
         let weighed = |iterations: &[Iteration]| {
             Vec::from_iter(iterations.iter().map(|iteration| {
-                let worth = classes
-                    .iter()
-                    .map(|class| totals(class, iteration).travel_ms as f64 * class.value_of_time.unwrap_or(0.0));
+                let worth = classes.iter().map(|class| {
+                    totals(class, iteration).travel_ms as f64 * class.value_of_time.unwrap_or(0.0)
+                });
                 Iteration { travel_ms: (worth.sum::<f64>() / mean_vot).round() as u64, ..iteration.clone() }
             }))
         };
@@ -96,7 +103,13 @@ impl Appraisal {
             Margins { edge: Seed::edge(seeds), border, ..margins }.around(estimate.mean());
         let net_benefit = Interval { mean: mean_vot * mean, low: mean_vot * low, high: mean_vot * high };
         let drivers_benefit = Some(net_benefit.mean - (project_revenue - base_revenue));
-        Some(Self { net_benefit: Some(net_benefit), drivers_benefit, base_revenue, project_revenue, classes: effects })
+        Some(Self {
+            net_benefit: Some(net_benefit),
+            drivers_benefit,
+            base_revenue,
+            project_revenue,
+            classes: effects,
+        })
     }
 
     /// For a comparison's closing report. Each begins with a line break.

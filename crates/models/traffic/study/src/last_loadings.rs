@@ -68,8 +68,7 @@ pub fn drive(
         zones: &zones,
     }));
     let (whole, by_seed) = counted.split_at(wholes.len() / 2);
-    let (other_volumes, others) =
-        whole.first().map(|whole| whole.without(&by_seed[1])).unwrap_or_default();
+    let (other_volumes, others) = whole.first().map(|whole| whole.without(&by_seed[1])).unwrap_or_default();
     let of_seeds =
         Vec::from_iter(verdict.seeds.iter_mut().flat_map(|seed| [&mut seed.project, &mut seed.base]));
     let expansion = cases.expansion;
@@ -99,7 +98,8 @@ fn count(
     asked: &Comparison,
 ) -> Result<EarlierRun> {
     let mut loading = branch.equilibrium.in_overtime(loading);
-    let tables = if asked.sums_trips { "output.tables=[link_stats,trips]" } else { "output.tables=[link_stats]" };
+    let tables =
+        if asked.sums_trips { "output.tables=[link_stats,trips]" } else { "output.tables=[link_stats]" };
     loading.overrides.extend([tables, "output.bin=24000h"].map(String::from));
     if asked.sums_speeds {
         // With powers of two, the smaller of two cases' draws is a part of the larger.
@@ -150,7 +150,10 @@ impl Counted<'_> {
                 let &[_, _, trip, distance_dm, travel_ms] = row else { unreachable!() };
                 let Some(&start): Option<&Start> = starts.get(&trip) else { return };
                 let kph = 360 * distance_dm / travel_ms.max(1);
-                add(speeds.entry((start, kph)).or_insert(Group { start, sums: [0; _] }), [distance_dm, travel_ms]);
+                add(
+                    speeds.entry((start, kph)).or_insert(Group { start, sums: [0; _] }),
+                    [distance_dm, travel_ms],
+                );
             });
         }
         (trips.into_values().collect(), BTreeMap::from_iter(speeds).into_values().collect())

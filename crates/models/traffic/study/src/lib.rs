@@ -87,8 +87,11 @@ impl Purpose {
                 [&[StudyRecord::NAME, study::FINAL], &outputs::OF_A_STUDY[..], skims].concat()
             }
             Self::Comparison(comparison) => {
-                let sums = [comparison.sums_trips.then_some(TRIP_SUMS), comparison.sums_speeds.then_some(SPEED_SUMS)];
-let sums = Vec::from_iter(sums.into_iter().flatten());
+                let sums = [
+                    comparison.sums_trips.then_some(TRIP_SUMS),
+                    comparison.sums_speeds.then_some(SPEED_SUMS),
+                ];
+                let sums = Vec::from_iter(sums.into_iter().flatten());
                 [&[ComparisonRecord::NAME, BASE, PROJECT], &outputs::OF_A_COMPARISON[..], sums.as_slice()]
                     .concat()
             }

@@ -12,7 +12,7 @@ use crate::roads::{Curve, LANE_CAPACITY, Roads};
 /// No lane carries more vehicles an hour.
 const MOST_FOR_A_LANE: f64 = 2700.0;
 /// For a link that is never to hold anything up.
-const UNLIMITED: f64 = 100_000.0;
+pub const UNLIMITED: f64 = 100_000.0;
 const LEAST_MEDIAN: f64 = 100.0;
 /// Five lanes.
 const LARGEST_MEDIAN: f64 = 9000.0;

@@ -12,8 +12,8 @@ use crate::routing::{throughputs, volumes};
 /// If most trips meet a link with this many times its capacity, the table is not for the period that it was
 /// given. The most congested of the published static models come to a little over 2.
 const HOPELESS_LOAD: f64 = 3.0;
-/// Fewer trips without a route are not worth stopping for, whatever their share.
-const FEW_TRIPS: u64 = 100;
+/// More trips than this share are dropped only if the user accepts it.
+const MOST_UNROUTED: f64 = 0.02;
 const HOURS_IN_A_DAY: f64 = 24.0;
 
 /// What the routed trips ask of the roads.
@@ -42,14 +42,20 @@ impl Load {
     pub fn check(&self, roads: &Roads, demand: &Demand, place: &Place, notes: &mut Notes) -> Result<()> {
         let unrouted = demand.skipped.iter().filter(|row| row.reason == Reason::NoRoute).map(|row| row.trips);
         let (unrouted, routed) = (unrouted.sum::<u64>(), demand.trips.len() as u64);
-        if unrouted >= FEW_TRIPS && 4 * unrouted > routed {
+        if unrouted as f64 > MOST_UNROUTED * (unrouted + routed) as f64 {
             let problem = format!("{unrouted} of the {} trips have no route", unrouted + routed);
+            let pair =
+                demand.skipped.iter().filter(|row| row.reason == Reason::NoRoute).max_by_key(|row| row.trips);
+            let problem = problem
+                + &pair
+                    .map(|it| format!(", such as those from `{}` to `{}`", it.origin, it.destination))
+                    .unwrap_or_default();
             let mut fix =
                 String::from("check that the roads are connected, run both ways and are open to cars");
             if roads.nodes.iter().any(|node| node.centroid) {
                 fix += "; if the zones are ordinary junctions that traffic drives through, give --centroids none";
             }
-            notes.doubt(Check::Routes, place.clone().error(problem, fix))?;
+            notes.doubt(Check::Routes, place.clone().error(problem + &notes.links_left_out(), fix))?;
         }
 
         if unrouted > 0 {

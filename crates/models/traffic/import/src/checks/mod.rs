@@ -23,7 +23,7 @@ pub enum Check {
     Capacities,
     /// The roads can carry the demand
     Demand,
-    /// Most trips have a route
+    /// At most 2% of the trips have no route
     Routes,
 }
 

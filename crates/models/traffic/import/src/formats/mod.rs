@@ -61,7 +61,10 @@ pub fn read(options: &Options, notes: &mut Notes) -> Result<Dataset> {
 
     let place = Place::whole(&folder.path);
     if roads.links.is_empty() {
-        return Err(place.error("the network has no links that cars can use", "check the file of links"));
+        return Err(place.error(
+            format!("the network has no links that cars can use{}", notes.links_left_out()),
+            "check the file of links",
+        ));
     }
     if let Some(id) = options.without_link.iter().find(|id| roads.links_named(id).is_none()) {
         return Err(place.error(format!("there is no link `{id}`"), "correct --without-link"));

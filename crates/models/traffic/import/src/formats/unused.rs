@@ -104,6 +104,7 @@ pub fn refuse_options(folder: &Folder, options: &Options) -> Result<()> {
         ("--capacity-per", options.capacity_per.is_some(), matches!(format, Gmns | Tntp)),
         ("--centroids", options.centroids.is_some(), matches!(format, Gmns | Tntp)),
         ("--zones", options.zones.is_some(), format == Gmns),
+        ("--undirected", options.undirected.is_some(), format == Gmns),
         ("--day", options.day.is_some(), matches!(format, Gmns | Osm)),
         ("--modes", !options.modes.is_empty(), has_table),
         ("--depart-unit", options.depart_unit.is_some(), has_table),

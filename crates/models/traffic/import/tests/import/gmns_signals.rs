@@ -65,6 +65,20 @@ fn an_offset_moves_the_greens() {
 }
 
 #[test]
+fn an_offset_counts_from_its_masters() {
+    let files = |rows: &str| {
+        signalled().edit("signal_timing_plan.csv", "60\n", "60\nm,M,,60\nn,N,,60\n").with(
+            "signal_coordination.csv",
+            format!("timing_plan_id,controller_id,coord_contr_id,offset\n{rows}\n"),
+        )
+    };
+    for rows in ["day,B,B,20", "day,B,M,20", "day,B,M,5\nm,M,M,15", "day,B,M,5\nm,M,N,5\nn,N,,10"] {
+        assert_eq!(waits(files(rows), 7), [15, 0, 0, 23], "{rows}");
+    }
+    assert!(files("day,B,M,5\nm,M,B,15").refusal(&[]).contains("follows those that follow it"));
+}
+
+#[test]
 fn each_plan_holds_in_its_own_hours() {
     let files = || {
         signalled()

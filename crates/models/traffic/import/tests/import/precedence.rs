@@ -177,3 +177,46 @@ fn a_tables_figures_reach_the_classes_of_its_rows() {
         assert_eq!(Vec::from_iter(classes).join(", "), expected);
     }
 }
+
+#[test]
+fn a_rule_for_whole_days_ends_with_the_last_of_them() {
+    let rows = "link_id,time_day,toll\nx,01111100_0000_2400,2\nx,00000100_0700_0900,5\n";
+    let files = tolled("toll", "1").with("link_tod.csv", rows);
+    for (day, expected) in [
+        ("wednesday", [2.0; 3]),
+        ("friday", [5.0, 2.0, 1.0]),
+        ("saturday", [1.0; 3]),
+        ("sunday", [1.0, 1.0, 2.0]),
+    ] {
+        let import = files.import(&["--day", day]);
+        assert_eq!(["08:00", "23:00", "25:00"].map(|time| import.tolls(time)[0]), expected, "{day}");
+    }
+}
+
+#[test]
+fn a_lane_with_the_number_0_is_there_only_while_it_has_another() {
+    for (rows, lanes) in
+        [("\ninner,bridge,1\nouter,bridge,2", "2"), ("", "2"), ("\ninner,bridge,1\nouter,bridge,2", "")]
+    {
+        let import = bridge()
+            .edit("link.csv", "1800,2,auto", &format!("1800,{lanes},auto"))
+            .with("lane.csv", format!("lane_id,link_id,lane_num\nspare,bridge,0{rows}\n"))
+            .with("lane_tod.csv", "time_day,lane_id,lane_num\n11111111_0600_1000,spare,3\n")
+            .import(&["--capacity-per", "lane"]);
+        let links = import.text("links.csv");
+        let usual: f64 = links
+            .lines()
+            .find(|line| line.contains("bridge"))
+            .unwrap()
+            .split(',')
+            .nth(6)
+            .unwrap()
+            .parse()
+            .unwrap();
+        let capacity = |time| {
+            let held = import.rules().variations.into_iter().filter(|it| it.hours.contains(at(time)));
+            (usual * held.map(|it| it.capacity).product::<f64>()).round()
+        };
+        assert_eq!(["07:00", "11:00"].map(capacity), [5400.0, 3600.0], "{rows}");
+    }
+}

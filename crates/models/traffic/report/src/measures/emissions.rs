@@ -6,10 +6,10 @@ use anyhow::Result;
 use tidewarp_traffic::aside_speeds_table;
 
 use super::Case;
+use super::areas::Areas;
 use super::rates::{Curve, Rates};
 use super::seeds::{SpeedGroup, TripGroup};
 use super::travel::Source;
-use super::areas::Areas;
 use crate::replay::Aside;
 use crate::roads::Roads;
 

@@ -40,8 +40,10 @@ fn split(table: &Table, column: usize, units: &[(&str, f64)]) -> Option<(String,
 impl Rates {
     pub fn read(file: &Path) -> Result<Self> {
         let mut table = Table::open(file, &SPEEDS, None)?;
-        let ([speed], class) =
-            (table.required_columns([&SPEEDS])?, table.column(&["class", "vehicle_class", "vehicle_type", "mode"]));
+        let ([speed], class) = (
+            table.required_columns([&SPEEDS])?,
+            table.column(&["class", "vehicle_class", "vehicle_type", "mode"]),
+        );
         let unclear = |table: &Table, at: usize| {
             table.heading_place().error(format!("`{}` has no known unit", table.label(at)), UNITS_FIX)
         };
@@ -109,9 +111,12 @@ impl Rates {
                 VehicleKind::Truck => "truck",
                 VehicleKind::Bus => "bus",
             };
-            let curve = [&class.name.to_lowercase(), kind, ""].into_iter().find_map(|name| self.curves.get(name));
+            let curve =
+                [&class.name.to_lowercase(), kind, ""].into_iter().find_map(|name| self.curves.get(name));
             let (file, name) = (self.file.display(), &class.name);
-            curve.with_context(|| format!("{file}: no row is for the class `{name}`, or for `{kind}` or `all`"))
+            curve.with_context(|| {
+                format!("{file}: no row is for the class `{name}`, or for `{kind}` or `all`")
+            })
         };
         classes.iter().filter(|_| !self.pollutants.is_empty()).map(of_class).collect()
     }

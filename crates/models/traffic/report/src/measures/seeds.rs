@@ -71,7 +71,8 @@ impl Seeds {
         if trips.is_empty() {
             return Ok(None);
         }
-        let (speeds, mut volumes) = (groups(comparison, SPEED_SUMS, case, SpeedGroup::SUMS)?, Vec::<Vec<_>>::new());
+        let (speeds, mut volumes) =
+            (groups(comparison, SPEED_SUMS, case, SpeedGroup::SUMS)?, Vec::<Vec<_>>::new());
         for batch in batches(comparison, LINK_VOLUMES)? {
             let [seed, link, vehicles] = columns(&batch, ["seed", "link", case])?;
             for row in 0..batch.num_rows() {
@@ -83,7 +84,12 @@ impl Seeds {
 }
 
 /// By seed. There are none if the file is not there.
-fn groups<const N: usize>(comparison: &Folder, file: &str, case: &str, names: [&str; N]) -> Result<Vec<Vec<Group<N>>>> {
+fn groups<const N: usize>(
+    comparison: &Folder,
+    file: &str,
+    case: &str,
+    names: [&str; N],
+) -> Result<Vec<Vec<Group<N>>>> {
     let mut groups = Vec::<Vec<_>>::new();
     if !comparison.has(file)? {
         return Ok(groups);

@@ -172,7 +172,8 @@ impl Measured {
         ];
         figures.extend(rates.pollutants.iter().enumerate().map(|(place, name)| {
             let known = sums[..self.travel.emitting_seeds].iter();
-            let mut kilos = Vec::from_iter(known.map(|it| expansion * it.grams.get(place).unwrap_or(&0.0) / 1000.0));
+            let mut kilos =
+                Vec::from_iter(known.map(|it| expansion * it.grams.get(place).unwrap_or(&0.0) / 1000.0));
             kilos.resize(kilos.len().max(1), f64::NAN);
             (format!("{name}_kg"), kilos)
         }));

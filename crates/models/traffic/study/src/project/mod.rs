@@ -87,7 +87,8 @@ impl Project {
         let (root, factors) = (source.root()?, sample_factors(scenario)?);
         let name = root.get("name").optional().map(|name| name.text()).transpose()?;
         let cost = root.get("cost").optional().map(|cost| cost.number(0.0..=1e18)).transpose()?;
-        let (confirm, Provenance { caveats, currency, .. }) = (root.get("confirm"), Provenance::of(scenario)?);
+        let (confirm, Provenance { caveats, currency, .. }) =
+            (root.get("confirm"), Provenance::of(scenario)?);
         let (guessed, confirmed) = GuessedUnits::read(&confirm, caveats.guesses)?;
         let trusts_lengths = confirm.get("lengths").or(false).flag()?;
         // A wrong key is named first, since it is the cause of whatever else would seem to be missing.

@@ -17,7 +17,9 @@ pub fn join(editor: &mut Editor, table: &Setting) -> Result<(), ScenarioError> {
     };
     let charge = charge_of(&named[0]);
     if named.iter().any(|link| charge_of(link) != charge) {
-        return Err(part_of.error("its directions have different tolls; expected one of them, as \"ID from NODE to NODE\""));
+        return Err(part_of.error(
+            "its directions have different tolls; expected one of them, as \"ID from NODE to NODE\"",
+        ));
     } else if charge.is_empty() {
         return Err(part_of.error("this link has no toll; expected one that bears the road's charge"));
     }
@@ -56,7 +58,9 @@ fn waive(editor: &mut Editor, from: &Link, to: &Link) {
     let paid = Vec::from_iter(tolls.iter().filter(|toll| toll.link == from.id).cloned());
     for toll in tolls.iter_mut().filter(|toll| toll.link == to.id) {
         let is_repeated = paid.iter().any(|it| {
-            it.price == toll.price && it.classes.include(toll.classes) && it.hours.contains(toll.hours.from.into())
+            it.price == toll.price
+                && it.classes.include(toll.classes)
+                && it.hours.contains(toll.hours.from.into())
         });
         if is_repeated && !toll.paid_turns.contains(&[from.id, to.id]) {
             toll.paid_turns.push([from.id, to.id]);

@@ -106,15 +106,15 @@ impl Calendar {
     fn in_the_run(&self, (days, Range { start, end }): TimeSet) -> Vec<Hours> {
         let today = self.day.unwrap_or(Day::Wednesday);
         let (start, end) = (start % DAY, if LAST_MINUTE.contains(&end) { 0 } else { end % DAY });
-        if start == end {
-            return Vec::from_iter(days[today as usize].then_some(Hours::ALWAYS));
-        }
         // These count from the day before.
         let holds = |&day: &Time| {
             days[if today == Day::Holiday { today as usize } else { (today as usize + 6 + day as usize) % 7 }]
         };
+        if start == end && (Time::from(start == 0)..3).all(|day| holds(&day)) {
+            return vec![Hours::ALWAYS];
+        }
         let on = |day: Time| {
-            let [from, to] = [start, if end < start { end + DAY } else { end }]
+            let [from, to] = [start, if end <= start { end + DAY } else { end }]
                 .map(|time| (time + day * DAY).saturating_sub(DAY) as u32);
             Hours { from, to }
         };
@@ -145,7 +145,7 @@ pub struct Timed<Value> {
 }
 
 /// What the changes put in place of the usual value at a time, if anything. `field` gives what one does. A change
-/// for the whole day gives way to the others, and those must not contradict each other. With no time, none holds.
+/// for all times gives way to one for a whole day, and that to the others. Equals must not contradict each other. With no time, none holds.
 pub fn holding<'a, Change, Value: Copy + PartialEq>(
     changes: &'a [Timed<Change>],
     time: Option<u32>,
@@ -155,9 +155,11 @@ pub fn holding<'a, Change, Value: Copy + PartialEq>(
         |it: &&Timed<Change>| time.is_some_and(|time| it.hours.iter().any(|it| it.contains(time.into())));
     let mut holding =
         Vec::from_iter(changes.iter().filter(holds).filter_map(|it| Some((it, field(&it.value)?))));
-    if holding.iter().any(|(change, _)| change.hours != [Hours::ALWAYS]) {
-        holding.retain(|(change, _)| change.hours != [Hours::ALWAYS]);
-    }
+    let breadth = |change: &Timed<Change>| {
+        (change.hours == [Hours::ALWAYS], change.hours.iter().any(|it| Time::from(it.to - it.from) >= DAY))
+    };
+    let narrowest = holding.iter().map(|(change, _)| breadth(change)).min();
+    holding.retain(|(change, _)| Some(breadth(change)) == narrowest);
     let Some(&(first, value)) = holding.first() else { return Ok(None) };
     if let Some((change, _)) = holding.iter().find(|(_, other)| *other != value) {
         let problem = format!("this row contradicts line {} at some times", first.place.line.unwrap_or(0));

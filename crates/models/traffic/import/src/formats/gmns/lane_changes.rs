@@ -46,6 +46,12 @@ impl LaneTerms {
 pub const NUMBER: &[&str] = &["lane_num", "lane_number", "lane_no"];
 
 impl LaneRow {
+    /// Some files number their lanes from 0. For a lane that ever has another number, 0 means that it is not there.
+    pub fn is_absent_at_zero(&self) -> bool {
+        self.number != 0
+            || self.changes.iter().any(|change| change.value.number.is_some_and(|number| number != 0))
+    }
+
     /// Its number and uses.
     pub fn at(&self, time: Option<u32>) -> Result<(i8, Option<(Purpose, Classes)>)> {
         let number = holding(&self.changes, time, |terms| terms.number)?.unwrap_or(self.number);

@@ -28,7 +28,7 @@ pub struct Layout {
 }
 
 /// A link's lanes by their numbers, with their allowed uses and their ids.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Lanes(BTreeMap<i8, (Purpose, String, String)>);
 
 pub fn read(
@@ -69,7 +69,6 @@ pub fn read(
     uses.settle_auto(&lists, notes);
     let admitted = purposes.keys().map(|list| Ok((list.as_str(), uses.admitted(list, &table)?)));
     let admitted: HashMap<_, _> = admitted.collect::<Result<_>>()?;
-    let mut errors = Errors::default();
     for link in &mut *links {
         let lanes = &by_link[&link.id];
         let row = |(&number, (purpose, list, id)): (&i8, &(Purpose, String, String))| LaneRow {
@@ -79,16 +78,21 @@ pub fn read(
             changes: Vec::new(),
         };
         link.layout.rows = lanes.0.iter().map(row).collect();
-        if link.for_cars {
-            errors.keep(lanes.fit(link));
-        }
     }
-    errors.finish()?;
     let rows = links.iter_mut().flat_map(|LinkRow { id, layout, .. }| {
         let id = id.as_str();
         layout.rows.iter_mut().map(move |row| (id, row))
     });
-    changes.map_or(Ok(()), |table| lane_changes::read(table, "lane_id", rows, uses, calendar, notes))
+    changes.map_or(Ok(()), |table| lane_changes::read(table, "lane_id", rows, uses, calendar, notes))?;
+    let mut errors = Errors::default();
+    for link in links.iter_mut().filter(|link| link.for_cars) {
+        let mut lanes = by_link[&link.id].clone();
+        if link.layout.rows.iter().any(|row| row.number == 0 && row.is_absent_at_zero()) {
+            lanes.0.remove(&0);
+        }
+        errors.keep(lanes.fit(link));
+    }
+    errors.finish()
 }
 
 impl Layout {
@@ -96,7 +100,7 @@ impl Layout {
         let lane = |(place, row): (usize, &LaneRow)| {
             let (number, uses) = row.at(time)?;
             let (purpose, admitted) = uses.unwrap_or((Purpose::Traffic, Classes::ALL));
-            let is_dropped = number == 0 && row.number != 0;
+            let is_dropped = number == 0 && row.is_absent_at_zero();
             Ok(Lane {
                 number,
                 row: Some(place),

@@ -62,13 +62,15 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let files = settings.demand_files(folder, &uses.modes, options, notes)?;
     let mut trips = demand_tables::read(&files, options, &mut roads.rules, notes)?;
     uses.apply(&roads.rules.classes, &mut links, notes)?;
+    links::settle_directions(&mut links, options.undirected, notes);
     let calendar = Calendar::read(folder, options, notes)?;
     if let Some(table) = open_table(folder, "lane", &["link_id"], notes)? {
         let changes = open_table(folder, "lane_tod", &["lane_id"], notes)?;
         lanes::read(table, changes, &mut links, &mut uses, &calendar, notes)?;
     }
     let listed = zones::listed(folder, &files, &mut trips, &links, options, roads, notes)?;
-    let (mut zones, column) = zones::find(&mut trips, listed, options, roads, notes);
+    let (mut zones, column) =
+        zones::find(&mut trips, listed, &Place::whole(&folder.path), options, roads, notes)?;
     let evidence = centroids::Evidence {
         zones: &zones,
         column,
@@ -77,6 +79,7 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
         settings: &settings,
     };
     evidence.mark(options.centroids, roads, notes);
+    links::open_connectors(&mut links, &settings, roads, notes);
 
     let units = Units::settle(&links, &Place::whole(&path), &settings, options, roads, notes)?;
     let periods = Periods::new(trips.spans(), options);

@@ -10,7 +10,7 @@ use crate::formats::input::{Folder, plain_name};
 use crate::notes::Notes;
 use crate::od_table::{OdTable, Zone};
 use crate::options::{Options, ZoneColumn};
-use crate::problem::Result;
+use crate::problem::{Place, Result};
 use crate::roads::{Roads, id_order};
 
 /// Those that a file of zones places. Path4GMNS makes up `syn_zone.csv` and `syn_demand.csv` together.
@@ -54,10 +54,11 @@ fn with_trips(trips: &OdTable) -> BTreeSet<String> {
 pub fn find(
     trips: &mut OdTable,
     listed: Vec<Zone>,
+    place: &Place,
     options: &Options,
     roads: &Roads,
     notes: &mut Notes,
-) -> (Vec<Zone>, ZoneColumn) {
+) -> Result<(Vec<Zone>, ZoneColumn)> {
     if options.zones == Some(ZoneColumn::ZoneId) {
         trips.take_nodes_for_zones();
     }
@@ -69,6 +70,9 @@ pub fn find(
     let column = options.zones.or(listed.iter().any(is_elsewhere).then_some(ZoneColumn::ZoneId));
     let column =
         column.or(only_nodes.then_some(ZoneColumn::NodeId)).unwrap_or_else(|| likely_column(&names, roads));
+    if column == ZoneColumn::NodeId && options.zones.is_none() {
+        check_centroids(&names, place, roads, notes)?;
+    }
     let text = format!("the zones of the demand table are matched to {}", heading(column));
     if let Some(doubt) = doubt(&names, column, roads).filter(|_| options.zones.is_none()) {
         notes.guess(format!("{text}, although {doubt}, and give different nodes (--zones)"));
@@ -89,7 +93,29 @@ pub fn find(
     zones.splice(..0, listed);
     zones.sort_by(|a, b| id_order(&a.id).cmp(&id_order(&b.id)));
     zones.dedup_by(|a, b| a.id == b.id);
-    (zones, column)
+    Ok((zones, column))
+}
+
+/// Where `node.csv` marks centroids, a zone whose number is that of another node may belong to another system of zones.
+fn check_centroids(names: &BTreeSet<String>, place: &Place, roads: &Roads, notes: &mut Notes) -> Result<()> {
+    let is_astray = |name: &&String| roads.node(name).is_some_and(|node| !roads.nodes[node].centroid);
+    let (astray, centroids) = (
+        Vec::from_iter(names.iter().filter(is_astray)),
+        roads.nodes.iter().filter(|node| node.centroid).count(),
+    );
+    let Some(first) = astray.first().filter(|_| centroids > 0) else { return Ok(()) };
+    let problem = format!(
+        "node.csv marks {centroids} centroids, but {} of the demand's {} zones are other nodes, such as `{first}`",
+        astray.len(),
+        names.len()
+    );
+    if 2 * astray.len() > names.len() {
+        let fix = "give the table the zones that the centroids stand for, such as its otaz and dtaz in place of micro-zones; \
+                   or if its trips do start at those nodes, give --zones node-id";
+        return Err(place.clone().error(problem, fix));
+    }
+    notes.guess(format!("{problem} (--zones)"));
+    Ok(())
 }
 
 pub fn place_trips(trips: OdTable, zones: Vec<Zone>, column: ZoneColumn, roads: &Roads) -> Result<Demand> {

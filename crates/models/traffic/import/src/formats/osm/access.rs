@@ -67,7 +67,8 @@ pub fn modes_of(class: &Class, tags: &Tags) -> Vec<&'static str> {
 pub fn admits(class: &Class, tags: &Tags, side: usize) -> Option<bool> {
     let tag = |key: &str| tags.get(format!("{key}:{}", SIDES[side]).as_str()).or(tags.get(key)).copied();
     // A value that does not speak of all such vehicles leaves them to the more general tag.
-    let rule = |mode: &&str| match (*mode, Access::of(tag(mode)?)) {
+    let rule = |mode: &&str| match (*mode, Access::of(tag(mode).or_else(|| tag(&format!("access:{mode}")))?))
+    {
         // It says that there is no lane for car pools.
         ("hov", Access::Barred) => None,
         (_, access) => (access <= Access::Barred).then_some(access != Access::Barred),

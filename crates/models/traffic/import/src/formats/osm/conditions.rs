@@ -80,6 +80,13 @@ fn clauses(list: &str) -> impl Iterator<Item = Option<(&str, &str)>> {
 /// When opening hours hold. `None` unless they go by days of the week and the clock alone.
 pub fn hours(text: &str, weekday: u32) -> Option<Vec<Hours>> {
     let rules = opening_hours_syntax::parse(text).ok()?.rules;
+    if text.contains('"') || has_days_within_holidays(text) {
+        return None;
+    }
+    rules
+        .iter()
+        .all(|rule| rule.kind != RuleKind::Unknown && rule.operator != RuleOperator::Fallback)
+        .then_some(())?;
     // From the day before, whose hours may run on past midnight.
     let mut minutes = vec![false; (DAYS + 2) * MINUTES_A_DAY];
     for day in 0..=DAYS {
@@ -98,8 +105,12 @@ pub fn hours(text: &str, weekday: u32) -> Option<Vec<Hours>> {
             {
                 own.fill(false);
             }
-            for TimeSpan { range, .. } in &rule.time_selector.spans {
-                let (Time::Fixed(from), Time::Fixed(to)) = (&range.start, &range.end) else { return None };
+            for TimeSpan { range, open_end, repeats } in &rule.time_selector.spans {
+                let (Time::Fixed(from), Time::Fixed(to), false, None) =
+                    (&range.start, &range.end, open_end, repeats)
+                else {
+                    return None;
+                };
                 let [from, to] = [from, to].map(|time| usize::from(time.mins_from_midnight()));
                 own.get_mut(from..if to > from { to } else { to + MINUTES_A_DAY })?
                     .fill(rule.kind == RuleKind::Open);
@@ -114,6 +125,15 @@ pub fn hours(text: &str, weekday: u32) -> Option<Vec<Hours>> {
     Some(match periods[..] {
         [(_, true)] => vec![Hours::ALWAYS],
         _ => periods.into_iter().filter(|&(_, holds)| holds).map(|(hours, _)| hours).collect(),
+    })
+}
+
+/// `SH Mo-Fr` means the weekdays of school holidays. The parser reads it as `SH,Mo-Fr`, which means either.
+fn has_days_within_holidays(text: &str) -> bool {
+    let text = text.to_lowercase();
+    text.split([',', ';']).any(|selector| {
+        let mut words = selector.split_whitespace().skip_while(|word| !["ph", "sh"].contains(word));
+        words.any(|word| ["mo", "tu", "we", "th", "fr", "sa", "su"].iter().any(|day| word.starts_with(day)))
     })
 }
 
@@ -159,7 +179,19 @@ mod tests {
         ] {
             assert_eq!(on_friday(text).as_deref(), Some(expected), "{text}");
         }
-        for text in ["wet", "weight>7.5", "Nov-Apr", "sunset-sunrise", "Fr[1]"] {
+        for text in [
+            "wet",
+            "weight>7.5",
+            "Nov-Apr",
+            "sunset-sunrise",
+            "Fr[1]",
+            "\"floods\"",
+            "Sa || \"fairs\"",
+            "SH Mo-Fr",
+            "PH +1 day Fr",
+            "Fr unknown",
+            "18:00+",
+        ] {
             assert_eq!(on_friday(text), None, "{text}");
         }
     }

@@ -47,7 +47,7 @@ pub struct WayNode {
     /// Those whom its barrier stops.
     pub barred: Vec<(Hours, Classes)>,
     pub charges: Charges,
-    pub unused: Vec<&'static str>,
+    pub unused: Vec<String>,
 }
 
 #[derive(PartialEq)]
@@ -144,9 +144,15 @@ impl WayNode {
         let barred =
             joined(timetable.periods.iter().map(stopped).filter(|(_, classes)| *classes != Classes::NONE));
         let (charges, mut unused) = (Charges::of(&timetable, drivers), unused::of_tags(&timetable, drivers));
-        unused.retain(|&what| what != unused::GATES || barred.is_empty());
-        unused.extend(charges.lack_a_price.then_some(unused::UNPRICED));
-        unused.extend(timetable.has_other_conditions.then_some(unused::OTHER_CONDITIONS));
+        unused.retain(|what| what != unused::GATES || barred.is_empty());
+        unused.extend(charges.lack_a_price.then(|| unused::UNPRICED.into()));
+        unused.extend(timetable.has_other_conditions.then(|| unused::OTHER_CONDITIONS.into()));
+        let bars = |(_, tags): &(Hours, Tags)| {
+            drivers.rules.classes_where(|class| access::admits(class, tags, 0) == Some(false))
+                != Classes::NONE
+        };
+        let is_passed_over = !tags.contains_key("barrier") && timetable.periods.iter().any(bars);
+        unused.extend(is_passed_over.then(|| "bans at nodes that have no barrier".into()));
         Self { position, signals: signals::faced(tags), barred, charges, unused }
     }
 }

@@ -5,6 +5,7 @@ mod conditions;
 mod extract;
 mod lanes;
 mod restrictions;
+mod rule_tags;
 mod signals;
 mod speeds;
 mod streets;
@@ -53,7 +54,7 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     ));
     let of_ways = extract.ways.iter().flat_map(|way| &way.road.unused);
     let of_nodes = extract.nodes.values().flat_map(|node| &node.unused);
-    unused::note(of_ways.chain(of_nodes).copied().chain(of_turns), notes);
+    unused::note(of_ways.chain(of_nodes).map(String::as_str).chain(of_turns), notes);
     if open.len() < extract.ways.len() {
         notes.remark(format!(
             "roads left out because cars may not use them: {}",

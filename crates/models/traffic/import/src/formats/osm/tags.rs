@@ -2,7 +2,7 @@
 
 use tidewarp_traffic::rules::{Classes, Hours, Rules, VehicleKind};
 
-use super::access::{self, MODES, ONE_WAY_KEYS};
+use super::access::{self, ONE_WAY_KEYS};
 use super::conditions::{Tags, Timetable, joined};
 use super::lanes::Lanes;
 use super::tolls::Charges;
@@ -48,18 +48,15 @@ impl Drivers<'_> {
         self.rules.classes.iter().any(|class| class.kind == VehicleKind::Car && class.occupancy >= 2.0)
     }
 
-    pub fn have_trucks(self) -> bool {
-        self.rules.classes.iter().any(|class| class.kind == VehicleKind::Truck)
+    pub fn have(self, kind: VehicleKind) -> bool {
+        self.rules.classes.iter().any(|class| class.kind == kind)
     }
 
     /// The tags of a road or a barrier through the day.
     pub fn timetable<'t>(self, tags: &Tags<'t>) -> Timetable<'t> {
-        let others = ["hgv", "hov", "bus", "psv", "busway", "oneway", "lanes", "maxspeed", "toll", "charge"];
-        let limits = ["maxweight", "maxweightrating", "maxheight", "maxlength", "maxwidth"];
-        let others = others.iter().chain(limits.iter().filter(|_| self.have_trucks()));
-        let is_wanted =
-            |key: &str| MODES.iter().chain(others.clone()).any(|&start| key.split(':').next() == Some(start));
-        Timetable::of(tags, self.weekday, is_wanted)
+        Timetable::of(tags, self.weekday, |key| {
+            self.are_ruled_by(key) || key.starts_with("toll") || key.starts_with("charge")
+        })
     }
 }
 
@@ -75,7 +72,7 @@ pub struct Road {
     pub states_speed: bool,
     pub states_lanes: bool,
     /// What its tags say that the model does without.
-    pub unused: Vec<&'static str>,
+    pub unused: Vec<String>,
 }
 
 #[derive(PartialEq)]
@@ -158,7 +155,7 @@ impl Road {
         ];
         let mut unused =
             if directions == [None, None] { Vec::new() } else { unused::of_tags(&timetable, drivers) };
-        unused.extend(doubts.into_iter().filter(|&(holds, _)| holds).map(|(_, what)| what));
+        unused.extend(doubts.into_iter().filter(|&(holds, _)| holds).map(|(_, what)| what.into()));
         Some(Self {
             street: tag("name").or(tag("ref")).unwrap_or_default().into(),
             is_motorway: class == "motorway",

@@ -103,12 +103,13 @@ fn price(modes: &[&str], side: usize, tags: &Tags) -> Option<(Price, String, Sco
         let currency = format!("{currency} {after}").trim_matches([' ', '.', '-', ',']).to_uppercase();
         let amount = format!("{}{amount}", if is_a_fraction { "." } else { "" });
         let amount = amount.parse::<f64>().ok().filter(|amount| *amount < 1e9)?;
-        let (rank, price) = parts.try_fold((modes.len(), Price::Once(amount)), |(rank, price), unit| match unit {
-            "km" => Some((rank, Price::AMetre(amount / 1000.0))),
-            "mi" | "mile" => Some((rank, Price::AMetre(amount / 1609.344))),
-            "car" => Some((modes.iter().position(|&mode| mode == "motorcar")?, price)),
-            unit => Some((modes.iter().position(|&mode| mode == unit)?, price)),
-        })?;
+        let (rank, price) =
+            parts.try_fold((modes.len(), Price::Once(amount)), |(rank, price), unit| match unit {
+                "km" => Some((rank, Price::AMetre(amount / 1000.0))),
+                "mi" | "mile" => Some((rank, Price::AMetre(amount / 1609.344))),
+                "car" => Some((modes.iter().position(|&mode| mode == "motorcar")?, price)),
+                unit => Some((modes.iter().position(|&mode| mode == unit)?, price)),
+            })?;
         Some((rank, price, currency))
     };
     let list = most_specific("charge", modes, side, tags)?;
@@ -143,9 +144,11 @@ pub fn add(links: &[(u32, Stretch)], extract: &Extract, roads: &mut Roads, notes
         });
         own.flat_map(|(_, booth)| booth).copied().collect()
     }));
-    let of_booths = links.iter().flat_map(|(_, stretch)| &stretch.nodes).map(|node| &extract.nodes[node].charges);
+    let of_booths =
+        links.iter().flat_map(|(_, stretch)| &stretch.nodes).map(|node| &extract.nodes[node].charges);
     let all = links.iter().map(|(_, stretch)| &stretch.way.road.charges).chain(of_booths);
-    let currencies = Vec::from_iter(BTreeSet::from_iter(all.flat_map(|it| &it.currencies).map(String::as_str)));
+    let currencies =
+        Vec::from_iter(BTreeSet::from_iter(all.flat_map(|it| &it.currencies).map(String::as_str)));
     if currencies.len() > 1 {
         notes.guess(format!("tolls in {} are taken to be in one currency", currencies.join(" and ")));
     }

@@ -135,6 +135,7 @@ impl Columns {
             types: self.types.map(lower),
             named_connector: ["connector", "centroid connector", "zonal connector"]
                 .contains(&&*lower(self.name)),
+            is_unlimited: false,
             shape,
         })
     }

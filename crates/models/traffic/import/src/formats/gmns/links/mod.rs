@@ -1,6 +1,7 @@
 //! `link.csv`.
 
 mod columns;
+mod conventions;
 
 use std::collections::HashSet;
 use std::path::Path;
@@ -16,6 +17,7 @@ use super::link_rules::{Change, LinkRules, Tolls};
 use super::segments::Segment;
 use super::settings::Settings;
 use super::units::Units;
+use crate::checks::capacity::UNLIMITED;
 use crate::formats::modes::Modes;
 use crate::formats::table::{Column, Table, Term};
 use crate::money::currency_in;
@@ -25,6 +27,7 @@ use crate::problem::{Errors, Located, Place, Result};
 use crate::roads::{Curve, LANE_CAPACITY, Link, Point, Roads, distance_along};
 use crate::units::{LengthUnit, SpeedUnit};
 use columns::{Columns, FROM_NODE};
+pub use conventions::{open_connectors, settle_directions};
 
 const DEFAULT_METRES_A_SECOND: f64 = 50.0 / 3.6;
 
@@ -62,6 +65,7 @@ pub struct LinkRow {
     pub types: [String; 3],
     /// Whether its name is just that of a connector. Real roads have names such as Airport Connector.
     pub named_connector: bool,
+    is_unlimited: bool,
     shape: Vec<Point>,
 }
 
@@ -197,14 +201,22 @@ impl LinkRow {
         [self.ends[1], self.ends[0]]
     }
 
-    /// It does not if the way back has a row of its own. The rows are in the order of their ends.
-    fn stands_for_the_way_back(&self, rows: &[Self], notes: &mut Notes) -> bool {
+    /// The rows that run against it. All are in the order of their ends.
+    fn against<'a>(&self, rows: &'a [Self]) -> &'a [Self] {
         let later = &rows[rows.partition_point(|row| row.ends < self.back())..];
-        let against = &later[..later.partition_point(|row| row.ends == self.back())];
-        let is_as_long = |other: &Self| match (self.length, other.length) {
+        &later[..later.partition_point(|row| row.ends == self.back())]
+    }
+
+    fn is_as_long_as(&self, other: &Self) -> bool {
+        match (self.length, other.length) {
             (Some(own), Some(other)) => (own - other).abs() <= 0.01 * own,
             (own, other) => own == other,
-        };
+        }
+    }
+
+    /// It does not if the way back has a row of its own.
+    fn stands_for_the_way_back(&self, rows: &[Self], notes: &mut Notes) -> bool {
+        let against = self.against(rows);
         let (stands, guess) = match self.direction {
             Direction::OneWay | Direction::Flagged => return false,
             Direction::BothWaysUnlessListed if !against.is_empty() => return false,
@@ -212,7 +224,9 @@ impl LinkRow {
             Direction::BothWays if against.iter().any(|other| other.id == self.id) => return false,
             Direction::BothWays if !against.iter().any(|other| other.for_cars) => return true,
             Direction::BothWays
-                if against.iter().any(|other| other.admitted == self.admitted && is_as_long(other)) =>
+                if against
+                    .iter()
+                    .any(|other| other.admitted == self.admitted && self.is_as_long_as(other)) =>
             {
                 (
                     false,
@@ -249,6 +263,7 @@ impl LinkRow {
         let lanes = self.lanes.unwrap_or_else(|| default(1.0, "links without a count of lanes, given one"));
         let times = if units.capacity_per == CapacityPer::Lane { lanes } else { 1.0 };
         let capacity = self.capacity.map(|capacity| capacity * times).or(self.link_capacity);
+        let capacity = capacity.or(self.is_unlimited.then(|| UNLIMITED / units.capacity_scale));
         let capacity = capacity.unwrap_or_else(|| {
             // All capacities are scaled later, and this one is not in the file's unit.
             default(

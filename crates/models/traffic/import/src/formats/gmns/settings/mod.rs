@@ -163,7 +163,8 @@ impl Settings {
             length = length.or(unit(row, long, lengths)?);
             speed = speed.or(unit(row, of_speed, "write kph, mph or m/s")?);
             self.crs = self.crs.take().or(row.id(crs).and_then(standard_crs));
-            self.currency = self.currency.take().or(row.text(currency).filter(|it| says_something(it)).map(String::from));
+            self.currency =
+                self.currency.take().or(row.text(currency).filter(|it| says_something(it)).map(String::from));
             let currency = row.text(currency).unwrap_or_default().to_lowercase();
             self.tolls_are_cents |= currency.contains("cent") || currency.contains("pence");
             Ok(())

@@ -1,6 +1,7 @@
 //! Fixed-time plans for each node, from the timing tables of its controller.
 
 mod cycle;
+mod masters;
 mod tables;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -53,6 +54,7 @@ pub fn add(
     let mut plans = tables::read_plans(plans, calendar, notes)?;
     tables::read_phases(phases, &mut plans, notes)?;
     offsets.map_or(Ok(()), |table| tables::read_offsets(table, &mut plans))?;
+    masters::count_from_midnight(&mut plans)?;
     let turns = tables::read_turns(turns, &plans, movements, notes)?;
 
     let (mut by_node, mut errors) = (BTreeMap::<usize, Vec<Timed<NodePlan>>>::new(), Errors::default());

@@ -24,9 +24,11 @@ pub struct Plan {
     pub offsets: Vec<Offset>,
 }
 
-/// So many seconds into the master's cycle, this part of this phase begins.
+/// So many seconds after that of its master, or else after midnight, this part of this phase begins.
 pub struct Offset {
+    pub place: Place,
     pub controller: String,
+    pub master: Option<String>,
     pub phase: Option<u32>,
     pub part: String,
     pub seconds: f64,
@@ -110,14 +112,16 @@ pub fn read_phases(mut table: Table, plans: &mut Plans, notes: &mut Notes) -> Re
 
 pub fn read_offsets(mut table: Table, plans: &mut Plans) -> Result<()> {
     let [plan, offset] = table.required_columns([PLAN_ID, &["offset"]])?;
-    let [controller, phase, part] =
-        ["controller_id", "coord_phase", "coord_ref_to"].map(|name| table.column(&[name]));
+    let [controller, master, phase, part] =
+        ["controller_id", "coord_contr_id", "coord_phase", "coord_ref_to"].map(|name| table.column(&[name]));
     table.each_row(|row| {
         let name = row.text(part).unwrap_or_default().to_lowercase().replace(' ', "_");
         if !["", "begin_of_green", "begin_of_yellow", "begin_of_red"].contains(&name.as_str()) {
             return Err(row.wrong(part, "write begin_of_green, begin_of_yellow or begin_of_red"));
         }
         plan_of(row, plan, plans)?.offsets.push(Offset {
+            place: row.place(),
+            master: row.id(master).map(String::from),
             controller: row.id(controller).unwrap_or_default().into(),
             phase: whole(row, phase)?,
             part: name,
