@@ -39,7 +39,7 @@ fn a_link_that_a_project_adds_does_not_cut_a_toll_road_in_two() {
         (add(2, 3, 1000) + &joins("2_3"), 30_000),
         (add(1, 2, 1000) + &joins("1_2"), 30_000),
         (add(2, 6, 4000) + &joins("2_6"), 30_000),
-        (add(3, 5, 2000) + "[[close]]\nlinks = ['13-1']", 60_000),
+        (add(3, 5, 2000) + "[[close]]\nlinks = ['13-1']", 48_000),
         (add(2, 6, 4000), 0),
     ] {
         assert!(rig.saving(&project, 8) > 0.2, "{project}");
@@ -112,10 +112,9 @@ fn a_toll_in_a_currency_that_the_usual_value_does_not_fit_needs_a_value_of_time(
         assert_eq!(rig.json("study/final/summary.json")["model"]["toll_cents"], 500_000, "{charge}");
     }
     for charge in ["1 EUR", "$.50", "1.20", "1 CHF"] {
-        with_a_way_round(charge)
-            .start("import osm files --out roads")
-            .exits_with(0)
-            .says("an hour is worth 20");
+        let rig = with_a_way_round(charge);
+        rig.ok("import osm files --out roads");
+        assert!(rig.assign("", "study")["warnings"].to_string().contains("an hour is worth 20"), "{charge}");
     }
 }
 

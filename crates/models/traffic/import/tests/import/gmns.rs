@@ -113,7 +113,7 @@ fn repeated_rows_count_once_and_the_faster_of_parallel_links_is_used() {
 
 #[test]
 fn trips_that_cannot_be_simulated_are_counted_and_listed() {
-    let import = town_with_demand("A,E,3\nA,D,2\nD,A,4\nB,B,5\n").import(&[]);
+    let import = town_with_demand("A,E,3\nA,D,2\nD,A,4\nB,B,5\n").import(&["--accept", "routes"]);
     assert_eq!(import.summary.trips, 2);
     assert_eq!(import.summary.skipped, [(Reason::NoRoute, 7), (Reason::SamePlace, 5)].into());
     assert_eq!(import.skipped(), ["same_place,B,B,5,,", "no_route,A,E,3,,", "no_route,D,A,4,,"]);

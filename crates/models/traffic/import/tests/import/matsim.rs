@@ -112,7 +112,7 @@ fn legs_that_are_not_driven_are_listed_and_take_their_time() {
 
 #[test]
 fn a_leg_with_no_way_there_is_listed() {
-    let import = ring().import(&["--without-link", "back"]);
+    let import = ring().import(&["--without-link", "back", "--accept", "routes"]);
     assert_eq!(import.skipped(), ["no_route,e,b,1,ann,2"]);
 }
 

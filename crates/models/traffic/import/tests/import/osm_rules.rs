@@ -154,7 +154,7 @@ fn a_charge_is_paid_once_by_those_whom_it_is_for() {
         ("charge=Rs.50", 100.0),
         ("charge=$.50", 1.0),
     ] {
-        assert_eq!(block(tags).import(&[]).tolls("07:00"), [both_ways], "{tags}");
+        assert_eq!(block(tags).import(&["--vot", "20"]).tolls("07:00"), [both_ways], "{tags}");
     }
     assert_eq!(with_node("barrier=toll_booth,charge=2,direction=forward").import(&[]).tolls("07:00"), [2.0]);
 

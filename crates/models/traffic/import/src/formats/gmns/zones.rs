@@ -103,7 +103,7 @@ fn check_centroids(names: &BTreeSet<String>, place: &Place, roads: &Roads, notes
         Vec::from_iter(names.iter().filter(is_astray)),
         roads.nodes.iter().filter(|node| node.centroid).count(),
     );
-    let Some(first) = astray.first().filter(|_| centroids > 0) else { return Ok(()) };
+    let Some(first) = astray.first().filter(|_| centroids > 1) else { return Ok(()) };
     let problem = format!(
         "node.csv marks {centroids} centroids, but {} of the demand's {} zones are other nodes, such as `{first}`",
         astray.len(),
