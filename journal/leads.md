@@ -10,7 +10,7 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 | A flipped bit in `final/scenario-files.bin` panics `verify` | [damaged-inputs-of-a-studys-run-panic](bugs/damaged-inputs-of-a-studys-run-panic.md) |
 | Python accepts a changed label that has no checksum | [python-trusts-a-label-with-no-checksum](bugs/python-trusts-a-label-with-no-checksum.md) |
 | `links()` fails in a folder whose name has a `!` | [python-links-fail-in-a-folder-with-an-exclamation-mark](bugs/python-links-fail-in-a-folder-with-an-exclamation-mark.md) |
-| The unquoted id `1_2` is read as 12 | Confirmed, and a known issue. No fix has been tried. `Setting::identifier` sees only the number, and saved scenarios must keep that meaning |
+| The unquoted id `1_2` is read as 12 | Mended. A number keeps its spelling, and the test of toll roads names its links so |
 | `cancel DIR --run OTHER` cancels the folder's run | [delete-takes-folder-for-id](bugs/delete-takes-folder-for-id.md) |
 | `resume` replaces a part of an unknown version | [resume-overwrites-later-study](bugs/resume-overwrites-later-study.md) |
 | A kill loses `--counts` | [kill-loses-the-counts](bugs/kill-loses-the-counts.md) |
@@ -176,4 +176,3 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - `Car (persons)` is added to `Car (vehicles)`. A lane named `Subtotal` doubles a count.
 - The columns `Truck (M) trips` and `Truck (M/H)` are dropped, and the modes `Car w/ passenger` and `Truck pass-through` are skipped.
 - Morning and evening beside a larger daily total are added to it, and the import prints the doubt. Two dates with lanes of different kinds are added up. `auto_free` is refused as a use.
-- A link that a project adds beside an open piece of a toll road, and that free roads feed too, charges again unless its `[[toll]]` has the road's price.

@@ -955,3 +955,10 @@ Second readers found each old check wrong, and the two tests of tails as strict.
 - The crowd's checker would pass a 409 while the resumption is only waiting. A unit test covers that.
 - The tombstone's excuse lasts as long as its bearer is down.
 - The guest's also covers one that had time to speak before the fault.
+
+## Toll roads, and dropped trips
+
+The two tests in `end_to_end/toll_roads.rs` checked the inference of a project's toll road, which is [deleted](money.md). They now state it with `[[toll_road]]`, and demand the same tolls.
+The second has 20 cases for 7, in which the hours of the works must make no difference.
+
+Five tests of the import drop over 2% of their few trips on purpose, and now give `--accept routes`. One with a toll in rupees, and one in Python that priced time at the usual value, now give `--vot 20`.

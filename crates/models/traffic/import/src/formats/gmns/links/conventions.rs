@@ -28,7 +28,9 @@ pub fn settle_directions(rows: &mut [LinkRow], stated: Option<Undirected>, notes
         lone.iter().for_each(|row| notes.tally(Kind::Guess, what, *row));
     }
     if are_one_way && (stated.is_some() || !lone.is_empty()) {
-        rows.iter_mut().filter(|row| is_in_doubt(row)).for_each(|row| row.direction = Direction::OneWay);
+        rows.iter_mut()
+            .filter(|row| row.may_run_both_ways())
+            .for_each(|row| row.direction = Direction::OneWay);
     }
 }
 
