@@ -53,7 +53,7 @@ fn a_projects_toll_is_held_to_the_networks_currency() {
         let rig = studied(currency, options);
         rig.write("toll.toml", "[[toll]]\nlinks = ['road']\nprice = 50\n");
         match says {
-            Err(problem) => _ = rig.refuses(compare, problem),
+            Err(problem) => rig.refuses(compare, problem),
             Ok(is_a_guess) => {
                 rig.ok(compare);
                 let warnings = rig.json("toll/comparison.json")["warnings"].to_string();
