@@ -47,3 +47,21 @@ fn a_sample_with_no_queue_or_with_a_long_one_needs_no_interval() {
         assert_eq!(low, 0.9 * hours, "{trips}");
     }
 }
+
+/// A queue of six simulated vehicles stands for one that costs 290 hours, and a second lane ends it.
+#[test]
+fn an_estimate_on_a_small_sample_holds_the_saving_of_a_blocking_queue() {
+    let links = [("OF", 2000, 3600), ("FE", 1000, 3600), ("FA", 600, 1200), ("AD", 1000, 3600)];
+    let rig = network(&links, &[("OD", 1500), ("OE", 1000)]);
+    rig.import("--accept demand --sample 0.02");
+    let study = rig.assign("--no-report --skim-minutes 0", "study");
+    assert!(study["warnings"].to_string().contains("too small to tell"), "{}", study["warnings"]);
+    rig.write("project.toml", "[[widen]]\nlinks = ['FA']");
+    let [whole, sample] = [("whole", ""), ("sample", "--sample-only")].map(|(out, option)| {
+        let options = "--seeds 3 --iterations 2 --sequential --no-report";
+        rig.ok(&format!("compare study --project project.toml {options} {option} --out {out}"));
+        let saved = &rig.json(&format!("{out}/comparison.json"))["vehicle_hours_saved"];
+        ["low", "mean", "high"].map(|key| saved[key].as_f64().unwrap())
+    });
+    assert!(whole[1] > 200.0 && (sample[0]..sample[2]).contains(&whole[1]), "{whole:?} {sample:?}");
+}

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewarp_assign::Iteration;
-use tidewarp_report::measures::TripGroup;
+use tidewarp_report::measures::{SpeedGroup, TripGroup};
 
 use crate::appraisal::Appraisal;
 use crate::cases::{BASE, Branch, Cases};
@@ -119,6 +119,8 @@ pub struct Case {
     /// Its trips likewise, if the network is imported.
     #[serde(skip)]
     pub trips: Vec<TripGroup>,
+    #[serde(skip)]
+    pub speeds: Vec<SpeedGroup>,
 }
 
 impl Case {
@@ -131,6 +133,7 @@ impl Case {
             iterations: iterations.into(),
             volumes: Vec::new(),
             trips: Vec::new(),
+            speeds: Vec::new(),
         }
     }
 }
@@ -188,6 +191,8 @@ impl Verdict {
         let hidden =
             [&cases.base(project)[0], &cases.projects[project][0]].map(|it| it.hidden_after(iterations));
         margins.sample += hidden[0].zip(hidden[1]).map_or(0.0, |(base, project)| (base - project).abs());
+        margins.sample +=
+            crate::sample_doubt::margin(&seeds, margins.seeds, expansion, cases.terms.has_clones);
         let new_trips = cases.project(project).connected_trips;
         let averaged = |case: fn(&Seed) -> &Case| {
             Vec::from_iter(seeds.iter().flat_map(|seed| later_half(&case(seed).iterations)))
