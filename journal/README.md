@@ -150,6 +150,8 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [spare-cores](spare-cores.md) | How does one comparison use a whole machine? |
 | [ranking](ranking.md) | How do many projects share a base, and what does a deadline leave? |
 | [calibration](calibration.md) | How is a demand fitted to counts when queues move the routes? |
+| [what-a-sample-cannot-tell](what-a-sample-cannot-tell.md) | What is said where a sample cannot tell a real queue from chance? |
+| [like-against-like](like-against-like.md) | Which queues are news, and whose are they? |
 | [today-less-usual](today-less-usual.md) | What makes a driver leave a route on a day with a surprise, and when does the day end? |
 | [diversion](diversion.md) | How can drivers act on live news, and the run stay exact? |
 | [reserved-lanes](reserved-lanes.md) | How does a link of one queue keep a lane for car pools? |

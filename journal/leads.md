@@ -161,11 +161,8 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - A gap that swings in one part of a network may excuse routes that are stuck in another. Other traffic may dilute the test for blocked forks, and only one case may get sparing choice.
 - Seen: long ways that merge into a bottleneck, and short ways with arrows, had not converged after 25 iterations. `9ef12375` took 2 to 4.
 - Seen: since the page counts unfinished trips, a jammed bridge can drop out of "Worst bottlenecks" behind the streets that queue for it.
-- Routes give a U-turn no light, though it waits in the main lane group.
 - Seen: a sample's estimate of a signal's cost is low, though its interval covers the truth.
-- Drivers who wait at an origin get no news, and a desk holds 1,024 bulletins.
-- `rank` tests regions after every stage, and `compare` only at the end. A fork's clock keeps a truck's debt at an incident's rate.
-- A paid penalty into a short jammed link lends it room. `volume_over_capacity` is one figure for all of a link's lane groups.
+- `rank` tests regions after every stage, and `compare` only at the end.
 
 **Imports, all seen**
 - `Car (passenger)` is added to `Car driver` or `SOV`. These are needlessly refused: `Car (cash)` beside `Car (E-Z Pass)`, the mode `Car without toll`, the lane `Total 2 lanes`, `EB total` beside `Eastbound 1`, and a class's missing count whose time is `n/a` too.

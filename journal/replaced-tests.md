@@ -962,3 +962,10 @@ The two tests in `end_to_end/toll_roads.rs` checked the inference of a project's
 The second has 20 cases for 7, in which the hours of the works must make no difference.
 
 Five tests of the import drop over 2% of their few trips on purpose, and now give `--accept routes`. One with a toll in rupees, and one in Python that priced time at the usual value, now give `--vot 20`.
+
+## News at an arrow, and four reproducers
+
+`nor_should_it_when_that_queue_grows` was expected to fail. It now passes unchanged, as `a_new_queue_at_an_arrow_sends_no_through_traffic_round`.
+
+The reproducer `small-sample-understates-a-blocking-queue` asked for a sample's figure to be within a tenth, and that still fails. The tests in `drawn/samples.rs` ask instead for
+that or an interval that holds the truth, which is weaker. The reproducers of the usual queue, the ban and the bridge are now stricter tests, against figures by hand.

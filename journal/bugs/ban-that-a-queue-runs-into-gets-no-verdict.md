@@ -1,4 +1,4 @@
-# A ban that a queue runs into gets no verdict (open)
+# A ban that a queue runs into gets no verdict
 
 **Found by** independent testing of the fixes to lanes, signals and routes. [An earlier fix](projects-ban-that-a-third-drive-through-has-no-effect.md) only withheld the verdict.
 
@@ -11,6 +11,6 @@ banned link, that was within 5% of a calculation by hand, of 450 and 420 hours. 
 - Making a ban endless saved 126 hours, since 13 trucks waited in the base and drove on with the project.
 - Waits in the base took a widening's saving from 486 hours to 612, with no warning.
 
-**Left to try.** The router must price a wait first, so that a driver takes the way that opens soonest. Studies must then wait too, and a ban with no end must count as cutting trips off.
+**Fix.** [The second try](../trips-with-no-way.md#the-second-try-at-bans) answers each of those.
 
-**Test.** `testing/known-bugs/traffic/ban-that-a-queue-runs-into-gets-no-verdict`, which is expected to fail.
+**Test.** `drawn/bans.rs`, in the end-to-end tests.

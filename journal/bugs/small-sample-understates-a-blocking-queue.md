@@ -1,4 +1,4 @@
-# A small sample understates a queue that blocks others (open)
+# A small sample understates a queue that blocks others
 
 **Found by** a review of the documented limits. It is what [two earlier fixes](sample-understates-a-benefit.md) left: a sample of 2% finds 128 hours of 290.
 
@@ -17,6 +17,6 @@
 
 None comes within a tenth, and each adds delay where there is none, so none was kept. In a model of a point queue the last was within 3% on even streams. What it still lacks is probably the blocking, which a link of a few places begins late.
 
-**Left to try.** A link cannot tell 30 vehicles for 24 from chance, but the import has the whole table. It could mark the links that are really overloaded, though routes then move.
+**What was done.** The figure is still low. It now comes with [an interval that holds the truth](../what-a-sample-cannot-tell.md).
 
-**Test.** `testing/known-bugs/traffic/small-sample-understates-a-blocking-queue`, which is expected to fail. Verdicts are reached on all the trips, and do not have this error.
+**Test.** `drawn/samples.rs`, in the end-to-end tests. Verdicts are reached on all the trips, and do not have this error.

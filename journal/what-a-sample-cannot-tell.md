@@ -1,0 +1,35 @@
+# What a sample cannot tell goes into its interval
+
+**The problem.** A sample gave two confident answers that were wrong. Clones of 5% of some plans [lost a rush on a bridge](bugs/traffic-elsewhere-hides-a-rush-on-a-bridge.md), and a run of 2%
+[found 120 hours of delay for 290](bugs/small-sample-understates-a-blocking-queue.md). Every earlier fix had moved a threshold between a real queue and chance, and so moved the error.
+
+**The rule.** Where the sample can tell, use that. Where it cannot, do not choose: widen the interval by what is in doubt.
+
+## Clones
+
+The bridge's thirty trips in ten minutes are plain to see, but only on the bridge. So each link's trips are now divided into steady spells, by the time at which they pass it.
+
+| option | |
+|---|---|
+| The likeliest division, with more evidence asked for because links are many | A weaker rush is lost with the same confidence |
+| A second comparison on the sharpest clones, as a bound | It doubles the work, and a steady road that saves 3.5 hours would have a bound of 48 |
+| **Each seed draws a division by its probability** | Chosen. Links with the same trips make the same draw, so a long road has no more false alarms than a short one |
+
+Each seed is then one population that the sample may have come from. The real one is another, so a verdict on clones has a prediction interval, which is √(*n* + 1) times Student's for *n* seeds.
+That does not allow for the chance of how many trips were sampled, of which the verdict still warns.
+
+Twelve steady flows that wait for under an hour in truth had a mean of 1.5 hours over five seeds each, and 14 at worst. Two first versions blurred the rush. Changes at whole minutes gave 42 hours for 50.
+And to skip a change that lay near the edge of the clock's half hour gave 30 under some seeds.
+
+The odds of a change, 1 in 300 for each minute, were judged and not tuned. A rush that straddles the hour with under five trips on one side loses those.
+
+## Runs, studies and `--sample-only`
+
+Five other sets of rules for the queues had been tried, and even none at all finds only 241 of the 290 hours: a link of 1.6 places cannot block when the real one does. So the figure stays, and gets a margin.
+
+A few headways of each wait are in doubt. Summed over a whole network that would be a wide margin on every ordinary sample, whose hours are right to about 1%. But each link errs by itself, so the links' doubts are added in quadrature.
+One bottleneck then has a wide interval, and a city a narrow one. Of 30 drawn bottlenecks at shares from 1% to 25%, 7 were over a tenth out, and the interval held the truth in 29.
+
+## Signals
+
+A sample's cost of a busy signal is [still low](bugs/sample-only-interval-misses-a-signals-cost.md), and its interval still holds the truth. That is this rule already, so nothing was changed.
