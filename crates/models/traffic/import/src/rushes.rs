@@ -22,23 +22,27 @@ const SHORTEST_SPELL_MS: Time = 150_000;
 /// A link, and when a trip would leave it on empty roads.
 pub(crate) type Passing = (u32, Time);
 
-/// By link and hour of the clock, a bit for each minute at which the rate changes. Most have none.
-pub(crate) struct Rushes(HashMap<(u32, Time), u64>);
+/// By link and hour of the clock, how far into it the rate changes. Most have no entry.
+pub(crate) struct Rushes(HashMap<(u32, Time), Vec<u32>>);
 
-/// The trips that pass each link, by hour and minute.
+/// The trips that pass each link, by hour, and how far into that.
 #[derive(Default)]
-pub(crate) struct Passings(HashMap<(u32, Time), Vec<u8>>);
+pub(crate) struct Passings(HashMap<(u32, Time), Vec<u32>>);
 
 impl Passings {
     pub fn add(&mut self, (link, time): Passing) {
-        self.0.entry((link, time / HOUR_MS)).or_default().push((time % HOUR_MS / MINUTE_MS) as u8);
+        self.0.entry((link, time / HOUR_MS)).or_default().push((time % HOUR_MS) as u32);
     }
 
     pub fn draw(self, seed: u64) -> Rushes {
-        let busy = self.0.into_iter().filter(|(_, minutes)| minutes.len() >= FEWEST_TRIPS as usize);
+        let busy = self.0.into_iter().filter(|(_, times)| times.len() >= FEWEST_TRIPS as usize);
         // Links that have the same trips draw the same changes, or a long road would have many chances of a false one.
-        let changes = busy.map(|(key, minutes)| (key, draw_changes(&minutes, mix(mix(seed) ^ key.1))));
-        Rushes(changes.filter(|&(_, changes)| changes != 0).collect())
+        let changes = busy.map(|(key, mut times)| {
+            let draw = mix(mix(seed) ^ key.1);
+            times.sort_unstable();
+            (key, sharpened(&draw_division(&times, draw), &times, !draw))
+        });
+        Rushes(changes.filter(|(_, changes)| !changes.is_empty()).collect())
     }
 }
 
@@ -54,11 +58,10 @@ impl Rushes {
         for (link, passes) in route {
             let ahead_ms = passes - depart;
             for hour in (spell.start + ahead_ms) / HOUR_MS..=(spell.end + ahead_ms) / HOUR_MS {
-                let Some(&changes) = self.0.get(&(link, hour)) else { continue };
+                let Some(changes) = self.0.get(&(link, hour)) else { continue };
                 // An hour was judged alone, so its ends may be changes too.
-                let changes = changes | 1 | 1 << MINUTES;
-                for minute in (0..=MINUTES as Time).filter(|minute| changes >> minute & 1 == 1) {
-                    let change = (hour * HOUR_MS + minute * MINUTE_MS).saturating_sub(ahead_ms);
+                for into_ms in changes.iter().copied().map(Time::from).chain([0, HOUR_MS]) {
+                    let change = (hour * HOUR_MS + into_ms).saturating_sub(ahead_ms);
                     let rest = match change <= depart {
                         true => spell.start.max(change)..spell.end,
                         false => spell.start..spell.end.min(change),
@@ -76,11 +79,30 @@ impl Rushes {
     }
 }
 
-/// One division of an hour into steady spells, drawn by its probability (Fearnhead's recursion). Each spell's trips come at
-/// random, at a rate whose prior is exponential about the hour's mean.
-fn draw_changes(minutes: &[u8], mut draw: u64) -> u64 {
+/// Moves each change from its whole minute to within a gap or two of the nearest trip on its busier side. A minute more at
+/// each end would flatten a short rush. The `edges` of the spells include those of the hour.
+fn sharpened(edges: &[u32], times: &[u32], draw: u64) -> Vec<u32> {
+    let before = |edge: u32| times.partition_point(|&time| time < edge);
+    let gap_ms = |from: u32, to: u32| u64::from(to - from).checked_div((before(to) - before(from)) as u64);
+    let sharpen = |edges: &[u32]| {
+        let (edge, next) = (edges[1], before(edges[1]));
+        let (last, first) = (
+            next.checked_sub(1).map_or(0, |last| times[last]),
+            times.get(next).map_or(HOUR_MS as u32, |&it| it),
+        );
+        let [earlier, later] =
+            [gap_ms(edges[0], edge), gap_ms(edge, edges[2])].map(|gap| gap.unwrap_or(u64::MAX));
+        let apart = 1 + (mix(draw ^ u64::from(edge)) % (2 * earlier.min(later).clamp(1, HOUR_MS))) as u32;
+        if later < earlier { first.saturating_sub(apart).max(last + 1) } else { (last + apart).min(first) }
+    };
+    edges.windows(3).map(sharpen).collect()
+}
+
+/// The edges of one division of an hour into steady spells of whole minutes, drawn by its probability (Fearnhead's
+/// recursion). Each spell's trips come at random, at a rate whose prior is exponential about the hour's mean.
+fn draw_division(times: &[u32], mut draw: u64) -> Vec<u32> {
     let mut before = [0.0; MINUTES + 1];
-    minutes.iter().for_each(|&minute| before[usize::from(minute) + 1] += 1.0);
+    times.iter().for_each(|&time| before[(Time::from(time) / MINUTE_MS) as usize + 1] += 1.0);
     (1..=MINUTES).for_each(|end| before[end] += before[end - 1]);
     let mean_gap = MINUTES as f64 / before[MINUTES];
     let by_length: [f64; MINUTES + 1] = std::array::from_fn(|length| libm::log(length as f64 + mean_gap));
@@ -100,7 +122,7 @@ fn draw_changes(minutes: &[u8], mut draw: u64) -> u64 {
         own.iter_mut().for_each(|share| *share /= sum);
         totals[end] = most + libm::log(sum);
     }
-    let (mut changes, mut end) = (0, MINUTES);
+    let (mut edges, mut end) = (vec![HOUR_MS as u32], MINUTES);
     while end > 0 {
         let mut left = (draw >> 11) as f64 / (1_u64 << 53) as f64;
         let is_drawn = |&start: &usize| {
@@ -108,7 +130,7 @@ fn draw_changes(minutes: &[u8], mut draw: u64) -> u64 {
             left < 0.0
         };
         (end, draw) = ((0..end).find(is_drawn).unwrap_or(0), mix(draw));
-        changes |= u64::from(end > 0) << end;
+        edges.insert(0, end as u32 * MINUTE_MS as u32);
     }
-    changes
+    edges
 }

@@ -259,7 +259,7 @@ fn clones_keep_a_rush_that_shows_only_on_a_bridge() {
         let waits = waits_of_clones(&Vec::from_iter((0..30).map(|trip| first + 20 * trip)));
         let mean = waits.iter().sum::<f64>() / 5.0;
         println!("{first}: {waits:.0?}");
-        assert!((40.0..60.0).contains(&mean), "{first}: {waits:?}");
+        assert!((43.0..57.0).contains(&mean), "{first}: {waits:?}");
     }
 }
 
