@@ -32,3 +32,22 @@ in that form, on four shared cores.
 It passed when it had more. `taskset` keeps our own stages apart, and does nothing about other work on the machine.
 
 Bash has a command that it starts with `&` ignore SIGINT, and children inherit that. Tests send that signal, so each group is started as a job.
+
+## One queue in place of fixed shares
+
+**The problem.** The whole script had grown to 1,662 s. Nobody knew each stage's time, since a passing run's output was not kept, so the shares were those of the
+table above, from before `operations`, `storm`, `crowd` and `known_bugs` were added. A group that ended early left its cores idle.
+
+| change | why | what was seen |
+|---|---|---|
+| Equal groups of eight cores take stages from one queue, the longest first. `blackbox` and `operations` are in two shards each | Shares need figures and go stale. A queue needs only a rough order | Tried with stand-ins for the stages. The order is a guess until a whole run has printed its times |
+| The feature `as-in-tests` of the crate `tidewarp` | Five features of libraries differed, and two more for the example, and all that depends on those was compiled again | The wheel compiles no library again |
+| Only `operations`, `sweep` and `known_bugs` wait for earlier releases, which share one target folder | Every stage waited, and each release compiled every library | Not timed |
+| Packages are installed beside the build | They took turns | Not timed |
+| `known_bugs` runs only the steady reproducers | The others cannot fail it, and could take 300 s | The steady ones take under 10 s each |
+| The tests of a slow store are given a limit of 6 s | They had to outlast 30 s | 7 s each, from 35 |
+
+`lint` still checks the example with only the features that a modeller's crate would have. If the wheel or the example begins to compile libraries again, compare
+`cargo tree -e normal,no-proc-macro -f '{p} {f}'` for it with the same for the workspace and its `dev` edges, and add what differs to the feature.
+Our first comparison left in the build scripts' crates, which hid that `bitflags` differed, and `parquet` and `object_store` were still compiled twice.
+Giving those features to every build was the other option. It would have put Tokio's clock for tests into the released program.

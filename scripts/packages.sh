@@ -13,5 +13,6 @@ install_missing_packages() {
     local apt=(env DEBIAN_FRONTEND=noninteractive apt-get -qq)
     [ "$(id -u)" = 0 ] || apt=(sudo "${apt[@]}")
     "${apt[@]}" update
-    "${apt[@]}" install -y --no-install-recommends "${missing_packages[@]}" >/dev/null
+    "${apt[@]}" install -y --no-install-recommends "${missing_packages[@]}" >/dev/null || return
+    missing_packages=()
 }

@@ -3,7 +3,7 @@
 #
 #     scripts/test.sh              every stage
 #     scripts/test.sh quick        those for daily use
-#     scripts/test.sh STAGE...     some of those that `groups` lists below
+#     scripts/test.sh STAGE...     some of those that `queue` lists below
 #
 # A failed stage does not stop the others. Each stage's log goes under target/logs, and is printed if it fails.
 # Python packages and etcd go under .tools, and the pages' screenshots under target/screenshots.
@@ -12,13 +12,20 @@ cd "$(dirname "$0")/.."
 source scripts/packages.sh
 source scripts/side-by-side.sh
 
-# A group's share of the cores, and its stages. Only the last may compile: cargo would make the others wait for it.
-groups=(
-    "9 blackbox cluster"
-    "7 operations s3 systemd storm"
-    "8 cargo networks sweep crowd known_bugs"
-    "8 scripts lint docs example python pages"
+# Each entry has a group of cores to itself. The longest come first, so that the groups end together: see the times that
+# a run prints. The stages that compile share an entry, since cargo would make them wait for each other.
+queue=(
+    releases
+    blackbox.1 blackbox.2
+    cargo
+    operations.1 operations.2
+    cluster
+    "lint docs example python"
+    storm sweep networks pages crowd known_bugs systemd s3 scripts
 )
+shards=2
+# The tests of upgrades run these, and `releases` builds them.
+earlier_releases=(9ef12375 ca1633c)
 quick=(cluster cargo scripts lint docs)
 
 # Absolute, so that the example crate builds there too.
@@ -44,8 +51,20 @@ choose_rust() {
     fi
 }
 
-prepare() {
+prepare_rust() {
     need cc build-essential
+    install_missing_packages
+    choose_rust
+    cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
+    cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
+    export PATH="$PWD/.tools/bin:$PWD/.tools/python/bin:$PATH:/usr/sbin:/sbin"
+    printf '%s\n' $least_nextest "$(cargo-nextest --version 2>/dev/null | awk 'NR == 1 { print $2 }')" | sort --version-sort -C ||
+        env -u CARGO_TARGET_DIR cargo install --locked --debug --root .tools cargo-nextest@$least_nextest
+    # The example gets the versions that the workspace is tested with.
+    cp Cargo.lock examples/parcels/
+}
+
+stage_tools() {
     need curl curl
     need ip iproute2
     need kill procps
@@ -56,32 +75,44 @@ prepare() {
     need ogrinfo gdal-bin
     need systemd-analyze systemd
     python3 -c 'import ensurepip' 2>/dev/null || missing_packages+=(python3-venv)
-    install_missing_packages
-    choose_rust
-    cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
-    cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
-
-    [ -x .tools/python/bin/pip ] || python3 -m venv .tools/python
-    export PATH="$PWD/.tools/bin:$PWD/.tools/python/bin:$PATH:/usr/sbin:/sbin"
-    pip install --quiet --disable-pip-version-check --requirement testing/requirements.txt
-    scripts/fetch-etcd.sh
-    printf '%s\n' $least_nextest "$(cargo-nextest --version 2>/dev/null | awk 'NR == 1 { print $2 }')" | sort --version-sort -C ||
-        env -u CARGO_TARGET_DIR cargo install --locked --debug --root .tools cargo-nextest@$least_nextest
-    # The example gets the versions that the workspace is tested with.
-    cp Cargo.lock examples/parcels/
+    install_missing_packages &&
+        { [ -x .tools/python/bin/pip ] || python3 -m venv .tools/python; } &&
+        .tools/python/bin/pip install --quiet --disable-pip-version-check --requirement testing/requirements.txt &&
+        scripts/fetch-etcd.sh
 }
 
-# The program, its tests and the earlier releases are built side by side, on every core, before any stage that needs them.
 stage_build() {
-    local status=0
-    # A copy without the history has no earlier releases, and the tests that need them are skipped.
-    if [[ $asked =~ operations|sweep|known_bugs ]] && git cat-file -e ca1633c 2>/dev/null; then
-        scripts/releases.sh 9ef12375 ca1633c
-    fi &
     cargo metadata --format-version 1 --no-deps --locked >"$CARGO_TARGET_DIR/crates.json" &&
         cargo-nextest nextest list --workspace --locked --list-type binaries-only --message-format json \
-            >"$CARGO_TARGET_DIR/tests.json" || status=1
-    wait $! && return $status
+            >"$CARGO_TARGET_DIR/tests.json"
+}
+
+# It begins beside the build, on what that leaves of the cores. A copy without the history has no earlier releases, and
+# the tests that need them are skipped.
+build_releases() {
+    local status=0
+    if git cat-file -e ca1633c 2>/dev/null; then
+        nice -n 19 scripts/releases.sh "${earlier_releases[@]}" >"$logs/releases.output" 2>&1 || status=1
+    fi
+    echo $status >"$logs/releases.status"
+}
+
+await_releases() {
+    until [ -s "$logs/releases.status" ]; do sleep 1; done
+    return "$(cat "$logs/releases.status")"
+}
+
+# What is left of that work moves to this stage's cores, so that it starves no cluster.
+stage_releases() {
+    local cores process
+    cores=$(taskset --cpu-list --pid $BASHPID | awk '{ print $NF }')
+    until [ -s "$logs/releases.status" ]; do
+        for process in $(pgrep --pgroup "$releases_job"); do
+            taskset --all-tasks --cpu-list --pid "$cores" "$process" >/dev/null 2>&1
+        done
+        sleep 1
+    done
+    await_releases || { cat "$logs/releases.output" && false; }
 }
 
 # The tests that this machine cannot run. They are reported as skipped.
@@ -156,13 +187,14 @@ stage_s3() (
         TIDEWARP_TEST_STORE=s3://tests/cluster rust_tests 'binary(cluster) & test(object_store)'
 )
 
-stage_example() { cargo test "${example[@]}"; }
+# `lint` checks it with the features that a modeller's crate would have.
+stage_example() { cargo test "${example[@]}" --features tidewarp/as-in-tests; }
 
-stage_pages() { pytest -q -p no:cacheprovider testing/browser; }
+stage_pages() { pytest -q -p no:cacheprovider --durations 5 testing/browser; }
 
 stage_blackbox() {
-    pytest -q -p no:cacheprovider testing/blackbox/tests &&
-        testing/blackbox/check.py --binary "$TIDEWARP"
+    { [ "$1" != $shards ] || pytest -q -p no:cacheprovider testing/blackbox/tests; } &&
+        testing/blackbox/check.py --binary "$TIDEWARP" --shard "$1" $shards
 }
 
 stage_storm() { testing/blackbox/storm.py --binary "$TIDEWARP" --rounds 1; }
@@ -175,13 +207,15 @@ stage_crowd() {
 }
 
 stage_sweep() {
+    await_releases || return
     [ -x .tools/releases/9ef12375 ] || return $skipped
     testing/blackbox/sweep.py --binary "$TIDEWARP" --earlier .tools/releases/9ef12375 --seeds {1..10}
 }
 
 # They spend most of their time waiting.
 stage_operations() {
-    pytest -q -p no:cacheprovider -rs --numprocesses $(($(nproc) * 3 / 2)) --maxprocesses 16 --dist worksteal testing/operations
+    await_releases && pytest -q -p no:cacheprovider -rs --durations 10 testing/operations --shard "$1" $shards \
+        --numprocesses $(($(nproc) * 3 / 2)) --maxprocesses 16 --dist worksteal
 }
 
 stage_systemd() { testing/deployment/systemd.sh && testing/deployment/night.sh; }
@@ -196,34 +230,40 @@ stage_python() (
     python3 -m venv "$venv" && ln -s "$(command -v bash)" "$venv/bin/" || return
     PATH="$venv/bin" pip install --quiet --disable-pip-version-check --no-compile \
         "$CARGO_TARGET_DIR"/wheels/tidewarp-*.whl --requirement python/tests/requirements.txt &&
-        PATH="$venv/bin" pytest -q -p no:cacheprovider --numprocesses auto --maxprocesses 4 python/tests
+        PATH="$venv/bin" pytest -q -p no:cacheprovider --durations 5 --numprocesses auto --maxprocesses 4 python/tests
 )
 
-# Each reproducer is expected to fail. The groups that are left out compile models, or exhaust cores and memory.
-stage_known_bugs() {
-    testing/known-bugs/run.py --seconds 300 --jobs "$(nproc)" \
-        clients history imports operations saving traffic
-}
+# Each reproducer is expected to fail. Only a steady one can fail the stage, so the others are run by hand.
+stage_known_bugs() { await_releases && testing/known-bugs/run.py --steady --seconds 300 --jobs "$(nproc)"; }
 
-all=" ${groups[*]#* } "
+all=" $(printf '%s\n' ${queue[*]} | cut -d. -f1 | uniq | xargs) "
 [ $# -gt 0 ] || set -- $all
 asked=" ${*/#quick/${quick[*]}} "
 for stage in $asked; do
     [[ $all == *" $stage "* ]] || { echo "there is no stage '$stage', only:$all" >&2; exit 2; }
 done
+[[ ! $asked =~ operations|sweep|known_bugs ]] || asked+="releases "
 chosen=()
-for group in "${groups[@]}"; do
-    stages=$(for stage in ${group#* }; do [[ $asked != *" $stage "* ]] || printf ' %s' "$stage"; done)
-    [ -z "$stages" ] || chosen+=("${group%% *}$stages")
+for entry in "${queue[@]}"; do
+    stages=$(for stage in $entry; do [[ $asked != *" ${stage%.*} "* ]] || printf ' %s' "$stage"; done)
+    [ -z "$stages" ] || chosen+=("${stages# }")
 done
 
-prepare
+prepare_rust
 mkdir -p "$logs"
-for stage in build $asked; do rm -f "$logs/$stage".*; done
-if ! [[ $asked =~ ^(\ (scripts|lint|example|python))+\ $ ]]; then
-    echo "Building. Follow each stage in $logs"
-    run_stage build
-    grep -q passed "$logs/build.verdict" || report build
+for stage in tools build $asked; do rm -f "$logs/$stage".* "$logs/groups"; done
+echo "Installing and building. Follow each stage in $logs"
+if [[ $asked =~ releases ]]; then
+    in_background build_releases
+    releases_job=$!
 fi
-run_groups "${chosen[@]}"
-report ${chosen[*]#* }
+in_background run_stage tools
+tools_job=$! first=(tools)
+if ! [[ $asked =~ ^(\ (scripts|lint|example|python|releases))+\ $ ]]; then
+    run_stage build
+    first+=(build)
+fi
+wait $tools_job
+for stage in "${first[@]}"; do grep -q passed "$logs/$stage.verdict" || report "$stage"; done
+run_queue "${chosen[@]}"
+report "${first[@]}" ${chosen[*]}

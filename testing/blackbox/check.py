@@ -33,7 +33,8 @@ def parse_options():
     parser.add_argument("--binary", type=Path, default=PROJECT / "target/release/tidewarp")
     parser.add_argument("--seeds", type=int, nargs="+", help="the long form: one random story for each seed")
     parser.add_argument("--only", nargs="+", help="the names of the stories to play")
-    parser.add_argument("--jobs", type=int, default=max(min(2, CORES), CORES // 3), help="stories at a time")
+    parser.add_argument("--shard", type=int, nargs=2, default=[1, 1], metavar=("K", "N"), help="every Nth story, from the Kth")
+    parser.add_argument("--jobs", type=int, default=max(min(2, CORES), round(CORES / 3)), help="stories at a time")
     parser.add_argument("--out", type=Path, help="keep histories and logs here, even if all goes well")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
@@ -104,6 +105,7 @@ def check(options, chosen):
 def main():
     options = parse_options()
     chosen = stories.long(options.seeds) if options.seeds else stories.SHORT
+    chosen = chosen[options.shard[0] - 1 :: options.shard[1]]
     chosen = [story for story in chosen if not options.only or story.name in options.only] or sys.exit("no such story")
     if options.inside:
         play(options, *chosen)

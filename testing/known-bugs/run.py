@@ -24,6 +24,7 @@ TRACEBACK = re.compile(r"^Traceback .*\n(?: .*\n)+\S.*\Z", re.M)
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="bugs or groups; by default all")
+    parser.add_argument("--steady", action="store_true", help="only those that can fail the tests")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3), help="reproducers at a time")
     parser.add_argument("--seconds", type=float, default=3600, help="what has not ended after this long is untested")
     return parser.parse_args()
@@ -49,12 +50,13 @@ def is_steady(bug):
     return (bug / "steady").exists()
 
 
-def choose(names):
+def choose(names, only_steady):
     """The steady ones come first, since only they can fail the tests."""
     bugs = sorted(repro.parent for repro in HERE.glob("*/*/repro"))
     if unknown := set(names) - {name for bug in bugs for name in (bug.name, bug.parent.name)}:
         sys.exit(f"no reproducer is called {', '.join(unknown)}")
     chosen = [bug for bug in bugs if not names or {bug.name, bug.parent.name} & set(names)]
+    chosen = [bug for bug in chosen if is_steady(bug) or not only_steady]
     return sorted(chosen, key=lambda bug: not is_steady(bug))
 
 
@@ -93,7 +95,7 @@ def main():
         return verdict
 
     with ThreadPoolExecutor(options.jobs) as pool:
-        counts = Counter(pool.map(report, choose(options.names)))
+        counts = Counter(pool.map(report, choose(options.names, options.steady)))
     print(f"Of the known bugs, {counts['shows']} show, {counts['not seen']} were not seen, and {counts['untested']} are untested.")
     if counts["GONE"]:
         sys.exit(f"{counts['GONE']} are gone. Give each a test of its own, and delete its folder and its line in README.md.")

@@ -21,6 +21,15 @@ ETCD = os.environ.get("TIDEWARP_ETCD", str(PROJECT / ".tools/etcd"))
 RELEASES = Path(os.environ.get("TIDEWARP_RELEASES", PROJECT / ".tools/releases")).resolve()
 
 
+def pytest_addoption(parser):
+    parser.addoption("--shard", type=int, nargs=2, default=[1, 1], metavar=("K", "N"), help="every Nth test, from the Kth")
+
+
+def pytest_collection_modifyitems(config, items):
+    first, step = config.getoption("--shard")
+    items[:] = items[first - 1 :: step]
+
+
 def scenario(seed, work_ns=0, end=200_000_000):
     keys = f"lps = 256, start_events = 2, end = {end}, work_ns = {work_ns}"
     return f'model = "phold"\nseed = {seed}\nphold = {{ {keys} }}\noutput.tables = ["events"]\n'
