@@ -102,6 +102,8 @@ pub struct Roads {
     pub left_out: Vec<Link>,
     /// The coordinate system, such as `EPSG:3735`.
     pub crs: Option<String>,
+    /// That of tolls, or several, as the files name them.
+    pub currency: Option<String>,
     pub coordinates: Coordinates,
     /// They name links by their positions in `links`, which [`Self::sort`] keeps right.
     pub rules: Rules,
@@ -286,7 +288,7 @@ impl Roads {
             let problem = format!("link `{id}` is {length_m:.0} m long and takes {free_flow_s:.0} s");
             return Err(at.error(problem, "correct its length and speed, or their units (--length-unit)"));
         };
-        notes.tally(kind, reason_to_leave_out, at);
+        notes.leave_out(kind, reason_to_leave_out, at);
         self.left_out.push(link);
         Ok(())
     }
