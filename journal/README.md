@@ -104,6 +104,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [outside-check-of-members](outside-check-of-members.md) | Do they hold when each run has its own members, and through drains, rankings and calibrations? |
 | [outside-check-of-the-catalog](outside-check-of-the-catalog.md) | Do they hold with the catalog, the index and the batched kernel, and which tests now ask less? |
 | [replaced-tests](replaced-tests.md) | Are the tests that were replaced as strict as before? |
+| [holding-runs](holding-runs.md) | How does a test know where it stops a live run? |
 | [quick-tests](quick-tests.md) | How can the tests run side by side, without starving the clusters among them? |
 
 ## Traffic

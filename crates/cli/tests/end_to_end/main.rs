@@ -26,6 +26,7 @@ mod following;
 mod foreign_folders;
 mod fork;
 mod formats;
+mod holding;
 mod hosting;
 mod importing;
 mod late_options;

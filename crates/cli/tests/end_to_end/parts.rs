@@ -7,8 +7,9 @@ use std::path::Path;
 use tidewarp_results::{Folder, State, part_name};
 use tidewarp_rows::count_rows;
 
-use crate::resuming::interrupted_run;
-use crate::rig::{PHOLD, Rig, SLOWLY, TOWN};
+use crate::holding::after_parts;
+use crate::resuming::{STOPS, interrupted_run};
+use crate::rig::{PHOLD, Results, Rig, SLOWLY, TOWN};
 
 fn files(rig: &Rig, folder: &str) -> BTreeMap<String, Vec<u8>> {
     let paths = fs::read_dir(rig.path(folder)).unwrap().map(|entry| entry.unwrap().path());
@@ -41,7 +42,12 @@ fn parts_are_the_same_whatever_the_workers_and_the_checkpoints() {
 
 #[test]
 fn a_stopped_folder_holds_every_saved_row_and_its_tail_gives_way_to_a_part() {
-    let (rig, expected) = interrupted_run(2);
+    for stop in STOPS {
+        check_stopped_folder(stop());
+    }
+}
+
+fn check_stopped_folder((rig, expected): (Rig, Results)) {
     let stopped = rig.summary("out");
     let rows = files(&rig, "out/events").into_values().map(|file| count_rows(file.into()).unwrap());
     assert_eq!(rows.sum::<u64>(), stopped.rows["events"]);
@@ -72,9 +78,7 @@ fn a_stopped_folder_holds_every_saved_row_and_its_tail_gives_way_to_a_part() {
 fn a_run_resumed_from_old_disks_has_no_row_twice() {
     let (rig, expected) = interrupted_run(2);
     rig.copy("out", "old");
-    let mut again = rig.start("resume out");
-    rig.wait_for_parts(&mut again, "out", rig.parts("out", "events").len() + 3);
-    again.interrupt();
+    rig.interrupt_at("resume out", after_parts(rig.parts("out", "events").len() + 3));
     for state in ["machines", "local"] {
         fs::remove_dir_all(rig.path("out").join(state)).unwrap();
         rig.copy(&format!("old/{state}"), "out");
@@ -123,9 +127,9 @@ fn resume_mends_a_finished_folder_and_keeps_what_it_takes_out() {
 fn a_part_that_is_changed_during_the_run_keeps_the_folder_from_being_called_finished() {
     let rig = Rig::new();
     rig.sequential(PHOLD);
-    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --out out"));
-    rig.wait_for_parts(&mut run, "out", 2);
+    let mut run = rig.start_held_after_parts(&format!("run {PHOLD} {SLOWLY} --out out"), "out", 2);
     rig.write("out/events/part-000000.parquet", "torn");
+    rig.release();
     run.exits_with(3).says("part-000000.parquet");
     assert_eq!(rig.summary("out").state, State::Stopped);
     rig.ok("resume out");

@@ -6,18 +6,50 @@ use std::net::TcpListener;
 use std::path::PathBuf;
 
 use rustix::process::Signal;
-use tidewarp_results::State;
+use tidewarp_results::{Folder, State};
 
+use crate::holding::{after_parts, end_of_parts};
 use crate::rig::{PHOLD, Results, Rig, SLOWLY, poll};
 
-/// A run on this many machines, interrupted after a few checkpoints, and what it should come to.
+/// A run on this many machines, interrupted with three parts and a tail, and what it should come to.
 pub fn interrupted_run(machines: u32) -> (Rig, Results) {
     let rig = Rig::new();
     let expected = rig.sequential(PHOLD);
-    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --machines {machines} --patience 5s --out out"));
+    rig.interrupt_at(&slow_run(machines), after_parts(3));
+    assert!(has_tail(&rig));
+    (rig, expected)
+}
+
+/// The same on two machines, for each kind of place at which Ctrl-C can find a run.
+pub const STOPS: [fn() -> (Rig, Results); 3] =
+    [|| interrupted_run(2), interrupted_at_a_parts_end, interrupted_at_full_speed];
+
+fn interrupted_at_a_parts_end() -> (Rig, Results) {
+    let rig = Rig::new();
+    let expected = rig.sequential(PHOLD);
+    rig.interrupt_at(&slow_run(2), end_of_parts(4));
+    assert!(rig.parts("out", "events").len() == 4 && !has_tail(&rig));
+    (rig, expected)
+}
+
+/// A checkpoint may be on its way.
+fn interrupted_at_full_speed() -> (Rig, Results) {
+    let rig = Rig::new();
+    let expected = rig.sequential(PHOLD);
+    rig.hold_at(after_parts(20));
+    let mut run = rig.start(&slow_run(2));
     rig.wait_for_parts(&mut run, "out", 3);
     run.interrupt();
+    rig.release();
     (rig, expected)
+}
+
+fn slow_run(machines: u32) -> String {
+    format!("run {PHOLD} {SLOWLY} --machines {machines} --patience 5s --out out")
+}
+
+fn has_tail(rig: &Rig) -> bool {
+    rig.path("out/events").join(Folder::TAIL).exists()
 }
 
 /// Every copy, on the machines' disks, of a part that the results folder has.
@@ -34,16 +66,16 @@ fn ctrl_c_leaves_a_true_prefix_and_resume_finishes_it_with_other_workers() {
     let (rig, expected) = interrupted_run(2);
     let stopped = rig.summary("out");
     assert!(stopped.state == State::Stopped && stopped.missing.is_empty());
-    assert!((1..20_000_000).contains(&stopped.published_gvt.unwrap()));
+    assert_eq!(stopped.published_gvt, Some(after_parts(3)));
     rig.ok("verify out");
     let read_parts =
         || rig.parts("out", "events").iter().map(|part| fs::read(part).unwrap()).collect::<Vec<_>>();
     let early_parts = read_parts();
 
-    let mut again = rig.start("resume out --workers 5 --machines 3");
+    let mut again = rig.start_held("resume out --workers 5 --machines 3", after_parts(early_parts.len() + 1));
     rig.wait_for_workers(&mut again, "out", 5);
-    rig.wait_for_parts(&mut again, "out", early_parts.len() + 1);
     again.interrupt();
+    rig.release();
     assert!(rig.summary("out").published_gvt > stopped.published_gvt);
 
     rig.ok("resume out --workers 1");
@@ -56,10 +88,10 @@ fn ctrl_c_leaves_a_true_prefix_and_resume_finishes_it_with_other_workers() {
 #[test]
 fn whoever_has_an_earlier_launchs_ports_is_never_shown_the_token() {
     let rig = Rig::new();
-    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --machines 2 --out out"));
+    let mut run = rig.start_held(&format!("run {PHOLD} {SLOWLY} --machines 2 --out out"), after_parts(3));
     let cluster = rig.wait_for_workers(&mut run, "out", 2);
-    rig.wait_for_parts(&mut run, "out", 3);
     run.interrupt();
+    rig.release();
     let addresses =
         cluster.0["machines"].as_array().unwrap().iter().map(|machine| machine["name"].as_str().unwrap());
     let strangers: Vec<_> =
@@ -81,10 +113,12 @@ fn whoever_has_an_earlier_launchs_ports_is_never_shown_the_token() {
 fn a_killed_command_is_resumed_and_a_damaged_part_is_fetched_again() {
     let rig = Rig::new();
     let expected = rig.sequential(PHOLD);
+    rig.hold_at(after_parts(20));
     let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --out out"));
     rig.wait_for_parts(&mut run, "out", 2);
     run.process().signal(Signal::KILL);
     run.wait();
+    rig.release();
     assert_eq!(rig.status("out")["state"], "stopped");
     rig.write("out/events/part-000000.parquet", "torn");
     rig.ok("resume out");
@@ -95,9 +129,11 @@ fn a_killed_command_is_resumed_and_a_damaged_part_is_fetched_again() {
 fn a_command_killed_before_any_checkpoint_is_resumed() {
     let rig = Rig::new();
     let expected = rig.sequential(PHOLD);
+    rig.hold_at(0);
     let mut run = rig.start(&format!("run {PHOLD} --workers 2 --set phold.work_ns=10000 --out out"));
     run.wait_until("the request is written", || rig.path("out/run.json").exists().then_some(()));
     drop(run);
+    rig.release();
     rig.ok("resume out");
     rig.assert_results("out", &expected);
 }
@@ -106,11 +142,11 @@ fn a_command_killed_before_any_checkpoint_is_resumed() {
 fn cancel_stops_a_run_that_can_be_resumed() {
     let rig = Rig::new();
     let expected = rig.sequential(PHOLD);
-    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --out out"));
-    rig.wait_for_parts(&mut run, "out", 1);
+    let mut run = rig.start_held_after_parts(&format!("run {PHOLD} {SLOWLY} --out out"), "out", 1);
     assert_eq!(rig.status("out")["state"], "running");
     rig.ok("cancel out --reason lunch");
     run.exits_with(3).says("lunch");
+    rig.release();
     assert_eq!(rig.status("out")["reason"], "lunch");
     rig.ok("resume out");
     rig.assert_results("out", &expected);
@@ -181,9 +217,8 @@ fn a_sequential_run_is_interrupted_and_resumed_too() {
     let rig = Rig::new();
     let scenario = format!("{PHOLD} --set phold.lps=8000");
     rig.ok(&format!("run {scenario} --sequential --out whole"));
-    let mut run = rig.start(&format!("run {scenario} --set phold.work_ns=2000 --sequential --out out"));
-    rig.wait_for_parts(&mut run, "out", 1);
-    run.interrupt();
+    rig.interrupt_at(&format!("run {scenario} --set phold.work_ns=2000 --sequential --out out"), 500_000);
+    assert!(!rig.parts("out", "events").is_empty());
     rig.ok("resume out");
     assert_eq!(rig.summary("out").digest, rig.summary("whole").digest);
     rig.ok("verify out");
@@ -191,11 +226,15 @@ fn a_sequential_run_is_interrupted_and_resumed_too() {
 
 #[test]
 fn a_run_that_stops_behind_its_folder_counts_the_tail_too() {
+    for further in [after_parts(5), end_of_parts(5)] {
+        stop_behind_the_folder(further);
+    }
+}
+
+fn stop_behind_the_folder(further: u64) {
     let (rig, _) = interrupted_run(2);
     rig.copy("out", "behind");
-    let mut further = rig.start("resume out");
-    rig.wait_for_parts(&mut further, "out", rig.parts("out", "events").len() + 2);
-    further.interrupt();
+    rig.interrupt_at("resume out", further);
     let whole = rig.summary("out");
     fs::remove_file(rig.path("out/summary.json")).unwrap();
     for name in ["machines", "local"] {

@@ -21,18 +21,26 @@ pub const SLOWLY: &str = "--set phold.work_ns=40000 --workers 2 --checkpoint-int
 pub const TOWN: &str = "small.toml --set city.intersections=900 --set demand.trips=6000 \
                         --set demand.hotspot.0.radius=0.01 --set output.tables=[trips,link_stats,events]";
 
-pub struct Rig(TempDir);
+pub struct Rig {
+    folder: TempDir,
+    /// Apart, since tests compare all that is in the other.
+    for_hold: TempDir,
+}
 
 impl Rig {
     pub fn new() -> Self {
-        let rig = Self(TempDir::new().unwrap());
+        let rig = Self { folder: TempDir::new().unwrap(), for_hold: TempDir::new().unwrap() };
         rig.write("phold.toml", include_str!("../../../../scenarios/phold.toml"));
         rig.write("small.toml", include_str!("../../../../scenarios/small.toml"));
         rig
     }
 
     pub fn path(&self, name: impl AsRef<Path>) -> PathBuf {
-        self.0.path().join(name)
+        self.folder.path().join(name)
+    }
+
+    pub fn hold_file(&self) -> PathBuf {
+        self.for_hold.path().join("hold")
     }
 
     pub fn write(&self, name: &str, text: &str) {
@@ -77,9 +85,9 @@ impl Rig {
     /// Runs a command that must be refused, for a reason that has this text, with nothing changed.
     #[track_caller]
     pub fn refuses(&self, line: &str, text: &str) {
-        let before = crate::samples::files(self.0.path());
+        let before = crate::samples::files(self.folder.path());
         self.start(line).exits_with(2).says(text);
-        assert!(crate::samples::files(self.0.path()) == before, "`{line}` changed something");
+        assert!(crate::samples::files(self.folder.path()) == before, "`{line}` changed something");
     }
 
     pub fn copy(&self, from: &str, to: &str) {
@@ -105,7 +113,8 @@ impl Rig {
         let [stdout, stderr] = [(); 2].map(|()| NamedTempFile::new().unwrap());
         let child = command
             .args(line.split_whitespace())
-            .current_dir(self.0.path())
+            .current_dir(self.folder.path())
+            .env("TIDEWARP_HOLD", self.hold_file())
             .env_remove("TIDEWARP_CREDENTIALS")
             .stdin(Stdio::null())
             .stdout(File::create(&stdout).unwrap())
@@ -172,7 +181,8 @@ impl Rig {
             .unwrap_or_default()
     }
 
-    /// Waits until the folder has some parts of `events`, and makes sure that the run still goes on.
+    /// Waits until the folder has at least so many parts of `events`. Unless the run is endless, a hold must keep it
+    /// from ending meanwhile.
     pub fn wait_for_parts(&self, run: &mut Running, out: &str, count: usize) {
         run.wait_until("parts are saved", || (self.parts(out, "events").len() >= count).then_some(()));
     }
@@ -246,6 +256,14 @@ impl Running {
         found
             .flatten()
             .unwrap_or_else(|| panic!("`{}` never came to where {what}:\n{}", self.line, self.complaints()))
+    }
+
+    #[track_caller]
+    pub fn wait_for_complaint(&mut self, text: &str) {
+        let file = self.stderr.path().to_owned();
+        self.wait_until(&format!("it says `{text}`"), || {
+            fs::read_to_string(&file).unwrap().contains(text).then_some(())
+        });
     }
 
     #[track_caller]

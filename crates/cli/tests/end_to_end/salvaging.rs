@@ -2,8 +2,9 @@
 
 use std::fs;
 
-use crate::resuming::{copies_of_part, interrupted_run};
-use crate::rig::{PHOLD, Rig, TOWN};
+use crate::holding::after_parts;
+use crate::resuming::{STOPS, copies_of_part, interrupted_run};
+use crate::rig::{PHOLD, Results, Rig, TOWN};
 
 #[test]
 fn one_disk_of_two_gives_a_whole_finished_run() {
@@ -18,7 +19,12 @@ fn one_disk_of_two_gives_a_whole_finished_run() {
 
 #[test]
 fn a_damaged_copy_is_passed_over_and_a_lost_part_is_listed() {
-    let (rig, expected) = interrupted_run(2);
+    for stop in STOPS {
+        damage_and_salvage(stop());
+    }
+}
+
+fn damage_and_salvage((rig, expected): (Rig, Results)) {
     let (saved, copies) = (rig.parts("out", "events").len(), copies_of_part(&rig, 1));
     copies_of_part(&rig, 0)
         .iter()
@@ -50,10 +56,9 @@ fn a_damaged_copy_is_passed_over_and_a_lost_part_is_listed() {
 fn the_furthest_results_are_taken_though_a_later_epoch_has_less() {
     let (rig, _) = interrupted_run(2);
     rig.copy("out", "behind");
-    let mut further = rig.start("resume out");
-    rig.wait_for_parts(&mut further, "out", rig.parts("out", "events").len() + 6);
-    further.interrupt();
+    rig.interrupt_at("resume out", after_parts(rig.parts("out", "events").len() + 6));
     // Each attempt takes new epochs, and is stopped before it has come far.
+    rig.hold_at(0);
     for _ in 0..2 {
         let mut attempt = rig.start("resume behind --checkpoint-interval 1h");
         rig.wait_for_workers(&mut attempt, "behind", 2);

@@ -7,19 +7,16 @@ use serde_json::Value;
 use tidewarp_results::{Folder, part_name};
 
 use crate::cluster::Machines;
+use crate::holding::after_parts;
 use crate::rig::{PHOLD, Rig, SLOWLY};
 use crate::unproved_files::strip;
 
 const ENDLESS: &str = "--set phold.end=1000000000000";
 
-/// Leaves `out` stopped, with at least so many parts and with a tail.
-pub fn stop(rig: &Rig, line: &str, least_parts: usize) {
-    let mut run = rig.start(line);
-    rig.wait_for_parts(&mut run, "out", least_parts);
-    run.interrupt();
-    if !tail(rig, "out").exists() {
-        stop(rig, "resume out", parts(rig, "out") + 2);
-    }
+/// Leaves `out` stopped, with so many parts and with a tail.
+pub fn stop(rig: &Rig, line: &str, whole_parts: usize) {
+    rig.interrupt_at(line, after_parts(whole_parts));
+    assert!(parts(rig, "out") == whole_parts && tail(rig, "out").exists());
 }
 
 fn tail(rig: &Rig, out: &str) -> PathBuf {
@@ -253,6 +250,7 @@ fn a_followed_run_that_stops_behind_its_folder_gives_all_the_folders_rows() {
     // As if the cluster had come back with older disks, and were working its way up to the folder.
     let machines = Machines::start(&rig);
     let slowly = "--set phold.work_ns=2000000 --workers 2 --checkpoint-interval 100ms";
+    rig.hold_at(after_parts(20));
     let mut run = rig.start(&format!("run {PHOLD} {ENDLESS} {slowly} {} --out behind", machines.through(0)));
     rig.wait_for_parts(&mut run, "behind", 1);
     fs::copy(rig.path("behind").join(Folder::REQUEST), rig.path("out").join(Folder::REQUEST)).unwrap();
