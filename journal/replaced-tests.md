@@ -962,3 +962,25 @@ The two tests in `end_to_end/toll_roads.rs` checked the inference of a project's
 The second has 20 cases for 7, in which the hours of the works must make no difference.
 
 Five tests of the import drop over 2% of their few trips on purpose, and now give `--accept routes`. One with a toll in rupees, and one in Python that priced time at the usual value, now give `--vot 20`.
+
+## Tests that hold a run
+
+These have had no second reader. [holding-runs.md](holding-runs.md) has the mechanism. No assertion was removed, and no workload or limit changed, unless a row says so.
+
+| test | before | now |
+|---|---|---|
+| Those that begin with `interrupted_run`, in `resuming`, `parts` and `salvaging` | Ctrl-C at some moment after the third part | Ctrl-C with three parts and a tail. **They no longer meet a checkpoint on its way,** but for the next two |
+| `a_stopped_folder_holds_every_saved_row…`, `a_damaged_copy_is_passed_over…` | One stop, of whichever kind came about | Three: with a tail, just at a part's end, and at full speed as before |
+| `a_run_that_stops_behind_its_folder_counts_the_tail_too` | Likewise | Two: with a tail and without |
+| `ctrl_c_leaves_a_true_prefix…` | The GVT was somewhere before the end | It is exactly the hold's |
+| Those that begin with `unfinished_folders::stop` | At least so many parts, and stopped again until there was a tail | Exactly so many parts, and a tail. A sequential run so has 2 parts where it had 12 or more |
+| The other stops and cancels in those three files, and in `busy_folders`, `deleting`, `following` and `reporting` | They assumed that the run had not ended | It is held |
+| `a_killed_command_is_resumed…`, `a_signal_that_comes_twice…`, `follow_says_so_if_it_cannot_read…`, `a_command_killed_before_any_checkpoint…`, `the_furthest_results_are_taken…`, `a_followed_run_that_stops_behind…` | They assumed that the run had not got far | The signal comes as before, and a hold keeps the run from getting further than is assumed |
+
+| other check | what was wrong | now |
+|---|---|---|
+| `test_work_outlives_a_shutdown…` | It gave up after 18 deadlines, of 189 s in all. With three copies and eight other tests on three cores, 2 of 6 cases failed while they were still adding runs | The same 18 deadlines. It goes on only while each further one adds a run, and while the 189 s last by the clock of the next row |
+| `record/spare_time.py` | Its limits stretched fivefold whenever no core was idle, even if the tested program itself spun | The time of the test's own processes counts too, so only other programs slow the clock. That is stricter, and `test_spare_time.py` holds it to that |
+| `queued-run-waits-behind-many-repairs` | It no longer brings its situation about | The case stays as it is, and is not that bug's guard. `repairs_spare_a_run_at_work_but_do_not_slow_down_for_a_queued_one` is: 34 repairs take under 2 s beside a queued run, and 34 s beside a started one |
+| `a_slow_download_comes_to_its_end`, `a_slow_upload_comes_to_its_end` | Each took 35 s, to outlast limits of 30 s | The steps and the limits are a fifth as long. The library's own limit on a request is cut too, so a client that failed to lift it would still fail |
+| The stage `known_bugs` | It ran every group but `stress`, though only a steady reproducer could fail it | It runs the steady ones. The others are no longer run by the script, so nothing shows when one of them breaks |

@@ -1,5 +1,6 @@
 """A planner's commands on a cluster that is shut down, or loses more disks than it keeps copies."""
 
+import itertools
 import json
 import random
 import shutil
@@ -8,6 +9,7 @@ import time
 
 import pytest
 from conftest import PROGRAM, release, until
+from record.spare_time import Limit
 from test_slips import TOWN
 
 PROJECT, BRIEFLY = "town/project.toml", ["--seeds", 2, "--iterations", 3]
@@ -76,10 +78,15 @@ def test_work_outlives_a_shutdown_of_every_agent_and_then_deadlines(site, work):
     # Workers and etcd end just after their agent.
     time.sleep(0.5)
     cluster.start()
-    for seconds in range(2, 20):
-        assert site.run("resume", "out", "--deadline", f"{seconds}s", code=None).returncode in (0, 3)
+    # Eighteen deadlines, of 189 s in all, are enough unless other programs take the cores. Each further one must add a run.
+    limit = Limit(sum(range(2, 20)))
+    for seconds in itertools.count(2):
+        before = len(runs(site.folder / "out"))
+        assert site.run("resume", "out", "--deadline", f"{min(seconds, 19)}s", code=None).returncode in (0, 3)
         if json.loads(site.run("status", "out", "--json").stdout)["state"] == "finished":
             break
+        has_time, has_added = not limit.has_run_out(), len(runs(site.folder / "out")) > before
+        assert seconds < 19 or (has_time and has_added), f"unfinished after {seconds - 1} resumptions"
     # A study that its deadline has ended is taken further.
     if (study := site.folder / "right/study.json").exists():
         site.run("resume", "out", "--iterations", json.loads(study.read_text())["iterations"])
