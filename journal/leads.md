@@ -82,7 +82,7 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 | Both holders of a piece have their ports filtered | **Open,** and a known issue. A cure would have them send pieces that nobody can ask them for. None was built |
 | A spare stays out because the coordinator's own network was slow | **Open,** and a known issue. Seed 2100016833 at `aa01c0ec` showed it, and is kept as a case. The coordinator cannot tell whose the lapses were, and to ignore them would give work to machines that really pause |
 | Above 300 machines a loss goes unseen for 4 s, and repairs give way to a run | **Open,** and not tried. Both spare a large cluster's coordinator and disks, and to undo them needs measurements at that size |
-| `--dead`, given while another host is off, replaces etcd when that returns | **Open** with zones, as `so_should_it_in_a_cluster_with_zones` shows. To let the declaration lapse would leave etcd unable to outlive a zone. The cure is to move members within one etcd, which is not built |
+| `--dead`, given while another host is off, replaces etcd when that returns | **Open** with zones, as `with_zones_the_record_should_outlast_the_return_of_a_host_that_missed_a_declaration` shows. To let the declaration lapse would leave etcd unable to outlive a zone. The cure is to move members within one etcd, which is not built |
 | A command is acknowledged on one listed host's disk | Mended for a supervised etcd: `a_command_needs_most_of_etcds_hosts_even_if_the_coordinator_reaches_fewer`. With an operator's, a minority of the hosts carries on by design |
 | Two builds among the hosts can stop a run | **Open,** and not tried. To wait for the other build would leave a lasting mixture with no stop at all |
 

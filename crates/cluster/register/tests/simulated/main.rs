@@ -443,6 +443,6 @@ fn the_record_outlasts_the_return_of_a_host_that_missed_a_declaration() {
 /// A known issue: only a new etcd can spread the members anew, and that waits for every host.
 #[test]
 #[should_panic(expected = "the record was lost")]
-fn so_should_it_in_a_cluster_with_zones() {
+fn with_zones_the_record_should_outlast_the_return_of_a_host_that_missed_a_declaration() {
     assert_eq!(etcds_formed_at_a_return(zoned(0, "abcabc")), 0, "the record was lost");
 }
