@@ -25,3 +25,6 @@ at full speed still do, and put the hold further on, where it only keeps the run
 at a part's end, and at full speed.
 
 **Limits.** A held epoch cannot wind down, so a machine that joins or drains waits for the release. The simulator does not try the hold.
+
+**Still to convert.** Tests in `busy_folders`, `cluster`, `deleting`, `following`, `processes`, `reporting`, `split`, `users_files` and `whole_answers`, and those that
+stop a study, still assume that their run has not ended. They assume nothing else about where it is. Holding a chain at a named run has no test until then.

@@ -974,8 +974,8 @@ These have had no second reader. [holding-runs.md](holding-runs.md) has the mech
 | `a_run_that_stops_behind_its_folder_counts_the_tail_too` | Likewise | Two: with a tail and without |
 | `ctrl_c_leaves_a_true_prefix…` | The GVT was somewhere before the end | It is exactly the hold's |
 | Those that begin with `unfinished_folders::stop` | At least so many parts, and stopped again until there was a tail | Exactly so many parts, and a tail. A sequential run so has 2 parts where it had 12 or more |
-| The other stops and cancels in those three files, and in `busy_folders`, `deleting`, `following` and `reporting` | They assumed that the run had not ended | It is held |
-| `a_killed_command_is_resumed…`, `a_signal_that_comes_twice…`, `follow_says_so_if_it_cannot_read…`, `a_command_killed_before_any_checkpoint…`, `the_furthest_results_are_taken…`, `a_followed_run_that_stops_behind…` | They assumed that the run had not got far | The signal comes as before, and a hold keeps the run from getting further than is assumed |
+| The other stops and cancels in those three files | They assumed that the run had not ended | It is held |
+| `a_killed_command_is_resumed…`, `a_command_killed_before_any_checkpoint…`, `the_furthest_results_are_taken…`, `a_followed_run_that_stops_behind…` | They assumed that the run had not got far | The signal comes as before, and a hold keeps the run from getting further than is assumed |
 
 | other check | what was wrong | now |
 |---|---|---|

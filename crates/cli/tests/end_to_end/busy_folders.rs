@@ -8,21 +8,16 @@ use serde_json::json;
 use tidewarp_results::{Folder, Writer};
 
 use crate::cluster::Machines;
-use crate::holding::after_parts;
 use crate::rig::{PHOLD, Rig, SLOWLY};
 
 #[test]
 fn a_run_that_is_yet_to_be_submitted_is_at_work() {
     let rig = Rig::new();
     let (expected, machines) = (rig.sequential(PHOLD), Machines::start(&rig));
-    let mut run = rig.start_held_after_parts(
-        &format!("run {PHOLD} {SLOWLY} {} --out out", machines.through(0)),
-        "out",
-        1,
-    );
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} {} --out out", machines.through(0)));
+    rig.wait_for_parts(&mut run, "out", 1);
     run.process().signal(Signal::KILL);
     run.wait();
-    rig.release();
     let id = rig.json("out/run.json")["engine"]["cluster"]["job"]["run"].clone();
     rig.edit("out/run.json", |it| {
         it["engine"]["cluster"]["job"]["run"] = json!(tidewarp_checkpoint::RunId(7))
@@ -40,7 +35,8 @@ fn a_run_that_is_yet_to_be_submitted_is_at_work() {
 #[test]
 fn cancel_returns_once_the_folder_can_be_resumed() {
     let rig = Rig::new();
-    let _run = rig.start_held_after_parts(&format!("run {PHOLD} {SLOWLY} --out out"), "out", 1);
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --out out"));
+    rig.wait_for_parts(&mut run, "out", 1);
     rig.ok("cancel out");
     assert!(!Folder::at(rig.path("out")).is_in_use().unwrap());
     assert_eq!(rig.json("out/summary.json")["state"], "stopped");
@@ -49,7 +45,6 @@ fn cancel_returns_once_the_folder_can_be_resumed() {
 #[test]
 fn a_signal_that_comes_twice_at_once_stops_the_run_in_order() {
     let rig = Rig::new();
-    rig.hold_at(after_parts(20));
     let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --out out"));
     rig.wait_for_parts(&mut run, "out", 1);
     let began = Instant::now();
@@ -69,7 +64,9 @@ fn a_signal_that_comes_twice_at_once_stops_the_run_in_order() {
 fn a_host_that_has_gone_to_another_cluster_is_passed_over() {
     let rig = Rig::new();
     let (expected, mut machines) = (rig.sequential(PHOLD), Machines::start(&rig));
-    rig.interrupt_at(&format!("run {PHOLD} {SLOWLY} {} --out out", machines.through(0)), after_parts(1));
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} {} --out out", machines.through(0)));
+    rig.wait_for_parts(&mut run, "out", 1);
+    run.interrupt();
     machines.agents[0].process().signal_family(Signal::KILL);
     machines.agents[0].wait();
     let host = &machines.hosts[0];
@@ -100,10 +97,9 @@ fn one_agent_that_can_only_name_the_hosts_is_enough() {
 fn a_plain_resume_leaves_the_copies_that_the_run_has_been_given() {
     let rig = Rig::new();
     let machines = Machines::start(&rig);
-    rig.interrupt_at(
-        &format!("run {PHOLD} {SLOWLY} --copies 3 {} --out out", machines.through(0)),
-        after_parts(1),
-    );
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --copies 3 {} --out out", machines.through(0)));
+    rig.wait_for_parts(&mut run, "out", 1);
+    run.interrupt();
     rig.edit("out/run.json", |it| it["engine"]["cluster"]["job"]["settings"]["copies"] = json!(2));
     rig.ok("resume out");
     assert_eq!(rig.json("out/run.json")["engine"]["cluster"]["job"]["settings"]["copies"], 3);
@@ -130,7 +126,6 @@ fn a_run_that_was_never_submitted_outlasts_a_resume_that_fails() {
 #[test]
 fn follow_says_so_if_it_cannot_read_a_killed_runs_checkpoints() {
     let rig = Rig::new();
-    rig.hold_at(after_parts(20));
     let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --out out"));
     rig.wait_for_parts(&mut run, "out", 1);
     run.process().signal_family(Signal::KILL);

@@ -5,7 +5,6 @@ use std::fs;
 use rustix::process::Signal;
 
 use crate::cluster::Machines;
-use crate::holding::after_parts;
 use crate::rig::{PHOLD, Rig, SLOWLY, poll};
 
 pub fn id_of(rig: &Rig, out: &str) -> String {
@@ -19,13 +18,9 @@ pub fn id_of(rig: &Rig, out: &str) -> String {
 fn a_run_that_finished_without_its_command_is_kept_until_its_folder_has_it() {
     let rig = Rig::new();
     let (expected, machines) = (rig.sequential(PHOLD), Machines::start(&rig));
-    let run = rig.start_held_after_parts(
-        &format!("run {PHOLD} {SLOWLY} {} --out out", machines.through(0)),
-        "out",
-        1,
-    );
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} {} --out out", machines.through(0)));
+    rig.wait_for_parts(&mut run, "out", 1);
     drop(run);
-    rig.release();
     poll(|| (rig.status("out")["state"] == "finished").then_some(())).unwrap();
     rig.start("delete out").exits_with(2).says("tidewarp resume out").says(&id_of(&rig, "out"));
     rig.start("status out").exits_with(0).says("warning").says("tidewarp resume out");
@@ -129,10 +124,9 @@ fn tombstones_that_cannot_be_read_are_filled_anew_but_only_while_others_have_the
 fn a_stopped_run_is_not_given_up_while_a_host_that_may_have_more_is_unheard() {
     let rig = Rig::new();
     let mut machines = Machines::start(&rig);
-    rig.interrupt_at(
-        &format!("run {PHOLD} {SLOWLY} --copies 3 {} --out out", machines.through(0)),
-        after_parts(1),
-    );
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --copies 3 {} --out out", machines.through(0)));
+    rig.wait_for_parts(&mut run, "out", 1);
+    run.interrupt();
     machines.agents.iter().for_each(|agent| agent.process().signal_family(Signal::KILL));
     machines.agents.clear();
     let start = |at: usize| rig.start(&crate::hosting::agent_line(&machines.hosts, at, &machines.hosts[at]));

@@ -11,11 +11,10 @@ use crate::rig::{PHOLD, Rig, SLOWLY};
 fn a_local_run_is_followed_to_its_end_from_any_row() {
     let rig = Rig::new();
     let expected = rig.sequential(PHOLD);
-    let mut run = rig.start_held_after_parts(&format!("run {PHOLD} {SLOWLY} --out out"), "out", 1);
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --out out"));
+    rig.wait_for_parts(&mut run, "out", 1);
     let followers =
         [0, 1, 54_321, 79_814, 99_999].map(|from| (from, rig.start(&format!("follow out --from {from}"))));
-    run.wait_until("a row is printed", || followers[0].1.printed().lines().nth(1).map(drop));
-    rig.release();
     for (from, mut follower) in followers {
         let (printed, mut wanted) = (follower.exits_with(0).stdout, expected.tables[0].lines());
         assert!(printed.lines().eq(wanted.next().into_iter().chain(wanted.skip(from))), "from row {from}");

@@ -4,7 +4,6 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::holding::after_parts;
 use crate::rig::{PHOLD, Rig, SLOWLY, TOWN};
 
 /// What the page's scripts are given.
@@ -37,7 +36,9 @@ fn sums_made_during_a_run_equal_those_made_afterwards_from_other_parts() {
 #[test]
 fn a_stopped_run_has_a_report_which_its_resumption_replaces() {
     let rig = Rig::new();
-    rig.interrupt_at(&format!("run {PHOLD} {SLOWLY} --out out"), after_parts(1));
+    let mut run = rig.start(&format!("run {PHOLD} {SLOWLY} --out out"));
+    rig.wait_for_parts(&mut run, "out", 1);
+    run.interrupt();
     assert_eq!(data(&rig, "out")["runs"][0]["summary"]["state"], "stopped");
     rig.ok("resume out");
     assert_eq!(data(&rig, "out")["runs"][0]["summary"]["state"], "finished");
