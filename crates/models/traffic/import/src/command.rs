@@ -16,7 +16,7 @@ use crate::demand::{Demand, Reason};
 use crate::formats::{self, Dataset, Factors};
 use crate::labels::{Labels, csv_table};
 use crate::network::FILE_KEY;
-use crate::notes::Notes;
+use crate::notes::{Notes, Readings};
 use crate::options::Options;
 use crate::problem::{Place, Result};
 use crate::progress::Progress;
@@ -29,6 +29,7 @@ use crate::units::{HOUR, LATEST};
 pub(crate) const SCENARIO_FILE: &str = "scenario.toml";
 pub(crate) const COMPILED_FILE: &str = "network.bin";
 const SKIPPED_FILE: &str = "skipped_trips.csv";
+const READING_FILE: &str = "reading.toml";
 
 /// What an import made, and what it had to assume or leave out.
 #[derive(Debug)]
@@ -38,6 +39,8 @@ pub struct Summary {
     pub links: usize,
     pub trips: usize,
     pub skipped: BTreeMap<Reason, u64>,
+    /// How each column and label of the demand was read.
+    pub reading: Vec<String>,
     pub notes: Vec<String>,
     pub caveats: Caveats,
 }
@@ -50,8 +53,9 @@ pub fn import(options: &Options) -> Result<Summary> {
 fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let scenario = options.out.join(SCENARIO_FILE);
     // The user's own tables may well have these names, and a scenario may have been edited by hand.
-    let outputs =
-        [SCENARIO_FILE, COMPILED_FILE, SKIPPED_FILE, AllTrips::FILE].into_iter().chain(Labels::TABLES);
+    let outputs = [SCENARIO_FILE, COMPILED_FILE, SKIPPED_FILE, READING_FILE, AllTrips::FILE]
+        .into_iter()
+        .chain(Labels::TABLES);
     if let Some(taken) =
         outputs.map(|name| options.out.join(name)).find(|path| path.symlink_metadata().is_ok())
     {
@@ -76,6 +80,7 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let (intersections, links, trips) = (roads.nodes.len(), roads.links.len(), demand.trips.len());
     let start =
         demand.trips.iter().map(|trip| Time::from(trip.period.start)).min().unwrap_or(0) / HOUR * HOUR;
+    let Readings { lines: reading, statement } = std::mem::take(&mut notes.reading);
     let (mut notes, caveats) = notes.finish();
     let (sample, made_up) = (factors.flow.min(1.0), options.gravity.is_some());
     let provenance = Provenance { sample, made_up, caveats: caveats.clone() };
@@ -92,11 +97,11 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
 
     let all_trips = demand.legs.is_empty().then(|| AllTrips::compile(options, &compiled, progress)).flatten();
 
-    let summary = Summary { scenario, intersections, links, trips, skipped, notes, caveats };
+    let summary = Summary { scenario, intersections, links, trips, skipped, reading, notes, caveats };
     let comment = |line: &str| format!("# {}\n", line.replace(char::is_control, " "));
     let text =
         summary.to_string().lines().map(comment).collect::<String>() + &settings(end, all_trips.is_some());
-    write_folder(&options.out, compiled, all_trips, &demand, &text)
+    write_folder(&options.out, compiled, all_trips, &demand, &statement, &text)
         .map_err(|error| Place::whole(&options.out).error(error, "give an --out that can be written"))?;
     Ok(summary)
 }
@@ -106,6 +111,7 @@ fn write_folder(
     compiled: Bytes,
     all_trips: Option<Vec<u8>>,
     demand: &Demand,
+    reading: &str,
     scenario: &str,
 ) -> io::Result<()> {
     fs::create_dir_all(folder)?;
@@ -123,6 +129,7 @@ fn write_folder(
     for (name, table) in labels.tables().into_iter().chain([(SKIPPED_FILE, skipped)]) {
         write(name, &table)?;
     }
+    (!reading.is_empty()).then(|| write(READING_FILE, reading.as_bytes())).transpose()?;
     // Last, so that a scenario never stands without its data.
     write(SCENARIO_FILE, scenario.as_bytes())
 }
@@ -179,6 +186,7 @@ impl fmt::Display for Summary {
         for (reason, count) in &self.skipped {
             write!(out, "\n  skipped: {count} trips that {}, listed in {SKIPPED_FILE}", reason.describe())?;
         }
+        self.reading.iter().try_for_each(|line| write!(out, "\n  read: {line}"))?;
         self.caveats.guesses.iter().try_for_each(|guess| write!(out, "\n  guess: {}", guess.text))?;
         self.caveats.unused.iter().try_for_each(|unused| write!(out, "\n  not used: {unused}"))?;
         self.notes.iter().try_for_each(|note| write!(out, "\n  note: {note}"))

@@ -28,6 +28,15 @@ pub struct Notes {
     /// These two are for every table of the import.
     pub decimal_mark: Option<DecimalMark>,
     pub remainders: Remainders,
+    pub reading: Readings,
+}
+
+/// How the tables of demand were read.
+#[derive(Debug, Default)]
+pub struct Readings {
+    pub lines: Vec<String>,
+    /// The same as a list of tables would state it.
+    pub statement: String,
 }
 
 #[derive(Debug)]

@@ -1,4 +1,4 @@
-//! Finding input files, and reading them as text whether or not they are compressed.
+//! Finding input files, and reading them as text whether they are that, compressed, or Parquet.
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Cursor, Read};
@@ -9,11 +9,13 @@ use encoding_rs::UTF_8;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::bufread::MultiGzDecoder;
 
+use super::table::ParquetText;
 use crate::notes::{Notes, file_name};
 use crate::problem::{InputError, Located, Place, Result};
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
+const PARQUET_MAGIC: &[u8] = b"PAR1\x15";
 /// A small gzipped file can hold a line, or a quotation of many lines, that fills any memory.
 const MOST_HELD_BYTES: u64 = 512 << 20;
 const FIELD_BYTES: usize = 16;
@@ -148,6 +150,9 @@ impl Input {
     fn new(path: &Path, bytes: io::Result<impl Read + 'static>) -> Result<Self> {
         let unpack = || -> io::Result<Box<dyn Read>> {
             let mut file = BufReader::new(bytes?);
+            if file.fill_buf()?.starts_with(PARQUET_MAGIC) {
+                return Ok(Box::new(ParquetText::new(file)?));
+            }
             if file.fill_buf()?.starts_with(&GZIP_MAGIC) {
                 return Ok(Box::new(MultiGzDecoder::new(file)));
             }

@@ -4,7 +4,7 @@ mod demand_tables;
 mod gmns;
 mod input;
 mod matsim;
-mod modes;
+pub mod modes;
 mod osm;
 pub mod table;
 mod tntp;

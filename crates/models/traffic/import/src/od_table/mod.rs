@@ -1,8 +1,6 @@
 //! How the cells of origin-destination tables become whole trips, whatever their order.
 
-mod period_sums;
 mod rounding;
-mod sums;
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -17,7 +15,6 @@ use crate::profile::Profile;
 use crate::reach::Reach;
 use crate::roads::{Roads, id_order};
 use crate::zoning::{ZoneOrder, Zoning};
-pub use sums::Agreement;
 
 /// Far beyond any real demand; it turns a wrong column into an error instead of exhausted memory.
 const MOST_TRIPS: f64 = 500e6;
@@ -77,10 +74,11 @@ pub struct OdTable {
     profiles: Vec<Profile>,
     classes: Vec<Class>,
     cells: Vec<Cell>,
-    /// These three are of the table being added.
+    /// These four are of the table being added.
     scale: f64,
     group: Group,
     first_cell: usize,
+    tables_total: f64,
     total: f64,
 }
 
@@ -89,7 +87,7 @@ impl OdTable {
     pub fn begin(&mut self, profile: Profile, scale: f64, options: &Options) {
         self.group = Group { class: Some(0), profile: self.profiles.len() as u32 };
         self.profiles.push(profile);
-        self.first_cell = self.cells.len();
+        (self.first_cell, self.tables_total) = (self.cells.len(), 0.0);
         self.scale = scale * options.demand_scale.unwrap_or(1.0) * options.sample.unwrap_or(1.0);
     }
 
@@ -102,14 +100,10 @@ impl OdTable {
         self.group.class = Some(class);
     }
 
-    /// A further profile, which is the table's own until it is set.
-    pub fn reserve_profile(&mut self) -> u32 {
-        self.profiles.push(self.profiles[self.group.profile as usize].clone());
+    /// Gives its number.
+    pub fn add_profile(&mut self, profile: Profile) -> u32 {
+        self.profiles.push(profile);
         self.profiles.len() as u32 - 1
-    }
-
-    pub fn set_profile(&mut self, number: u32, profile: Profile) {
-        self.profiles[number as usize] = profile;
     }
 
     /// The number for a class, unless there are too many.
@@ -192,6 +186,7 @@ impl OdTable {
     pub fn add_to(&mut self, group: Group, ends: [u32; 2], volume: f64, at: &impl Located) -> Result<()> {
         let trips = volume * self.scale;
         self.total += trips;
+        self.tables_total += volume;
         if self.total > MOST_TRIPS {
             let problem = format!("the table passes {MOST_TRIPS} trips here");
             return Err(at.error(problem, "correct the volume, or lower --demand-scale"));
@@ -210,10 +205,12 @@ impl OdTable {
     pub fn repeated_pairs(&mut self) -> usize {
         let cells = &mut self.cells[self.first_cell..];
         cells.par_sort_unstable();
-        cells
-            .chunk_by(Cell::is_like)
-            .filter(|cells| cells.len() > 1 && cells[0].group.class.is_some())
-            .count()
+        cells.chunk_by(Cell::is_like).filter(|cells| cells.len() > 1).count()
+    }
+
+    /// The trips of the table being added, as its file has them.
+    pub fn tables_total(&self) -> f64 {
+        self.tables_total
     }
 
     /// The zones must be in an order that does not depend on the tables'. `unknown` makes the error for a

@@ -97,7 +97,7 @@ fn what_is_given_and_not_used_reaches_the_results() {
         (town_with_links("capacity,capacity", "900,1800"), "`capacity`"),
         (town_with_links("capacity,lanes,VDF_cap", "900,1,1800"), "VDF_cap"),
         (town().with("node.csv", "node_id,ctrl_type\nA,\nB,signal\nC,none\nD,\n"), "`ctrl_type` (1 row)"),
-        (town().with("demand.csv", "origin,destination,trips,trucks\nA,D,1,4\n"), "`trucks`"),
+        (town().with("demand.csv", "origin,destination,trips,tours\nA,D,1,4\n"), "`tours`"),
         (town().with("segment_lane.csv", "lane_id,link_id\n1,west\n"), "segment_lane.csv (the use of"),
         (town().with("bans.txt", "west bridge\n"), "bans.txt"),
         (town().with("signals/am/timing.csv", "node_id,cycle\nB,90\n"), "not read: signals"),

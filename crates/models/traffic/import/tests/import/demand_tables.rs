@@ -6,7 +6,7 @@ use crate::gmns::{town, town_with_demand};
 use crate::rig::{Files, Import, at};
 
 /// With a lookup of these zones, unless there are none.
-fn omx(zones: &[i32], matrices: &[(&str, [f32; 4])]) -> Vec<u8> {
+fn omx(zones: &[i64], matrices: &[(&str, [f32; 4])]) -> Vec<u8> {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("matrix.omx");
     let file = H5File::create(&path).unwrap();
@@ -15,7 +15,7 @@ fn omx(zones: &[i32], matrices: &[(&str, [f32; 4])]) -> Vec<u8> {
         data.new_dataset::<f32>().shape([2, 2]).create(name).unwrap().write_raw(cells).unwrap();
     }
     if !zones.is_empty() {
-        let lookup = file.create_group("lookup").unwrap().new_dataset::<i32>().shape([zones.len() as u64]);
+        let lookup = file.create_group("lookup").unwrap().new_dataset::<i64>().shape([zones.len() as u64]);
         lookup.create("taz").unwrap().write_raw(zones).unwrap();
     }
     file.close().unwrap();
@@ -44,6 +44,15 @@ fn the_rows_of_a_matrix_are_origins_in_the_order_of_its_lookup() {
         assert_eq!(import.has_note("numbered from 1"), zones.is_empty());
         assert!(import.has_note("not a number") && import.skipped()[0].starts_with("same_place"));
     }
+}
+
+#[test]
+fn a_long_id_keeps_its_last_digits() {
+    let zones = [617_700_169_958_293_503, 617_700_169_958_293_504];
+    let nodes = format!("node_id,x_coord,y_coord,zone_id\n1,0,0,{}\n2,1000,0,{}\n", zones[0], zones[1]);
+    let files =
+        two_zones().with("node.csv", nodes).with("am.omx", omx(&zones, &[("cars", [0.0, 3.0, 7.0, 0.0])]));
+    assert_eq!(leaving(&files.import(&[]), "1", "07:00", "08:00"), 3);
 }
 
 #[test]

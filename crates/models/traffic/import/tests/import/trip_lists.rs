@@ -97,7 +97,8 @@ fn only_the_modes_that_are_driven_make_traffic() {
     let list = with(&format!("origin,destination,depart,trip_mode\nA,D,{}\n", rows.join("\nA,D,")));
     assert_eq!(hours(&list, &[]), [7, 8, 10]);
     assert_eq!(list.import(&[]).skipped(), ["other_mode,A,D,3,,"]);
-    assert_eq!(hours(&list, &["--modes", "shared2free"]), [8, 8]);
+    assert_eq!(hours(&list, &["--modes", "shared2free"]), [8]);
+    assert!(list.refusal(&["--modes", "taxi,shared3"]).contains("`shared3` in --modes would have no effect"));
     for demand in [
         "o,d,mode,trips\nA,D,car,3\nA,D,truck,2\nA,D,bus,40\nA,D,car passenger,9\nA,D,walk,50\n",
         &format!("trip_id,trip_count,origin,destination,depart,trip_mode\n{}", "1,4,A,D,7,TAXI\n".repeat(5)),
@@ -164,14 +165,20 @@ fn a_letter_in_brackets_may_name_a_class() {
 }
 
 #[test]
-fn what_may_be_no_further_vehicles_is_refused() {
-    for (table, doubt) in [
-        ("o,d,mode,trips\nA,D,With car,5\nA,D,Without car,2\n", "Without car"),
-        ("o,d,Car (driver),Car (passenger)\nA,D,14,4\n", "counts vehicles"),
-        ("o,d,Car (veh),Car (pax)\nA,D,14,20\n", "counts vehicles"),
-        ("o,d,Car,Truck (M),Truck (H),Trucks\nA,D,100,25,15,40\n", "Heavy truck"),
+fn what_are_no_further_vehicles_are_not_added() {
+    assert!(with("o,d,mode,trips\nA,D,With car,5\nA,D,Without car,2\n").refusal(&[]).contains("Without car"));
+    for (table, trips) in [
+        ("Car (driver),Car (passenger)\nA,D,14,4", 14),
+        ("Car driver,Car (passenger)\nA,D,14,4", 14),
+        ("SOV,Car (passenger)\nA,D,14,4", 14),
+        ("Car (veh),Car (pax)\nA,D,14,20", 14),
+        ("Car (persons),Car (vehicles)\nA,D,20,14", 14),
+        ("person_trips,vehicle_trips\nA,D,20,14", 14),
+        ("trips,car,transit\nA,D,20,14,6", 14),
+        ("Car,Truck (M),Truck (H),Trucks\nA,D,100,25,15,40", 140),
+        ("Car,Truck (medium),Truck (heavy),Truck (total)\nA,D,100,25,15,40", 140),
     ] {
-        assert!(with(table).refusal(&[]).contains(doubt), "{table}");
+        assert_eq!(with(&format!("o,d,{table}\n")).import(&[]).summary.trips, trips, "{table}");
     }
 }
 
@@ -309,11 +316,11 @@ fn the_figures_show_a_subtotal_whatever_it_is_called() {
         );
     }
     assert!(with("o,d,light_truck,medium_truck,heavy_truck\nA,D,5,3,2\n").import(&[]).has_note("subtotal"));
-    for (both, trips) in [(15, 15), (20, 35)] {
-        let demand =
-            format!("o,d,period,trips\nA,D,07:00-08:00,10\nA,D,08:00-09:00,5\nA,D,07:00-09:00,{both}\n");
-        assert_eq!(with(&demand).import(&[]).summary.trips, trips);
-    }
+    let both = |both| {
+        with(&format!("o,d,period,trips\nA,D,07:00-08:00,10\nA,D,08:00-09:00,5\nA,D,07:00-09:00,{both}\n"))
+    };
+    assert_eq!(both(15).import(&[]).summary.trips, 15);
+    assert!(both(20).refusal(&[]).contains("is not their sum"));
     let trips = |demand| with(demand).import(&[]).summary.trips;
     assert_eq!(
         trips("o,d,car,truck,bus,heavy_vehicles\nA,D,25,7,3,10\n"),
@@ -340,7 +347,7 @@ fn a_subtotal_may_be_missing_from_some_rows() {
     let rows = "A,B,red,20\nA,B,blue,10\nA,B,grey,30\nB,D,red,5\nB,D,blue,15\nB,D,grey,20\nA,D,red,150\n";
     assert_eq!(import("class,trips", rows).summary.trips, 200);
     let rare = import("class,trips", &format!("{rows}A,C,red,1\nC,D,red,1\n"));
-    assert!(rare.summary.trips == 252 && rare.has_note("subtotal"));
+    assert!(rare.summary.trips == 202 && rare.has_note("subtotal"));
 }
 
 #[test]
@@ -381,5 +388,5 @@ fn a_subtotal_is_found_past_midnight_for_one_class_and_with_an_empty_part() {
         assert_eq!(with(demand).import(&[]).summary.trips, trips, "{demand}");
     }
     let peaks = with("o,d,07:00-09:00,16:00-18:00,00:00-24:00\nA,D,10,12,70\n");
-    assert!(peaks.import(&[]).has_note("is not their sum"));
+    assert!(peaks.refusal(&[]).contains("is not their sum"));
 }

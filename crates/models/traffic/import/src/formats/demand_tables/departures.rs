@@ -1,31 +1,24 @@
 //! When the rows of a table leave, if they say so themselves.
 //!
-//! What `7` means depends on the other rows, so each text gets a profile at once, and its times at the end.
+//! What `7` means depends on the other rows, so each text gets a number at once, and its times at the end.
 
 use std::cell::Cell;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
+use rustc_hash::FxHashMap;
 use tidewarp_model::Time;
 
 use super::DemandFile;
 use crate::demand::Period;
-use crate::formats::table::{Column, Table, parse_span};
+use crate::formats::table::{Column, Table, parse_span, same_name};
 use crate::notes::{Notes, file_name};
 use crate::od_table::OdTable;
 use crate::options::{DepartUnit, Options};
 use crate::problem::{Errors, Located, Place, Result};
 use crate::profile::Profile;
+use crate::reading::{Hours, lists, names};
 use crate::units::{HOUR, LATEST};
 
-const SPANS: [&str; 8] =
-    ["time_period", "demand_period", "period", "time_of_day", "time_day", "tod", "time_window", "interval"];
-#[rustfmt::skip]
-const MOMENTS: [&str; 12] = [
-    "depart", "departure", "departure_time", "depart_time", "dep_time", "deptm", "depart_hour", "departure_hour",
-    "departure_time_in_min", "depart_min", "depart_s", "depart_sec",
-];
-const STARTS: [&str; 7] = ["start_time", "start_hour", "start", "from_time", "begin", "from", "hour"];
-const ENDS: [&str; 5] = ["end_time", "end_hour", "end", "to_time", "to"];
 const MINUTE: Time = HOUR / 60;
 /// More are not minutes, of a day and its night.
 const MOST_MINUTES: f64 = 2880.0;
@@ -34,8 +27,8 @@ const MOST_MINUTES: f64 = 2880.0;
 const HEADWAY_MS: f64 = 4000.0;
 const LONGEST_SPREAD: Time = 15 * MINUTE;
 
-/// The period that a column's heading names, and the hours that it says each volume is for.
-type Rate<'a> = (Option<&'a str>, f64);
+/// The number of the period that a column has, if any, and the hours that its heading says each volume is for.
+type Rate = (Option<u32>, f64);
 
 enum When {
     Span(Period),
@@ -48,14 +41,15 @@ pub struct Departures<'a> {
     file: &'a DemandFile,
     options: &'a Options,
     heading: String,
-    column: Column,
-    end: Column,
-    holds_spans: bool,
+    pub column: Column,
+    pub end: Column,
+    /// `period`, `depart` or `start`.
+    pub key: &'static str,
     /// Beside a volume, plain numbers headed `time` are how long the trips take.
     may_be_durations: bool,
     unit: Option<DepartUnit>,
-    profiles: HashMap<String, u32>,
-    /// Each with its profile, and the first row that has it.
+    numbers: FxHashMap<String, u32>,
+    /// Each with its number, and the first row that has it.
     times: Vec<(u32, When, Place)>,
     largest_volume: f64,
     /// The largest end that is a plain number, in no stated unit.
@@ -65,14 +59,18 @@ pub struct Departures<'a> {
 impl<'a> Departures<'a> {
     /// `taken` are the columns that hold the zones.
     pub fn find(table: &mut Table, taken: &[Column], file: &'a DemandFile, options: &'a Options) -> Self {
-        let mut first = |names: &[&str]| {
-            names.iter().find_map(|name| table.column(&[name]).filter(|&at| !taken.contains(&Some(at))))
+        let mut first = |key: &str| {
+            let is_taken = |name: &&str| taken.iter().any(|&at| same_name(table.heading(at), name));
+            let free = Vec::from_iter(names(key).iter().copied().filter(|name| !is_taken(name)));
+            table.column(&free)
         };
-        let moment = first(&MOMENTS);
-        let start = moment.or_else(|| first(&STARTS));
-        let end = start.filter(|_| moment.is_none()).and_then(|_| first(&ENDS));
-        let (span, time) =
-            (start.is_none().then(|| first(&SPANS)).flatten(), table.headings().position(|it| it == "time"));
+        let moment = first("depart");
+        let start = moment.or_else(|| first("start"));
+        let end = start.filter(|_| moment.is_none()).and_then(|_| first("end"));
+        let (span, time) = (
+            start.is_none().then(|| first("period")).flatten(),
+            table.headings().position(|it| it == "time"),
+        );
         let like = |parts: &[&str]| {
             table.headings().position(|heading| parts.iter().any(|part| heading.ends_with(part)))
         };
@@ -85,17 +83,21 @@ impl<'a> Departures<'a> {
         let stated = table.unit(column).or(table.unit(end)).or(heading.rsplit('_').next());
         let unit = options.depart_unit.or(stated.and_then(|unit| clap::ValueEnum::from_str(unit, true).ok()));
         let may_be_durations = heading == "time" && options.depart_unit.is_none();
-        let (profiles, times, largest_volume) = Default::default();
+        let (numbers, times, largest_volume) = Default::default();
         Self {
             file,
             options,
-            heading,
             column,
             end,
-            holds_spans: start.is_none(),
+            key: match (start, end) {
+                (None, _) => "period",
+                (Some(_), None) if !lists("start", &heading) => "depart",
+                _ => "start",
+            },
+            heading,
             may_be_durations,
             unit,
-            profiles,
+            numbers,
             times,
             largest_volume,
             largest_end: Cell::default(),
@@ -107,7 +109,7 @@ impl<'a> Departures<'a> {
     }
 
     pub fn are_moments(&self) -> bool {
-        !self.holds_spans
+        self.key != "period"
     }
 
     /// A single trip's end is its arrival.
@@ -115,42 +117,48 @@ impl<'a> Departures<'a> {
         (self.end, self.may_be_durations) = (None, false);
     }
 
-    /// The row's profile. `heading` is the period of a column of trips, if it has one.
-    pub fn of(
-        &mut self,
-        row: &Table,
-        heading: Option<&str>,
-        volume: f64,
-        trips: &mut OdTable,
-    ) -> Result<u32> {
-        if let Some(name) = heading {
-            return self.profile(name, trips, |_| {
-                let span = parse_span(name).and_then(Period::checked);
-                Ok((span.map_or(When::Named(name.into()), When::Span), row.heading_place()))
-            });
-        }
+    /// The number of a period that a heading or a statement names.
+    pub fn of_period(&mut self, name: &str, place: &Place) -> Result<u32> {
+        let span = parse_span(name).and_then(Period::checked);
+        self.number(name, |_| Ok((span.map_or(When::Named(name.to_lowercase()), When::Span), place.clone())))
+    }
+
+    /// The number of the row's own time, if it has one.
+    pub fn of(&mut self, row: &Table, volume: f64) -> Result<Option<u32>> {
         if self.column.is_none() || (self.may_be_durations && row.number_in(self.column).is_ok()) {
-            return Ok(trips.group().profile);
+            return Ok(None);
         }
         self.largest_volume = self.largest_volume.max(volume);
         let text = row.text(self.column).unwrap_or_default();
         let both = row.text(self.end).map(|end| format!("{text}-{end}"));
-        self.profile(both.as_deref().unwrap_or(text), trips, |this| Ok((this.read(row)?, row.place())))
+        self.number(both.as_deref().unwrap_or(text), |this| Ok((this.read(row)?, row.place()))).map(Some)
     }
 
-    fn profile(
-        &mut self,
-        text: &str,
-        trips: &mut OdTable,
-        read: impl Fn(&Self) -> Result<(When, Place)>,
-    ) -> Result<u32> {
-        if let Some(&profile) = self.profiles.get(text) {
-            return Ok(profile);
+    fn number(&mut self, text: &str, read: impl Fn(&Self) -> Result<(When, Place)>) -> Result<u32> {
+        if let Some(&number) = self.numbers.get(text) {
+            return Ok(number);
         }
-        let ((when, place), profile) = (read(self)?, trips.reserve_profile());
-        self.profiles.insert(text.into(), profile);
-        self.times.push((profile, when, place));
-        Ok(profile)
+        let ((when, place), number) = (read(self)?, self.times.len() as u32);
+        self.numbers.insert(text.into(), number);
+        self.times.push((number, when, place));
+        Ok(number)
+    }
+
+    /// The text, the hours and the first row of each time, in the order of their numbers.
+    pub fn labels(&self) -> Vec<(&str, Hours, &Place)> {
+        let mut texts = Vec::from_iter(&self.numbers);
+        texts.sort_by_key(|(_, number)| **number);
+        let hours = |when: &When| match when {
+            When::Span(period) => Hours::Span(*period),
+            When::Named(name) if let Some(&period) = self.file.periods.get(name) => Hours::Span(period),
+            When::Named(name) if lists("whole day", name) || lists("totals", name) => Hours::All,
+            _ => Hours::Other,
+        };
+        texts
+            .iter()
+            .zip(&self.times)
+            .map(|((text, _), (_, when, place))| (text.as_str(), hours(when), place))
+            .collect()
     }
 
     fn read(&self, row: &Table) -> Result<When> {
@@ -158,7 +166,7 @@ impl<'a> Departures<'a> {
         if let Some(period) = parse_span(text).and_then(Period::checked) {
             return Ok(When::Span(period));
         }
-        if (self.holds_spans && !text.contains(':'))
+        if (!self.are_moments() && !text.contains(':'))
             || !text.starts_with(|c: char| c.is_ascii_digit() || c == '-')
         {
             return Ok(When::Named(text.to_lowercase()));
@@ -208,14 +216,23 @@ impl<'a> Departures<'a> {
         Some(time.round() as Time).filter(|&time| time < LATEST - HOUR).ok_or_else(wrong)
     }
 
-    /// Gives each profile its times, once every row has been read.
-    pub fn settle(self, rates: &[Rate], trips: &mut OdTable, notes: &mut Notes) -> Result<()> {
+    /// The profile for each number that is `used`, once every row has been read.
+    pub fn settle(
+        mut self,
+        used: &BTreeSet<u32>,
+        rates: &[Rate],
+        trips: &mut OdTable,
+        notes: &mut Notes,
+    ) -> Result<Vec<u32>> {
+        let mut profiles = vec![trips.group().profile; self.times.len()];
         if self.may_be_durations && !self.are_given() {
             notes.unused(format!(
                 "the numbers headed `time` in {} (--depart-unit)",
                 file_name(&self.file.path)
             ));
         }
+        self.times.retain(|(number, ..)| used.contains(number));
+        self.numbers.retain(|_, number| used.contains(number));
         if let Some(largest) = self.largest_end.get() {
             let (heading, file) = (&self.heading, file_name(&self.file.path));
             if largest < 2.0 {
@@ -238,14 +255,14 @@ impl<'a> Departures<'a> {
         errors.finish()?;
         let slice = self.slice(&periods, unit, notes);
         self.check_rates(rates, &periods, slice)?;
-        for ((profile, ..), period) in self.times.iter().zip(periods) {
+        for ((number, ..), period) in self.times.iter().zip(periods) {
             let departures = match period.length {
                 0 => Profile::even(Period { length: slice as u32, ..period }),
                 _ => self.file.profile_over(period, self.options)?,
             };
-            trips.set_profile(*profile, departures);
+            profiles[*number as usize] = trips.add_profile(departures);
         }
-        Ok(())
+        Ok(profiles)
     }
 
     /// An hour's flow over two hours may be meant to go on for both, or to be spread over them.
@@ -253,9 +270,10 @@ impl<'a> Departures<'a> {
         let of_table = self.file.period.or(self.options.period).map_or(HOUR, |it| it.length.into());
         let mut factors = Vec::new();
         for &(heading, hours) in rates {
-            let own = of_rows.iter().zip(&self.times).filter(|(_, (profile, ..))| {
-                heading.is_none_or(|name| self.profiles.get(name) == Some(profile))
-            });
+            let own = of_rows
+                .iter()
+                .zip(&self.times)
+                .filter(|(_, (number, ..))| heading.is_none_or(|own| own == *number));
             let lengths = own.map(|(it, _)| if it.length == 0 { slice } else { it.length.into() });
             let lengths = lengths.chain(of_rows.is_empty().then_some(of_table)).filter(|&it| it > 0);
             factors.extend(
@@ -298,7 +316,7 @@ impl<'a> Departures<'a> {
             return Ok(self.unit.unwrap_or(DepartUnit::Clock));
         };
         let (unit, name) = match largest {
-            _ if self.profiles.keys().all(|text| text.len() == 4)
+            _ if self.numbers.keys().all(|text| text.len() == 4)
                 && self.numbers().count() < self.times.len() =>
             {
                 return Ok(DepartUnit::Clock);

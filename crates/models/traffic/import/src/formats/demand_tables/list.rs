@@ -10,11 +10,12 @@ use toml::Spanned;
 use super::DemandFile;
 use crate::demand::Period;
 use crate::formats::input::{Input, plain_name};
-use crate::formats::modes::{Definition, Meaning, Modes};
+use crate::formats::modes::{Definition, Modes};
 use crate::formats::table::parse_span;
 use crate::notes::Notes;
 use crate::problem::{Place, Result};
 use crate::profile::Profile;
+use crate::reading::{Meaning, Roles, Statement};
 
 pub const NAME: &str = "demand.toml";
 
@@ -42,6 +43,10 @@ struct Entry {
     pce: Option<f64>,
     occupancy: Option<f64>,
     vot: Option<f64>,
+    #[serde(default)]
+    columns: Roles,
+    #[serde(default)]
+    labels: BTreeMap<String, Roles>,
 }
 
 impl Entry {
@@ -81,7 +86,7 @@ pub fn read(path: &Path, notes: &mut Notes) -> Result<Vec<DemandFile>> {
     let at = |byte: usize| Place::line(path, text[..byte].matches('\n').count() as u64 + 1);
     let list: List = toml::from_str(&text).map_err(|error| {
         let fix = "write a [[table]] for each, with a file, and perhaps a matrix, lookup, column, period, \
-                   profile, scale, class, pce, occupancy and vot";
+                   profile, scale, class, pce, occupancy, vot, columns and labels";
         at(error.span().unwrap_or_default().start).error(error.message(), fix)
     })?;
     notes.remark(format!("the demand is what {} lists (--demand)", path.display()));
@@ -102,7 +107,7 @@ pub fn read(path: &Path, notes: &mut Notes) -> Result<Vec<DemandFile>> {
         if entry.scale.is_some_and(|scale| !(scale.is_finite() && scale >= 0.0)) {
             return Err(wrong("the scale must be 0 or more"));
         }
-        if entry.class.as_ref().is_some_and(|name| modes.meaning(name) == Some(Meaning::NoTraffic)) {
+        if entry.class.as_ref().is_some_and(|name| modes.sure_meaning(name) == Some(Meaning::NoTraffic)) {
             return Err(wrong("this class is no road traffic, by its name or its pce"));
         }
         entry.class().map(|name| modes.class(&name)).transpose().map_err(|problem| wrong(&problem))?;
@@ -122,16 +127,23 @@ pub fn read(path: &Path, notes: &mut Notes) -> Result<Vec<DemandFile>> {
             figures: entry.figures(),
             modes: modes.clone(),
             periods: periods.clone(),
+            statement: Statement {
+                columns: entry.columns.clone(),
+                labels: entry.labels.clone(),
+                place: Some(at(start)),
+            },
             ..DemandFile::default()
         };
         let takes_column = !file.is_omx() && !plain_name(&file.path).ends_with(".tntp");
         let keys = [
-            ("matrix", &file.matrix, file.is_omx()),
-            ("lookup", &file.lookup, file.is_omx()),
-            ("column", &file.column, takes_column),
+            ("matrix", file.matrix.is_some(), file.is_omx()),
+            ("lookup", file.lookup.is_some(), file.is_omx()),
+            ("column", file.column.is_some(), takes_column),
+            ("columns", !entry.columns.is_empty(), takes_column),
+            ("labels", !entry.labels.is_empty(), takes_column),
         ];
-        if let Some((key, ..)) = keys.iter().find(|(_, value, has_effect)| value.is_some() && !has_effect) {
-            let fix = "give `matrix` and `lookup` for an OMX file, and `column` for a CSV file";
+        if let Some((key, ..)) = keys.iter().find(|(_, is_given, has_effect)| *is_given && !has_effect) {
+            let fix = "give `matrix` and `lookup` for an OMX file, and `column`, `columns` and `labels` for a CSV file";
             return Err(at(start).error(format!("`{key}` would have no effect on this file"), fix));
         }
         Ok(file)

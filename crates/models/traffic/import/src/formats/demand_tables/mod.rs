@@ -2,12 +2,12 @@
 
 mod columns;
 mod departures;
+mod figures;
+mod labels;
 mod list;
 mod omx;
 mod other_columns;
-mod overlaps;
 mod square;
-mod vehicles;
 mod volumes;
 
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ use std::path::PathBuf;
 use tidewarp_traffic::rules::{Class, ClassId, Rules, VehicleKind};
 
 use super::input::{Folder, plain_name};
-use super::modes::{Meaning, Modes};
+use super::modes::Modes;
 use super::tntp;
 use crate::demand::Period;
 use crate::notes::{Notes, file_name};
@@ -24,6 +24,7 @@ use crate::od_table::OdTable;
 use crate::options::{Format, Options};
 use crate::problem::{Located, Place, Result};
 use crate::profile::Profile;
+use crate::reading::{Meaning, Statement, quoted};
 use columns::Says;
 
 /// A table, and when its trips leave. What is left open is taken from the options.
@@ -52,6 +53,7 @@ pub struct DemandFile {
     /// What the names in its rows stand for. Those of the periods are in lower case.
     pub modes: Modes,
     pub periods: BTreeMap<String, Period>,
+    pub statement: Statement,
 }
 
 impl DemandFile {
@@ -83,6 +85,40 @@ impl DemandFile {
         trips
             .class(class)
             .ok_or_else(|| at.error(format!("`{name}` is one class too many"), "merge some classes"))
+    }
+
+    /// Its `[[table]]`, as a list beside the file would have it.
+    fn listing(&self) -> String {
+        let texts = [
+            ("file", Some(file_name(&self.path))),
+            ("matrix", self.matrix.clone()),
+            ("lookup", self.lookup.clone()),
+            ("column", self.column.clone()),
+            ("period", self.period.map(|period| period.to_string())),
+            ("class", self.class.clone()),
+        ];
+        let [pce, occupancy, vot] = self.figures;
+        let figures = [("scale", self.scale), ("pce", pce), ("occupancy", occupancy), ("vot", vot)];
+        let texts = texts.into_iter().filter_map(|(key, text)| Some(format!("{key} = {}\n", quoted(&text?))));
+        let figures =
+            figures.into_iter().filter_map(|(key, figure)| Some(format!("{key} = {:?}\n", figure?)));
+        let profile = (!self.profile.is_empty()).then(|| format!("profile = {:?}\n", self.profile));
+        "[[table]]\n".to_owned() + &String::from_iter(texts.chain(figures).chain(profile))
+    }
+
+    /// Where a statement about this one of `files` goes, and all that must be written there.
+    fn draft(&self, files: &[Self], statement: &str) -> (String, String) {
+        if let Some(place) = &self.statement.place {
+            return (
+                format!(
+                    "put this below the keys of the [[table]] at {place}, in place of its columns and labels"
+                ),
+                statement.into(),
+            );
+        }
+        let listing = |file: &Self| file.listing() + if std::ptr::eq(file, self) { statement } else { "" };
+        let advice = format!("save this as {} beside the table, and give that as --demand", list::NAME);
+        (advice, Vec::from_iter(files.iter().map(listing)).join("\n"))
     }
 
     fn is_omx(&self) -> bool {
@@ -133,24 +169,37 @@ pub fn read(
     refuse_idle_options(files, options)?;
     let (mut trips, mut any) = (OdTable::default(), Says::default());
     for file in files {
-        let says = add(file, options, &mut trips, notes)?;
+        let says = add(file, files, options, &mut trips, notes)?;
         let doubles = |other: &DemandFile| {
             (&other.path, &other.column) == (&file.path, &file.column)
+                && (&other.statement.columns, &other.statement.labels)
+                    == (&file.statement.columns, &file.statement.labels)
                 && (says.when && other.period != file.period || says.class && other.class != file.class)
         };
         if files.iter().any(doubles) {
             let problem = "it is listed for several periods or classes, although its rows give their own";
             return Err(Place::whole(&file.path).error(problem, "list it once, or name it with --demand"));
         }
-        (any.when, any.class) = (any.when || says.when, any.class || says.class || file.has_mode);
+        any.when |= says.when;
+        any.modes.extend(says.modes.into_iter().chain(file.class.clone().filter(|_| file.has_mode)));
     }
-    let idle = [
-        ("--modes", !options.modes.is_empty() && !any.class),
-        ("--depart-unit", options.depart_unit.is_some() && !any.when),
-    ];
-    if let Some((option, _)) = idle.into_iter().find(|&(_, is_idle)| is_idle) {
-        let problem = format!("{option} would have no effect, since no table has such a column");
+    let is_met = |name: &&String| {
+        any.modes.iter().any(|mode| files.iter().any(|file| labels::is_listed_as(name, mode, &file.modes)))
+    };
+    if let Some(name) = options.modes.iter().find(|name| !is_met(name)) {
+        let problem =
+            format!("`{name}` in --modes would have no effect, since no table has such a mode or column");
+        return Err(Place::whole(&options.path).error(problem, "correct it, or leave it out"));
+    }
+    if options.depart_unit.is_some() && !any.when {
+        let problem = "--depart-unit would have no effect, since no table has such a column";
         return Err(Place::whole(&options.path).error(problem, "leave it out"));
+    }
+    if let Some(first) = files.first() {
+        let periods = first.periods.iter().map(|(name, period)| format!("{} = \"{period}\"\n", quoted(name)));
+        notes.reading.statement += &String::from_iter(
+            periods.enumerate().map(|(at, line)| if at == 0 { format!("[periods]\n{line}") } else { line }),
+        );
     }
     if let Some(file) = files.first().filter(|_| !trips.has_vehicles()) {
         let fix = "export it again, or name another with --demand, or the modes that are driven with --modes";
@@ -168,31 +217,43 @@ pub fn read(
     Ok(trips)
 }
 
-fn add(file: &DemandFile, options: &Options, trips: &mut OdTable, notes: &mut Notes) -> Result<Says> {
+fn add(
+    file: &DemandFile,
+    files: &[DemandFile],
+    options: &Options,
+    trips: &mut OdTable,
+    notes: &mut Notes,
+) -> Result<Says> {
     let (name, period) = (file_name(&file.path), file.period.or(options.period).unwrap_or(Period::MORNING));
     notes.mark_read(&file.path);
     trips.begin(file.profile_over(period, options)?, file.scale.unwrap_or(1.0), options);
     let matrix = file.matrix.as_ref().or(options.matrix.as_ref()).filter(|name| {
         file.is_omx() && matches!(file.modes.meaning(name), Some(Meaning::Trucks | Meaning::Pools(_)))
     });
-    let class = file.class_named(
-        file.class
-            .as_ref()
-            .or(file.implied_class.as_ref())
-            .or(matrix)
-            .map_or(file.modes.name_for_cars(), String::as_str),
-        trips,
-        &Place::whole(&file.path),
-    )?;
+    let class_name = file
+        .class
+        .as_ref()
+        .or(file.implied_class.as_ref())
+        .or(matrix)
+        .map_or(file.modes.name_for_cars(), String::as_str);
+    let class = file.class_named(class_name, trips, &Place::whole(&file.path))?;
     trips.set_class(class);
     let mut says = Says::default();
     match plain_name(&file.path).rsplit('.').next() {
         _ if file.is_omx() => omx::read(file, options, trips, notes)?,
         Some("tntp") => tntp::read_trips(&file.path, trips, notes)?,
-        Some("csv" | "tsv") => says = columns::read(file, options, trips, notes)?,
+        Some("csv" | "tsv" | "parquet") => says = columns::read(file, files, options, trips, notes)?,
         _ if options.format == Format::Tntp => tntp::read_trips(&file.path, trips, notes)?,
-        _ => says = columns::read(file, options, trips, notes)?,
+        _ => says = columns::read(file, files, options, trips, notes)?,
     }
+    let total = (trips.tables_total() * 100.0).round() / 100.0;
+    notes.reading.lines.extend(match &says.reading {
+        Some(reading) => reading.in_words(&name),
+        None => vec![format!("in {name}, every cell ({total}) as vehicles of the class {class_name}")],
+    });
+    let statement =
+        says.reading.as_ref().map_or(format!("# {total} in all\n"), |reading| reading.statement());
+    notes.reading.statement += &format!("{}{statement}\n", file.listing());
     match (file.period, options.period) {
         _ if says.when => notes.remark(format!("the rows of {name} say when their trips leave")),
         _ if let Some(doubt) = file.doubt => {
@@ -206,7 +267,7 @@ fn add(file: &DemandFile, options: &Options, trips: &mut OdTable, notes: &mut No
         }
         _ => {}
     }
-    let repeated = if says.one_trip { 0 } else { trips.repeated_pairs() };
+    let repeated = says.repeated_pairs.unwrap_or_else(|| trips.repeated_pairs());
     if repeated > 0 {
         notes.guess(format!(
             "pairs of zones that {name} gives more than once, whose trips are added up: {repeated}"

@@ -175,9 +175,14 @@ fn one_of(names: &[String], choice: Option<&String>, key: &str, place: &Place) -
 }
 
 fn zone_ids(lookup: &H5Dataset) -> rust_hdf5::Result<Vec<String>> {
-    let numbers = numbers(lookup, &[0], &lookup.shape()?);
-    numbers
-        .map(|ids| ids.iter().map(f64::to_string).collect())
+    fn texts(ids: Vec<impl ToString>) -> Vec<String> {
+        ids.iter().map(ToString::to_string).collect()
+    }
+    let shape = lookup.shape()?;
+    // A float would round ids of more than 53 bits.
+    (lookup.read_numeric_slice_as::<i64>(&[0], &shape).map(texts))
+        .or_else(|_| lookup.read_numeric_slice_as::<u64>(&[0], &shape).map(texts))
+        .or_else(|_| lookup.read_numeric_slice_as::<f64>(&[0], &shape).map(texts))
         .or_else(|_| Ok(lookup.read_strings()?.iter().map(|id| id.trim().into()).collect()))
 }
 

@@ -1,71 +1,85 @@
 //! Columns that are not read, but whose values show that the rows must not be added up.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use super::columns::Says;
-use super::overlaps::names_a_sum;
-use crate::formats::modes::{Meaning, Modes, may_name_riders};
+use crate::formats::modes::Modes;
 use crate::formats::table::{Table, is_total, parse_span, parse_time_of_day};
-use crate::problem::{Errors, Result};
+use crate::reading::{Entry, Meaning, Name, Reading, Role, lists};
 
 /// So many different values are enough to tell what a column holds.
-const MOST_VALUES: usize = 12;
-const CASES: [&str; 3] = ["year", "scenario", "alternative"];
+const MOST_VALUES: usize = 40;
 
-pub struct OtherColumns(Vec<(usize, BTreeSet<String>)>);
+/// The trips that have each value.
+pub struct OtherColumns(Vec<(usize, BTreeMap<String, f64>)>);
 
 impl OtherColumns {
     pub fn of(table: &Table) -> Self {
-        Self(table.unread_columns().map(|at| (at, BTreeSet::new())).collect())
+        Self(table.unread_columns().map(|at| (at, BTreeMap::new())).collect())
     }
 
-    pub fn look_at(&mut self, row: &Table) {
+    pub fn look_at(&mut self, row: &Table, volume: f64) {
         for (at, values) in &mut self.0 {
-            let is_new =
-                |&text: &&str| (values.len() < MOST_VALUES || is_total(text)) && !values.contains(text);
-            values.extend(row.text(Some(*at)).filter(is_new).map(String::from));
+            let Some(text) = row.id(Some(*at)).filter(|text| values.len() < MOST_VALUES || is_total(text))
+            else {
+                continue;
+            };
+            match values.get_mut(text) {
+                Some(trips) => *trips += volume,
+                None => _ = values.insert(text.into(), volume),
+            }
         }
     }
 
     /// `has_twins` says whether some rows are told apart by nothing that was read.
-    pub fn check(self, table: &Table, says: &Says, has_twins: bool, modes: &Modes) -> Result<()> {
-        let is_time = |text: &String| {
+    pub fn doubt(self, reading: &mut Reading, table: &Table, says: &Says, has_twins: bool, modes: &Modes) {
+        use Meaning::{Buses, Cars, LoneDrivers, MotorTraffic, NoTraffic, Trucks};
+        let is_a_span = |text: &String| {
             ["am", "pm"].contains(&text.to_lowercase().as_str())
                 || (text.len() > 5 && parse_span(text).is_some())
-                || (text.contains(':') && parse_time_of_day(text).is_some())
         };
-        let mut errors = Errors::default();
+        let is_a_moment = |text: &String| text.contains(':') && parse_time_of_day(text).is_some();
         for (at, values) in self.0.into_iter().filter(|(_, values)| values.len() > 1) {
-            let (heading, meanings) =
-                (table.heading(Some(at)), Vec::from_iter(values.iter().map(|it| modes.of_travel(it))));
-            let is_duration = ["travel", "duration"].iter().any(|part| heading.contains(part));
-            let has_cars = meanings
-                .iter()
-                .flatten()
-                .any(|it| matches!(it, Meaning::Cars | Meaning::LoneDrivers | Meaning::MotorTraffic));
-            let has_others = meanings
-                .iter()
-                .flatten()
-                .any(|it| matches!(it, Meaning::NoTraffic | Meaning::Buses | Meaning::Trucks))
-                || values
-                    .iter()
-                    .any(|it| modes.meaning(it).is_some() && !modes.defines(it) && may_name_riders(it));
-            let (what, fix) = if !says.when && !is_duration && values.iter().any(is_time) {
-                ("times", "head it time_period or depart, or delete it")
-            } else if !says.class && has_cars && has_others && values.iter().any(|value| value.len() > 1) {
-                ("modes", "head it mode, or delete it")
-            } else if CASES.contains(&heading)
-                || heading.split('_').any(|word| CASES.contains(&word) && (has_twins || word != "year"))
-            {
-                ("cases", "keep the rows of one")
-            } else if has_twins && values.iter().any(|value| names_a_sum(value)) {
-                ("parts, and for their total", "delete the rows of totals")
+            let (heading, entry) = (table.heading(Some(at)), &mut reading.columns[at]);
+            let may_be_times =
+                !says.when && !["travel", "duration"].iter().any(|part| heading.contains(part));
+            let names =
+                Vec::from_iter(values.keys().filter(|value| value.len() > 1).map(|value| modes.name(value)));
+            let has = |meanings: &[Meaning]| {
+                names.iter().any(|name| name.meaning().is_some_and(|it| meanings.contains(&it)))
+            };
+            let has_riders = names.iter().any(|name| name.has("riders or cars") || name.has("persons"));
+            let has_modes =
+                has(&[Cars, LoneDrivers, MotorTraffic]) && (has(&[NoTraffic, Buses, Trucks]) || has_riders);
+            let names_cases = |word: &str| lists("cases", word) && (has_twins || word != "year");
+            let is_a_total = |value: &str| Name::new(value).is_a_total();
+            let mut leave_out = |is_left_out: &dyn Fn(&str) -> bool| {
+                let label = |(value, &trips): (&String, &f64)| Entry {
+                    total: Some(trips),
+                    ..Entry::new(
+                        value,
+                        if is_left_out(value) { Role::Ignored } else { Role::VEHICLES },
+                        table.heading_place(),
+                    )
+                };
+                reading.labels.push((entry.name.clone(), values.iter().map(label).collect()));
+                Role::Ignored
+            };
+            let (what, role) = if may_be_times && values.keys().any(is_a_span) {
+                ("times", Role::Key("period".into()))
+            } else if may_be_times && values.keys().any(is_a_moment) {
+                ("times", Role::Key("depart".into()))
+            } else if !says.class && has_modes {
+                ("modes", Role::Key("mode".into()))
+            } else if lists("cases", heading) || heading.split('_').any(names_cases) {
+                ("cases", leave_out(&|value| values.keys().next().is_some_and(|first| first != value)))
+            } else if has_twins && values.keys().any(|value| is_a_total(value)) {
+                ("parts, and for their total", leave_out(&is_a_total))
             } else {
                 continue;
             };
-            let problem = format!("by the column `{}`, the rows are for different {what}", table.label(at));
-            errors.push(table.heading_place().error(problem, fix));
+            entry.doubt = Some(format!("by the column `{}`, the rows are for different {what}", entry.name));
+            (entry.role, entry.total) = (role, None);
         }
-        errors.finish()
     }
 }

@@ -2,10 +2,10 @@
 
 use std::collections::HashSet;
 
-use super::columns::{DESTINATIONS, ORIGINS};
 use crate::formats::table::{Table, is_total, plain_id, same_name};
 use crate::od_table::OdTable;
 use crate::problem::{Located, Result};
+use crate::reading::names;
 
 /// The first word of what may stand above the origins' ids.
 const CORNERS: [&str; 9] = ["", "unnamed", "row", "zone", "zones", "taz", "od", "id", "origins"];
@@ -18,13 +18,15 @@ pub fn fits(table: &Table) -> bool {
     let zones = Vec::from_iter(headings[1..].iter().filter(|it| !it.is_empty() && !is_total(it)));
     let corner = headings[0].split('_').next().unwrap_or_default();
     // Zones may be lettered, and then D comes with C, or with no heading for origins.
-    let are_lettered = headings.contains(&"c") || !headings.iter().any(|heading| ORIGINS.contains(heading));
+    let are_lettered =
+        headings.contains(&"c") || !headings.iter().any(|heading| names("origin").contains(heading));
     let names_destinations = |heading: &&&str| {
-        DESTINATIONS.iter().any(|name| same_name(heading, name)) && (heading.len() > 1 || !are_lettered)
+        names("destination").iter().any(|name| same_name(heading, name))
+            && (heading.len() > 1 || !are_lettered)
     };
     zones.len() > 1
         && (zones.iter().all(|zone| zone.starts_with(|c: char| c.is_ascii_digit()))
-            || (CORNERS.contains(&corner) || ORIGINS.contains(&corner))
+            || (CORNERS.contains(&corner) || names("origin").contains(&corner))
                 && !zones.iter().any(names_destinations))
 }
 

@@ -1,186 +1,193 @@
-//! Which of a table's columns count trips.
+//! The roles of the columns that may count trips.
 
 use super::DemandFile;
-use super::overlaps::may_include;
-use crate::formats::modes::{Meaning, covers, may_name_riders};
-use crate::formats::table::{Column, Table, parse_span};
+use super::labels::{doubt_years, is_listed_as, settle_riders};
+use crate::formats::table::Table;
+use crate::options::Options;
 use crate::problem::Result;
+use crate::reading::{Entry, Headings, Meaning, Role, Sense, Title, Vehicles, lists, names, position_of};
 
-#[rustfmt::skip]
-pub const VOLUMES: [&str; 18] = [
-    "volume", "total", "trips", "demand", "flow", "count", "vehicles", "veh", "vehs", "vol", "value", "number",
-    "num_trips", "n_trips", "trip_count", "total_trips", "vehicle_trips", "od_volume",
-];
-const WEIGHTS: [&str; 4] = ["weight", "trip_weight", "expansion_factor", "trexpfac"];
-const TRIP_IDS: [&str; 5] = ["trip_id", "trip_num", "agent_id", "person_id", "vehicle_id"];
-const PERIODS: [&str; 9] = ["ea", "am", "md", "pm", "nt", "op", "midday", "evening", "night"];
-/// With any of these, a heading that names a mode counts no trips.
-const MEASURES: &str = "id type class mode time dist distance cost toll share pct percent ownership km miles vmt vkt vht \
-    min mins minutes hours speed occ occupancy pce factor rate ratio tons tonnes fare name";
-
-/// A column of trips, with the mode and the period that its heading names.
-#[derive(Default)]
+/// A column with figures.
 pub struct Volume {
-    /// `None` if each row is one trip.
-    pub column: Column,
-    pub mode: Option<String>,
-    pub period: Option<String>,
+    pub at: usize,
+    pub title: Title,
+    /// Nothing says yet that it counts trips, so its cells may hold anything.
+    pub is_tentative: bool,
 }
 
-/// The columns, and whether each row is a trip of its own.
-pub fn find(table: &mut Table, file: &DemandFile, has_departures: bool) -> Result<(Vec<Volume>, bool)> {
-    let only = |column| vec![Volume { column, ..Volume::default() }];
-    // Among periods `ev` is the evening, and among modes an electric car.
-    let has_periods = table.headings().any(|heading| heading.split('_').any(|word| is_period(word, file)));
+/// Gives these columns their entries' roles. Those that are in doubt count only if they turn out to hold figures.
+pub fn find(
+    table: &mut Table,
+    entries: &mut [Entry],
+    file: &DemandFile,
+    options: &Options,
+    lists_trips: bool,
+) -> Result<Vec<Volume>> {
+    let headings = Headings { modes: &file.modes, periods: &file.periods };
+    let counts = |entry: &Entry| entry.is_stated && matches!(entry.role, Role::Vehicles(_) | Role::NotDriven);
+    let mut stated = Vec::from_iter((0..entries.len()).filter(|&at| counts(&entries[at])));
     if let Some(name) = &file.column {
-        let name = name.to_lowercase().replace([' ', '-'], "_");
-        let [column] = table.required_columns([&[&name]])?;
-        let mut volume =
-            column.and_then(|at| by_its_heading(table, at, file, has_periods)).unwrap_or_default();
-        // A table that says nothing of its time leaves in the morning anyway.
-        volume
-            .period
-            .take_if(|name| file.period.is_some() || (name == "am" && !file.periods.contains_key("am")));
-        return Ok((vec![Volume { column, ..volume }], false));
+        let at = match position_of(name, &table.unique_labels()) {
+            Some(at) => at,
+            None => {
+                table.required_columns([&[&name.to_lowercase().replace([' ', '-'], "_")]])?[0].unwrap_or(0)
+            }
+        };
+        if !entries[at].is_stated {
+            entries[at].role = named_role(headings.title(table, at), file);
+            stated.push(at);
+        }
     }
-    // ActivitySim's `trip_count` is that of the tour.
-    if TRIP_IDS.map(|name| table.column(&[name])).iter().any(Option::is_some) {
-        return Ok((only(table.column(&WEIGHTS).or_else(|| table.column(&["volume", "trips"]))), true));
-    }
-    let in_doubt = settle_letters(table, file, has_periods);
-    let mut named = Vec::from_iter(
-        (0..table.headings().count()).filter_map(|at| by_its_heading(table, at, file, has_periods)),
+    let unstated =
+        Vec::from_iter(table.unread_columns().filter(|at| file.column.is_none() && !stated.contains(at)));
+    let mut volume = |at| Volume { at, title: headings.title(table, at), is_tentative: false };
+    let (stated, mut others) = (
+        Vec::from_iter(stated.into_iter().map(&mut volume)),
+        Vec::from_iter(unstated.into_iter().map(volume)),
     );
-    // Beside `car_am` and `car_pm`, a column of cars with no period is for the whole day.
-    let meaning = |volume: &Volume| volume.mode.as_ref().and_then(|mode| file.modes.meaning(mode));
-    let name = |volume: &Volume| volume.mode.clone().unwrap_or_default();
-    let timed = named.iter().filter(|it| it.period.is_some());
-    let timed = Vec::from_iter(timed.map(|it| (meaning(it).unwrap_or(Meaning::Cars), name(it))));
-    named.retain(|it| {
-        it.period.is_some()
-            || !meaning(it).is_some_and(|own| {
-                timed.iter().any(|(part, parts_name)| {
-                    ([*part, Meaning::MotorTraffic].contains(&own) && covers(&name(it), parts_name))
-                        || (says_total(it, table) && may_include(Some(own), Some(*part)))
-                })
-            })
+    if lists_trips {
+        // ActivitySim's `trip_count` is that of the tour.
+        let named =
+            ["volume", "trips"].map(|name| others.iter().position(|it| table.heading(Some(it.at)) == name));
+        others = Vec::from_iter(
+            named.into_iter().flatten().next().filter(|_| stated.is_empty()).map(|at| others.swap_remove(at)),
+        );
+    }
+
+    let is_listed = |it: &Volume| {
+        let spellings = [Some(&entries[it.at].name), it.title.mode.as_ref()];
+        options
+            .modes
+            .iter()
+            .any(|name| spellings.iter().flatten().any(|own| is_listed_as(name, own, &file.modes)))
+    };
+    let listed = Vec::from_iter(others.iter().filter(|it| is_listed(it)).map(|it| it.at));
+    let is_bare = |it: &Volume| {
+        it.title.sense == Sense::Trips && it.title.mode.is_none() && it.title.scope.period.is_none()
+    };
+    let is_plain = |it: &Volume| is_bare(it) && !it.title.counts_persons && !it.title.is_daily;
+    let states_the_volume = stated.iter().any(|it| entries[it.at].role == Role::VEHICLES);
+    let holds_text = |at| table.text(Some(at)).is_some_and(|text| text != "-") && table.glimpse(at).is_none();
+    let has_a_volume = states_the_volume || others.iter().any(|it| is_plain(it) && !holds_text(it.at));
+    let is_of_vehicles =
+        states_the_volume || others.iter().any(|it| lists("volume of vehicles", table.heading(Some(it.at))));
+    let is_sure = |it: &Volume| match it.title.sense {
+        _ if listed.contains(&it.at) => true,
+        Sense::Trips if is_bare(it) && states_the_volume => false,
+        Sense::Trips if has_a_volume && (holds_text(it.at) || is_bare(it) && !is_plain(it)) => false,
+        sense => sense == Sense::Trips,
+    };
+    let (mut sure, mut rest): (Vec<_>, Vec<_>) = others.into_iter().partition(is_sure);
+    for Volume { at, title, .. } in &sure {
+        let is_driven = match &title.mode {
+            Some(_) if !listed.is_empty() => listed.contains(at),
+            Some(mode) => !matches!(file.modes.meaning(mode), Some(Meaning::NoTraffic | Meaning::Buses)),
+            None => true,
+        };
+        entries[*at].role = if is_driven { role(title, file) } else { Role::NotDriven };
+    }
+    // Beside vehicles, the same trips in persons add nothing, and nor do those that are not driven.
+    let counted = Vec::from_iter(
+        sure.iter().chain(&stated).filter(|it| !it.title.counts_persons).map(|it| it.title.clone()),
+    );
+    let has_driven_modes = sure.iter().any(|it| !is_bare(it) && entries[it.at].role != Role::NotDriven);
+    rest.extend(sure.extract_if(.., |Volume { at, title, .. }| {
+        let is_a_twin = |other: &Title| {
+            (title.mode.is_none() || other.mode == title.mode) && other.scope.period == title.scope.period
+        };
+        (title.counts_persons && !listed.contains(at) && counted.iter().any(is_a_twin))
+            || (is_of_vehicles && !has_driven_modes && entries[*at].role == Role::NotDriven)
+    }));
+    if listed.is_empty() {
+        doubt_modes(&sure, &stated, entries, table, file);
+    }
+
+    // Beside one volume, other columns are listed as not used.
+    let has_a_volume = has_a_volume || sure.iter().any(is_bare);
+    let is_wide = file.column.is_none()
+        && (!has_a_volume || sure.iter().chain(&stated).any(|it| !is_bare(it)) && !states_the_volume);
+    for Volume { at, title, is_tentative } in &mut rest {
+        let (entry, name) = (&mut entries[*at], table.label(*at));
+        entry.doubt = match title.sense {
+            _ if !is_wide || !listed.is_empty() => None,
+            Sense::Unclear(what) => Some(format!("cannot tell whether `{name}` {what}")),
+            Sense::Unknown if sure.is_empty() && stated.is_empty() => {
+                Some(format!("there is no column volume, and nothing says whether `{name}` counts trips"))
+            }
+            Sense::Unknown => Some(format!("cannot tell whether `{name}` counts trips")),
+            Sense::Trips | Sense::Measure => None,
+        };
+        entry.role = match title.mode.as_ref().and_then(|mode| file.modes.meaning(mode)) {
+            _ if entry.doubt.is_none() => Role::Ignored,
+            Some(Meaning::NoTraffic) => Role::NotDriven,
+            _ => role(title, file),
+        };
+        *is_tentative = true;
+    }
+    for Volume { at, .. } in sure.iter().chain(&stated) {
+        table.take(*at);
+        if table.is_a_measure(*at) && (entries[*at].is_stated || listed.contains(at)) {
+            table.take_unit_for_a_remark(*at);
+        }
+    }
+    let mut all = Vec::from_iter(stated.into_iter().chain(sure).chain(rest.into_iter().filter(|_| is_wide)));
+    all.sort_by_key(|volume| volume.at);
+    Ok(all)
+}
+
+/// `total_auto` is of the class `auto`.
+fn role(title: &Title, file: &DemandFile) -> Role {
+    let class = title.mode.as_ref().map(|mode| {
+        let short = Vec::from_iter(mode.split('_').filter(|word| *word != "total")).join("_");
+        file.class_for_mode(if short.is_empty() { mode } else { &short })
     });
-    let seems_to_count =
-        |heading: &str| heading.split('_').any(|word| VOLUMES.contains(&word) || word == "amount");
-    match table.column(&VOLUMES) {
-        Some(at) if named.len() < 2 || !table.heading(Some(at)).starts_with("total") => {
-            Ok((only(Some(at)), false))
-        }
-        _ if let Some(at) = in_doubt.filter(|_| !named.is_empty()) => {
-            let problem =
-                format!("cannot tell whether the letter in `{}` is a unit or a class", table.label(at));
-            Err(table.heading_place().error(problem, "spell it out, as in `Truck (hours)` or `Heavy truck`"))
-        }
-        _ if !named.is_empty() => {
-            refuse_riders_in_brackets(&named, table, file)?;
-            named.iter().flat_map(|volume| volume.column).for_each(|at| _ = table.take(at));
-            mark_totals(&mut named, table, file);
-            Ok((named, false))
-        }
-        _ if let weight @ Some(_) = table.column(&WEIGHTS) => Ok((only(weight), has_departures)),
-        _ if has_departures && !table.headings().any(seems_to_count) => Ok((only(None), true)),
-        _ => {
-            let fix = "add a column headed volume or trips, or name it as `column` in demand.toml";
-            Err(table.heading_place().error("there is no column volume", fix))
-        }
-    }
+    Role::Vehicles(Vehicles { class, period: title.scope.period.clone(), ..Vehicles::default() })
 }
 
-/// A column's mode is read without its brackets, so `Car (passenger)` would be added to `Car (driver)`.
-fn refuse_riders_in_brackets(named: &[Volume], table: &Table, file: &DemandFile) -> Result<()> {
-    let is_driven = |mode: &String| file.modes.is_driven(mode) == Some(true) && !may_name_riders(mode);
-    let driven = named.iter().filter(|it| it.mode.as_ref().is_some_and(is_driven)).flat_map(|it| it.column);
-    let has_a_twin =
-        |at| driven.clone().any(|it| it != at && table.heading(Some(it)) == table.heading(Some(at)));
-    match driven.clone().find(|&at| may_name_riders(table.label(at)) && has_a_twin(at)) {
-        Some(at) => {
-            let problem = format!("cannot tell whether `{}` counts vehicles", table.label(at));
-            Err(table.heading_place().error(problem, "delete it, or head it without brackets"))
-        }
-        None => Ok(()),
-    }
+/// A column that the user names is driven, so its heading only tells the class and the period.
+fn named_role(title: Title, file: &DemandFile) -> Role {
+    let is_known = matches!(title.sense, Sense::Trips | Sense::Unclear(_));
+    let is_a_class = |mode: &String| {
+        is_known && file.class.is_none() && file.modes.meaning(mode) != Some(Meaning::NoTraffic)
+    };
+    // A table that says nothing of its time leaves in the morning anyway.
+    let is_needed = |name: &String| {
+        is_known && file.period.is_none() && (name != "am" || file.periods.contains_key("am"))
+    };
+    let (class, period) = (title.mode.filter(is_a_class), title.scope.period.filter(is_needed));
+    Role::Vehicles(Vehicles { class, period, ..Vehicles::default() })
 }
 
-/// Capitals that tell apart all the columns of one mode, as in `Truck (M)` and `Truck (H)`, are no metres or hours.
-/// Gives a column whose letter may be either.
-fn settle_letters(table: &mut Table, file: &DemandFile, has_periods: bool) -> Column {
-    let (columns, mut in_doubt) = (0..table.headings().count(), None);
-    for at in columns.clone() {
-        let Some(letter) = table.letter(at).filter(|_| table.is_a_measure(at)) else { continue };
-        let mode = |at| by_its_words(table, at, file, has_periods).and_then(|volume| volume.mode);
-        let kind = |at| mode(at).map(|mode| (file.modes.meaning(&mode), mode));
-        // The parts would become one class, so their sum could not be recognised.
-        let may_have_a_sum = columns.clone().filter(|&other| table.letter(other).is_none()).any(|other| {
-            kind(other).zip(kind(at)).is_some_and(|(sum, own)| sum.0 == own.0 && covers(&sum.1, &own.1))
-        });
-        if mode(at).and_then(|mode| file.modes.is_driven(&mode)) != Some(true) {
-            continue;
-        }
-        let alike = columns.clone().filter(|&other| table.heading(Some(other)) == table.heading(Some(at)));
-        let letters = Vec::from_iter(alike.map(|other| table.letter(other)));
-        if letters.len() > 1 && !may_have_a_sum && letters.iter().all(|it| it.is_some_and(char::is_uppercase))
+/// Known names that still leave open how many vehicles there are.
+fn doubt_modes(sure: &[Volume], stated: &[Volume], entries: &mut [Entry], table: &Table, file: &DemandFile) {
+    let beside = Vec::from_iter(sure.iter().chain(stated).filter_map(|it| it.title.scope.vehicles.clone()));
+    for Volume { at, title, .. } in sure {
+        let (entry, name) = (&mut entries[*at], table.label(*at));
+        let own = &title.scope.vehicles;
+        if let Some(own) =
+            own.as_ref().filter(|_| !title.mode.as_ref().is_some_and(|it| file.modes.defines(it)))
         {
-            table.take_unit_for_a_remark(at);
-        } else if letter.is_uppercase() || !letters.contains(&None) {
-            in_doubt = in_doubt.or(Some(at));
+            settle_riders(entry, own, &beside);
+        }
+        let counts_buses = ["buses", "coaches", "veh"].iter().any(|word| name.to_lowercase().contains(word));
+        if let Role::Vehicles(vehicles) = &mut entry.role
+            && title.counts_persons
+        {
+            let class = title.mode.as_ref().and_then(|mode| file.modes.class(mode).ok());
+            vehicles.persons_per_vehicle = Some(class.map_or(1.0, |class| class.occupancy.max(1.0)));
+            entry.doubt = Some(format!("`{name}` counts persons, and nothing says how many make a vehicle"));
+        } else if counts_buses && own.as_ref().is_some_and(|it| it.meaning() == Some(Meaning::Buses)) {
+            entry.role = role(title, file);
+            entry.doubt = Some(format!("cannot tell whether `{name}` counts buses, or their riders"));
         }
     }
-    in_doubt
+    doubt_years(entries);
 }
 
-fn is_period(word: &str, file: &DemandFile) -> bool {
-    PERIODS.contains(&word) || file.periods.contains_key(word)
-}
-
-fn says_total(volume: &Volume, table: &Table) -> bool {
-    table.heading(volume.column).split('_').any(|word| word == "total")
-}
-
-/// `total_auto` is the class `auto`, unless there are other columns that it may add up.
-fn mark_totals(volumes: &mut [Volume], table: &Table, file: &DemandFile) {
-    let parts = volumes.iter().filter(|it| !says_total(it, table)).filter_map(|it| it.mode.as_ref());
-    let parts = Vec::from_iter(parts.map(|mode| file.modes.meaning(mode)));
-    for volume in volumes.iter_mut().filter(|it| says_total(it, table)) {
-        let meaning = volume.mode.as_ref().and_then(|mode| file.modes.meaning(mode));
-        if parts.iter().any(|&part| may_include(meaning, part)) {
-            volume.mode = Some(volume.mode.as_ref().map_or("total".into(), |mode| format!("total_{mode}")));
-        }
-    }
-}
-
-/// Such as `truck`, `am_car_trips` or `07:00-08:00`.
-fn by_its_heading(table: &Table, at: usize, file: &DemandFile, has_periods: bool) -> Option<Volume> {
-    if parse_span(table.label(at)).is_some() {
-        return Some(Volume { column: Some(at), mode: None, period: Some(table.label(at).into()) });
-    }
-    by_its_words(table, at, file, has_periods).filter(|_| !table.is_a_measure(at))
-}
-
-/// Whatever the heading has in brackets.
-fn by_its_words(table: &Table, at: usize, file: &DemandFile, has_periods: bool) -> Option<Volume> {
-    let words = table.heading(Some(at)).split('_').filter(|word| !VOLUMES.contains(word));
-    let (mut period, mut mode): (Vec<_>, Vec<_>) = words.partition(|word| is_period(word, file));
-    if period.is_empty() && has_periods {
-        period.extend(mode.extract_if(.., |word| *word == "ev"));
-    }
-    // Without its last word, `passenger vehicles` would be riders.
-    if table.heading(Some(at)).split_once("passenger_").is_some_and(|(_, rest)| {
-        rest.split('_').any(|word| word.starts_with("veh") && VOLUMES.contains(&word))
-    }) {
-        mode.push("vehicles");
-    }
-    let is_measure = mode.iter().any(|word| MEASURES.split(' ').any(|it| it == *word));
-    let [period, mode] = [period, mode].map(|words| Some(words.join("_")).filter(|name| !name.is_empty()));
-    let is_known =
-        mode.as_ref().map_or(period.is_some(), |mode| mode.len() > 1 && file.modes.meaning(mode).is_some());
-    (is_known && !is_measure && mode.as_deref() != Some("all")).then_some(Volume {
-        column: Some(at),
-        mode,
-        period,
-    })
+/// Whether a heading that nothing explains may yet be the volume.
+pub fn may_count(table: &Table) -> bool {
+    table
+        .headings()
+        .flat_map(|it| it.split('_'))
+        .any(|word| names("volume").contains(&word) || word == "amount")
 }

@@ -8,10 +8,11 @@ use tidewarp_traffic::rules::{Class, Classes, Hours};
 use super::calendar::{Calendar, Timed, holding};
 use super::links::LinkRow;
 use super::uses::Uses;
-use crate::formats::modes::{Fit, Meaning, Modes};
+use crate::formats::modes::{Fit, Modes};
 use crate::formats::table::{Column, Price, Table};
 use crate::notes::{Kind, Notes};
 use crate::problem::{Located, Result};
+use crate::reading::Meaning;
 
 /// The toll for every class, and those for single modes, which DTALite heads `toll_truck`.
 #[derive(Clone, Default, PartialEq)]
@@ -37,7 +38,7 @@ impl TollColumns {
             } else {
                 is_numbered
             };
-            (fits && (modes.defines(mode) || modes.meaning(mode).is_some() && !mode.contains('_')))
+            (fits && (modes.defines(mode) || modes.sure_meaning(mode).is_some() && !mode.contains('_')))
                 .then(|| (mode.to_owned(), at))
         };
         let by_mode = Vec::from_iter(table.headings().enumerate().filter_map(mode));

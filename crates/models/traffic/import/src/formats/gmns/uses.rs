@@ -8,21 +8,11 @@ use tidewarp_traffic::rules::{Class, Classes, VehicleKind};
 use super::links::LinkRow;
 use super::open_table;
 use crate::formats::input::Folder;
-use crate::formats::modes::{Definition, Meaning, Modes, words_of};
+use crate::formats::modes::{Definition, Modes};
 use crate::notes::{Kind, Notes};
 use crate::problem::{Errors, Located, Result};
+use crate::reading::{Meaning, Name, lists};
 
-/// Beside another word, these are part of its name.
-const QUALIFIED: [&str; 8] =
-    ["vehicle", "vehicles", "passenger", "parking", "ferry", "heavy", "motor", "all"];
-/// In the name of a use, these ask for no permit, errand or fuel.
-const PLAIN: &str = "road traffic mixed purpose lane lanes mode modes use uses user users type types class classes veh \
-    and or other only light duty private personal standard regular normal ordinary";
-/// These describe trucks or car pools. Beside `vehicles` or `cars` they leave most out.
-const OF_A_KIND: &str = "medium goods single multi unit occupant occupancy alone drove shared pool plus";
-/// These leave nobody out, unless the trips are classed by whether they pay.
-const OF_PAYING: &str = "toll tolled pay free notoll nontoll";
-const EXCEPTIONS: [&str; 7] = ["no", "not", "non", "except", "excluding", "but", "without"];
 /// AequilibraE's modes, unless a project defines more: car, transit, walk and bicycle.
 const USUAL_LETTERS: &str = "ctwb";
 
@@ -272,13 +262,6 @@ impl Uses {
             item.chars().filter_map(lettered).map(|it| it.names[0].to_lowercase()).collect()
         } else if is_defined || lower.ends_with(" free") || self.excepts_a_class(&lower) {
             vec![lower]
-        } else if let [
-            "single",
-            "occupant" | "occupancy",
-            "vehicle" | "vehicles" | "car" | "cars" | "auto" | "autos",
-        ] = Vec::from_iter(words_of(&lower))[..]
-        {
-            vec!["sov".into()]
         } else if self.modes.meaning(&lower).is_none() && is_made_of(&item.replace(|it| !is_letter(it), "")) {
             let name = |letter: char| {
                 if letter == 't' && !self.modes.defines("t") { "transit".into() } else { letter.into() }
@@ -289,7 +272,7 @@ impl Uses {
                 lower.split(|it: char| !it.is_alphanumeric()).filter(|it| !["", "only", "and"].contains(it));
             // `auto_bike` is two uses, and `emergency vehicle` is one.
             let is_a_use = |word: &str| {
-                word.len() > 1 && !QUALIFIED.contains(&word) && self.modes.meaning(word).is_some()
+                word.len() > 1 && !lists("part of a use", word) && self.modes.sure_meaning(word).is_some()
             };
             if words.clone().next().is_some() && words.clone().all(is_a_use) {
                 words.map(String::from).collect()
@@ -303,8 +286,8 @@ impl Uses {
 
     /// Such as `no cars`, which is no list of the uses `no` and `cars`.
     fn excepts_a_class(&self, item: &str) -> bool {
-        let rest = item.split_whitespace().skip_while(|word| !EXCEPTIONS.contains(word));
-        let rest = Vec::from_iter(rest.filter(|word| !EXCEPTIONS.contains(word))).join(" ");
+        let rest = item.split_whitespace().skip_while(|word| !lists("negations", word));
+        let rest = Vec::from_iter(rest.filter(|word| !lists("negations", word))).join(" ");
         !rest.is_empty()
             && self
                 .spell_out(&rest)
@@ -314,30 +297,19 @@ impl Uses {
 
     /// Such as `authorized cars`: a word that is not understood may leave out any of them.
     fn is_of_some_vehicles(&self, name: &str) -> bool {
-        let lists = |words: &str, word: &str| words.split(' ').any(|it| it == word);
         let is_general = matches!(self.modes.meaning(name), Some(Meaning::MotorTraffic | Meaning::Cars));
-        let says_if_it_pays =
-            |class: &Class| OF_PAYING.split(' ').any(|word| class.name.to_lowercase().contains(word));
-        let is_understood = |word: &str| match word.trim_matches(char::is_numeric) {
-            "" => word.is_empty() || !(is_general && name.contains('+')),
-            // `car-free` is not about tolls, as `sov_free` is.
-            "free"
-                if !name.contains("toll")
-                    && !matches!(
-                        self.modes.meaning(name),
-                        Some(Meaning::LoneDrivers | Meaning::Pools(_))
-                    ) =>
-            {
-                false
-            }
-            stem => {
-                self.modes.meaning(word).is_some()
-                    || lists(PLAIN, stem)
-                    || (lists(OF_A_KIND, stem) && !is_general)
-                    || (lists(OF_PAYING, stem) && !self.classes.iter().any(says_if_it_pays))
-            }
-        };
-        !(self.modes.defines(name) || self.groups.contains_key(name) || words_of(name).all(is_understood))
+        let mut harmless = vec!["plain", "totals", "joiners", "for any car"];
+        if !is_general {
+            harmless.extend(["for any of its kind", "numbers"]);
+        }
+        // Paying leaves nobody out, unless the trips are classed by it. `car-free` is not about tolls, as `auto_free` is.
+        let bars_them =
+            is_general && !name.contains("toll") && (name.ends_with(" free") || name.ends_with("-free"));
+        if !bars_them && !self.classes.iter().any(|class| Name::new(&class.name).has("paying")) {
+            harmless.push("paying");
+        }
+        let name_is_plain = Name::new(name).has_only(&harmless) || name.len() == 1;
+        !(self.modes.defines(name) || self.groups.contains_key(name) || name_is_plain)
     }
 
     fn admits(&self, name: &str, class: &Class) -> bool {

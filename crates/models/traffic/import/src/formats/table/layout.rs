@@ -163,6 +163,12 @@ impl Rows {
         Err(self.error(problem, fix))
     }
 
+    pub fn line(&self) -> u64 {
+        let end = self.reader.position().byte();
+        let line = self.line_ends.partition_point(|&line_end| line_end < end);
+        if line == self.line_ends.len() { self.input().line() } else { self.heading_line + 1 + line as u64 }
+    }
+
     fn input(&self) -> &Input {
         self.reader.get_ref().get_ref().1
     }
@@ -191,12 +197,7 @@ impl Rows {
 
 impl Located for Rows {
     fn place(&self) -> Place {
-        let (place, end) = (self.input().place(), self.reader.position().byte());
-        let line = self.line_ends.partition_point(|&line_end| line_end < end);
-        if line == self.line_ends.len() {
-            return place;
-        }
-        Place { line: Some(self.heading_line + 1 + line as u64), ..place }
+        Place { line: Some(self.line()), ..self.input().place() }
     }
 }
 

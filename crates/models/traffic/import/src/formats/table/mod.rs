@@ -2,12 +2,13 @@
 
 mod layout;
 mod numbers;
+mod parquet_text;
 mod remainder;
 mod stated_units;
 mod times;
 
 use std::cell::{OnceCell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
 
 use bytes::Bytes;
@@ -21,6 +22,7 @@ use layout::Rows;
 pub use layout::{Heading, is_total, same_name};
 pub use numbers::DecimalMark;
 use numbers::{Evidence, Number};
+pub use parquet_text::ParquetText;
 pub use remainder::{Remainders, unused_columns};
 pub use stated_units::{Price, Term};
 pub use times::{parse_span, parse_time_of_day};
@@ -41,6 +43,8 @@ pub struct Table {
     /// For each column that no reader has asked for, the rows so far in which it is neither blank nor zero.
     unread: BTreeMap<usize, u64>,
     remainders: Remainders,
+    /// The columns whose role the user has stated.
+    stated: Vec<usize>,
     /// Whether `rows` is at a row that has not been given out yet.
     has_row: bool,
 }
@@ -83,6 +87,7 @@ impl Table {
             date: OnceCell::new(),
             unread,
             remainders: Remainders::default(),
+            stated: Vec::new(),
             has_row,
         })
     }
@@ -101,6 +106,28 @@ impl Table {
         &self.rows.headings[column].label
     }
 
+    /// The same for all of them, but for blank and repeated ones, which go by their place, as in `column 4`.
+    pub fn unique_labels(&self) -> Vec<String> {
+        let mut seen = HashSet::from([""]);
+        let labels = self.rows.headings.iter().map(|heading| heading.label.as_str()).zip(1..);
+        labels
+            .map(|(label, number)| if seen.insert(label) { label.into() } else { format!("column {number}") })
+            .collect()
+    }
+
+    /// The user has stated a column's role. As a key it is found by that key's names, before any other column.
+    /// Otherwise it is found by none.
+    pub(crate) fn state(&mut self, column: usize, key: Option<(&str, &[&str])>) {
+        let heading = &mut self.rows.headings[column];
+        match key {
+            Some((_, names)) if names.iter().any(|name| same_name(name, &heading.name)) => {}
+            Some((key, _)) => heading.name = key.into(),
+            None => heading.name = format!("`{}`", heading.label),
+        }
+        self.stated.push(column);
+        self.take(column);
+    }
+
     pub(crate) fn separator(&self) -> u8 {
         self.rows.separator
     }
@@ -116,8 +143,10 @@ impl Table {
 
     /// The first of these columns that the table has.
     pub fn column(&mut self, names: &[&str]) -> Column {
-        let column = names.iter().find_map(|name| self.headings().position(|own| same_name(own, name)))?;
-        self.take(column)
+        let is_meant = |&at: &usize| names.iter().any(|name| same_name(self.heading(Some(at)), name));
+        let stated = self.stated.iter().copied().find(is_meant);
+        let named = || names.iter().find_map(|name| self.headings().position(|own| same_name(own, name)));
+        self.take(stated.or_else(named)?)
     }
 
     /// A column that was found by other means than its name.
@@ -185,6 +214,16 @@ impl Table {
 
     pub fn number_in(&self, column: Column) -> Result<Option<f64>> {
         self.parse(column, self.text(column))
+    }
+
+    /// A number for the totals of a draft, from a column that nobody has taken, and which may hold anything.
+    pub fn glimpse(&self, column: usize) -> Option<f64> {
+        let Number { with_point, with_comma } = Number::read(self.text(Some(column))?);
+        if self.rows.separator == b';' { with_comma.or(with_point) } else { with_point.or(with_comma) }
+    }
+
+    pub fn line(&self) -> u64 {
+        self.rows.line()
     }
 
     fn parse(&self, column: Column, text: Option<&str>) -> Result<Option<f64>> {

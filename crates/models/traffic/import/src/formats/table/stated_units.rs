@@ -7,9 +7,9 @@ use std::cell::Cell;
 use clap::ValueEnum;
 
 use super::{Column, Table};
-use crate::formats::modes::{Modes, words_of};
 use crate::options::CapacityPer;
 use crate::problem::{Located, Result};
+use crate::reading::{Name, words_of};
 use crate::units::{LengthUnit, SpeedUnit};
 
 const DAY_S: f64 = 86_400.0;
@@ -159,10 +159,10 @@ fn seconds(name: &str) -> Option<f64> {
 
 /// Whether a heading in lower case is such as `car(s)`, where `penalty(s)` is in seconds.
 pub fn is_a_plural(heading: &str) -> bool {
-    let noun = heading.strip_suffix("(s)").and_then(|name| words_of(name).last());
+    let noun = heading.strip_suffix("(s)").and_then(|name| words_of(name).pop());
     noun.is_some_and(|noun| {
         PLAIN.split(' ').chain(["lane", "volume", "flow"]).any(|it| it == noun)
-            || (noun.len() > 1 && Modes::default().meaning(noun).is_some())
+            || (noun.len() > 1 && Name::new(&noun).meaning().is_some())
     })
 }
 
@@ -204,16 +204,24 @@ impl Table {
         self.take(column);
     }
 
-    /// The one letter that its heading has in brackets, as it is written.
-    pub(crate) fn letter(&self, column: usize) -> Option<char> {
+    /// What its heading has in brackets, if that is single letters, as in `Truck (M)` or `Truck (M/H)`.
+    pub(crate) fn letters(&self, column: usize) -> Option<&str> {
         let (_, rest) = self.label(column).split_once(['(', '['])?;
-        rest.trim_matches([')', ']', ' ']).parse().ok().filter(char::is_ascii_alphabetic)
+        let letters = rest.split([')', ']']).next()?.trim();
+        let is_a_letter = |text: &str| text.parse().is_ok_and(|it: char| it.is_ascii_alphabetic());
+        Some(letters)
+            .filter(|_| (letters != "s" || self.is_a_measure(column)) && letters.split('/').all(is_a_letter))
+    }
+
+    /// Whether its heading has words in brackets that are no unit.
+    pub(crate) fn has_a_remark(&self, column: usize) -> bool {
+        self.rows.headings[column].unit.iter().flat_map(|unit| &unit.terms).any(|(term, _)| !term.is_known())
     }
 
     /// What its heading has in brackets is no unit.
     pub(crate) fn take_unit_for_a_remark(&mut self, column: usize) {
         if let Some(unit) = &mut self.rows.headings[column].unit {
-            unit.terms = vec![(Term::Unknown, false.into())];
+            unit.terms.clear();
         }
     }
 

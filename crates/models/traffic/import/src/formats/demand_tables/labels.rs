@@ -1,0 +1,132 @@
+//! The roles of the labels in a column of modes or classes.
+
+use std::collections::BTreeSet;
+
+use super::DemandFile;
+use crate::formats::modes::Modes;
+use crate::reading::{Entry, Meaning, Name, Role, Vehicles, words_of};
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Subject {
+    /// How persons travel.
+    Mode,
+    /// The same in an activity-based model, which lists the trip of each person in a car.
+    PersonsMode,
+    /// Such as `agent_type`, which may name modes as well as classes.
+    Agent,
+    Class,
+    /// A class, where another column says whether the trips are driven.
+    ClassOfDriven,
+    /// Whatever else the user has stated labels for, such as years.
+    Other,
+    Time,
+}
+
+/// Whether a name in `--modes` is that of a mode or a column.
+pub fn is_listed_as(listed: &str, name: &str, modes: &Modes) -> bool {
+    modes.are_alike(listed, name) || words_of(listed).concat() == words_of(name).concat()
+}
+
+impl DemandFile {
+    /// The table's own class comes first, unless that is only cars. A truck stays one.
+    pub(super) fn class_for_mode(&self, mode: &str) -> String {
+        let is_truck = |name: &str| self.modes.meaning(name) == Some(Meaning::Trucks);
+        let comes_first =
+            |own: &&str| self.modes.meaning(own) != Some(Meaning::Cars) && (is_truck(own) || !is_truck(mode));
+        self.class.as_deref().filter(comes_first).unwrap_or(mode).trim_end_matches('.').to_lowercase()
+    }
+}
+
+/// `driven` says of a label whether it is, if `--modes` settles that.
+pub fn settle(
+    entries: &mut [Entry],
+    subject: Subject,
+    file: &DemandFile,
+    driven: impl Fn(&str) -> Option<bool>,
+) {
+    use Meaning::{Buses, NoTraffic, Pools, Trucks};
+    let modes = &file.modes;
+    let names = Vec::from_iter(entries.iter().map(|entry| modes.name(&entry.name)));
+    let is_of_modes = matches!(subject, Subject::Mode | Subject::PersonsMode);
+    for (entry, name) in
+        entries.iter_mut().zip(&names).filter(|(entry, _)| !entry.is_stated && !entry.name.is_empty())
+    {
+        let (label, sure) = (entry.name.as_str(), modes.sure_meaning(&entry.name));
+        let may_not_drive = ["no traffic", "riders"].iter().any(|list| name.has(list));
+        let is_driven = driven(label).or_else(|| match subject {
+            Subject::ClassOfDriven => Some(true),
+            Subject::Class if label.len() == 1 => Some(true),
+            Subject::Agent if sure.is_some() || modes.defines(label) || label.len() == 1 => {
+                modes.is_driven(label)
+            }
+            Subject::Agent | Subject::Class if sure.is_none() => (!may_not_drive).then_some(true),
+            Subject::Class => Some(sure != Some(NoTraffic)),
+            _ if sure.is_some() => Some(!matches!(sure, Some(NoTraffic | Buses))),
+            _ if modes.defines(label) => modes.is_driven(label),
+            // Whatever else a row says of its trucks, they are driven.
+            _ => (name.likely_meaning() == Some(Trucks) && !name.has("persons")).then_some(true),
+        });
+        let pool = modes
+            .class(label)
+            .ok()
+            .filter(|_| subject == Subject::PersonsMode && matches!(name.likely_meaning(), Some(Pools(_))));
+        let class =
+            if is_of_modes { file.class_for_mode(label) } else { label.trim_end_matches('.').to_lowercase() };
+        let persons_per_vehicle = pool.map(|pool| pool.occupancy).filter(|&persons| persons > 1.0);
+        entry.role = match is_driven.unwrap_or(!matches!(name.likely_meaning(), Some(NoTraffic | Buses))) {
+            true => {
+                Role::Vehicles(Vehicles { class: Some(class), persons_per_vehicle, ..Vehicles::default() })
+            }
+            false => Role::NotDriven,
+        };
+        if is_driven.is_none() {
+            entry.doubt =
+                Some(format!("cannot tell whether trips by the mode `{label}` are driven (--modes)"));
+        } else if driven(label).is_none()
+            && !modes.defines(label)
+            && (is_of_modes || name.has("riders"))
+            && subject != Subject::ClassOfDriven
+        {
+            settle_riders(entry, name, &names);
+        }
+    }
+}
+
+/// Beside drivers, passengers make no further cars. With none, `Passenger` may well stand beside `Freight`.
+pub fn settle_riders(entry: &mut Entry, name: &Name, beside: &[Name]) {
+    use Meaning::{Cars, LoneDrivers, MotorTraffic, Pools};
+    let names_riders = |name: &Name| name.has("riders") || name.has("riders or cars");
+    let names_drivers = |name: &Name| {
+        matches!(name.likely_meaning(), Some(Cars | LoneDrivers | Pools(_) | MotorTraffic))
+            && !names_riders(name)
+            && !name.is_a_total()
+    };
+    if names_riders(name) && beside.iter().any(names_drivers) {
+        entry.role = Role::NotDriven;
+    } else if names_riders(name) {
+        entry.role = Role::of_class("car");
+        entry.doubt =
+            Some(format!("cannot tell whether `{}` counts cars, or those who ride in them", entry.name));
+    }
+}
+
+/// Forecasts for different years count the same traffic.
+pub fn doubt_years(entries: &mut [Entry]) {
+    let year = |entry: &Entry| {
+        let mut numbers =
+            entry.name.split(|letter: char| !letter.is_ascii_digit()).filter_map(|it| it.parse::<u32>().ok());
+        let is_timed =
+            entry.role.vehicles().is_none_or(|it| it.period.as_ref().is_some_and(|it| it.len() > 6));
+        numbers.find(|number| (1950..2200).contains(number)).filter(|_| !entry.is_stated && !is_timed)
+    };
+    let Some(first) = BTreeSet::from_iter(entries.iter().filter_map(year)).pop_first() else { return };
+    for entry in entries {
+        if let Some(other) = year(entry).filter(|&year| year != first) {
+            entry.role = Role::Ignored;
+            entry.doubt = Some(format!(
+                "it has trips for {first} and for {other}, so `{}` must not be added",
+                entry.name
+            ));
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! What names mean, by `names.txt`.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Meaning {
+    MotorTraffic,
+    Cars,
+    LoneDrivers,
+    /// Cars with at least so many persons.
+    Pools(u8),
+    /// Some of the vehicles that may go wherever a car may, such as taxis.
+    SomeCars,
+    Trucks,
+    Buses,
+    /// It takes no room on a road that is open to traffic.
+    NoTraffic,
+}
+
+/// The lists that name vehicles, or their absence.
+const KINDS: [(&str, Meaning); 17] = [
+    ("motor traffic", Meaning::MotorTraffic),
+    ("some motor traffic", Meaning::MotorTraffic),
+    ("cars", Meaning::Cars),
+    ("lone drivers", Meaning::LoneDrivers),
+    ("car pools", Meaning::Pools(2)),
+    ("some car pools", Meaning::Pools(2)),
+    ("some car pools of three", Meaning::Pools(3)),
+    ("some cars", Meaning::SomeCars),
+    ("some vans and motorcycles", Meaning::SomeCars),
+    ("trucks", Meaning::Trucks),
+    ("some trucks", Meaning::Trucks),
+    ("trucks and buses", Meaning::Trucks),
+    ("buses", Meaning::Buses),
+    ("some buses", Meaning::Buses),
+    ("no traffic", Meaning::NoTraffic),
+    ("riders", Meaning::NoTraffic),
+    ("riders or cars", Meaning::Cars),
+];
+const NARROWING: [&str; 3] = ["sizes", "paying", "qualifiers"];
+const HARMLESS: [&str; 3] = ["plain", "totals", "joiners"];
+/// No name in the dictionary has more words.
+const MOST_WORDS: usize = 6;
+
+static LISTS: LazyLock<HashMap<&str, Vec<&str>>> = LazyLock::new(|| {
+    let (mut lists, mut title) = (HashMap::<_, Vec<_>>::new(), "");
+    for line in include_str!("names.txt").lines().filter(|line| !line.starts_with('#')) {
+        match line.strip_prefix('[') {
+            Some(rest) => title = rest.trim_end_matches(']'),
+            None => lists.entry(title).or_default().extend(line.split_whitespace()),
+        }
+    }
+    lists
+});
+
+/// The lists that have each name, which is written without its underscores.
+static INDEX: LazyLock<HashMap<String, Vec<&str>>> = LazyLock::new(|| {
+    let mut index = HashMap::<_, Vec<_>>::new();
+    for (&title, names) in LISTS.iter() {
+        names.iter().for_each(|name| index.entry(name.replace('_', "")).or_default().push(title));
+    }
+    index
+});
+
+/// One of the dictionary's lists, by its title.
+pub fn names(list: &str) -> &'static [&'static str] {
+    &LISTS[list]
+}
+
+/// In lower case. `HeavyTruck` is two, and a dash between spaces is one.
+pub fn words_of(name: &str) -> Vec<String> {
+    let mut spaced = String::new();
+    let name = name.replace(" - ", " \0 ");
+    for (letter, before) in name.chars().zip(" ".chars().chain(name.chars())) {
+        spaced.extend((before.is_lowercase() && letter.is_uppercase()).then_some(' '));
+        match letter {
+            '\0' => spaced.push('-'),
+            '&' => spaced += " and ",
+            _ if letter.is_alphanumeric() => spaced.extend(letter.to_lowercase()),
+            _ => spaced.push(' '),
+        }
+    }
+    spaced.split_whitespace().map(String::from).collect()
+}
+
+/// `key` is in lower case, with nothing between its words.
+fn has(list: &str, key: &str) -> bool {
+    let singular = key.strip_suffix('s').filter(|singular| singular.len() > 2);
+    [Some(key), singular].into_iter().flatten().any(|key| INDEX.get(key).is_some_and(|it| it.contains(&list)))
+}
+
+/// Whether a list has this whole name.
+pub fn lists(list: &str, name: &str) -> bool {
+    debug_assert!(LISTS.contains_key(list), "{list}");
+    has(list, &words_of(name).concat())
+}
+
+fn is_number(word: &str) -> bool {
+    word.chars().all(char::is_numeric)
+}
+
+fn kind_of(key: &str) -> Option<(&'static str, Meaning)> {
+    KINDS.into_iter().find(|(list, _)| has(list, key))
+}
+
+fn describes(key: &str) -> bool {
+    is_number(key) || NARROWING.iter().chain(&HARMLESS).any(|list| has(list, key))
+}
+
+fn is_known(key: &str) -> bool {
+    kind_of(key).is_some() || describes(key)
+}
+
+/// A name of a mode or a class, taken apart into names of the dictionary.
+#[derive(Clone, Default)]
+pub struct Name {
+    /// Each with its list. `heavy` is one only if it stands before no other.
+    vehicles: Vec<(String, &'static str, Meaning)>,
+    descriptions: Vec<String>,
+    unknown: Vec<String>,
+    is_unclear: bool,
+}
+
+impl Name {
+    pub fn new(text: &str) -> Self {
+        let (words, mut keys) = (words_of(text), Vec::new());
+        let mut rest = &words[..];
+        while let Some(word) = rest.first() {
+            let length = (1..=rest.len().min(MOST_WORDS)).rfind(|&length| is_known(&rest[..length].concat()));
+            // Two may be written as one, as in `SHARED2FREE`.
+            let halves = (2..word.len().min(30)).rev().filter_map(|at| word.split_at_checked(at)).find(
+                |(one, other)| {
+                    !is_number(one)
+                        && is_known(one)
+                        && is_known(other)
+                        && (other.len() > 2 || is_number(other))
+                },
+            );
+            match (length, halves) {
+                (None, Some((one, other))) => keys.extend([one, other].map(String::from)),
+                _ => keys.push(rest[..length.unwrap_or(1)].concat()),
+            }
+            rest = &rest[length.unwrap_or(1)..];
+        }
+        let has_a_noun = keys.iter().any(|key| kind_of(key).is_some() && !describes(key));
+        let is_unclear = text.starts_with(['!', '-']) || names("unclear").contains(&words.join("_").as_str());
+        let mut name = Self { is_unclear, ..Self::default() };
+        for key in keys {
+            match kind_of(&key).filter(|_| !(has_a_noun && describes(&key))) {
+                Some((list, meaning)) => name.vehicles.push((key, list, meaning)),
+                None if describes(&key) => name.descriptions.push(key),
+                None => name.unknown.push(key),
+            }
+        }
+        name
+    }
+
+    /// What it means, if the dictionary explains all of it.
+    pub fn meaning(&self) -> Option<Meaning> {
+        let lacks_a_noun = |meaning| meaning == Meaning::MotorTraffic && self.has("sizes");
+        self.likely_meaning().filter(|&it| self.unknown.is_empty() && !self.is_unclear && !lacks_a_noun(it))
+    }
+
+    /// What its known words agree on. That tells a class's kind and fills a draft, but never drops or adds a trip.
+    pub fn likely_meaning(&self) -> Option<Meaning> {
+        use Meaning::{Buses, Cars, LoneDrivers, MotorTraffic, NoTraffic, Pools, SomeCars};
+        if self.has("negations") || (self.has("riders or cars") && self.vehicles.len() > 1) {
+            return None;
+        }
+        let mut meanings = self.vehicles.iter().map(|it| it.2);
+        let first = meanings.next()?;
+        meanings.try_fold(first, |one, other| match (one, other) {
+            _ if one == other => Some(one),
+            (MotorTraffic, own) | (own, MotorTraffic) => Some(own),
+            (NoTraffic, Buses) | (Buses, NoTraffic) => Some(NoTraffic),
+            (Cars, SomeCars) | (SomeCars, Cars) => Some(Cars),
+            (Cars, own @ (LoneDrivers | Pools(_))) | (own @ (LoneDrivers | Pools(_)), Cars) => {
+                Some(if self.has("joiners") { Cars } else { own })
+            }
+            _ => None,
+        })
+    }
+
+    fn parts(&self) -> impl Iterator<Item = &String> {
+        self.vehicles.iter().map(|it| &it.0).chain(&self.descriptions).chain(&self.unknown)
+    }
+
+    /// Whether any part of it is in this list.
+    pub fn has(&self, list: &str) -> bool {
+        self.parts().any(|key| has(list, key))
+    }
+
+    /// Whether every word is known, and is a vehicle's name or in one of these lists.
+    pub fn has_only(&self, lists: &[&str]) -> bool {
+        let is_listed =
+            |key: &String| lists.iter().any(|&list| has(list, key) || list == "numbers" && is_number(key));
+        !self.is_unclear && self.descriptions.iter().chain(&self.unknown).all(is_listed)
+    }
+
+    /// Such as `Total auto` or `All motor vehicles`, but neither `All other` nor `All Saints`.
+    pub fn is_a_total(&self) -> bool {
+        let says_total =
+            self.parts().any(|key| has("totals", key) && !["all", "any"].contains(&key.as_str()));
+        says_total
+            || (self.has("totals") && self.unknown.is_empty() && self.parts().all(|key| key != "other"))
+    }
+
+    /// What leaves out some vehicles of its kind, as `heavy` does.
+    pub fn narrowing(&self) -> impl Iterator<Item = &str> {
+        let parts = self.vehicles.iter().filter(|it| it.1.starts_with("some")).map(|it| &it.0);
+        let words = self.descriptions.iter().filter(|key| !HARMLESS.iter().any(|list| has(list, key)));
+        parts.chain(words).chain(&self.unknown).map(|key| key.trim_end_matches('s'))
+    }
+
+    /// Whether all the vehicles of `part` may be among its own. A class whose name means nothing is of cars.
+    pub fn includes(&self, part: &Self) -> bool {
+        use Meaning::{Buses, Cars, MotorTraffic, NoTraffic, Pools, Trucks};
+        let own = part.likely_meaning();
+        let is_of_its_kind = match self.likely_meaning() {
+            None => self.is_a_total(),
+            Some(MotorTraffic) => true,
+            Some(Cars) => !matches!(own, Some(MotorTraffic | Trucks | Buses | NoTraffic)),
+            Some(Pools(_)) => matches!(own, Some(Pools(_))),
+            Some(Trucks) if own == Some(Buses) => self.has("trucks and buses"),
+            whole => whole == own,
+        };
+        let is_shared = |word: &str| part.narrowing().any(|own| own == word);
+        is_of_its_kind && self.narrowing().all(|word| is_shared(word) || self.is_a_total() && !is_known(word))
+    }
+}

@@ -1,0 +1,133 @@
+//! Which vehicles and hours a column or a label stands for, and so which others it may add up.
+
+use super::{Claim, Entry, Meaning, Name, Role, Statement};
+use crate::demand::Period;
+use crate::problem::Result;
+
+const DAY_MS: u32 = 86_400_000;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Hours {
+    #[default]
+    All,
+    Span(Period),
+    /// A moment, or a period that nothing defines.
+    Other,
+}
+
+#[derive(Clone, Default)]
+pub struct Scope {
+    /// `None` if it names no vehicles, as `trips` and `07:00-08:00` do not.
+    pub vehicles: Option<Name>,
+    pub hours: Hours,
+    /// Tells `am` from `pm` where neither has a span.
+    pub period: Option<String>,
+    /// Of two that stand for the same trips, the lower is read.
+    pub rank: usize,
+}
+
+/// A day holds its night, on whichever side of midnight that lies.
+fn holds(whole: Period, part: Period) -> bool {
+    let fits = |start: u32| whole.start <= start && start + part.length <= whole.start + whole.length;
+    fits(part.start)
+        || fits(part.start + DAY_MS)
+        || (whole.length == DAY_MS && part.start.max(whole.start) < DAY_MS)
+}
+
+impl Scope {
+    pub fn of_vehicles(name: Name) -> Self {
+        Self { vehicles: Some(name), ..Self::default() }
+    }
+
+    fn meaning(&self) -> Option<Meaning> {
+        self.vehicles.as_ref()?.likely_meaning()
+    }
+
+    fn is_called_a_total(&self) -> bool {
+        self.vehicles.as_ref().is_none_or(Name::is_a_total)
+    }
+
+    fn has_the_hours_of(&self, part: &Self) -> bool {
+        match (self.hours, part.hours) {
+            (Hours::All, _) => true,
+            (Hours::Span(whole), Hours::Span(part)) => holds(whole, part),
+            _ => self.period.is_some() && self.period == part.period,
+        }
+    }
+
+    /// Beside `cars`, `am` is some of them, and `total` is not.
+    fn has_the_vehicles_of(&self, part: &Self) -> bool {
+        match (&self.vehicles, &part.vehicles) {
+            (None, _) => true,
+            (Some(whole), Some(part)) => whole.includes(part),
+            (Some(whole), None) => !part.has_the_hours_of(self) && whole.includes(&Name::default()),
+        }
+    }
+
+    fn includes(&self, part: &Self) -> bool {
+        self.has_the_hours_of(part) && self.has_the_vehicles_of(part)
+    }
+}
+
+/// What each of these entries says of the others, by the statement or else by its scope.
+pub fn claims(entries: &[Entry], scopes: &[Scope], statement: &Statement) -> Result<Vec<Claim>> {
+    let names = Vec::from_iter(entries.iter().map(|entry| entry.name.clone()));
+    let claim = |(whole, entry): (usize, &Entry)| match entry.role.vehicles() {
+        Some(stated) if entry.is_stated && !stated.total_of.is_empty() => {
+            let parts = stated.total_of.iter().map(|part| statement.find(part, &names));
+            Ok(Claim::Total(vec![parts.collect::<Result<_>>()?]))
+        }
+        Some(_) if !entry.is_stated => Ok(claim_by_scope(whole, entries, scopes)),
+        _ => Ok(Claim::Settled),
+    };
+    entries.iter().enumerate().map(claim).collect()
+}
+
+fn claim_by_scope(whole: usize, entries: &[Entry], scopes: &[Scope]) -> Claim {
+    let own = &scopes[whole];
+    if own.hours == Hours::Other && own.period.is_none() {
+        return Claim::Settled;
+    }
+    let counts = |at: usize| matches!(entries[at].role, Role::Vehicles(_) | Role::NotDriven);
+    let within = (0..entries.len()).filter(|&at| at != whole && counts(at) && own.includes(&scopes[at]));
+    let is_a_rival = |&at: &usize| {
+        let is_a_part =
+            entries[at].is_stated && entries[at].role.vehicles().is_none_or(|it| it.total_of.is_empty());
+        !is_a_part && scopes[at].is_called_a_total() && scopes[at].includes(own)
+    };
+    let (rivals, parts): (Vec<_>, Vec<_>) = within.partition(is_a_rival);
+    // Beside `car_am`, `car` is for the whole day.
+    let is_longer = |&at: &usize| !scopes[at].has_the_hours_of(own) && scopes[at].has_the_vehicles_of(own);
+    let is_a_total = own.is_called_a_total() || parts.iter().any(is_longer);
+    if let Some(&rival) =
+        rivals.iter().find(|&&at| parts.is_empty() && (scopes[at].rank, at) < (own.rank, whole))
+    {
+        // Two spellings of one period in rows are that period twice.
+        return if own.hours == Hours::All { Claim::Total(vec![vec![rival]]) } else { Claim::Settled };
+    }
+
+    // A sum may leave out those who do not drive, or taxis and vans.
+    let [is_driven, is_no_taxi]: [&dyn Fn(&usize) -> bool; 2] =
+        [&|&at| entries[at].role != Role::NotDriven, &|&at| scopes[at].meaning() != Some(Meaning::SomeCars)];
+    let mut choices =
+        Vec::from_iter([[false, false], [true, false], [false, true], [true, true]].map(|[one, other]| {
+            Vec::from_iter(
+                parts.iter().copied().filter(|at| (!one || is_driven(at)) && (!other || is_no_taxi(at))),
+            )
+        }));
+    // Cars are never just vans and taxis, and are just car pools only if they are called a total.
+    let is_beside = |&at: &usize| match scopes[at].meaning() {
+        Some(Meaning::SomeCars) => true,
+        Some(Meaning::Pools(_)) => !is_a_total,
+        _ => false,
+    };
+    choices.retain(|parts| {
+        !(parts.is_empty() || own.meaning() == Some(Meaning::Cars) && parts.iter().all(is_beside))
+    });
+    choices.dedup();
+    match own.meaning() {
+        _ if is_a_total => Claim::Total(choices),
+        Some(_) => Claim::Perhaps(choices.into_iter().filter(|parts| parts.len() > 1).collect()),
+        None => Claim::Unknown,
+    }
+}
