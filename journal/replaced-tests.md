@@ -955,3 +955,15 @@ Second readers found each old check wrong, and the two tests of tails as strict.
 - The crowd's checker would pass a 409 while the resumption is only waiting. A unit test covers that.
 - The tombstone's excuse lasts as long as its bearer is down.
 - The guest's also covers one that had time to speak before the fault.
+
+## Tables are read as stated
+
+These import tests held [a guess that was itself the wrong answer](stated-readings.md), or a refusal of a table that is now read rightly. Each now demands the right total or the refusal.
+
+| test | it demanded | it demands |
+|---|---|---|
+| `only_the_modes_that_are_driven_make_traffic` | With `--modes shared2free`, two cars for two persons | One car, and a refusal of a name that no row has |
+| `what_may_be_no_further_vehicles_is_refused`, now `what_are_no_further_vehicles_are_not_added` | Refusals of `Car (driver),Car (passenger)` and two more | Their right totals, and those of six more |
+| `the_figures_show_a_subtotal_whatever_it_is_called`, `a_subtotal_is_found_past_midnight...` | A long period added to the shorter ones within it | A refusal |
+| `a_subtotal_may_be_missing_from_some_rows` | 252 trips, with `grey` added to `red` and `blue` | 202 |
+| `what_is_given_and_not_used_reaches_the_results` | That `trucks` beside `trips` be dropped and listed | The same of `tours`. `stated_tables.rs` demands a refusal of such trucks |

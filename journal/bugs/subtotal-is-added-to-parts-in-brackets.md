@@ -6,6 +6,6 @@
 
 **The cause.** Brackets are no part of a class's name, so the parts merge before sums are looked for.
 
-**The fix.** Such letters are refused beside a column that may be their sum. Whole words in brackets, as in `Truck (medium)`, [still have the bug](total-in-brackets-is-added-to-its-parts.md).
+**The fix.** Such letters are refused beside a column that may be their sum. Whole words in brackets, as in `Truck (medium)`, [had the bug for longer](total-in-brackets-is-added-to-its-parts.md).
 
 **The test** is `what_may_be_no_further_vehicles_is_refused`.

@@ -10,4 +10,4 @@
 
 **The test.** `a_subtotal_may_be_missing_from_some_rows`, in the import's tests.
 
-**The cost.** Eight rows is a judgment. A subtotal of classes whose parts are all missing from some row is still loaded, unless its name is that of their kind or of a total. Totals are what rules out nearly all of the 4,096 choices of parts, and they no longer agree then. That case is the open bug `unnamed-subtotal-without-its-parts-is-added`, and no cure for it was tried.
+**The cost.** Eight rows is a judgment. A subtotal of classes whose parts are all missing from some row is still loaded, unless its name is that of their kind or of a total. Totals are what rules out nearly all of the 4,096 choices of parts, and they no longer agree then. [A later check](../stated-readings.md) mended that case.

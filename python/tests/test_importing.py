@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 import openmatrix
 import osmium
+import pandas as pd
 import pytest
 from osmium.osm.mutable import Node, Way
 
@@ -32,6 +33,27 @@ def test_a_matrix_from_openmatrix(town, kind):
         "gmns", town.path / "network", out="town", demand="day.omx", matrix="cars"
     )
     assert trips_by_node(network).origin.value_counts().to_dict() == {"F4": 30, "A2": 5}
+
+
+def test_a_refused_table_comes_with_a_draft_that_works(town):
+    Path("wide.csv").write_text("o,d,Car,Gelenkbus\n1,7,30,5\n")
+    with pytest.raises(tidewarp.BadInput, match="`Gelenkbus` counts trips") as refusal:
+        tidewarp.import_network("gmns", town.path / "network", out="refused", demand="wide.csv")
+    Path("wide.toml").write_text(str(refusal.value).split("\n\n")[1])
+    network = tidewarp.import_network("gmns", town.path / "network", out="town", demand="wide.toml")
+    assert network.reading[0]["columns"]["Gelenkbus"] == {"class": "gelenkbus"}
+    assert len(trips_by_node(network)) == 35
+
+
+def test_trips_that_pandas_saved_as_parquet(town):
+    trips = pd.DataFrame({"origin": 1, "destination": 7, "trip_mode": ["SHARED2", "SHARED2", "TAXI", "WALK"]})
+    trips["depart"] = pd.Timestamp("2030-05-01 07:30")
+    trips["recorded"] = pd.Timestamp("2030-05-01 09:00", tz="America/Chicago")
+    trips["stops"] = [[1], [], [2, 3], []]
+    trips.astype({"trip_mode": "category"}).to_parquet("trips.parquet")
+    network = tidewarp.import_network("gmns", town.path / "network", out="town", demand="trips.parquet")
+    assert len(trips_by_node(network)) == 2
+    assert 'start = "07:00:00"' in network.scenario.read_text()
 
 
 def write_crossroads(signal_at):

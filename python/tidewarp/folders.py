@@ -59,6 +59,12 @@ class Network:
         """What the files give that bears on traffic, and that the model does without."""
         return self._caveats("unused")
 
+    @property
+    def reading(self) -> list[dict[str, Any]]:
+        """For each table of demand, its `file` and the roles of its `columns` and `labels`, as in `demand.toml`."""
+        path = self.path / "reading.toml"
+        return list(tomllib.loads(path.read_text(encoding="utf-8"))["table"]) if path.exists() else []
+
     def _caveats(self, key: str) -> list[Any]:
         return list(tomllib.loads(self.scenario.read_text(encoding="utf-8")).get("import", {}).get(key, []))
 
