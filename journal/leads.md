@@ -168,8 +168,5 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - A paid penalty into a short jammed link lends it room. `volume_over_capacity` is one figure for all of a link's lane groups.
 
 **Imports, all seen**
-- `Car (passenger)` is added to `Car driver` or `SOV`. These are needlessly refused: `Car (cash)` beside `Car (E-Z Pass)`, the mode `Car without toll`, the lane `Total 2 lanes`, `EB total` beside `Eastbound 1`, and a class's missing count whose time is `n/a` too.
-- `Car (persons)` is added to `Car (vehicles)`. A lane named `Subtotal` doubles a count.
-- The columns `Truck (M) trips` and `Truck (M/H)` are dropped, and the modes `Car w/ passenger` and `Truck pass-through` are skipped.
-- Morning and evening beside a larger daily total are added to it, and the import prints the doubt. Two dates with lanes of different kinds are added up. `auto_free` is refused as a use.
+- The leads about headings, modes, lanes and uses were all confirmed, and are [mended](stated-readings.md): each such table is now read rightly, or refused with a draft.
 - A link that a project adds beside an open piece of a toll road, and that free roads feed too, charges again unless its `[[toll]]` has the road's price.

@@ -967,3 +967,4 @@ These import tests held [a guess that was itself the wrong answer](stated-readin
 | `the_figures_show_a_subtotal_whatever_it_is_called`, `a_subtotal_is_found_past_midnight...` | A long period added to the shorter ones within it | A refusal |
 | `a_subtotal_may_be_missing_from_some_rows` | 252 trips, with `grey` added to `red` and `blue` | 202 |
 | `what_is_given_and_not_used_reaches_the_results` | That `trucks` beside `trips` be dropped and listed | The same of `tours`. `stated_tables.rs` demands a refusal of such trucks |
+| `a_count_is_the_sum_of_one_stations_lanes_on_one_day` | Refusals of six sets of lanes, such as `EB 1, EB 2, EB Total, WB 1` and `A, B, A+B`, and the words of the others' refusals | Their right counts, and a marked draft for the others. Where a total equals lanes that its name leaves out, it now does so exactly: 200 and 305 are no longer taken for 500 |

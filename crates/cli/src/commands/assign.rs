@@ -1,12 +1,11 @@
 use std::path::PathBuf;
 
-use anyhow::Context;
 use clap::Arg;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tidewarp::{Exit, Models, Needs, RunOptions, Time, Unattended};
 use tidewarp_assign::Rule;
 use tidewarp_import::AllTrips;
-use tidewarp_study::{Counts, Lender, Project, Purpose, Study, roads_of};
+use tidewarp_study::{Counts, CountsFile, Lender, Project, Purpose, Study, roads_of};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -29,7 +28,8 @@ pub struct Options {
     /// Keeps the plans and delays of every iteration in DIR/runs, and not only those of the last
     #[arg(long)]
     keep_iterations: bool,
-    /// Counts for the report to check against: a CSV file with link_id and count, and perhaps from and to
+    /// Counts for the report to check against: a CSV file with link_id and count, and perhaps from and to; or a
+    /// TOML file that names one and states its meaning
     #[arg(long, value_name = "FILE")]
     counts: Option<PathBuf>,
     /// The minutes in each period of the skims; 0 writes none
@@ -46,9 +46,8 @@ pub fn assign(options: &Options, models: &Models) -> anyhow::Result<()> {
     roads_of(&scenario).map_err(Exit::BadInput.mark())?;
     tidewarp_import::check_for_route_choice(&scenario).map_err(Exit::BadInput.mark())?;
     let read_counts = |path: &PathBuf| {
-        let text =
-            std::fs::read(path).with_context(|| format!("{}: cannot read the counts", path.display()))?;
-        Counts::read(&path.display().to_string(), &text, &scenario).inspect(warn_of_counts).and(Ok(text))
+        let file = CountsFile::open(path)?;
+        Counts::read(&file, &scenario).inspect(tell_of_counts).and(Ok(file))
     };
     let counts = options.counts.as_ref().map(read_counts).transpose().map_err(Exit::BadInput.mark())?;
     let project = options.project.as_ref().map(|path| Project::read(path, &scenario));
@@ -70,8 +69,8 @@ pub fn assign(options: &Options, models: &Models) -> anyhow::Result<()> {
         asked_iterations: None,
     });
     let all_trips = AllTrips::load(&scenario).map_err(Exit::BadInput.mark())?;
-    let files = [(Counts::NAME, counts), (AllTrips::FILE, all_trips)];
-    let files = files.into_iter().filter_map(|(name, bytes)| Some((name.into(), bytes?))).collect();
+    let files = counts.into_iter().flat_map(CountsFile::into_files).chain([(AllTrips::FILE, all_trips)]);
+    let files = files.filter_map(|(name, bytes)| Some((name.into(), bytes?))).collect();
     let outputs = Needs { names: purpose.outputs(), files, ..Needs::default() };
     let chain = options.run.launcher.start_chain(scenario, &purpose, &options.run.out, outputs, models)?;
     options.unattended.see_through::<super::TrafficCommand>(chain)
@@ -110,6 +109,6 @@ fn rule() -> impl TypedValueParser<Value = Rule> {
         .try_map(move |name| named(name).ok_or("no such rule"))
 }
 
-pub fn warn_of_counts(counts: &Counts) {
-    counts.warnings().for_each(|warning| tidewarp::note(format_args!("warning: {warning}")));
+pub fn tell_of_counts(counts: &Counts) {
+    counts.notes().iter().for_each(|note| tidewarp::note(format_args!("{note}")));
 }

@@ -1,15 +1,15 @@
 use std::path::PathBuf;
 
-use anyhow::Context;
 use tidewarp::{Chain, Exit, Folder, Launcher, Models, Needs, Unattended};
-use tidewarp_study::{Calibration, Counts, Purpose, StudyRecord};
+use tidewarp_study::{Calibration, Counts, CountsFile, Purpose, StudyRecord};
 
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Options {
     /// The folder of a finished study
     dir: PathBuf,
-    /// A CSV file with link_id and count, and perhaps from, to, direction, class, screenline, weight and held_out
+    /// A CSV file with link_id and count, and perhaps from, to, direction, class, screenline, weight and held_out;
+    /// or a TOML file that names one and states its meaning
     #[arg(long, value_name = "FILE")]
     counts: PathBuf,
     /// The folder for the adjusted scenario and its report
@@ -38,11 +38,10 @@ pub fn calibrate(options: &Options, models: &Models) -> anyhow::Result<()> {
     let Purpose::Study(asked) = purpose else {
         return Err(Exit::BadInput.because("the folder holds no study"));
     };
-    let file = options.counts.display().to_string();
-    let text = std::fs::read(&options.counts).with_context(|| format!("{file}: cannot read the counts"));
-    let counts = text.and_then(|text| Counts::for_calibration(&file, &text, &scenario, options.holdout));
+    let file = CountsFile::open(&options.counts);
+    let counts = file.and_then(|file| Counts::for_calibration(&file, &scenario, options.holdout));
     let calibration = Calibration {
-        counts: counts.inspect(super::assign::warn_of_counts).map_err(Exit::BadInput.mark())?,
+        counts: counts.inspect(super::assign::tell_of_counts).map_err(Exit::BadInput.mark())?,
         most_change: options.max_change,
         most_rounds: options.rounds,
         asked: asked.without_deadline(),

@@ -3,7 +3,7 @@
 use crate::rig::Rig;
 
 /// A study in which 900 trips drive east on `main`, from node 1 to node 2, and 100 drive west.
-fn study() -> Rig {
+pub fn study() -> Rig {
     let rig = Rig::new();
     std::fs::create_dir(rig.path("files")).unwrap();
     rig.write("files/node.csv", "node_id,x_coord,y_coord\n1,0,0\n2,1000,0\n");
@@ -180,6 +180,20 @@ fn a_count_is_the_sum_of_one_stations_lanes_on_one_day() {
         ("station,lane", "A,1,400 ,2,500 ,3,100", &[1000.0]),
         ("Site No,lane_count", "A,2,1000 A,2,980", &[1000.0, 980.0]),
         ("Site No", "A,1000 B,980", &[1000.0, 980.0]),
+        ("lane", "0,1000 1,400 2,600", &[1000.0, 1000.0]),
+        ("lane", "0,300 1,400 2,300", &[1000.0]),
+        ("lane", "1,400 2,600 Subtotal,1000", &[1000.0, 1000.0]),
+        ("lane", "1,400 2,600 Roadway,1000", &[1000.0, 1000.0]),
+        ("lane", "1,400 2,600 Total_2_lanes,1000", &[1000.0, 1000.0]),
+        ("lane", "1,400 2,600 All_motor_traffic,1000", &[1000.0, 1000.0]),
+        ("lane", "Eastbound_1,400 Eastbound_2,600 EB_total,1000", &[1000.0, 1000.0]),
+        ("lane", "EB_1,400 EB_2,500 EB_Total,900 WB_1,100", &[1000.0]),
+        ("lane", "GP1,400 GP2,400 All_GP_lanes,800 HOV,200", &[1000.0]),
+        ("lane", "EB_Total,500 WB_1,200 WB_2,305", &[1005.0]),
+        ("lane", "1,200 2,305 3-4_combined,500", &[1005.0]),
+        ("lane", "Total_EB,900 Total_WB,100", &[1000.0]),
+        ("channel", "A,400 B,600 A+B,1000", &[1000.0, 1000.0]),
+        ("lane", "Lane1,400 Lane2,500 Lane1+2,900 Lane3,100", &[1000.0]),
     ] {
         write(headings, rows);
         rig.ok("report study");
@@ -190,24 +204,22 @@ fn a_count_is_the_sum_of_one_stations_lanes_on_one_day() {
     }
     for rows in [
         "HOV,200 All_mixed_lanes,800",
-        "EB_1,400 EB_2,500 EB_Total,900 WB_1,100",
-        "GP1,400 GP2,400 All_GP_lanes,800 HOV,200",
-        "1,400 2,600 All_motor_traffic,1000",
-        "Total_EB,900 Total_WB,100",
-        "EB_Total,500 WB_1,200 WB_2,305",
-        "EB_Total,500 WB1,200 WB2,305",
-        "East_Total,500 West_1,200 West_2,305",
-        "1,200 2,305 3-4_combined,500",
+        "EB_Total,500 WB_1,200 WB_2,300",
+        "EB_Total,500 WB1,200 WB2,300",
+        "East_Total,500 West_1,200 West_2,300",
+        "1,200 2,300 3-4_combined,500",
+        "1,400 2,600 Querschnitt,1000",
+        "1,400 2,500 All_vehicles,1000",
     ] {
         write("lane", rows);
-        rig.refuses("report study", "is a lane, or the sum");
+        rig.refuses("report study", "CHECK THIS");
     }
     for (headings, rows, says) in [
         ("station_lane", "A1,1 A2,1 B1,1 B2,1", "lanes of one station"),
         ("station,lane", "A,1,1 A,2,1 B,3,1 B,4,1", "lie beside"),
         ("station,lane", "A,in1,1 A,in2,1 B,out1,1", "lie beside"),
-        ("channel", "A,1 B,1 A+B,2", "includes another"),
-        ("lane", "Lane1,1 Lane2,1 Lane1+2,2", "includes another"),
+        ("channel", "A,10 B,10 A+B,30", "is not their sum"),
+        ("date,lane", "2030-05-01,GP1,1 2030-05-01,GP2,1 2030-05-02,HOV1,1", "lie beside"),
         ("station_turn", "left,1 right,1", "`station_turn` tells apart"),
     ] {
         write(headings, rows);

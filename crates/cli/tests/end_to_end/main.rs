@@ -54,6 +54,7 @@ mod secrets;
 mod signal_lanes;
 mod skims;
 mod split;
+mod stated_counts;
 mod stopping;
 mod studies;
 mod studies_on_clusters;

@@ -48,7 +48,7 @@ pub use compiled::{FIRST_SKIPPED_TRIP, Unrouted};
 pub use demand::{Leg, Period, Reason};
 pub use editions::earlier_rules;
 pub use formats::modes::Modes;
-pub use formats::table::{Column, Table, parse_span};
+pub use formats::table::{Column, Table, parse_span, parse_time_of_day, same_name};
 pub use labels::{IntersectionLabel, Labels, LinkLabel, LinkRow, csv_table};
 pub use link_names::{BadName, find_links};
 pub use network::{Imported, ImportedTraffic, check_for_route_choice};

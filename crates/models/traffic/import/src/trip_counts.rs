@@ -1,6 +1,6 @@
 //! How many of the imported trips a scenario's `start` and `end` take in.
 
-use tidewarp_model::Scenario;
+use tidewarp_model::{Scenario, Time};
 use tidewarp_traffic::{Network, Settings};
 
 use crate::clones::Clones;
@@ -12,6 +12,8 @@ pub struct TripCounts {
     pub before: u64,
     pub within: u64,
     after: u64,
+    /// The first and the last departure of those within.
+    pub departures: Option<[Time; 2]>,
     /// A day has the trips of its study, however long it goes on.
     is_of_day: bool,
 }
@@ -28,6 +30,10 @@ impl TripCounts {
         let (file, settings) = (open(&root).ok()?, Settings::read(&root).ok()?);
         let (clones, mut counts) = (Clones::read(&root, &file, &settings).ok()?, Self::default());
         for departure in (0..file.intersections()).flat_map(|origin| clones.departures(&file, origin)) {
+            if (settings.start..settings.end).contains(&departure.time) {
+                let [first, last] = counts.departures.unwrap_or([departure.time; 2]);
+                counts.departures = Some([first.min(departure.time), last.max(departure.time)]);
+            }
             *match departure.time {
                 time if time < settings.start => &mut counts.before,
                 time if time < settings.end => &mut counts.within,

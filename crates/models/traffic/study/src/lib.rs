@@ -41,7 +41,7 @@ pub use calibration::Calibration;
 use cases::BASE;
 pub use cases::Terms;
 pub use comparison::{Comparison, ComparisonRecord};
-pub use counts::Counts;
+pub use counts::{Counts, CountsFile};
 pub use day::{Day, UsualDay};
 pub use lender::Lender;
 pub use names::roads_of;

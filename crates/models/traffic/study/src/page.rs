@@ -14,7 +14,7 @@ use tidewarp_report::{Summed, batches, numbers};
 use crate::cases::BASE;
 use crate::changed_links::ChangedLink;
 use crate::comparison::ComparisonRecord;
-use crate::counts::Counts;
+use crate::counts::{Counts, CountsFile};
 use crate::interval::Confidence;
 use crate::outputs::{GAP_SAMPLE, ORIGIN_WAITS};
 use crate::runner::check_own;
@@ -34,8 +34,8 @@ pub fn write_study(folder: &Folder, models: &Models) -> Result<PathBuf> {
         return write(folder, BODY, &[SCRIPT], json!({ "study": record, "driven_gaps": driven_gaps }));
     }
     let last = models.open_run(&folder.within(FINAL))?;
-    let name = folder.path().join(Counts::NAME).display().to_string();
-    let counts = folder.read(Counts::NAME)?.map(|text| Counts::read(&name, &text, &last.scenario));
+    let file = CountsFile::in_study(folder).map_err(Exit::BadInput.mark())?;
+    let counts = file.map(|file| Counts::read(&file, &last.scenario));
     let counts = counts
         .transpose()
         .map_err(Exit::BadInput.mark())?

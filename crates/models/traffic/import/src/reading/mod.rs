@@ -50,7 +50,7 @@ impl Entry {
 
     fn in_words(&self) -> String {
         let what = match &self.role {
-            Role::Key(key) => return format!("`{}` as {key}", self.name),
+            Role::Key(key) => key.clone(),
             Role::NotDriven => "not driven".into(),
             Role::Ignored => "ignored".into(),
             Role::Vehicles(Vehicles { total_of, .. }) if !total_of.is_empty() => {
@@ -77,8 +77,9 @@ pub struct Reading {
 
 impl Reading {
     /// An entry for each column, which is ignored unless the user states otherwise. Columns that are stated to be one
-    /// of `keys` will be found under that name, and other stated ones under none.
-    pub fn of_columns(table: &mut Table, statement: &Statement, keys: &[&str]) -> Result<Self> {
+    /// of `keys` will be found under that name, and other stated ones under none. The dictionary's list for a key has
+    /// `prefix` before it.
+    pub fn of_columns(table: &mut Table, statement: &Statement, keys: &[&str], prefix: &str) -> Result<Self> {
         let (headings, mut columns) = (table.unique_labels(), Vec::<Entry>::new());
         for (at, stated) in statement.place_among(&statement.columns, &headings)?.into_iter().enumerate() {
             match &stated {
@@ -91,7 +92,7 @@ impl Reading {
                         statement.error(format!("two columns are stated as {key}"), "ignore one of them")
                     );
                 }
-                Some(Role::Key(key)) => table.state(at, Some((key, names(key)))),
+                Some(Role::Key(key)) => table.state(at, Some((key, names(&format!("{prefix}{key}"))))),
                 Some(_) => table.state(at, None),
                 None => {}
             }

@@ -137,11 +137,13 @@ impl Statement {
         Ok(placed)
     }
 
-    /// Gives some of a column's labels these roles.
-    pub fn apply(&self, roles: &Roles, labels: &mut [Entry]) -> Result<()> {
+    /// Gives some of a column's labels these roles, which may be among `keys`.
+    pub fn apply(&self, roles: &Roles, labels: &mut [Entry], keys: &[&str]) -> Result<()> {
         let names = Vec::from_iter(labels.iter().map(|label| label.name.clone()));
         for (label, role) in labels.iter_mut().zip(self.place_among(roles, &names)?) {
-            if let Some(Role::Key(word)) = role {
+            if let Some(Role::Key(word)) = &role
+                && !keys.contains(&word.as_str())
+            {
                 return Err(self.error(format!("`{}` has the role `{word}`", label.name), ROLES));
             }
             role.into_iter().for_each(|role| (label.role, label.is_stated) = (role, true));

@@ -23,6 +23,8 @@ pub enum Claim {
     Perhaps(Vec<Vec<usize>>),
     /// The name means nothing.
     Unknown,
+    /// The name is unlike its neighbours', so any sum that it equals is asked about.
+    Suspect,
     /// The user or the clock says that it is none.
     Settled,
 }
@@ -42,6 +44,11 @@ impl<Row: Ord + Copy> Series<Row> {
     fn at(&self, row: Row) -> f64 {
         self.0.binary_search_by_key(&row, |&(row, _)| row).map_or(0.0, |at| self.0[at].1)
     }
+}
+
+/// By how much a sum of so many parts may miss, if each figure was rounded to a whole vehicle.
+fn rounding(parts: usize) -> f64 {
+    0.5 * (parts + 1) as f64
 }
 
 /// How a name's figures compare with the sum of some others, in the rows that have both.
@@ -123,20 +130,24 @@ impl<Row: Ord + Copy> Sums<Row> {
                     return None;
                 }
             }
-            Claim::Unknown => {}
+            Claim::Unknown | Claim::Suspect => {}
         }
         let (parts, found) = self.search(whole)?;
         let (sum, is_proven) = (names(&parts), found.shares_vary && found.chance < CHANCE);
         let text = format!("`{name}` equals `{sum}` in every row that has both");
         match claim {
-            Claim::Unknown if is_proven => {
+            // Neighbouring lanes rise and fall together, so they agree by chance more often.
+            Claim::Unknown if is_proven && !self.are_measured => {
                 self.pass_over(whole, &parts, entries);
                 return Some(format!("{text}, so it is taken for their subtotal"));
             }
             Claim::Unknown if found.shares_vary || entries[whole].doubt.is_some() => {}
+            Claim::Suspect => {}
             _ if is_proven && found.rows >= MANY_ROWS => {}
             _ => {
-                return Some(format!("{text}, but that may be chance, so it is not taken for their subtotal"));
+                return Some(format!(
+                    "{text}, but that may be chance, so it is not taken for their subtotal"
+                ));
             }
         }
         self.pass_over(whole, &parts, entries);
@@ -164,20 +175,15 @@ impl<Row: Ord + Copy> Sums<Row> {
         self.series[whole].0 = own;
     }
 
-    /// Each figure may have been rounded to a whole vehicle.
-    fn slack(&self, figure: f64, parts: usize) -> f64 {
-        (0.5 * (parts + 1) as f64).max(if self.are_measured { SLIGHT * figure } else { 0.0 })
-    }
-
     fn compare(&self, whole: usize, parts: &[usize]) -> Comparison {
         let rows = || {
             let sum = |row| parts.iter().map(|&part| self.series[part].at(row)).sum::<f64>();
             self.series[whole].0.iter().map(move |&(row, own)| (row, own, sum(row))).filter(|it| it.2 > 0.0)
         };
         let (mut found, mut total, mut excess, mut worst) = (Comparison::default(), 0.0, 0.0, 0.0_f64);
-        let mut totals = vec![0.0; parts.len()];
+        let (mut totals, noise) = (vec![0.0; parts.len()], if self.are_measured { SLIGHT } else { 0.0 });
         for (row, own, sum) in rows() {
-            let is_a_miss = (own - sum).abs() > self.slack(own, parts.len());
+            let is_a_miss = (own - sum).abs() > rounding(parts.len()).max(noise * own);
             (found.rows, found.misses) = (found.rows + 1, found.misses + usize::from(is_a_miss));
             if !is_a_miss {
                 (total, excess, worst) = (total + own, excess + own - sum, worst.max((own - sum).abs()));
@@ -204,7 +210,7 @@ impl<Row: Ord + Copy> Sums<Row> {
             let sum: f64 = parts.iter().map(|&part| self.series[part].at(row)).sum();
             if sum > 0.0 {
                 (total, missed) = (total + own, missed + (own - sum).abs());
-                ((own - sum).abs() <= self.slack(own, parts.len())).then_some(())?;
+                ((own - sum).abs() <= rounding(parts.len())).then_some(())?;
             }
         }
         (total > 0.0 && missed <= SLIGHT * total).then(|| self.compare(whole, parts))
@@ -218,7 +224,7 @@ impl<Row: Ord + Copy> Sums<Row> {
         let mut smaller = Vec::from_iter((0..self.series.len()).map(|part| (part, beside(part))));
         smaller.retain(|(part, figures)| {
             *part != whole
-                && sample.iter().zip(figures).all(|(&(_, own), figure)| *figure <= own + self.slack(own, 1))
+                && sample.iter().zip(figures).all(|(&(_, own), figure)| *figure <= own + rounding(1))
         });
         let all =
             Vec::from_iter(smaller.iter().map(|it| it.0).filter(|&part| !self.series[part].0.is_empty()));
@@ -232,7 +238,7 @@ impl<Row: Ord + Copy> Sums<Row> {
         let fits = |&bits: &u32| {
             sample.iter().enumerate().all(|(row, &(_, own))| {
                 let sum: f64 = chosen(bits).map(|(_, figures)| figures[row]).sum();
-                sum == 0.0 || (own - sum).abs() <= self.slack(own, bits.count_ones() as usize)
+                sum == 0.0 || (own - sum).abs() <= rounding(bits.count_ones() as usize)
             })
         };
         let mut choices =

@@ -247,7 +247,14 @@ fn a_word_that_is_not_understood_admits_no_whole_class() {
         let cars = files(name).with("demand.csv", "o,d,trips\n1,2,1\n");
         assert!(cars.refusal(&[]).contains(name), "{name}");
     }
-    for name in ["sov_toll", "auto_toll", "standard car", "single occupant vehicles", "all except trucks"] {
+    for name in [
+        "sov_toll",
+        "auto_toll",
+        "auto_free",
+        "standard car",
+        "single occupant vehicles",
+        "all except trucks",
+    ] {
         assert_eq!(
             files(name).with("demand.csv", "o,d,trips\n1,2,1\n").import(&[]).routes(),
             ["a"],

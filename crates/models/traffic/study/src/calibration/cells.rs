@@ -81,7 +81,7 @@ impl Cells {
                 zones.len() as u32 - 1
             })
         };
-        let cuts = cuts(counts.all.iter().filter_map(|count| count.period.clone()));
+        let cuts = cuts(counts.all.iter().flat_map(Count::periods));
         let (mut all, mut places) = (Vec::new(), HashMap::new());
         let cell_of = |trip @ &ImportedTrip { origin, destination, class, depart, .. }: &ImportedTrip| {
             let slice =

@@ -52,7 +52,7 @@ pub fn read(
             for &number in on_arc[arc as usize].into_iter().flatten() {
                 let (count, [of_class, of_all]) =
                     (&counts.all[number as usize], &mut routed[number as usize]);
-                if count.period.as_ref().unwrap_or(&roads.span).contains(&left) {
+                if count.covers(left) && roads.span.contains(&left) {
                     own.extend(count.classes.has(trip.class).then_some(number));
                     (*of_class, *of_all) =
                         (*of_class + f64::from(count.classes.has(trip.class)), *of_all + 1.0);

@@ -1,43 +1,16 @@
 //! The rows of a file of counts, in the user's ids.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::Hash;
 use std::ops::Range;
-use std::path::Path;
 
 use tidewarp::Time;
+use tidewarp_import::reading::{Entry, Meaning, Name, Reading, Role, Vehicles, lists, names};
 use tidewarp_import::{Column, Errors, InputError, Located, Place, Table, parse_span};
 
-use super::{HOUR_MS, lanes, other_columns};
-
-/// Beside one of the first, a `volume` is some model's.
-const COUNTS: [&str; 10] = [
-    "count",
-    "counts",
-    "obs_volume",
-    "observed",
-    "observed_volume",
-    "count_volume",
-    "volume",
-    "vehicles",
-    "flow",
-    "vol",
-];
-const FLAGS: [&str; 11] = ["0", "1", "y", "n", "yes", "no", "t", "f", "true", "false", "x"];
-const LINKS: [&str; 2] = ["link_id", "link"];
-const ENDS: [&[&str]; 2] = [
-    &["from_node_id", "from_node", "start_node_id", "start_node", "a_node", "a", "i_node", "init_node"],
-    &["to_node_id", "to_node", "end_node_id", "end_node", "b_node", "b", "j_node", "term_node"],
-];
-const DIRECTIONS: [&str; 5] = ["direction", "dir", "travel_direction", "travel_dir", "bound"];
-/// These are directions under any heading.
-const BOUNDS: [&str; 8] = ["nb", "sb", "eb", "wb", "northbound", "southbound", "eastbound", "westbound"];
-const CLASSES: [&str; 8] =
-    ["class", "vehicle_class", "veh_class", "vehicle_type", "veh_type", "mode", "mode_type", "agent_type"];
-pub const EVERY_CLASS: [&str; 5] = ["all", "any", "total", "all vehicles", "vehicles"];
-pub const BEGINNINGS: [&str; 3] = ["from", "start", "begin"];
-const ENDINGS: [&str; 3] = ["to", "end", "until"];
-const DAY: Time = 86_400_000;
+use super::columns::{Columns, KEYS};
+use super::source::{CountsFile, Times};
+use super::{DAY, HOUR_MS, lane_sums, lanes, other_columns};
 
 #[derive(Clone)]
 pub struct Row {
@@ -46,6 +19,7 @@ pub struct Row {
     /// The nodes that the counted vehicles drove from and to.
     pub ends: [Option<String>; 2],
     pub direction: Option<String>,
+    /// `None` for the whole road.
     pub lane: Option<String>,
     pub period: Option<Range<Time>>,
     /// Only a link of a screenline may have none.
@@ -72,134 +46,244 @@ impl Row {
     }
 }
 
-/// The rows that can be read, and what was not used. The others add to `errors`, and one whose count is missing is
-/// passed over.
-pub fn read(
-    file: &Path,
-    text: &[u8],
-    has_classes: bool,
-    lasts_a_day: bool,
-    errors: &mut Errors,
-) -> Result<(Vec<Row>, Vec<String>), InputError> {
-    let mut table = Table::of_bytes(file, text, &COUNTS)?;
-    let names = names_of_counts(file, text)?;
-    let ends = ENDS.map(|names| table.column(names));
-    let [link, count] = match ends {
-        [Some(_), Some(_)] => [table.column(&LINKS), table.required_columns([&names])?[0]],
-        _ => table.required_columns([&LINKS, &names])?,
-    };
-    let [direction, class] = [table.column(&DIRECTIONS), table.column(&CLASSES)];
-    let [from, to] = [BEGINNINGS, ENDINGS].map(|words| {
-        let bare = |heading: &str| heading.replace("time", "").replace("period", "").replace('_', "");
-        let column = table.headings().position(|heading| words.contains(&bare(heading).as_str()));
-        table.take(column?)
-    });
-    let span = table.column(&["time_period", "period", "interval", "time"]).filter(|_| from.is_none());
-    let lane = lanes::column(&mut table);
-    let [screenline, weight] = ["screenline", "weight"].map(|name| table.column(&[name]));
-    let held_out = table.column(&["held_out", "holdout"]);
-    let known =
-        [screenline, weight, held_out, lane, link, count, ends[0], ends[1], direction, class, from, to, span];
-    let others = Vec::from_iter((0..table.headings().count()).filter(|&at| !known.contains(&Some(at))));
+/// What the counts will be set against.
+pub struct Model<'a> {
+    pub has_classes: bool,
+    pub lasts_a_day: bool,
+    /// The whole bins in which its trips leave.
+    pub departures: &'a dyn Fn() -> Range<Time>,
+}
 
-    let (mut rows, rate, mut bounds) = (Vec::new(), table.hours_of_rate(count), HashSet::new());
+pub struct Read {
+    pub rows: Vec<Row>,
+    pub reading: Reading,
+    pub warnings: Vec<String>,
+}
+
+/// The rows that can be read. The others add to `errors`, and one whose count is missing is passed over.
+pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Read, InputError> {
+    let mut table = Table::of_bytes(&file.path, &file.table, names("counts: count"))?;
+    let mut reading = Reading::of_columns(&mut table, &file.statement, &KEYS, "counts: ")?;
+    let columns = Columns::find(&mut table, &mut reading, file)?;
+    let mut labels = labels(file, &columns, &reading)?;
+    let (mut times, mut warnings) = (file.times.clone(), Vec::new());
+    let rates = Vec::from_iter(columns.counts.iter().map(|&at| table.hours_of_rate(Some(at))));
+    let rate = rates.iter().find_map(|&rate| rate);
+
+    // Each with the names that its figures have in the file.
+    let (mut rows, mut bounds) = (Vec::new(), HashSet::new());
     errors.keep(table.each_row(|row| {
-        let is_missing = |text: &str| ["-", "n/a", "nan"].contains(&text.to_lowercase().as_str());
-        let count = count.filter(|_| !row.text(count).is_some_and(is_missing));
-        let vehicles = row.amount_in(count)?;
-        // A class is counted apart even where its figure is missing.
-        let apart = row.text(class).filter(|_| has_classes);
-        if vehicles.is_none() && row.id(screenline).or(row.id(lane)).or(apart).is_none() {
-            return Ok(());
-        }
-        let own_class = row.text(class).filter(|class| !EVERY_CLASS.contains(&class.to_lowercase().as_str()));
-        if own_class.is_some() && !has_classes {
-            let fix = "here a count is set against all vehicles, so add up the classes; `calibrate` takes them singly";
-            return Err(row.wrong(class, fix));
-        }
-        let id = |column| row.id(column).map(String::from);
-        let period = period(row, [from, to], span)?;
-        let times = period.as_ref().zip(rate);
-        if times.is_some_and(|(period, hours)| hours >= 24.0 && period.end.abs_diff(period.start) < DAY) {
-            let problem = "the count is for whole days by its heading, and for only a part of one by its period";
-            return Err(row.error(problem, "give the period's own count, with no unit in the heading"));
-        }
-        let times = times.map(|(period, hours)| period.end.abs_diff(period.start) as f64 / HOUR_MS / hours);
-        let is_bound = |&at: &usize| {
-            row.text(Some(at)).is_some_and(|text| BOUNDS.contains(&text.to_lowercase().as_str()))
+        let label = |(&at, entries): (&usize, &Vec<Entry>)| {
+            Some((at, entries.iter().position(|it| Some(&*it.name) == row.id(Some(at)))?))
         };
-        let direction = direction.or(others.iter().copied().find(is_bound));
+        let own = Vec::from_iter(labels.iter().filter_map(label));
+        let is_bound = |&at: &usize| row.text(Some(at)).is_some_and(|text| lists("bounds", text));
+        let direction = columns.direction.or(columns.others.iter().copied().find(is_bound));
         bounds.extend(direction);
-        rows.push(Row {
-            place: row.place(),
-            link_id: id(link),
-            ends: ends.map(id),
-            direction: id(direction),
-            lane: id(lane),
-            period,
-            vehicles: vehicles.map(|vehicles| vehicles * times.unwrap_or(1.0)),
-            class: own_class.map(String::from),
-            screenline: id(screenline),
-            weight: row.amount_in(weight)?.unwrap_or(1.0),
-            is_held_out: row.flag_in(held_out)?,
-            others: others.iter().map(|&at| id(Some(at)).unwrap_or_default()).collect(),
-        });
+        for (&at, own_rate) in columns.counts.iter().zip(&rates) {
+            let is_missing = |text: &str| ["-", "n/a", "nan"].contains(&text.to_lowercase().as_str());
+            let vehicles =
+                row.amount_in(Some(at).filter(|&at| !row.text(Some(at)).is_some_and(is_missing)))?;
+            for &(column, label) in &own {
+                *labels.get_mut(&column).expect("it has labels")[label].total.get_or_insert(0.0) +=
+                    vehicles.unwrap_or(0.0);
+            }
+            *reading.columns[at].total.get_or_insert(0.0) += vehicles.unwrap_or(0.0);
+            let roles = own.iter().map(|&(column, label)| &labels[&column][label].role);
+            if roles.clone().any(|role| matches!(role, Role::Ignored | Role::NotDriven)) {
+                continue;
+            }
+            let roles = Vec::from_iter(roles.chain([&reading.columns[at].role]).filter_map(Role::vehicles));
+            let class = roles.iter().find_map(|role| role.class.clone());
+            // A class is counted apart even where its figure is missing.
+            let apart = class.as_deref().filter(|_| model.has_classes);
+            if vehicles.is_none()
+                && row.id(columns.screenline).or(row.id(columns.lane)).or(apart).is_none()
+                && columns.counts.len() == 1
+            {
+                continue;
+            }
+            let period = period(row, &columns, &roles, &file.times, vehicles.is_some())?;
+            let times = period.as_ref().zip(own_rate.or(rate));
+            if times.is_some_and(|(period, hours)| hours >= 24.0 && period.end.abs_diff(period.start) < DAY) {
+                let problem =
+                    "the count is for whole days by its heading, and for only a part of one by its period";
+                return Err(row.error(problem, "give the period's own count, with no unit in the heading"));
+            }
+            let times =
+                times.map(|(period, hours)| period.end.abs_diff(period.start) as f64 / HOUR_MS / hours);
+            let persons = roles.iter().find_map(|role| role.persons_per_vehicle).unwrap_or(1.0);
+            let id = |column| row.id(column).map(String::from);
+            let counted = Row {
+                place: row.place(),
+                link_id: id(columns.link),
+                ends: columns.ends.map(id),
+                direction: id(direction),
+                lane: id(columns.lane),
+                period,
+                vehicles: vehicles.map(|vehicles| vehicles * times.unwrap_or(1.0) / persons),
+                class,
+                screenline: id(columns.screenline),
+                weight: row.amount_in(columns.weight)?.unwrap_or(1.0),
+                is_held_out: row.flag_in(columns.held_out)?,
+                others: columns.others.iter().map(|&at| id(Some(at)).unwrap_or_default()).collect(),
+            };
+            let name = |&&(column, _): &&(usize, usize)| Some(column) == columns.class;
+            rows.push((counted, (at, own.iter().find(name).map(|it| it.1))));
+        }
         Ok(())
     }));
+    let mut rows = added_by_class(rows);
 
-    let has_no_period = |row: &Row| row.period.is_none() && row.vehicles.is_some();
-    bounds.into_iter().for_each(|at| _ = table.take(at));
-    let mut unused = table.remainder();
-    match rate.filter(|_| rows.iter().any(has_no_period)) {
-        Some(1.0) => unused.push(
-            "the unit of the hourly counts that have no from and to, which are set against the whole run"
-                .into(),
-        ),
-        Some(hours) if hours < 24.0 || !lasts_a_day => {
-            let problem = format!("the counts are for {hours} h, and nothing says when");
-            return Err(table.heading_place().error(problem, "give that as the columns from and to"));
+    bounds
+        .into_iter()
+        .for_each(|at| reading.columns[table.take(at).unwrap_or(at)].role = Role::Key("direction".into()));
+    warnings.extend(table.remainder().iter().map(|what| format!("not used: {what}")));
+    if !model.has_classes {
+        let entries = labels.values_mut().flatten().chain(&mut reading.columns);
+        entries.filter(|entry| entry.total.is_some()).for_each(doubt_class);
+    }
+    other_columns::doubt(&table, &columns.others, &rows, &mut reading, &mut times);
+    let is_undoubted = reading.columns.iter().all(|entry| entry.doubt.is_none());
+    match rate
+        .filter(|_| is_undoubted && rows.iter().any(|row| row.period.is_none() && row.vehicles.is_some()))
+    {
+        Some(hours) if hours < 24.0 || !model.lasts_a_day => {
+            let Range { start, end } = (model.departures)();
+            if hours == 1.0 && (end - start) as f64 <= HOUR_MS {
+                warnings.push("not used: the unit of the hourly counts that have no from and to, which are set against the whole run".into());
+            } else {
+                let period = [start, end].map(tidewarp_model::format_clock).join("-");
+                let doubt = format!(
+                    "the counts are for {hours} h, and nothing says when. The trips leave in {period}"
+                );
+                (reading.columns[columns.counts[0]].doubt, times.period) =
+                    (Some(doubt), Some(period).filter(|_| hours < 24.0));
+            }
         }
         _ => {}
     }
-    other_columns::check(&table, &others, &rows)?;
-    lane.map_or(Ok(()), |_| lanes::check_stations(&rows, table.heading(lane)))?;
-    let occasions = other_columns::occasions(&table, &others, &rows);
-    Ok((lanes::added_up(rows, &occasions, &mut unused)?, unused))
+    let occasions = other_columns::occasions(&table, &columns.others, &rows);
+    if let Some(at) = columns.lane {
+        let entries = labels.get_mut(&at).expect("lanes have labels");
+        if !reading.columns[at].is_stated {
+            reading.columns[at].doubt = lanes::doubt_stations(&rows, table.heading(Some(at)));
+        }
+        let guesses = lane_sums::settle(&mut rows, entries, &occasions, &file.statement)?;
+        warnings.extend(guesses.iter().map(|guess| format!("guess: among the lanes, {guess}")));
+    }
+    reading
+        .labels
+        .extend(labels.into_iter().map(|(at, entries)| (reading.columns[at].name.clone(), entries)));
+    reading.settle(|roles| file.draft(&times, &roles))?;
+    Ok(Read { rows: lanes::added_up(rows, &occasions, &mut warnings)?, reading, warnings })
 }
 
-/// Beside a volume, `observed` may say whether or when that was counted.
-fn names_of_counts(file: &Path, text: &[u8]) -> Result<Vec<&'static str>, InputError> {
-    let mut table = Table::of_bytes(file, text, &COUNTS)?;
-    let others = Vec::from_iter(COUNTS.into_iter().filter(|&name| name != "observed"));
-    let (first, second, mut cells) = (table.column(&COUNTS), table.column(&others), Vec::new());
-    if second.is_some() && first != second {
-        // Faulty rows are reported when the counts are read.
-        _ = table.each_row(|row| {
-            cells.extend(row.id(first).map(str::to_lowercase));
-            Ok(())
-        });
+/// Those of the classes and lanes, and of any other column that the user states some for.
+fn labels(
+    file: &CountsFile,
+    columns: &Columns,
+    reading: &Reading,
+) -> Result<BTreeMap<usize, Vec<Entry>>, InputError> {
+    let headings = Vec::from_iter(reading.columns.iter().map(|entry| entry.name.clone()));
+    let stated = file.statement.place_among(&file.statement.labels, &headings)?;
+    let has_labels = |&at: &usize| stated[at].is_some() || [columns.class, columns.lane].contains(&Some(at));
+    let mut labels = BTreeMap::from_iter((0..headings.len()).filter(has_labels).map(|at| (at, Vec::new())));
+    let mut seen = HashSet::new();
+    // Faulty rows are reported when the counts are read.
+    _ = Table::of_bytes(&file.path, &file.table, names("counts: count"))?.each_row(|row| {
+        for (&at, entries) in &mut labels {
+            let Some(label) = row.id(Some(at)).filter(|&label| seen.insert((at, label.to_owned()))) else {
+                continue;
+            };
+            let is_a_class = Some(at) == columns.class && !stands_for_all(label);
+            entries.push(Entry::new(
+                label,
+                if is_a_class { Role::of_class(label) } else { Role::VEHICLES },
+                row.place(),
+            ));
+        }
+        Ok(())
+    });
+    for (&at, entries) in &mut labels {
+        let keys: &[_] = if Some(at) == columns.lane { &[lane_sums::ROAD] } else { &[] };
+        stated[at].iter().try_for_each(|roles| file.statement.apply(roles, entries, keys))?;
+        let is_a_total = |entry: &&Entry| entry.role.vehicles().is_some_and(|it| !it.total_of.is_empty());
+        if let Some(total) =
+            entries.iter().filter(|_| keys.is_empty()).chain(&reading.columns).find(is_a_total)
+        {
+            let fix = r#"state it as "vehicles" or as "ignored""#;
+            return Err(file
+                .statement
+                .error(format!("`{}` is no lane, so it cannot be a total of others", total.name), fix));
+        }
     }
-    let all_are = |test: fn(&str) -> bool| !cells.is_empty() && cells.iter().all(|cell| test(cell));
-    if all_are(|cell| cell.parse::<u16>().is_ok_and(|year| (1980..=2060).contains(&year))) {
-        let problem = format!(
-            "cannot tell whether `observed` holds the counts, or the year of `{}`",
-            table.heading(second)
-        );
-        return Err(table.heading_place().error(problem, "head it count or year"));
-    }
-    let holds_no_counts = all_are(|cell| FLAGS.contains(&cell) || other_columns::is_a_date(cell));
-    Ok(if holds_no_counts { others } else { COUNTS.to_vec() })
+    Ok(labels)
 }
 
-fn period(row: &Table, [from, to]: [Column; 2], span: Column) -> Result<Option<Range<Time>>, InputError> {
-    if let Some(text) = row.text(span) {
-        let fix = "write a period such as 07:00-08:00, or give the columns from and to";
-        return parse_span(text).map(Some).ok_or_else(|| row.wrong(span, fix));
+fn stands_for_all(class: &str) -> bool {
+    let name = Name::new(class);
+    name.meaning() == Some(Meaning::MotorTraffic) && name.narrowing().next().is_none()
+}
+
+/// A study's report sets each count against all vehicles.
+fn doubt_class(entry: &mut Entry) {
+    if let Role::Vehicles(Vehicles { class: class @ Some(_), .. }) = &mut entry.role {
+        *class = None;
+        entry.doubt = Some(format!(
+            "class is `{}`, and only `calibrate` takes classes singly. Here they must be added up, if they are all the traffic",
+            entry.name
+        ));
     }
-    match (row.time_in(from)?, row.time_in(to)?) {
-        (Some(start), Some(0)) => Ok(Some(start..DAY)),
-        (Some(start), Some(end)) => Ok(Some(start..end)),
-        (None, None) => Ok(None),
-        _ => Err(row.error("only one of from and to is given", "give both, or neither")),
+}
+
+/// Several columns or labels may be stated as one class. A name that comes again was counted on another day.
+fn added_by_class(rows: Vec<(Row, (usize, Option<usize>))>) -> Vec<Row> {
+    let (mut sums, mut places, mut repeats) = (Vec::<Row>::new(), HashMap::new(), HashMap::new());
+    for (row, name) in rows {
+        let key = || (row.subject(), row.lane.clone(), row.others.clone());
+        let repeat = *repeats.entry((key(), name)).and_modify(|repeat| *repeat += 1).or_insert(0);
+        let place = *places.entry((key(), repeat)).or_insert(sums.len());
+        match sums.get_mut(place) {
+            Some(sum) => sum.vehicles = sum.vehicles.zip(row.vehicles).map(|(sum, more)| sum + more),
+            None => sums.push(row),
+        }
     }
+    sums
+}
+
+/// A night runs on into the next day.
+fn period(
+    row: &Table,
+    columns: &Columns,
+    roles: &[&Vehicles],
+    times: &Times,
+    is_counted: bool,
+) -> Result<Option<Range<Time>>, InputError> {
+    let span = |text: &str| {
+        let fix = "write a period such as 07:00-08:00, or give the columns from and to, or state the label's period in counts.toml";
+        parse_span(text).ok_or_else(|| row.error(format!("the period is `{text}`"), fix))
+    };
+    let time = |column: Column| match row.id(column).and_then(other_columns::start_of) {
+        Some(start) if times.minutes.is_some() => Ok(Some(start)),
+        _ => row.time_in(column),
+    };
+    let read = || {
+        if let Some(text) = roles.iter().find_map(|role| role.period.as_deref()).or(row.text(columns.span)) {
+            return span(text).map(Some);
+        }
+        match (time(columns.from)?, time(columns.to)?, times.minutes) {
+            (Some(start), Some(end), _) => {
+                Ok(Some(start..if end < start || end == 0 { end + DAY } else { end }))
+            }
+            (Some(start), None, Some(minutes)) => Ok(Some(start..start + Time::from(minutes) * 60_000)),
+            (None, None, _) => times.period.as_deref().map(span).transpose(),
+            _ => Err(row.error(
+                "only one of from and to is given",
+                "give both, or state their `minutes` in counts.toml",
+            )),
+        }
+    };
+    // A row whose count is missing may lack its time too.
+    read().or_else(|error| if is_counted { Err(error) } else { Ok(None) })
 }

@@ -77,9 +77,9 @@ impl<'a> Volumes<'a> {
 
     /// Real vehicles of all classes.
     pub fn by_count(&self) -> Vec<f64> {
-        let of = |Count { links, period, .. }: &Count| {
-            let is_counted = |end: Time| period.as_ref().is_none_or(|period| period.contains(&(end - 1)));
-            let volumes = links.iter().flat_map(|link| &self.1[link]).filter(|(end, _)| is_counted(*end));
+        let of = |count: &Count| {
+            let volumes =
+                count.links.iter().flat_map(|link| &self.1[link]).filter(|(end, _)| count.covers(end - 1));
             self.0.expansion * volumes.map(|(_, volume)| volume).sum::<u64>() as f64
         };
         self.0.all.iter().map(of).collect()

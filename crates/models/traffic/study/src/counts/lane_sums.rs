@@ -1,160 +1,203 @@
-//! Whether a row counts a lane or adds up others. Its name suggests which, and the figures beside it must agree.
+//! Whether a label names a lane, the whole road, or the sum of some lanes.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tidewarp_import::InputError;
+use tidewarp_import::reading::{Claim, Entry, Role, Statement, Sums, lists, words_of};
 
-use super::file::{EVERY_CLASS, Row};
-use super::other_columns::has_word;
+use super::file::Row;
+use super::lanes::{Occasion, roads, spanning};
 
-/// A name of only these is the whole road's, whatever its lanes add up to.
-const TOTALS: &str = "grand total totals sum";
-const OF_LANES: &str = "purpose traffic through thru left right turn other gp general";
-/// Every choice among so many lanes is tried as the parts of another.
-const MOST_PARTS: usize = 10;
+/// The role of a label for the whole road, whatever its lanes add up to.
+pub const ROAD: &str = "road";
 
-fn words_of(name: &str) -> impl Iterator<Item = String> {
-    name.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty()).map(str::to_lowercase)
+/// The words of a lane's name, by what they say.
+#[derive(Default)]
+struct LaneName {
+    says_total: bool,
+    /// By their first letters.
+    directions: Vec<char>,
+    numbers: Vec<u32>,
+    /// Such as `hov`, `left` or `other`.
+    kinds: Vec<String>,
+    has_unknown_words: bool,
 }
 
-fn suggests_a_sum(word: &str) -> bool {
-    EVERY_CLASS.contains(&word) || has_word(word, TOTALS) || has_word(word, "combined both")
+impl LaneName {
+    fn new(label: &str) -> Self {
+        let mut name = Self::default();
+        for word in words_of(label) {
+            let stem = word.trim_end_matches(char::is_numeric);
+            name.numbers.extend(word[stem.len()..].parse::<u32>());
+            match stem {
+                _ if lists("totals", stem) || stem == "both" => name.says_total = true,
+                _ if lists("bounds", stem) || lists("compass", stem) => {
+                    name.directions.extend(stem.chars().next())
+                }
+                _ if lists("kinds of lanes", stem) || stem.len() == 1 => name.kinds.push(stem.into()),
+                _ => {
+                    name.has_unknown_words |=
+                        !(stem.is_empty() || lists("plain", stem) || lists("of a road", stem))
+                }
+            }
+        }
+        name
+    }
+
+    /// `EB total` leaves out `WB 1`, `3-4 combined` leaves out `1`, and `All GP lanes` leaves out `HOV`.
+    fn includes(&self, lane: &Self) -> bool {
+        let spans = |number| {
+            self.numbers.len() < 2
+                || (self.numbers[0]..=self.numbers[self.numbers.len() - 1]).contains(number)
+        };
+        (self.directions.is_empty() || lane.directions.iter().all(|it| self.directions.contains(it)))
+            && lane.numbers.iter().all(spans)
+            && self.kinds.iter().all(|kind| lane.kinds.contains(kind))
+    }
+
+    fn names_no_part(&self) -> bool {
+        self.says_total && self.directions.is_empty() && self.kinds.is_empty() && self.numbers.len() < 2
+    }
 }
 
-/// `all purpose 1` and `combined through/right` are lanes.
-pub fn reads_as_a_lane(name: &str) -> bool {
-    let name = name.to_lowercase();
-    let mut words = name.split([' ', '_', '/']);
-    let first_word = words.next().unwrap_or_default();
-    !suggests_a_sum(first_word)
-        || (!first_word.starts_with("total") && words.any(|word| has_word(word, OF_LANES)))
-}
-
-/// Such as `All vehicles`, but also `EB total`, which is a lane if it has only `WB total` beside it.
-fn may_be_the_road(name: &str) -> bool {
-    !reads_as_a_lane(name)
-        || (words_of(name).any(|word| suggests_a_sum(&word))
-            && !words_of(name).any(|word| has_word(&word, OF_LANES)))
-}
-
-fn names_no_part(name: &str) -> bool {
-    words_of(name).all(|word| suggests_a_sum(&word) || has_word(&word, "of lane lanes channels directions"))
-}
-
-/// `EB total` leaves out `WB 1`, and `3-4 combined` leaves out `1`.
-fn may_include(sum: &str, lane: &str) -> bool {
-    let directions = [sum, lane].map(|name| {
-        let stems = words_of(name).map(|word| word.trim_end_matches(char::is_numeric).to_owned());
-        Vec::from_iter(
-            stems.filter(|it| has_word(it, "nb sb eb wb north south east west") || it.ends_with("bound")),
-        )
+/// `sums` are the labels that have proved to be sums on wider roads.
+fn claim(whole: usize, entries: &[Entry], sums: &BTreeSet<String>) -> Claim {
+    let (label, names) =
+        (&entries[whole].name, Vec::from_iter(entries.iter().map(|it| LaneName::new(&it.name))));
+    let (own, others) = (&names[whole], (0..entries.len()).filter(|&at| at != whole));
+    let lanes = Vec::from_iter(others.clone().filter(|&at| !names[at].names_no_part()));
+    // Such as `A+B`, but not `T+R` where nothing counts `R`.
+    let joined = label.split(['+', '&']).map(str::trim).map(|part| {
+        others.clone().find(|&at| !part.is_empty() && part != label && entries[at].name.ends_with(part))
     });
-    let numbers =
-        [sum, lane].map(|name| Vec::from_iter(words_of(name).filter(|it| it.parse::<u32>().is_ok())));
-    let spans =
-        |it: &String| numbers[0].first().zip(numbers[0].last()).is_none_or(|(a, b)| (a..=b).contains(&it));
-    (directions[0].is_empty() || directions[1].iter().all(|it| directions[0].contains(it)))
-        && numbers[1].iter().all(spans)
-}
-
-/// But for rounding, and for a few vehicles that were given to no lane.
-fn agree(count: f64, sum: f64) -> bool {
-    (count - sum).abs() <= (0.02 * count).max(1.0)
-}
-
-/// Gives the name `total` to the rows that prove to be sums, and refuses those whose names and figures disagree.
-pub fn settle(rows: &mut [Row], occasions: &[usize]) -> Result<(), InputError> {
-    let (mut alike, mut named) = (HashMap::<_, Vec<&Row>>::new(), HashMap::<_, Vec<usize>>::new());
-    for (at, row) in rows.iter().enumerate() {
-        let Some(name) = row.lane.as_deref() else { continue };
-        alike.entry(row.subject()).or_default().push(row);
-        if words_of(name).any(|word| suggests_a_sum(&word))
-            && (reads_as_a_lane(name) || !words_of(name).all(|word| has_word(&word, TOTALS)))
-        {
-            named.entry((Row { period: None, ..row.clone() }.subject(), name)).or_default().push(at);
+    let within = Vec::from_iter(
+        lanes
+            .iter()
+            .copied()
+            .filter(|&at| own.includes(&names[at]) && !(names[at].says_total && names[at].includes(own))),
+    );
+    match joined.collect::<Option<Vec<_>>>() {
+        Some(parts) => Claim::Total(vec![parts]),
+        None if own.says_total && !within.is_empty() && !label.to_lowercase().contains("purpose") => {
+            Claim::Total(vec![within])
         }
-    }
-    let mut named = Vec::from_iter(named.into_iter().map(|((_, name), own)| (own, name)));
-    named.sort();
-    let mut sums = Vec::new();
-    for (own, name) in named {
-        let figures = |occasions: &[usize]| {
-            let of = |row: &Row| Figures::of(row, &alike[&row.subject()], occasions);
-            Vec::from_iter(own.iter().filter_map(|&at| of(&rows[at])))
-        };
-        let mut all = figures(occasions);
-        // Each lane may have a counter of its own.
-        if all.iter().all(|it| it.beside.is_empty()) && (reads_as_a_lane(name) || !names_no_part(name)) {
-            all = figures(&[]);
-        }
-        let doubt = || {
-            let problem = format!("cannot tell whether `{name}` is a lane, or the sum of the lanes");
-            let fix = "call it general if it is a lane, or total if it is the whole road; delete it if it adds up only some";
-            rows[own[0]].place.clone().error(problem, fix)
-        };
-        if is_a_sum(name, &all).ok_or_else(doubt)? {
-            sums.extend(own);
-        }
-    }
-    sums.into_iter().for_each(|at| rows[at].lane = Some("total".into()));
-    Ok(())
-}
-
-/// `None` if it is in doubt.
-fn is_a_sum(name: &str, all: &[Figures]) -> Option<bool> {
-    // A period that lacks a lane shows nothing.
-    let lanes = all.iter().map(|it| it.lanes().count()).max().unwrap_or(0);
-    let full = Vec::from_iter(all.iter().filter(|it| !it.beside.is_empty() && it.lanes().count() == lanes));
-    let mostly = |test: fn(&Figures) -> bool| 2 * full.iter().filter(|it| test(it)).count() > full.len();
-    if may_be_the_road(name) && lanes > 0 {
-        let adds_up = mostly(|it| agree(it.count, it.lanes().sum()))
-            && full.iter().flat_map(|it| &it.beside).all(|(lane, _)| may_include(name, lane));
-        (adds_up && (lanes > 1 || !reads_as_a_lane(name))).then_some(true)
-    } else if reads_as_a_lane(name) {
-        (!mostly(|it| it.adds_up_some())).then_some(false)
-    } else {
-        // `Total EB` and `Total WB` are not both the whole road.
-        let has_a_rival = |it: &&Figures| {
-            it.beside.iter().any(|&(other, count)| !names_no_part(other) || !agree(it.count, count))
-        };
-        (names_no_part(name) || !full.iter().any(has_a_rival)).then_some(true)
+        None if sums.contains(label) => Claim::Perhaps(vec![lanes]),
+        None if lists("lane or road", label) && lanes.len() > 1 => Claim::Perhaps(vec![lanes]),
+        None if own.says_total || own.has_unknown_words => Claim::Suspect,
+        None => Claim::Unknown,
     }
 }
 
-/// A row's count, and those under other names for the same road, period and occasion.
-struct Figures<'a> {
-    count: f64,
-    beside: Vec<(&'a str, f64)>,
+/// Rows for the whole road lose their lane, and those that add up only some lanes are taken out. Returns what was guessed.
+pub fn settle(
+    rows: &mut Vec<Row>,
+    labels: &mut [Entry],
+    occasions: &[Occasion],
+    statement: &Statement,
+) -> Result<Vec<String>, InputError> {
+    let all = Vec::from_iter(labels.iter().map(|label| label.name.clone()));
+    for label in labels.iter_mut().filter(|it| !it.is_stated && lists("whole road", &it.name)) {
+        label.role = Role::Key(ROAD.into());
+    }
+    let roads_labels =
+        BTreeSet::from_iter(labels.iter().filter(|it| it.role == Role::Key(ROAD.into())).map(|it| &it.name));
+    rows.iter_mut().for_each(|row| _ = row.lane.take_if(|lane| roads_labels.contains(lane)));
+
+    // Roads that have the same lanes are judged together.
+    let mut layouts = BTreeMap::<_, Vec<Vec<usize>>>::new();
+    for road in roads(rows) {
+        let lanes = BTreeSet::from_iter(
+            road.iter().filter_map(|&at| all.iter().position(|it| Some(it) == rows[at].lane.as_ref())),
+        );
+        layouts.entry((usize::MAX - lanes.len(), Vec::from_iter(lanes))).or_default().push(road);
+    }
+    let (mut guesses, mut sums, mut subtotals, unjudged) =
+        (Vec::new(), BTreeSet::new(), BTreeSet::new(), labels.to_vec());
+    for ((_, lanes), roads) in layouts {
+        let mut entries = Vec::from_iter(lanes.iter().map(|&lane| unjudged[lane].clone()));
+        let mut claims = Vec::new();
+        for (at, entry) in entries.iter().enumerate() {
+            let stated = entry
+                .role
+                .vehicles()
+                .into_iter()
+                .flat_map(|it| &it.total_of)
+                .map(|part| statement.find(part, &all));
+            let stated = stated.collect::<Result<Vec<_>, _>>()?;
+            claims.push(match () {
+                () if !entry.is_stated => claim(at, &entries, &sums),
+                () => {
+                    Claim::Total(vec![(0..lanes.len()).filter(|&at| stated.contains(&lanes[at])).collect()])
+                }
+            });
+        }
+        let were_totals = Vec::from_iter(entries.iter().map(|it| it.role != Role::VEHICLES));
+        guesses
+            .extend(Sums::new(figures(rows, &roads, &entries, occasions), true).check(&mut entries, &claims));
+        let parts = |entry: &Entry| entry.role.vehicles().map_or(Vec::new(), |it| it.total_of.clone());
+        for ((entry, &lane), was_a_total) in entries.iter().zip(&lanes).zip(were_totals) {
+            let (own, names_the_road) =
+                (parts(entry), !entry.is_stated && LaneName::new(&entry.name).names_no_part());
+            let is_covered = |other: &Entry| {
+                !parts(other).is_empty()
+                    || own.contains(&other.name)
+                    || LaneName::new(&other.name).names_no_part()
+            };
+            let is_the_road = if own.is_empty() { names_the_road } else { entries.iter().all(is_covered) };
+            for &at in roads.iter().flatten() {
+                match rows[at].lane.as_ref() == Some(&entry.name) {
+                    true if is_the_road => rows[at].lane = None,
+                    true if !own.is_empty() => _ = subtotals.insert(at),
+                    _ => {}
+                }
+            }
+            sums.extend((!own.is_empty()).then(|| entry.name.clone()));
+            if labels[lane].doubt.is_none()
+                && (entry.doubt.is_some() || !was_a_total && (is_the_road || !own.is_empty()))
+            {
+                labels[lane] = Entry {
+                    role: if is_the_road { Role::Key(ROAD.into()) } else { entry.role.clone() },
+                    ..entry.clone()
+                };
+            }
+        }
+    }
+    let mut places = 0..;
+    rows.retain(|_| places.next().is_some_and(|at| !subtotals.contains(&at)));
+    Ok(guesses)
 }
 
-impl<'a> Figures<'a> {
-    /// A name that comes again has its mean. `None` if a count is missing, or the row's own is 0.
-    fn of(row: &Row, alike: &[&'a Row], occasions: &[usize]) -> Option<Self> {
-        let mut counts = BTreeMap::<_, Vec<f64>>::new();
-        for &other in alike.iter().filter(|it| occasions.iter().all(|&at| it.others[at] == row.others[at])) {
-            let Some(name) = other.lane.as_deref() else { continue };
-            counts.entry(name).or_default().extend(other.vehicles);
+/// For each of these lanes, its counts by road, period and occasion. A period that lacks a lane shows nothing.
+fn figures(
+    rows: &[Row],
+    roads: &[Vec<usize>],
+    lanes: &[Entry],
+    occasions: &[Occasion],
+) -> Vec<Vec<(usize, f64)>> {
+    let (mut figures, mut next) = (vec![Vec::new(); lanes.len()], 0..);
+    for road in roads {
+        let (occasions, mut alike) =
+            (spanning(rows, road, occasions), BTreeMap::<_, HashMap<_, Vec<f64>>>::new());
+        for row in road.iter().map(|&at| &rows[at]) {
+            let when = (
+                row.period.clone().map(|it| [it.start, it.end]),
+                Vec::from_iter(occasions.iter().map(|&at| &row.others[at])),
+            );
+            let lane = lanes
+                .iter()
+                .position(|it| Some(&it.name) == row.lane.as_ref())
+                .expect("the road has these lanes");
+            row.vehicles.into_iter().for_each(|count| {
+                alike.entry(when.clone()).or_default().entry(lane).or_default().push(count)
+            });
         }
-        let mean = |all: Vec<f64>| (!all.is_empty()).then(|| all.iter().sum::<f64>() / all.len() as f64);
-        let count = mean(counts.remove(row.lane.as_deref()?)?).filter(|&count| count > 0.0)?;
-        let beside = counts.into_iter().map(|(name, all)| Some((name, mean(all)?))).collect::<Option<_>>()?;
-        Some(Self { count, beside })
-    }
-
-    fn lanes(&self) -> impl Iterator<Item = f64> {
-        self.beside.iter().filter(|it| !may_be_the_road(it.0)).map(|it| it.1)
-    }
-
-    /// Whether it equals several of the others together, or the only one, unless that is named as it is.
-    fn adds_up_some(&self) -> bool {
-        if let [(only, count)] = self.beside[..] {
-            return count == self.count && !words_of(only).any(|word| suggests_a_sum(&word));
+        let most = alike.values().map(HashMap::len).max();
+        for (counts, row) in alike.values().filter(|counts| Some(counts.len()) == most).zip(&mut next) {
+            // A name that comes again has its mean.
+            counts.iter().for_each(|(&lane, all)| {
+                figures[lane].push((row, all.iter().sum::<f64>() / all.len() as f64))
+            });
         }
-        let parts = Vec::from_iter(self.beside.iter().filter(|it| reads_as_a_lane(it.0)).map(|it| it.1));
-        let tried = parts.len().min(MOST_PARTS);
-        let sum = |bits: u32| (0..tried).filter(|at| bits >> at & 1 == 1).map(|at| parts[at]).sum::<f64>();
-        // Among so many choices, one would come near by chance.
-        (parts.len() > 1 && agree(self.count, parts.iter().sum()))
-            || (0..1_u32 << tried).any(|bits| bits.count_ones() > 1 && (self.count - sum(bits)).abs() <= 1.0)
     }
+    figures
 }

@@ -2,35 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use tidewarp_import::{Column, InputError, Table};
+use tidewarp_import::InputError;
+use tidewarp_import::reading::lists;
 
 use super::file::Row;
-use super::lane_sums;
-use super::other_columns::{LABELS, STATIONS, has_word};
-
-const HEADINGS: [&str; 7] =
-    ["lane", "lane_id", "lane_num", "lane_number", "lane_no", "lane_nr", "lane_index"];
-
-/// Lanes that are named by these lie beside each other, whatever stations count them.
-const KINDS: &str = "gp ml hov hot bus express aux general main nb sb eb wb";
+use super::other_columns::has_word;
 
 type Lanes<'a> = BTreeSet<&'a str>;
 
-/// Such as `lane`, `station_lane` or `counter_channel`, but not `lane_width` or `lane_count`.
-pub fn column(table: &mut Table) -> Column {
-    let names = |heading: &str, part: &str| {
-        has_word(heading, part)
-            && !heading.ends_with("count")
-            && heading.split('_').all(|word| [part, STATIONS, LABELS].iter().any(|it| has_word(word, it)))
-    };
-    table.column(&HEADINGS).or_else(|| {
-        let at = ["lane", "channel"].iter().find_map(|part| table.headings().position(|it| names(it, part)));
-        table.take(at?)
-    })
+/// One of the rows' `others`, which says at what station or on what day they were counted.
+pub struct Occasion {
+    pub other: usize,
+    pub is_a_station: bool,
 }
 
-fn lane_of(row: &Row) -> Option<&str> {
-    row.lane.as_deref().filter(|lane| lane_sums::reads_as_a_lane(lane))
+fn lane_of(row: &Row) -> &str {
+    row.lane.as_deref().unwrap_or_default()
 }
 
 /// What may name the station in a lane's name: `A` of `A2`, `17-` of `17-left`, or `101` of `1012`.
@@ -44,91 +31,73 @@ fn stem(lane: &str) -> &str {
 }
 
 /// Under `station_lane`, `A1` and `B1` may be two lanes, or one that was counted twice.
-pub fn check_stations(rows: &[Row], heading: &str) -> Result<(), InputError> {
+pub fn doubt_stations(rows: &[Row], heading: &str) -> Option<String> {
     let mut firsts = HashMap::new();
-    for row in rows.iter().filter(|_| has_word(heading, STATIONS)) {
-        let Some(lane) = lane_of(row) else { continue };
-        let first = *firsts.entry(row.subject()).or_insert(lane);
-        if stem(first) != stem(lane) {
-            let problem = format!("cannot tell whether `{first}` and `{lane}` are lanes of one station");
-            return Err(row.place.clone().error(problem, "give the columns station and lane"));
-        }
-    }
-    Ok(())
+    let is_a_lane = |row: &&Row| row.lane.as_ref().is_some_and(|lane| !lists("whole road", lane));
+    rows.iter().filter(|_| has_word(heading, "stations")).filter(is_a_lane).find_map(|row| {
+        let (first, lane) = (*firsts.entry(row.subject()).or_insert(lane_of(row)), lane_of(row));
+        (stem(first) != stem(lane))
+            .then(|| format!("cannot tell whether `{first}` and `{lane}` are lanes of one station"))
+    })
 }
 
-/// Rows that differ only in their lane make one count, unless a lane has none. One for all lanes stays as it is.
-/// `occasions` are those of the rows' `others` that hold stations and days.
-pub fn added_up(
-    mut rows: Vec<Row>,
-    occasions: &[usize],
-    unused: &mut Vec<String>,
-) -> Result<Vec<Row>, InputError> {
-    lane_sums::settle(&mut rows, occasions)?;
+/// The positions of the rows that count single lanes, for each road and class.
+pub fn roads(rows: &[Row]) -> Vec<Vec<usize>> {
     let mut roads = HashMap::<_, Vec<_>>::new();
-    for (at, row) in rows.iter().enumerate() {
-        if let Some(lane) = lane_of(row) {
-            let road = Row { period: None, ..row.clone() }.subject();
-            roads.entry(road).or_default().push(LaneRow { at, row, lane });
-        }
+    for (at, row) in rows.iter().enumerate().filter(|(_, row)| row.lane.is_some()) {
+        roads.entry(Row { period: None, ..row.clone() }.subject()).or_default().push(at);
     }
-    let mut roads = Vec::from_iter(roads.into_values());
-    roads.sort_by_key(|road| road[0].at);
+    Vec::from_iter(BTreeSet::from_iter(roads.into_values()))
+}
+
+/// Those of the occasions that tell apart whole counts of this road. Each lane may have a counter of its own, or a day.
+/// Lanes of different kinds, such as `GP1` and `HOV1`, lie beside each other whatever stations count them.
+pub fn spanning(rows: &[Row], road: &[usize], occasions: &[Occasion]) -> Vec<usize> {
+    let cells = |other: usize| road.iter().map(move |&at| (&rows[at].others[other], lane_of(&rows[at])));
+    let spans_lanes = |&&Occasion { other, is_a_station }: &&Occasion| {
+        let (mut firsts, mut stations) = (HashMap::new(), HashMap::new());
+        let has_its_own = |(station, lane): (_, &str)| {
+            let kind = lane.trim_end_matches(|c: char| !c.is_alphabetic()).to_owned();
+            (lists("bounds", &kind) || lists("kinds of lanes", &kind))
+                && *stations.entry(kind).or_insert(station) == station
+        };
+        cells(other).any(|(own, lane)| *firsts.entry(own).or_insert(lane) != lane)
+            && cells(other).all(|(own, _)| !own.is_empty())
+            && !(is_a_station && cells(other).all(has_its_own))
+    };
+    occasions.iter().filter(spans_lanes).map(|occasion| occasion.other).collect()
+}
+
+/// Rows that differ only in their lane make one count, unless a lane has none.
+pub fn added_up(
+    rows: Vec<Row>,
+    occasions: &[Occasion],
+    warnings: &mut Vec<String>,
+) -> Result<Vec<Row>, InputError> {
     let mut sums = HashMap::new();
-    for road in roads {
-        sums.extend(sums_of_road(&road, occasions)?);
+    for road in roads(&rows) {
+        sums.extend(sums_of_road(&rows, &road, &spanning(&rows, &road, occasions))?);
     }
     let partial = sums.values().filter(|sum| sum.is_none()).count();
-    unused.extend((partial > 0).then(|| format!("counts that lack one of their road's lanes: {partial}")));
+    warnings.extend(
+        (partial > 0).then(|| format!("not used: counts that lack one of their road's lanes: {partial}")),
+    );
     let count = |(at, row): (usize, Row)| match sums.get(&at) {
         Some(&vehicles) => Some(Row { vehicles, ..row }),
-        None => lane_of(&row).is_none().then_some(row),
+        None => row.lane.is_none().then_some(row),
     };
     Ok(rows.into_iter().enumerate().filter_map(count).collect())
 }
 
-struct LaneRow<'a> {
-    at: usize,
-    row: &'a Row,
-    lane: &'a str,
-}
-
 /// Each is given with the position of its first row.
-fn sums_of_road(road: &[LaneRow], occasions: &[usize]) -> Result<Vec<(usize, Option<f64>)>, InputError> {
-    let names = Lanes::from_iter(road.iter().map(|it| it.lane));
-    let joins_others = |lane: &str| {
-        let is_counted =
-            |part: &str| !part.is_empty() && names.iter().any(|it| *it != lane && it.ends_with(part));
-        lane.split(['+', '&']).all(|part| part != lane && is_counted(part.trim()))
-    };
-    if let Some(sum) = road.iter().find(|it| joins_others(it.lane)) {
-        let problem = format!("the lane or channel `{}` includes another that is counted too", sum.lane);
-        return Err(sum
-            .row
-            .place
-            .clone()
-            .error(problem, "delete its rows, or call it total if it is the whole road"));
-    }
-    if let Some(it) = road.iter().find(|it| names.len() > 1 && it.lane.eq_ignore_ascii_case("all traffic")) {
-        let problem = format!("cannot tell whether `{}` is a lane, or the sum of the lanes", it.lane);
-        return Err(it.row.place.clone().error(problem, "call it general, or total"));
-    }
-    // Each lane may have a counter of its own, or a day.
-    let spans_lanes = |&other: &usize| {
-        let (mut firsts, mut places) = (HashMap::new(), HashMap::new());
-        road.iter().any(|it| *firsts.entry(&it.row.others[other]).or_insert(it.lane) != it.lane)
-            && road.iter().all(|it| !it.row.others[other].is_empty())
-            && !road.iter().all(|it| {
-                let (kind, own) =
-                    (it.lane.trim_end_matches(|c: char| !c.is_alphabetic()), &it.row.others[other]);
-                KINDS.split(' ').any(|it| it.eq_ignore_ascii_case(kind))
-                    && *places.entry(kind).or_insert(own) == own
-            })
-    };
-    let occasions = Vec::from_iter(occasions.iter().copied().filter(spans_lanes));
+fn sums_of_road(
+    rows: &[Row],
+    road: &[usize],
+    occasions: &[usize],
+) -> Result<Vec<(usize, Option<f64>)>, InputError> {
     let mut lanes_at = BTreeMap::<_, Lanes>::new();
     let mut sums = HashMap::<_, Vec<(usize, Option<f64>, Lanes)>>::new();
-    for &LaneRow { at, row, lane } in road {
+    for (at, row, lane) in road.iter().map(|&at| (at, &rows[at], lane_of(&rows[at]))) {
         let occasion = Vec::from_iter(occasions.iter().map(|&other| &row.others[other]));
         lanes_at.entry(occasion.clone()).or_default().insert(lane);
         let sums = sums.entry((row.period.clone(), occasion)).or_default();
@@ -153,8 +122,8 @@ fn sums_of_road(road: &[LaneRow], occasions: &[usize]) -> Result<Vec<(usize, Opt
             let problem = format!(
                 "cannot tell whether this road's lanes {own:?} lie beside {other:?}, which have another station or day"
             );
-            let fix = "give them one station and day if they do, and otherwise the same names";
-            return Err(road[0].row.place.clone().error(problem, fix));
+            let fix = "if they do, state that column as \"ignored\" in counts.toml; otherwise give them the same names";
+            return Err(rows[road[0]].place.clone().error(problem, fix));
         }
         wholes.insert(own, Lanes::from_iter(alike.flat_map(|set| set.iter().copied())));
     }

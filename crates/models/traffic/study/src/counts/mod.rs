@@ -1,24 +1,29 @@
 //! Traffic counts, and how well a loading matches them.
 
+mod columns;
 mod file;
 mod fit;
 mod lane_sums;
 mod lanes;
 mod other_columns;
 mod sites;
+mod source;
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-use file::Row;
+use file::{Model, Read, Row};
 pub use fit::{Fit, Volumes};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use sites::Sites;
+pub use source::CountsFile;
 use tidewarp::hash::mix;
 use tidewarp::{Folder, Scenario, Time};
-use tidewarp_import::{Errors, InputError};
+use tidewarp_import::reading::{Name, lists};
+use tidewarp_import::{Errors, InputError, TripCounts};
 use tidewarp_model::format_clock;
 use tidewarp_report::Roads;
 use tidewarp_traffic::rules::{Class, Classes, VehicleKind};
@@ -27,15 +32,16 @@ use tidewarp_traffic::{Link, link_stats_table};
 use crate::names::roads_of;
 
 const HOUR_MS: f64 = 3_600_000.0;
+const DAY: Time = 86_400_000;
 
 #[derive(Serialize, Deserialize)]
 pub struct Counts {
     pub(crate) all: Vec<Count>,
     /// The real vehicles that each simulated one stands for.
     expansion: f64,
-    /// What the file holds and the counts do without.
+    /// How the file was read, and what it holds that the counts do without.
     #[serde(skip)]
-    unused: Vec<String>,
+    notes: Vec<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -46,6 +52,9 @@ pub struct Count {
     pub links: Vec<u32>,
     /// `None` for the whole run.
     pub period: Option<Range<Time>>,
+    /// The run is of a whole day that begins after the period does, so the same hours of the next day count too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    wraps: bool,
     /// The user's name for them, unless they are all.
     pub class: Option<String>,
     pub classes: Classes,
@@ -65,6 +74,16 @@ impl Count {
         !self.is_a_sum && self.is_held_out
     }
 
+    /// The times of the run that it is for. There are none if it is for all.
+    pub fn periods(&self) -> impl Iterator<Item = Range<Time>> {
+        let next_day = self.period.clone().filter(|_| self.wraps).map(|it| it.start + DAY..it.end + DAY);
+        self.period.clone().into_iter().chain(next_day)
+    }
+
+    pub fn covers(&self, time: Time) -> bool {
+        self.period.is_none() || self.periods().any(|period| period.contains(&time))
+    }
+
     /// It is taken on vehicles an hour.
     pub fn geh(&self, modelled: f64) -> f64 {
         let hours = self.period.as_ref().map_or(1.0, |period| (period.end - period.start) as f64 / HOUR_MS);
@@ -73,28 +92,28 @@ impl Count {
 }
 
 impl Counts {
-    /// A study's report uses the file of this name in its folder.
-    pub const NAME: &str = "counts.csv";
-
-    pub fn warnings(&self) -> impl Iterator<Item = String> {
-        self.unused.iter().map(|what| format!("not used: {what}"))
+    pub fn notes(&self) -> &[String] {
+        &self.notes
     }
 
     /// For a study's report.
-    pub fn read(file: &str, text: &[u8], scenario: &Scenario) -> Result<Self> {
+    pub fn read(source: &CountsFile, scenario: &Scenario) -> Result<Self> {
+        let file = source.path.display();
         let tables = scenario.root()?.get("output").get("tables").or("[link_stats]").list()?;
         ensure!(
             tables.iter().any(|table| table.text().is_ok_and(|name| name == "link_stats")),
             "{file}: counts need `link_stats` among output.tables"
         );
-        Self::of(file, text, &roads_of(scenario)?, false).map(|(counts, _)| counts)
+        let (mut counts, _) = Self::of(source, scenario, &roads_of(scenario)?, false)?;
+        counts.add_sums();
+        Ok(counts)
     }
 
     /// These may be of single classes. Unless the file says which are held out, this share of the roads is.
-    pub fn for_calibration(file: &str, text: &[u8], scenario: &Scenario, holdout: f64) -> Result<Self> {
-        let roads = roads_of(scenario)?;
+    pub fn for_calibration(source: &CountsFile, scenario: &Scenario, holdout: f64) -> Result<Self> {
+        let (file, roads) = (source.path.display(), roads_of(scenario)?);
         ensure!(roads.is_imported(), "only the study of an imported network can be calibrated");
-        let (mut counts, says_which) = Self::of(file, text, &roads, true)?;
+        let (mut counts, says_which) = Self::of(source, scenario, &roads, true)?;
         // The other direction, or another hour, would give a road's count away.
         let ends = BTreeMap::from_iter(
             roads.links().map(|link| (link.id, [link.from.min(link.to), link.from.max(link.to)])),
@@ -118,10 +137,24 @@ impl Counts {
     }
 
     /// Says too whether any row says if it is held out.
-    fn of(file: &str, text: &[u8], roads: &Roads, has_classes: bool) -> Result<(Self, bool)> {
+    fn of(
+        source: &CountsFile,
+        scenario: &Scenario,
+        roads: &Roads,
+        has_classes: bool,
+    ) -> Result<(Self, bool)> {
         let mut errors = Errors::default();
         let lasts_a_day = (roads.span.end - roads.span.start) as f64 >= 16.0 * HOUR_MS;
-        let (rows, unused) = file::read(file.as_ref(), text, has_classes, lasts_a_day, &mut errors)?;
+        let departures = LazyCell::new(|| {
+            let times = TripCounts::of(scenario).and_then(|trips| trips.departures);
+            times.map_or(roads.span.clone(), |[first, last]| {
+                first - (first - roads.span.start) % roads.bin_ms..roads.end_of_bin(last)
+            })
+        });
+        let model = Model { has_classes, lasts_a_day, departures: &|| departures.clone() };
+        let Read { rows, reading, warnings } = file::read(source, &model, &mut errors)?;
+        let read = reading.in_words(&source.name()).into_iter().map(|line| format!("read: {line}"));
+        let notes = read.chain(warnings.iter().map(|warning| format!("warning: {warning}"))).collect();
         let sites = Sites::of(&rows, roads);
         let found = Vec::from_iter(rows.iter().map(|row| {
             let site = row.has_site().then(|| sites.find(row))?;
@@ -145,17 +178,22 @@ impl Counts {
             Ok((link_id, links))
         };
         let placed = rows.iter().zip(&found).filter(|(row, site)| site.is_some() || !row.has_site());
-        let mut counted = BTreeMap::<String, BTreeSet<u32>>::new();
+        // A screenline's own counts say nothing of what its links' counts leave out.
+        let mut counted = [(); 2].map(|()| BTreeMap::<String, BTreeSet<u32>>::new());
         for (row, site) in placed.clone() {
             if let (Some(class), Ok((_, links))) = (&row.class, place(row, site)) {
-                counted.entry(class.to_lowercase()).or_default().extend(links);
+                for counted in &mut counted[usize::from(site.is_none())..] {
+                    counted.entry(class.to_lowercase()).or_default().extend(&links);
+                }
             }
         }
         let count = |row: &Row, site: &Option<(String, Vec<Link>)>, vehicles| {
             let (link_id, links) = place(row, site)?;
-            let apart = counted.iter().filter(|(_, on)| links.iter().all(|link| on.contains(link)));
+            let apart = counted[usize::from(site.is_none())]
+                .iter()
+                .filter(|(_, on)| links.iter().all(|link| on.contains(link)));
             let counted = &BTreeSet::from_iter(apart.map(|(class, _)| class.clone()));
-            check_period(row, roads)?;
+            let wraps = check_period(row, roads, &model)?;
             let Row { screenline, period, class, weight, is_held_out, .. } = row.clone();
             let (classes, is_held_out) =
                 (classes_of(row, counted, roads)?, is_held_out == Some(true) || weight == 0.0);
@@ -164,6 +202,7 @@ impl Counts {
                 screenline,
                 links,
                 period,
+                wraps,
                 class,
                 classes,
                 vehicles,
@@ -175,9 +214,9 @@ impl Counts {
         let all =
             Vec::from_iter(placed.filter_map(|(row, site)| errors.keep(count(row, site, row.vehicles?))));
         errors.finish()?;
-        ensure!(!all.is_empty(), "{file}: there are no counts in it");
+        ensure!(!all.is_empty(), "{}: there are no counts in it", source.path.display());
         Ok((
-            Self { all, expansion: roads.expansion(), unused },
+            Self { all, expansion: roads.expansion(), notes },
             rows.iter().any(|row| row.is_held_out.is_some()),
         ))
     }
@@ -217,35 +256,44 @@ impl Counts {
         let compare = |(count, &modelled): (&Count, &f64)| {
             let name =
                 count.screenline.as_ref().filter(|_| count.link_id.is_empty()).unwrap_or(&count.link_id);
-            json!({ "link_id": name, "period": count.period, "counted": count.vehicles, "modelled": modelled, "geh": count.geh(modelled) })
+            json!({ "link_id": name, "period": count.period, "counted": count.vehicles, "modelled": modelled, "held_out": count.is_held_out, "geh": count.geh(modelled) })
         };
-        let Fit { share_of_good_geh, rmse, .. } = Fit::of(&self, &modelled, |_| true);
-        let counts = Vec::from_iter(self.all.iter().zip(&modelled).map(compare));
-        Ok(
-            json!({ "share_of_good_geh": share_of_good_geh, "rmse": rmse, "expansion": self.expansion, "counts": counts }),
-        )
+        let has_both = self.all.iter().any(Count::is_fitted) && self.all.iter().any(Count::is_a_test);
+        let Fit { share_of_good_geh, rmse, .. } =
+            Fit::of(&self, &modelled, if has_both { Count::is_fitted } else { |count| !count.is_a_sum });
+        let held_out = has_both.then(|| Fit::of(&self, &modelled, Count::is_a_test));
+        let [counts, screenlines] =
+            [(|count| !count.is_a_sum) as fn(&Count) -> bool, |count| count.link_id.is_empty()].map(
+                |is_meant| {
+                    Vec::from_iter(
+                        self.all.iter().zip(&modelled).filter(|(count, _)| is_meant(count)).map(compare),
+                    )
+                },
+            );
+        Ok(json!({
+            "share_of_good_geh": share_of_good_geh,
+            "rmse": rmse,
+            "held_out": held_out,
+            "expansion": self.expansion,
+            "counts": counts,
+            "screenlines": screenlines,
+        }))
     }
 }
 
 /// It drives as a car does, but a count of cars leaves it out.
 fn is_told_from_cars(class: &Class) -> bool {
-    let names = ["lgv", "lcv", "van", "goods", "commercial", "delivery", "motorcycle", "motorbike"];
-    let name = class.name.to_lowercase();
-    let has = |names: &[&str]| {
-        name.split(|c: char| !c.is_alphabetic()).any(|word| names.contains(&word.trim_end_matches('s')))
-    };
-    class.kind == VehicleKind::Car && has(&names) && !has(&["car", "auto"])
+    let name = Name::new(&class.name);
+    let is_a_van = name.has("some vans and motorcycles")
+        || ["goods", "delivery"].iter().any(|word| class.name.contains(word));
+    class.kind == VehicleKind::Car && is_a_van && !name.has("cars")
 }
 
 /// All classes of that kind which are not `counted` apart on the same links, or else the class of that name.
 fn classes_of(row: &Row, counted: &BTreeSet<String>, roads: &Roads) -> Result<Classes, InputError> {
     let Some(name) = &row.class else { return Ok(Classes::ALL) };
-    let kind = match name.to_lowercase().as_str() {
-        "car" | "cars" | "auto" | "autos" => Some(VehicleKind::Car),
-        "truck" | "trucks" | "hgv" => Some(VehicleKind::Truck),
-        "bus" | "buses" => Some(VehicleKind::Bus),
-        _ => None,
-    };
+    let kinds = [("cars", VehicleKind::Car), ("trucks", VehicleKind::Truck), ("buses", VehicleKind::Bus)];
+    let kind = kinds.into_iter().find(|(list, _)| lists(list, name)).map(|(_, kind)| kind);
     let is_meant = |class: &Class| {
         class.name.eq_ignore_ascii_case(name)
             || (Some(class.kind) == kind
@@ -256,17 +304,33 @@ fn classes_of(row: &Row, counted: &BTreeSet<String>, roads: &Roads) -> Result<Cl
         let names = Vec::from_iter(roads.rules.classes.iter().map(|class| class.name.as_str()));
         row.place.clone().error(
             format!("no trips are of the class `{name}`"),
-            format!("give one of {}, or all", names.join(", ")),
+            format!(
+                "give one of {}, or all; or state its class, or that it is \"ignored\", in counts.toml",
+                names.join(", ")
+            ),
         )
     })
 }
 
-/// It must be made of whole bins.
-fn check_period(row: &Row, roads: &Roads) -> Result<(), InputError> {
+/// It must be made of whole bins. Says whether its hours before the run's start are those of the next day.
+fn check_period(row: &Row, roads: &Roads, model: &Model) -> Result<bool, InputError> {
     let (Range { start, end }, bin_ms) = (roads.span.clone(), roads.bin_ms);
     let is_edge =
         |time: Time| (start..end).contains(&time) && (time - start).is_multiple_of(bin_ms) || time == end;
+    let is_early =
+        |period: &Range<Time>| !period.is_empty() && period.start < start && period.end - period.start <= DAY;
+    // Few trips leave at night, so the last hour of the model's day may have none.
+    let has_the_next_day =
+        |period: &Range<Time>| (model.departures)().end + HOUR_MS as Time >= period.end.min(start) + DAY;
+    let is_an_edge_then = |time: Time| is_edge(time) || is_edge(time + DAY);
     match &row.period {
+        Some(period)
+            if is_early(period)
+                && has_the_next_day(period)
+                && [period.start, period.end].map(is_an_edge_then) == [true; 2] =>
+        {
+            Ok(true)
+        }
         Some(period) if period.is_empty() || !is_edge(period.start) || !is_edge(period.end) => {
             let [from, to, start, end] = [period.start, period.end, start, end].map(format_clock);
             let fix = format!(
@@ -275,7 +339,7 @@ fn check_period(row: &Row, roads: &Roads) -> Result<(), InputError> {
             );
             Err(row.place.clone().error(format!("the count is for {from}-{to}"), fix))
         }
-        _ => Ok(()),
+        _ => Ok(false),
     }
 }
 

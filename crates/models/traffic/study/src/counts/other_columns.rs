@@ -1,81 +1,74 @@
 //! Columns of a file of counts that are not read, but which show that a row counts less than it would be set against.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
-use tidewarp_import::{InputError, Table};
+use tidewarp::Time;
+use tidewarp_import::reading::{Reading, Role, names};
+use tidewarp_import::{Table, parse_span, parse_time_of_day};
 
-use super::file::{BEGINNINGS, Row};
+use super::file::Row;
+use super::lanes::Occasion;
+use super::source::Times;
 
-/// A heading may hold one of the first anywhere, and one of the second only as a word of its own.
+/// A heading may hold one of these anywhere.
 const PARTS_OF_TIME: [&str; 5] = ["time", "period", "hour", "minute", "interval"];
-const WORDS_OF_TIME: &str = "hr hh hhmm tod bin slot peak t t0";
-/// Beside one of these, `from` says where a link begins.
-const PLACES: &str = "node id name street road x y lon lat";
-/// Rows that these tell apart count the same traffic again.
-const OCCASIONS: &str = "date day dow weekday week month year season survey source";
-/// So do these, unless they come with one of the next, as in `station_turn`.
-pub const STATIONS: &str = "station site counter";
-const PARTS: &str = "lane ln channel chan ch turn movement direction dir bound heading approach leg arm side carriageway \
-    position class vehicle detector loop sensor tube";
-pub const LABELS: &str = "id no nr num number index name code ref reference key label description desc location address \
-    count counting traffic atc atr";
-/// These say nothing of which vehicles were counted.
-const REMARKS: &str = "id no number index row record count unnamed 0 name note notes comment comments description speed \
-    mean avg occupancy quality status lanes volume flow model modelled modeled capacity length";
-/// Small numbers under these are no hours.
-const ATTRIBUTES: &str = "type class zone district route ward region location area county borough sector corridor cordon \
-    group category code pct percent percentage share ratio factor geh cap limit width truck trucks hgv heavy bus buses";
 
-pub fn has_word(heading: &str, words: &str) -> bool {
-    heading.split('_').any(|word| words.split(' ').any(|it| it == word))
+/// Whether any word of a heading is in this list of the dictionary.
+pub fn has_word(heading: &str, list: &str) -> bool {
+    heading.split('_').any(|word| names(list).contains(&word))
 }
 
 fn names_an_occasion(heading: &str) -> bool {
-    has_word(heading, OCCASIONS) || (has_word(heading, STATIONS) && !has_word(heading, PARTS))
+    has_word(heading, "occasions")
+        || (has_word(heading, "stations") && !has_word(heading, "parts of a count"))
 }
 
-/// Which of the rows' `others` say on what day, or at what station, they were counted.
-pub fn occasions(table: &Table, columns: &[usize], rows: &[Row]) -> Vec<usize> {
-    Vec::from_iter((0..columns.len()).filter(|&other| {
+pub fn occasions(table: &Table, columns: &[usize], rows: &[Row]) -> Vec<Occasion> {
+    let occasion = |(other, &at): (usize, &usize)| {
+        let (heading, has_dates) =
+            (table.heading(Some(at)), rows.iter().any(|row| is_a_date(&row.others[other])));
         // One lane of a count may be imputed, and the others measured.
-        let heading = table.heading(Some(columns[other]));
-        (names_an_occasion(heading) && !has_word(heading, "source"))
-            || rows.iter().any(|row| is_a_date(&row.others[other]))
-    }))
+        let is_named = names_an_occasion(heading) && !heading.contains("source");
+        (is_named || has_dates)
+            .then_some(Occasion { other, is_a_station: !has_dates && !has_word(heading, "occasions") })
+    };
+    columns.iter().enumerate().filter_map(occasion).collect()
 }
 
-/// `columns` are those of the rows' `others`.
-pub fn check(table: &Table, columns: &[usize], rows: &[Row]) -> Result<(), InputError> {
+/// Suggests a role for the first such column. `columns` are those of the rows' `others`.
+pub fn doubt(table: &Table, columns: &[usize], rows: &[Row], reading: &mut Reading, times: &mut Times) {
     let heading = |other: usize| table.heading(Some(columns[other]));
-    let refuse = |other: usize, problem: &str, fix: &str| {
-        Err(table
-            .heading_place()
-            .error(format!("the column `{}` {problem}", table.label(columns[other])), fix))
+    let unstated =
+        Vec::from_iter((0..columns.len()).filter(|&other| !reading.columns[columns[other]].is_stated));
+    let mut doubt = |other: usize, problem: &str, role: Role| {
+        let entry = &mut reading.columns[columns[other]];
+        (entry.role, entry.doubt) = (role, Some(format!("the column `{}` {problem}", entry.name)));
     };
     let is_a_remark =
-        |other: usize| heading(other).split('_').all(|word| word.is_empty() || has_word(word, REMARKS));
+        |other: usize| heading(other).split('_').all(|word| word.is_empty() || has_word(word, "remarks"));
 
     // A count whose period was passed over would be set against the whole run.
-    let says_when = |&other: &usize| {
+    let says_when = |&&other: &&usize| {
         let is_known = heading(other).is_empty()
             || table.label(columns[other]).contains('%')
-            || [OCCASIONS, STATIONS, REMARKS, PLACES, ATTRIBUTES]
+            || ["occasions", "stations", "remarks", "places", "attributes"]
                 .iter()
-                .any(|words| has_word(heading(other), words));
+                .any(|list| has_word(heading(other), list));
         names_time(heading(other))
             || rows.iter().any(|row| is_time_of_day(&row.others[other]))
             || numbers_a_series(rows, other)
             || (!is_known && may_be_hours(rows, other))
     };
-    if let Some(other) = (0..columns.len())
-        .find(says_when)
-        .filter(|_| rows.iter().any(|row| row.period.is_none() && row.vehicles.is_some()))
-    {
-        return refuse(
-            other,
-            "seems to say when the counts were made",
-            "give that as the columns from and to, or delete it",
-        );
+    let lacks_times = rows.iter().any(|row| row.period.is_none() && row.vehicles.is_some());
+    if let Some(&other) = unstated.iter().filter(|_| lacks_times).find(says_when) {
+        let cells = BTreeSet::from_iter(rows.iter().map(|row| row.others[other].as_str()));
+        times.minutes = step_minutes(&cells).or(times.minutes);
+        let role = match () {
+            () if cells.iter().all(|cell| parse_span(cell).is_some()) => Role::Key("period".into()),
+            () if step_minutes(&cells).is_some() => Role::Key("from".into()),
+            () => Role::Ignored,
+        };
+        return doubt(other, "seems to say when the counts were made", role);
     }
 
     let mut firsts = HashMap::new();
@@ -85,15 +78,27 @@ pub fn check(table: &Table, columns: &[usize], rows: &[Row]) -> Result<(), Input
         let occasion =
             Vec::from_iter((0..columns.len()).filter(is_an_occasion).map(|other| &row.others[other]));
         let first = *firsts.entry((row.subject(), &row.lane, occasion)).or_insert(row);
-        if let Some(other) =
-            (0..columns.len()).find(|&it| first.others[it] != row.others[it] && !is_a_remark(it))
+        if let Some(&other) =
+            unstated.iter().find(|&&it| first.others[it] != row.others[it] && !is_a_remark(it))
         {
-            let fix =
-                "add them up if they are parts of the traffic; or head it lane, class, direction or date";
-            return refuse(other, "tells apart rows that are for the same road and time", fix);
+            let has_lanes = rows.iter().any(|row| row.lane.is_some());
+            let problem = "tells apart rows that are for the same road and time. As a `lane` they are added up, and as a \
+                           `date` or `station` each is a count of its own";
+            return doubt(other, problem, Role::Key(if has_lanes { "date" } else { "lane" }.into()));
         }
     }
-    Ok(())
+}
+
+/// A time of day, or a whole hour such as `7`.
+pub fn start_of(cell: &str) -> Option<Time> {
+    let hour = cell.parse::<Time>().ok().filter(|&hour| hour <= 24 && cell.len() < 3);
+    hour.map(|hour| hour * 3_600_000).or_else(|| parse_time_of_day(cell))
+}
+
+/// The least time between these starts, or an hour if they are further apart.
+pub fn step_minutes(cells: &BTreeSet<&str>) -> Option<u16> {
+    let starts = Vec::from_iter(cells.iter().map(|cell| start_of(cell)).collect::<Option<BTreeSet<_>>>()?);
+    Some(starts.windows(2).map(|pair| (pair[1] - pair[0]) / 60_000).fold(60, Time::min).max(1) as u16)
 }
 
 /// Whether every row has an hour such as `7` or `730`, and they are not just numbered.
@@ -117,10 +122,9 @@ pub fn is_a_date(cell: &str) -> bool {
 
 fn names_time(heading: &str) -> bool {
     if PARTS_OF_TIME.iter().any(|part| heading.contains(part)) {
-        return !has_word(heading, "travel factor");
+        return !["travel", "factor"].iter().any(|word| heading.contains(word));
     }
-    has_word(heading, WORDS_OF_TIME)
-        || (BEGINNINGS.iter().any(|word| has_word(heading, word)) && !has_word(heading, PLACES))
+    has_word(heading, "times") || (has_word(heading, "counts: from") && !has_word(heading, "places"))
 }
 
 /// Whether most links have several rows, which numbers in this column tell apart.

@@ -44,7 +44,7 @@ pub fn read(
     if file.path.is_file() && !table.headings().any(|it| names("destination").contains(&it)) {
         refuse_other_formats(file)?;
     }
-    let reading = Reading::of_columns(&mut table, &file.statement, &KEYS)?;
+    let reading = Reading::of_columns(&mut table, &file.statement, &KEYS, "")?;
     let has_a_volume = table.headings().any(|it| it != "total" && names("volume").contains(&it));
     if !has_a_volume && file.statement.columns.is_empty() && square::fits(&table) {
         if file.column.is_some() || !file.statement.labels.is_empty() {

@@ -24,7 +24,7 @@ impl Axis {
     }
 
     pub fn state(&mut self, roles: Option<&Roles>, statement: &Statement) -> Result<()> {
-        roles.map_or(Ok(()), |roles| statement.apply(roles, &mut self.entries))
+        roles.map_or(Ok(()), |roles| statement.apply(roles, &mut self.entries, &[]))
     }
 
     /// The position of the row's label among the entries.
@@ -92,7 +92,7 @@ impl Figures {
         let counted = entries.iter().filter(|entry| entry.role != Role::Ignored).count();
         let may_be_a_sum = |claim: &Claim| match claim {
             Claim::Total(choices) => !choices.is_empty(),
-            Claim::Perhaps(_) | Claim::Unknown => counted > 2,
+            Claim::Perhaps(_) | Claim::Unknown | Claim::Suspect => counted > 2,
             Claim::Settled => false,
         };
         if !claims.iter().any(may_be_a_sum) {

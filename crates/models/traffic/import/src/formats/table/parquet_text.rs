@@ -6,7 +6,9 @@ use arrow_csv::WriterBuilder;
 use arrow_schema::{DataType, Field, FieldRef, Schema};
 use bytes::Bytes;
 use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
+};
 
 const TIMESTAMP: &str = "%Y-%m-%d %H:%M:%S%.3f";
 
@@ -25,7 +27,9 @@ impl ParquetText {
         let bytes = Bytes::from(bytes);
         let stored = ArrowReaderMetadata::load(&bytes, ArrowReaderOptions::new())?;
         let in_utc = |field: &FieldRef| match field.data_type() {
-            DataType::Timestamp(unit, Some(_)) => Field::clone(field).with_data_type(DataType::Timestamp(*unit, Some("+00:00".into()))),
+            DataType::Timestamp(unit, Some(_)) => {
+                Field::clone(field).with_data_type(DataType::Timestamp(*unit, Some("+00:00".into())))
+            }
             _ => Field::clone(field),
         };
         let schema = Schema::new(Vec::from_iter(stored.schema().fields().iter().map(in_utc)));

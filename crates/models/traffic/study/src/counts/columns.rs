@@ -1,0 +1,170 @@
+//! Which column of a file of counts has which role.
+
+use std::collections::BTreeMap;
+
+use tidewarp_import::reading::{Headings, Meaning, Reading, Role, Sense, Vehicles, names};
+use tidewarp_import::{Column, InputError, Modes, Table};
+
+use super::other_columns::{has_word, is_a_date};
+use super::source::CountsFile;
+
+pub const KEYS: [&str; 15] = [
+    "count",
+    "link_id",
+    "from_node_id",
+    "to_node_id",
+    "direction",
+    "class",
+    "from",
+    "to",
+    "period",
+    "lane",
+    "station",
+    "date",
+    "screenline",
+    "weight",
+    "held_out",
+];
+
+pub struct Columns {
+    /// Several, if each is for a class or a period.
+    pub counts: Vec<usize>,
+    pub link: Column,
+    pub ends: [Column; 2],
+    pub direction: Column,
+    pub class: Column,
+    pub from: Column,
+    pub to: Column,
+    pub span: Column,
+    pub lane: Column,
+    pub screenline: Column,
+    pub weight: Column,
+    pub held_out: Column,
+    /// Those that are not read, and the stations and dates.
+    pub others: Vec<usize>,
+}
+
+impl Columns {
+    pub fn find(table: &mut Table, reading: &mut Reading, file: &CountsFile) -> Result<Self, InputError> {
+        let mut key = |table: &mut Table, key: &str, other: Column| {
+            let at = table.column(names(&format!("counts: {key}"))).or_else(|| table.take(other?))?;
+            reading.columns[at].role = Role::Key(key.into());
+            Some(at)
+        };
+        let ends = ["from_node_id", "to_node_id"].map(|name| key(table, name, None));
+        if ends.contains(&None) {
+            table.required_columns([names("counts: link_id")])?;
+        }
+        let [from, to] = ["from", "to"].map(|name| {
+            let bare = |heading: &str| heading.replace("time", "").replace("period", "").replace('_', "");
+            let like = table
+                .headings()
+                .position(|it| names(&format!("counts: {name}")).contains(&bare(it).as_str()));
+            key(table, name, like)
+        });
+        let span = from.is_none().then(|| key(table, "period", None)).flatten();
+        // Such as `station_lane` or `counter_channel`, but not `lane_width` or `lane_count`.
+        let names_lanes = |heading: &str, part: &str| {
+            let is_harmless = |word| word == part || has_word(word, "stations") || has_word(word, "labels");
+            heading.split('_').any(|word| word == part)
+                && !heading.ends_with("count")
+                && heading.split('_').all(is_harmless)
+        };
+        let like =
+            ["lane", "channel"].iter().find_map(|part| table.headings().position(|it| names_lanes(it, part)));
+        let lane = key(table, "lane", like);
+        let [link, direction, class, screenline, weight, held_out] =
+            ["link_id", "direction", "class", "screenline", "weight", "held_out"]
+                .map(|name| key(table, name, None));
+        let counts = counts(table, reading, file)?;
+
+        let is_other = |&at: &usize| match &reading.columns[at].role {
+            Role::Key(key) => ["station", "date"].contains(&key.as_str()),
+            Role::Ignored => !reading.columns[at].is_stated,
+            _ => false,
+        };
+        let others = (0..reading.columns.len()).filter(is_other).collect();
+        Ok(Self {
+            counts,
+            link,
+            ends,
+            direction,
+            class,
+            from,
+            to,
+            span,
+            lane,
+            screenline,
+            weight,
+            held_out,
+            others,
+        })
+    }
+}
+
+/// Those that are stated, or else the one that its heading names, or else one for each class or period.
+fn counts(table: &mut Table, reading: &mut Reading, file: &CountsFile) -> Result<Vec<usize>, InputError> {
+    let counts = |reading: &Reading| {
+        let is_counted = |role: &Role| role.vehicles().is_some() || *role == Role::Key("count".into());
+        Vec::from_iter((0..reading.columns.len()).filter(|&at| is_counted(&reading.columns[at].role)))
+    };
+    if !counts(reading).is_empty() {
+        return Ok(counts(reading));
+    }
+    let position = |name: &&str| table.headings().position(|own| tidewarp_import::same_name(own, name));
+    let named = Vec::from_iter(names("counts: count").iter().filter_map(position));
+    // Beside a volume, `observed` may say whether or when that was counted.
+    let mut cells = Vec::new();
+    if let [first, _, ..] = named[..]
+        && table.heading(Some(first)) == "observed"
+    {
+        // Faulty rows are reported when the counts are read.
+        _ = Table::of_bytes(&file.path, &file.table, names("counts: count"))?.each_row(|row| {
+            cells.extend(row.id(Some(first)).map(str::to_lowercase));
+            Ok(())
+        });
+    }
+    let all_are = |test: &dyn Fn(&str) -> bool| !cells.is_empty() && cells.iter().all(|cell| test(cell));
+    let are_years = all_are(&|cell| cell.parse::<u16>().is_ok_and(|year| (1980..=2060).contains(&year)));
+    let holds_no_counts = are_years || all_are(&|cell| names("flags").contains(&cell) || is_a_date(cell));
+    if let Some(&at) = named.get(usize::from(holds_no_counts)) {
+        let entry = &mut reading.columns[table.take(at).unwrap_or(at)];
+        entry.role = Role::VEHICLES;
+        entry.doubt = are_years.then(|| {
+            format!("cannot tell whether `observed` holds the counts, or the year of `{}`", entry.name)
+        });
+        return Ok(vec![at]);
+    }
+
+    // Any of them may be the sum of others, or no vehicles, so they are only suggested.
+    let headings = Headings { modes: &Modes::default(), periods: &BTreeMap::new() };
+    let with_figures = Vec::from_iter(table.unread_columns().filter(|&at| table.glimpse(at).is_some()));
+    let titles = Vec::from_iter(with_figures.into_iter().map(|at| (at, headings.title(table, at))));
+    let has_parts = titles
+        .iter()
+        .any(|(_, it)| it.sense == Sense::Trips && (it.mode.is_some() || it.scope.period.is_some()));
+    for (at, title) in titles {
+        let is_a_total =
+            title.scope.vehicles.as_ref().map_or(title.scope.period.is_none(), |name| name.is_a_total());
+        let is_traffic = title
+            .scope
+            .vehicles
+            .as_ref()
+            .is_none_or(|name| name.likely_meaning() != Some(Meaning::NoTraffic));
+        let entry = &mut reading.columns[at];
+        if title.sense != Sense::Measure && is_traffic && !(is_a_total && has_parts) {
+            let class = title.mode.filter(|_| title.sense == Sense::Trips);
+            entry.role =
+                Role::Vehicles(Vehicles { class, period: title.scope.period, ..Vehicles::default() });
+            entry.doubt = Some(format!(
+                "there is no column count, and nothing says whether `{}` holds counts",
+                entry.name
+            ));
+            table.take(at);
+        }
+    }
+    if counts(reading).is_empty() {
+        table.required_columns([names("counts: count")])?;
+    }
+    Ok(counts(reading))
+}
