@@ -97,7 +97,9 @@ impl Errors {
         if self.listed.is_empty() {
             return Ok(());
         }
-        self.listed.sort_by_key(|error| (error.place.path.clone(), error.place.line));
+        // A fix of several lines is a draft to paste, so it comes last.
+        self.listed
+            .sort_by_key(|error| (error.fix.contains('\n'), error.place.path.clone(), error.place.line));
         let first = self.listed.remove(0);
         Err(InputError { others: self, ..first })
     }

@@ -80,7 +80,7 @@ impl Columns {
 
         let is_other = |&at: &usize| match &reading.columns[at].role {
             Role::Key(key) => ["station", "date"].contains(&key.as_str()),
-            Role::Ignored => !reading.columns[at].is_stated,
+            Role::Ignored => !reading.columns[at].is_stated && reading.columns[at].doubt.is_none(),
             _ => false,
         };
         let others = (0..reading.columns.len()).filter(is_other).collect();
@@ -152,14 +152,12 @@ fn counts(table: &mut Table, reading: &mut Reading, file: &CountsFile) -> Result
             .as_ref()
             .is_none_or(|name| name.likely_meaning() != Some(Meaning::NoTraffic));
         let entry = &mut reading.columns[at];
+        entry.doubt =
+            Some(format!("there is no column count, and nothing says whether `{}` holds counts", entry.name));
         if title.sense != Sense::Measure && is_traffic && !(is_a_total && has_parts) {
             let class = title.mode.filter(|_| title.sense == Sense::Trips);
             entry.role =
                 Role::Vehicles(Vehicles { class, period: title.scope.period, ..Vehicles::default() });
-            entry.doubt = Some(format!(
-                "there is no column count, and nothing says whether `{}` holds counts",
-                entry.name
-            ));
             table.take(at);
         }
     }

@@ -175,7 +175,11 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
     reading
         .labels
         .extend(labels.into_iter().map(|(at, entries)| (reading.columns[at].name.clone(), entries)));
-    reading.settle(|roles| file.draft(&times, &roles))?;
+    if errors.keep(reading.settle(|roles| file.draft(&times, &roles))).is_none() {
+        // Their links and times can still be checked.
+        let rows = rows.into_iter().map(|row| Row { class: None, ..row }).collect();
+        return Ok(Read { rows, reading, warnings });
+    }
     Ok(Read { rows: lanes::added_up(rows, &occasions, &mut warnings)?, reading, warnings })
 }
 

@@ -26,9 +26,14 @@ struct LaneName {
 impl LaneName {
     fn new(label: &str) -> Self {
         let mut name = Self::default();
-        for word in words_of(label) {
+        // `All purpose 1` is a lane, and `Total 2 lanes` does not name the second.
+        let words = format!(" {} ", words_of(label).join(" ")).replace(" all purpose ", " gp ");
+        let words = Vec::from_iter(words.split_whitespace());
+        for (at, word) in words.iter().enumerate() {
             let stem = word.trim_end_matches(char::is_numeric);
-            name.numbers.extend(word[stem.len()..].parse::<u32>());
+            name.numbers.extend(
+                word[stem.len()..].parse::<u32>().ok().filter(|_| words.get(at + 1) != Some(&"lanes")),
+            );
             match stem {
                 _ if lists("totals", stem) || stem == "both" => name.says_total = true,
                 _ if lists("bounds", stem) || lists("compass", stem) => {
@@ -56,7 +61,7 @@ impl LaneName {
     }
 
     fn names_no_part(&self) -> bool {
-        self.says_total && self.directions.is_empty() && self.kinds.is_empty() && self.numbers.len() < 2
+        self.says_total && self.directions.is_empty() && self.kinds.is_empty() && self.numbers.is_empty()
     }
 }
 
@@ -78,9 +83,7 @@ fn claim(whole: usize, entries: &[Entry], sums: &BTreeSet<String>) -> Claim {
     );
     match joined.collect::<Option<Vec<_>>>() {
         Some(parts) => Claim::Total(vec![parts]),
-        None if own.says_total && !within.is_empty() && !label.to_lowercase().contains("purpose") => {
-            Claim::Total(vec![within])
-        }
+        None if own.says_total && !within.is_empty() => Claim::Total(vec![within]),
         None if sums.contains(label) => Claim::Perhaps(vec![lanes]),
         None if lists("lane or road", label) && lanes.len() > 1 => Claim::Perhaps(vec![lanes]),
         None if own.says_total || own.has_unknown_words => Claim::Suspect,
