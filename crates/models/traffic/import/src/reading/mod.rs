@@ -105,7 +105,9 @@ impl Reading {
 
     /// Those that are ignored and have no figures say nothing that a reader needs.
     fn telling_columns(&self) -> impl Iterator<Item = &Entry> {
-        self.columns.iter().filter(|it| it.role != Role::Ignored || it.is_stated || it.total.is_some())
+        self.columns
+            .iter()
+            .filter(|it| it.role != Role::Ignored || it.is_stated || it.total.is_some() || it.doubt.is_some())
     }
 
     /// A line for the keys, and one for each other column and label.
