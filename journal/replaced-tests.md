@@ -968,3 +968,9 @@ These import tests held [a guess that was itself the wrong answer](stated-readin
 | `a_subtotal_may_be_missing_from_some_rows` | 252 trips, with `grey` added to `red` and `blue` | 202 |
 | `what_is_given_and_not_used_reaches_the_results` | That `trucks` beside `trips` be dropped and listed | The same of `tours`. `stated_tables.rs` demands a refusal of such trucks |
 | `a_count_is_the_sum_of_one_stations_lanes_on_one_day` | Refusals of six sets of lanes, such as `EB 1, EB 2, EB Total, WB 1` and `A, B, A+B`, and the words of the others' refusals | Their right counts, and a marked draft for the others. Where a total equals lanes that its name leaves out, it now does so exactly: 200 and 305 are no longer taken for 500 |
+## Toll roads, and dropped trips
+
+The two tests in `end_to_end/toll_roads.rs` checked the inference of a project's toll road, which is [deleted](money.md). They now state it with `[[toll_road]]`, and demand the same tolls.
+The second has 20 cases for 7, in which the hours of the works must make no difference.
+
+Five tests of the import drop over 2% of their few trips on purpose, and now give `--accept routes`. One with a toll in rupees, and one in Python that priced time at the usual value, now give `--vot 20`.

@@ -38,7 +38,7 @@ and only then is it loaded, by the roles alone. The old code looked for sums aft
 
 ## The evidence
 
-The inputs of every import in the tests and in the reproducers were frozen first. FIGURES
+The inputs of every import in the tests and in the reproducers were frozen first.
 
 `drawn_tables.rs` draws tables with known totals. Each must be read rightly, or refused with a draft that is accepted as it stands and is right once its marked lines alone are corrected.
 The saved `reading.toml` must give the same `network.bin`. `stated_counts.rs` draws lanes likewise.
