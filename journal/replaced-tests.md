@@ -956,6 +956,18 @@ Second readers found each old check wrong, and the two tests of tails as strict.
 - The tombstone's excuse lasts as long as its bearer is down.
 - The guest's also covers one that had time to speak before the fault.
 
+## Tables are read as stated
+
+These import tests held [a guess that was itself the wrong answer](stated-readings.md), or a refusal of a table that is now read rightly. Each now demands the right total or the refusal.
+
+| test | it demanded | it demands |
+|---|---|---|
+| `only_the_modes_that_are_driven_make_traffic` | With `--modes shared2free`, two cars for two persons | One car, and a refusal of a name that no row has |
+| `what_may_be_no_further_vehicles_is_refused`, now `what_are_no_further_vehicles_are_not_added` | Refusals of `Car (driver),Car (passenger)` and two more | Their right totals, and those of six more |
+| `the_figures_show_a_subtotal_whatever_it_is_called`, `a_subtotal_is_found_past_midnight...` | A long period added to the shorter ones within it | A refusal |
+| `a_subtotal_may_be_missing_from_some_rows` | 252 trips, with `grey` added to `red` and `blue` | 202 |
+| `what_is_given_and_not_used_reaches_the_results` | That `trucks` beside `trips` be dropped and listed | The same of `tours`. `stated_tables.rs` demands a refusal of such trucks |
+| `a_count_is_the_sum_of_one_stations_lanes_on_one_day` | Refusals of six sets of lanes, such as `EB 1, EB 2, EB Total, WB 1` and `A, B, A+B`, and the words of the others' refusals | Their right counts, and a marked draft for the others. Where a total equals lanes that its name leaves out, it now does so exactly: 200 and 305 are no longer taken for 500 |
 ## Toll roads, and dropped trips
 
 The two tests in `end_to_end/toll_roads.rs` checked the inference of a project's toll road, which is [deleted](money.md). They now state it with `[[toll_road]]`, and demand the same tolls.
