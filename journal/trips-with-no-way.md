@@ -28,7 +28,7 @@ Only the last of each table was built.
 |---|---|
 | Drivers waited until 18:00 beside a way that opened at 09:00 | A trip with no lawful route gets the cheapest with waits. In the loading, nobody loses more than the quickest lawful way would take |
 | A ban that was made endless saved hours | If anyone waits, any difference in the trips that cannot wait withholds the verdict |
-| Only comparisons waited, so their base was not the study | Every loading waits, and so does a day |
+| Waits in the base took a widening's saving from 486 hours to 612, with no warning | The saving is still 612, since 13 trucks do wait. The study now has those waits too, and the verdict warns of them |
 
 Six drawn bans at one bottleneck cost what a calculation by hand says, to within 0.5%. Two ways cost 421 hours for 420.
 

@@ -29,6 +29,7 @@ fn assert_costs(verdict: &Value, hours: f64, share: f64) {
     let cost = -verdict["vehicle_hours_saved"]["mean"].as_f64().unwrap();
     println!("{cost:.1} for {hours:.1}");
     assert!(verdict["effect"] == "costs", "{} {}", verdict["effect"], verdict["doubts"]);
+    assert!(verdict["warnings"].to_string().contains("wait for it to end"), "{}", verdict["warnings"]);
     assert!((cost - hours).abs() < share * hours, "{cost} for {hours}");
 }
 

@@ -54,6 +54,7 @@ impl Rushes {
         depart: Time,
         route: impl Iterator<Item = Passing>,
     ) -> Range<Time> {
+        // With room to spare, so that a change near its edge is not taken for a sliver.
         let mut spell = whole.start.saturating_sub(SHORTEST_SPELL_MS)..whole.end + SHORTEST_SPELL_MS;
         for (link, passes) in route {
             let ahead_ms = passes - depart;
@@ -72,10 +73,7 @@ impl Rushes {
                 }
             }
         }
-        // The clock's half hour must not leave a sliver either, so it gives way.
-        let (start, end) = (whole.start.max(spell.start), whole.end.min(spell.end));
-        let lacking_ms = SHORTEST_SPELL_MS.saturating_sub(end - start);
-        start.saturating_sub(lacking_ms).max(spell.start)..(end + lacking_ms).min(spell.end)
+        whole.start.max(spell.start)..whole.end.min(spell.end)
     }
 }
 

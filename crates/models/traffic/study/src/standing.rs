@@ -70,6 +70,19 @@ pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -
     Some(Doubt { cause, case: Some(case.into()), text: format!("In the {case} case: {text}") })
 }
 
+/// A few long waits can be much of an effect, and a planner may not expect drivers to make them.
+pub fn waiting_remark(cases: [Vec<&Iteration>; 2], expansion: f64) -> Option<String> {
+    let [before, after] = cases.map(|case| {
+        expanded(mean(case.iter().map(|it| it.waiting_trips() as f64)).round() as u64, expansion)
+    });
+    (before != after).then(|| {
+        format!(
+            "About {before} trips without the project, and {after} with it, come too late to keep clear of a ban, have no \
+             other way, and wait for it to end. Those waits are in the figures. Check the ban's hours."
+        )
+    })
+}
+
 /// The trips that a project adds to those which meet a ban and have no other way. They drive on, at no cost.
 pub struct AddedLate {
     trips: u64,

@@ -190,9 +190,9 @@ impl Verdict {
         let has_settled = doubts.is_empty() && (estimate.has_settled() || is_close_enough);
         let hidden =
             [&cases.base(project)[0], &cases.projects[project][0]].map(|it| it.hidden_after(iterations));
-        margins.sample += hidden[0].zip(hidden[1]).map_or(0.0, |(base, project)| (base - project).abs());
-        margins.sample +=
-            crate::sample_doubt::margin(&seeds, margins.seeds, expansion, cases.terms.has_clones);
+        let hidden = hidden[0].zip(hidden[1]).map_or(0.0, |(base, project)| (base - project).abs());
+        margins.sample += hidden
+            + crate::sample_doubt::margin(&seeds, [margins.seeds, hidden], expansion, cases.terms.has_clones);
         let new_trips = cases.project(project).connected_trips;
         let averaged = |case: fn(&Seed) -> &Case| {
             Vec::from_iter(seeds.iter().flat_map(|seed| later_half(&case(seed).iterations)))
@@ -212,6 +212,10 @@ impl Verdict {
         let remarks = [
             (new_trips > 0).then(|| new_trips_warning(new_trips)),
             late.as_ref().and_then(AddedLate::remark),
+            crate::standing::waiting_remark(
+                [averaged(|seed| &seed.base), averaged(|seed| &seed.project)],
+                expansion,
+            ),
             estimate.is_moving().then(|| drift_warning(margins, iterations)),
             (margins.edge > margins.seeds.max(EDGE_SHARE * saved.mean.abs())).then(|| edge_warning(margins)),
             (strain > margins.seeds.max(EDGE_SHARE * saved.mean.abs())).then(|| border_warning(margins)),
