@@ -8,6 +8,7 @@ use crate::appraisal::Appraisal;
 use crate::cases::{BASE, Branch, Cases};
 use crate::interval::{CONFIDENCE, Interval, mean};
 use crate::margins::{Difference, Estimate, Margins, later_half};
+use crate::sample_doubt;
 use crate::standing::{AddedLate, Cause, Doubt, doubt_of};
 use crate::study::expanded;
 use crate::verdict_words::{border_warning, drift_warning, edge_warning, new_trips_warning, sample_warning};
@@ -191,8 +192,13 @@ impl Verdict {
         let hidden =
             [&cases.base(project)[0], &cases.projects[project][0]].map(|it| it.hidden_after(iterations));
         let hidden = hidden[0].zip(hidden[1]).map_or(0.0, |(base, project)| (base - project).abs());
-        margins.sample += hidden
-            + crate::sample_doubt::margin(&seeds, [margins.seeds, hidden], expansion, cases.terms.has_clones);
+        // Those who leave together after a red are in both.
+        margins.sample += hidden.max(sample_doubt::of_queues(&seeds, expansion));
+        if cases.terms.has_clones {
+            let of_sample =
+                estimate.margins(study.expansion, study.vehicle_hours / study.trips.max(1) as f64);
+            margins.sample += sample_doubt::of_clones(seeds.len(), of_sample);
+        }
         let new_trips = cases.project(project).connected_trips;
         let averaged = |case: fn(&Seed) -> &Case| {
             Vec::from_iter(seeds.iter().flat_map(|seed| later_half(&case(seed).iterations)))

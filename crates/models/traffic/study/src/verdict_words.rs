@@ -11,7 +11,7 @@ use crate::standing::Cause;
 use crate::verdict::{Effect, Verdict};
 
 pub const CLONES: &str = "The study is of a sample, and the whole table is not at hand, so its trips were cloned to full size for \
-                          this verdict. The interval does not allow for the chance of which trips were sampled.";
+                          this verdict. The interval is wider for the chance of which trips were sampled.";
 
 pub fn edge_warning(Margins { edge, .. }: Margins) -> String {
     format!(
