@@ -19,7 +19,8 @@ pub fn behind_a_gate(etcd: &str, gate: Arc<Mutex<()>>) -> String {
     let url = format!("http://{}", listener.local_addr().unwrap());
     spawn(move || {
         for mut agent in listener.incoming().flatten() {
-            let (mut etcd, gate) = (TcpStream::connect(&etcd).unwrap(), gate.clone());
+            // etcd may be yet to start.
+            let (Ok(mut etcd), gate) = (TcpStream::connect(&etcd), gate.clone()) else { continue };
             let (mut questions, mut to_etcd) = (agent.try_clone().unwrap(), etcd.try_clone().unwrap());
             spawn(move || copy(&mut questions, &mut to_etcd));
             spawn(move || {
