@@ -118,7 +118,7 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 | `status` advises `resume` for a salvaged folder | [Mended](bugs/status-advises-resume-for-a-salvaged-folder.md) |
 | A kill early in `resume --iterations` leaves `study.json` finished | [Mended](bugs/killed-extension-leaves-study-json-finished.md) |
 | `report.html` keeps the old goal | [Mended](bugs/report-keeps-the-old-goal.md) |
-| [Three reports](bugs/large-city-report-leaves-out-origin-waits.md) leave out the waits at origins | Still so after Ctrl-C, and a known issue. No table has them, so it takes a replay, which Ctrl-C asks not to wait for, or another table in every small run |
+| [Three reports](bugs/large-city-report-leaves-out-origin-waits.md) leave out the waits at origins | Those pages now [rank no links](bugs/worst-bottlenecks-mislead.md) |
 | A run of `bd93a2d` with early trips and an incident [cannot be mended](bugs/mended-run-mixes-editions.md) | Not brought about. Such a run of the town lost parts in 15 ways, and its summary too in 10. Each was resumed to its own digests, and verified. With no part and no summary left, it gets a later edition |
 | An unfinished comparison starts again after an upgrade | A true limit. Its cases must be treated alike, and the methods that chose its steps have since been corrected. Going on would either mix two methods in one interval, or keep the wrong one. Nothing is lost but time |
 | A run that `ca1633c` left going needs `resume`, and is computed again | A true limit. Its state has no version, so only its own build can load it. Only manifests showed a cancel then, so a disk cannot prove that it was not cancelled |
@@ -160,7 +160,6 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - Seen: an unconverged study had a route that goes six times round a block.
 - A gap that swings in one part of a network may excuse routes that are stuck in another. Other traffic may dilute the test for blocked forks, and only one case may get sparing choice.
 - Seen: long ways that merge into a bottleneck, and short ways with arrows, had not converged after 25 iterations. `9ef12375` took 2 to 4.
-- Seen: since the page counts unfinished trips, a jammed bridge can drop out of "Worst bottlenecks" behind the streets that queue for it.
 - Routes give a U-turn no light, though it waits in the main lane group.
 - Seen: a sample's estimate of a signal's cost is low, though its interval covers the truth.
 - Drivers who wait at an origin get no news, and a desk holds 1,024 bulletins.

@@ -75,6 +75,9 @@ def test_figures_and_bottlenecks_are_those_of_the_tables(page, one_bridge):
     expect(figure(page, "Mean delay").locator("..")).to_contain_text(f"unfinished: over {round(least, 1):g} min")
 
     shown, expected = rows(page, "Worst bottlenecks"), with_waits(one_bridge)[:12]
+    # The bridge causes the queues, but those streets have more delay than it has.
+    assert BRIDGE in [name(row[0]).split("|")[0] for row in shown[12:]] and len(shown) <= 15
+    shown = shown[:12]
     assert [name(row[0]) for row in shown] == [link for link, _ in expected]
     assert [number(row[1][0]) for row in shown] == pytest.approx([hours for _, hours in expected], abs=0.5)
 
@@ -95,9 +98,7 @@ def test_the_slider_shows_the_jam_grow(page, one_bridge):
     expect(page.locator("#period-label")).not_to_have_text("07:45–08:00")
 
 
-def test_choosing_a_bottleneck_takes_the_map_to_it(page, tmp_path):
-    # Later the streets before the bridge have more delay than it has.
-    one_bridge = run_town(tmp_path, {7: BRIDGE}, end="07:30")
+def test_choosing_a_bottleneck_takes_the_map_to_it(page, one_bridge):
     show(page, one_bridge)
     assert BRIDGE in card(page, "Worst bottlenecks").inner_text()
     card(page, "Worst bottlenecks").locator("tbody tr", has_text=BRIDGE).first.click()

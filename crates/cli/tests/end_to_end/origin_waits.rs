@@ -22,6 +22,7 @@ fn rig() -> Rig {
 /// `None` if they leave out the waits.
 fn bottlenecks(rig: &Rig, out: &str) -> Option<Value> {
     let morning = &rig.page(out)["traffic"]["mornings"][0];
+    assert!(morning["has_origin_waits"] == true || morning["bottlenecks"] == serde_json::json!([]));
     (morning["has_origin_waits"] == true).then(|| morning["bottlenecks"].clone())
 }
 

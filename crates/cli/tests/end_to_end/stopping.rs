@@ -83,7 +83,10 @@ fn after_ctrl_c_a_run_is_not_driven_again_for_its_report() {
             "run city.toml --set city.intersections=400 --set demand.trips=300 --sequential --out {out}"
         );
         rig.start_as(strace, &run).exits_with(0);
-        rig.page(out)["traffic"]["mornings"][0]["has_origin_waits"] == true
+        let morning = &rig.page(out)["traffic"]["mornings"][0];
+        let is_ranked = morning["bottlenecks"] != serde_json::json!([]);
+        assert_eq!(morning["has_origin_waits"], is_ranked);
+        is_ranked
     };
     assert!(has_waits("trace=/^rename", "whole"));
     let calls = std::fs::read_to_string(rig.path("calls")).unwrap();

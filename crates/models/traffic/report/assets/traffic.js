@@ -136,15 +136,6 @@ class TrafficReport {
   }
 
   /** Trips queue for their first link off the road, so that time is in their delay and in no link's. */
-  originWaits() {
-    const { trips, linkDelayMs, unfinished } = this.morning;
-    if (this.morning.has_origin_waits) return "This includes the time that trips waited for a link at their origins.";
-    const waitedMs = sum(trips.sums, (sums) => sums.delay_ms) - linkDelayMs;
-    const amount = unfinished === 0 && waitedMs >= 3_600_000 ? `: ${format.hours(waitedMs)} vehicle-hours` : "";
-    const cure = "The command tidewarp report finds it, by driving the run again if the machine has the memory.";
-    return `This leaves out the time that trips waited at their origins for a full first link${amount}. ${cure}`;
-  }
-
   showOrigins() {
     const note = "The delay of the trips from each origin, with their wait there for a full first link";
     const columns = [
@@ -161,9 +152,11 @@ class TrafficReport {
     const { periods, worse, better } = this.traffic;
     const { bottlenecks } = this.morning;
     const visit = (row) => this.map.visit(row.at, row.worst_period);
+    const hasCauses = bottlenecks.some((row) => row.caused_ms !== null);
     const columns = [
       ["Link", (row, index) => element("div.ranked", element("span.rank", index + 1), linkCell(row))],
       ["Delay, vehicle-hours", (row) => element("b", format.hours(row.delay_ms))],
+      ...(hasCauses ? [["Delay that it causes", (row) => format.hours(row.caused_ms)]] : []),
       ["Vehicles", (row) => format.count(row.vehicles)],
       [
         "Worst travel time",
@@ -176,10 +169,19 @@ class TrafficReport {
     const connectors = lost ? ` The connectors of zones are left out, with ${format.hours(lost)} vehicle-hours.` : "";
     const leftOut = " Turns' penalties and unfinished trips' last links are left out, and tidewarp measure has them.";
     const unlisted = this.morning.unlisted_delay_ms === null ? leftOut : "";
-    const note = `The links on which most time was lost. The cause may lie further on, which tidewarp measure finds. Choose one to see it at its worst. ${this.originWaits()}${unlisted}${connectors}`;
+    const listed = hasCauses
+      ? "The links on which most time was lost, and then any of the three that cause most delay."
+      : "The links on which most time was lost. The cause may lie further on, which tidewarp measure finds.";
+    const waits = "This includes the time that trips waited for a link at their origins.";
+    const isRanked = this.morning.has_origin_waits;
+    const note = isRanked
+      ? `${listed} Choose one to see it at its worst. ${waits}${unlisted}${connectors}`
+      : "The order depends on the time that trips waited at their origins, which this run did not record.";
     table(card(byId("links"), "Worst bottlenecks", note), bottlenecks, columns, {
       visit,
-      otherwise: "Nobody was delayed.",
+      otherwise: isRanked
+        ? "Nobody was delayed."
+        : "The command tidewarp report ranks the links, by driving the run again if the machine has the memory.",
     });
     this.map = new CongestionMap(
       this.traffic,

@@ -7,6 +7,8 @@ use crate::map::Map;
 use crate::tallies::Morning;
 
 const WORST_LISTED: usize = 12;
+/// These are listed even if the streets that queue for them all have more delay.
+const CAUSES_LISTED: usize = 3;
 const CHANGES_LISTED: usize = 8;
 
 /// The few greatest of what it is offered, greatest first.
@@ -33,16 +35,25 @@ impl<T: Ord> Greatest<T> {
     }
 }
 
-/// A link is charged with the wait for it at its origin too, if that is known. Connectors are no roads that anyone
+/// A link is charged with the wait for it at its origin too. That can change the order, so without it none is given. Connectors are no roads that anyone
 /// could widen, so only the sum of their delay is given.
 pub fn worst(morning: &Morning, map: &Map) -> (Vec<Value>, u64) {
     let (mut worst, mut on_connectors_ms) = (Greatest::new(WORST_LISTED), 0);
-    let connectors = morning.roads.connectors();
+    let Some(waits) = morning.waits().map(|waits| waits.by_link(&morning.roads)) else {
+        return (Vec::new(), 0);
+    };
+    let (connectors, mut causes) = (morning.roads.connectors(), Greatest::new(CAUSES_LISTED));
+    let caused_ms = |link: u32, delay_ms: u64| {
+        let net_ms = morning.net_caused_ms.get()?.get(link as usize)?;
+        Some((delay_ms as f64 + net_ms * morning.roads.expansion()).round() as u64)
+    };
     let mut offer = |link: u32, delay_ms: u64| match connectors.contains(&link) {
         true => on_connectors_ms += delay_ms,
-        false => worst.offer((delay_ms, link)),
+        false => {
+            worst.offer((delay_ms, link));
+            caused_ms(link, delay_ms).into_iter().for_each(|ms| causes.offer((ms, (delay_ms, link))));
+        }
     };
-    let waits = morning.waits().map(|waits| waits.by_link(&morning.roads)).unwrap_or_default();
     morning.links.for_each_delayed(|link, totals| {
         if !waits.contains_key(&link) {
             offer(link, totals.delay_ms);
@@ -52,9 +63,11 @@ pub fn worst(morning: &Morning, map: &Map) -> (Vec<Value>, u64) {
     let with_waits = |&(delay_ms, link): &(u64, u32)| {
         let mut row = describe(morning, link, map)?;
         row["delay_ms"] = delay_ms.into();
+        row["caused_ms"] = caused_ms(link, delay_ms).into();
         Some(row)
     };
-    (worst.iter().filter_map(with_waits).collect(), on_connectors_ms)
+    let outranked = causes.iter().map(|(_, it)| it).filter(|cause| !worst.iter().any(|it| it == *cause));
+    (worst.iter().chain(outranked).filter_map(with_waits).collect(), on_connectors_ms)
 }
 
 /// The links with the greatest excess of delay in one run over another. A link that the other lacks had none.

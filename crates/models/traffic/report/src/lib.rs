@@ -19,7 +19,6 @@ mod roads;
 mod scale;
 mod tallies;
 mod trip_tally;
-mod unlisted_delays;
 
 use std::collections::HashMap;
 use std::path::PathBuf;

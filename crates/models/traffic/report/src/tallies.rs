@@ -15,11 +15,11 @@ use tidewarp_web::report::{Run, join};
 use crate::class_tally::ClassTally;
 use crate::link_tally::LinkTally;
 use crate::map::Map;
+use crate::measures::ledger::Ledger;
 use crate::origin_waits::OriginWaits;
 use crate::parts::Parts;
 use crate::roads::Roads;
 use crate::trip_tally::TripTally;
-use crate::unlisted_delays::unlisted_delays;
 use crate::{bottlenecks, replay};
 
 /// More would only wait for memory.
@@ -39,8 +39,10 @@ pub struct Morning {
     run: Run,
     /// Empty if the run wrote none, until they are found otherwise.
     pub waits: OnceLock<Option<OriginWaits>>,
-    /// The sum of the [`unlisted_delays`], once the links have them.
+    /// The sum of the delays that `link_stats` does not show, once the links have them.
     unlisted_ms: OnceLock<Option<u64>>,
+    /// See [`Ledger::net_caused_ms`]. Only a run that is driven again for those delays has it.
+    pub net_caused_ms: OnceLock<Vec<f64>>,
     may_take_long: bool,
     trips: Mutex<TripTally>,
     classes: Option<ClassTally>,
@@ -122,6 +124,7 @@ impl Morning {
             run: Run { folder: run.folder.clone(), scenario: run.scenario.clone(), spec: run.spec.clone() },
             waits: waits_table.map_or_else(OnceLock::new, |_| Some(OriginWaits::default()).into()),
             unlisted_ms: OnceLock::new(),
+            net_caused_ms: OnceLock::new(),
             may_take_long,
             wait_parts: waits_table.map(|table| Parts::new(&run.folder, table, OriginWaits::COLUMNS)),
             link_parts: Parts::new(&run.folder, "link_stats", LinkTally::COLUMNS),
@@ -145,9 +148,11 @@ impl Morning {
             if has_trips && !self.trips.lock().has_unfinished() && !self.roads.delays_turns() {
                 return Some(0);
             }
-            let delays = unlisted_delays(&self.run, &self.roads, self.may_take_long)?;
-            delays.iter().for_each(|&(link, ms)| self.links.add_delay(link, ms));
-            Some(delays.iter().map(|&(_, ms)| ms).sum())
+            let ledger = Ledger::for_report(&self.run, &self.roads, self.may_take_long).ok()??;
+            let delays = (0..).zip(&ledger.unlisted_ms).filter(|&(_, &ms)| ms > 0);
+            delays.for_each(|(link, &ms)| self.links.add_delay(link, ms));
+            self.net_caused_ms.set(ledger.net_caused_ms).ok();
+            Some(ledger.unlisted_ms.iter().sum())
         });
         Ok(())
     }

@@ -56,11 +56,7 @@ pub struct LinkSheet {
 
 impl LinkSums {
     pub fn read(case: &Case, roads: &Roads) -> Result<Self> {
-        let mut links = Vec::new();
-        for link in roads.links() {
-            links.resize(links.len().max(link.id as usize + 1), None);
-            links[link.id as usize] = Some(link);
-        }
+        let links = super::ledger::links_by_number(roads);
         let (ledger, mut sums) = (Ledger::of(case, roads, &links)?, vec![Sums::default(); links.len()]);
         let peak_ms = ((HOUR_MS + roads.bin_ms / 2) / roads.bin_ms).max(1) * roads.bin_ms;
         let cars = |end: Time, [link, volume]: [u32; 2]| {

@@ -5,7 +5,7 @@ mod areas;
 mod blame;
 mod causes;
 mod emissions;
-mod ledger;
+pub(crate) mod ledger;
 mod link_sums;
 mod page;
 mod rates;
