@@ -105,6 +105,8 @@ fn a_run_may_keep_the_speeds_of_all_its_traversals_or_of_a_share() {
 fn rates_for_unlike_vehicles_never_make_one_curve() {
     let rig = studied(&[(1, 2), (1, 2)]);
     for (text, says) in [
+        ("name,speed_kph,co2_g_per_km\ncar,10,200\ntruck,20,900\n", "`name` is `truck` here"),
+        ("speed_kph,car_co2_g_per_km,truck_co2_g_per_km\n10,200,900\n", "a rate for only some vehicles"),
         (
             "fuel,speed_kph,co2_g_per_km\npetrol,10,200\ndiesel,20,900\n",
             "`fuel` is `diesel` here and `petrol` above",

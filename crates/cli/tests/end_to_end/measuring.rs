@@ -302,7 +302,7 @@ fn files_that_leave_a_doubt_are_refused() {
         ("rates", "speed,co2_g_per_km\n10,1\n", "`speed` has no known unit"),
         ("rates", "speed_mph,co2\n10,1\n", "`co2` has no known unit"),
         ("rates", "class,speed_mph,co2_g_per_km\ncar,10,1\n", "no row is for the class `truck`"),
-        ("rates", "class,speed_mph,co2_g_per_km\nall,10,1\ntrucks,10,9\n", "no class `trucks`"),
+        ("rates", "class,speed_mph,co2_g_per_km\nall,10,1\ntrukcs,10,9\n", "no class `trukcs`"),
         ("districts", far, "no node is in any district"),
     ] {
         rig.write("file", text);

@@ -8,6 +8,7 @@ mod emissions;
 pub(crate) mod ledger;
 mod link_sums;
 mod page;
+mod rated_classes;
 mod rates;
 mod seeds;
 mod sheet;

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use tidewarp_import::reading::{Meaning, Name, lists, names};
 use tidewarp_import::{Located, Table};
-use tidewarp_traffic::rules::{Class, VehicleKind};
+use tidewarp_traffic::rules::Class;
 
-use super::Units;
+use super::{Units, rated_classes};
 
-const SPEEDS: [&str; 5] = ["speed_kph", "speed_kmh", "speed_km_h", "speed_mph", "speed"];
 const UNITS_FIX: &str =
     "put the units in the headings, as in speed_kph, speed_mph, co2_g_per_km and nox_g_per_mile";
 
@@ -20,7 +20,7 @@ const MIXED_FIX: &str = "give each class one row for each speed, with the mean r
 pub struct Rates {
     file: PathBuf,
     pub pollutants: Vec<String>,
-    /// By the name of a class, in lower case, which is empty for all others.
+    /// By the name of a class, in lower case.
     curves: BTreeMap<String, Curve>,
     /// What else the file has, in words.
     pub unused: Vec<String>,
@@ -39,11 +39,9 @@ fn split(table: &Table, column: usize, units: &[(&str, f64)]) -> Option<(String,
 
 impl Rates {
     pub fn read(file: &Path) -> Result<Self> {
-        let mut table = Table::open(file, &SPEEDS, None)?;
-        let ([speed], class) = (
-            table.required_columns([&SPEEDS])?,
-            table.column(&["class", "vehicle_class", "vehicle_type", "mode"]),
-        );
+        let mut table = Table::open(file, names("rates: speed"), None)?;
+        let [speed] = table.required_columns([names("rates: speed")])?;
+        let class = table.column(names("class")).or_else(|| table.column(names("mode")));
         let unclear = |table: &Table, at: usize| {
             table.heading_place().error(format!("`{}` has no known unit", table.label(at)), UNITS_FIX)
         };
@@ -52,10 +50,22 @@ impl Rates {
         let speeds = [("_kph", kph), ("_kmh", kph), ("_km_h", kph), ("_mph", mph)];
         let (_, metres_a_second) = split(&table, at, &speeds).ok_or_else(|| unclear(&table, at))?;
         let rates = [("_g_km", 1e-3), ("_g_mile", mile), ("_g_mi", mile), ("_mg_km", 1e-6), ("_kg_km", 1.0)];
-        let others = Vec::from_iter(table.unread_columns());
+        let is_other = |&at: &usize| {
+            ![speed, class].contains(&Some(at))
+                && !table.label(at).is_empty()
+                && !lists("rates: remarks", table.label(at))
+        };
+        let others = Vec::from_iter((0..table.headings().count()).filter(is_other));
         let (mut pollutants, mut columns, mut remarks) = (Vec::new(), Vec::new(), Vec::new());
         for at in others {
             match split(&table, at, &rates) {
+                Some((name, _))
+                    if Name::new(&name).likely_meaning().is_some_and(|it| it != Meaning::MotorTraffic) =>
+                {
+                    let problem = format!("`{}` is a rate for only some vehicles", table.label(at));
+                    let fix = "give each class rows of its own, under a column `class`, and each pollutant one column";
+                    return Err(table.heading_place().error(problem, fix).into());
+                }
                 Some((name, size)) => {
                     pollutants.push(name);
                     columns.push((table.take(at), size));
@@ -84,7 +94,7 @@ impl Rates {
                     return Err(row.error(problem, MIXED_FIX));
                 }
             }
-            let Curve(curve) = curves.entry(if name == "all" { String::new() } else { name }).or_default();
+            let Curve(curve) = curves.entry(name).or_default();
             let speed = amount(speed)? * metres_a_second;
             let place = curve.partition_point(|point| point.0 < speed);
             if curve.get(place).is_some_and(|point| point.0 == speed) {
@@ -102,37 +112,15 @@ impl Rates {
         Ok(Self { file: file.into(), pollutants, curves, unused: table.remainder() })
     }
 
-    /// For each class, the curve under its own name, or its kind's, or that for all. None if no rates were given.
+    /// A curve for each class, or none if no rates were given.
     pub fn of(&self, classes: &[Class]) -> Result<Vec<&Curve>> {
-        self.check_names(classes)?;
-        let of_class = |class: &Class| {
-            let kind = match class.kind {
-                VehicleKind::Car => "car",
-                VehicleKind::Truck => "truck",
-                VehicleKind::Bus => "bus",
-            };
-            let curve =
-                [&class.name.to_lowercase(), kind, ""].into_iter().find_map(|name| self.curves.get(name));
-            let (file, name) = (self.file.display(), &class.name);
-            curve.with_context(|| {
-                format!("{file}: no row is for the class `{name}`, or for `{kind}` or `all`")
-            })
-        };
-        classes.iter().filter(|_| !self.pollutants.is_empty()).map(of_class).collect()
-    }
-
-    /// A row with a misspelt class would otherwise be passed over.
-    fn check_names(&self, classes: &[Class]) -> Result<()> {
-        let own = Vec::from_iter(classes.iter().map(|class| class.name.to_lowercase()));
-        for name in self.curves.keys() {
-            anyhow::ensure!(
-                ["", "car", "truck", "bus"].contains(&name.as_str()) || own.contains(name),
-                "{}: the demand has no class `{name}`, only {}; rename those rows, or delete them",
-                self.file.display(),
-                own.join(", ")
-            );
+        if self.curves.is_empty() {
+            return Ok(Vec::new());
         }
-        Ok(())
+        let labels = Vec::from_iter(self.curves.keys().map(String::as_str));
+        let chosen =
+            rated_classes::choose(&labels, classes).with_context(|| self.file.display().to_string())?;
+        Ok(chosen.into_iter().map(|label| &self.curves[label]).collect())
     }
 }
 

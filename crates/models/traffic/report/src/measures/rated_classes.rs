@@ -1,0 +1,103 @@
+//! Which of the classes in a table of rates stands for each class of the demand.
+
+use anyhow::{Context, Result, ensure};
+use tidewarp_import::reading::{Meaning, Name, words_of};
+use tidewarp_traffic::rules::{Class, VehicleKind};
+
+/// From the closest, which wins.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fit {
+    OwnName,
+    /// As `hov` is to the class `hov2`.
+    PartOfItsKind,
+    Kind,
+    /// As `heavy` is to buses.
+    TwoKinds,
+    All,
+}
+
+/// What a label means, if that is all the vehicles of a kind, or of every kind.
+fn whole_kind(label: &Name) -> Option<Meaning> {
+    use Meaning::{Buses, Cars, MotorTraffic, Trucks};
+    label
+        .meaning()
+        .filter(|it| matches!(it, Cars | Trucks | Buses | MotorTraffic) && label.narrowing().next().is_none())
+}
+
+fn fit(label: &str, class: &Class) -> Option<Fit> {
+    let name = Name::new(label);
+    match (whole_kind(&name), class.kind) {
+        _ if words_of(label).concat() == words_of(&class.name).concat() => Some(Fit::OwnName),
+        (None, _) => {
+            (name.meaning().is_some() && name.includes(&Name::new(&class.name))).then_some(Fit::PartOfItsKind)
+        }
+        (Some(Meaning::MotorTraffic), _) => Some(Fit::All),
+        (Some(Meaning::Trucks), VehicleKind::Truck | VehicleKind::Bus) if name.has("trucks and buses") => {
+            Some(Fit::TwoKinds)
+        }
+        (Some(Meaning::Cars), VehicleKind::Car)
+        | (Some(Meaning::Trucks), VehicleKind::Truck)
+        | (Some(Meaning::Buses), VehicleKind::Bus) => Some(Fit::Kind),
+        _ => None,
+    }
+}
+
+/// A label for each class.
+pub fn choose<'a>(labels: &[&'a str], classes: &[Class]) -> Result<Vec<&'a str>> {
+    // A row with a misspelt class would otherwise be passed over.
+    for label in labels.iter().filter(|label| whole_kind(&Name::new(label)).is_none()) {
+        ensure!(
+            classes.iter().any(|class| fit(label, class).is_some()),
+            "the demand has no class `{label}`, only {}; rename those rows, or delete them",
+            Vec::from_iter(classes.iter().map(|class| class.name.as_str())).join(", ")
+        );
+    }
+    let of_class = |class: &Class| {
+        let (name, mut fitting) = (
+            &class.name,
+            Vec::from_iter(labels.iter().filter_map(|&label| Some((fit(label, class)?, label)))),
+        );
+        fitting.sort_unstable();
+        let &(best, label) = fitting
+            .first()
+            .with_context(|| format!("no row is for the class `{name}`, or for its kind or `all`"))?;
+        match fitting.get(1).filter(|other| other.0 == best) {
+            Some((_, other)) => anyhow::bail!(
+                "both `{label}` and `{other}` fit the class `{name}`; give one of them its name"
+            ),
+            None => Ok(label),
+        }
+    };
+    classes.iter().map(of_class).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_class_gets_the_closest_label_or_a_refusal() {
+        let classes = ["commuter", "hov2", "heavy_truck", "bus"].map(Class::named);
+        let chosen = |labels: &'static str| {
+            choose(&Vec::from_iter(labels.split(',')), &classes)
+                .map(|it| it.join(","))
+                .map_err(|it| it.to_string())
+        };
+        for (labels, expected) in [
+            ("all", "all,all,all,all"),
+            ("passenger cars,hgv,coaches", "passenger cars,passenger cars,hgv,coaches"),
+            ("ldv,hdv", "ldv,ldv,hdv,hdv"),
+            ("all,hov,trucks,heavy truck", "all,hov,heavy truck,all"),
+        ] {
+            assert_eq!(chosen(labels).as_deref(), Ok(expected));
+        }
+        for (labels, problem) in [
+            ("all,car,auto", "both `auto` and `car` fit"),
+            ("all,light truck", "no class `light truck`"),
+            ("all,diesel car", "no class `diesel car`"),
+            ("car,truck", "no row is for the class `bus`"),
+        ] {
+            assert!(chosen(labels).is_err_and(|error| error.contains(problem)), "{labels}");
+        }
+    }
+}
