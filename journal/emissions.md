@@ -31,3 +31,10 @@ A vehicle's own speed on the link is used, and not the mean of its bin. Time at 
 
 An unknown column of text was passed over, so `vehicle_type` made one zigzag curve of cars and trucks: 4,680 kg for 1,250. Adding that heading would have mended one file.
 The rule now is that the rows of one curve may differ only in speed and rates. That also catches `fuel`, `road_type`, and a class that is named only in the first row of its block.
+Its headings and classes come from [the dictionary](stated-readings.md). There is no statement for it: the file is a few rows that its user wrote, so a doubt is refused with the heading or the name to write.
+
+## The cost
+
+Roanoke's widening, with two seeds and one iteration, kept its digest. `speed_sums.parquet` took 1.2 MB, and `trip_sums.parquet`, which is no longer split by speed, fell from 1.3 MB to 34 kB.
+Measuring the first seed's two folders by driving them again for their speeds took 63 processor-seconds, against 30 from the kept sums.
+The comparison took 619 processor-seconds against 526 for `211d5a8e`, and `measure`, which does almost the same work in both, 30.6 against 25.6. Those were single runs of separate builds on an overloaded machine, so they show no cost and exclude only a large one.

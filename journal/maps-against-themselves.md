@@ -21,7 +21,7 @@ At first one marked centroid was enough for that, which refused a sketch whose o
 
 Up to a fifth of the trips, and any number under 100, were dropped with a note. Now over 2% is refused until `--accept routes`, however few they are.
 No documented example needs more. The published networks of Lima (with and without its turns), Arlington, Tucson, Chicago (three), Roanoke, Anaheim, Sioux Falls, Barcelona, Winnipeg,
-Eastern Massachusetts, the Gold Coast, Berlin (MATSim's), Kelheim and `equil` give the same `network.bin` as `211d5a8e`.
+Eastern Massachusetts, the Gold Coast, Berlin (two), Helsinki, Kelheim and `equil` give the same `network.bin` as `211d5a8e`.
 
 ## OpenStreetMap's tags
 
