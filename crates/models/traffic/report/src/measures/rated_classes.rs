@@ -68,7 +68,17 @@ pub fn choose<'a>(labels: &[&'a str], classes: &[Class]) -> Result<Vec<&'a str>>
             None => Ok(label),
         }
     };
-    classes.iter().map(of_class).collect()
+    let chosen = classes.iter().map(of_class).collect::<Result<Vec<_>>>()?;
+    // Of `car` and `cars`, one would be passed over, and with it a part of the curve.
+    let kind = |label: &str| {
+        Some(Name::new(label)).and_then(|it| Some((whole_kind(&it)?, it.has("trucks and buses"))))
+    };
+    for label in labels.iter().filter(|label| !chosen.contains(label) && kind(label).is_some()) {
+        if let Some(other) = chosen.iter().find(|other| kind(other) == kind(label)) {
+            anyhow::bail!("`{label}` and `{other}` are the same vehicles; give their rows one name");
+        }
+    }
+    Ok(chosen)
 }
 
 #[cfg(test)]
@@ -93,6 +103,7 @@ mod tests {
         }
         for (labels, problem) in [
             ("all,car,auto", "both `auto` and `car` fit"),
+            ("all,bus,buses", "are the same vehicles"),
             ("all,light truck", "no class `light truck`"),
             ("all,diesel car", "no class `diesel car`"),
             ("car,truck", "no row is for the class `bus`"),
