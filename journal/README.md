@@ -144,6 +144,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [regions](regions.md) | How is one project judged in a network of millions of trips? |
 | [desks](desks.md) | How are the switches of forty million trips found and admitted? |
 | [verdicts](verdicts.md) | When may a comparison give a verdict, and on which trips? |
+| [settling](settling.md) | When may a study stop, and how far may its hours still move? |
 | [drift](drift.md) | How does an interval allow for routes that have not settled? |
 | [samples](samples.md) | How is a tenth of the trips made to behave like all of them? |
 | [last-link](last-link.md) | Which effects of a project did the model hide, or make up? |

@@ -1,5 +1,7 @@
 # Every trip counts in the gap
 
+The allowances described here have since [been deleted](settling.md).
+
 The gap left out each trip whose better route was in sight at a fork, or near a closure's edge. So any error in a fork's clock gave a wrong study with a gap of 0. Five were found.
 **Nothing that chooses routes may be exempt from the gap.**
 

@@ -41,7 +41,7 @@ class Road:
 
 # The ways, the trips through them and aside, and a seed.
 Fork = tuple[list[list[Road]], int, int, int]
-# The study's error, the case, whether it converged, and its iterations.
+# The study's error, the case, whether it settled, and its iterations.
 Judgement = tuple[float, int, bool, int]
 
 
@@ -95,8 +95,8 @@ def each_takes_the_faster(ways: list[list[Road]], departures: list[tuple[float, 
     return total / 3600
 
 
-def judge(case: Case, fork: Fork, is_crossed: bool = False, importing: str = "") -> Judgement:
-    """If it is crossed, an empty road meets the ways between each two of their links."""
+def build(case: Case, fork: Fork, is_crossed: bool = False, importing: str = "") -> str:
+    """Gives the options of its study. If it is crossed, an empty road meets the ways between each two of their links."""
     ways, through, aside, seed = fork
     links, incidents = list(COMMON), []
     for index, way in enumerate(ways):
@@ -110,22 +110,34 @@ def judge(case: Case, fork: Fork, is_crossed: bool = False, importing: str = "")
             if ends:
                 incidents.append(f"{{links=['{links[-1][0]}'],from='07:{begins:02}',to='07:{ends:02}',capacity={share}}}")
     case.make_roads(links, [(1, 4, through), (1, 6, aside)], importing)
-    keys = f"--set end=18:00 --set seed={seed} --set incident=[{','.join(incidents)}]"
-    case.run(f"assign roads/scenario.toml {keys} --sequential --no-report --skim-minutes 0 --out study")
-    study, routes = case.record("study/study.json"), pyarrow.parquet.read_table(case.folder / "study/routes").to_pylist()
-    right = each_takes_the_faster(ways, [(route["depart"] / 1000, len(route["links"]) > 2) for route in routes])
-    return study["vehicle_hours"] / right - 1, case.number, study["converged"], study["iterations"]
+    return f"--set seed={seed} --set incident=[{','.join(incidents)}]"
+
+
+def right_hours(case: Case, fork: Fork) -> float:
+    """For the departures of the case's study."""
+    routes = pyarrow.parquet.read_table(case.folder / "study/routes").to_pylist()
+    return each_takes_the_faster(fork[0], [(route["depart"] / 1000, len(route["links"]) > 2) for route in routes])
+
+
+def judge(case: Case, fork: Fork, options: str) -> Judgement:
+    study = case.assign(options)
+    return study["vehicle_hours"] / right_hours(case, fork) - 1, case.number, study["settled"], study["iterations"]
+
+
+def judge_fork(case: Case) -> Judgement:
+    fork = draw(case.number)
+    return judge(case, fork, build(case, fork))
 
 
 def report(rows: list[Judgement]) -> None:
     rows.sort(key=lambda row: -abs(row[0]))
     errors = [abs(error) for error, *_ in rows]
     print(f"{len(rows)} forks: {sum(it > 0.02 for it in errors)} over 2% off, and {sum(it > 0.1 for it in errors)} over 10%")
-    print(f"{sum(row[2] for row in rows)} converged; {statistics.mean(row[3] for row in rows):.1f} iterations on average")
-    wrong = [f"{error:+.0%} in {number}" for error, number, converged, _ in rows if converged and abs(error) > 0.02]
-    print(f"{len(wrong)} converged and were over 2% off", *wrong[:12], sep="; ")
+    print(f"{sum(row[2] for row in rows)} settled; {statistics.mean(row[3] for row in rows):.1f} iterations on average")
+    wrong = [f"{error:+.0%} in {number}" for error, number, settled, _ in rows if settled and abs(error) > 0.02]
+    print(f"{len(wrong)} settled and were over 2% off", *wrong[:12], sep="; ")
     print("The worst:", ", ".join(f"{error:+.2%} in {number} after {iterations}" for error, number, _, iterations in rows[:6]))
 
 
 if __name__ == "__main__":
-    report(each_case(__doc__, 300, lambda case: judge(case, draw(case.number))))
+    report(each_case(__doc__, 300, judge_fork))

@@ -3,11 +3,11 @@
 
 import random
 
-from forks import Judgement, Road, judge, report
+from forks import Fork, Judgement, Road, build, judge, report
 from small import Case, each_case
 
 
-def judge_near_tie(case: Case) -> Judgement:
+def build_near_tie(case: Case) -> tuple[Fork, str]:
     dice = random.Random(case.number)
     through = dice.randint(1000, 1750)
     capacity, metres = int(through * dice.uniform(0.3, 0.85)), int(60 * 75 ** dice.random())
@@ -20,7 +20,11 @@ def judge_near_tie(case: Case) -> Judgement:
     narrow = int((through - capacity) * dice.uniform(0.8, 1.3))
     ways = [main, [Road(half, 1800), Road(half, dice.choice([1800, 1800, narrow]))]]
     fork = ways, through, dice.choice([0, 1750 - through]), dice.randint(1, 99)
-    return judge(case, fork, is_crossed=True, importing=dice.choice(["", "--rounds 1"]))
+    return fork, build(case, fork, is_crossed=True, importing=dice.choice(["", "--rounds 1"]))
+
+
+def judge_near_tie(case: Case) -> Judgement:
+    return judge(case, *build_near_tie(case))
 
 
 if __name__ == "__main__":

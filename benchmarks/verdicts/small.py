@@ -30,6 +30,11 @@ class Case:
     def record(self, name: str) -> Any:
         return json.loads((self.folder / name).read_text())
 
+    def assign(self, options: str = "") -> Any:
+        """Studies its roads, and gives the study's record."""
+        self.run(f"assign roads/scenario.toml --set end=18:00 {options} --sequential --no-report --skim-minutes 0 --out study")
+        return self.record("study/study.json")
+
     def make_roads(self, links: list[Link], trips: Iterable[tuple[int, int, int]], options: str = "") -> None:
         """Writes roads/scenario.toml. The trips, between two nodes, leave from 07:00 to 08:00."""
         tables: dict[str, list[Iterable[object]]] = {

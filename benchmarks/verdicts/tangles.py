@@ -41,14 +41,18 @@ def draw(number: int) -> tuple[list[Link], list[tuple[int, int, int]]]:
     return links, trips
 
 
-def judge(case: Case) -> Outcome:
-    case.make_roads(*draw(case.number))
-    case.run("assign roads/scenario.toml --set end=18:00 --sequential --no-report --skim-minutes 0 --out study")
-    study, routes = case.record("study/study.json"), pyarrow.parquet.read_table(case.folder / "study/routes").to_pylist()
+def true_gap(case: Case) -> float:
+    """That of the case's study, by driving the day again with single drivers on other routes."""
+    routes = pyarrow.parquet.read_table(case.folder / "study/routes").to_pylist()
     lines = "\n".join(" ".join(map(str, [it["trip"], it["origin"], it["depart"], *it["links"]])) for it in routes)
     command = [str(case.program.parent / "examples/true_gap"), "roads/scenario.toml", "18:00"]
-    true_gap = subprocess.run(command, input=lines, cwd=case.folder, stdout=subprocess.PIPE, text=True, check=True).stdout
-    return Outcome(float(true_gap), study["converged"], study["iterations"])
+    return float(subprocess.run(command, input=lines, cwd=case.folder, stdout=subprocess.PIPE, text=True, check=True).stdout)
+
+
+def judge(case: Case) -> Outcome:
+    case.make_roads(*draw(case.number))
+    study = case.assign()
+    return Outcome(true_gap(case), study["converged"], study["iterations"])
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 # A converged study's hours go on rising
 
-This is open.
+This was mended by [a margin on the hours](../settling.md). They still rise, but the study no longer calls them converged, and says how far they may go.
 
 **Who found it.** The project's own trials on published networks.
 
@@ -18,4 +18,4 @@ Since forks [count all who are ahead](../counted-ways.md), it rises much as befo
 | Within the goal over the last half | It does not converge in the default 60 |
 | A step of 20 up to iteration 16, and then less | 41,258 at 16, and 42,128 at 22. So the drift is no faster |
 
-**The test.** `testing/known-bugs/traffic/converged-hours-go-on-rising`.
+**The test.** `a_lull_in_hours_that_go_on_rising_is_not_level`, and `benchmarks/verdicts/settling.py`.

@@ -21,6 +21,7 @@ def study(town, tmp_path_factory):
 
 def test_the_example_converges_alike_on_workers_and_in_one_process(town, study):
     assert study.converged and study.gap < 0.01 and study.final.finished
+    assert 0 < study.vehicle_hours_margin < 0.02 * study.vehicle_hours and " ± " in repr(study)
     assert len(study.table("iterations")) == study.summary["iterations"] and "skims" in study.tables
     lines = []
     alone = tidewarp.assign(town, out="alone", sequential=True, progress=lines.append)

@@ -4,6 +4,7 @@ import contextlib
 import html
 import io
 import json
+import math
 import os
 import tomllib
 import warnings
@@ -371,7 +372,18 @@ class Study(Chain):
 
     @property
     def converged(self) -> bool:
+        """Whether the hours are level and the gap is under its goal. Level hours with a gap that stalls are only `settled`."""
         return bool(self.summary["converged"])
+
+    @property
+    def vehicle_hours(self) -> float:
+        """Those of the last loading."""
+        return float(self.summary["vehicle_hours"])
+
+    @property
+    def vehicle_hours_margin(self) -> float | None:
+        """How far four times as many iterations may move them. One iteration cannot tell, and earlier releases did not."""
+        return self.summary.get("vehicle_hours_margin")
 
     @property
     def gap(self) -> float | None:
@@ -393,8 +405,10 @@ class Study(Chain):
         return int(self.summary["history"][-1]["trips"]) if name == "routes" and self.finished else None
 
     def _outcome(self) -> str:
-        outcome = "converged" if self.converged else "did not converge"
-        return f"{outcome} in {self.summary['iterations']} iterations, with a gap of {self.gap:.2%}"
+        outcome = "converged" if self.converged else "levelled off" if self.settled else "did not converge"
+        margin = "" if self.vehicle_hours_margin is None else f" ± {math.ceil(self.vehicle_hours_margin):,}"
+        hours = f"{self.vehicle_hours:,.0f}{margin} vehicle-hours"
+        return f"{outcome} in {self.summary['iterations']} iterations, with a gap of {self.gap:.2%} and {hours}"
 
 
 class Interval(NamedTuple):

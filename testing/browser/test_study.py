@@ -67,29 +67,6 @@ def test_an_independent_script_finds_the_same_gap(study, tmp_path):
     duckdb.sql(f"COPY ({slower}) TO '{forged}/link_times.parquet'")
     assert check_gap(forged) == 1
 
-    forgiven = shutil.copytree(tmp_path / "city", tmp_path / "forgiven")
-    doubted = f"SELECT * REPLACE (own_ms - best_ms AS doubt_ms) FROM '{tmp_path}/city/gap_sample.parquet'"
-    duckdb.sql(f"COPY ({doubted}) TO '{forgiven}/gap_sample.parquet'")
-    assert check_gap(forgiven, "1000") == 1
-
-
-def test_it_forgives_a_fork_only_what_its_other_way_did_not_offer(tmp_path):
-    links = ["1,2,200,3600", "2,3,150,1800", "3,5,150,600", "2,4,300,1800", "4,5,300,1800", "5,6,100,3600"]
-    lines = "".join(f"{index},{link},1,60\n" for index, link in enumerate(links))
-    (tmp_path / "link.csv").write_text("link_id,from_node_id,to_node_id,length,capacity,lanes,free_speed\n" + lines)
-    (tmp_path / "node.csv").write_text("node_id\n1\n2\n3\n4\n5\n6\n")
-    (tmp_path / "demand.csv").write_text("o_node_id,d_node_id,volume\n1,6,900\n")
-    options = ["--period", "07:00-08:00", "--length-unit", "m", "--speed-unit", "kph", "--accept", "demand"]
-    tidewarp("import", "gmns", tmp_path, *options, "--out", tmp_path / "roads")
-    tidewarp("assign", tmp_path / "roads/scenario.toml", "--sequential", "--no-report", "--out", tmp_path / "study")
-    assert check_gap(tmp_path / "study") == 0
-
-    forged = shutil.copytree(tmp_path / "study", tmp_path / "forged")
-    (part,) = (path.relative_to(forged) for path in forged.glob("runs/*-loading/crossings/*.parquet"))
-    sooner = f"""SELECT * REPLACE ((arrived + "left") // 2 AS "left") FROM '{tmp_path}/study/{part}'"""
-    duckdb.sql(f"COPY ({sooner}) TO '{forged / part}'")
-    assert check_gap(forged) == 1
-
 
 @pytest.mark.parametrize("network", NETWORKS, ids=lambda network: network.name)
 def test_the_router_is_dijkstra_on_every_published_network(network, tmp_path):
@@ -141,6 +118,7 @@ def test_a_study_shows_its_convergence_and_its_fit_to_counts(page, study):
 
     record = json.loads((study / "study.json").read_text())
     expect(figure(page, "Outcome")).to_have_text("Converged" if record["converged"] else "Not converged")
+    expect(figure(page, "Vehicle-hours")).to_have_text(re.compile(r"^[\d,.]+ ± [\d,.]+$"))
     expect(figure(page, "Gap")).to_have_text(f"{record['gap']:.2%}")
     assert (0x1F, 0x6F, 0xB2) in colours(card(page, "Convergence").locator("canvas"))
     pairs = [(2 * volume, 2 * count) for (_, volume), count in zip(modelled, counted)]

@@ -10,7 +10,7 @@ use tidewarp_study::{Counts, CountsFile, Lender, Project, Purpose, Study, roads_
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Options {
-    /// Stops once drivers could save less than this share of their time, such as 1% or 0.01
+    /// Stops once the hours are level, and drivers could save less than this share of their time, such as 1% or 0.01, or the share has stopped falling. 0 makes every iteration
     #[arg(long, value_name = "SHARE", default_value = "1%", value_parser = share)]
     gap: f64,
     /// Stops after this many iterations in any case
@@ -87,7 +87,7 @@ pub fn resume_arguments() -> Vec<Arg> {
             .long("gap")
             .value_name("SHARE")
             .value_parser(share)
-            .help("For a study, finished or not: goes on until its gap is under this"),
+            .help("For a study, finished or not: goes on until its gap is under this, or has stopped falling. 0 makes every iteration"),
     ]
 }
 

@@ -17,7 +17,7 @@ fn drivers_learn_to_go_round_an_incident_whose_queue_blocks_the_way_round() {
         let study = rig.assign(&incident("links=['main']", from, "08:00", capacity), "study");
         let all_go_round = 1500.0 * f64::from(main_m + 4200) / 60_000.0;
         assert!(
-            study["converged"] == true && hours(&study) < 1.1 * all_go_round,
+            study["settled"] == true && hours(&study) < 1.1 * all_go_round,
             "{main_m} {from}: {}",
             hours(&study)
         );
@@ -341,7 +341,7 @@ fn nobody_is_caught_on_a_link_that_shuts_while_its_queue_stands() {
     let rig = fork_with(&["gate,2,7,77,1800", "neck,7,3,80,500", "round,2,3,2000,1800"], [1200, 0]);
     let study = rig.assign(&incident("links=['gate']", "07:18", "07:33", 0.0), "study");
     assert!(
-        study["converged"] == true && hours(&study) < 1.01 * 1200.0 * 5000.0 / 60_000.0,
+        study["settled"] == true && hours(&study) < 1.01 * 1200.0 * 5000.0 / 60_000.0,
         "{}",
         hours(&study)
     );
@@ -394,7 +394,7 @@ fn closing_a_road_for_good_does_not_beat_closing_it_for_a_while() {
     assert_eq!(rig.json("workers/study.json")["digest"], study["digest"]);
 
     let cut_short = rig.assign(&format!("{closure} --iterations 1 --gap 50%"), "first");
-    assert!(cut_short["converged"] == false && cut_short["warnings"].to_string().contains("could go round"));
+    assert!(cut_short["settled"] == false && cut_short["warnings"].to_string().contains("too soon to tell"));
 }
 
 #[test]

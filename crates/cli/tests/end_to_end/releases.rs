@@ -166,13 +166,13 @@ fn unfinished_ones_are_carried_on(release: &str) {
             Vec::from_iter(record["runs"].as_array().unwrap().iter().map(|run| run["id"].clone()))
         };
         let done = ids();
-        let lacked_choice = ["d2a2f1a", "bd93a2d", "ca1633c"].iter().any(|it| release.contains(it));
         let verified = rig.ok(&format!("verify {out}"));
-        assert!(verified.contains(if lacked_choice { "taken as given" } else { "All " }), "{verified}");
-        let said = rig.start(&format!("resume {out}")).exits_with(0).stderr;
-        assert_eq!(said.contains("by the present method"), lacked_choice, "{said}");
-        let digest = |out: &str| rig.json(&format!("{out}/study.json"))["digest"].clone();
-        assert!(lacked_choice || digest(out) == digest("study"), "{out} left its edition");
+        assert!(verified.contains("taken as given"), "{verified}");
+        rig.start(&format!("resume {out}")).exits_with(0).says("by the present method");
+        let edition =
+            |out: &str| rig.json(&format!("{out}/final/run.json"))["scenario"]["model_version"].clone();
+        let has_noted_its_edition = !["d2a2f1a", "bd93a2d", "ca1633c"].iter().any(|it| release.contains(it));
+        assert!(!has_noted_its_edition || edition(out) == edition("study"), "{out} left its edition");
         assert!(ids().starts_with(&done[..5]), "{out} began again");
         assert!((hours(out) / hours("study") - 1.0).abs() < 0.1, "{} against {}", hours(out), hours("study"));
         rig.ok(&format!("verify {out}/final"));

@@ -275,8 +275,8 @@ fn a_study_that_ended_by_other_rules_is_resumed_to_the_same_end() {
             chain["purpose"]["study"]["goal"] = 1000.0.into();
         } else {
             for run in chain["runs"].as_array_mut().unwrap() {
-                if let Some(lost) = run["totals"].get_mut("newly_blocked") {
-                    *lost = 1_000_000.into();
+                if let Some(trips) = run["totals"].get_mut("forbidden") {
+                    *trips = 1_000_000.into();
                 }
             }
         }

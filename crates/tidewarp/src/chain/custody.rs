@@ -13,7 +13,7 @@ use tidewarp_client::Error;
 use tidewarp_model::Scenario;
 use tidewarp_results::Folder;
 
-use super::record::{Place, Record};
+use super::record::{Entry, Place, Record};
 use super::{Chain, fresh_nonce};
 use crate::distributed::{Cluster, Found, Start};
 use crate::exit::{Exit, from_client};
@@ -78,6 +78,8 @@ impl Chain<'_> {
         match self.cluster()?.find(id, &self.interrupt)? {
             _ if self.record.shared.contains(&id.to_string()) => {}
             Found::Run(manifest) if manifest.history() != HistoryId::of(id, scenario) => {}
+            // An earlier release may have begun it, by a method whose rows this one would not repeat.
+            Found::Run(_) if self.record.runs.last().is_some_and(Entry::is_inherited) => {}
             // Its submission may still be on its way, so it is looked for again at the end.
             Found::Nothing => _ = self.record.begun.insert(id.to_string(), id),
             Found::Run(_) | Found::RunWithoutManifest => {

@@ -5,6 +5,7 @@
 mod borrowing;
 mod days;
 mod regions;
+mod settling;
 mod true_gaps;
 
 use std::ops::Range;

@@ -1,4 +1,4 @@
-//! A study that has converged leaves its drivers little to gain, as driving the day again shows.
+//! A study that has settled leaves its drivers little to gain, as driving the day again shows.
 
 #[path = "../../../../models/traffic/assign/examples/true_gap/oracle.rs"]
 mod oracle;
@@ -16,7 +16,7 @@ use crate::rig::Rig;
 const TURNS: [&str; 6] = ["OFA", "OFB", "FAM", "AMD", "AME", "BMD"];
 
 /// From `O` to `D`, by a fork at `F` whose ways through `A` and `B` meet at `M`. Some are so small that a trip takes under a minute.
-fn draw(dice: &mut Rng, lights_ways: bool) -> Rig {
+pub fn draw(dice: &mut Rng, lights_ways: bool) -> Rig {
     let (shrunk, half) = (dice.choice([1, 1, 3, 10]).unwrap(), dice.u32(1600..3500));
     let links = [
         ("OF", 2000, 5400),
@@ -63,7 +63,7 @@ fn draw(dice: &mut Rng, lights_ways: bool) -> Rig {
 }
 
 /// The shorter way from `F` has an arrow that may not carry its traffic. Side roads to `E` may keep the fork from seeing the ways meet.
-fn draw_arrow(dice: &mut Rng) -> Rig {
+pub fn draw_arrow(dice: &mut Rng) -> Rig {
     let half = dice.u32(1700..3000);
     let mut links = vec![("OF", 2000), ("FA", 1500), ("AM", 1500), ("FB", half), ("BM", half), ("MD", 1000)];
     links.extend([("AE", 500), ("BE", 500)].iter().filter(|_| half.is_multiple_of(2)));
@@ -77,7 +77,7 @@ fn draw_arrow(dice: &mut Rng) -> Rig {
 }
 
 /// Two ways merge into a narrow link. Side streets may leave both, with signals on the shorter or on both.
-fn draw_merge(dice: &mut Rng) -> Rig {
+pub fn draw_merge(dice: &mut Rng) -> Rig {
     let (half, has_sides) = (dice.u32(1550..3000), dice.bool());
     let mut links = vec![("OF", 2000, 5400), ("FA", 1500, 3600), ("AM", 1500, 1800), ("FB", half, 3600)];
     links.extend([("BM", half, 1800), ("MN", 300, dice.u32(700..1100)), ("ND", 1000, 3600)]);
@@ -126,7 +126,7 @@ fn draw_wave(dice: &mut Rng) -> Rig {
 }
 
 /// One-way streets east and north, with two lane groups on each approach. Drivers who set out later get in line ahead of others.
-fn draw_grid(dice: &mut Rng) -> Rig {
+pub fn draw_grid(dice: &mut Rng) -> Rig {
     const STREETS: &str = "ab bc cd ef fg gh ij jk kl mn no op ae ei im bf fj jn cg gk ko dh hl lp";
     let links = Vec::from_iter(STREETS.split(' ').map(|id| (id, dice.u32(300..500), 1800)));
     let trips = ["ap", "bp", "ep", "ak", "fp", "bl", "eo"].map(|pair| (pair, dice.u32(120..170)));
@@ -147,7 +147,7 @@ fn add_signal(rig: &Rig, first_s: u32, phases: [&[&str]; 2]) {
     add_signals(rig, first_s, &[phases]);
 }
 
-fn true_gap(rig: &Rig) -> f64 {
+pub fn true_gap(rig: &Rig) -> f64 {
     let mut trips = Vec::new();
     for batch in rig.parts("study", "routes").iter().flat_map(|part| rig.batches(part.to_str().unwrap())) {
         for row in 0..batch.num_rows() {
@@ -158,7 +158,7 @@ fn true_gap(rig: &Rig) -> f64 {
             trips.push(trip.iter().chain(links).map(|&number| number as u64).collect());
         }
     }
-    oracle::true_gap(&rig.path("roads/scenario.toml"), "18:00", &trips).unwrap()
+    oracle::Day::new(&rig.path("roads/scenario.toml"), "18:00", &trips).unwrap().true_gap().unwrap()
 }
 
 #[test]
@@ -319,9 +319,7 @@ fn so_has_one_with_a_green_wave() {
     check_true_gaps(12, 0.02, draw_wave);
 }
 
-/// A known issue: the gap forgives some luck with the lights that the oracle's drivers have.
 #[test]
-#[should_panic(expected = "over the usual gap")]
 fn so_has_one_in_a_grid_with_arrows() {
     check_true_gaps(8, 0.02, draw_grid);
 }
@@ -330,15 +328,20 @@ fn check_true_gaps(cases: u64, usual: f64, draw: impl Fn(&mut Rng) -> Rig + Sync
     let gaps = each_case(0..cases, |seed, dice| {
         let rig = draw(dice);
         let study = rig.assign("--set end=18:00 --no-report --skim-minutes 0", "study");
-        let (gap, has_converged) = (true_gap(&rig), study["converged"] == true);
+        let (gap, has_settled) = (true_gap(&rig), study["settled"] == true);
         println!(
-            "{seed}: converged {has_converged}, true gap {gap:.4}, stated {:.4}",
+            "{seed}: {} after {}, true gap {gap:.4}, stated {:.4}",
+            study["ending"],
+            study["iterations"],
             study["gap"].as_f64().unwrap()
         );
-        has_converged.then_some(gap)
+        // One that has only levelled off owns up to its gap.
+        let stated = study["gap"].as_f64().filter(|_| study["ending"] == "level").unwrap_or(0.0);
+        has_settled.then_some((gap, gap - stated))
     });
-    let over = |limit: f64| gaps.iter().flatten().filter(|&&gap| gap > limit).count();
-    assert!(over(0.04) <= 1 && over(0.041) == 0, "the worst are too large");
-    assert!(10 * gaps.iter().flatten().count() >= 9 * gaps.len(), "too few converged");
-    assert!(50 * over(usual) <= gaps.len(), "{} are over the usual gap", over(usual));
+    let settled = Vec::from_iter(gaps.iter().flatten());
+    assert!(settled.iter().all(|(gap, _)| *gap <= 0.04), "some are over 4%");
+    assert!(10 * settled.len() >= 9 * gaps.len(), "too few settled");
+    let unusual = settled.iter().filter(|(_, unstated)| *unstated > usual).count();
+    assert!(50 * unusual <= gaps.len(), "{unusual} are over the usual gap");
 }

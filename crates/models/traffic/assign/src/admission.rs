@@ -101,8 +101,8 @@ fn sittings(proposals: &[Proposal]) -> impl Iterator<Item = (&[Proposal], bool)>
 impl<N: BaseNetwork> Model for Admission<N> {
     const NAME: &'static str = "traffic";
 
-    /// The trips from here that switch, and `Desk::at_stake_ms`.
-    type State = [u64; 2];
+    /// The trips from here that switch.
+    type State = u64;
     type Event = Notice;
     type Cell = ();
     type Item = Notice;
@@ -130,7 +130,7 @@ impl<N: BaseNetwork> Model for Admission<N> {
     }
 
     fn spec(&self) -> ModelSpec {
-        let totals = ["switched", "at_stake_ms"].map(|name| Total::new(name, TotalFormat::Count)).into();
+        let totals = vec![Total::new("switched", TotalFormat::Count)];
         let mut spec = ModelSpec { totals, ..planning_spec(self.roads.intersections(), WRITING + 1) };
         spec.tables.push(refused_table());
         spec
@@ -179,7 +179,7 @@ impl<N: BaseNetwork> Model for Admission<N> {
     }
 
     fn close(&self, lp: &mut Context<Self>, _: &[(Time, Notice)]) {
-        (0..2).for_each(|total| lp.add_to_total(total, lp.state[total]));
+        lp.add_to_total(0, *lp.state);
     }
 }
 
@@ -250,8 +250,6 @@ impl<N: BaseNetwork> Admission<N> {
         }
         if !is_last {
             docket.memo.replace(Some((proposals, (sitting + 1, desk))));
-        } else {
-            lp.state[1] += desk.at_stake_ms;
         }
     }
 }
@@ -267,7 +265,7 @@ fn write_plans<N: BaseNetwork>(lp: &mut Context<Admission<N>>) {
             plans.emit(lp, plan);
             lp.emit(REFUSED, &[plan.trip.into()]);
         } else {
-            lp.state[0] += 1;
+            *lp.state += 1;
             emit_route(lp, plan.trip, plan.time, plan.route.destination, &Encoded::of_words(words));
         }
     }

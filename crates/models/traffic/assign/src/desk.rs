@@ -42,8 +42,6 @@ pub struct Desk {
     search: Search,
     /// How many more links its searches may look at.
     looks: i64,
-    /// The time in hidden queues that its switches so far should end or cause.
-    pub at_stake_ms: u64,
 }
 
 /// A trip that meets stop lines. One that sets out a little later may yet get in line ahead of it, and cost it a green.
@@ -81,7 +79,6 @@ impl Desk {
             open: Vec::new(),
             search: Search::default(),
             looks: 0,
-            at_stake_ms: 0,
         }
     }
 
@@ -104,14 +101,6 @@ impl Desk {
                 Rule::Msa => has_proposed,
                 Rule::Saving => self.decide(brief, proposal.trip, start, &mut own, &mut other),
             };
-            if switches {
-                for (one, other) in [(&own.arcs, &other.arcs), (&other.arcs, &own.arcs)] {
-                    self.at_stake_ms += Course::new(loaded, start, one)
-                        .queues_beside(other)
-                        .map(|it| it.lasts_ms)
-                        .sum::<u64>();
-                }
-            }
             // One who stays reaches the same links at other times, which tells links in a row of each other's queues.
             let chosen = if switches { &other } else { &own };
             driven.set(own.arcs.iter().copied());

@@ -12,11 +12,7 @@ use crate::schedule::TRUE_STORAGE;
 /// than that share of its traversals were forced.
 const MOST_UNFINISHED: f64 = 0.01;
 const MOST_FORCED: f64 = 0.001;
-/// The crossings that may be lost at forks where drivers had no choice yet, as a share of the trips. A large network always has a few.
-const MOST_NEWLY_BLOCKED: f64 = 0.01;
-/// The share of the hours that may hang on switches to or from full exits which no loading has tried.
-const MOST_AT_STAKE: f64 = 0.01;
-/// That which may go in queues that drivers might go round. Real networks end at a tenth of this.
+/// The share of the hours that may go in queues that drivers might go round. Real networks end at a tenth of this.
 const MOST_AVOIDABLE: f64 = 0.005;
 /// The share that may meet a ban which holds for only some hours, since each loading moves a few across its edges.
 const MOST_FORBIDDEN: f64 = 0.001;
@@ -72,15 +68,6 @@ pub struct Iteration {
     pub forced_releases: u64,
     /// The time that all trips really took, counted to the end of the run for the unfinished.
     pub travel_ms: u64,
-    /// The same in the iteration before.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub travel_before_ms: Option<u64>,
-    /// The time in hidden queues that the switches after the iteration before were to end or cause.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub at_stake_before_ms: Option<u64>,
-    /// Whether that had avoidable queues. One loading can miss them by luck.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub follows_avoidable_queues: bool,
     /// The time that the router takes them to have taken.
     pub expected_ms: u64,
     /// The time that the sample could have saved, over the time that it would then have taken.
@@ -91,22 +78,9 @@ pub struct Iteration {
 }
 
 impl Iteration {
-    /// In gridlock the gap can be small, since no route is any better, so a small gap is not enough. Nor is it before a
-    /// blocked fork where drivers had no choice, whose queue holds up all routes alike.
-    pub fn has_converged(&self, goal: f64) -> bool {
-        self.gap < goal
-            && !self.has_extra_storage()
-            && !self.is_locked_up()
-            && !self.has_unchosen_queues()
-            && !self.breaks_bans()
-            && !self.is_shifting(goal)
-    }
-
-    /// Whether the hours are still changing, as they do while a queue that the gap cannot see is shrinking.
-    pub fn is_shifting(&self, goal: f64) -> bool {
-        let has_moved =
-            |before_ms: u64| self.travel_ms.abs_diff(before_ms) as f64 > goal * self.travel_ms as f64;
-        self.travel_before_ms.is_some_and(has_moved)
+    /// Whether it could be an equilibrium. In gridlock the gap can be small and the hours level, since no route is any better.
+    pub(crate) fn is_sound(&self) -> bool {
+        !self.has_extra_storage() && !self.is_locked_up() && !self.breaks_bans()
     }
 
     /// Whether drivers had a choice at any.
@@ -142,34 +116,16 @@ impl Iteration {
         self.late_trips() as f64 > MOST_FORBIDDEN * self.trips as f64
     }
 
-    pub fn has_unchosen_queues(&self) -> bool {
-        let Ok(lost) = self.loading.total("newly_blocked") else {
-            // As the builds without choice judged it, so that their records come out as they were.
-            let [diverted, held, hemmed_in, own] = ["diverted", "held_ms", "hemmed_in_ms", "own_ms"]
-                .map(|name| self.replanning.total(name).unwrap_or(0) as f64);
-            return diverted > 0.0 || held.max(hemmed_in) > own * (3.0 * self.gap).max(0.02);
-        };
-        // Switches that were tried before show in the hours, if they matter.
-        let is_untried = |at_stake_ms: u64| {
-            at_stake_ms as f64 > MOST_AT_STAKE * self.travel_ms as f64
-                && at_stake_ms / 2 > self.at_stake_before_ms.unwrap_or(0)
-        };
-        lost as f64 > MOST_NEWLY_BLOCKED * self.trips as f64
-            || self.at_stake_ms().is_some_and(is_untried)
-            || self.has_avoidable_queues()
-            || self.follows_avoidable_queues
-    }
-
-    /// Whether much time goes in queues for full exits, although a way round has room and may be no slower.
-    pub(crate) fn has_avoidable_queues(&self) -> bool {
+    /// The share of the hours that goes in queues for full exits, although a way round has room and may be no slower.
+    /// Such a queue holds up all routes alike, so the gap cannot see it, and it can stand for good.
+    pub fn avoidable_share(&self) -> f64 {
         let [avoidable_ms, own_ms] =
-            ["avoidable_ms", "own_ms"].map(|name| self.replanning.total(name).unwrap_or(0) as f64);
-        avoidable_ms > MOST_AVOIDABLE * own_ms
+            ["avoidable_ms", "own_ms"].map(|name| self.replanning.total(name).unwrap_or(0));
+        avoidable_ms as f64 / own_ms.max(1) as f64
     }
 
-    /// The time in hidden queues that its switches should end or cause. Earlier builds did not tell.
-    pub(crate) fn at_stake_ms(&self) -> Option<u64> {
-        self.admission.as_ref()?.total("at_stake_ms").ok()
+    pub fn has_avoidable_queues(&self) -> bool {
+        self.avoidable_share() > MOST_AVOIDABLE
     }
 
     /// Whether its loading had choice at forks, as none did in earlier builds.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tidewarp_model::Time;
 
-use crate::router::{ArcId, NEVER, Passage, Router, Start, interpolate};
+use crate::router::{ArcId, NEVER, Passage, Router, interpolate};
 
 /// Times by bins cannot tell to within this when a driver reaches a link.
 const DOUBT_MS: Time = 60_000;
@@ -87,22 +87,5 @@ impl Router {
     #[inline(always)]
     pub(crate) fn warily_after(&self, arc: ArcId, depart: Time, elapsed_ms: u32) -> u32 {
         self.after(arc, depart, elapsed_ms).saturating_add(self.risk_ms(arc, depart + Time::from(elapsed_ms)))
-    }
-
-    /// What a [close call](Self::is_close_call) costs if it just gets through.
-    pub(crate) fn uncaught_ms(&self, start: Start, route: &[ArcId]) -> Option<u32> {
-        let sooner = Start { depart: start.depart.saturating_sub(DOUBT_MS), ..start };
-        self.is_close_call(start, route).then(|| Some(self.reach(sooner, route.iter().copied())?.cost_ms))?
-    }
-
-    /// Whether these times cannot tell if a route is caught by a closure.
-    pub(crate) fn is_close_call(&self, start: Start, route: &[ArcId]) -> bool {
-        let clock = |arc, elapsed_ms| {
-            let mut traps = self.times.shut_link(arc).into_iter().flat_map(|link| &link.traps);
-            let is_close =
-                traps.any(|(caught, _)| caught.abs_diff(start.depart + Time::from(elapsed_ms)) <= DOUBT_MS);
-            if is_close { NEVER } else { self.after(arc, start.depart, elapsed_ms) }
-        };
-        self.graph.cost_of(start, route.iter().copied(), clock).is_none()
     }
 }

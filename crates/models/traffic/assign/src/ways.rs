@@ -38,8 +38,7 @@ pub struct Step {
     pub free_flow_ms: u32,
     junction_after: u32,
     /// Whether many others join its way before it.
-    is_guessed: u8,
-    pub is_recorded: u8,
+    is_guessed: u16,
     /// That of its fork.
     pub is_major: u8,
     /// Whether its fork is one of a mesh of signals, where choice hangs on lines that its clocks do not have. A desk knows those better.
@@ -122,12 +121,11 @@ impl Ways {
             let mut groups = rulebook.into_iter().flat_map(|it| it.lane_groups(link.id));
             groups.any(|group| group.lights.act_within(roads.span.clone()))
         };
-        let twins = Self::forks_of_twins(graph);
         for &fork in forks {
             // Positions have 16 bits.
             let (before, longest) =
                 (links.len(), LONGEST_WAY.min(usize::from(u16::MAX) / graph.leaving(fork).len()));
-            let (mut lit_ways, mut meets_groups, mut quiet_ends) = (0, false, Vec::new());
+            let (mut lit_ways, mut quiet_ends) = (0, Vec::new());
             for stretches in junctions.ways_from(fork, next) {
                 let way = (stretches[0].1 - graph.arc_id(fork, 0)) as u16;
                 let arcs = stretches.iter().flat_map(|&first| std::iter::successors(Some(first), next));
@@ -144,7 +142,6 @@ impl Ways {
                     let link = link_from(roads, from, graph.link(arc));
                     // One clock cannot stand for several queues.
                     let is_split = rulebook.is_some_and(|it| it.is_split_within(&link, &roads.span));
-                    meets_groups |= is_split;
                     meets_lights |= is_lit(&link);
                     if is_split && last.is_some() {
                         break;
@@ -162,7 +159,7 @@ impl Ways {
                         places: link.places(),
                         free_flow_ms: link.free_flow_ms,
                         junction_after: junction_after.map_or(NO_JUNCTION, |last| last.link),
-                        is_guessed: last.map_or(0, |last| last.is_guessed) | u8::from(is_joined),
+                        is_guessed: last.map_or(0, |last| last.is_guessed) | u16::from(is_joined),
                         is_major: junctions.is_major(fork).into(),
                         ..Step::zeroed()
                     });
@@ -170,14 +167,11 @@ impl Ways {
                 }
                 lit_ways += usize::from(meets_lights);
             }
-            let has_twins = twins.binary_search(&fork).is_ok();
             let is_blind = lit_ways > 1
                 && !any_meet(quiet_ends)
                 && roads.links(&(fork..fork + 1).into()).iter().any(|link| link.to == fork && is_lit(link));
             for step in &mut links[before..] {
                 step.is_blind = is_blind.into();
-                step.is_recorded =
-                    (has_twins && !meets_groups && roads.edition >= Edition::Corrections).into();
             }
         }
         links
@@ -227,7 +221,6 @@ impl Ways {
         let in_full = |step @ &Step { fork, position, way, from, link, junction_after, .. }: &Step| WayLink {
             junction_after: step.follows_junction().then_some(junction_after),
             only_overflows: only_overflows(step),
-            is_recorded: step.is_recorded != 0,
             fork,
             position,
             way,

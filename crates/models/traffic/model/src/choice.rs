@@ -17,8 +17,6 @@ pub struct WayLink {
     pub junction_after: Option<u32>,
     /// Whether its fork's drivers choose only if their exit has no room.
     pub only_overflows: bool,
-    /// Whether each vehicle that leaves it gets a row of `crossings`.
-    pub is_recorded: bool,
 }
 
 /// What the driver at the head of a fork's approach knows.

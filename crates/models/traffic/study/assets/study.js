@@ -25,10 +25,11 @@ function showStudy({ name, study, driven_gaps, gap_by_period, counts }) {
   showHeader(name, `A study of route choice · digest ${study.digest}`, [...stopped, ...study.warnings]);
   byId("loading-title").textContent = "The last loading";
   const trouble = study.locked_up ? "Locked up" : study.knife_edge ? "On a knife's edge" : "Not converged";
-  const hours = (study.knife_edge ?? [study.vehicle_hours]).map(hoursText).join(" to ");
-  const outcome = !isFinished ? "Not finished" : converged ? "Converged" : trouble;
+  const margin = study.vehicle_hours_margin === null ? "" : ` ± ${hoursText(study.vehicle_hours_margin)}`;
+  const hours = study.knife_edge?.map(hoursText).join(" to ") ?? hoursText(study.vehicle_hours) + margin;
+  const outcome = !isFinished ? "Not finished" : converged ? "Converged" : study.settled ? "Levelled off" : trouble;
   byId("study-figures").append(
-    figure("Outcome", element(isFinished && converged ? "span.good" : "span.bad", outcome), `after ${format.counted(history.length, "iteration")}`),
+    figure("Outcome", element(isFinished && converged ? "span.good" : study.settled ? "span" : "span.bad", outcome), `after ${format.counted(history.length, "iteration")}`),
     figure("Gap", gapText(gap), `the goal is ${gapText(goal)}`),
     figure("Gap by the times driven", gapText(driven_gaps.at(-1)), "a check on the router's travel times"),
     figure("Vehicle-hours", hours, `${format.count(trips)} trips, ${format.count(unfinished)} unfinished`),
@@ -43,7 +44,7 @@ function showStudy({ name, study, driven_gaps, gap_by_period, counts }) {
     { label: "gap", colour: COLOURS.blue, values: history.map(({ gap }) => logarithm(gap)) },
     { label: "goal", colour: COLOURS.green, dashed: true, values: history.map(() => logarithm(goal)) },
   ]);
-  byIteration("Time on the road", "Vehicle-hours, by iteration", { y: { write: hoursText }, yRange: aroundValues }, [
+  byIteration("Time on the road", "Vehicle-hours, by iteration. Their margin is how far four times as many iterations may move them", { y: { write: hoursText }, yRange: aroundValues }, [
     { label: "all trips", colour: COLOURS.blue, values: history.map(({ travel_ms }) => (study.expansion * travel_ms) / 3_600_000) },
   ]);
   if (!isFinished) return;

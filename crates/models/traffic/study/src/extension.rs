@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use tidewarp::{Chain, Exit, note};
+use tidewarp_assign::Ending;
 
 use crate::Purpose;
 use crate::study::{FINAL, State, Study, StudyRecord, percent};
@@ -32,8 +33,9 @@ impl Purpose {
         }
         let history = StudyRecord::history_in(chain);
         let (done, was_at_limit) = (history.len(), history.len() >= old.most_iterations);
+        let [old_ending, ending] = [old, &new].map(|study| study.ending(&history));
         let last = history.last().filter(|last| {
-            was_at_limit || last.has_converged(old.goal) || chain.has_begun_into(FINAL, &last.plans.id)
+            was_at_limit || old_ending.is_some() || chain.has_begun_into(FINAL, &last.plans.id)
         });
         if last.is_none() && chain.has_finished(FINAL) {
             return refuse(format!(
@@ -41,8 +43,16 @@ impl Purpose {
                 StudyRecord::NAME
             ));
         }
-        if last.is_some_and(|last| last.has_converged(new.goal)) {
-            note(format_args!("The study has converged, so only a smaller --gap takes it further."));
+        match ending {
+            Some(Ending::Converged) => {
+                note(format_args!("The study has converged, so only a smaller --gap takes it further."));
+            }
+            Some(Ending::Level) => note(format_args!(
+                "The study's hours are level and its gap has stopped falling, so only --gap 0 takes it further."
+            )),
+            None => {}
+        }
+        if ending.is_some() && ending == old_ending {
             if new.goal == old.goal {
                 return Ok(());
             }
@@ -54,7 +64,8 @@ impl Purpose {
             return chain.amend_purpose(&Self::Study(Study { goal: new.goal, ..old.clone() }));
         }
         let begun = done + usize::from(last.is_none());
-        if new.most_iterations <= begun && (last.is_some() || new.most_iterations != old.most_iterations) {
+        let least = begun + usize::from(ending.is_none());
+        if new.most_iterations < least && (last.is_some() || new.most_iterations != old.most_iterations) {
             return refuse(format!(
                 "the study has come to iteration {begun}; expected more --iterations, in all"
             ));
@@ -67,7 +78,8 @@ impl Purpose {
         let folder = chain.folder();
         if let Some(record) = folder.read_json(StudyRecord::NAME)? {
             folder.keep_a_copy(StudyRecord::NAME.as_ref())?;
-            let record = StudyRecord { state, goal, converged: false, settled: false, ..record };
+            let record =
+                StudyRecord { state, goal, ending: None, converged: false, settled: false, ..record };
             folder.write_json(StudyRecord::NAME, &record)?;
         }
         chain.amend_purpose(&Self::Study(new))?;

@@ -31,6 +31,7 @@ mod sampled_signals;
 mod standing;
 mod status;
 mod study;
+mod study_words;
 mod time_left;
 mod verdict;
 mod verdict_words;

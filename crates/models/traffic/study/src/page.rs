@@ -100,15 +100,7 @@ pub fn write(folder: &Folder, body: &str, own: &[&str], mut data: Value) -> Resu
 fn gap_by_period(folder: &Folder) -> Result<Vec<(i64, f64)>> {
     let mut sums = BTreeMap::<i64, [f64; 2]>::new();
     for batch in batches(folder, GAP_SAMPLE)? {
-        let own_ms = numbers(&batch, "own_ms")?;
-        // Studies of `9ef12375` and before have no such column.
-        let doubts_ms = batch.column_by_name("doubt_ms").map(|_| numbers(&batch, "doubt_ms")).transpose()?;
-        let doubts_ms = doubts_ms.into_iter().flatten().chain(std::iter::repeat(0));
-        let times = own_ms
-            .into_iter()
-            .zip(doubts_ms)
-            .map(|(own, doubt)| own - doubt)
-            .zip(numbers(&batch, "best_ms")?);
+        let times = numbers(&batch, "own_ms")?.into_iter().zip(numbers(&batch, "best_ms")?);
         for (depart, (own_ms, best_ms)) in numbers(&batch, "depart")?.into_iter().zip(times) {
             let [own, best] = sums.entry(depart - depart % GAP_PERIOD_MS + GAP_PERIOD_MS / 2).or_default();
             (*own, *best) = (*own + own_ms as f64, *best + best_ms as f64);

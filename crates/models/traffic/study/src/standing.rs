@@ -1,9 +1,10 @@
 //! Whether a case of a comparison has come to an equilibrium that a verdict can rest on.
 
 use serde::{Deserialize, Serialize};
-use tidewarp_assign::Iteration;
+use tidewarp_assign::{Iteration, Trend};
 
 use crate::interval::mean;
+use crate::margins::later_half;
 use crate::study::{expanded, percent, unfinished_warning};
 
 /// A case's mean gap may be this many times the study's goal, but within these bounds.
@@ -34,17 +35,13 @@ pub struct Doubt {
     pub text: String,
 }
 
-/// The worst thing that can be said of a case, given its averaged iterations under each seed.
+/// The worst thing that can be said of a case, given all its iterations under each seed.
 pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -> Option<Doubt> {
-    let all = Vec::from_iter(seeds.iter().copied().flatten());
+    let all = averaged(seeds);
     let any = |is: fn(&Iteration) -> bool| all.iter().any(|it| is(it));
-    let gap = mean(all.iter().map(|iteration| iteration.gap));
     let unfinished = all.iter().map(|iteration| expanded(iteration.unfinished, expansion)).max().unwrap_or(0);
-    let [least, most] = TOLERATED_GAPS;
-    let is_tolerated = gap * bearing_of_routes(seeds) <= (TOLERATED_GOALS * goal).clamp(least, most);
-    // A large network blocks some new fork now and then, however long it goes on.
     let is_blocked =
-        4 * all.iter().filter(|it| it.has_unchosen_queues() || it.breaks_bans()).count() > all.len();
+        is_usual(&all, Iteration::breaks_bans) || (has_avoidable_queues(seeds) && !is_level(seeds));
     let (cause, text) = if let Some(locked_up) = all.iter().find(|iteration| iteration.is_locked_up()) {
         (Cause::LockedUp, unfinished_warning(locked_up, expansion)?)
     } else if any(Iteration::has_extra_storage) {
@@ -59,7 +56,7 @@ pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -
         let text = "In iterations that were averaged, drivers queued for links that they might go round, or met bans. \
                     Give more --iterations.";
         (Cause::NotSettled, text.into())
-    } else if !is_tolerated {
+    } else if let Some(gap) = large_gap(goal, seeds).filter(|_| !is_level(seeds)) {
         (
             Cause::NotSettled,
             format!("The gap is still {}, so routes have not settled. Give more --iterations.", percent(gap)),
@@ -68,6 +65,45 @@ pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -
         return None;
     };
     Some(Doubt { cause, case: Some(case.into()), text: format!("In the {case} case: {text}") })
+}
+
+/// States the gap of a case that has a verdict in spite of it, and the queues that the gap cannot see.
+pub fn gap_remark(case: &str, goal: f64, seeds: &[&[Iteration]]) -> Option<String> {
+    let of_gap = large_gap(goal, seeds).map(|gap| format!("the gap has stopped falling at {}", percent(gap)));
+    let of_queues = has_avoidable_queues(seeds).then(|| {
+        let share = percent(mean(averaged(seeds).iter().map(|it| it.avoidable_share())));
+        format!("{share} of them go in queues for a full link whose way round is nearly as fast")
+    });
+    let flaws = Vec::from_iter(of_gap.into_iter().chain(of_queues)).join(", and ");
+    (!flaws.is_empty() && is_level(seeds)).then(|| {
+        format!(
+            "In the {case} case the vehicle-hours are level, but {flaws}. \
+             So single drivers could still gain, and the changes on single links are less sure than the hours."
+        )
+    })
+}
+
+fn averaged<'a>(seeds: &[&'a [Iteration]]) -> Vec<&'a Iteration> {
+    seeds.iter().flat_map(|seed| later_half(seed)).collect()
+}
+
+/// A large network has some flaw now and then, however long it goes on.
+fn is_usual(iterations: &[&Iteration], has_flaw: fn(&Iteration) -> bool) -> bool {
+    4 * iterations.iter().filter(|it| has_flaw(it)).count() > iterations.len()
+}
+
+fn has_avoidable_queues(seeds: &[&[Iteration]]) -> bool {
+    is_usual(&averaged(seeds), Iteration::has_avoidable_queues)
+}
+
+fn large_gap(goal: f64, seeds: &[&[Iteration]]) -> Option<f64> {
+    let ([least, most], gap) = (TOLERATED_GAPS, mean(averaged(seeds).iter().map(|it| it.gap)));
+    (gap > (TOLERATED_GOALS * goal).clamp(least, most)).then_some(gap)
+}
+
+fn is_level(seeds: &[&[Iteration]]) -> bool {
+    let trend = Trend::mean(seeds);
+    trend.hours_are_level() && trend.gap_has_stalled()
 }
 
 /// The trips that a project adds to those which meet a ban and have no other way. They drive on, at no cost.
@@ -105,27 +141,11 @@ impl AddedLate {
     }
 }
 
-/// The most that the hours change for each that drivers could still save. It is taken for 1, unless those differ so widely among one
-/// seed's iterations as to show it. Before a town's only bridge it is nearly 0, since routes decide only who is first in the queue.
-/// Steady hours alone show nothing: routes that are stuck have them too.
-fn bearing_of_routes(seeds: &[&[Iteration]]) -> f64 {
-    let ends = |seeds: &[&[Iteration]], hours: fn(&Iteration) -> f64| {
-        [f64::min, f64::max].map(|end| seeds.iter().copied().flatten().map(hours).reduce(end).unwrap_or(0.0))
-    };
-    let [fewest, most] = ends(seeds, Iteration::vehicle_hours);
-    let swings = seeds
-        .chunks(1)
-        .map(|seed| ends(seed, Iteration::excess_hours))
-        .filter(|&[low, high]| high > 2.0 * low);
-    swings.map(|[low, high]| (most - fewest) / (high - low)).fold(1.0, f64::min)
-}
-
 #[cfg(test)]
 mod tests {
     use tidewarp_assign::FinishedRun;
 
     use super::*;
-    use crate::margins::later_half;
 
     /// Every trip finishes, as it does even in gridlock when the end is late enough.
     fn iteration(forced_releases: u64) -> Iteration {
@@ -144,9 +164,6 @@ mod tests {
             traversals: 5000,
             forced_releases,
             travel_ms: 0,
-            travel_before_ms: None,
-            follows_avoidable_queues: false,
-            at_stake_before_ms: None,
             expected_ms: 0,
             gap: 0.0,
             storage_percent: 100,
@@ -156,21 +173,19 @@ mod tests {
     }
 
     #[test]
-    fn a_large_gap_is_tolerated_only_if_the_hours_are_seen_not_to_follow_it() {
-        let is_doubted = |loadings: [(f64, u64); 2]| {
-            let case =
-                loadings.map(|(gap, hours)| Iteration { gap, travel_ms: hours * 3_600_000, ..iteration(0) });
-            doubt_of("base", 0.01, 1.0, &[&case]).is_some()
+    fn a_large_gap_is_stated_if_it_has_stalled_on_level_hours_and_otherwise_leaves_no_verdict() {
+        let judge = |figures: fn(f64) -> (f64, f64)| {
+            let case = Vec::from_iter((1..=10).map(|number| {
+                let (gap, hours) = figures(f64::from(number));
+                Iteration { gap, travel_ms: (hours * 3.6e6) as u64, ..iteration(0) }
+            }));
+            (doubt_of("base", 0.01, 1.0, &[&case]).map(|it| it.cause), gap_remark("base", 0.01, &[&case]))
         };
-        assert!(!is_doubted([(0.12, 1329), (0.33, 1337)]));
-        assert!(is_doubted([(0.12, 1329), (0.33, 1500)]));
-        assert!(is_doubted([(0.29, 1329), (0.30, 1329)]));
-    }
-
-    #[test]
-    fn seeds_that_are_stuck_at_different_gaps_excuse_nothing() {
-        let seeds = [0.12, 0.33].map(|gap| vec![Iteration { gap, travel_ms: 3_600_000, ..iteration(0) }; 5]);
-        assert!(doubt_of("base", 0.01, 1.0, &[&seeds[0], &seeds[1]]).is_some());
+        let (doubt, remark) = judge(|number| (0.2, 1330.0 + number % 2.0));
+        assert!(doubt.is_none() && remark.unwrap().contains("20.00%"));
+        assert_eq!(judge(|number| (0.2, 1330.0 + 10.0 * number)), (Some(Cause::NotSettled), None));
+        assert_eq!(judge(|number| (0.5 / number, 1330.0)), (Some(Cause::NotSettled), None));
+        assert_eq!(judge(|_| (0.015, 1330.0)), (None, None));
     }
 
     #[test]
@@ -185,7 +200,7 @@ mod tests {
         for (seed, number) in (0..2).flat_map(|seed| (0..6).map(move |number| (seed, number))) {
             let mut seeds = [(); 2].map(|()| vec![iteration(0); 6]);
             seeds[seed][number] = iteration(500);
-            let doubt = doubt_of("base", 0.01, 1.0, &seeds.each_ref().map(|seed| later_half(seed)));
+            let doubt = doubt_of("base", 0.01, 1.0, &seeds.each_ref().map(|seed| &seed[..]));
             let is_averaged = number >= 3;
             assert_eq!(
                 doubt.is_some_and(|it| it.cause == Cause::LockedUp && it.text.contains("gridlock")),

@@ -7,6 +7,7 @@ use tidewarp::{ChainStatus, Folder};
 use crate::Purpose;
 use crate::ranking::RankingRecord;
 use crate::study::percent;
+use crate::study_words::with_margin;
 
 impl Purpose {
     pub fn status(&self, folder: &Folder) -> Result<ChainStatus> {
@@ -31,13 +32,18 @@ impl Purpose {
         let record = Value::Object(fields.clone());
         let number = |pointer| record.pointer(pointer)?.as_f64();
         let gap = || {
-            let outcome = if record["converged"] == true { "converged" } else { "not converged" };
+            let outcome = match &record["ending"] {
+                _ if record["converged"] == true => "converged",
+                ending if ending == "level" => "levelled off",
+                _ => "not converged",
+            };
             Some(format!(
                 "{}, against a goal of {}: {outcome}",
                 percent(number("/gap")?),
                 percent(number("/goal")?)
             ))
         };
+        let hours = || Some(with_margin(number("/vehicle_hours")?, Some(number("/vehicle_hours_margin")?)));
         let effect = || {
             let [low, high] = ["/vehicle_hours_saved/low", "/vehicle_hours_saved/high"].map(number);
             Some(format!("{}; {:.1} to {:.1} vehicle-hours saved", record["effect"].as_str()?, low?, high?))
@@ -46,6 +52,7 @@ impl Purpose {
         let figures = [
             ("iterations", number("/iterations").map(|count| count.to_string())),
             ("gap", gap()),
+            ("hours", hours()),
             ("effect", effect()),
             ("projects", ranking.map(|it| format!("{}\n  {}", it.projects.len(), it.table()))),
             ("rounds", number("/rounds").map(|count| count.to_string())),

@@ -1,15 +1,16 @@
-//! `tidewarp assign`: iterates route choice until the gap is under the goal, and fills the study's folder.
+//! `tidewarp assign`: iterates route choice until it has settled, and fills the study's folder.
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tidewarp::{Chain, Exit, Folder, Outlook, Scenario, Time, note};
-use tidewarp_assign::{CutOff, Damping, Equilibrium, Iteration, Rule};
+use tidewarp_assign::{CutOff, Damping, Ending, Equilibrium, Iteration, Rule, Trend};
 use tidewarp_import::{Provenance, TripCounts};
 
 use crate::changed_links::listing;
 use crate::lender::Lender;
 use crate::project::Project;
 use crate::runner::{ChainRunner, check_own};
+use crate::study_words::{closing_report, warnings};
 use crate::time_left::{ENDING, Pace, iterations_left};
 use crate::{outputs, page};
 
@@ -60,8 +61,11 @@ pub struct StudyRecord {
     pub state: State,
     /// Why it stopped.
     pub reason: Option<String>,
+    /// Why it needs no more iterations. Earlier releases did not tell.
+    #[serde(default)]
+    pub ending: Option<Ending>,
     pub converged: bool,
-    /// Whether it has also finished.
+    /// Whether it has an ending, and has finished.
     #[serde(default)]
     pub settled: bool,
     pub locked_up: bool,
@@ -77,11 +81,14 @@ pub struct StudyRecord {
     pub project: Option<String>,
     /// Of the rows of all its runs, in order.
     pub digest: String,
-    /// The real vehicles that each simulated one stands for. The next three are multiplied by it, and `history` is not.
+    /// The real vehicles that each simulated one stands for. The next four are multiplied by it, and `history` is not.
     pub expansion: f64,
     pub trips: u64,
     pub unfinished: u64,
     pub vehicle_hours: f64,
+    /// How far from those the hours of four times as many iterations may lie.
+    #[serde(default)]
+    pub vehicle_hours_margin: Option<f64>,
     pub warnings: Vec<String>,
     pub wall_s: f64,
     #[serde(default)]
@@ -206,15 +213,16 @@ impl Study {
             let is_own = !runner.chain.has_finished(&equilibrium.next_names()[0]);
             let iteration = equilibrium.iterate(runner, damping)?.clone();
             pace.end_iteration(is_own);
-            if iteration.had_choice() && history.last().is_some_and(|before| !before.had_choice()) {
+            let is_anothers = |it: &Iteration| runner.chain.is_another_builds(&it.next_plans().id);
+            if !is_anothers(&iteration) && history.last().is_some_and(is_anothers) {
                 note(format_args!(
                     "An earlier build began this study. It goes on from its last routes, by the present method."
                 ));
             }
             history.last().map(|previous| runner.discard_iteration(previous, &iteration)).transpose()?;
-            let (is_last, line) =
-                (self.ends_with(&iteration, &runner.chain)?, describe(&iteration, expansion));
+            let line = describe(&iteration, expansion);
             history.push(iteration);
+            let is_last = self.ends_with(history, &runner.chain)?;
             let outlook = self.outlook(history, is_last || left == 0, &pace);
             let time_left = outlook.time_left().map(|text| format!("  ({text})")).unwrap_or_default();
             note(format_args!("iteration {:3}  {line}{time_left}", history.len()));
@@ -225,8 +233,9 @@ impl Study {
             }
             limit = self.limit_for_deadline(&mut runner.chain, history, &pace, limit)?;
         }
+        let has_ending = self.ending(history).is_some();
         let last = history.last_mut().context("a study needs one iteration at least")?;
-        let may_tip = last.has_converged(self.goal) && last.has_forks() && !equilibrium.is_large();
+        let may_tip = has_ending && last.has_forks() && !equilibrium.is_large();
         if runner.chain.name_after(&last.next_plans().id)?.map_or(may_tip, |next| next != FINAL) {
             let [shorter, longer] = &equilibrium.tip_both_ways(runner)?;
             last.tipped_ms = Some([shorter.total("travel_ms")?, longer.total("travel_ms")?]);
@@ -244,23 +253,29 @@ impl Study {
     }
 
     fn outlook(&self, history: &[Iteration], has_ended: bool, pace: &Pace) -> Outlook {
-        let gaps = Vec::from_iter(history.iter().map(|iteration| iteration.gap));
+        let trend = Trend::of(history);
         let (stage, left) = match has_ended {
             true => ("last loading".into(), 0.0),
             false => (
-                format!("iteration {}", gaps.len() + 1),
-                iterations_left(&gaps, self.goal, self.most_iterations),
+                format!("iteration {}", history.len() + 1),
+                iterations_left(&trend, self.goal, self.most_iterations),
             ),
         };
-        let figures = Vec::from_iter(gaps.last().map(|&gap| ("gap", percent(gap))));
+        let figures = [("gap", trend.gaps().last().copied()), ("margin of the hours", trend.margin_share())];
+        let figures = figures.into_iter().filter_map(|(name, share)| Some((name, percent(share?)))).collect();
         Outlook { stage, figures, end: pace.end_after(left + ENDING) }
     }
 
-    /// What an earlier command did after it stands, even if this build would have done otherwise.
-    fn ends_with(&self, iteration: &Iteration, chain: &Chain) -> Result<bool> {
+    pub(crate) fn ending(&self, history: &[Iteration]) -> Option<Ending> {
+        Trend::of(history).ending(self.goal)
+    }
+
+    /// What an earlier command did after the last stands, even if this build would have done otherwise.
+    fn ends_with(&self, history: &[Iteration], chain: &Chain) -> Result<bool> {
+        let Some(iteration) = history.last() else { return Ok(false) };
         Ok(match chain.name_after(&iteration.next_plans().id)? {
             Some(next) => !next.ends_with("loading"),
-            None => iteration.has_converged(self.goal) || chain.has_begun_into(FINAL, &iteration.plans.id),
+            None => self.ending(history).is_some() || chain.has_begun_into(FINAL, &iteration.plans.id),
         })
     }
 
@@ -279,18 +294,19 @@ impl Study {
             [
                 left_out(runner.chain.scenario()),
                 self.deadline_warnings(&runner.chain, history),
-                self.warnings(last, history, expansion),
+                warnings(last, history, self.goal, expansion),
             ]
             .concat()
         });
         let knife_edge = last.and_then(Iteration::knife_edge).map(|ends| ends.map(|hours| expansion * hours));
-        let converged = last.is_some_and(|last| last.has_converged(self.goal))
-            && !last.is_some_and(|last| last.is_undecided() || last.has_many_late());
+        let is_in_doubt = last.is_some_and(|last| last.is_undecided() || last.has_many_late());
+        let ending = self.ending(history).filter(|_| !is_in_doubt);
         let record = StudyRecord {
             state,
             reason,
-            converged,
-            settled: converged && state == State::Finished,
+            ending,
+            converged: ending == Some(Ending::Converged),
+            settled: ending.is_some() && state == State::Finished,
             knife_edge,
             locked_up: last.is_some_and(Iteration::is_locked_up),
             iterations: history.len(),
@@ -303,6 +319,7 @@ impl Study {
             trips: last.map_or(0, |last| expanded(last.trips, expansion)),
             unfinished: last.map_or(0, |last| expanded(last.unfinished, expansion)),
             vehicle_hours: expansion * last.map_or(0.0, Iteration::vehicle_hours),
+            vehicle_hours_margin: Trend::of(history).hours_margin().map(|hours| expansion * hours),
             warnings: [provenance.warnings(), of_end.unwrap_or_default()].concat(),
             wall_s: runner.chain.seconds(),
             cpu_s: runner.chain.cpu_seconds(),
@@ -311,49 +328,6 @@ impl Study {
         outputs::write_iterations(runner.chain.folder(), &[(None, history)])?;
         runner.chain.folder().write_json(StudyRecord::NAME, &record)?;
         Ok(record)
-    }
-
-    fn warnings(&self, last: &Iteration, history: &[Iteration], expansion: f64) -> Vec<String> {
-        let advice = match history.iter().filter(|iteration| iteration.is_locked_up()).count() {
-            0 => "More iterations may reach it: `tidewarp resume --iterations N` goes on from here.".into(),
-            locked => format!("The network locked up in {locked} of them, so it is close to gridlock."),
-        };
-        let iterations = history.len();
-        let (gap, goal) = (percent(last.gap), percent(self.goal));
-        let unconverged = format!(
-            "The study did not converge: after {iterations} iterations the gap is {gap}, and the goal is {goal}. \
-             {advice}"
-        );
-        let unconverged = (last.gap >= self.goal && !last.is_locked_up()).then_some(unconverged);
-        let blocked = if last.is_locked_up() {
-            None
-        } else if last.has_unchosen_queues() {
-            Some(
-                "drivers may still queue for a link that they could go round, and hold up everyone behind them",
-            )
-        } else if last.gap < self.goal && last.is_shifting(self.goal) {
-            Some("the routes are still changing the vehicle-hours")
-        } else {
-            last.breaks_bans().then_some("some routes still meet a ban in the hours for which it holds")
-        };
-        let blocked =
-            blocked.map(|why| format!("The study did not converge: {why}. More --iterations may move them."));
-        let edge = last.knife_edge().map(|[low, high]| {
-            format!(
-                "The equilibrium is on a knife's edge: a way round a full link is so nearly as fast that 1% of its time decides \
-                 whether the trips take {:.0} vehicle-hours or {:.0}. More iterations cannot tell. Check the lengths, speeds and \
-                 capacities at the head of the longest queue.",
-                expansion * low,
-                expansion * high
-            )
-        });
-        unconverged
-            .into_iter()
-            .chain(blocked)
-            .chain(edge)
-            .chain(late_warning(last, expansion))
-            .chain(unfinished_warning(last, expansion))
-            .collect()
     }
 }
 
@@ -383,16 +357,6 @@ pub fn unfinished_warning(loading: &Iteration, expansion: f64) -> Option<String>
     })
 }
 
-fn late_warning(loading: &Iteration, expansion: f64) -> Option<String> {
-    loading.has_many_late().then(|| {
-        format!(
-            "The study did not converge: {} trips come too late to keep clear of a ban's hours, have no other way, and drive on. \
-             More iterations are unlikely to help. Check those hours and the trips' departures.",
-            expanded(loading.late_trips(), expansion)
-        )
-    })
-}
-
 pub fn describe(iteration: &Iteration, expansion: f64) -> String {
     let [switched, unfinished, turns] =
         [iteration.switched, iteration.unfinished, iteration.turns()].map(|count| expanded(count, expansion));
@@ -415,29 +379,4 @@ pub fn describe(iteration: &Iteration, expansion: f64) -> String {
 
 pub fn percent(fraction: f64) -> String {
     format!("{:.2}%", 100.0 * fraction)
-}
-
-fn closing_report(record: &StudyRecord, folder: &Folder) -> String {
-    let StudyRecord { iterations, wall_s, trips, unfinished, vehicle_hours, digest, .. } = record;
-    let (outcome, hours) = match record.knife_edge {
-        Some([low, high]) if record.converged => (
-            "Converged on a knife's edge",
-            format!("{vehicle_hours:.0}, or anything from {low:.0} to {high:.0},"),
-        ),
-        Some([low, high]) => ("Came to a knife's edge", format!("anything from {low:.0} to {high:.0}")),
-        None => {
-            (if record.converged { "Converged" } else { "Did not converge" }, format!("{vehicle_hours:.0}"))
-        }
-    };
-    let [gap, goal, driven] =
-        [record.gap, Some(record.goal), record.history.last().map(Iteration::driven_gap)]
-            .map(|fraction| percent(fraction.unwrap_or_default()));
-    format!(
-        "{outcome} in {iterations} iterations and {wall_s:.1} s\n  \
-         gap      {gap}, against a goal of {goal}; {driven} by the times really driven\n  \
-         trips    {trips}, of which {unfinished} unfinished, in {hours} vehicle-hours\n  \
-         digest   {digest}\n  \
-         results  {}",
-        folder.path().display()
-    )
 }

@@ -1,9 +1,10 @@
-//! When a study is likely to end, by the time that its iterations take and the trend of its gap.
+//! When a study is likely to end, by the time that its iterations take and the trends of its gap and its hours.
 
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use tidewarp::Outlook;
+use tidewarp_assign::{LEVEL_SHARE, Trend};
 
 /// The trend is taken over so many iterations, since a gap swings as it falls.
 const RECENT: usize = 4;
@@ -74,8 +75,19 @@ impl Countdown {
     }
 }
 
-/// For a study that goes on after these gaps.
-pub fn iterations_left(gaps: &[f64], goal: f64, most: usize) -> f64 {
+/// For a study that goes on. The margin of its hours is taken to fall as a gap usually does.
+pub fn iterations_left(trend: &Trend, goal: f64, most: usize) -> f64 {
+    let done = trend.gaps().len() as f64;
+    let for_hours =
+        trend.margin_share().map_or(0.0, |share| done * (share / LEVEL_SHARE).powf(1.0 / USUAL_POWER));
+    let for_gap = match trend.gap_has_stalled() && goal > 0.0 {
+        true => 1.0,
+        false => left_for_gap(trend.gaps(), goal, most),
+    };
+    for_gap.max(for_hours.ceil().min(most as f64) - done)
+}
+
+fn left_for_gap(gaps: &[f64], goal: f64, most: usize) -> f64 {
     let (done, first) = (gaps.len() as f64, gaps.len().saturating_sub(RECENT));
     let power = match &gaps[first..] {
         [earlier, .., last] => (earlier / last).ln() / (done / (first + 1) as f64).ln(),
@@ -97,13 +109,13 @@ mod tests {
     #[test]
     fn the_iterations_left_follow_the_trend_as_far_as_the_limit() {
         let falling = Vec::from_iter((1..=5).map(|number| 0.195 / f64::from(number)));
-        assert_eq!([60, 12].map(|most| iterations_left(&falling, 0.01, most)), [11.0, 7.0]);
-        assert_eq!(iterations_left(&[0.2], 0.01, 60), 4.0);
-        assert_eq!(iterations_left(&[0.2, 0.005], 0.01, 60), 1.0);
-        assert_eq!(iterations_left(&[0.225, 0.11], 0.01, 60), 8.0);
-        assert_eq!(iterations_left(&[0.03; 8], 0.01, 60), 52.0);
+        assert_eq!([60, 12].map(|most| left_for_gap(&falling, 0.01, most)), [11.0, 7.0]);
+        assert_eq!(left_for_gap(&[0.2], 0.01, 60), 4.0);
+        assert_eq!(left_for_gap(&[0.2, 0.005], 0.01, 60), 1.0);
+        assert_eq!(left_for_gap(&[0.225, 0.11], 0.01, 60), 8.0);
+        assert_eq!(left_for_gap(&[0.03; 8], 0.01, 60), 52.0);
         for gaps in [[0.05, 0.06], [0.0, 0.0]] {
-            assert_eq!(iterations_left(&gaps, 0.0, 60), 58.0);
+            assert_eq!(left_for_gap(&gaps, 0.0, 60), 58.0);
         }
     }
 }

@@ -8,7 +8,7 @@ use crate::appraisal::Appraisal;
 use crate::cases::{BASE, Branch, Cases};
 use crate::interval::{CONFIDENCE, Interval, mean};
 use crate::margins::{Difference, Estimate, Margins, later_half};
-use crate::standing::{AddedLate, Cause, Doubt, doubt_of};
+use crate::standing::{AddedLate, Cause, Doubt, doubt_of, gap_remark};
 use crate::study::expanded;
 use crate::verdict_words::{border_warning, drift_warning, edge_warning, new_trips_warning, sample_warning};
 
@@ -174,11 +174,11 @@ impl Verdict {
             Difference::by_iteration(&seed.base.iterations, &seed.project.iterations, expansion)
         };
         let estimate = Estimate::of(&Vec::from_iter(seeds.iter().map(differences)));
-        let doubt = |name, case: fn(&Seed) -> &Case| {
-            let averaged = Vec::from_iter(seeds.iter().map(|seed| later_half(&case(seed).iterations)));
-            doubt_of(name, study.goal, expansion, &averaged)
-        };
-        let doubts = [doubt(BASE, |seed| &seed.base), doubt(PROJECT, |seed| &seed.project)];
+        let searches =
+            |case: fn(&Seed) -> &Case| Vec::from_iter(seeds.iter().map(|seed| &case(seed).iterations[..]));
+        let courses = [(BASE, &searches(|seed| &seed.base)), (PROJECT, &searches(|seed| &seed.project))];
+        let doubts = courses.map(|(name, seeds)| doubt_of(name, study.goal, expansion, seeds));
+        let [bases_gap, projects_gap] = courses.map(|(name, seeds)| gap_remark(name, study.goal, seeds));
         let mut doubts = Vec::from_iter(doubts.into_iter().flatten());
         let (first, strain) = (&cases.base(project)[0].equilibrium, Seed::strain(&seeds, expansion));
         let mut margins = Margins {
@@ -210,6 +210,8 @@ impl Verdict {
         let remarks = [
             (new_trips > 0).then(|| new_trips_warning(new_trips)),
             late.as_ref().and_then(AddedLate::remark),
+            bases_gap,
+            projects_gap,
             estimate.is_moving().then(|| drift_warning(margins, iterations)),
             (margins.edge > margins.seeds.max(EDGE_SHARE * saved.mean.abs())).then(|| edge_warning(margins)),
             (strain > margins.seeds.max(EDGE_SHARE * saved.mean.abs())).then(|| border_warning(margins)),

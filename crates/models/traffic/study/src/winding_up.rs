@@ -47,9 +47,9 @@ impl Study {
     pub(crate) fn deadline_warnings(&self, chain: &Chain, history: &[Iteration]) -> Vec<String> {
         let was_cut =
             matches!(chain.purpose(), Ok(Purpose::Study(now)) if now.deadline_limit == Some(history.len()));
-        let has_converged = history.last().is_some_and(|last| last.has_converged(self.goal));
         Vec::from_iter(
-            (was_cut && !has_converged).then(|| "The study ended early, to meet its deadline.".into()),
+            (was_cut && self.ending(history).is_none())
+                .then(|| "The study ended early, to meet its deadline.".into()),
         )
     }
 }

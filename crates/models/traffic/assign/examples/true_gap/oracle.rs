@@ -39,27 +39,53 @@ fn all_routes(graph: &Graph, from: LpId, to: LpId) -> Vec<Vec<ArcId>> {
     if from == to { vec![Vec::new()] } else { graph.leaving(from).flat_map(by).collect() }
 }
 
-/// Each trip is its number, origin, departure and links, in the order of a study's `routes/`.
-pub fn true_gap(scenario: &Path, end: &str, trips: &[Vec<u64>]) -> Result<f64> {
-    let keys = [&format!("end={end}"), "loading={plans='plans'}", "output.tables=[trips]"];
-    let scenario = Scenario::load(scenario, &keys)?;
-    let graph = Graph::new(&loading(&scenario, &[])?.network.roads);
-    let arcs =
-        HashMap::<u64, _>::from_iter((0..graph.arcs() as ArcId).map(|arc| (graph.link(arc).into(), arc)));
-    let own = |trip: &Vec<u64>| plan(&graph, trip, &Vec::from_iter(trip[3..].iter().map(|link| arcs[link])));
-    let plans = Vec::from_iter(trips.iter().map(own));
-    let (as_driven, mut own_ms, mut best_ms) = (arrivals(&loading(&scenario, &plans)?)?, 0, 0);
-    for (place, &[_, origin, trip, depart, goal, ..]) in
-        plans.iter().enumerate().step_by(plans.len().div_ceil(SAMPLED))
-    {
-        let (mut changed, mut soonest) = (plans.clone(), as_driven[&trip]);
-        for route in all_routes(&graph, origin as LpId, goal as LpId) {
-            changed[place] = plan(&graph, &trips[place], &route);
-            if changed[place] != plans[place] {
-                soonest = soonest.min(arrivals(&loading(&scenario, &changed)?)?[&trip]);
+pub struct Day {
+    scenario: Scenario,
+    graph: Graph,
+    pub plans: Vec<[u64; 8]>,
+}
+
+impl Day {
+    /// Each trip is its number, origin, departure and links, in the order of a study's `routes/`.
+    pub fn new(scenario: &Path, end: &str, trips: &[Vec<u64>]) -> Result<Self> {
+        let keys = [&format!("end={end}"), "loading={plans='plans'}", "output.tables=[trips]"];
+        let scenario = Scenario::load(scenario, &keys)?;
+        let graph = Graph::new(&loading(&scenario, &[])?.network.roads);
+        let arcs =
+            HashMap::<u64, _>::from_iter((0..graph.arcs() as ArcId).map(|arc| (graph.link(arc).into(), arc)));
+        let own =
+            |trip: &Vec<u64>| plan(&graph, trip, &Vec::from_iter(trip[3..].iter().map(|link| arcs[link])));
+        let plans = Vec::from_iter(trips.iter().map(own));
+        Ok(Self { scenario, graph, plans })
+    }
+
+    /// By trip.
+    pub fn arrivals(&self) -> Result<HashMap<u64, u64>> {
+        arrivals(&loading(&self.scenario, &self.plans)?)
+    }
+
+    /// The soonest that a trip could arrive, which now does at `arrival`, and its plan for that.
+    pub fn best_plan(&self, place: usize, arrival: u64) -> Result<(u64, [u64; 8])> {
+        let own @ [_, origin, trip, depart, goal, ..] = self.plans[place];
+        let (mut changed, mut best) = (self.plans.clone(), (arrival, own));
+        for route in all_routes(&self.graph, origin as LpId, goal as LpId) {
+            changed[place] = plan(&self.graph, &[trip, origin, depart], &route);
+            if changed[place] != own {
+                let arrival = arrivals(&loading(&self.scenario, &changed)?)?[&trip];
+                best = if arrival < best.0 { (arrival, changed[place]) } else { best };
             }
         }
-        (own_ms, best_ms) = (own_ms + as_driven[&trip] - depart, best_ms + soonest - depart);
+        Ok(best)
     }
-    Ok(own_ms as f64 / best_ms as f64 - 1.0)
+
+    pub fn true_gap(&self) -> Result<f64> {
+        let (as_driven, mut own_ms, mut best_ms) = (self.arrivals()?, 0, 0);
+        for (place, &[_, _, trip, depart, ..]) in
+            self.plans.iter().enumerate().step_by(self.plans.len().div_ceil(SAMPLED))
+        {
+            own_ms += as_driven[&trip] - depart;
+            best_ms += self.best_plan(place, as_driven[&trip])?.0 - depart;
+        }
+        Ok(own_ms as f64 / best_ms as f64 - 1.0)
+    }
 }

@@ -282,16 +282,6 @@ impl Equilibrium {
             traversals: loading.total("traversals")?,
             forced_releases: loading.total("forced_releases")?,
             travel_ms: loading.total("travel_ms")?,
-            travel_before_ms: self
-                .own_iterations()
-                .last()
-                .map(|before| before.travel_ms)
-                .filter(|_| admission.is_some()),
-            at_stake_before_ms: self.own_iterations().last().and_then(Iteration::at_stake_ms),
-            follows_avoidable_queues: self
-                .own_iterations()
-                .last()
-                .is_some_and(Iteration::has_avoidable_queues),
             expected_ms: replanning.total("expected_ms")?,
             gap: (own_ms - best_ms) as f64 / best_ms.max(1) as f64,
             storage_percent,

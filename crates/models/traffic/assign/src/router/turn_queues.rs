@@ -147,7 +147,7 @@ impl TurnQueues {
 }
 
 /// Each group's come in the order in which they left.
-pub fn read_crossings(loading: &EarlierRun, roadmap: &Roadmap, mut visit: impl FnMut(Group, Crossing)) {
+fn read_crossings(loading: &EarlierRun, roadmap: &Roadmap, mut visit: impl FnMut(Group, Crossing)) {
     let [_, crossings, _] = turn_tables();
     read_any(loading, &crossings, |row| {
         let &[_, _, from, exit, place, trip, headway_ms, arrived, left] = row else { unreachable!() };

@@ -159,14 +159,6 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         self.post().filter(|post| !post.ways.is_empty())
     }
 
-    /// See [`WayLink::is_recorded`].
-    #[inline(always)]
-    pub fn is_on_recorded_way(&self, approach: u16) -> bool {
-        self.post().is_some_and(|post| {
-            post.watched.iter().any(|way| way.is_recorded && way.link.approach == approach)
-        })
-    }
-
     fn has_corrected_clocks(&self) -> bool {
         self.model.settings.edition >= Edition::Corrections
     }

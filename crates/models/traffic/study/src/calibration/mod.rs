@@ -49,6 +49,7 @@ struct Round {
     /// By cell.
     factors: Vec<f64>,
     last: Iteration,
+    has_settled: bool,
     /// By count.
     modelled: Vec<f64>,
     /// The root mean square GEH of the counts that are fitted, each by the say that the latest round gave it.
@@ -102,17 +103,18 @@ impl Calibration {
         let counts = &self.counts;
         let (trips, [flow_factor, _]) = (ImportedTrips::of(&scenario)?, sample_factors(&scenario)?);
         let mut passes = vec![Box::default(); trips.all.len()];
-        let judged = |number: usize, scenario, factors, last, modelled: Vec<f64>| {
+        let judged = |number: usize, scenario, factors, (last, has_settled), modelled: Vec<f64>| {
             let fit = Fit::of(counts, &modelled, Count::is_fitted);
             note(format_args!("round {number}  {}", fit.in_words()));
-            Round { scenario, factors, last, modelled, error: fit.rms_geh }
+            Round { scenario, factors, last, has_settled, modelled, error: fit.rms_geh }
         };
 
         let demand = (scenario, trips.positions());
         let modelled =
             passes::read(&mut InRound(&mut runner, 0), &demand, last, counts, &trips, &mut passes)?;
         let cells = Cells::new(&trips, &roads_of(&demand.0)?, counts);
-        let mut rounds = vec![judged(0, demand.0, vec![1.0; cells.all.len()], last.clone(), modelled)];
+        let studied = (last.clone(), self.study.converged || self.study.settled);
+        let mut rounds = vec![judged(0, demand.0, vec![1.0; cells.all.len()], studied, modelled)];
         for number in 1..=self.most_rounds as usize {
             if runner.chain.has_worked() {
                 outputs::save(self, &mut runner, &cells, &rounds, State::Running)?;
@@ -124,9 +126,9 @@ impl Calibration {
             let factors = problem.solve();
             let demand =
                 trips.reweighted(&cells.by_trip(&factors), flow_factor).map_err(anyhow::Error::msg)?;
-            let last = self.equilibrium(runner, &demand.0)?;
-            let modelled = passes::read(runner, &demand, &last, counts, &trips, &mut passes)?;
-            rounds.push(judged(number, demand.0, factors, last, modelled));
+            let found = self.equilibrium(runner, &demand.0)?;
+            let modelled = passes::read(runner, &demand, &found.0, counts, &trips, &mut passes)?;
+            rounds.push(judged(number, demand.0, factors, found, modelled));
             rounds.iter_mut().for_each(|round| round.judge(counts, &says));
             let (earlier, last_two) = rounds.split_at(number.max(2) - 1);
             let least = |rounds: &[Round]| rounds.iter().map(|round| round.error).fold(f64::MAX, f64::min);
@@ -139,8 +141,8 @@ impl Calibration {
         outputs::save(self, &mut runner, &cells, &rounds, State::Finished)?.finish(runner.chain)
     }
 
-    /// As `assign` finds it.
-    fn equilibrium(&self, runner: &mut InRound, scenario: &Scenario) -> Result<Iteration> {
+    /// As `assign` finds it, and whether it has settled.
+    fn equilibrium(&self, runner: &mut InRound, scenario: &Scenario) -> Result<(Iteration, bool)> {
         let mut equilibrium = Equilibrium::start(runner, scenario, self.asked.rule)?;
         for left in (0..self.asked.most_iterations).rev() {
             let iteration = equilibrium.iterate(runner, equilibrium.damping(left))?.clone();
@@ -149,11 +151,12 @@ impl Calibration {
             if let [.., previous, _] = &equilibrium.iterations[..] {
                 runner.0.discard_iteration(previous, &iteration)?;
             }
-            if iteration.has_converged(self.asked.goal) {
+            if self.asked.ending(&equilibrium.iterations).is_some() {
                 break;
             }
         }
-        equilibrium.iterations.pop().context("a study needs one iteration at least")
+        let has_settled = self.asked.ending(&equilibrium.iterations).is_some();
+        Ok((equilibrium.iterations.pop().context("a study needs one iteration at least")?, has_settled))
     }
 
     fn unsettled_warning(&self, round: &Round) -> Option<String> {
@@ -161,7 +164,7 @@ impl Calibration {
             "The routes of the adjusted demand did not converge: the gap is {}. So the fit may change as they settle.",
             percent(round.last.gap)
         );
-        (!round.last.has_converged(self.asked.goal)).then_some(doubt)
+        (!round.has_settled).then_some(doubt)
     }
 }
 

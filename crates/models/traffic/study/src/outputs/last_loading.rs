@@ -1,13 +1,9 @@
 //! The last iteration's links, travel times and routes. They are enough to compute its gap again.
 
-use std::collections::HashMap;
-
 use anyhow::Result;
 use rayon::prelude::*;
 use tidewarp::{Chain, EarlierRun, Model, Needs, Scenario, Time};
-use tidewarp_assign::{
-    BaseNetwork, Graph, Iteration, Loading, Router, TravelTimes, gap_doubts_table, gap_sample_table,
-};
+use tidewarp_assign::{BaseNetwork, Graph, Iteration, Loading, Router, TravelTimes, gap_sample_table};
 use tidewarp_import::Imported;
 use tidewarp_report::Roads;
 use tidewarp_results::Writer;
@@ -164,18 +160,11 @@ fn write_gap_sample(folder: &Writer, replanning: &EarlierRun) -> Result<()> {
     let mut rows = Vec::new();
     replanning
         .read(&gap_sample_table(), EarlierRun::ALL_ROWS, |row| rows.push([row[2], row[3], row[4], row[5]]));
-    let mut doubts_ms = HashMap::new();
-    if replanning.has(&gap_doubts_table()) {
-        replanning.read(&gap_doubts_table(), EarlierRun::ALL_ROWS, |row| {
-            doubts_ms.extend([(row[2], row[3] as u32)])
-        });
-    }
     let columns = vec![
         column("trip", &rows, |&[trip, ..]| trip as u32),
         column("depart", &rows, |&[_, depart, ..]| depart as i64),
         column("own_ms", &rows, |&[.., own_ms, _]| own_ms as u32),
         column("best_ms", &rows, |&[.., best_ms]| best_ms as u32),
-        column("doubt_ms", &rows, |[trip, ..]| doubts_ms.get(trip).copied().unwrap_or(0)),
     ];
     write(folder, GAP_SAMPLE, columns)
 }
