@@ -8,6 +8,7 @@ mod days;
 mod news;
 mod regions;
 mod samples;
+mod settling;
 mod true_gaps;
 mod u_turns;
 
