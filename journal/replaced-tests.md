@@ -1016,3 +1016,5 @@ These have had no second reader. [holding-runs.md](holding-runs.md) has the mech
 | `a_slow_download_comes_to_its_end`, `a_slow_upload_comes_to_its_end` | Each took 35 s, to outlast limits of 30 s | The steps and the limits are a fifth as long. The library's own limit on a request is cut too, so a client that failed to lift it would still fail |
 | The stage `known_bugs` | It ran every group but `stress`, though only a steady reproducer could fail it | It runs the steady ones. The others are no longer run by the script, so nothing shows when one of them breaks |
 A file of rates with the class `trucks` was refused, and now means trucks. The test of a misspelt class writes `trukcs`.
+
+`trips_that_a_queue_delays_into_a_ban_are_reported_and_blamed_on_no_project` demanded that such trips drive on, and that the study says so. It still does for edition 5. For edition 6 it demands that they wait.

@@ -16,7 +16,11 @@ The bridge's thirty trips in ten minutes are plain to see, but only on the bridg
 | **Each seed draws a division by its probability** | Chosen. Links with the same trips make the same draw, so a long road has no more false alarms than a short one |
 
 Each seed is then one population that the sample may have come from. The real one is another, so a verdict on clones has a prediction interval, which is √(*n* + 1) times Student's for *n* seeds.
-That does not allow for the chance of how many trips were sampled, of which the verdict still warns.
+All seeds share the chance of who was sampled, so the margin that `--sample-only` has for that is added too.
+
+**It still misses.** Populations with rushes of 0 to 600 trips on a steady flow were drawn, and 5% of each was sampled at random. Without that last margin the interval held the truth in 9 of 20.
+With it, it held in 21 of 30 fresh ones. In seven of the nine misses the sample had too few of the rush's 20 or so trips to overload the bridge, and the verdict was `none`, for 5 to 43 hours.
+What is left to try is that each seed also draws how many real trips each sampled one stands for. The seeds would then have different trips, which plans and totals do not yet allow.
 
 Twelve steady flows that wait for under an hour in truth had a mean of 1.5 hours over five seeds each, and 14 at worst. Two first versions blurred the rush. Changes at whole minutes gave 42 hours for 50.
 And to skip a change that lay near the edge of the clock's half hour gave 30 under some seeds.

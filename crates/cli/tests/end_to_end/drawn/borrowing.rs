@@ -95,9 +95,16 @@ fn trips_that_a_queue_delays_into_a_ban_are_reported_and_blamed_on_no_project() 
         ["O,D,car,2400", "O,E,truck,100"].map(String::from),
     );
     rig.import("--accept demand");
+    let earlier = rig.assign(&format!("{QUICK} --set queues.edition=5"), "earlier");
+    assert!(
+        earlier["converged"] == false && earlier["warnings"].to_string().contains("too late"),
+        "{earlier}"
+    );
+    assert!(earlier["iterations"].as_u64() < Some(5));
+    // They now wait until the evening, which is after the study's end.
     let study = rig.assign(QUICK, "study");
-    assert!(study["converged"] == false && study["warnings"].to_string().contains("too late"), "{study}");
-    assert!(study["iterations"].as_u64() < Some(5));
+    assert!(study["warnings"].to_string().contains("still under way"), "{study}");
+    assert_eq!(rig.summary("study/final").model["bans_broken"], 0);
     rig.write("barred.toml", "[[restrict]]\nlinks = ['YE']\nallow = ['car']\nfrom = '07:30'\nto = '18:00'");
     rig.start("compare study --project barred.toml --sequential --out barred")
         .exits_with(2)
