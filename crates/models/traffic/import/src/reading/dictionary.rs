@@ -120,23 +120,31 @@ pub struct Name {
     descriptions: Vec<String>,
     unknown: Vec<String>,
     is_unclear: bool,
+    /// With a word such as `rail`, which no word before it makes a car.
+    ends_plainly: bool,
 }
 
 impl Name {
     pub fn new(text: &str) -> Self {
+        // Whatever its brackets add, `Transit (bus, LRT)` is not driven.
+        let outside = text.split_once('(').map(|(outside, _)| Self::new(outside));
+        if let Some(name) =
+            outside.filter(|name| name.has("no traffic") && name.meaning() == Some(Meaning::NoTraffic))
+        {
+            return name;
+        }
         let (words, mut keys) = (words_of(text), Vec::new());
         let mut rest = &words[..];
         while let Some(word) = rest.first() {
             let length = (1..=rest.len().min(MOST_WORDS)).rfind(|&length| is_known(&rest[..length].concat()));
-            // Two may be written as one, as in `SHARED2FREE`.
-            let halves = (2..word.len().min(30)).rev().filter_map(|at| word.split_at_checked(at)).find(
-                |(one, other)| {
-                    !is_number(one)
-                        && is_known(one)
-                        && is_known(other)
-                        && (other.len() > 2 || is_number(other))
-                },
-            );
+            // Two may be written as one, as in `SHARED2FREE` or `12t`.
+            let mut halves = (1..word.len().min(30)).rev().filter_map(|at| word.split_at_checked(at));
+            let halves = halves.find(|&(one, other)| match is_number(one) {
+                true => has("sizes", other),
+                false => {
+                    one.len() > 1 && is_known(one) && is_known(other) && (other.len() > 2 || is_number(other))
+                }
+            });
             match (length, halves) {
                 (None, Some((one, other))) => keys.extend([one, other].map(String::from)),
                 _ => keys.push(rest[..length.unwrap_or(1)].concat()),
@@ -145,7 +153,8 @@ impl Name {
         }
         let has_a_noun = keys.iter().any(|key| kind_of(key).is_some() && !describes(key));
         let is_unclear = text.starts_with(['!', '-']) || names("unclear").contains(&words.join("_").as_str());
-        let mut name = Self { is_unclear, ..Self::default() };
+        let ends_plainly = words.last().is_some_and(|word| has("of any sort", word));
+        let mut name = Self { is_unclear, ends_plainly, ..Self::default() };
         for key in keys {
             match kind_of(&key).filter(|_| !(has_a_noun && describes(&key))) {
                 Some((list, meaning)) => name.vehicles.push((key, list, meaning)),
@@ -159,16 +168,24 @@ impl Name {
     /// What it means, if the dictionary explains all of it.
     pub fn meaning(&self) -> Option<Meaning> {
         let lacks_a_noun = |meaning| meaning == Meaning::MotorTraffic && self.has("sizes");
-        self.likely_meaning().filter(|&it| self.unknown.is_empty() && !self.is_unclear && !lacks_a_noun(it))
+        let is_explained = |meaning| {
+            self.unknown.is_empty()
+                || (self.ends_plainly && matches!(meaning, Meaning::NoTraffic | Meaning::Buses))
+        };
+        self.likely_meaning().filter(|&it| is_explained(it) && !self.is_unclear && !lacks_a_noun(it))
     }
 
     /// What its known words agree on. That tells a class's kind and fills a draft, but never drops or adds a trip.
     pub fn likely_meaning(&self) -> Option<Meaning> {
         use Meaning::{Buses, Cars, LoneDrivers, MotorTraffic, NoTraffic, Pools, SomeCars};
-        if self.has("negations") || (self.has("riders or cars") && self.vehicles.len() > 1) {
-            return None;
-        }
         let mut meanings = self.vehicles.iter().map(|it| it.2);
+        if self.has("negations") {
+            return None;
+        } else if self.has("riders or cars") && self.vehicles.len() > 1 {
+            // A `bus passenger` makes no car, and a `taxi passenger` may.
+            return (meanings.filter(|it| !matches!(it, NoTraffic | Buses)).count() == 1)
+                .then_some(NoTraffic);
+        }
         let first = meanings.next()?;
         meanings.try_fold(first, |one, other| match (one, other) {
             _ if one == other => Some(one),
@@ -184,6 +201,10 @@ impl Name {
 
     fn parts(&self) -> impl Iterator<Item = &String> {
         self.vehicles.iter().map(|it| &it.0).chain(&self.descriptions).chain(&self.unknown)
+    }
+
+    pub fn has_unknown_words(&self) -> bool {
+        !self.unknown.is_empty()
     }
 
     /// Whether any part of it is in this list.

@@ -38,12 +38,11 @@ pub struct Headings<'a> {
 
 impl Headings<'_> {
     pub fn title(&self, table: &mut Table, at: usize) -> Title {
-        let (label, outside) =
-            (table.label(at).to_owned(), table.label(at).split(['(', '[']).next().unwrap_or_default());
+        let label = table.label(at).to_owned();
+        let outside = label.split(['(', '[']).next().unwrap_or_default();
         let twins = (0..table.headings().count())
             .filter(|&it| it != at && table.heading(Some(it)) == table.heading(Some(at)));
         let twins = Vec::from_iter(twins);
-        // Among periods `ev` is the evening, and among modes an electric car.
         let has_periods = table.headings().any(|it| it.split('_').any(|word| self.is_period(word)));
         let [plain, mut whole] = [outside, &label].map(|text| self.of_words(text, has_periods));
         if twins.is_empty() {
@@ -75,6 +74,13 @@ impl Headings<'_> {
                 };
                 table.unit(Some(at));
                 return Title { mode: plain.mode.filter(is_alike).or(whole.mode.clone()), ..whole };
+            }
+            (Sense::Trips, _)
+                if plain.mode.is_some()
+                    && words_of(&label[outside.len()..]).len() == 1
+                    && whole.sense == Sense::Measure =>
+            {
+                in_brackets(Sense::Unclear("counts trips, or measures them"))
             }
             (Sense::Trips, _)
                 if table.has_a_remark(at) && twins.iter().any(|&it| !table.is_a_measure(it)) =>
@@ -112,9 +118,10 @@ impl Headings<'_> {
         let mut take =
             |test: &dyn Fn(&str) -> bool| Vec::from_iter(words.extract_if(.., |word| test(word))).join("_");
         let named = Some(take(&|word| self.is_period(word))).filter(|name| !name.is_empty());
-        let period = span
-            .or(named)
-            .or_else(|| Some(take(&|word| has_periods && word == "ev")).filter(|it| !it.is_empty()));
+        let period = span.or(named).or_else(|| {
+            Some(take(&|word| has_periods && names("periods among others").contains(&word)))
+                .filter(|it| !it.is_empty())
+        });
         take(&|word| period.is_some() && ["peak", "period"].contains(&word));
         let [is_daily, counts_persons] =
             ["whole day", "persons"].map(|list| !take(&|word| lists(list, word)).is_empty());
@@ -139,8 +146,14 @@ impl Headings<'_> {
             Some(last) if is_measure(last) && name.has("measures") && !(is_sure && name.is_a_total()) => {
                 Sense::Measure
             }
+            _ if words
+                .first()
+                .is_some_and(|word| is_measure(word) && Name::new(word).has_unknown_words())
+                && others.meaning().is_some() =>
+            {
+                Sense::Measure
+            }
             _ if is_a_volume || is_sure => Sense::Trips,
-            _ if words.first().is_some_and(is_measure) && others.meaning().is_some() => Sense::Measure,
             _ => Sense::Unknown,
         };
         // Without its last word, `passenger vehicles` would be riders.

@@ -20,6 +20,9 @@ pub use sums::{Claim, Sums};
 use crate::formats::table::Table;
 use crate::problem::{Errors, Place, Result};
 
+/// Of more labels than this, such as times or the ids of lanes, only those are listed that are not simply loaded.
+const MOST_PLAIN_LABELS: usize = 24;
+
 /// A column or a label.
 #[derive(Clone, Debug)]
 pub struct Entry {
@@ -110,13 +113,20 @@ impl Reading {
             .filter(|it| it.role != Role::Ignored || it.is_stated || it.total.is_some() || it.doubt.is_some())
     }
 
+    fn telling_labels(labels: &[Entry]) -> impl Iterator<Item = &Entry> {
+        let is_listed = |it: &Entry| it.total.is_some() && labels.len() <= MOST_PLAIN_LABELS;
+        labels.iter().filter(move |it| {
+            it.role != Role::VEHICLES || it.is_stated || it.doubt.is_some() || is_listed(it)
+        })
+    }
+
     /// A line for the keys, and one for each other column and label.
     pub fn in_words(&self, file: &str) -> Vec<String> {
         let (keys, others): (Vec<_>, Vec<_>) =
             self.telling_columns().partition(|it| matches!(it.role, Role::Key(_)));
         let keys = (!keys.is_empty()).then(|| Vec::from_iter(keys.iter().map(|it| it.in_words())).join(", "));
         let labels = self.labels.iter().flat_map(|(column, labels)| {
-            labels.iter().map(move |label| format!("under `{column}`, {}", label.in_words()))
+            Self::telling_labels(labels).map(move |label| format!("under `{column}`, {}", label.in_words()))
         });
         let lines = keys.into_iter().chain(others.iter().map(|it| it.in_words())).chain(labels);
         lines.map(|line| format!("in {file}, {line}")).collect()
@@ -128,7 +138,10 @@ impl Reading {
             if lines.is_empty() { String::new() } else { format!("[table.{title}]\n{}\n", lines.join("\n")) }
         };
         let labels = self.labels.iter().map(|(column, labels)| {
-            section(format!("labels.{}", quoted(column)), labels.iter().map(Entry::line).collect())
+            section(
+                format!("labels.{}", quoted(column)),
+                Self::telling_labels(labels).map(Entry::line).collect(),
+            )
         });
         section("columns".into(), self.telling_columns().map(Entry::line).collect())
             + &String::from_iter(labels)

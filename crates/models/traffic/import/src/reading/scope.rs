@@ -127,7 +127,7 @@ fn claim_by_scope(whole: usize, entries: &[Entry], scopes: &[Scope]) -> Claim {
     choices.dedup();
     match own.meaning() {
         _ if is_a_total => Claim::Total(choices),
-        Some(_) => Claim::Perhaps(choices.into_iter().filter(|parts| parts.len() > 1).collect()),
+        Some(_) => Claim::Perhaps(choices),
         None => Claim::Unknown,
     }
 }

@@ -103,7 +103,7 @@ impl<Row: Ord + Copy> Sums<Row> {
     }
 
     fn judge(&mut self, whole: usize, claim: &Claim, entries: &mut [Entry]) -> Option<String> {
-        let name = entries[whole].name.clone();
+        let (name, mut warning) = (entries[whole].name.clone(), None);
         let names =
             |parts: &[usize]| Vec::from_iter(parts.iter().map(|&at| &*entries[at].name)).join("` + `");
         match claim {
@@ -124,15 +124,23 @@ impl<Row: Ord + Copy> Sums<Row> {
                 return None;
             }
             Claim::Perhaps(choices) => {
-                let mut choices = choices.iter().map(|parts| self.spelt_out(whole, parts));
-                if let Some(parts) = choices.find(|parts| self.exact(whole, parts).is_some()) {
-                    self.pass_over(whole, &parts, entries);
+                let choices = Vec::from_iter(choices.iter().map(|parts| self.spelt_out(whole, parts)));
+                // Two kinds of trips may well have been given the same figures.
+                let is_its_sum = |parts: &&Vec<usize>| {
+                    (parts.len() > 1 || self.are_measured) && self.exact(whole, parts).is_some()
+                };
+                if let Some(parts) = choices.iter().find(is_its_sum) {
+                    self.pass_over(whole, parts, entries);
                     return None;
                 }
+                let parts = choices.first().filter(|parts| !self.are_measured && self.may_hold(whole, parts));
+                warning = parts.map(|parts| {
+                    format!("`{name}` may include `{}`, but is loaded as further trips", names(parts))
+                });
             }
             Claim::Unknown | Claim::Suspect => {}
         }
-        let (parts, found) = self.search(whole)?;
+        let Some((parts, found)) = self.search(whole) else { return warning };
         let (sum, is_proven) = (names(&parts), found.shares_vary && found.chance < CHANCE);
         let text = format!("`{name}` equals `{sum}` in every row that has both");
         match claim {
@@ -201,6 +209,13 @@ impl<Row: Ord + Copy> Sums<Row> {
             found.chance = rows().take(SAMPLE_ROWS).map(|it| ((2.0 * worst + 1.0) / it.1).min(1.0)).product();
         }
         found
+    }
+
+    /// Whether it has rows in common with these parts, and is never less than their sum.
+    fn may_hold(&self, whole: usize, parts: &[usize]) -> bool {
+        let sum = |row| parts.iter().map(|&part| self.series[part].at(row)).sum::<f64>();
+        let mut rows = self.series[whole].0.iter();
+        rows.clone().any(|&(row, _)| sum(row) > 0.0) && rows.all(|&(row, own)| sum(row) <= own)
     }
 
     /// `None` unless every row agrees, and closely.

@@ -24,6 +24,7 @@ fn a_name_that_would_change_the_trips_is_asked_about_with_its_total() {
         ("o,d,trips,vehicle_trips\nA,D,15,10\n", r#""trips" = "ignored"  # 15 in all"#, 10),
         ("o,d,value,truck\nA,D,1500,10\n", r#""value" = "ignored""#, 10),
         ("o,d,Passenger,Freight\nA,D,9,4\n", r#""Passenger" = { class = "car" }"#, 13),
+        ("o,d,Car,Truck (tons)\nA,D,9,4\n", r#""Truck (tons)" = { class = "truck" }"#, 13),
         ("o,d,Cars,Buses\nA,D,9,4\n", r#""Buses" = { class = "buses" }"#, 13),
         ("o,d,Car,Truck (M/H)\nA,D,9,4\n", r#""Truck (M/H)" = { class = "truck" }"#, 13),
         ("o,d,Car (base),Car (future)\nA,D,9,4\n", r#""Car (future)" = { class = "car" }"#, 13),
@@ -52,6 +53,10 @@ fn known_names_need_no_statement() {
     for (demand, options) in [
         ("o,d,Cars and taxis,HGV\nA,D,9,4\n", &[][..]),
         ("o,d,Leicht,Schwer,Entfernung\nA,D,9,4,3\n", &["--modes", "leicht,schwer"]),
+        ("o,d,mode,trips\nA,D,car,13\nA,D,National Rail,4\nA,D,Cargo bike,4\nA,D,Transit (BART),4\n", &[]),
+        ("o,d,Car driver,Bus passenger,time_bus\nA,D,13,4,7\n", &[]),
+        ("o,d,Trucks (under 7.5t),Trucks (over 7.5t)\nA,D,9,4\n", &[]),
+        ("o,d,LT_TRK,MD_TRK\nA,D,9,4\n", &[]),
         ("o,d,Car (cash),Car (E-Z Pass)\nA,D,9,4\n", &[]),
         ("o,d,Truck (M) trips,Truck (H) trips\nA,D,9,4\n", &[]),
         ("o,d,Trips (car),Trips (truck),Trips (walk)\nA,D,9,4,7\n", &[]),

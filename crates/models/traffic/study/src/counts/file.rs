@@ -70,13 +70,17 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
     let rates = Vec::from_iter(columns.counts.iter().map(|&at| table.hours_of_rate(Some(at))));
     let rate = rates.iter().find_map(|&rate| rate);
 
+    let places = |entries: &[Entry]| {
+        HashMap::<_, _>::from_iter(entries.iter().map(|it| it.name.clone()).zip(0_usize..))
+    };
+    let places = Vec::from_iter(labels.iter().map(|(&at, entries)| (at, places(entries))));
+
     // Each with the names that its figures have in the file.
     let (mut rows, mut bounds) = (Vec::new(), HashSet::new());
     errors.keep(table.each_row(|row| {
-        let label = |(&at, entries): (&usize, &Vec<Entry>)| {
-            Some((at, entries.iter().position(|it| Some(&*it.name) == row.id(Some(at)))?))
-        };
-        let own = Vec::from_iter(labels.iter().filter_map(label));
+        let own = Vec::from_iter(
+            places.iter().filter_map(|(at, places)| Some((*at, *places.get(row.id(Some(*at))?)?))),
+        );
         let is_bound = |&at: &usize| row.text(Some(at)).is_some_and(|text| lists("bounds", text));
         let direction = columns.direction.or(columns.others.iter().copied().find(is_bound));
         bounds.extend(direction);

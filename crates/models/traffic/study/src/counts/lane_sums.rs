@@ -108,10 +108,10 @@ pub fn settle(
 
     // Roads that have the same lanes are judged together.
     let mut layouts = BTreeMap::<_, Vec<Vec<usize>>>::new();
+    let places = HashMap::<_, usize>::from_iter(all.iter().zip(0..));
     for road in roads(rows) {
-        let lanes = BTreeSet::from_iter(
-            road.iter().filter_map(|&at| all.iter().position(|it| Some(it) == rows[at].lane.as_ref())),
-        );
+        let lanes =
+            BTreeSet::from_iter(road.iter().filter_map(|&at| places.get(rows[at].lane.as_ref()?).copied()));
         layouts.entry((usize::MAX - lanes.len(), Vec::from_iter(lanes))).or_default().push(road);
     }
     let (mut guesses, mut sums, mut subtotals, unjudged) =

@@ -92,7 +92,8 @@ impl Figures {
         let counted = entries.iter().filter(|entry| entry.role != Role::Ignored).count();
         let may_be_a_sum = |claim: &Claim| match claim {
             Claim::Total(choices) => !choices.is_empty(),
-            Claim::Perhaps(_) | Claim::Unknown | Claim::Suspect => counted > 2,
+            Claim::Perhaps(choices) => counted > 2 || !choices.is_empty(),
+            Claim::Unknown | Claim::Suspect => counted > 2,
             Claim::Settled => false,
         };
         if !claims.iter().any(may_be_a_sum) {

@@ -8,6 +8,7 @@ mod list;
 mod omx;
 mod other_columns;
 mod square;
+mod survey;
 mod volumes;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,195 @@
+//! A table of trips on its way in. Its figures are gathered here, under the file's own names. Then `roles` settles
+//! what those mean, and only then does `loading` make trips of them, by their roles alone.
+
+mod loading;
+mod roles;
+
+use super::DemandFile;
+use super::departures::Departures;
+use super::figures::{Axis, Figures, NO_LABEL};
+use super::labels::Subject;
+use super::other_columns::OtherColumns;
+use super::volumes::{self, Volume};
+use crate::formats::table::{Column, Table};
+use crate::notes::{Kind, Notes};
+use crate::od_table::OdTable;
+use crate::options::Options;
+use crate::problem::Result;
+use crate::reading::{Entry, Reading, Role, names};
+
+pub struct Survey<'a> {
+    file: &'a DemandFile,
+    options: &'a Options,
+    columns: Vec<Entry>,
+    ends: [Column; 2],
+    departures: Departures<'a>,
+    /// That of the times is the last, and has no entries until all are known.
+    axes: Vec<Axis>,
+    pub volumes: Vec<Volume>,
+    /// If no column counts trips, each row is one, or as many as this says.
+    weight: Column,
+    pub lists_trips: bool,
+    pub figures: Figures,
+}
+
+impl<'a> Survey<'a> {
+    pub fn new(
+        table: &mut Table,
+        reading: Reading,
+        file: &'a DemandFile,
+        options: &'a Options,
+    ) -> Result<Self> {
+        let mut columns = reading.columns;
+        let ends = table.required_columns([names("origin"), names("destination")])?;
+        let mut departures = Departures::find(table, &ends, file, options);
+        let [mode, class, trip] = ["mode", "class", "trip_id"].map(|key| table.column(names(key)));
+        let mut axes = Vec::new();
+        let is_of_persons = table.heading(mode).starts_with("trip_mode");
+        let is_of_agents = ["agent_type", "mode_type"].contains(&table.heading(class));
+        let headings = table.unique_labels();
+        for name in file.statement.labels.keys() {
+            let at = Some(file.statement.find(name, &headings)?)
+                .filter(|&at| ![mode, class, departures.column].contains(&Some(at)));
+            axes.extend(at.and_then(|at| table.take(at)).map(|at| Axis::new(at, Subject::Other)));
+        }
+        if trip.is_some() {
+            (0..headings.len()).for_each(|at| {
+                _ = names("trip_id").contains(&table.heading(Some(at))).then(|| table.take(at))
+            });
+        }
+        let is_weighted = table.headings().any(|it| names("weight").contains(&it));
+        let mut volumes = volumes::find(table, &mut columns, file, options, trip.is_some())?;
+        volumes.retain(|volume| {
+            trip.is_none() || !is_weighted || columns[volume.at].is_stated || file.column.is_some()
+        });
+        let has_modes =
+            mode.is_some() || volumes.iter().any(|it| !it.is_tentative && it.title.mode.is_some());
+        let subject = match () {
+            () if has_modes => Subject::ClassOfDriven,
+            () if is_of_agents => Subject::Agent,
+            () => Subject::Class,
+        };
+        axes.extend(class.map(|at| Axis::new(at, subject)));
+        axes.extend(
+            mode.map(|at| Axis::new(at, if is_of_persons { Subject::PersonsMode } else { Subject::Mode })),
+        );
+        axes.extend(departures.column.map(|at| Axis::new(at, Subject::Time)));
+
+        let lacks_volumes = volumes.iter().all(|volume| volume.is_tentative);
+        let weight = lacks_volumes.then(|| table.column(names("weight"))).flatten();
+        // Under `hour` or `start` there may as well be many trips to a row, so unknown columns are asked about.
+        let has_moments = departures.are_moments() && (weight.is_some() || !volumes::may_count(table));
+        let lists_trips = (trip.is_some() && file.column.is_none()) || (lacks_volumes && has_moments);
+        if lacks_volumes
+            && (weight.is_some() || trip.is_some() || (lists_trips && departures.key == "depart"))
+        {
+            volumes.drain(..).for_each(|it| {
+                columns[it.at] = Entry::new(&headings[it.at], Role::Ignored, table.heading_place())
+            });
+        }
+        if lists_trips {
+            departures.expect_single_trips();
+        }
+        if let Some(at) = weight {
+            volumes.push(Volume { at, title: Default::default(), is_tentative: false });
+        }
+        let keys = [
+            ("origin", ends[0]),
+            ("destination", ends[1]),
+            ("mode", mode),
+            ("class", class),
+            ("trip_id", trip),
+        ];
+        let times = [(departures.key, departures.column), ("end", departures.end), ("weight", weight)];
+        for (key, at) in keys.into_iter().chain(times) {
+            at.into_iter().for_each(|at| columns[at].role = Role::Key(key.into()));
+        }
+        Ok(Self {
+            file,
+            options,
+            columns,
+            ends,
+            departures,
+            axes,
+            volumes,
+            weight,
+            lists_trips,
+            figures: Figures::default(),
+        })
+    }
+
+    pub fn gather(
+        &mut self,
+        table: &mut Table,
+        others: &mut OtherColumns,
+        trips: &mut OdTable,
+        notes: &mut Notes,
+    ) -> Result<()> {
+        let ends = self.ends.map(|end| (end, table.heading(end).contains("node")));
+        let sure = Vec::from_iter(self.volumes.iter().filter(|volume| !volume.is_tentative));
+        sure.iter().for_each(|volume| _ = table.hours_of_rate(Some(volume.at)));
+        let may_be_blank = sure.len() > 1
+            || sure.iter().any(|it| it.title.mode.is_some() || it.title.scope.period.is_some());
+        let (mut names, mut own) = (vec![0; self.axes.len() + 1], Vec::new());
+        // For each tentative column, how many more of its cells are figures than text.
+        let mut leads = vec![0_i64; self.columns.len()];
+        table.each_row(|row| {
+            let [origin, destination] = ends.map(|(end, names_nodes)| {
+                let id = row.required_id(end)?;
+                Ok(if names_nodes { trips.node(id) } else { trips.zone(id) })
+            });
+            own.clear();
+            let mut volume = if sure.is_empty() { 1.0 } else { 0.0 };
+            own.extend((sure.is_empty()).then_some((NO_LABEL, 1.0)));
+            for &Volume { at, is_tentative, .. } in &self.volumes {
+                let figure = match row.text(Some(at)) {
+                    Some("-") if may_be_blank || is_tentative => 0.0,
+                    Some(_) if is_tentative => {
+                        let figure = row.glimpse(at);
+                        leads[at] += if figure.is_some() { 1 } else { -1 };
+                        figure.unwrap_or(0.0)
+                    }
+                    Some(_) => row.amount_in(Some(at))?.unwrap_or(0.0),
+                    None if may_be_blank || is_tentative => 0.0,
+                    None if self.file.may_have_gaps => {
+                        notes.tally(
+                            Kind::Guess,
+                            "rows with no volume, passed over as the settings' own tool does",
+                            row,
+                        );
+                        0.0
+                    }
+                    None => return Err(row.empty(Some(at))),
+                };
+                volume = if is_tentative { volume } else { figure.max(volume) };
+                own.extend((figure > 0.0).then_some((at as u32, figure)));
+            }
+            others.look_at(row, volume);
+            for (axis, name) in self.axes.iter_mut().zip(&mut names) {
+                *name = match axis.subject {
+                    Subject::Time if own.is_empty() => NO_LABEL,
+                    Subject::Time => self.departures.of(row, volume)?.unwrap_or(NO_LABEL),
+                    Subject::Mode | Subject::PersonsMode if volume > 0.0 => {
+                        row.required_id(Some(axis.at)).map(|_| axis.label(row))?
+                    }
+                    _ => axis.label(row),
+                };
+            }
+            for &(column, figure) in &own {
+                names[self.axes.len()] = column;
+                self.figures.add(&names, [origin.clone()?, destination.clone()?], figure, row.line());
+            }
+            Ok(())
+        })?;
+        for volume in self.volumes.iter().filter(|volume| volume.is_tentative && leads[volume.at] < 0) {
+            let entry = &mut self.columns[volume.at];
+            (entry.role, entry.doubt) = (Role::Ignored, None);
+        }
+        Ok(())
+    }
+
+    /// The last axis is that of the columns.
+    fn entry(&self, axis: usize, name: u32) -> Option<&Entry> {
+        self.axes.get(axis).map_or(&self.columns, |axis| &axis.entries).get(name as usize)
+    }
+}

@@ -1,0 +1,112 @@
+//! What the names of a table's figures mean, once all its rows have been seen.
+
+use super::Survey;
+use crate::formats::demand_tables::columns::Says;
+use crate::formats::demand_tables::figures::Axis;
+use crate::formats::demand_tables::labels::{self, Subject, is_listed_as};
+use crate::formats::table::Table;
+use crate::problem::{Place, Result};
+use crate::reading::{Entry, Hours, Reading, Role, Scope, claims};
+
+impl Survey<'_> {
+    fn entries_of<'s>(&'s self, names: &'s [u32]) -> impl DoubleEndedIterator<Item = &'s Entry> + Clone {
+        names.iter().enumerate().filter_map(|(axis, &name)| self.entry(axis, name))
+    }
+
+    pub fn settle_labels(&mut self, table: &Table) -> Result<Says> {
+        let (statement, modes) = (&self.file.statement, &self.file.modes);
+        if let Some(axis) = self.axes.last_mut().filter(|axis| axis.subject == Subject::Time) {
+            let entry = |(text, _, place): (_, _, &Place)| Entry::new(text, Role::VEHICLES, place.clone());
+            axis.entries = self.departures.labels().into_iter().map(entry).collect();
+        }
+        let is_listed =
+            |name: &str| self.options.modes.iter().any(|listed| is_listed_as(listed, name, modes));
+        let mut says = Says { when: self.departures.are_given(), ..Says::default() };
+        let titles = self
+            .volumes
+            .iter()
+            .filter(|it| self.columns[it.at].role != Role::Ignored && it.title.mode.is_some());
+        says.modes.extend(
+            titles.flat_map(|it| [Some(self.columns[it.at].name.clone()), it.title.mode.clone()]).flatten(),
+        );
+        says.class = !says.modes.is_empty() && self.file.column.is_none();
+        let is_of_vehicles = |axis: &Axis| !matches!(axis.subject, Subject::Other | Subject::Time);
+        let has_listed = Vec::from_iter(
+            self.axes
+                .iter()
+                .map(|axis| is_of_vehicles(axis) && axis.entries.iter().any(|it| is_listed(&it.name))),
+        );
+        let lists_any = has_listed.contains(&true) || says.modes.iter().any(|mode| is_listed(mode));
+        let stated = statement.place_among(&statement.labels, &table.unique_labels())?;
+        for (axis, has_listed) in self.axes.iter_mut().zip(has_listed) {
+            axis.state(stated[axis.at].as_ref(), statement)?;
+            if is_of_vehicles(axis) {
+                // Where --modes names classes, a column of modes leaves none of them out.
+                let driven = |label: &str| {
+                    (!self.options.modes.is_empty()).then(|| is_listed(label) || (lists_any && !has_listed))
+                };
+                labels::settle(&mut axis.entries, axis.subject, self.file, driven);
+                labels::doubt_years(if self.lists_trips { &mut [] } else { &mut axis.entries });
+                says.modes.extend(axis.entries.iter().map(|entry| entry.name.clone()));
+                says.class = true;
+            }
+        }
+        self.add_up();
+        Ok(says)
+    }
+
+    /// Gives each entry its total, and forgets the figures that are ignored. A name with no figures is in no doubt.
+    fn add_up(&mut self) {
+        let counts = |entry: &Entry| entry.role != Role::Ignored;
+        for (names, total) in self.figures.kinds.iter().zip(self.figures.totals()) {
+            let column = self.columns.get_mut(names[self.axes.len()] as usize);
+            let is_of_trips = column.as_deref().is_none_or(counts);
+            let labels = self.axes.iter_mut().zip(names).filter(|_| is_of_trips);
+            let labels = labels.filter_map(|(axis, &name)| axis.entries.get_mut(name as usize));
+            labels.chain(column).for_each(|entry| *entry.total.get_or_insert(0.0) += total);
+        }
+        for entry in self.axes.iter_mut().flat_map(|axis| &mut axis.entries).chain(&mut self.columns) {
+            entry.doubt.take_if(|_| entry.total.is_none());
+        }
+        for volume in self.volumes.iter().filter(|it| it.is_tentative) {
+            let entry = &mut self.columns[volume.at];
+            entry.role = if entry.doubt.is_some() { entry.role.clone() } else { Role::Ignored };
+        }
+        let mut figures = std::mem::take(&mut self.figures);
+        figures.retain_kinds(|names| self.entries_of(names).all(counts));
+        self.figures = figures;
+    }
+
+    pub fn check_sums(&mut self, says: &mut Says) -> Result<Vec<String>> {
+        let (mut guesses, statement) = (Vec::new(), &self.file.statement);
+        let is_stated = |entry: &Entry| {
+            entry.is_stated && entry.role.vehicles().is_some_and(|it| !it.total_of.is_empty())
+        };
+        let mut scopes = vec![Scope::default(); self.columns.len()];
+        self.volumes.iter().for_each(|volume| scopes[volume.at] = volume.title.scope.clone());
+        says.when |= self.columns.iter().any(|it| it.role.vehicles().is_some_and(|it| it.period.is_some()));
+        let own = claims(&self.columns, &scopes, statement)?;
+        guesses.extend(self.figures.check_sums(self.axes.len(), &mut self.columns, &own));
+        for (at, Axis { subject, entries, .. }) in self.axes.iter_mut().enumerate() {
+            let scopes = match subject {
+                _ if self.lists_trips && !entries.iter().any(is_stated) => continue,
+                Subject::Time => Vec::from_iter(
+                    self.departures.labels().iter().map(|it| Scope { hours: it.1, ..Scope::default() }),
+                ),
+                Subject::Other => vec![Scope { hours: Hours::Other, ..Scope::default() }; entries.len()],
+                _ => entries
+                    .iter()
+                    .map(|entry| Scope::of_vehicles(self.file.modes.name(&entry.name)))
+                    .collect(),
+            };
+            let own = claims(entries, &scopes, statement)?;
+            guesses.extend(self.figures.check_sums(at, entries, &own));
+        }
+        Ok(guesses)
+    }
+
+    pub fn reading(&self) -> Reading {
+        let labels = self.axes.iter().map(|axis| (self.columns[axis.at].name.clone(), axis.entries.clone()));
+        Reading { columns: self.columns.clone(), labels: labels.collect() }
+    }
+}
