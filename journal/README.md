@@ -104,6 +104,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [outside-check-of-members](outside-check-of-members.md) | Do they hold when each run has its own members, and through drains, rankings and calibrations? |
 | [outside-check-of-the-catalog](outside-check-of-the-catalog.md) | Do they hold with the catalog, the index and the batched kernel, and which tests now ask less? |
 | [replaced-tests](replaced-tests.md) | Are the tests that were replaced as strict as before? |
+| [holding-runs](holding-runs.md) | How does a test know where it stops a live run? |
 | [quick-tests](quick-tests.md) | How can the tests run side by side, without starving the clusters among them? |
 
 ## Traffic
@@ -144,6 +145,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [regions](regions.md) | How is one project judged in a network of millions of trips? |
 | [desks](desks.md) | How are the switches of forty million trips found and admitted? |
 | [verdicts](verdicts.md) | When may a comparison give a verdict, and on which trips? |
+| [settling](settling.md) | When may a study stop, and how far may its hours still move? |
 | [drift](drift.md) | How does an interval allow for routes that have not settled? |
 | [samples](samples.md) | How is a tenth of the trips made to behave like all of them? |
 | [last-link](last-link.md) | Which effects of a project did the model hide, or make up? |
