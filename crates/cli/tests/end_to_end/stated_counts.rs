@@ -45,6 +45,14 @@ fn a_refusal_of_counts_comes_with_a_draft_that_works() {
         ("link_id,class,count\nmain,car,900\nmain,truck,100\n", &[1000.0]),
         ("link_id,Cars,HGV,Total\nmain,900,100,1000\n", &[1000.0]),
         ("link_id,07:00-07:15,07:15-07:30\nmain,380,370\n", &[380.0, 370.0]),
+        ("link_id,time,count\nmain,07:00,380\nmain,07:15,370\n", &[380.0, 370.0]),
+        ("link_id,period,flow_vph\nmain,07:00-07:15,1600\nmain,Total,1600\n", &[400.0]),
+        ("link_id,count (PCU),count (veh)\nmain,1200,990\n", &[990.0]),
+        ("link_id,lane,count\nmain,1,400\nmain,2,600\nmain,Bike lane,30\n", &[1000.0]),
+        (
+            "link_id,hour,pedal_cycles,cars_and_taxis,all_hgvs,all_motor_vehicles\nmain,7,5,900,90,990\n",
+            &[990.0],
+        ),
         ("link_id,Anzahl\nmain,990\n", &[990.0]),
         ("link_id,lane,count\nmain,1,400\nmain,2,600\nmain,Querschnitt,1000\n", &[1000.0, 1000.0]),
     ] {

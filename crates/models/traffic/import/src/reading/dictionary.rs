@@ -168,6 +168,11 @@ impl Name {
     /// What it means, if the dictionary explains all of it.
     pub fn meaning(&self) -> Option<Meaning> {
         let lacks_a_noun = |meaning| meaning == Meaning::MotorTraffic && self.has("sizes");
+        // `car_45` is likelier to be for a year than to be a sort of car.
+        let is_short_year = |key: &String| key.parse().is_ok_and(|number| (15..100).contains(&number));
+        if self.descriptions.iter().any(is_short_year) && !self.has("sizes") {
+            return None;
+        }
         let is_explained = |meaning| {
             self.unknown.is_empty()
                 || (self.ends_plainly && matches!(meaning, Meaning::NoTraffic | Meaning::Buses))
@@ -201,6 +206,11 @@ impl Name {
 
     fn parts(&self) -> impl Iterator<Item = &String> {
         self.vehicles.iter().map(|it| &it.0).chain(&self.descriptions).chain(&self.unknown)
+    }
+
+    /// As `heavy` does, and `heavy truck` does not.
+    fn names_heavy_vehicles(&self) -> bool {
+        self.vehicles.iter().any(|it| it.1 == "trucks and buses")
     }
 
     pub fn has_unknown_words(&self) -> bool {
@@ -243,7 +253,7 @@ impl Name {
             Some(MotorTraffic) => true,
             Some(Cars) => !matches!(own, Some(MotorTraffic | Trucks | Buses | NoTraffic)),
             Some(Pools(_)) => matches!(own, Some(Pools(_))),
-            Some(Trucks) if own == Some(Buses) => self.has("trucks and buses"),
+            Some(Trucks) if own == Some(Buses) || part.names_heavy_vehicles() => self.names_heavy_vehicles(),
             whole => whole == own,
         };
         let is_shared = |word: &str| part.narrowing().any(|own| own == word);

@@ -45,6 +45,7 @@ impl Headings<'_> {
         let twins = Vec::from_iter(twins);
         let has_periods = table.headings().any(|it| it.split('_').any(|word| self.is_period(word)));
         let [plain, mut whole] = [outside, &label].map(|text| self.of_words(text, has_periods));
+        whole.counts_persons |= words_of(table.remark(at)).iter().any(|word| lists("persons", word));
         if twins.is_empty() {
             // A lone `Trips (AM)` leaves when the table does.
             (whole.scope.hours, whole.scope.period) = (plain.scope.hours, plain.scope.period.clone());
@@ -72,7 +73,9 @@ impl Headings<'_> {
                 let is_alike = |mode: &String| {
                     Some(self.modes.meaning(mode)) == whole.mode.as_ref().map(|it| self.modes.meaning(it))
                 };
-                table.unit(Some(at));
+                if outside.len() < label.len() {
+                    table.unit(Some(at));
+                }
                 return Title { mode: plain.mode.filter(is_alike).or(whole.mode.clone()), ..whole };
             }
             (Sense::Trips, _)
@@ -142,6 +145,7 @@ impl Headings<'_> {
             _ if is_sure && name.has("price or payers") => {
                 Sense::Unclear("counts trips that pay, or gives their price")
             }
+            _ if lists("other measures", &all) => Sense::Measure,
             _ if names("unclear").contains(&words.join("_").as_str()) => Sense::Unknown,
             Some(last) if is_measure(last) && name.has("measures") && !(is_sure && name.is_a_total()) => {
                 Sense::Measure

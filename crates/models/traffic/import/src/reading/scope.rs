@@ -43,7 +43,7 @@ impl Scope {
         self.vehicles.as_ref()?.likely_meaning()
     }
 
-    fn is_called_a_total(&self) -> bool {
+    pub fn is_called_a_total(&self) -> bool {
         self.vehicles.as_ref().is_none_or(Name::is_a_total)
     }
 
@@ -64,7 +64,7 @@ impl Scope {
         }
     }
 
-    fn includes(&self, part: &Self) -> bool {
+    pub fn includes(&self, part: &Self) -> bool {
         self.has_the_hours_of(part) && self.has_the_vehicles_of(part)
     }
 }
@@ -96,6 +96,13 @@ fn claim_by_scope(whole: usize, entries: &[Entry], scopes: &[Scope]) -> Claim {
         !is_a_part && scopes[at].is_called_a_total() && scopes[at].includes(own)
     };
     let (rivals, parts): (Vec<_>, Vec<_>) = within.partition(is_a_rival);
+    // Such as `car` and `car_count`, or two columns under one heading.
+    let is_a_namesake = |&at: &usize| scopes[at].includes(own) && entries[at].role.vehicles().is_some();
+    let (namesakes, parts): (Vec<_>, Vec<_>) =
+        parts.into_iter().partition(|at| !own.is_called_a_total() && is_a_namesake(at));
+    if let Some(&first) = namesakes.iter().find(|&&at| at < whole || entries[at].is_stated) {
+        return Claim::Total(vec![vec![first]]);
+    }
     // Beside `car_am`, `car` is for the whole day.
     let is_longer = |&at: &usize| !scopes[at].has_the_hours_of(own) && scopes[at].has_the_vehicles_of(own);
     let is_a_total = own.is_called_a_total() || parts.iter().any(is_longer);
@@ -128,6 +135,7 @@ fn claim_by_scope(whole: usize, entries: &[Entry], scopes: &[Scope]) -> Claim {
     match own.meaning() {
         _ if is_a_total => Claim::Total(choices),
         Some(_) => Claim::Perhaps(choices),
+        None if entries[whole].name.is_empty() => Claim::Suspect,
         None => Claim::Unknown,
     }
 }

@@ -117,7 +117,8 @@ impl<Row: Ord + Copy> Sums<Row> {
                 if let Some((parts, _)) = sum {
                     self.pass_over(whole, parts, entries);
                 } else if let Some((parts, _)) = compared.iter().find(|(_, it)| it.rows > 0) {
-                    let doubt = format!("`{name}` seems to include `{}`, but is not their sum", names(parts));
+                    let verb = if parts.len() > 1 { "include" } else { "include or repeat" };
+                    let doubt = format!("`{name}` seems to {verb} `{}`, but is not their sum", names(parts));
                     (entries[whole].doubt, entries[whole].role) = (Some(doubt), Role::Ignored);
                     self.series[whole].0.clear();
                 }

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use tidewarp_import::reading::{Headings, Meaning, Reading, Role, Sense, Vehicles, names};
-use tidewarp_import::{Column, InputError, Modes, Table};
+use tidewarp_import::reading::{
+    Headings, Meaning, Reading, Role, Sense, Title, Vehicles, lists, names, words_of,
+};
+use tidewarp_import::{Column, InputError, Modes, Table, parse_span};
 
-use super::other_columns::{has_word, is_a_date};
+use super::other_columns::{has_word, is_a_date, names_time};
 use super::source::CountsFile;
 
 pub const KEYS: [&str; 15] = [
@@ -62,7 +64,15 @@ impl Columns {
                 .position(|it| names(&format!("counts: {name}")).contains(&bare(it).as_str()));
             key(table, name, like)
         });
-        let span = from.is_none().then(|| key(table, "period", None)).flatten();
+        // Under `time` there may be only their starts, which are asked about.
+        let holds_starts = |(at, heading): (usize, &str)| {
+            heading == "time" && table.text(Some(at)).is_some_and(|it| parse_span(it).is_none())
+        };
+        let has_starts = table.headings().enumerate().any(holds_starts)
+            && !file.statement.columns.values().any(|it| *it == Role::Key("period".into()));
+        let has_others = table.headings().any(|it| it != "time" && names("counts: period").contains(&it));
+        let span =
+            (from.is_none() && (has_others || !has_starts)).then(|| key(table, "period", None)).flatten();
         // Such as `station_lane` or `counter_channel`, but not `lane_width` or `lane_count`.
         let names_lanes = |heading: &str, part: &str| {
             let is_harmless = |word| word == part || has_word(word, "stations") || has_word(word, "labels");
@@ -127,25 +137,44 @@ fn counts(table: &mut Table, reading: &mut Reading, file: &CountsFile) -> Result
     let all_are = |test: &dyn Fn(&str) -> bool| !cells.is_empty() && cells.iter().all(|cell| test(cell));
     let are_years = all_are(&|cell| cell.parse::<u16>().is_ok_and(|year| (1980..=2060).contains(&year)));
     let holds_no_counts = are_years || all_are(&|cell| names("flags").contains(&cell) || is_a_date(cell));
-    if let Some(&at) = named.get(usize::from(holds_no_counts)) {
+    if let Some(&first) = named.get(usize::from(holds_no_counts)) {
+        // Such as `count (PCU)` and `count (veh)`.
+        let alike =
+            (0..reading.columns.len()).filter(|&at| table.heading(Some(at)) == table.heading(Some(first)));
+        let alike = Vec::from_iter(alike.filter(|&at| !reading.columns[at].is_stated));
+        let is_of_vehicles =
+            |at: &&usize| !words_of(table.label(**at)).iter().any(|word| lists("no vehicles", word));
+        let at = *alike.iter().find(is_of_vehicles).unwrap_or(&first);
+        let name = reading.columns[at].name.clone();
+        for &other in alike.iter().filter(|&&other| other != at) {
+            let entry = &mut reading.columns[other];
+            entry.doubt = Some(format!("cannot tell whether `{name}` or `{}` holds the counts", entry.name));
+        }
         let entry = &mut reading.columns[table.take(at).unwrap_or(at)];
         entry.role = Role::VEHICLES;
-        entry.doubt = are_years.then(|| {
-            format!("cannot tell whether `observed` holds the counts, or the year of `{}`", entry.name)
-        });
+        entry.doubt = are_years
+            .then(|| format!("cannot tell whether `observed` holds the counts, or the year of `{name}`"));
         return Ok(vec![at]);
     }
 
     // Any of them may be the sum of others, or no vehicles, so they are only suggested.
     let headings = Headings { modes: &Modes::default(), periods: &BTreeMap::new() };
-    let with_figures = Vec::from_iter(table.unread_columns().filter(|&at| table.glimpse(at).is_some()));
-    let titles = Vec::from_iter(with_figures.into_iter().map(|at| (at, headings.title(table, at))));
-    let has_parts = titles
-        .iter()
-        .any(|(_, it)| it.sense == Sense::Trips && (it.mode.is_some() || it.scope.period.is_some()));
-    for (at, title) in titles {
-        let is_a_total =
-            title.scope.vehicles.as_ref().map_or(title.scope.period.is_none(), |name| name.is_a_total());
+    let is_a_time = |heading: &str| {
+        names_time(heading) && !heading.split('_').any(|it| names("counts: count").contains(&it))
+    };
+    let with_figures = table
+        .unread_columns()
+        .filter(|&at| table.glimpse(at).is_some() && !is_a_time(table.heading(Some(at))));
+    let titles =
+        Vec::from_iter(Vec::from_iter(with_figures).into_iter().map(|at| (at, headings.title(table, at))));
+    for (at, title) in titles.clone() {
+        let is_within = |(other, part): &(usize, Title)| {
+            *other != at
+                && part.sense == Sense::Trips
+                && title.scope.includes(&part.scope)
+                && !part.scope.includes(&title.scope)
+        };
+        let is_a_total = title.scope.is_called_a_total() && titles.iter().any(is_within);
         let is_traffic = title
             .scope
             .vehicles
@@ -154,7 +183,7 @@ fn counts(table: &mut Table, reading: &mut Reading, file: &CountsFile) -> Result
         let entry = &mut reading.columns[at];
         entry.doubt =
             Some(format!("there is no column count, and nothing says whether `{}` holds counts", entry.name));
-        if title.sense != Sense::Measure && is_traffic && !(is_a_total && has_parts) {
+        if title.sense != Sense::Measure && is_traffic && !is_a_total {
             let class = title.mode.filter(|_| title.sense == Sense::Trips);
             entry.role =
                 Role::Vehicles(Vehicles { class, period: title.scope.period, ..Vehicles::default() });

@@ -49,6 +49,8 @@ impl Row {
 /// What the counts will be set against.
 pub struct Model<'a> {
     pub has_classes: bool,
+    /// Whether any trips are of the class that a count names.
+    pub knows_class: &'a dyn Fn(&str) -> bool,
     pub lasts_a_day: bool,
     /// The whole bins in which its trips leave.
     pub departures: &'a dyn Fn() -> Range<Time>,
@@ -68,7 +70,13 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
     let mut labels = labels(file, &columns, &reading)?;
     let (mut times, mut warnings) = (file.times.clone(), Vec::new());
     let rates = Vec::from_iter(columns.counts.iter().map(|&at| table.hours_of_rate(Some(at))));
-    let rate = rates.iter().find_map(|&rate| rate);
+    let is_hourly = |at: &usize| {
+        reading.columns[*at].doubt.is_some()
+            && ["vph", "hourly", "per_h"].iter().any(|it| table.heading(Some(*at)).contains(it))
+    };
+    times.per_minutes = times.per_minutes.or(columns.counts.iter().any(is_hourly).then_some(60));
+    let rate =
+        times.per_minutes.map(|minutes| f64::from(minutes) / 60.0).or(rates.iter().find_map(|&rate| rate));
 
     let places = |entries: &[Entry]| {
         HashMap::<_, _>::from_iter(entries.iter().map(|it| it.name.clone()).zip(0_usize..))
@@ -81,6 +89,10 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
         let own = Vec::from_iter(
             places.iter().filter_map(|(at, places)| Some((*at, *places.get(row.id(Some(*at))?)?))),
         );
+        if row.text(columns.span).is_some_and(|text| lists("whole road", text)) {
+            // It adds up the periods above it.
+            return Ok(());
+        }
         let is_bound = |&at: &usize| row.text(Some(at)).is_some_and(|text| lists("bounds", text));
         let direction = columns.direction.or(columns.others.iter().copied().find(is_bound));
         bounds.extend(direction);
@@ -143,9 +155,8 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
         .into_iter()
         .for_each(|at| reading.columns[table.take(at).unwrap_or(at)].role = Role::Key("direction".into()));
     warnings.extend(table.remainder().iter().map(|what| format!("not used: {what}")));
-    if !model.has_classes {
-        let entries = labels.values_mut().flatten().chain(&mut reading.columns);
-        entries.filter(|entry| entry.total.is_some()).for_each(doubt_class);
+    for entries in labels.values_mut().chain([&mut reading.columns]) {
+        doubt_classes(entries, model);
     }
     other_columns::doubt(&table, &columns.others, &rows, &mut reading, &mut times);
     let is_undoubted = reading.columns.iter().all(|entry| entry.doubt.is_none());
@@ -234,14 +245,40 @@ fn stands_for_all(class: &str) -> bool {
     name.meaning() == Some(Meaning::MotorTraffic) && name.narrowing().next().is_none()
 }
 
-/// A study's report sets each count against all vehicles.
-fn doubt_class(entry: &mut Entry) {
-    if let Role::Vehicles(Vehicles { class: class @ Some(_), .. }) = &mut entry.role {
-        *class = None;
-        entry.doubt = Some(format!(
-            "class is `{}`, and only `calibrate` takes classes singly. Here they must be added up, if they are all the traffic",
-            entry.name
-        ));
+/// A study's report sets each count against all vehicles, and a calibration against classes that its trips have.
+fn doubt_classes(entries: &mut [Entry], model: &Model) {
+    let names = Vec::from_iter(entries.iter().map(|entry| {
+        Name::new(entry.role.vehicles().and_then(|it| it.class.as_deref()).unwrap_or_default())
+    }));
+    let has_all = entries.iter().any(|entry| entry.role == Role::VEHICLES && entry.total.is_some());
+    for (entry, name) in entries.iter_mut().zip(&names).filter(|(entry, _)| entry.total > Some(0.0)) {
+        let Role::Vehicles(vehicles @ Vehicles { class: Some(_), .. }) = entry.role.clone() else { continue };
+        let class = vehicles.class.clone().unwrap_or_default();
+        if model.has_classes && (model.knows_class)(&class) {
+            continue;
+        }
+        let is_a_part =
+            names.iter().any(|other| other.is_a_total() && other.includes(name) && !name.includes(other));
+        let kind = match name.likely_meaning() {
+            Some(Meaning::Cars) => "car",
+            Some(Meaning::Trucks) => "truck",
+            _ => "",
+        };
+        entry.role = match () {
+            () if name.likely_meaning() == Some(Meaning::NoTraffic) || is_a_part => Role::Ignored,
+            () if !model.has_classes && !has_all => Role::Vehicles(Vehicles { class: None, ..vehicles }),
+            () if model.has_classes && (model.knows_class)(kind) => {
+                Role::Vehicles(Vehicles { class: Some(kind.into()), ..vehicles })
+            }
+            () => Role::Ignored,
+        };
+        entry.doubt = Some(match model.has_classes {
+            true => format!("no trips are of the class `{class}`"),
+            false => format!(
+                "class is `{}`, and only `calibrate` takes classes singly. Here they must be added up, if they are all the traffic",
+                entry.name
+            ),
+        });
     }
 }
 

@@ -102,6 +102,13 @@ pub fn settle(
     for label in labels.iter_mut().filter(|it| !it.is_stated && lists("whole road", &it.name)) {
         label.role = Role::Key(ROAD.into());
     }
+    for label in labels
+        .iter_mut()
+        .filter(|it| !it.is_stated && words_of(&it.name).iter().any(|word| lists("no lanes", word)))
+    {
+        label.role = Role::Ignored;
+        label.doubt = Some(format!("cannot tell whether the lane `{}` counts motor vehicles", label.name));
+    }
     let roads_labels =
         BTreeSet::from_iter(labels.iter().filter(|it| it.role == Role::Key(ROAD.into())).map(|it| &it.name));
     rows.iter_mut().for_each(|row| _ = row.lane.take_if(|lane| roads_labels.contains(lane)));

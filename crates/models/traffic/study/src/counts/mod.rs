@@ -151,7 +151,9 @@ impl Counts {
                 first - (first - roads.span.start) % roads.bin_ms..roads.end_of_bin(last)
             })
         });
-        let model = Model { has_classes, lasts_a_day, departures: &|| departures.clone() };
+        let knows_class = |name: &str| classes_named(name, &BTreeSet::new(), roads) != Classes::NONE;
+        let model =
+            Model { has_classes, knows_class: &knows_class, lasts_a_day, departures: &|| departures.clone() };
         let Read { rows, reading, warnings } = file::read(source, &model, &mut errors)?;
         let read = reading.in_words(&source.name()).into_iter().map(|line| format!("read: {line}"));
         let notes = read.chain(warnings.iter().map(|warning| format!("warning: {warning}"))).collect();
@@ -290,8 +292,7 @@ fn is_told_from_cars(class: &Class) -> bool {
 }
 
 /// All classes of that kind which are not `counted` apart on the same links, or else the class of that name.
-fn classes_of(row: &Row, counted: &BTreeSet<String>, roads: &Roads) -> Result<Classes, InputError> {
-    let Some(name) = &row.class else { return Ok(Classes::ALL) };
+fn classes_named(name: &str, counted: &BTreeSet<String>, roads: &Roads) -> Classes {
     let kinds = [("cars", VehicleKind::Car), ("trucks", VehicleKind::Truck), ("buses", VehicleKind::Bus)];
     let kind = kinds.into_iter().find(|(list, _)| lists(list, name)).map(|(_, kind)| kind);
     let is_meant = |class: &Class| {
@@ -300,7 +301,12 @@ fn classes_of(row: &Row, counted: &BTreeSet<String>, roads: &Roads) -> Result<Cl
                 && !is_told_from_cars(class)
                 && !counted.contains(&class.name.to_lowercase()))
     };
-    Some(roads.rules.classes_where(is_meant)).filter(|&it| it != Classes::NONE).ok_or_else(|| {
+    roads.rules.classes_where(is_meant)
+}
+
+fn classes_of(row: &Row, counted: &BTreeSet<String>, roads: &Roads) -> Result<Classes, InputError> {
+    let Some(name) = &row.class else { return Ok(Classes::ALL) };
+    Some(classes_named(name, counted, roads)).filter(|&it| it != Classes::NONE).ok_or_else(|| {
         let names = Vec::from_iter(roads.rules.classes.iter().map(|class| class.name.as_str()));
         row.place.clone().error(
             format!("no trips are of the class `{name}`"),

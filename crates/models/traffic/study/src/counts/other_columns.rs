@@ -120,7 +120,7 @@ pub fn is_a_date(cell: &str) -> bool {
         && parts.iter().any(|part| part.len() == 4)
 }
 
-fn names_time(heading: &str) -> bool {
+pub fn names_time(heading: &str) -> bool {
     if PARTS_OF_TIME.iter().any(|part| heading.contains(part)) {
         return !["travel", "factor"].iter().any(|word| heading.contains(word));
     }

@@ -1,6 +1,7 @@
 //! A file of counts, and what its user states about it.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -24,7 +25,8 @@ struct List {
 struct Entry {
     file: PathBuf,
     period: Option<String>,
-    minutes: Option<std::num::NonZeroU16>,
+    minutes: Option<NonZeroU16>,
+    per_minutes: Option<NonZeroU16>,
     #[serde(default)]
     columns: Roles,
     #[serde(default)]
@@ -46,6 +48,8 @@ pub struct Times {
     pub period: Option<String>,
     /// How long the counts last, if the rows give only their starts.
     pub minutes: Option<u16>,
+    /// The figures are rates, each for so long.
+    pub per_minutes: Option<u16>,
 }
 
 impl CountsFile {
@@ -78,7 +82,7 @@ impl CountsFile {
     }
 
     fn stated(path: &Path, text: Vec<u8>) -> Result<Self> {
-        let List { table: [Entry { file, period, minutes, columns, labels }] } = toml::from_slice(&text)
+        let List { table: [Entry { file, period, minutes, per_minutes, columns, labels }] } = toml::from_slice(&text)
             .map_err(|error| {
                 let line = text[..error.span().unwrap_or_default().start]
                     .iter()
@@ -86,14 +90,14 @@ impl CountsFile {
                     .count()
                     + 1;
                 let fix =
-                    "write one [[table]] with a file, and perhaps a period, minutes, columns and labels";
+                    "write one [[table]] with a file, and perhaps a period, minutes, per_minutes, columns and labels";
                 Place::line(path, line as u64).error(error.message(), fix)
             })?;
         Ok(Self {
             path: path.with_file_name("").join(file),
             table: Vec::new(),
             statement: Statement { columns, labels, place: Some(Place::whole(path)) },
-            times: Times { period, minutes: minutes.map(u16::from) },
+            times: Times { period, minutes: minutes.map(u16::from), per_minutes: per_minutes.map(u16::from) },
             stated_text: Some(text),
         })
     }
@@ -106,7 +110,8 @@ impl CountsFile {
     pub(super) fn draft(&self, times: &Times, roles: &str) -> (String, String) {
         let period = times.period.as_ref().map(|period| format!("period = {}\n", quoted(period)));
         let minutes = times.minutes.map(|minutes| format!("minutes = {minutes}\n"));
-        let keys = String::from_iter(period.into_iter().chain(minutes));
+        let rate = times.per_minutes.map(|minutes| format!("per_minutes = {minutes}\n"));
+        let keys = String::from_iter(period.into_iter().chain(minutes).chain(rate));
         let advice = format!("save this as {STATEMENT} beside the counts, and give that as --counts");
         (advice, format!("[[table]]\nfile = {}\n{keys}{roles}", quoted(&self.name())))
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::DemandFile;
 use crate::formats::modes::Modes;
-use crate::reading::{Entry, Meaning, Name, Role, Vehicles, words_of};
+use crate::reading::{Entry, Meaning, Name, Role, Vehicles, lists, words_of};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Subject {
@@ -79,7 +79,14 @@ pub fn settle(
             }
             false => Role::NotDriven,
         };
-        if is_driven.is_none() {
+        if driven(label).is_none()
+            && !modes.defines(label)
+            && entry.role != Role::NotDriven
+            && may_be_a_measure(label, name)
+        {
+            entry.role = Role::Ignored;
+            entry.doubt = Some(format!("cannot tell whether the rows of `{label}` count vehicles"));
+        } else if is_driven.is_none() {
             entry.doubt =
                 Some(format!("cannot tell whether trips by the mode `{label}` are driven (--modes)"));
         } else if driven(label).is_none()
@@ -90,6 +97,20 @@ pub fn settle(
             settle_riders(entry, name, &names);
         }
     }
+}
+
+/// A wide table that was made long has such labels as `Car (persons)`, `HGV %` or `Distance` among its classes.
+fn may_be_a_measure(label: &str, name: &Name) -> bool {
+    let words = words_of(label);
+    let is_listed = |word: &String| lists("persons", word) && word != "users" || lists("no vehicles", word);
+    let ends_as_one = words.last().is_some_and(|word| lists("measures", word))
+        && (words.len() == 1 || name.likely_meaning().is_some());
+    let is_known =
+        name.meaning().is_some() && !words.last().is_some_and(|word| lists("sizes", word) && is_listed(word));
+    label.contains('%')
+        || (!is_known
+            && label.len() > 1
+            && (words.iter().any(is_listed) || ends_as_one && !name.has("paying")))
 }
 
 /// Beside drivers, passengers make no further cars. With none, `Passenger` may well stand beside `Freight`.

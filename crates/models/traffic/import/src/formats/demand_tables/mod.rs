@@ -250,7 +250,11 @@ fn add(
     let total = (trips.tables_total() * 100.0).round() / 100.0;
     notes.reading.lines.extend(match &says.reading {
         Some(reading) => reading.in_words(&name),
-        None => vec![format!("in {name}, every cell ({total}) as vehicles of the class {class_name}")],
+        None => {
+            let matrix = file.matrix.as_ref().or(options.matrix.as_ref()).filter(|_| file.is_omx());
+            let of = matrix.map(|matrix| format!(" of `{matrix}`")).unwrap_or_default();
+            vec![format!("in {name}, every cell{of} ({total}) as vehicles of the class {class_name}")]
+        }
     });
     let statement =
         says.reading.as_ref().map_or(format!("# {total} in all\n"), |reading| reading.statement());

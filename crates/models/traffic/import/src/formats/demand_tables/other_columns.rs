@@ -51,8 +51,20 @@ impl OtherColumns {
             let has_riders = names.iter().any(|name| name.has("riders or cars") || name.has("persons"));
             let has_modes =
                 has(&[Cars, LoneDrivers, MotorTraffic]) && (has(&[NoTraffic, Buses, Trucks]) || has_riders);
-            let names_cases = |word: &str| lists("cases", word) && (has_twins || word != "year");
-            let is_a_total = |value: &str| Name::new(value).is_a_total();
+            let is_a_year = |value: &String| value.parse().is_ok_and(|year| (1950..2200).contains(&year));
+            let names_cases = |word: &str| match has_twins {
+                true => {
+                    lists("cases", word) || lists("cases of one pair", word) || values.keys().all(is_a_year)
+                }
+                false => lists("cases", word) && word != "year",
+            };
+            // Known purposes and incomes may well be split 50, 30 and 20%.
+            let all: f64 = values.values().sum();
+            let is_a_total = |value: &str| {
+                let (name, is_half) = (Name::new(value), (2.0 * values[value] - all).abs() <= 0.002 * all);
+                let is_odd = name.has_unknown_words() && values.len() > 2 && value.parse::<f64>().is_err();
+                name.is_a_total() || lists("whole day", value) || (is_half && is_odd)
+            };
             let mut leave_out = |is_left_out: &dyn Fn(&str) -> bool| {
                 let label = |(value, &trips): (&String, &f64)| Entry {
                     total: Some(trips),

@@ -12,10 +12,15 @@ const CORNERS: [&str; 9] = ["", "unnamed", "row", "zone", "zones", "taz", "od", 
 const IDS_FIX: &str = "give the zones' ids in the first row and in the first column, or head the columns \
                        o_zone_id, d_zone_id and volume";
 
+/// pandas heads the sums of a matrix `All`.
+fn is_a_margin(id: &str) -> bool {
+    is_total(id) || id.eq_ignore_ascii_case("all")
+}
+
 /// Whether the headings are the ids of zones, and not the names of columns.
 pub fn fits(table: &Table) -> bool {
     let headings = Vec::from_iter(table.headings());
-    let zones = Vec::from_iter(headings[1..].iter().filter(|it| !it.is_empty() && !is_total(it)));
+    let zones = Vec::from_iter(headings[1..].iter().filter(|it| !it.is_empty() && !is_a_margin(it)));
     let corner = headings[0].split('_').next().unwrap_or_default();
     // Zones may be lettered, and then D comes with C, or with no heading for origins.
     let are_lettered =
@@ -34,7 +39,7 @@ pub fn read(mut table: Table, trips: &mut OdTable) -> Result<()> {
     let columns = (1..table.headings().count()).map(|at| (at, plain_id(table.label(at)).to_owned()));
     let columns = Vec::from_iter(columns.filter(|(_, id)| !id.is_empty()));
     columns.iter().for_each(|&(at, _)| table.take_without_unit(at));
-    let (columns, ids): (Vec<_>, Vec<_>) = columns.into_iter().filter(|(_, id)| !is_total(id)).unzip();
+    let (columns, ids): (Vec<_>, Vec<_>) = columns.into_iter().filter(|(_, id)| !is_a_margin(id)).unzip();
     let corner = table.take(0);
     let mut destinations = HashSet::new();
     if let Some(id) = ids.iter().find(|&id| !destinations.insert(id.clone())) {
@@ -44,6 +49,9 @@ pub fn read(mut table: Table, trips: &mut OdTable) -> Result<()> {
     let (zones, mut origins) = (Vec::from_iter(ids.iter().map(|id| trips.zone(id))), HashSet::new());
     table.each_row(|row| {
         let id = row.required_id(Some(0))?;
+        if is_a_margin(id) {
+            return Ok(());
+        }
         if !origins.insert(id.to_owned()) {
             return Err(row.error(format!("two rows are for the zone `{id}`"), IDS_FIX));
         }

@@ -51,7 +51,8 @@ pub fn same_name(one: &str, other: &str) -> bool {
 }
 
 pub fn is_total(text: &str) -> bool {
-    TOTALS.iter().any(|word| text.trim_end_matches(':').eq_ignore_ascii_case(word))
+    let text = text.trim_end_matches(':');
+    TOTALS.iter().any(|word| text.eq_ignore_ascii_case(word))
 }
 
 pub struct Rows {
@@ -147,7 +148,17 @@ impl Rows {
     }
 
     pub fn field(&self, column: usize) -> &str {
-        self.row.get(column).unwrap_or_default().trim_matches(|c: char| c.is_whitespace() || c == '\0')
+        match self.row.get(column).unwrap_or_default() {
+            // Nearly every field, and several times for each.
+            text if [text.bytes().next(), text.bytes().next_back()]
+                .iter()
+                .flatten()
+                .all(u8::is_ascii_graphic) =>
+            {
+                text
+            }
+            text => text.trim_matches(|c: char| c.is_whitespace() || c == '\0'),
+        }
     }
 
     pub fn check_width(&self) -> Result<()> {
@@ -165,8 +176,12 @@ impl Rows {
 
     pub fn line(&self) -> u64 {
         let end = self.reader.position().byte();
-        let line = self.line_ends.partition_point(|&line_end| line_end < end);
-        if line == self.line_ends.len() { self.input().line() } else { self.heading_line + 1 + line as u64 }
+        match self.line_ends.last() {
+            Some(&last) if end <= last => {
+                self.heading_line + 1 + self.line_ends.partition_point(|&it| it < end) as u64
+            }
+            _ => self.input().line(),
+        }
     }
 
     fn input(&self) -> &Input {

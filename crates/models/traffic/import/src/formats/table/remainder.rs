@@ -13,7 +13,7 @@ const DESCRIPTIVE: &str = "name street_name road_name link_name node_name zone_n
     dataset_name description note notes comment comments geometry wkt x_coord y_coord z_coord osm_id osm_node_id \
     osm_way_id osm_highway from_osm_node_id to_osm_node_id parent_node_id parent_link_id jurisdiction row_width \
     bike_facility ped_facility ref_volume obs_volume cell_type poi_id is_boundary is_link from_biway intersection_id \
-    activity_type unnamed_0 version_number id_type geometry_field_format coordination_id signal_phase_mvmt_id \
+    activity_type index_level_0 unnamed_0 version_number id_type geometry_field_format coordination_id signal_phase_mvmt_id \
     opt_comment wkt_coord";
 
 /// Where the tables of one import list what they leave over.

@@ -213,6 +213,11 @@ impl Table {
             .filter(|_| (letters != "s" || self.is_a_measure(column)) && letters.split('/').all(is_a_letter))
     }
 
+    /// What stands in its brackets, or in a row below it.
+    pub(crate) fn remark(&self, column: usize) -> &str {
+        self.rows.headings[column].unit.as_ref().map_or("", |unit| &unit.text)
+    }
+
     /// Whether its heading has words in brackets that are no unit.
     pub(crate) fn has_a_remark(&self, column: usize) -> bool {
         self.rows.headings[column].unit.iter().flat_map(|unit| &unit.terms).any(|(term, _)| !term.is_known())

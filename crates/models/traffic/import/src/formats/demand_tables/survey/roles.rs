@@ -30,6 +30,10 @@ impl Survey<'_> {
             titles.flat_map(|it| [Some(self.columns[it.at].name.clone()), it.title.mode.clone()]).flatten(),
         );
         says.class = !says.modes.is_empty() && self.file.column.is_none();
+        // Plain numbers headed `time` are how long the trips take.
+        if let Some(at) = self.departures.column.filter(|&at| !says.when && !self.columns[at].is_stated) {
+            self.columns[at].role = Role::Ignored;
+        }
         let is_of_vehicles = |axis: &Axis| !matches!(axis.subject, Subject::Other | Subject::Time);
         let has_listed = Vec::from_iter(
             self.axes
