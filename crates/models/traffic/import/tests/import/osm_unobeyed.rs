@@ -87,3 +87,19 @@ fn a_condition_that_takes_more_than_the_day_and_the_clock_shuts_no_road() {
     let trucks = block("access:hgv=no").with("demand.csv", MIXED).import(&[]);
     assert_eq!(trucks.routes(), ["10-1", "10-1", "11-1r"]);
 }
+
+#[test]
+fn other_ways_to_say_that_a_road_is_shut_are_listed() {
+    for tags in [
+        "lanes:forward=0,lanes:backward=2",
+        "opening_hours=10:00-16:00",
+        "seasonal=winter",
+        "impassable=yes",
+        "smoothness=impassable",
+        "temporary:access=no",
+        "access=no,hour_on=15:00,hour_off=18:00",
+    ] {
+        assert!(lists_a_rule(&block(tags).import(&[])), "{tags}");
+    }
+    assert!(!lists_a_rule(&block("opening_hours=24/7,seasonal=no,smoothness=good,lanes:bus=0").import(&[])));
+}

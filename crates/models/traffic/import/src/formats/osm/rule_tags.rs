@@ -14,6 +14,7 @@ const OTHER_USERS: &str = "bicycle foot horse moped mofa motorcycle speed_pedele
                            caravan motorhome disabled";
 /// A key with one of these parts tells of another tag.
 const REMARKS: &str = "source note type signed sign ref name operator description check_date reason";
+const TIMES: &str = "opening_hours seasonal winter_road hour_on hour_off day_on day_off date_on date_off";
 const CAR_POOLS: &str = "lanes for car pools, which are opened to all";
 
 fn is_among(part: &str, list: &str) -> bool {
@@ -41,6 +42,7 @@ impl Drivers<'_> {
                 && (key.contains("lanes") || subject == "hov" || subject == "oneway");
         let is_a_rule = match subject {
             "oneway" | "toll" | "charge" | "lanes" | "maxspeed" | "minspeed" => true,
+            "temporary" | "impassable" | "4wd_only" => true,
             "maxstay" => false,
             _ if subject.starts_with("max") => self.have(VehicleKind::Truck) || self.have(VehicleKind::Bus),
             _ => self.include(subject).is_some(),
@@ -49,6 +51,11 @@ impl Drivers<'_> {
             || is_a_rule
                 && key.split(':').all(|part| self.include(part) != Some(false) && !is_among(part, REMARKS))
     }
+}
+
+/// Whether a tag says when a road or its rules hold, in another way than by a `:conditional` key.
+pub fn limits_times(key: &str, value: &str) -> bool {
+    is_among(key, TIMES) && !["no", "24/7"].contains(&value)
 }
 
 /// What a tag stands for, if it is a rule for these drivers and is not obeyed.
@@ -60,8 +67,8 @@ pub fn unobeyed(key: &str, value: &str, drivers: Drivers) -> Option<String> {
     let mut parts = Vec::from_iter(key.split(':'));
     let has_side = parts.len() > 1 && parts.pop_if(|part| SIDES.contains(part)).is_some();
     let is_read = |mode: &str| MODES.contains(&mode) || ["hgv", "bus", "psv", "hov"].contains(&mode);
-    let (is_count, denies) =
-        (value.split(';').next()?.trim().parse::<f64>().is_ok(), ["no", "none", "default"].contains(&value));
+    let (count, denies) =
+        (value.split(';').next()?.trim().parse::<f64>().ok(), ["no", "none", "default"].contains(&value));
     let meaning = match parts[..] {
         ["hov"] if value == "lane" => Some(CAR_POOLS),
         ["hov", "lanes"] | ["lanes", "hov"] => (drivers.have_pools() && !denies).then_some(CAR_POOLS),
@@ -85,7 +92,9 @@ pub fn unobeyed(key: &str, value: &str, drivers: Drivers) -> Option<String> {
         }
         ["toll" | "charge"] => None,
         ["toll" | "charge", mode] if is_read(mode) => None,
-        ["lanes"] | ["lanes", "both_ways" | "bus" | "psv"] if is_count => None,
+        ["lanes"] if count >= Some(1.0) => None,
+        ["lanes", "both_ways" | "bus" | "psv"] if count.is_some() => None,
+        ["temporary", ..] => return Some(format!("the tag `{key}`")),
         [mode, "lanes"] if is_read(mode) && mode != "hgv" => None,
         [subject, ..] if drivers.include(subject).is_some() => {
             let is_open = value.split('|').all(|lane| lane.is_empty() || Access::of(lane) == Access::Open);

@@ -6,7 +6,7 @@ use super::access::{self, ONE_WAY_KEYS};
 use super::conditions::{Tags, Timetable, joined};
 use super::lanes::Lanes;
 use super::tolls::Charges;
-use super::{speeds, unused};
+use super::{rule_tags, speeds, unused};
 
 /// What a lane passes in an hour of green light, whatever its class.
 pub const SATURATION_FLOW: f64 = 1800.0;
@@ -54,9 +54,11 @@ impl Drivers<'_> {
 
     /// The tags of a road or a barrier through the day.
     pub fn timetable<'t>(self, tags: &Tags<'t>) -> Timetable<'t> {
-        Timetable::of(tags, self.weekday, |key| {
-            self.are_ruled_by(key) || key.starts_with("toll") || key.starts_with("charge")
-        })
+        let is_wanted =
+            |key: &str| self.are_ruled_by(key) || key.starts_with("toll") || key.starts_with("charge");
+        let mut timetable = Timetable::of(tags, self.weekday, is_wanted);
+        timetable.has_other_conditions |= tags.iter().any(|(key, value)| rule_tags::limits_times(key, value));
+        timetable
     }
 }
 

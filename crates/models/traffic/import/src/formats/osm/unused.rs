@@ -19,6 +19,9 @@ pub fn of_tags(timetable: &Timetable, drivers: Drivers) -> Vec<String> {
         ("barrier", _) => Some(GATES),
         ("highway", "stop" | "give_way") => Some("stop and give-way signs"),
         ("railway", "level_crossing") => Some("level crossings"),
+        ("smoothness", "impassable" | "very_horrible" | "horrible") => {
+            Some("roads that are too rough for cars")
+        }
         ("traffic_calming", _) => Some("traffic calming"),
         ("traffic_signals", _) => {
             signals::are_special(value).then_some("ramp meters and other special signals")
