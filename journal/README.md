@@ -76,7 +76,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [queue](queue.md) | Where do runs wait, and how many should go at once? |
 | [catalog](catalog.md) | Where are users' decisions kept, for any number of runs? |
 | [going-through-again](going-through-again.md) | What may `resume` change in a study, and which of a cluster's runs are the study's own? |
-| [order-of-cancels](order-of-cancels.md) | Which cancels does a resumption lift, if no clock can be trusted? |
+| [order-of-cancels](order-of-cancels.md) | In which order do commands take effect, if no clock can be trusted? |
 | [recorded-answers](recorded-answers.md) | When is a list complete and a refusal final, and what can no design promise? |
 | [ages](ages.md) | How does `--keep` know a run's age, if no clock can be trusted? |
 | [members](members.md) | Which machines can end a run's epoch, who may share one, and when does a coordinator step down? |

@@ -151,9 +151,8 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - A manifest that takes over 20 s to cross a link may show no progress. A run that waits for a lost piece copies no other that takes over 3 s.
 
 **Commands and folders**
-- Seen: in an interim, `resume --dead` of a run from before the change of hosts waits. Once, after a coordinator's death, `cancel` of a waiting submission exited with 3, and its `run` went on waiting.
+- Seen: in an interim, `resume --dead` of a run from before the change of hosts waits.
 - Seen: a truncated `base/run.json` in an earlier release's comparison makes even `--recompute` exit with 2.
-- Of two resumptions with one date, the last to arrive sets the workers and the like, [even if it was sent first](bugs/held-up-resumption-undoes-a-later-hold.md).
 
 **Studies and traffic**
 - Seen: nested forks with a side street at the first signal converge at 218 hours, and at 196 with `9ef12375`. Which is right is not known. A 5% sample of Chicago Sketch stalls at a gap of 3.66%.

@@ -962,3 +962,22 @@ The two tests in `end_to_end/toll_roads.rs` checked the inference of a project's
 The second has 20 cases for 7, in which the hours of the works must make no difference.
 
 Five tests of the import drop over 2% of their few trips on purpose, and now give `--accept routes`. One with a toll in rupees, and one in Python that priced time at the usual value, now give `--vot 20`.
+
+## Commands with ids
+
+[The design](order-of-cancels.md) changed what some commands are owed. No second reader has yet checked these.
+
+| test | change |
+|---|---|
+| `patches_that_come_together_all_take_effect` | Three patches with one `after` all got 204. Now each reads a new ticket after a 409, and all three must still take effect. That the second with one ticket gets 409 is a test of its own |
+| `a_resumption_that_is_dated_in_the_future_shuts_out_no_later_command` | It got 204, and must now get 409. Later commands must still pass |
+| `of_two_resumptions_with_one_date_the_one_that_keeps_more_prevails`, `a_resumption_overtakes_a_cancel_only_if_it_set_the_run_going` | Stricter: the second is refused either way round, and the record is no longer moved on between two commands |
+| `a_resumption_with_a_records_very_first_date_lifts_a_cancel_that_a_late_disk_brings` | **Asks otherwise.** The order of the two is unknown now, so the cancel must win. A late disk's other stops must still give way |
+| `a_resumption_is_refused_if_a_cancel_has_come_since_its_client_looked` | A repeated cancel gets 204, and not 503, while a later resumption waits |
+| `a_cancel_calls_off_a_submission_that_has_saved_nothing_and_waits_for_one_that_may_have` | The cancel no longer waits. It must stop the run if that turns up on a disk |
+| The catalog's model of dates, and its test of a stamp from before an upgrade | A model of tickets replaces them, which covers settings too. An `after` of an earlier release is now a ticket that no agent gave |
+| The simulator's checks of cancels, and `has_lifted_every_cancel` | Replaced by four rules that hold for every run and for held-up commands, and under later records too |
+| Its excuse for a tombstone whose bearer has gone down | Narrower: it lasts 8 s, and not for as long as the bearer is down |
+| Its excuse for a guest that starts under an unknown record | Narrower: it no longer covers one that had time to speak to that record before |
+| Its allowance for other owners' refusals | Narrower: they may put off the end of a seed, but not a run that is going |
+| The crowd's excuse of a 409 | Narrower, to the table in `http.md`. In a calm cluster an equal resumption excuses none, nor does one that was itself refused. A cancel needs a resumption that may have ended a stop, and one that got 410 lifts no cancel |

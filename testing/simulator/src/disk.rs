@@ -59,6 +59,8 @@ struct State {
     lost: BTreeMap<String, u64>,
     /// For some of those, when the agent that had counted on them ended.
     exposed_at: BTreeMap<String, Duration>,
+    /// How often a fault has changed its files.
+    harms: u64,
 }
 
 impl FakeDisk {
@@ -113,6 +115,10 @@ impl FakeDisk {
 
     pub fn loss_exposed_at(&self, name: &str) -> Option<Duration> {
         self.0.borrow().exposed_at.get(name).copied()
+    }
+
+    pub fn harms(&self) -> u64 {
+        self.0.borrow().harms
     }
 
     pub fn take_removed(&mut self) -> Vec<String> {
@@ -200,6 +206,7 @@ impl FakeDisk {
 
     /// Flips a bit in a file that is known to be intact, and leaves no sign of that. The loss counts from when the file is next read.
     pub fn rot(&mut self, name: &str, rng: &mut Rng) {
+        self.0.get_mut().harms += 1;
         let State { files, lost, .. } = self.0.get_mut();
         let Some(file) = files
             .get_mut(name)
@@ -227,6 +234,7 @@ impl FakeDisk {
     }
 
     fn replace(&mut self, files: Files, epoch: u64) {
+        self.0.get_mut().harms += 1;
         let state = self.0.get_mut();
         for (name, old) in std::mem::replace(&mut state.files, files) {
             let new = state.files.get(&name);

@@ -116,6 +116,8 @@ pub enum Mark {
     Recomputing,
     CancelConfirmed,
     LateCommandRefused,
+    /// A cancel of a run that was not yet listed has been confirmed.
+    CalledOff,
     /// No copy in reach had those, and the record was begun anew.
     CatalogGatheredAnew,
     /// Such a run had to wait, since none could.

@@ -23,6 +23,8 @@ pub const LAST_PINNED_SEED: u64 = 20_000;
 pub const FIRST_SEED_OF_DRAINS: u64 = 1_000_000_000_001;
 /// From this one on, the machines' clocks are wrong, and only one plan in three has so many drains.
 pub const FIRST_SEED_OF_CLOCKS: u64 = 2_000_000_000_001;
+/// From this one on, another plan in three has commands that are held up.
+pub const FIRST_SEED_OF_HELD_UP_COMMANDS: u64 = 3_000_000_000_001;
 
 /// Lock-step takes a round for every lookahead, so it is drawn only if a typical delay has no more than this many.
 const MOST_LOCK_STEPS: u64 = 100;
@@ -175,6 +177,12 @@ pub enum Fault {
     /// No fault: a machine is drained, and is destroyed as soon as it is told that it can go. If that takes too long, the
     /// drain is undone.
     Drain,
+    /// A cancel or a resumption of the run gets its ticket, and is then held up.
+    HeldUpCommand,
+    /// All that are held up arrive.
+    CommandArrives,
+    /// Another run is submitted and cancelled at once, while one try of its submission is held up.
+    CalledOff,
 }
 
 /// What a blackout does to the disks of the machines that were up, but for the slow one.
@@ -273,6 +281,9 @@ impl Plan {
         if seed >= FIRST_SEED_OF_DRAINS && (seed < FIRST_SEED_OF_CLOCKS || seed.is_multiple_of(3)) {
             plan.drain_often(&mut Rng::new(seed.rotate_left(32) ^ 4));
         }
+        if seed >= FIRST_SEED_OF_HELD_UP_COMMANDS && seed % 3 == 1 {
+            plan.hold_up_commands(&mut Rng::new(seed.rotate_left(32) ^ 5));
+        }
         plan
     }
 
@@ -346,6 +357,34 @@ impl Plan {
         for fault in commands.chain([Fault::LateCommand]) {
             place += rng.below((self.faults.len() - place).min(2) + 1);
             let delay = rng.millis(0..3000);
+            self.faults.insert(place, PlannedFault { after: None, delay, fault, may_follow_finish: true });
+            place += 1;
+        }
+    }
+
+    /// Commands that are held up, repeated and overtaken, across the loss of the record and of disks.
+    fn hold_up_commands(&mut self, rng: &mut Rng) {
+        use Fault::*;
+        self.faults.truncate(rng.below(5));
+        let mut kinds = vec![HeldUpCommand, Cancel, Resume, ResumeWithOtherCopies, CalledOff, LateCommand];
+        kinds.extend([
+            HeldUpCommand,
+            Cancel,
+            Resume,
+            CommandArrives,
+            FreshRegister,
+            PowerCut,
+            OldDisk,
+            KilledAgent,
+        ]);
+        let mut place = 0;
+        for fault in Vec::from_iter((0..rng.within(4..=12)).map(|_| rng.pick(&kinds)))
+            .into_iter()
+            .chain([CommandArrives])
+        {
+            place += rng.below((self.faults.len() - place).min(1) + 1);
+            let longest = rng.pick(&[20, 300, 3000]);
+            let delay = rng.millis(0..longest);
             self.faults.insert(place, PlannedFault { after: None, delay, fault, may_follow_finish: true });
             place += 1;
         }

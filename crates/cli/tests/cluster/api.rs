@@ -87,14 +87,16 @@ fn a_stream_that_stops_at_a_lost_part_says_how_many_saved_rows_it_leaves_out() {
 }
 
 #[test]
-fn a_resumption_that_is_dated_in_the_future_shuts_out_no_later_command() {
+fn a_resumption_with_a_ticket_that_no_agent_gave_is_refused_and_shuts_out_no_later_command() {
     let (cluster, path) = (Cluster::start(3), "/runs/0000000000000001");
     command(&cluster, Method::PUT, path, submission(&[ENDLESS], &settings()));
     let seen = eventually("the cancels", || cluster.api.get(0, &format!("{path}/cancels")));
-    // A further digit makes its revision ten times too high.
-    let future = format!("{}9", String::from_utf8(seen).unwrap());
+    let garbled = format!("{}9", String::from_utf8(seen).unwrap());
     let resumption = json!({ "settings": on_every_machine() }).to_string();
-    command(&cluster, Method::POST, &format!("{path}/resume?after={future}"), resumption.into());
+    let request = || cluster.api.request(Method::POST, 0, &format!("{path}/resume?after={garbled}"));
+    let answer = || request().body(resumption.clone()).send().ok().filter(|it| it.status() != 503);
+    assert_eq!(eventually("an answer", answer).status(), StatusCode::CONFLICT);
+    command(&cluster, Method::POST, &format!("{path}/resume"), resumption.into());
     command(&cluster, Method::POST, &format!("{path}/cancel"), b"{}".into());
 }
 

@@ -169,17 +169,21 @@ fn a_resumption_with_no_date_lifts_no_cancel_that_came_since_its_connection_was_
 }
 
 #[test]
-fn patches_that_come_together_all_take_effect() {
+fn patches_that_come_together_all_take_effect_if_those_that_are_overtaken_are_given_again() {
     let cluster = Cluster::start(3);
     let job = Job::submit(&cluster, &[ENDLESS], &settings());
     job.order(&cluster, "cancel", serde_json::json!({}));
-    let seen = eventually("the cancels", || cluster.api.get(0, &format!("{}/cancels", job.path)));
-    let (api, path) =
-        (&cluster.api, &format!("{}/resume?after={}", job.path, String::from_utf8(seen).unwrap()));
+    let (api, path) = (&cluster.api, &job.path);
     std::thread::scope(|scope| {
         for (machine, key) in ["lead", "cell", "runs_at_once"].into_iter().enumerate() {
             let body = serde_json::json!({ "settings": { key: 7 } }).to_string();
-            let send = move || api.request(Method::POST, machine, path).body(body.clone()).send().ok();
+            let send = move || {
+                let seen = String::from_utf8(api.get(machine, &format!("{path}/cancels"))?).unwrap();
+                api.request(Method::POST, machine, &format!("{path}/resume?after={seen}"))
+                    .body(body.clone())
+                    .send()
+                    .ok()
+            };
             scope.spawn(move || eventually("a resumption", || send().filter(|it| it.status() == 204)));
         }
     });

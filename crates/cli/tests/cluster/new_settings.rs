@@ -1,10 +1,12 @@
 //! A resumption changes the settings that it names, and no others.
 
+use std::time::Duration;
+
 use reqwest::Method;
 use serde_json::{Value, json};
 use tidewarp_checkpoint::Settings;
 
-use crate::job::{ENDLESS, Job, on_every_machine, settings};
+use crate::job::{ENDLESS, Job, on_every_machine, settings, submission};
 use crate::rig::{Cluster, eventually};
 
 #[test]
@@ -53,14 +55,12 @@ fn a_resumption_overtakes_a_cancel_only_if_it_set_the_run_going() {
         assert_eq!(answer(&cluster, &job, "cancel", &early, &json!({})), expected, "{first} {patch}");
     }
     let while_stopped = date(&cluster, &job);
-    // The date moves on.
-    Job::submit(&cluster, &[ENDLESS], &settings()).order(&cluster, "cancel", json!({}));
     job.order(&cluster, "resume", json!({"settings": {}}));
     assert_eq!(answer(&cluster, &job, "cancel", &while_stopped, &json!({})), 409);
 }
 
 #[test]
-fn of_two_resumptions_with_one_date_the_one_that_keeps_more_prevails() {
+fn of_two_resumptions_with_one_ticket_the_second_undoes_nothing() {
     let cluster = Cluster::start(3);
     let job = Job::submit(&cluster, &[], &settings());
     job.wait_for_end(&cluster);
@@ -71,6 +71,34 @@ fn of_two_resumptions_with_one_date_the_one_that_keeps_more_prevails() {
         let shared = date(&cluster, &job);
         assert_eq!([&more, &more, &less].map(|it| resume(&shared, it)), [204, 204, 409], "{less}");
         let later = date(&cluster, &job);
-        assert_eq!([&less; 2].map(|it| resume(&later, it)), [204; 2], "{less}");
+        assert_eq!([&less, &less, &more].map(|it| resume(&later, it)), [204, 204, 409], "{less}");
     }
+}
+
+#[test]
+fn a_late_try_of_a_submission_that_was_called_off_starts_nothing_even_after_a_power_cut() {
+    let (mut cluster, path) = (Cluster::start(3), "/runs/0000000000000001");
+    let body = |copies| {
+        submission(&[ENDLESS], &Settings { copies, patience: Duration::from_secs(600), ..settings() })
+    };
+    let ask = |cluster: &Cluster, method: Method, rest: &str, body: Vec<u8>| {
+        let send = || {
+            cluster.api.request(method.clone(), 0, &format!("{path}{rest}")).body(body.clone()).send().ok()
+        };
+        eventually("an answer", || send().filter(|it| it.status() != 503)).status().as_u16()
+    };
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| ask(&cluster, Method::PUT, "", body(4)));
+        eventually("the cancel", || {
+            (ask(&cluster, Method::POST, "/cancel", Vec::new()) == 204).then_some(())
+        });
+        assert_eq!(waiting.join().unwrap(), 410);
+    });
+    (0..3).for_each(|machine| cluster.kill(machine));
+    let cluster = cluster.booted();
+    assert_eq!(ask(&cluster, Method::PUT, "", body(2)), 410);
+    assert_eq!(ask(&cluster, Method::GET, "", Vec::new()), 404);
+    // That is what `tidewarp resume` does.
+    assert_eq!(ask(&cluster, Method::POST, "/resume", Vec::new()), 404);
+    assert_eq!(ask(&cluster, Method::PUT, "", body(2)), 204);
 }

@@ -218,7 +218,7 @@ impl Run {
         Question::get(format!("/runs/{}{path}", self.id))
     }
 
-    /// Every try is dated as the first was, so that one which is held up undoes no later command.
+    /// Every try quotes the same ticket, so that one which is held up undoes no later command.
     async fn post(&self, path: &str, body: &impl Serialize) -> Result<(), Error> {
         let body = serde_json::to_vec(body).map_err(Error::local)?;
         let seen = self.ask_if_known(&self.get("/cancels")).await?;

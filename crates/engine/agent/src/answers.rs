@@ -65,7 +65,7 @@ impl Agent {
             return Err(NoAnswer::CopyBehind);
         }
         let all = record.laid_over(own);
-        let is_unentered = |run| all.get(run).is_none() && self.holdings.is_unentered(record, run);
+        let is_unentered = |run| !all.accounts_for(run) && self.holdings.is_unentered(record, run);
         if self.holdings.lately_changed().any(is_unentered) {
             return Err(NoAnswer::CensusUnderWay);
         }

@@ -1,6 +1,6 @@
-//! What a client's cancel or resumption is dated by.
+//! What a command's ticket is made from.
 
-use tidewarp_catalog::{Cancels, Date, Item};
+use tidewarp_catalog::{Date, Decisions, Item};
 use tidewarp_checkpoint::RunId;
 use tidewarp_coordinator::{Census, NoAnswer, Record};
 
@@ -8,12 +8,12 @@ use crate::Agent;
 
 impl Agent {
     /// Those that the record knows of.
-    pub fn cancels(&self, record: &Record, run: RunId) -> Result<Cancels, NoAnswer> {
+    pub fn decisions(&self, record: &Record, run: RunId) -> Result<Decisions, NoAnswer> {
         let (held, own) = (record.held(run), self.catalog.replica.catalog.get(run));
         match held.as_ref().or(own) {
             _ if record.census == Census::NotTaken => Err(NoAnswer::CensusUnderWay),
             _ if held.is_none() && !self.has_the_rest(record, own.is_some()) => Err(NoAnswer::CopyBehind),
-            item => Ok(item.and_then(Item::entry).map(|it| it.cancels.clone()).unwrap_or_default()),
+            item => Ok(item.and_then(Item::decisions).cloned().unwrap_or_default()),
         }
     }
 

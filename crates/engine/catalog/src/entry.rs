@@ -1,5 +1,6 @@
 //! What the catalog says of a run that exists.
 
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,10 +12,10 @@ use tidewarp_checkpoint::{
 use tidewarp_format::tolerant;
 use tidewarp_model::Time;
 
-use crate::Cancels;
+use crate::{CommandId, Decisions};
 
 /// A reading of a hybrid logical clock: the Unix time in milliseconds, or more if a later stamp is known already.
-/// It orders changes, but never measures an age or lifts a cancel.
+/// It orders changes, but never measures an age or supersedes a command.
 pub type Stamp = u64;
 
 /// It is packed without the names of its fields, so any change to them needs new versions of the catalog and the record.
@@ -29,7 +30,7 @@ pub struct Entry {
     /// Of the record that made the change. No other can vouch for the run's progress.
     pub lineage: Lineage,
     pub outcome: Outcome,
-    pub cancels: Cancels,
+    pub decisions: Decisions,
     pub detail: Detail,
     pub demand: Demand,
     /// It matters only while the outcome is [`Outcome::Running`].
@@ -64,7 +65,8 @@ pub enum Standing {
     CatchingUp,
 }
 
-/// Version 1 of the catalog and version 5 of the record had only the first two, and so are read as they are.
+/// What the run's manifests have told, and its age. Settings here count only where [`Decisions`] have none, as in an
+/// earlier release's entry.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Detail {
     None,
@@ -91,8 +93,14 @@ impl Retention {
 }
 
 /// Kept as bytes, so that an entry stays the same whichever settings a build has.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SavedSettings(Arc<[u8]>);
+
+impl fmt::Debug for SavedSettings {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:?}", CommandId::of(self))
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 struct Tolerant(#[serde(with = "tolerant")] Settings);
@@ -117,7 +125,7 @@ impl Entry {
             changed: 0,
             lineage: Lineage::UNKNOWN,
             outcome: manifest.decision.clone(),
-            cancels: Cancels::default(),
+            decisions: Decisions::default(),
             detail: Detail::Kept {
                 retention: if manifest.is_held { Retention::Held } else { Retention::NEW },
                 patience: Some(manifest.patience),
@@ -138,29 +146,33 @@ impl Entry {
 
     /// `None` leaves them to the run's manifests.
     pub fn settings(&self) -> Option<Settings> {
-        if let Detail::Settings(settings) = &self.detail { settings.open() } else { None }
+        let told = || if let Detail::Settings(settings) = &self.detail { settings.open() } else { None };
+        let settings = self.decisions.settings().or_else(told)?;
+        let held = self.decisions.is_held().unwrap_or(settings.held);
+        Some(Settings { copies: self.decisions.copies().unwrap_or(settings.copies), held, ..settings })
     }
 
     /// `None` leaves it to the run's manifests.
     pub fn patience(&self) -> Option<Duration> {
-        match self.detail {
+        self.decisions.patience().or_else(|| match self.detail {
             Detail::Kept { patience, .. } => patience,
             _ => self.settings().map(|it| it.patience),
-        }
+        })
     }
 
     /// See [`Settings::held`]. No manifest overrules it, since one may be older than the entry.
     pub fn is_held(&self) -> bool {
-        self.cancels.is_held()
-            || matches!(self.detail, Detail::Kept { retention: Retention::Held, .. })
-            || self.settings().is_some_and(|it| it.held)
+        self.decisions.is_held().unwrap_or_else(|| {
+            matches!(self.detail, Detail::Kept { retention: Retention::Held, .. })
+                || self.settings().is_some_and(|it| it.held)
+        })
     }
 
     /// `None` unless the run has finished.
     pub fn retention(&self) -> Option<Retention> {
         (self.outcome == Outcome::Finished).then(|| match self.detail {
             _ if self.is_held() => Retention::Held,
-            Detail::Kept { retention, .. } => retention,
+            Detail::Kept { retention: age @ Retention::Aged(_), .. } => age,
             _ => Retention::NEW,
         })
     }
@@ -183,17 +195,25 @@ impl Entry {
     }
 
     /// What it means under the `present` record. Another record may have taken an unfinished run further since it made
-    /// the entry, and the entry may have been merged with a later cancel.
+    /// the entry, and the entry may have been merged with later commands.
     #[must_use]
     pub fn under(mut self, present: Lineage) -> Self {
         if self.lineage != present && self.outcome != Outcome::Finished {
             (self.standing, self.turn) = (Standing::CatchingUp, Turn::Queued);
         }
-        if self.outcome == Outcome::Running
-            && let Some(words) = self.cancels.in_force()
-        {
-            self = self.after_stopping(StopReason::Cancelled(words.into()));
+        self.demand = self.decisions.demand(self.demand.lps).unwrap_or(self.demand);
+        match (&self.outcome, self.decisions.cancel()) {
+            (Outcome::Running, Some(words)) => self.after_stopping(StopReason::Cancelled(words.into())),
+            (Outcome::Stopped { reason: StopReason::Cancelled(_) }, None) if self.decisions.say_go() => {
+                Self { outcome: Outcome::Running, ..self }
+            }
+            _ => self,
         }
+    }
+
+    #[must_use]
+    pub fn with(mut self, decisions: &Decisions) -> Self {
+        self.decisions.merge(decisions);
         self
     }
 
@@ -261,6 +281,17 @@ impl Entry {
             settled: manifest.id,
             ..old.map_or_else(|| Self::found(&summary), Self::clone)
         }
+    }
+
+    /// Leaves out what the run's commands say already, or what only a run with work left needs.
+    #[must_use]
+    pub fn slimmed(mut self) -> Self {
+        if self.outcome == Outcome::Finished {
+            self.decisions.leave_tuning_to_manifests();
+        } else if self.decisions.has_tuning() {
+            self.detail = Detail::None;
+        }
+        self
     }
 
     /// The entry once the run has been given up. A finished run stays so, unless some of its results are lost.

@@ -9,17 +9,20 @@
 //!    order, an old disk loses to any later one, and nothing undoes a deletion.
 //! 4. **Vouched for.** A copy answers clients only from a [`Position`], which it earns by matching the coordinator's.
 
-mod cancels;
+mod decisions;
 mod entry;
 mod exchange;
 pub mod files;
 mod guest;
 mod item;
+mod old_cancels;
 mod table;
+mod ticket;
 
-pub use cancels::{Cancels, Date};
+pub use decisions::Decisions;
 pub use entry::{Detail, Entry, Retention, SavedSettings, Stamp, Standing, Turn};
 pub use exchange::{Comparison, News, Position, Replica, Report};
 pub use guest::Guest;
 pub use item::Item;
 pub use table::{Catalog, Place};
+pub use ticket::{CommandId, Date, Heads, Ticket};

@@ -6,7 +6,7 @@ use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use tidewarp_checkpoint::{Address, Outcome, RunId, Tombstones};
 use tidewarp_model::hash::mix;
 
-use crate::{Entry, Guest, Item, Stamp};
+use crate::{Decisions, Entry, Guest, Item, Stamp};
 
 /// Two copies are compared bucket by bucket.
 pub(crate) const BUCKETS: usize = 1 << u8::BITS;
@@ -64,6 +64,15 @@ impl Catalog {
 
     pub fn is_deleted(&self, run: RunId) -> bool {
         matches!(self.get(run), Some(Item::Deleted(_)))
+    }
+
+    /// Whether the run is listed, or has been deleted.
+    pub fn accounts_for(&self, run: RunId) -> bool {
+        matches!(self.get(run), Some(Item::Run(_) | Item::Deleted(_)))
+    }
+
+    pub fn decisions(&self, run: RunId) -> Decisions {
+        self.get(run).and_then(Item::decisions).cloned().unwrap_or_default()
     }
 
     pub fn guest(&self, address: &Address) -> Guest {

@@ -1,20 +1,21 @@
-//! Carries out what clients ask.
+//! Carries out what clients ask. A command that would undo one which its client had not seen is refused.
 
 use std::time::Duration;
 
-use tidewarp_catalog::{Date, Entry, Stamp, Standing};
+use tidewarp_catalog::{CommandId, Decisions, Entry, Heads, Item, SavedSettings, Standing, Ticket};
 use tidewarp_checkpoint::{CheckpointId, HistoryId, Outcome, RunId, Settings, StopReason};
 use tidewarp_messages::{Command, Refusal};
 
 use super::confirmation::Kind;
-use super::job::{Intent, Job, Reception};
-use super::{Coordinator, attempts, queue, submissions};
+use super::job::{Intent, Job};
+use super::{Coordinator, attempts, submissions};
 use crate::outbox::Outbox;
 use crate::{Census, Effect, NoAnswer};
 
+/// A run's entry keeps eight bytes for each, and must fit in the record.
+const MOST_COMMANDS: usize = 10_000;
+
 enum Accepted {
-    /// It leaves nothing to be saved.
-    Done,
     /// It is done once the disks show what the record says.
     AwaitsDisks(Kind),
     /// The same, once the run's job has saved its opening manifest.
@@ -33,7 +34,7 @@ impl Coordinator {
                     Err(Refusal::NotYet(NoAnswer::CensusUnderWay.to_string())),
                 ));
             }
-            Command::Submit { history, scenario, settings, first_tried_under } => {
+            Command::Submit { history, scenario, settings, first_tried_under, after } => {
                 let is_first_life = match first_tried_under {
                     Some(lineage) => lineage == self.record.lineage(),
                     // It may be a repeat too, of a run that only an unheard host has.
@@ -42,22 +43,31 @@ impl Coordinator {
                     }
                 };
                 let standing = if is_first_life { Standing::Current } else { Standing::CatchingUp };
-                (history.run, self.submit(now, history, Intent::Submit { scenario, settings, standing }))
+                (
+                    history.run,
+                    self.submit(now, history, after, Intent::Submit { scenario, settings, standing }),
+                )
             }
             Command::Resume { run, settings, settings_as_of, recompute, dead, after } => {
                 dead.iter().for_each(|machine| self.write_off(machine));
-                // Nobody can have read a date that the record has yet to reach.
-                let after = if after.follows(self.record.date()) { Date::default() } else { after };
-                let intent = Intent::Resume { settings, recompute, after };
-                (run, self.resume(now, run, (after, settings_as_of), intent))
+                let id = after.id_for(&(settings.as_ref().map(SavedSettings::of), recompute));
+                (
+                    run,
+                    self.resume(
+                        now,
+                        run,
+                        (after, id),
+                        settings_as_of,
+                        Intent::Resume { settings, recompute },
+                    ),
+                )
             }
-            Command::Cancel { run, reason, after } => (run, self.cancel(run, after, reason, outbox)),
+            Command::Cancel { run, reason, after } => (run, self.cancel(run, after, &reason, outbox)),
             Command::Delete { run } => {
                 (run, self.delete(run).map(|()| Accepted::AwaitsDisks(Kind::Deletion)))
             }
         };
         match accepted {
-            Ok(Accepted::Done) => self.answers.push((self.record.revision, request, Ok(()))),
             Ok(Accepted::AwaitsJob) => self.await_job(run, request),
             Ok(Accepted::AwaitsDisks(kind)) => self.await_disks(now, request, run, kind),
             Err(refusal) => self.refuse(request, refusal),
@@ -77,8 +87,22 @@ impl Coordinator {
         self.roster.holdings(run).any(|(.., held)| held.is_some_and(|it| it.is_unreadable))
     }
 
-    fn submit(&mut self, now: Duration, history: HistoryId, intent: Intent) -> Result<Accepted, Refusal> {
+    fn submit(
+        &mut self,
+        now: Duration,
+        history: HistoryId,
+        after: Option<Ticket>,
+        intent: Intent,
+    ) -> Result<Accepted, Refusal> {
         let run = history.run;
+        after.into_iter().for_each(|after| self.lift_call_off(run, after));
+        if let Some(Item::CalledOff(_, decisions)) = self.record.runs.get(run)
+            && let Some(words) = decisions.cancel()
+        {
+            let may_be_saved = attempts::unconfirmed(&self.record).contains(&run);
+            let refusal = if may_be_saved { Refusal::Unconfirmed } else { Refusal::Stopped };
+            return Err(refusal(StopReason::Cancelled(words.into())));
+        }
         match (self.record.entry(run), self.jobs.get(&run)) {
             _ if self.record.runs.is_deleted(run) => Err(Refusal::Deleted(run)),
             (Some(entry), _) if entry.history != history => Err(Refusal::OtherScenario(run)),
@@ -93,129 +117,156 @@ impl Coordinator {
         }
     }
 
+    /// For a client that has seen the cancel of a run that was never listed, and wants the run after all.
+    fn lift_call_off(&mut self, run: RunId, after: Ticket) {
+        let Some(Item::CalledOff(_, old)) = self.record.runs.get(run) else { return };
+        if old.cancel().is_some() && after.heads() == old.heads() && old.count() < MOST_COMMANDS {
+            let (mut decisions, id) = (Decisions::clone(old), after.id_for(&()));
+            decisions.enter_resumption(id, true, self.record.change().date());
+            decisions.carry_out(id, None);
+            self.record.push(Item::CalledOff(run, decisions.into()));
+        }
+    }
+
     fn resume(
         &mut self,
         now: Duration,
         run: RunId,
-        (after, settings_as_of): (Date, Option<Stamp>),
+        (after, id): (Ticket, CommandId),
+        settings_as_of: Option<Heads>,
         intent: Intent,
     ) -> Result<Accepted, Refusal> {
-        let (mut entry, present) = (self.known(run)?.clone(), self.record.lineage());
-        if entry.cancels.may_be_newer_than(after, present) {
-            return Err(Refusal::Overtaken(run));
-        }
-        if settings_as_of.is_some_and(|it| it != entry.decided) {
+        // Its client is told that there is no such run, and submits it again.
+        self.lift_call_off(run, after);
+        let mut entry = self.known(run)?.clone();
+        let (heads, is_repeat) = (entry.decisions.heads(), entry.decisions.is_last(id));
+        if settings_as_of.is_some_and(|it| it != heads) {
             return Err(Refusal::NotYet("the run's settings may just have changed".into()));
         }
-        // Of two with one date, neither is known to be the later, so the one that keeps more prevails.
-        let keeps_less = |new: &Settings| (entry.is_held() && !new.held) || new.copies < entry.demand.copies;
-        if entry.cancels.have_settings_dated(after) && intent.settings().is_some_and(keeps_less) {
+        let job = self.jobs.get(&run);
+        let is_under_way = job.is_some_and(|job| job.is_doing(&intent));
+        if after.heads() != heads && is_under_way {
+            return Ok(Accepted::AwaitsJob);
+        }
+        let is_idle = would_change_nothing(&entry, &intent);
+        if entry.decisions.has_done(id) || (after.heads() != heads && is_idle) {
+            return Ok(Accepted::AwaitsDisks(Kind::Resumption));
+        }
+        if after.heads() != heads && !is_repeat {
             return Err(Refusal::Overtaken(run));
         }
-        if !self.jobs.get(&run).is_some_and(|job| job.has_done(&intent)) {
-            let is_new_here = entry.is_at_work() && self.jobs.get(&run).is_none_or(Job::is_repair);
-            let accepted = self.start(now, entry.history, intent)?;
-            if is_new_here {
-                // Its job would keep a new coordinator's queue from learning that the run has started.
-                self.queue.start(run, entry.demand, &queue::settings_of(&entry), None, Vec::new());
-            }
-            // The job that takes it on may have entered an earlier resumption already, and will enter no other.
-            if !matches!(entry.outcome, Outcome::Stopped { .. }) && entry.lineage == present {
-                entry.cancels.lift(after, false, present);
-                self.record.decide(entry);
-            }
-            return Ok(accepted);
+        // A disk that is yet to be heard may show a stop, which must give way to it.
+        let is_entered = !is_idle || intent.settings().is_some() || self.record.census != Census::Complete;
+        if is_entered && entry.decisions.count() >= MOST_COMMANDS {
+            return Err(Refusal::BadInput(format!(
+                "run {run} has had {MOST_COMMANDS} commands, and takes no more but a cancel; submit it under a new id"
+            )));
         }
-        // A disk that is yet to be heard may show a cancel or a stop.
-        entry.cancels.lift(after, intent.settings().is_some(), present);
-        self.record.decide(entry);
-        Ok(Accepted::AwaitsDisks(Kind::Resumption))
+        let is_done = job.is_some_and(|job| job.has_done(&intent));
+        let settings = intent.settings().cloned();
+        let accepted = if is_done {
+            Accepted::AwaitsDisks(Kind::Resumption)
+        } else {
+            self.start(now, entry.history, intent)?
+        };
+        let is_new = is_entered && !is_repeat;
+        // That job has saved its first manifest already.
+        let is_done = is_done || (is_under_way && entry.decisions.pending().is_none());
+        if is_new {
+            let is_stopped = matches!(entry.outcome, Outcome::Stopped { .. });
+            entry.decisions.enter_resumption(id, is_stopped, self.record.change().date());
+        }
+        if is_done {
+            entry.decisions.carry_out(id, settings.as_ref());
+            self.record.decide(entry);
+        } else if is_new {
+            self.record.amend(entry);
+        }
+        Ok(accepted)
     }
 
     fn start(&mut self, now: Duration, history: HistoryId, intent: Intent) -> Result<Accepted, Refusal> {
         if let Some(Err(reason)) = intent.settings().map(Settings::check) {
             return Err(Refusal::BadInput(reason.into()));
         }
-        let (run, present) = (history.run, self.record.lineage());
-        match self.jobs.get_mut(&run).map_or(Reception::GivesWay, |job| job.receive(&intent, present)) {
-            Reception::TakesOn => {}
-            Reception::IsBusy => {
+        let run = history.run;
+        match self.jobs.get(&run) {
+            Some(job) if job.is_doing(&intent) => return Ok(Accepted::AwaitsJob),
+            Some(job) if job.is_busy() => {
                 return Err(Refusal::NotYet("another command for the run is being carried out".into()));
             }
-            Reception::HasLater => return Err(Refusal::Overtaken(run)),
-            Reception::GivesWay => {
-                // The answer is final, or two clients would take each other's place for ever. Any job saves a submission.
-                if !self.jobs.get(&run).is_some_and(Job::is_submission) {
-                    self.refuse_all(run, &Refusal::Overtaken(run));
-                }
-                let mut job = Job::new(now, history, intent);
-                job.may_be_saved |= attempts::unconfirmed(&self.record).contains(&run);
-                self.start_run(now, job);
-            }
+            // Any job saves a submission.
+            Some(job) if job.is_submission() => {}
+            _ => self.refuse_all(run, &Refusal::Overtaken(run)),
         }
+        let mut job = Job::new(now, history, intent);
+        job.may_be_saved |= attempts::unconfirmed(&self.record).contains(&run);
+        self.start_run(now, job);
         Ok(Accepted::AwaitsJob)
     }
 
-    /// The stop takes effect through the record at once. The cancel is noted even if the run had ended.
+    /// The stop takes effect through the record at once. The cancel is entered even if the run has ended, or is not yet listed.
     fn cancel(
         &mut self,
         run: RunId,
-        after: Date,
-        note: String,
+        after: Ticket,
+        words: &str,
         outbox: &mut Outbox,
     ) -> Result<Accepted, Refusal> {
-        let present = self.record.lineage();
-        let is_repeat =
-            self.record.entry(run).is_some_and(|entry| entry.cancels.are_newer_than(after, present));
-        let is_lifted = self.record.entry(run).is_some_and(|entry| entry.cancels.in_force().is_none());
-        if is_repeat && is_lifted {
+        let is_submitted = self.jobs.contains_key(&run)
+            || attempts::unconfirmed(&self.record).contains(&run)
+            || matches!(self.record.runs.get(run), Some(Item::CalledOff(..)));
+        let entry = match self.known(run) {
+            Err(Refusal::UnknownRun(_) | Refusal::NotYet(_)) if is_submitted => None,
+            known => Some(known?.clone()),
+        };
+        let (old, date) = (self.record.runs.decisions(run), self.record.change().date());
+        let mut decisions = old.clone();
+        if !decisions.enter_cancel(after.id_for(&words), after.heads(), words, date) {
             return Err(Refusal::Overtaken(run));
         }
-        if is_repeat && self.jobs.get(&run).is_some_and(|job| !job.is_repair()) {
-            return Err(Refusal::NotYet("a later resumption may yet lift the cancel".into()));
+        if decisions == old
+            || (old.count() >= MOST_COMMANDS && old.cancel().is_some() && old.pending().is_none())
+        {
+            return Ok(Accepted::AwaitsDisks(Kind::Cancel));
         }
-        let reason = StopReason::Cancelled(note.clone());
-        let (is_listed, job) =
-            (self.record.entry(run).is_some(), self.jobs.get(&run).filter(|job| !job.is_repair()));
-        let is_unconfirmed =
-            || attempts::unconfirmed(&self.record).contains(&run) && self.roster.may_hold(run);
-        // A run that may be on a disk will be listed, and only then can a cancel be put beside it.
-        if !is_listed && job.map_or_else(is_unconfirmed, |job| job.may_be_saved) {
-            return Err(Refusal::NotYet("the run may be half saved, and is not yet listed".into()));
-        }
-        if let Some(job) = job {
-            let (refusal, last_epoch) = (job.refusal(reason.clone(), &self.record), job.last_epoch);
-            if is_listed && job.is_submission() {
+        let reason = StopReason::Cancelled(words.into());
+        if let Some(job) = self.jobs.get(&run).filter(|job| !job.is_repair()) {
+            let refusal = job.refusal(reason.clone(), &self.record);
+            self.abandoned.extend(job.last_epoch.filter(|_| entry.is_none() && !job.may_be_saved));
+            if entry.is_some() && job.is_submission() {
                 self.confirm(run, Kind::Submission);
             }
             self.end_job(run);
             self.refuse_all(run, &refusal);
-            if !is_listed {
-                self.abandoned.extend(last_epoch);
-                // The write shows that no successor has taken another try of the submission.
-                self.record.change();
-                return Ok(Accepted::Done);
-            }
         }
-        let mut entry = self.known(run)?.clone();
-        if entry.outcome == Outcome::Running {
-            self.end_job(run);
-            outbox.push(Effect::Stopping { run, reason: reason.clone() });
-            let settled = CheckpointId { epoch: self.record.epoch, sequence: u32::MAX };
-            entry = Entry { settled, ..entry.after_stopping(reason) };
-        }
-        if !is_repeat {
-            entry.cancels.add(self.record.change().date(), note);
-        }
-        entry.cancels.note_obeyed(after, present);
-        match self.record.entry(run) {
-            Some(old) if *old == entry => {}
+        match entry.map(|entry| Entry { decisions: decisions.clone(), ..entry }) {
+            None => self.record.push(Item::CalledOff(run, decisions.into())),
             // Nothing is decided anew, so it goes on ageing.
-            _ if entry.outcome == Outcome::Finished => self.record.amend(entry),
-            _ => self.record.decide(entry),
+            Some(entry) if entry.outcome == Outcome::Finished => self.record.amend(entry),
+            Some(entry) if entry.outcome == Outcome::Running => {
+                self.end_job(run);
+                outbox.push(Effect::Stopping { run, reason: reason.clone() });
+                let settled = CheckpointId { epoch: self.record.epoch, sequence: u32::MAX };
+                self.record.decide(Entry { settled, ..entry.after_stopping(reason) });
+            }
+            Some(entry) => self.record.decide(entry),
         }
         Ok(Accepted::AwaitsDisks(Kind::Cancel))
     }
+}
+
+/// Whether the run is already as a resumption wants it, and no other command stands to change that.
+fn would_change_nothing(entry: &Entry, intent: &Intent) -> bool {
+    let has = |new: &Settings| match entry.outcome {
+        Outcome::Finished => (new.copies, new.held) == (entry.demand.copies, entry.is_held()),
+        _ => entry.settings().as_ref() == Some(new),
+    };
+    matches!(intent, Intent::Resume { recompute: false, .. })
+        && !matches!(entry.outcome, Outcome::Stopped { .. })
+        && entry.decisions.cancel().is_none()
+        && entry.decisions.pending().is_none()
+        && intent.settings().is_none_or(has)
 }
 
 #[cfg(test)]

@@ -38,7 +38,7 @@ impl Coordinator {
     }
 
     pub(super) fn await_disks(&mut self, now: Duration, request: u64, run: RunId, kind: Kind) {
-        // The next command that its client gives is then dated later than this one.
+        // Only a receipt that is made from now on counts.
         self.record.change();
         let (revision, deadline) = (self.record.revision, now + timing::CONFIRMATION);
         self.confirmations.push(Confirmation { request, run, kind, revision, deadline });
@@ -102,7 +102,7 @@ impl Coordinator {
         match self.record.runs.get(run) {
             Some(Item::Run(entry)) => entry.demand.copies as usize,
             Some(Item::Deleted(tombstone)) => tombstone.copies as usize,
-            Some(Item::Guest(_)) | None => 0,
+            Some(Item::Guest(_) | Item::CalledOff(..)) | None => 0,
         }
     }
 

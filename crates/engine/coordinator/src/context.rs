@@ -60,8 +60,8 @@ pub enum JobEvent {
         allotment: u32,
         machines: Vec<Address>,
     },
-    /// A manifest has its copies, and this is the run's entry with it.
-    Saved(Entry),
+    /// A manifest has its copies, and these are the run's entry with it and its settings.
+    Saved(Entry, Box<Settings>),
     /// The run is given up, and this is its entry then.
     Stopped(Entry),
     /// The epoch's opening manifest is saved and recorded, and with it whatever a client had asked for.

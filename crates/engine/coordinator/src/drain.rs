@@ -123,7 +123,7 @@ impl Coordinator {
         let is_earlier = |it: &HeldManifest| it.summary.id.epoch.lineage != self.record.lineage();
         let found = self.roster.runs_on(machine).filter(|(_, held)| held.manifests.iter().any(is_earlier));
         let mut runs = found.map(|(run, _)| run).chain(self.roster.runs_coming_to(machine));
-        runs.find(|&run| self.record.runs.get(run).is_none())
+        runs.find(|&run| !self.record.runs.accounts_for(run))
     }
 }
 

@@ -42,7 +42,7 @@ impl Coordinator {
     fn may_serve_an_earlier_study(&self, entry: &Entry) -> bool {
         let by_manifest = self.roster.manifests(entry.run()).next().map(|it| it.is_of_an_earlier_study);
         // With no manifest in reach, any run of an earlier release may be one. Their entries note no patience.
-        !entry.cancels.has_been_held() && by_manifest.unwrap_or_else(|| entry.patience().is_none())
+        !entry.decisions.has_been_held() && by_manifest.unwrap_or_else(|| entry.patience().is_none())
     }
 
     pub(super) fn expire(&mut self, now: Duration) {

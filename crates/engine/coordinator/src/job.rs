@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewarp_catalog::Date;
+use tidewarp_catalog::Decisions;
 use tidewarp_checkpoint::{
-    Address, CheckpointId, Demand, EpochId, HistoryId, Lineage, Outcome, RunId, Settings, StopReason,
+    Address, CheckpointId, Demand, EpochId, HistoryId, Outcome, RunId, Settings, StopReason,
 };
 use tidewarp_messages::{Ailment, Refusal, TroubleSource, timing};
 use tidewarp_model::Scenario;
@@ -48,7 +48,6 @@ pub enum Intent {
     Resume {
         settings: Option<Settings>,
         recompute: bool,
-        after: Date,
     },
     /// Nothing but to go on.
     Continue,
@@ -73,17 +72,6 @@ impl Intent {
     pub fn unsaved_bytes(&self) -> Option<u64> {
         if let Self::Submit { scenario, .. } = self { Some(scenario.bytes() as u64) } else { None }
     }
-}
-
-/// What a job makes of a further command.
-pub enum Reception {
-    /// It is already doing what is asked.
-    TakesOn,
-    /// It is getting on with another, which goes first.
-    IsBusy,
-    /// It is held up with one that was given later.
-    HasLater,
-    GivesWay,
 }
 
 pub struct Job {
@@ -225,42 +213,30 @@ impl Job {
         matches!(self.intent, Intent::Submit { .. })
     }
 
-    /// A resumption that it takes on lifts what either client had seen.
-    pub fn receive(&mut self, intent: &Intent, present: Lineage) -> Reception {
-        let is_stuck =
-            self.setbacks.short_since.is_some() || self.setbacks.failures >= FAILURES_OF_A_STUCK_COMMAND;
-        match (&mut self.intent, intent) {
-            (
-                Intent::Resume { settings, recompute, after },
-                Intent::Resume { settings: new, recompute: anew, after: since },
-            ) if (&*settings, &*recompute) == (new, anew) => {
-                if since.is_later_than(*after, present) {
-                    *after = *since;
-                }
-                Reception::TakesOn
-            }
-            (own, _) if own == intent => Reception::TakesOn,
-            (Intent::Continue | Intent::Repair { .. }, _) => Reception::GivesWay,
-            _ if !is_stuck => Reception::IsBusy,
-            (Intent::Resume { after, .. }, Intent::Resume { after: since, .. })
-                if after.is_later_than(*since, present) =>
-            {
-                Reception::HasLater
-            }
-            _ => Reception::GivesWay,
-        }
+    /// Whether it is doing just what is asked already.
+    pub fn is_doing(&self, intent: &Intent) -> bool {
+        self.intent == *intent
     }
 
-    /// For the entry of a manifest that it has saved. Says whether that was at a user's command.
-    pub fn carry_out_command(&self, entry: &mut Entry, was_going: bool, present: Lineage) -> bool {
-        if let Intent::Resume { settings, after, .. } = &self.intent {
-            if settings.is_some() && !was_going && entry.outcome == Outcome::Running {
-                entry.cancels.note_restart(*after, present);
-            }
-            entry.cancels.lift(*after, settings.is_some(), present);
-            settings.iter().for_each(|it| entry.cancels.set_held(it.held, present));
+    /// Whether it is getting on with a command, which goes before any other.
+    pub fn is_busy(&self) -> bool {
+        let is_stuck =
+            self.setbacks.short_since.is_some() || self.setbacks.failures >= FAILURES_OF_A_STUCK_COMMAND;
+        matches!(self.intent, Intent::Submit { .. } | Intent::Resume { .. }) && !is_stuck
+    }
+
+    /// For a manifest that it has saved with these settings. Says whether that was at a user's command.
+    pub fn carry_out_command(&self, decisions: &mut Decisions, saved: &Settings) -> bool {
+        match &self.intent {
+            Intent::Submit { .. } => decisions.enter_submission(saved),
+            // Any other command that is entered ends this job, unless it asks for the same.
+            Intent::Resume { settings, .. } => decisions
+                .pending()
+                .into_iter()
+                .for_each(|id| decisions.carry_out(id, settings.as_ref().map(|_| saved))),
+            Intent::Continue | Intent::Repair { .. } => return false,
         }
-        matches!(self.intent, Intent::Submit { .. } | Intent::Resume { .. })
+        true
     }
 
     /// Whether the run is going, and the command would change nothing.

@@ -448,6 +448,11 @@ impl Coordinator {
     fn serve_queue(&mut self, now: Duration) {
         let at_end = self.record.unfinished().filter(|entry| self.roster.shows_end_of(entry));
         self.queue.at_end = at_end.map(Entry::run).collect();
+        for entry in self.record.unfinished().filter(|entry| entry.is_at_work()) {
+            if self.queue.turn(entry.run()) == Turn::Queued {
+                self.queue.start(entry.run(), entry.demand, &queue::settings_of(entry), None, Vec::new());
+            }
+        }
         let idle =
             self.record.unfinished().filter(|entry| self.jobs.get(&entry.run()).is_none_or(Job::is_repair));
         let (started, queued): (Vec<_>, Vec<_>) =
@@ -455,7 +460,6 @@ impl Coordinator {
         for entry in started {
             let short_since = self.earlier_shortages.remove(&entry.saved);
             self.start_run(now, Job::after_failure(now, entry.history).short_from(short_since));
-            self.queue.start(entry.run(), entry.demand, &queue::settings_of(&entry), None, Vec::new());
         }
         for entry in self.queue.serve(queued, &mut self.record, &Pool::of(&self.roster)) {
             self.start_run(now, Job::new(now, entry.history, Intent::Continue));
@@ -570,17 +574,17 @@ impl Coordinator {
             JobEvent::Started { demand, settings, allotment, machines } => {
                 self.queue.start(run, demand, &settings, Some(allotment), machines)
             }
-            JobEvent::Saved(mut entry) => {
+            JobEvent::Saved(entry, settings) => {
+                let mut entry = entry.with(&self.record.runs.decisions(run));
                 if entry.saved.sequence > 0 {
                     attempts::forget(&mut self.record, run);
                 }
                 entry.turn =
                     if entry.outcome == Outcome::Running { self.queue.turn(run) } else { Turn::Queued };
-                let was_going = self.record.entry(run).is_some_and(|old| old.outcome == Outcome::Running);
                 if self
                     .jobs
                     .get(&run)
-                    .is_some_and(|job| job.carry_out_command(&mut entry, was_going, self.record.lineage()))
+                    .is_some_and(|job| job.carry_out_command(&mut entry.decisions, &settings))
                 {
                     self.record.decide(entry);
                     self.enter_guests();

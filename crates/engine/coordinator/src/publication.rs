@@ -193,7 +193,7 @@ impl Publication {
                     copies.completeness(),
                     ahead,
                 );
-                context.events.push(JobEvent::Saved(entry));
+                context.events.push(JobEvent::Saved(entry, self.manifest.settings.clone().into()));
                 context.telemetry.note_saving(context.now, id, SaveStep::ManifestKept);
                 self.step = Step::Record;
             }

@@ -110,7 +110,7 @@ pub enum UnusableRecord {
 }
 
 impl Record {
-    /// What an empty register stands for. No client may read revision 0, which in a run's cancels means "never".
+    /// What an empty register stands for. Its first revision is 1.
     pub(crate) fn new(lineage: Lineage) -> Self {
         Self { epoch: EpochId { number: 0, lineage }, revision: 1, ..Self::default() }
     }
@@ -120,6 +120,10 @@ impl Record {
             return Ok(Self::new(lineage));
         }
         match RECORD.unpack::<Self>(bytes) {
+            // An earlier release may have named its cluster otherwise, or have left this record behind. A local run's names none.
+            Ok(Self { cluster: Some(_), .. }) if RECORD.only(RECORD.version).body(bytes).is_err() => {
+                Ok(Self::new(tidewarp_legacy::record::lineage_for(bytes)))
+            }
             // A coordinator's swap names the old value by encoding it again.
             Ok(record) if RECORD.body(&record.encode()) == RECORD.body(bytes) => Ok(record),
             Ok(_) => Err(RECORD.undecodable("it has other fields").into()),
@@ -140,7 +144,6 @@ impl Record {
         self.epoch.lineage
     }
 
-    /// A client quotes it with every try of a cancel or a resumption.
     pub fn date(&self) -> Date {
         Date::new(self.lineage(), self.revision)
     }
@@ -228,6 +231,7 @@ impl Record {
     }
 
     pub(crate) fn enter(&mut self, entry: Entry) {
+        let entry = entry.slimmed();
         match self.entry(entry.run()) {
             Some(old) if old.lineage == self.lineage() && old.is_at_work() && entry.is_at_work() => {
                 assert!(entry.published_gvt().is_none_or(|it| it >= old.gvt), "a published GVT never falls");
@@ -244,7 +248,8 @@ impl Record {
         let (run, lineage, changed) = (entry.run(), self.lineage(), self.stamp());
         assert!(!self.runs.is_deleted(run), "a deleted run is never entered again");
         let submitted = if self.entry(run).is_some() { entry.submitted } else { changed };
-        let entry = Entry { lineage, changed, submitted, ..entry }.under(lineage);
+        let entry = Entry { lineage, changed, submitted, ..entry }.with(&self.runs.decisions(run));
+        let entry = entry.under(lineage).slimmed();
         self.push(entry.clone().into());
         self.working.extend(entry.is_at_work().then_some((run, entry)));
     }

@@ -85,7 +85,8 @@ impl Replication {
 impl Coordinator {
     /// Its own disk may have what no coordinator has seen. Once the census is complete, nobody is owed that at once.
     pub(super) fn take_whole_copy(&mut self) {
-        self.replication.is_whole = true;
+        // No job may advance before the queue has learnt which runs are going.
+        (self.replication.is_whole, self.is_review_due) = (true, true);
         let copy = self.replication.copy.clone();
         let may_be_news = self.record.floor == 0 || self.record.census != Census::Complete;
         self.record.attach(&if may_be_news { Catalog::default() } else { copy.clone() });
@@ -135,6 +136,13 @@ impl Coordinator {
         if let Item::Guest(guest) = item {
             return self.take_found_guest(guest);
         }
+        // The copy may yet lack a cancel of a run that is not listed, or the run's first entry.
+        let item = match (self.record.runs.get(run), item) {
+            (Some(own @ Item::CalledOff(..)), item) | (Some(own), item @ Item::CalledOff(..)) => {
+                own.merge(&item)
+            }
+            (_, item) => item,
+        };
         let takes_rows_back = |own: &Entry, found: &Entry| {
             (self.record.census != Census::NotTaken && own.gvt > found.gvt && found.changed > 0)
                 || takes_gvt_back(own, found)
@@ -149,13 +157,14 @@ impl Coordinator {
                 }
             }
             (Some(Item::Run(own)), Some(found)) if **own == found.clone().under(present) => {}
-            (_, Some(_)) => {
-                self.record.take_from_disks(item);
-                self.note_found(run);
-            }
-            (_, None) => {
+            (Some(own @ Item::CalledOff(..)), _) if *own == item => {}
+            _ if item.tombstone().is_some() => {
                 self.record.take_from_disks(item);
                 self.forget_deleted(run);
+            }
+            _ => {
+                self.record.take_from_disks(item);
+                self.note_found(run);
             }
         }
     }
@@ -223,21 +232,20 @@ impl Coordinator {
 fn revise(own: &Entry, found: &Entry, present: Lineage) -> Option<Entry> {
     let found = found.clone().under(present);
     let is_later = (found.decided, found.changed) > (own.decided, own.changed);
-    let mut revised = if !is_later {
+    let revised = if !is_later {
         own.clone()
     } else if own.history != found.history
         || (found.outcome == Outcome::Finished && !takes_gvt_back(own, &found))
     {
         found.clone()
-    } else if own.outcome == Outcome::Finished || own.cancels.were_lifted_under(present) {
+    } else if own.outcome == Outcome::Finished || found.decisions.lack_some_of(&own.decisions) {
         Entry { decided: found.decided, ..own.clone() }
     } else {
         let standing = if found.gvt > own.gvt { Standing::CatchingUp } else { own.standing };
         let Entry { decided, outcome, detail, demand, .. } = found.clone();
         Entry { decided, outcome, detail, demand, standing, ..own.clone() }
     };
-    revised.cancels.merge(&own.cancels);
-    revised.cancels.merge_earlier(&found.cancels, present);
+    let revised = revised.with(&own.decisions).with(&found.decisions);
     (is_later || revised != *own).then_some(revised)
 }
 

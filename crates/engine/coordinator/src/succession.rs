@@ -92,10 +92,10 @@ impl Coordinator {
         if machines.len() >= 2 {
             let asked = machines.remove(self.succession.questions as usize % machines.len());
             machines.push(self.record.coordinator.clone());
-            outbox.send(
-                &asked,
-                Message::Probe { probe: self.question(), timeout: timing::LEADER_SILENCE, machines },
-            );
+            // If it is later than it would let a member be, it takes sound machines for lost.
+            let timeout =
+                self.roster.detector.machine_timeout.clamp(timing::MEMBER_SILENCE, timing::LEADER_SILENCE);
+            outbox.send(&asked, Message::Probe { probe: self.question(), timeout, machines });
         }
     }
 

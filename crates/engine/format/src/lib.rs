@@ -11,7 +11,7 @@ pub use format::{Format, Problem, Unreadable};
 pub const MANIFEST: Format = Format::new("manifest", 1..=2);
 pub const SCENARIO: Format = Format::new("scenario", 1..=1);
 pub const STATE: Format = Format::new("state", 1..=1);
-pub const CATALOG: Format = Format::new("catalog", 1..=2);
+pub const CATALOG: Format = Format::new("catalog", 1..=3);
 pub const TOMBSTONES: Format = Format::new("tombstones", 1..=1);
 pub const TAIL: Format = Format::new("tail", 1..=1);
 /// A part is plain Parquet, with its version in the key-value metadata.
@@ -21,7 +21,7 @@ pub const PART: Format = Format::new("part", 0..=1);
 pub const RESULTS: Format = Format::new("results", 0..=2);
 
 /// Raise it whenever [`MANIFEST`] is raised, so that no build takes a published manifest that it cannot read for lost.
-pub const RECORD: Format = Format::new("record", 1..=6);
+pub const RECORD: Format = Format::new("record", 1..=7);
 /// Which hosts run a supervised etcd, as each host saves it.
 pub const VOTERS: Format = Format::new("voters", 0..=1);
 /// Follows [`VOTERS`] in its file.

@@ -1,7 +1,7 @@
 //! What clients ask of the coordinator.
 
 use serde::{Deserialize, Serialize};
-use tidewarp_catalog::{Date, Stamp};
+use tidewarp_catalog::{Heads, Ticket};
 use tidewarp_checkpoint::{Address, HistoryId, Lineage, RunId, Settings, StopReason};
 use tidewarp_model::Scenario;
 
@@ -17,26 +17,28 @@ pub enum Command {
         /// the run, and clients may have been told how far it had got. Without it, the run is taken
         /// for new only if every host has been heard.
         first_tried_under: Option<Lineage>,
+        /// Only with it can a submission follow a cancel that has called off an earlier one.
+        after: Option<Ticket>,
     },
     /// Carries on a run that is stopped, or changes the settings of one that is running, or the copies of one that has finished.
     Resume {
         run: RunId,
         /// `None` keeps those of the last checkpoint.
         settings: Option<Settings>,
-        /// If some of the settings are the run's own, [`tidewarp_catalog::Entry::decided`] when those were read.
-        settings_as_of: Option<Stamp>,
+        /// If some of the settings are the run's own, its heads when those were read.
+        settings_as_of: Option<Heads>,
         /// Whether to compute again any pieces that have no copy left.
         recompute: bool,
         /// Machines that are gone for good, with whatever runs they held.
         dead: Vec<Address>,
-        /// From before the client first sent this. It is refused if there may have been a cancel since.
-        after: Date,
+        /// From before the client first sent this. It is refused if it would undo a command that has come since.
+        after: Ticket,
     },
     Cancel {
         run: RunId,
         reason: String,
-        /// If there has been another cancel since, this is taken for a repeat of it.
-        after: Date,
+        /// It is refused if the run has been set going again since.
+        after: Ticket,
     },
     /// Frees the disk space of a run that is finished or stopped, on every machine that is there or ever returns.
     Delete { run: RunId },

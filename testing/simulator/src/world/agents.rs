@@ -11,7 +11,6 @@ use tidewarp_messages::{Broadcast, Message, ToAgent};
 use super::checker::is_new_checkpoint;
 use super::deadly_run::DEADLY_RUN;
 use super::machine::{Life, MachineId, machine_at};
-use super::operator::LATE_REQUEST;
 use super::register::Operation;
 use super::{Event, RUN, World};
 use crate::{Mark, logs};
@@ -25,10 +24,8 @@ impl World<'_> {
 
     pub(super) fn input(&mut self, life: Life, input: AgentInput) {
         let now = self.now;
-        if let AgentInput::Command { request, command } = &input
-            && *request != LATE_REQUEST
-        {
-            self.note_wish(command);
+        if let AgentInput::Command { request, command } = &input {
+            self.note_arrival(*request, command);
         }
         let Some(agent) = self.agent(life) else { return };
         agent.recording.iter_mut().for_each(|it| it.steps.push((now - agent.born, Some(input.clone()))));

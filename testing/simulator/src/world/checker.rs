@@ -19,7 +19,7 @@ use tidewarp_messages::{Poll, Report, Work};
 use tidewarp_model::Time;
 use tidewarp_rows::RowDigest;
 
-use super::cancels::StopWish;
+use super::commands::Commands;
 use super::machine::{Machine, MachineId, machine_at};
 use super::sharing::Allotments;
 use super::{RUN, World};
@@ -49,7 +49,7 @@ pub struct Checker {
     pub taken_on: BTreeSet<(RunId, Lineage)>,
     /// Every change to a run's entry that any record has held.
     pub changes: BTreeSet<(RunId, Stamp)>,
-    pub stop_wishes: BTreeMap<RunId, StopWish>,
+    pub commands: Commands,
     /// The runs that somebody has set out to cancel since the faults began.
     pub cancelled: BTreeSet<RunId>,
     /// The runs of which a resumption has reached an agent since they were last seen to go.
@@ -161,11 +161,10 @@ impl World<'_> {
         self.checker.recorded.extend(saved.filter(|id| id.epoch.lineage == record.lineage()));
         self.note_offers(record);
         self.check_queue(record);
-        self.check_cancels_stay(record);
+        self.check_commands_hold(record);
         self.note_checkpoints(record);
         for other in record.runs.entries().filter(|entry| entry.run() != RUN) {
             self.check_stop(other, record);
-            self.check_last_command_holds(other);
             let old = self.register.entry_of(other.run()).cloned();
             old.iter().for_each(|old| self.check_stop_is_final(old, other, record));
             if self.check_named_gvt(other) {

@@ -11,6 +11,7 @@ use tidewarp_messages::{Command, Refusal};
 
 use super::machine::{Machine, MachineId};
 use super::sharing::settings_of;
+use super::stops::SETTLING;
 use super::{RUN, World};
 use crate::Mark;
 
@@ -132,7 +133,8 @@ impl World<'_> {
             let born = self.checker.lineages[&record.lineage()];
             let came_and_went = |machine: &Machine| {
                 let mut tombstones = machine.items_had.iter().filter(|(item, _)| item.tombstone().is_some());
-                tombstones.any(|(item, ended)| item.run() == run && *ended > Some(born))
+                let is_recent = |then: Duration| then > born && self.now < then + SETTLING;
+                tombstones.any(|(item, ended)| item.run() == run && ended.is_some_and(is_recent))
             };
             let mut unheard = self.machines.iter().filter(|it| list.unheard.contains(&it.address));
             let has_one_returned =

@@ -274,6 +274,18 @@ impl World<'_> {
                 self.resume_with_other_copies();
                 return Vec::new();
             }
+            Fault::HeldUpCommand => {
+                self.hold_up_a_command();
+                return Vec::new();
+            }
+            Fault::CommandArrives => {
+                self.release_held_up_commands();
+                return Vec::new();
+            }
+            Fault::CalledOff => {
+                self.call_off_a_submission();
+                return Vec::new();
+            }
             Fault::ReusedId => {
                 self.reuse_id();
                 return Vec::new();

@@ -57,6 +57,8 @@ pub struct Machine {
     pub disturbed_until: Duration,
     /// If an agent of it has started under a record that nobody can read, when there could be a coordinator again.
     pub unled_until: Option<Duration>,
+    /// When it and the coordinator had last both been sound for long enough to hear each other.
+    pub spoke_at: Duration,
     /// When its disk was last swapped for an old one.
     pub disk_changed_at: Duration,
     /// The checkpoints that its latest agent has been told are saved.

@@ -3,16 +3,17 @@
 mod acknowledgements;
 mod agents;
 mod builds;
-mod cancels;
 mod catalogs;
 mod checker;
 mod clients;
+mod commands;
 mod copies;
 mod deadly_run;
 mod deletions;
 mod drains;
 mod faults;
 mod folder;
+mod held_up;
 mod ledger;
 mod machine;
 mod network;
@@ -132,6 +133,7 @@ struct World<'a> {
     clients: [Client; 2],
     operator: Operator,
     other_users: OtherUsers,
+    held_up: held_up::HeldUp,
     deletions: Deletions,
     deadly_run: DeadlyRun,
     injector: FaultInjector,
@@ -171,6 +173,7 @@ impl<'a> World<'a> {
             clients: [(); 2].map(|()| Client::new(&plan.subject.truth.spec)),
             operator: Operator::new(&plan),
             other_users: OtherUsers::default(),
+            held_up: Default::default(),
             deletions: Deletions::default(),
             deadly_run,
             injector: FaultInjector::default(),

@@ -5,14 +5,16 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewarp_agent::AgentInput;
-use tidewarp_catalog::{Date, Entry};
+use tidewarp_catalog::Ticket;
 use tidewarp_checkpoint::{
     Address, HistoryId, Lineage, Manifest, Outcome, RunId, Settings, StopReason, manifest_name,
 };
 use tidewarp_messages::{Command, Refusal};
 
+use super::commands::NO_TICKET;
 use super::deadly_run::DEADLY_REQUEST;
 use super::deletions::DELETION_REQUEST;
+use super::held_up::LATE_REQUESTS;
 use super::machine::{Life, Machine, MachineId, machine_at};
 use super::other_users::OTHER_USERS_REQUEST;
 use super::sharing::settings_of;
@@ -28,19 +30,14 @@ const LONGEST_WAIT: Duration = Duration::from_secs(240);
 /// While a fault lasts, a run that can do without its victims must save something this often.
 const LONGEST_STALL: Duration = Duration::from_secs(40);
 /// The numbers of requests whose answers the operator does not wait for.
-const OTHER_RUN_REQUEST: u64 = 1 << 63;
+pub const OTHER_RUN_REQUEST: u64 = 1 << 63;
 const REUSED_ID_REQUEST: u64 = OTHER_RUN_REQUEST - 1;
-pub const LATE_REQUEST: u64 = DEADLY_REQUEST - 1;
-
-pub const UNDATED: Date = Date(u64::MAX);
 
 pub struct Operator {
     /// The commands that come before the faults begin. The last submits the run.
     errands: VecDeque<Command>,
-    /// The date of a resumption that was confirmed, if no stop has been decided since.
-    pub resumed_by: Option<Date>,
-    /// The first record confirmed a resumption, and no cancel has been on its way since. So their order is beyond doubt.
-    has_lifted_every_cancel: bool,
+    /// A resumption that was confirmed, if no stop has been decided since.
+    pub resumed_by: Option<Ticket>,
     /// The copies that any of its commands has asked for, and those of the last one if it has been acknowledged.
     copies_given: BTreeSet<u32>,
     copies_confirmed: Option<u32>,
@@ -71,7 +68,6 @@ impl Operator {
         Self {
             errands: earlier.chain(ahead).chain([submission(plan, RUN)]).collect(),
             resumed_by: None,
-            has_lifted_every_cancel: false,
             copies_given: [plan.settings.copies].into(),
             copies_confirmed: None,
             limits_given: Vec::new(),
@@ -86,20 +82,40 @@ impl Operator {
             excused_at: Duration::ZERO,
         }
     }
+
+    /// For a command that was held up, and arrives for the first time.
+    pub fn note_rival(&mut self, command: &Command) {
+        self.note_settings(command);
+        self.resumed_by.take_if(|_| matches!(command, Command::Cancel { run: RUN, .. }));
+    }
+
+    fn note_settings(&mut self, command: &Command) {
+        if let Command::Resume { settings: Some(settings), .. } = command {
+            self.limits_given.push(settings.most_runs_at_once());
+            self.copies_given.insert(settings.copies);
+            self.copies_confirmed = None;
+        }
+    }
 }
 
-fn submission(plan: &Plan, run: RunId) -> Command {
+pub fn submission(plan: &Plan, run: RunId) -> Command {
     let (scenario, settings) = (plan.subject.scenario.clone(), settings_of(plan, run));
-    Command::Submit { history: HistoryId::of(run, &scenario), scenario, settings, first_tried_under: None }
+    Command::Submit {
+        history: HistoryId::of(run, &scenario),
+        scenario,
+        settings,
+        first_tried_under: None,
+        after: None,
+    }
 }
 
-/// This and the next are dated when they are first sent.
+/// This and the next get their tickets when they are first sent.
 pub fn cancellation(run: RunId) -> Command {
-    Command::Cancel { run, reason: CANCELLED.into(), after: UNDATED }
+    Command::Cancel { run, reason: CANCELLED.into(), after: NO_TICKET }
 }
 
 pub fn resumption(run: RunId, settings: Option<Settings>, recompute: bool) -> Command {
-    Command::Resume { run, settings, settings_as_of: None, recompute, dead: Vec::new(), after: UNDATED }
+    Command::Resume { run, settings, settings_as_of: None, recompute, dead: Vec::new(), after: NO_TICKET }
 }
 
 impl World<'_> {
@@ -116,7 +132,6 @@ impl World<'_> {
 
     pub(super) fn cancel(&mut self) {
         self.checker.cancelled.insert(RUN);
-        self.operator.has_lifted_every_cancel = false;
         self.give(cancellation(RUN));
     }
 
@@ -145,7 +160,7 @@ impl World<'_> {
         let (mut scenario, settings) = (self.plan.subject.scenario.clone(), self.plan.settings.clone());
         scenario.overrides.push("seed=1".into());
         let history = HistoryId::of(RUN, &scenario);
-        let command = Command::Submit { history, scenario, settings, first_tried_under: None };
+        let command = Command::Submit { history, scenario, settings, first_tried_under: None, after: None };
         self.input(life, AgentInput::Command { request: REUSED_ID_REQUEST, command });
     }
 
@@ -194,18 +209,13 @@ impl World<'_> {
         let (done, life) = (self.operator.done.clone(), self.find_coordinator());
         let old = self.rng.pick_any(done.split_last().into_iter().flat_map(|(_, earlier)| earlier));
         if let Some((command, life)) = old.cloned().zip(life) {
-            self.operator.has_lifted_every_cancel = false;
-            self.tell(Duration::ZERO, life, AgentInput::Command { request: LATE_REQUEST, command });
+            self.deliver_late(life, command);
         }
     }
 
     fn give(&mut self, command: Command) {
         let operator = &mut self.operator;
-        if let Command::Resume { settings: Some(settings), .. } = &command {
-            operator.limits_given.push(settings.most_runs_at_once());
-            operator.copies_given.insert(settings.copies);
-            operator.copies_confirmed = None;
-        }
+        operator.note_settings(&command);
         self.checker.logged.clear();
         operator.has_given_one_up |= operator.command.is_some();
         (operator.command, operator.next_send) = (Some(command), self.now);
@@ -219,13 +229,8 @@ impl World<'_> {
             let Some(record) = &self.register.record else { return };
             *unasked = Some(*self.operator.first_lineage.get_or_insert(record.lineage()));
         }
-        if let Some(Command::Cancel { after, .. } | Command::Resume { after, .. }) =
-            &mut self.operator.command
-            && *after == UNDATED
-        {
-            let Some(record) = &self.register.record else { return };
-            *after = record.date();
-        }
+        let Some(command) = self.operator.command.clone().and_then(|it| self.with_ticket(it)) else { return };
+        self.operator.command = Some(command);
         let Some(command) = self.operator.command.clone().filter(|_| self.now >= self.operator.next_send)
         else {
             return;
@@ -247,6 +252,7 @@ impl World<'_> {
 
     pub(super) fn hear_answer(&mut self, coordinator: MachineId, request: u64, result: Result<(), Refusal>) {
         self.narrate(format_args!("request {request} is answered: {result:?}"));
+        self.note_answer(request, &result);
         match (request, &result) {
             (REUSED_ID_REQUEST, Err(Refusal::OtherScenario(_))) => self.mark(Mark::ReusedIdRefused),
             (REUSED_ID_REQUEST, Err(Refusal::NotCoordinator | Refusal::NotYet(_))) => {}
@@ -254,8 +260,8 @@ impl World<'_> {
             (OTHER_RUN_REQUEST.., Ok(())) => {
                 self.check_acknowledgement(&submission(&self.plan, RunId(request)))
             }
-            (LATE_REQUEST, Err(Refusal::Overtaken(_))) => self.mark(Mark::LateCommandRefused),
-            (OTHER_USERS_REQUEST..LATE_REQUEST, _) => {
+            (LATE_REQUESTS..DEADLY_REQUEST, _) => return self.hear_of_late_command(request, &result),
+            (OTHER_USERS_REQUEST..LATE_REQUESTS, _) => {
                 return self.hear_for_other_user(coordinator, request, &result);
             }
             (DEADLY_REQUEST, _) => self.hear_of_deadly_run(&result),
@@ -289,9 +295,6 @@ impl World<'_> {
                 let Some(command) = self.operator.command.take() else { return };
                 if result.is_ok() {
                     self.check_acknowledgement(&command);
-                    self.operator.has_lifted_every_cancel = matches!(command, Command::Resume { .. })
-                        && !self.register.has_forgotten
-                        && !self.has_rival_command();
                     self.operator.has_given_one_up = false;
                     if let Command::Resume { settings: Some(settings), .. } = &command {
                         self.operator.copies_confirmed = Some(settings.copies);
@@ -339,7 +342,9 @@ impl World<'_> {
         if run != RUN {
             return self.other_users.is_resuming(run);
         }
-        matches!(self.operator.command, Some(Command::Resume { .. })) || self.has_rival_command()
+        matches!(self.operator.command, Some(Command::Resume { .. }))
+            || self.has_rival_command()
+            || self.checker.commands.has_open_resumption(run)
     }
 
     pub(super) fn is_running(&self) -> bool {
@@ -353,6 +358,7 @@ impl World<'_> {
     pub(super) fn review(&mut self) {
         self.after(REVIEW_INTERVAL, Event::Review);
         self.mark_coordinator();
+        self.note_speakers();
         self.send_command();
         self.review_other_users();
         self.review_deletions();
@@ -381,7 +387,11 @@ impl World<'_> {
             _ if !self.is_settled() => {}
             (None, _) if self.must_restore_by_itself() => {}
             (_, None) => {
-                self.give(submission(&self.plan, RUN));
+                let mut command = submission(&self.plan, RUN);
+                if let Command::Submit { after, .. } = &mut command {
+                    *after = Some(NO_TICKET);
+                }
+                self.give(command);
             }
             _ => self.resume_by_steps(),
         }
@@ -390,8 +400,9 @@ impl World<'_> {
     fn check_liveness(&mut self) {
         let since = self.operator.progress.1.max(self.injector.struck_at);
         let waited = self.now.saturating_sub(since.max(self.injector.calm_at));
-        // That allows for two refusals, as many as the operator takes.
-        let further_refusals = self.other_users.most_refusals_in_turn().saturating_sub(2);
+        // That allows for two refusals, as many as the operator takes. Those of others may put off the end, but not the run.
+        let refusals = if self.is_running() { 0 } else { self.other_users.most_refusals_in_turn() };
+        let further_refusals = refusals.saturating_sub(2);
         let longest = LONGEST_WAIT + self.further_patience() + further_refusals * self.plan.settings.patience;
         assert!(
             waited < longest * (1 + u32::from(self.checker.resting_since.is_some())),
@@ -451,22 +462,13 @@ impl World<'_> {
     /// Resumes, then recomputes, and accepts defeat only if there is nothing to recompute from.
     fn resume_by_steps(&mut self) {
         let exists = |name: String| self.machines.iter().any(|machine| machine.disk.holds(&name));
-        let is_shown = |after: Date| {
-            self.machines.iter().any(|it| {
-                it.disk
-                    .catalog()
-                    .entry(RUN)
-                    .is_some_and(|entry| self.register.was_decided_since(entry, after))
-            })
+        let is_undone = |writes: usize| {
+            let is_later = |entry: &_| self.register.was_decided_since(entry, writes);
+            self.machines.iter().any(|it| it.disk.catalog().entry(RUN).is_some_and(is_later))
+                && !self.register.entry().is_some_and(is_later)
         };
-        let is_older =
-            |after| self.register.entry().is_none_or(|entry| !self.register.was_decided_since(entry, after));
-        let is_cancelled =
-            |entry: &Entry| matches!(entry.outcome, Outcome::Stopped { reason: StopReason::Cancelled(_) });
-        let is_lifted =
-            self.operator.has_lifted_every_cancel && self.register.entry().is_some_and(is_cancelled);
         let is_resumed =
-            self.operator.resumed_by.is_some_and(|after| is_shown(after) && (is_older(after) || is_lifted));
+            self.operator.resumed_by.is_some_and(|it| is_undone(self.checker.commands.writes_before(it)));
         assert!(!is_resumed, "a stop from before the last resumption has come back");
         if self.operator.refusals < 2 {
             let Plan { settings, subject, .. } = &self.plan;

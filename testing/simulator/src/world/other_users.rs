@@ -4,13 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tidewarp_agent::AgentInput;
-use tidewarp_catalog::Entry;
-use tidewarp_checkpoint::{Outcome, RunId, StopReason};
+use tidewarp_checkpoint::RunId;
 use tidewarp_coordinator::NoAnswer;
 use tidewarp_messages::{Command, Refusal};
 
 use super::machine::MachineId;
-use super::operator::{UNDATED, cancellation, resumption};
+use super::operator::{cancellation, resumption};
 use super::{RUN, World};
 use crate::Mark;
 
@@ -33,8 +32,6 @@ struct User {
     /// The requests that carried it.
     requests: Vec<u64>,
     next_send: Duration,
-    /// The last that was sent, if it has been acknowledged.
-    done: Option<Command>,
     /// Its resumptions that a calm cluster has refused for something that the run lacks.
     refusals: u32,
 }
@@ -76,17 +73,16 @@ impl World<'_> {
     }
 
     fn send_for_other_user(&mut self, run: RunId) {
-        let Some((life, record)) = self.find_coordinator().zip(self.register.record.as_ref()) else { return };
+        let Some(life) = self.find_coordinator() else { return };
+        let Some(command) = self.with_ticket(self.other_users.by_run[&run].commands[0].clone()) else {
+            return;
+        };
         let user = self.other_users.by_run.get_mut(&run).expect("it has a command");
-        if let Command::Cancel { after, .. } | Command::Resume { after, .. } = &mut user.commands[0]
-            && *after == UNDATED
-        {
-            *after = record.date();
-        }
+        user.commands[0] = command;
         let (request, command) = (OTHER_USERS_REQUEST + self.other_users.requests, user.commands[0].clone());
         self.other_users.requests += 1;
         user.requests.push(request);
-        (user.next_send, user.done) = (self.now + RESEND_INTERVAL, None);
+        user.next_send = self.now + RESEND_INTERVAL;
         self.checker.logged.clear();
         self.narrate(format_args!("request {request} to m{}: {command:?}", life.machine));
         self.tell(self.plan.cluster.latency, life, AgentInput::Command { request, command });
@@ -113,10 +109,6 @@ impl World<'_> {
         }
         let command = user.commands.pop_front().expect("a request carried it");
         user.requests.clear();
-        user.done = result.is_ok().then(|| command.clone());
-        let (Command::Cancel { after, .. } | Command::Resume { after, .. }) = &command else {
-            unreachable!()
-        };
         if is_settled && matches!((&command, result), (Command::Resume { .. }, Err(Refusal::Stopped(_)))) {
             user.refusals += 1;
             self.mark(Mark::OtherResumptionRefused);
@@ -130,9 +122,7 @@ impl World<'_> {
                 self.mark(if is_cancel { Mark::OtherRunCancelled } else { Mark::OtherRunResumed });
             }
             Err(Refusal::Stopped(reason)) => self.check_reason(coordinator, run, reason),
-            Err(Refusal::Overtaken(_)) => {
-                assert!(!self.register.has_dated(*after), "the latest command was refused as overtaken")
-            }
+            Err(Refusal::Overtaken(_)) => self.check_overtaken(&command),
             Err(Refusal::UnknownRun(_)) => {
                 let record = record.filter(|_| !self.deletions.recorded.contains(&run));
                 record
@@ -141,20 +131,6 @@ impl World<'_> {
             }
             Err(Refusal::NotYet(_)) => {}
             Err(refusal) => panic!("a good command was refused: {refusal}"),
-        }
-    }
-
-    /// For as long as the record lasts under which it was given.
-    pub(super) fn check_last_command_holds(&self, entry: &Entry) {
-        match self.other_users.by_run.get(&entry.run()).and_then(|user| user.done.as_ref()) {
-            Some(Command::Cancel { after, .. }) if self.register.has_dated(*after) => {
-                assert!(entry.outcome != Outcome::Running, "a cancelled run goes again")
-            }
-            Some(Command::Resume { after, .. }) if self.register.has_dated(*after) => assert!(
-                !matches!(entry.outcome, Outcome::Stopped { reason: StopReason::Cancelled(_) }),
-                "a cancel from before the last resumption has come back"
-            ),
-            _ => {}
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewarp_agent::AgentInput;
-use tidewarp_catalog::{Catalog, Date, Entry, Guest, Item, Stamp};
+use tidewarp_catalog::{Catalog, Entry, Guest, Item, Stamp};
 use tidewarp_checkpoint::RunId;
 use tidewarp_coordinator::{Record, Swapped};
 
@@ -23,9 +23,8 @@ pub struct Register {
     items: Catalog,
     /// All that any record has said of them.
     pub guests: BTreeSet<Guest>,
-    /// Each date that it has had, with its place among them all. That is the true order, whatever the clocks say.
-    dates: BTreeMap<u64, usize>,
-    /// The same for each decision about a run.
+    pub writes: usize,
+    /// The write that first had each stamp of a run. That is the true order, whatever the clocks say.
     decisions: BTreeMap<(RunId, Stamp), usize>,
     bytes: Option<Bytes>,
     pub down_until: Duration,
@@ -56,17 +55,16 @@ impl Register {
         self.record.as_ref()?.entry(run)
     }
 
-    /// Whether a command was dated under the record that it holds now.
-    pub fn has_dated(&self, after: Date) -> bool {
-        self.record.as_ref().is_some_and(|record| after.is_of(record.lineage()))
+    pub fn was_decided_since(&self, entry: &Entry, writes: usize) -> bool {
+        self.first_had(entry.run(), entry.decided) > writes
     }
 
-    pub fn place_of(&self, date: Date) -> usize {
-        self.dates[&date.0]
+    pub fn was_changed_since(&self, entry: &Entry, writes: usize) -> bool {
+        self.first_had(entry.run(), entry.changed) > writes
     }
 
-    pub fn was_decided_since(&self, entry: &Entry, date: Date) -> bool {
-        self.decisions.get(&(entry.run(), entry.decided)).is_some_and(|&place| place > self.place_of(date))
+    fn first_had(&self, run: RunId, stamp: Stamp) -> usize {
+        self.decisions.get(&(run, stamp)).copied().unwrap_or(0)
     }
 
     pub fn troubled_until(&self) -> Duration {
@@ -126,10 +124,11 @@ impl World<'_> {
         // A record that names a guest as present says that it has joined.
         register.guests.extend(record.guests.iter().map(|it| Catalog::default().guest(it).moved()));
         record.attach(&register.items);
-        let place = register.dates.len();
-        register.dates.entry(record.date().0).or_insert(place);
+        register.writes += 1;
         for entry in record.runs.entries() {
-            register.decisions.entry((entry.run(), entry.decided)).or_insert(place);
+            for stamp in [entry.decided, entry.changed] {
+                register.decisions.entry((entry.run(), stamp)).or_insert(register.writes);
+            }
         }
         self.mark_times(Mark::RunsLeftToDisks, (record.floor > 0).into());
     }

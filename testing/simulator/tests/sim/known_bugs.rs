@@ -18,14 +18,6 @@ fn fail_with(complaint: &str, names: &[&str]) {
 }
 
 #[test]
-fn a_run_should_not_wait_for_a_fault_that_it_can_do_without() {
-    fail_with(
-        "though it could go on",
-        &["run-waits-for-a-fault", "run-waits-for-a-fault-2", "run-waits-for-a-fault-3"],
-    );
-}
-
-#[test]
 fn a_run_should_keep_its_size_under_a_slow_coordinator() {
-    fail_with("machines, and now has", &["slow-coordinator-keeps-a-spare-out", "allotment-shrinks"]);
+    fail_with("machines, and now has", &["allotment-shrinks"]);
 }

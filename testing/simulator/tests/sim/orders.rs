@@ -18,6 +18,25 @@ fn a_late_copy_of_a_command_undoes_no_later_one() {
 }
 
 #[test]
+fn commands_that_are_held_up_undo_no_later_ones() {
+    use Fault::*;
+    let faults = [
+        Cancel,
+        HeldUpCommand,
+        HeldUpCommand,
+        CalledOff,
+        ResumeWithOtherCopies,
+        FreshRegister,
+        CommandArrives,
+    ];
+    let blows = faults.map(|fault| (fault, 0, 2500, 1));
+    let stories = Vec::from_iter((0..8).map(|seed| finish_after(seed, 4, &blows, |_| ())));
+    for mark in [Mark::LateCommandRefused, Mark::CalledOff] {
+        assert!(stories.iter().any(|it| it.marks.contains_key(&mark)), "{mark:?}");
+    }
+}
+
+#[test]
 fn a_run_that_is_cancelled_as_a_checkpoint_is_being_saved_gains_no_rows() {
     for seed in 0..20 {
         finish_after(seed, 3, &[(Fault::StolenTime, 0, 2000, 1), (Fault::Cancel, 0, 0, 10_000)], |plan| {

@@ -8,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tidewarp_api::{Cancellation, Resumption, SettingsPatch, Submission};
-use tidewarp_catalog::Stamp;
+use tidewarp_catalog::Heads;
 use tidewarp_checkpoint::{HistoryId, RunId, Settings};
 use tidewarp_format::SUBMISSION;
 use tidewarp_messages::{Command, Refusal};
@@ -41,10 +41,12 @@ pub(super) async fn submit(
     State(api): Shared,
     Run(run): Run,
     Query(first_try): Query<FirstTry>,
+    dating: Dating,
     mut request: BufferedRequest,
 ) -> Result<Response, Failure> {
     let first_tried_under =
         first_try.lineage.map(|text| text.parse()).transpose().map_err(Failure::bad_input)?;
+    let after = dating.given();
     // A large one is held only once: as it came until this agent is found to coordinate, and decoded from then on.
     let is_large = request.body.len() > LARGE_SUBMISSION;
     if is_large && let Some(response) = search(&request, || api.pass_on(&request)).await {
@@ -61,7 +63,7 @@ pub(super) async fn submit(
         requests.check_names(scenario.unshared_bytes())?;
         let (room, history) =
             (requests.take_more(body.len(), scenario.bytes())?, HistoryId::of(run, &scenario));
-        Ok::<_, Failure>((Command::Submit { history, scenario, settings, first_tried_under }, room))
+        Ok::<_, Failure>((Command::Submit { history, scenario, settings, first_tried_under, after }, room))
     };
     let (command, _room) = tokio::task::spawn_blocking(decode).await.map_err(Failure::unsure)??;
     if is_large {
@@ -77,7 +79,7 @@ pub(super) async fn cancel(
     mut request: BufferedRequest,
 ) -> Result<Response, Failure> {
     let Cancellation { reason } = json(&request.body)?;
-    let after = api.date(run, dating, &mut request, |cancels| cancels.in_force().is_none()).await?;
+    let after = api.ticket(run, dating, &mut request, |it| it.cancel().is_none()).await?;
     // The reason goes into the record, which must stay small.
     let reason = reason.as_deref().unwrap_or("cancelled").chars().take(500).collect();
     api.command(Command::Cancel { run, reason, after }, &request).await
@@ -103,7 +105,7 @@ pub(super) async fn resume(
     if !dead.is_empty() {
         retry_while_unsure(|| api.record()).await?;
     }
-    let after = api.date(run, dating, &mut request, |_| true).await?;
+    let after = api.ticket(run, dating, &mut request, |_| true).await?;
     let attempt = || async {
         if let Some(response) = api.pass_on(&request).await? {
             return Ok(Some(response));
@@ -173,7 +175,7 @@ impl Api {
         run: RunId,
         patch: &SettingsPatch,
         names_the_dead: bool,
-    ) -> Result<(Option<Settings>, Option<Stamp>), Failure> {
+    ) -> Result<(Option<Settings>, Option<Heads>), Failure> {
         let (own, as_of) = match self.entry(run).await {
             Ok(entry) => {
                 let settings = match entry.settings() {
@@ -189,13 +191,13 @@ impl Api {
                 };
                 (
                     Settings { copies: entry.demand.copies, held: entry.is_held(), ..settings },
-                    Some(entry.decided),
+                    Some(entry.decisions.heads()),
                 )
             }
             Err(_) if patch.is_whole() => (Settings::default(), None),
             // The doubt may last until the coordinator has heard who is dead.
             Err(failure) if failure.is_unsure() && !names_the_dead => return Err(failure),
-            Err(_) => return Ok((None, Some(Stamp::MAX))),
+            Err(_) => return Ok((None, Some(Heads::UNKNOWN))),
         };
         patch.laid_over(&own).map(|it| (Some(it), as_of)).map_err(Failure::bad_input)
     }

@@ -1,11 +1,12 @@
-//! Dates cancels and resumptions, so that one which was held up undoes no later one.
+//! Gives each command its ticket, so that one which was held up undoes no later one.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use axum::extract::{FromRequestParts, Query, State};
 use axum::http::request::Parts;
 use serde::Deserialize;
-use tidewarp_catalog::{Cancels, Date};
+use tidewarp_catalog::{Date, Decisions, Ticket};
 use tidewarp_checkpoint::RunId;
 
 use super::peers::BufferedRequest;
@@ -18,8 +19,14 @@ pub(super) struct SentAfter(pub Date);
 
 pub(super) enum Dating {
     /// By the client, with `?after=`.
-    Given(Date),
+    Given(Ticket),
     AtLeast(Date),
+}
+
+impl Dating {
+    pub(super) fn given(self) -> Option<Ticket> {
+        if let Self::Given(ticket) = self { Some(ticket) } else { None }
+    }
 }
 
 #[derive(Deserialize)]
@@ -35,45 +42,60 @@ impl FromRequestParts<Arc<Api>> for Dating {
         let Some(after) = after else {
             return Ok(Self::AtLeast(parts.extensions.get().map_or(Date::default(), |&SentAfter(it)| it)));
         };
-        // A number that no record gave shows nothing of what its client had seen.
-        let date = after.parse::<u128>().map(|it| it.try_into().map(Date).unwrap_or_default());
-        date.map(Self::Given)
+        // A number that no agent gave shows nothing of what its client had seen.
+        let ticket = after.parse::<u128>().map(|it| it.try_into().map(Ticket).unwrap_or_default());
+        ticket
+            .map(Self::Given)
             .map_err(|_| Failure::bad_input("`after` must be an answer to GET /runs/RUN/cancels"))
     }
 }
 
-/// What a client quotes with every try of a cancel or a resumption.
-pub(super) async fn cancels(State(api): Shared, _: Run) -> Result<String, Failure> {
-    Ok(retry_while_unsure(|| api.record()).await?.date().0.to_string())
+/// What a client quotes with every try of a command.
+pub(super) async fn cancels(State(api): Shared, Run(run): Run) -> Result<String, Failure> {
+    Ok(new_ticket(&api.decisions(run).await?.0).0.to_string())
+}
+
+fn new_ticket(decisions: &Decisions) -> Ticket {
+    Ticket::new(decisions.heads(), RandomState::new().hash_one(()) as u32)
 }
 
 impl Api {
-    /// A request with no date gets the present one, and is passed on with it, if that makes no difference to what it may undo.
-    pub(super) async fn date(
+    /// A request with no ticket gets a new one, and is passed on with it, if that makes no difference to what it may undo.
+    pub(super) async fn ticket(
         &self,
         run: RunId,
         dating: Dating,
         request: &mut BufferedRequest,
-        may_undo: fn(&Cancels) -> bool,
-    ) -> Result<Date, Failure> {
+        may_undo: fn(&Decisions) -> bool,
+    ) -> Result<Ticket, Failure> {
         let earliest = match dating {
-            Dating::Given(date) => return Ok(date),
+            Dating::Given(ticket) => return Ok(ticket),
             Dating::AtLeast(date) => date,
         };
-        let look = || async {
-            let record = self.record().await?;
-            let (now, present) = (record.date(), record.lineage());
-            let cancels = self.context.agent.inspect(move |agent| agent.cancels(&record, run)).await;
-            Ok((now, present, cancels.map_err(Failure::unsure)?))
+        let (decisions, now) = self.decisions(run).await?;
+        // Every other record came before the present one.
+        let came_first = |it: Date| {
+            if it.shares_record_with(earliest) { it <= earliest } else { earliest.shares_record_with(now) }
         };
-        let (now, present, cancels) = retry_while_unsure(look).await?;
-        if cancels.may_be_newer_than(earliest, present) && may_undo(&cancels) {
+        if !decisions.dates().all(came_first) && may_undo(&decisions) {
             return Err(Failure::unsure(
                 "this request has no `after`, and may have been sent before the run's last command. Send it again if it is still meant",
             ));
         }
+        let ticket = new_ticket(&decisions);
         request.uri =
-            format!("{}?after={}", request.uri.path(), now.0).parse().map_err(Failure::bad_input)?;
-        Ok(now)
+            format!("{}?after={}", request.uri.path(), ticket.0).parse().map_err(Failure::bad_input)?;
+        Ok(ticket)
+    }
+
+    /// As of the date that it gives.
+    async fn decisions(&self, run: RunId) -> Result<(Decisions, Date), Failure> {
+        retry_while_unsure(|| async {
+            let record = self.record().await?;
+            let now = record.date();
+            let decisions = self.context.agent.inspect(move |agent| agent.decisions(&record, run)).await;
+            Ok((decisions.map_err(Failure::unsure)?, now))
+        })
+        .await
     }
 }

@@ -149,7 +149,7 @@ impl SavedFolder {
         let saved = self.names.iter().filter(|it| it.ends_with(".manifest")).filter_map(|name| run_of(name));
         let entries = catalog.items().filter_map(|it| it.entry());
         Ok(UsedIds {
-            work: entries.map(|it| (it.run(), Work { gvt: it.gvt, cancels: it.cancels.clone() })).collect(),
+            work: entries.map(|it| (it.run(), Work { gvt: it.gvt, cancels: it.decisions.clone() })).collect(),
             histories: catalog.items().filter_map(|it| Some(it.entry()?.history)).collect(),
             finished: catalog
                 .items()

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidewarp_catalog::Cancels;
+use tidewarp_catalog::Decisions;
 use tidewarp_checkpoint::{Address, HistoryId, Lineup, RunId};
 use tidewarp_model::Time;
 
@@ -119,7 +119,7 @@ pub(crate) struct UsedIds {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Work {
     pub gvt: Time,
-    pub cancels: Cancels,
+    pub cancels: Decisions,
 }
 
 impl Work {

@@ -1,4 +1,4 @@
-use tidewarp_catalog::Date;
+use tidewarp_catalog::{Date, Ticket};
 use tidewarp_checkpoint::{Address, Lineup, RunId};
 use tidewarp_model::hash::mix;
 
@@ -112,7 +112,12 @@ fn progress_and_cancels_count_as_work_in_a_tie() {
     };
     let start = Work { gvt: 5, ..Work::default() };
     let (idle, mut cancelled) = (ids(start.clone()), start.clone());
-    cancelled.cancels.add(Date(7 << 40 | 3), "enough".into());
+    assert!(cancelled.cancels.enter_cancel(
+        Ticket(1).id_for(&()),
+        cancelled.cancels.heads(),
+        "enough",
+        Date(1)
+    ));
     let deleter = UsedIds { deleted: [RunId(2)].into(), ..idle.clone() };
     assert!(!old_stays_against(&["a", "b"], &idle, &deleter));
     for work in [cancelled, Work { gvt: 6, ..start }] {

@@ -2,9 +2,11 @@ use std::collections::BTreeSet;
 
 use proptest::prelude::*;
 use tidewarp_catalog::files::{self, Stored};
-use tidewarp_catalog::{Catalog, Comparison, Date, Entry, Item, News, Position, Replica, Standing};
-use tidewarp_checkpoint::{HistoryId, Lineage, Outcome, RunId, Storage, Tombstone};
+use tidewarp_catalog::{Catalog, Comparison, Decisions, Entry, Item, News, Position, Replica, Standing};
+use tidewarp_checkpoint::{HistoryId, Lineage, Outcome, RunId, Settings, Storage, Tombstone};
 use tidewarp_fixtures::{FINAL, Files, cancelled, entry, manifest};
+
+use crate::commands::{cancel, resume};
 
 const POSITION: Position = Position { lineage: Lineage(1), revision: 5, term: 1 };
 
@@ -19,13 +21,25 @@ fn finished(run: u64) -> Entry {
 fn item() -> impl Strategy<Value = Item> {
     let outcome = prop_oneof![Just(Outcome::Running), Just(Outcome::Finished), Just(cancelled())];
     let run = ([0..3u64, 0..3, 0..3, 0..3, 0..3, 0..2], outcome).prop_map(|(numbers, outcome)| {
-        let [decided, changed, gvt, cancel, lifted, scenario] = numbers;
+        let [decided, changed, gvt, first, second, scenario] = numbers;
         let history = HistoryId { run: RunId(1), scenario };
         let mut entry = Entry { history, decided, changed, gvt, outcome, ..finished(1) };
-        let [one, other] = [decided, changed].map(|it| Lineage(it as u32));
-        entry.cancels.add(Date::new(one, cancel), gvt.to_string());
-        entry.cancels.lift(Date::new(other, lifted), scenario == 0, other);
-        entry.into()
+        for kind in [first, second] {
+            match kind {
+                0 => cancel(&mut entry.decisions, scenario as u32),
+                1 => resume(
+                    &mut entry.decisions,
+                    0,
+                    Some(Settings { copies: 2 + gvt as u32, ..Settings::default() }),
+                ),
+                _ => entry = entry.slimmed(),
+            }
+        }
+        if (gvt, scenario) == (0, 0) {
+            Item::CalledOff(RunId(1), entry.decisions.into())
+        } else {
+            entry.into()
+        }
     });
     prop_oneof![9 => run, 1 => (1..3u32).prop_map(|copies| Item::Deleted(Tombstone { run: RunId(1), copies }))]
 }
@@ -44,14 +58,18 @@ proptest! {
 
 #[test]
 fn a_later_resumption_loses_to_a_cancel_that_its_client_had_not_seen() {
-    let outcome = |seen| {
+    let outcome = |has_seen: bool, decided| {
         let mut stopped = Entry { decided: 10, outcome: cancelled(), ..finished(1) };
-        stopped.cancels.add(Date::new(Lineage(1), 10), "lunch".into());
-        let mut resumed = Entry { decided: 20, outcome: Outcome::Running, ..finished(1) };
-        resumed.cancels.lift(Date::new(Lineage(1), seen), false, Lineage(1));
+        cancel(&mut stopped.decisions, 1);
+        let decisions = if has_seen { stopped.decisions.clone() } else { Decisions::default() };
+        let mut resumed = Entry { decided, outcome: Outcome::Running, decisions, ..finished(1) };
+        resume(&mut resumed.decisions, 2, None);
         Item::from(stopped).merge(&resumed.into()).entry().unwrap().clone().under(Lineage(2)).outcome
     };
-    assert_eq!([9, 10].map(outcome), [cancelled(), Outcome::Running]);
+    // Whatever the clocks say.
+    for decided in [5, 20] {
+        assert_eq!([false, true].map(|it| outcome(it, decided)), [cancelled(), Outcome::Running]);
+    }
 }
 
 #[test]

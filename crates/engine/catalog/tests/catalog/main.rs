@@ -1,5 +1,5 @@
 //! The catalog, with no coordinator or agent.
 
-mod cancels;
+mod commands;
 mod copies;
 mod entries;

@@ -1,4 +1,4 @@
-use tidewarp_catalog::{Catalog, Date, Item, Turn};
+use tidewarp_catalog::{Catalog, Date, Decisions, Item, Ticket, Turn};
 use tidewarp_checkpoint::{HistoryId, Lineage, Manifest, Share, StopReason};
 use tidewarp_fixtures::{FINAL, HISTORY, HOSTS, cancelled, config, entry, epoch, heartbeat, manifest};
 use tidewarp_messages::{AgentHeartbeat, Command, Refusal, RunHoldings};
@@ -40,6 +40,12 @@ fn only(manifest: Manifest) -> Disk {
 /// With the entry that was made as the manifest was saved. Its stamps are the number of the epoch.
 fn both(manifest: Manifest) -> Disk {
     (Some(entry(&manifest, Current)), Some(manifest))
+}
+
+fn resume(decisions: &mut Decisions, settings: Option<tidewarp_checkpoint::Settings>) {
+    let id = Ticket::new(decisions.heads(), 1).id_for(&());
+    decisions.enter_resumption(id, true, Date::default());
+    decisions.carry_out(id, settings.as_ref());
 }
 
 fn stopped(epoch: u32, gvt: u64) -> Manifest {
@@ -240,9 +246,7 @@ fn a_hold_outlasts_a_later_decision_that_did_not_know_of_it() {
         entry(&manifest(2, FINAL), Current),
         tidewarp_checkpoint::Settings { held: true, ..Default::default() },
     );
-    let hold =
-        crate::Intent::Resume { settings: Some(settings), recompute: false, after: Date::new(Lineage(1), 1) };
-    crate::Job::new(Duration::ZERO, HISTORY, hold).carry_out_command(&mut held, false, Lineage(1));
+    resume(&mut held.decisions, Some(settings));
     let (held, later) = ((Some(held), None), both(manifest(9, FINAL)));
     for coordinator in [census(&[held.clone(), later.clone()]), census(&[later]).after(&[held])] {
         assert_eq!(coordinator.own().retention(), Some(tidewarp_catalog::Retention::Held));
@@ -320,14 +324,16 @@ fn a_record_from_a_backup_is_no_better_than_a_new_one() {
 
 #[test]
 fn a_cancel_overrules_any_resumption_that_is_not_known_to_follow_it() {
-    let resumed = |seen| {
-        let mut entry = entry(&manifest(9, 50), Current);
-        entry.cancels.lift(Date::new(Lineage(1), seen), false, Lineage(1));
+    let mut cancel = both(stopped(3, 50));
+    let decisions = &mut cancel.0.as_mut().unwrap().decisions;
+    assert!(decisions.enter_cancel(Ticket(2).id_for(&()), decisions.heads(), "lunch", Date::default()));
+    let with_cancel = decisions.clone();
+    let resumed = |seen: &Decisions| {
+        let mut entry = entry(&manifest(9, 50), Current).with(seen);
+        resume(&mut entry.decisions, None);
         (Some(entry), Some(manifest(9, 50)))
     };
-    let mut cancel = both(stopped(3, 50));
-    cancel.0.as_mut().unwrap().cancels.add(Date::new(Lineage(1), 3), "lunch".into());
-    for (seen, expected) in [(2, cancelled()), (3, Running)] {
+    for (seen, expected) in [(&Decisions::default(), cancelled()), (&with_cancel, Running)] {
         assert_eq!(census(&[resumed(seen), cancel.clone()]).own().outcome, expected);
         let mut at_work = census(&[resumed(seen)]);
         at_work.review(LATER);
@@ -339,14 +345,20 @@ fn a_cancel_overrules_any_resumption_that_is_not_known_to_follow_it() {
 }
 
 #[test]
-fn a_resumption_with_a_records_very_first_date_lifts_a_cancel_that_a_late_disk_brings() {
-    let mut coordinator = census(&[both(manifest(2, 50))]);
-    let mut resumed = coordinator.own().clone();
-    resumed.cancels.lift(Record::new(NEW).date(), false, NEW);
-    coordinator.record.decide(resumed);
-    let mut cancel = both(stopped(3, 50));
-    cancel.0.as_mut().unwrap().cancels.add(Date::new(Lineage(1), 3), "lunch".into());
-    assert_eq!(coordinator.after(&[cancel]).own().outcome, Running);
+fn a_resumption_that_is_given_in_doubt_outlasts_a_late_disks_stop_but_not_its_cancel() {
+    let failed = Stopped { reason: StopReason::OtherBuild };
+    for (late, expected) in [(failed, Running), (cancelled(), cancelled())] {
+        let mut coordinator = census(&[both(manifest(2, 50))]);
+        let mut resumed = coordinator.own().clone();
+        resume(&mut resumed.decisions, None);
+        coordinator.record.decide(resumed);
+        let mut entry = Entry { decided: u64::MAX / 2, outcome: late, ..entry(&manifest(3, 50), Current) };
+        if entry.outcome == cancelled() {
+            let seen = entry.decisions.heads();
+            assert!(entry.decisions.enter_cancel(Ticket(2).id_for(&()), seen, "lunch", Date::default()));
+        }
+        assert_eq!(coordinator.after(&[(Some(entry), None)]).own().outcome, expected);
+    }
 }
 
 #[test]
@@ -372,17 +384,22 @@ fn a_manifest_that_will_never_be_published_does_not_silence_its_agent_while_the_
 }
 
 #[test]
-fn a_cancel_calls_off_a_submission_that_has_saved_nothing_and_waits_for_one_that_may_have() {
-    let answer = |first_tried_under| {
-        let (mut coordinator, mut outbox) = (in_office(record_with(&[])), Recorder::new("a".into()));
+fn a_cancel_calls_off_a_submission_and_stops_its_run_if_that_turns_up_on_a_disk() {
+    for first_tried_under in [None, Some(Lineage::UNKNOWN)] {
+        let (mut coordinator, mut outbox) =
+            (census(&[(None, None), (None, None)]), Recorder::new("a".into()));
         let (scenario, settings) = Default::default();
-        let submit = Command::Submit { history: HISTORY, scenario, settings, first_tried_under };
-        let cancel =
-            Command::Cancel { run: HISTORY.run, reason: "lunch".into(), after: coordinator.record.date() };
+        let submit = Command::Submit { history: HISTORY, scenario, settings, first_tried_under, after: None };
+        let after = Ticket::new(Decisions::default().heads(), 1);
         coordinator.command(Duration::ZERO, 1, submit, &mut outbox);
-        coordinator.command(Duration::ZERO, 2, cancel, &mut outbox);
-        (coordinator.answers.pop().unwrap().2, coordinator.jobs.len())
-    };
-    assert_eq!(answer(None), (Ok(()), 0));
-    assert!(matches!(answer(Some(Lineage::UNKNOWN)), (Err(Refusal::NotYet(_)), 1)));
+        coordinator.command(
+            Duration::ZERO,
+            2,
+            Command::Cancel { run: HISTORY.run, reason: "lunch".into(), after },
+            &mut outbox,
+        );
+        assert!(matches!(coordinator.answers[..], [(_, 1, Err(Refusal::Unconfirmed(_)))]));
+        assert_eq!((coordinator.confirmations.len(), coordinator.jobs.len()), (1, 0));
+        assert_eq!(coordinator.after(&[both(manifest(2, 50))]).own().outcome, cancelled());
+    }
 }

@@ -11,17 +11,35 @@ fn hear_disks(coordinator: &mut Coordinator) {
     HOSTS.into_iter().for_each(|host| coordinator.hear_disk(host, &[], holdings(&[manifest(2, 50)])));
 }
 
-fn cancel(run: RunId, after: Date) -> Command {
+fn cancel(run: RunId, after: Ticket) -> Command {
     Command::Cancel { run, reason: "lunch".into(), after }
 }
 
-fn resumption(copies: Option<u32>, settings_as_of: Option<Stamp>, after: Date) -> Command {
+fn resumption(copies: Option<u32>, settings_as_of: Option<Heads>, after: Ticket) -> Command {
     let settings = copies.map(|copies| Settings { copies, ..Settings::default() });
     Command::Resume { run: HISTORY.run, settings, settings_as_of, recompute: false, dead: Vec::new(), after }
 }
 
-fn at_first() -> Date {
-    record_with(&[]).date()
+fn at_first() -> Ticket {
+    Ticket::new(Decisions::default().heads(), 0)
+}
+
+fn ticket(coordinator: &Coordinator, random: u32) -> Ticket {
+    Ticket::new(coordinator.record.runs.decisions(HISTORY.run).heads(), random)
+}
+
+fn submission(after: Option<Ticket>) -> Command {
+    let (scenario, settings) = Default::default();
+    Command::Submit { history: HISTORY, scenario, settings, first_tried_under: None, after }
+}
+
+/// As the saving of its job's first manifest would.
+fn carry_out(coordinator: &mut Coordinator) {
+    let (run, mut entry) = (HISTORY.run, coordinator.record.entry(HISTORY.run).unwrap().clone());
+    entry.outcome = Outcome::Running;
+    let settings = Settings { copies: 3, ..Settings::default() };
+    assert!(coordinator.end_job(run).unwrap().carry_out_command(&mut entry.decisions, &settings));
+    coordinator.record.decide(entry);
 }
 
 /// With the revision that the register must hold before it is told.
@@ -44,24 +62,22 @@ fn a_resumption_is_refused_if_a_cancel_has_come_since_its_client_looked() {
     let resume = |after| resumption(None, None, after);
     assert_eq!(refusal(&mut coordinator, cancel(run, at_first())), None);
     assert_eq!(refusal(&mut coordinator, resume(at_first())).unwrap().1, Refusal::Overtaken(run));
-    let seen = coordinator.record.date();
+    let seen = ticket(&coordinator, 1);
     assert_eq!(refusal(&mut coordinator, resume(seen)), None);
-    assert!(matches!(refusal(&mut coordinator, cancel(run, at_first())), Some((_, Refusal::NotYet(_)))));
-    assert!(coordinator.jobs.contains_key(&run));
-    let mut resumed = coordinator.record.entry(run).unwrap().clone();
-    resumed.cancels.lift(seen, false, coordinator.record.lineage());
-    coordinator.record.decide(resumed);
+    // The cancel holds until the resumption is carried out, and a repeat of it does not disturb that.
+    assert_eq!(refusal(&mut coordinator, cancel(run, at_first())), None);
+    carry_out(&mut coordinator);
     assert_eq!(refusal(&mut coordinator, cancel(run, at_first())).unwrap().1, Refusal::Overtaken(run));
 }
 
 #[test]
 fn a_cancel_is_no_repeat_of_one_that_came_before_it() {
-    let is_new = |is_dated_again| {
+    let is_new = |has_new_ticket: bool| {
         let mut coordinator = coordinator(Outcome::Running);
         refusal(&mut coordinator, cancel(HISTORY.run, at_first()));
-        let seen = coordinator.record.date();
-        refusal(&mut coordinator, cancel(HISTORY.run, if is_dated_again { seen } else { at_first() }));
-        coordinator.record.entry(HISTORY.run).unwrap().cancels.are_newer_than(seen, epoch(2).lineage)
+        let seen = ticket(&coordinator, 1);
+        refusal(&mut coordinator, cancel(HISTORY.run, if has_new_ticket { seen } else { at_first() }));
+        refusal(&mut coordinator, resumption(None, None, seen)).is_some()
     };
     assert_eq!([false, true].map(is_new), [false, true]);
 }
@@ -69,9 +85,7 @@ fn a_cancel_is_no_repeat_of_one_that_came_before_it() {
 #[test]
 fn a_submission_that_waits_for_the_disks_is_not_confirmed_by_its_runs_deletion() {
     let mut coordinator = coordinator(cancelled());
-    let (scenario, settings) = Default::default();
-    let repeat = Command::Submit { history: HISTORY, scenario, settings, first_tried_under: None };
-    for command in [repeat, Command::Delete { run: HISTORY.run }] {
+    for command in [submission(None), Command::Delete { run: HISTORY.run }] {
         assert_eq!(refusal(&mut coordinator, command), None);
     }
     coordinator.answer_confirmations(Duration::ZERO);
@@ -90,6 +104,7 @@ fn submissions_get_their_epochs_in_the_order_of_their_coming() {
             scenario,
             settings,
             first_tried_under: None,
+            after: None,
         };
         coordinator.command(ms(at), at, submit, &mut outbox);
     }
@@ -125,12 +140,11 @@ fn a_run_is_called_unfinished_only_once_a_write_has_shown_that_no_successor_has_
 }
 
 #[test]
-fn a_date_from_the_future_or_from_a_lost_record_lifts_no_cancel() {
+fn a_ticket_that_no_agent_gave_lifts_no_cancel() {
     let mut coordinator = coordinator(Outcome::Running);
     refusal(&mut coordinator, cancel(HISTORY.run, at_first()));
-    for date in [Date(at_first().0 + 1000), Date::new(tidewarp_checkpoint::Lineage(9), 1000), Date(u64::MAX)]
-    {
-        let (_, refused) = refusal(&mut coordinator, resumption(None, None, date)).unwrap();
+    for ticket in [0, u64::MAX, ticket(&coordinator, 1).0 ^ 1 << 32].map(Ticket) {
+        let (_, refused) = refusal(&mut coordinator, resumption(None, None, ticket)).unwrap();
         assert_eq!(refused, Refusal::Overtaken(HISTORY.run));
     }
 }
@@ -139,7 +153,8 @@ fn a_date_from_the_future_or_from_a_lost_record_lifts_no_cancel() {
 fn a_second_resumption_waits_for_the_first() {
     let (mut coordinator, mut outbox) = (coordinator(cancelled()), Recorder::new("a".into()));
     for (request, copies) in [(1, None), (2, Some(3))] {
-        coordinator.command(Duration::ZERO, request, resumption(copies, None, at_first()), &mut outbox);
+        let command = resumption(copies, None, ticket(&coordinator, 1));
+        coordinator.command(Duration::ZERO, request, command, &mut outbox);
     }
     assert!(matches!(coordinator.answers[..], [(_, 2, Err(Refusal::NotYet(_)))]));
     assert_eq!(coordinator.requests, [(HISTORY.run, 1)]);
@@ -151,19 +166,97 @@ fn a_patch_is_laid_again_over_settings_that_have_changed_since_they_were_read() 
         let answer = refusal(&mut coordinator(cancelled()), resumption(Some(3), Some(as_of), at_first()));
         matches!(answer, Some((_, Refusal::NotYet(_))))
     };
-    assert_eq!([1, 2].map(is_put_off), [true, false]);
+    assert_eq!([Heads::UNKNOWN, at_first().heads()].map(is_put_off), [true, false]);
 }
 
 #[test]
 fn a_submission_that_has_its_entry_is_not_refused_for_a_cancel() {
-    let (mut coordinator, (scenario, settings)) = (in_office(record_with(&[])), Default::default());
-    refusal(
-        &mut coordinator,
-        Command::Submit { history: HISTORY, scenario, settings, first_tried_under: None },
-    );
+    let mut coordinator = in_office(record_with(&[]));
+    refusal(&mut coordinator, submission(None));
     coordinator.record.decide(entry(&manifest(2, 0), Standing::Current));
     assert_eq!(refusal(&mut coordinator, cancel(HISTORY.run, at_first())), None);
     assert_eq!(coordinator.confirmations.len(), 2);
+}
+
+#[test]
+fn of_two_resumptions_with_one_ticket_the_second_is_refused_unless_it_asks_for_the_same() {
+    let mut coordinator = coordinator(cancelled());
+    let resume = |copies, random| resumption(Some(copies), None, Ticket::new(at_first().heads(), random));
+    for is_carried_out in [false, true] {
+        for (copies, random) in [(3, 1), (3, 1), (3, 2)] {
+            assert_eq!(refusal(&mut coordinator, resume(copies, random)), None);
+        }
+        assert_eq!(refusal(&mut coordinator, resume(2, 3)).unwrap().1, Refusal::Overtaken(HISTORY.run));
+        if !is_carried_out {
+            carry_out(&mut coordinator);
+        }
+    }
+    assert_eq!(coordinator.record.runs.decisions(HISTORY.run).count(), 1);
+}
+
+#[test]
+fn a_resumption_that_asks_for_what_is_under_way_still_overtakes_an_earlier_one() {
+    let mut coordinator = coordinator(cancelled());
+    refusal(&mut coordinator, resumption(Some(3), None, at_first()));
+    let [held_up, later] = [1, 2].map(|it| ticket(&coordinator, it));
+    assert_eq!(refusal(&mut coordinator, resumption(Some(3), None, later)), None);
+    carry_out(&mut coordinator);
+    let (_, refused) = refusal(&mut coordinator, resumption(Some(2), None, held_up)).unwrap();
+    assert_eq!(refused, Refusal::Overtaken(HISTORY.run));
+}
+
+#[test]
+fn a_successor_counts_the_runs_that_are_going_before_any_job_advances() {
+    let going = Entry { turn: tidewarp_catalog::Turn::Started, ..entry(&manifest(2, 50), Standing::Current) };
+    let mut record = record_with(&[going]);
+    record.floor = record.revision;
+    let (mut coordinator, mut outbox) = (in_office(record.clone()), Recorder::new("a".into()));
+    coordinator.advance(Duration::ZERO, &record, false, &mut outbox);
+    assert!(!coordinator.replication.is_whole);
+    coordinator.take_whole_copy();
+    refusal(&mut coordinator, resumption(None, None, at_first()));
+    coordinator.advance(Duration::ZERO, &record, false, &mut outbox);
+    assert_eq!(coordinator.queue.turn(HISTORY.run), tidewarp_catalog::Turn::Started);
+}
+
+#[test]
+fn a_submission_that_was_called_off_begins_only_for_a_client_that_has_seen_the_cancel() {
+    let lifts: [fn(Ticket) -> Command; 2] = [|it| submission(Some(it)), |it| resumption(None, None, it)];
+    for lift in lifts {
+        let mut coordinator = in_office(record_with(&[]));
+        refusal(&mut coordinator, submission(None));
+        refusal(&mut coordinator, cancel(HISTORY.run, at_first()));
+        refusal(&mut coordinator, lift(at_first()));
+        let (_, refused) = refusal(&mut coordinator, submission(None)).unwrap();
+        assert_eq!(refused, Refusal::Stopped(StopReason::Cancelled("lunch".into())));
+        let seen = ticket(&coordinator, 1);
+        refusal(&mut coordinator, lift(seen));
+        coordinator.answers.clear();
+        assert_eq!(refusal(&mut coordinator, submission(None)), None);
+        assert!(coordinator.jobs[&HISTORY.run].is_submission());
+    }
+}
+
+#[test]
+fn a_run_that_has_had_too_many_commands_can_still_be_cancelled_and_grows_no_more() {
+    let mut worn = entry(&manifest(2, 50), Standing::Current);
+    for random in 0..MOST_COMMANDS as u32 {
+        let id = Ticket(random.into()).id_for(&());
+        worn.decisions.enter_resumption(id, false, Default::default());
+        worn.decisions.carry_out(id, None);
+    }
+    let mut coordinator = in_office(record_with(&[worn]));
+    for random in 0..3 {
+        let now = ticket(&coordinator, random);
+        assert_eq!(refusal(&mut coordinator, cancel(HISTORY.run, now)), None);
+    }
+    let now = ticket(&coordinator, 9);
+    assert!(matches!(
+        refusal(&mut coordinator, resumption(None, None, now)),
+        Some((_, Refusal::BadInput(_)))
+    ));
+    assert_eq!(coordinator.record.runs.decisions(HISTORY.run).count(), MOST_COMMANDS + 1);
+    assert!(coordinator.record.encode().len() < 100 << 10);
 }
 
 #[test]
@@ -171,7 +264,7 @@ fn a_finished_run_ages_however_often_it_is_cancelled() {
     let mut coordinator = coordinator(Outcome::Finished);
     coordinator.expiry = crate::expiry::Expiry::new(Some(Duration::from_secs(10)));
     for second in 0..=10 {
-        let now = coordinator.record.date();
+        let now = ticket(&coordinator, 1);
         refusal(&mut coordinator, cancel(HISTORY.run, now));
         coordinator.expire(Duration::from_secs(second));
     }

@@ -28,7 +28,7 @@ pub struct Detector {
     false_alarms: Lateness,
     /// The machines whose workers have kept failing since the last checkpoint, though their trials pass.
     suspects: BTreeSet<Address>,
-    machine_timeout: Duration,
+    pub machine_timeout: Duration,
     /// Of the coordinator's own ticks.
     own_lateness: Lateness,
     /// Of the heartbeats of the median machine, which tells of the network, and of the worst.

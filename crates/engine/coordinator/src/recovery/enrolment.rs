@@ -19,6 +19,8 @@ pub struct Enrolment {
     crew_ready_at: Option<Duration>,
     /// In the roster's order.
     candidates: Vec<Candidate>,
+    /// Those that it has not waited for. The next enrolment would not either, so they cannot stand in.
+    too_late: BTreeSet<Address>,
 }
 
 struct Candidate {
@@ -57,6 +59,7 @@ impl Enrolment {
             began: context.now,
             crew_ready_at: None,
             candidates,
+            too_late: BTreeSet::new(),
         };
         enrolment.probe(context);
         enrolment
@@ -114,7 +117,10 @@ impl Enrolment {
             |it: &Candidate| is_late && it.inventory.as_ref().is_some_and(|it| it.disk_fault.is_some());
         let is_candidate =
             |machine| self.candidates.iter().any(|it| it.address == machine && !is_out_of_date(it));
-        let mut fit = roster.alive().into_iter().filter(|(_, heartbeat)| heartbeat.is_fit());
+        let mut fit = roster
+            .alive()
+            .into_iter()
+            .filter(|&(machine, it)| it.is_fit() && !self.too_late.contains(machine));
         fit.find(|&(machine, _)| !is_candidate(machine.clone())).map(|(machine, _)| machine.clone())
     }
 
@@ -152,8 +158,9 @@ impl Enrolment {
                 }
                 _ => self.probe_timeout + timing::JOINING,
             };
-            roster.failure_of(address, *incarnation, self.epoch).is_none()
-                && (candidate.has_answered() || waited < allowance)
+            let is_late = !candidate.has_answered() && waited >= allowance;
+            self.too_late.extend((is_late && !has_disk_fault).then(|| address.clone()));
+            roster.failure_of(address, *incarnation, self.epoch).is_none() && !is_late
         });
         if self.candidates.len() < before {
             // The others must not wait out a timeout for a machine that has just been given up.

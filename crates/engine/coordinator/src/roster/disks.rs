@@ -107,13 +107,6 @@ impl Roster {
             .any(|it| it.history == saved.history() && it.gvt > saved.gvt && it.id.epoch != saved.id.epoch)
     }
 
-    /// Whether a manifest of the run is on some disk, or may be for all that the machines have said.
-    pub fn may_hold(&self, run: RunId) -> bool {
-        let may_write =
-            |it: &Address| !self.has_holdings_of(it) || self.machines[it].disk.writing.contains(&run);
-        self.manifests(run).next().is_some() || self.known().any(may_write)
-    }
-
     /// Whether the checkpoint of a run that was found on the disks is its last.
     pub fn shows_end_of(&self, entry: &Entry) -> bool {
         let is_last = |it: &ManifestSummary| it.id == entry.manifest && it.outcome == Outcome::Finished;
@@ -173,7 +166,7 @@ impl Roster {
         let has_told_all = |machine: &Machine| {
             let unreadable =
                 machine.disk.runs.iter().filter(|(_, held)| held.is_unreadable).map(|(run, _)| run);
-            machine.disk.writing.iter().chain(unreadable).all(|&run| record.runs.get(run).is_some())
+            machine.disk.writing.iter().chain(unreadable).all(|&run| record.runs.accounts_for(run))
         };
         let has_said = |it: &Address| self.has_holdings_of(it) && has_told_all(&self.machines[it]);
         awaited.iter().filter(|it| !has_said(it)).cloned().collect()
