@@ -40,6 +40,7 @@ A complete list always had every acknowledged command, and no earlier start undi
 - **A finish leaves the settings that only tune work to the manifests.** They are about 300 bytes, and the record has the last 128 entries. The copies, the hold, the patience and the limit stay.
 
 A first form let a resumption join, unentered, a job that was doing the same. Seed 2000000000152 showed it acknowledged on no disk. An earlier one with the same heads could also have undone it.
+It also took a patch's base for current while the run's heads were, though settings change only when a resumption is carried out. Patches that came together lost a key in 8 runs of 20 on crowded cores.
 
 ## What it costs
 

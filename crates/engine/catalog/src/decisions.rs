@@ -114,6 +114,11 @@ impl Decisions {
         Heads::of(&Vec::from_iter(self.orders.heads.iter().map(|(id, _)| *id).chain(old)))
     }
 
+    /// They change whenever the settings do, which may be well after a command was entered.
+    pub fn heads_of_settings(&self) -> Heads {
+        Heads::of(&Vec::from_iter(self.terms.heads.iter().map(|(id, _)| *id).chain(self.old_hold())))
+    }
+
     /// How many commands have been entered.
     pub fn count(&self) -> usize {
         self.orders.heads.len() + self.orders.superseded.len()

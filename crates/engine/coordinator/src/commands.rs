@@ -140,7 +140,7 @@ impl Coordinator {
         self.lift_call_off(run, after);
         let mut entry = self.known(run)?.clone();
         let (heads, is_repeat) = (entry.decisions.heads(), entry.decisions.is_last(id));
-        if settings_as_of.is_some_and(|it| it != heads) {
+        if settings_as_of.is_some_and(|it| it != entry.decisions.heads_of_settings()) {
             return Err(Refusal::NotYet("the run's settings may just have changed".into()));
         }
         let job = self.jobs.get(&run);

@@ -25,7 +25,7 @@ pub enum Command {
         run: RunId,
         /// `None` keeps those of the last checkpoint.
         settings: Option<Settings>,
-        /// If some of the settings are the run's own, its heads when those were read.
+        /// If some of the settings are the run's own, their heads when they were read.
         settings_as_of: Option<Heads>,
         /// Whether to compute again any pieces that have no copy left.
         recompute: bool,

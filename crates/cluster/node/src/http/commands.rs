@@ -191,7 +191,7 @@ impl Api {
                 };
                 (
                     Settings { copies: entry.demand.copies, held: entry.is_held(), ..settings },
-                    Some(entry.decisions.heads()),
+                    Some(entry.decisions.heads_of_settings()),
                 )
             }
             Err(_) if patch.is_whole() => (Settings::default(), None),

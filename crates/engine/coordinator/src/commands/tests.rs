@@ -167,6 +167,14 @@ fn a_patch_is_laid_again_over_settings_that_have_changed_since_they_were_read() 
         matches!(answer, Some((_, Refusal::NotYet(_))))
     };
     assert_eq!([Heads::UNKNOWN, at_first().heads()].map(is_put_off), [true, false]);
+
+    let mut coordinator = coordinator(cancelled());
+    refusal(&mut coordinator, resumption(Some(3), None, at_first()));
+    let (as_of, seen) =
+        (coordinator.record.runs.decisions(HISTORY.run).heads_of_settings(), ticket(&coordinator, 1));
+    carry_out(&mut coordinator);
+    let answer = refusal(&mut coordinator, resumption(Some(2), Some(as_of), seen));
+    assert!(matches!(answer, Some((_, Refusal::NotYet(_)))));
 }
 
 #[test]
