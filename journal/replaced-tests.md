@@ -993,6 +993,19 @@ Five tests of the import drop over 2% of their few trips on purpose, and now giv
 | Its excuse for a guest that starts under an unknown record | Narrower: it no longer covers one that had time to speak to that record before |
 | Its allowance for other owners' refusals | Narrower: they may put off the end of a seed, but not a run that is going |
 | The crowd's excuse of a 409 | Narrower, to the table in `http.md`. In a calm cluster an equal resumption excuses none, nor does one that was itself refused. A cancel needs a resumption that may have ended a stop, and one that got 410 lifts no cancel |
+## Level hours
+
+These changed when the gap stopped forgiving anything, and studies began to [stop on level hours](settling.md).
+
+| test | the change | as strict? |
+|---|---|---|
+| `drawn::true_gaps` | No true gap may be over 4%, where one could be 4.1%. The test of grids is no longer expected to fail. Nine in ten must settle, and not converge | The old bound was right, and is back. Studies that level off are now held to it too, where they were left out. They count as over the usual gap only by what they did not state |
+| `drivers_learn_to_go_round_an_incident_whose_queue…`, `nobody_is_caught_on_a_link_that_shuts…` | They ask for `settled` and not `converged` | The bounds on the hours are the same. Means over five minutes show a gap at a closure's edge, which was forgiven and is now stated |
+| `closing_a_road_for_good…` | A study of one iteration must warn that it is too soon to tell, and not of a blocked fork | Yes. No study of one iteration settles |
+| `a_study_that_ended_by_other_rules…` | It forges broken bans, and not blocked forks | Yes |
+| `unfinished_ones_are_carried_on` | `verify` takes every earlier release's runs as given. A resumed study keeps its edition, but not that release's digest | **No.** The method has changed for all of them. Their hours are held as before |
+| `a_large_gap_is_tolerated_only_if…`, `seeds_that_are_stuck…` | Replaced by a test of the new rule | **No, by design:** a stalled gap on level hours now gets a verdict that states it |
+| Two checks of `doubt_ms` in `test_study.py` | Deleted with that column | `check-gap.py` now allows nothing |
 ## Tests that hold a run
 
 These have had no second reader. [holding-runs.md](holding-runs.md) has the mechanism. No assertion was removed, and no workload or limit changed, unless a row says so.
@@ -1014,3 +1027,4 @@ These have had no second reader. [holding-runs.md](holding-runs.md) has the mech
 | `queued-run-waits-behind-many-repairs` | It no longer brings its situation about | The case stays as it is, and is not that bug's guard. `repairs_spare_a_run_at_work_but_do_not_slow_down_for_a_queued_one` is: 34 repairs take under 2 s beside a queued run, and 34 s beside a started one |
 | `a_slow_download_comes_to_its_end`, `a_slow_upload_comes_to_its_end` | Each took 35 s, to outlast limits of 30 s | The steps and the limits are a fifth as long. The library's own limit on a request is cut too, so a client that failed to lift it would still fail |
 | The stage `known_bugs` | It ran every group but `stress`, though only a steady reproducer could fail it | It runs the steady ones. The others are no longer run by the script, so nothing shows when one of them breaks |
+A file of rates with the class `trucks` was refused, and now means trucks. The test of a misspelt class writes `trukcs`.
