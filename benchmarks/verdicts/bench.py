@@ -1,4 +1,4 @@
-"""What both benchmarks of verdicts share: their options, and studies and comparisons that are made once and kept."""
+"""What the benchmarks of verdicts share: their options, and studies and comparisons that are made once and kept."""
 
 import argparse
 import concurrent.futures

@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """Writes a small congested town as GMNS files: an uneven grid, whose zones are ordinary nodes.
 
-usage: town.py SEED FOLDER
+usage: town.py SEED FOLDER [SIDE]
+
+With SIDE it is a city of so many blocks each way, with a main road in every four, and trips that are mostly short.
 """
 
 import itertools
@@ -12,12 +14,15 @@ import sys
 
 dice, folder = random.Random(int(sys.argv[1])), pathlib.Path(sys.argv[2])
 side, block_m = dice.randint(5, 8), dice.choice([400, 800, 1500])
+is_city = len(sys.argv) > 3
+if is_city:
+    side, block_m = int(sys.argv[3]), dice.choice([600, 800])
 places = {
     (x, y): [block_m * (along + dice.uniform(-0.3, 0.3)) for along in (x, y)]
     for x, y in itertools.product(range(side), repeat=2)
 }
 name = "{0[0]}_{0[1]}".format
-main_roads = [dice.sample(range(side), 2) for _ in range(2)]
+main_roads = [dice.sample(range(side), side // 4 if is_city else 2) for _ in range(2)]
 
 links = []
 for start, axis in itertools.product(places, range(2)):
@@ -32,7 +37,9 @@ for start, axis in itertools.product(places, range(2)):
 
 homes, jobs = ({place: dice.lognormvariate(0, spread) for place in places} for spread in (0.5, 1.0))
 pairs = {(home, job): homes[home] * jobs[job] for home, job in itertools.permutations(places, 2)}
-scale = side * dice.randint(1300, 1700) / sum(pairs.values())
+if is_city:
+    pairs = {(home, job): size * math.exp(-math.dist(home, job) / 3) for (home, job), size in pairs.items()}
+scale = side * (side / 11 if is_city else 1) * dice.randint(1300, 1700) / sum(pairs.values())
 
 folder.mkdir(parents=True)
 for file, heading, rows in [

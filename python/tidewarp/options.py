@@ -62,13 +62,16 @@ class CalibrateOptions(UnattendedOptions, total=False):
 
 class VerdictOptions(UnattendedOptions, total=False):
     seeds: int
+    first_seed: int
     region: int
+    budget: int
     sample_only: bool
     iterations: int
     keep_iterations: bool
 
 
 class CompareOptions(VerdictOptions, total=False):
+    maps: bool
     skim_minutes: int
 
 

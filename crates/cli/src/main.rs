@@ -5,7 +5,9 @@ mod traffic;
 
 use std::process::ExitCode;
 
-use tidewarp_assign::{Admission, ChoosingLoading, Cordon, DayLoading, FirstPlans, Loading, Replanning};
+use tidewarp_assign::{
+    Admission, ChoosingLoading, Cordon, DayLoading, FirstPlans, Loading, Replanning, Strain,
+};
 use tidewarp_import::Imported;
 use tidewarp_traffic::City;
 use traffic::{EarlierRules, TrafficHooks};
@@ -18,6 +20,8 @@ fn main() -> ExitCode {
         .with_hooks::<FirstPlans<Imported>>(&EarlierRules)
         .with::<Cordon<City>>()
         .with::<Cordon<Imported>>()
+        .with::<Strain<City>>()
+        .with::<Strain<Imported>>()
         .with::<Replanning<City>>()
         .with::<Replanning<Imported>>()
         .with::<Admission<City>>()

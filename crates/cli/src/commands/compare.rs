@@ -17,6 +17,10 @@ pub struct Options {
     /// The minutes in each period of both cases' skims; 0 writes none. Without this they are as the study's
     #[arg(long, value_name = "N")]
     skim_minutes: Option<u32>,
+    /// For a project that is judged in a region: drives all the trips at the end, for the maps, the links' volumes and
+    /// `measure`. Skims imply it
+    #[arg(long)]
+    maps: bool,
     #[command(flatten)]
     unattended: Unattended,
     #[command(flatten)]
@@ -30,9 +34,11 @@ pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
         (minutes, _) => minutes.filter(|&minutes| minutes > 0).map(|minutes| u64::from(minutes) * 60_000),
     };
     let project = Project::read(&options.project, &scenario).map_err(Exit::BadInput.mark())?;
-    let sums_trips = roads_of(&scenario)?.is_imported();
-    let launcher = options.launcher.for_parts(2 * terms.seeds as usize);
-    let purpose = Purpose::Comparison(Box::new(Comparison { project, skim_period_ms, sums_trips, terms }));
+    let has_no_maps = terms.first_reach_minutes().is_some() && !options.maps && skim_period_ms.is_none();
+    let sums_trips = !has_no_maps && roads_of(&scenario)?.is_imported();
+    let launcher = options.launcher.for_parts(2 * terms.first_seeds());
+    let purpose =
+        Purpose::Comparison(Box::new(Comparison { project, skim_period_ms, sums_trips, has_no_maps, terms }));
     let outputs = Needs { names: purpose.outputs(), ..Needs::default() };
     let chain = launcher.start_chain(scenario, &purpose, &options.out, outputs, models)?;
     options.unattended.see_through::<super::TrafficCommand>(chain)

@@ -58,24 +58,30 @@ pub fn measure(Options { dir, out, against, wishes }: &Options, models: &Models)
 /// A comparison's project, and then its base; or else the one that the folder has.
 fn cases_in(dir: &Path, models: &Models, warnings: &mut Vec<String>) -> Result<Vec<Case>> {
     let (folder, mut said) = (Folder::at(dir), Vec::new());
-    let loadings =
-        match folder.place(Folder::CHAIN).exists().then(|| Chain::purpose_in(&folder)).transpose()? {
-            None => vec![(folder.clone(), folder, None)],
-            Some(Purpose::Study(_)) => {
-                said = StudyRecord::of_finished(&folder)?.warnings;
-                vec![(folder.within("final"), folder, None)]
-            }
-            Some(Purpose::Comparison(_)) => {
-                said = ComparisonRecord::of_finished(&folder)?.warnings;
-                let case = |name| {
-                    anyhow::Ok((folder.within(name), folder.within(name), Seeds::read(&folder, name)?))
-                };
-                let (project, base) = (case("project")?, case("base")?);
-                said.extend(base.2.is_none().then(|| ONE_DRAW.into()));
-                vec![project, base]
-            }
-            Some(_) => bail!("{} holds no run, study or comparison", dir.display()),
-        };
+    let loadings = match folder
+        .place(Folder::CHAIN)
+        .exists()
+        .then(|| Chain::purpose_in(&folder))
+        .transpose()?
+    {
+        None => vec![(folder.clone(), folder, None)],
+        Some(Purpose::Study(_)) => {
+            said = StudyRecord::of_finished(&folder)?.warnings;
+            vec![(folder.within("final"), folder, None)]
+        }
+        Some(Purpose::Comparison(comparison)) if comparison.has_no_maps => {
+            bail!("{} drove only a region's trips; to measure all, compare again with --maps", dir.display())
+        }
+        Some(Purpose::Comparison(_)) => {
+            said = ComparisonRecord::of_finished(&folder)?.warnings;
+            let case =
+                |name| anyhow::Ok((folder.within(name), folder.within(name), Seeds::read(&folder, name)?));
+            let (project, base) = (case("project")?, case("base")?);
+            said.extend(base.2.is_none().then(|| ONE_DRAW.into()));
+            vec![project, base]
+        }
+        Some(_) => bail!("{} holds no run, study or comparison", dir.display()),
+    };
     let case = |(results, skims_in, seeds): (Folder, Folder, _)| {
         let (run, path) = (models.open_run(&results)?, results.path().display());
         let summary = results.summary()?.filter(|summary| summary.is_complete(&run.spec));

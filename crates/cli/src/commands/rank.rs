@@ -29,7 +29,7 @@ pub fn rank(options: &Options, models: &Models) -> anyhow::Result<()> {
     let (terms, scenario) = options.terms.terms()?;
     let projects = read_projects(options, &scenario).map_err(Exit::BadInput.mark())?;
     let by = if options.per_cost { Measure::HoursPerCost } else { Measure::Hours };
-    let launcher = options.launcher.for_parts((1 + projects.len()) * terms.seeds as usize);
+    let launcher = options.launcher.for_parts((1 + projects.len()) * terms.first_seeds());
     let purpose = Purpose::Ranking(Box::new(Ranking { projects, by, terms }));
     let outputs = Needs { names: purpose.outputs(), ..Needs::default() };
     let chain = launcher.start_chain(scenario, &purpose, &options.out, outputs, models)?;

@@ -11,17 +11,24 @@ use tidewarp_study::{Purpose, StudyRecord, Terms};
 pub struct Options {
     /// The folder of a finished study
     dir: PathBuf,
-    /// How many times the comparison is made, with other draws. More give a narrower interval
-    #[arg(long, value_name = "N", default_value_t = 5, value_parser = clap::value_parser!(u32).range(2..=1000))]
-    seeds: u32,
+    /// How many times the comparison is made, with other draws. Without this there are 5, doubled while the noise is large
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(2..=1000))]
+    seeds: Option<u32>,
+    /// The number of the first seed. One that follows another comparison's last gives an independent answer
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    first_seed: u32,
     /// Further iterations of both the base and a project, under each seed. The later half are averaged. Without
-    /// this there are 10, 20, 40 or 80, as the routes and the effect need to settle
+    /// this there are 20, doubled while the routes or the effect are still moving
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=999))]
     iterations: Option<u32>,
-    /// Iterates only the trips that come within so many minutes' drive of a project, or that it could attract. 0 is all
-    /// the trips [default: 4 if they drive over 20 million links, and otherwise 0]
+    /// Iterates only the trips that come within so many minutes' drive of a project, or that it could attract. The reach
+    /// is doubled while that moves the effect. 0 is all the trips [default: 16 if they drive over 20 million links, and otherwise 0]
     #[arg(long, value_name = "MINUTES", value_parser = clap::value_parser!(u32).range(0..=1440))]
     region: Option<u32>,
+    /// Nothing is doubled that would bring a project's work to more than N iterations of the whole network, counted in links
+    /// driven [default: 50 billion links, and four times the first seeds and iterations]
+    #[arg(long, value_name = "N")]
+    budget: Option<u32>,
     /// For the study of a sample: makes a quick estimate on the sample alone, and no verdict on all the trips
     #[arg(long)]
     sample_only: bool,
@@ -49,6 +56,8 @@ impl Options {
         let terms = Terms {
             seeds: self.seeds,
             iterations: self.iterations.map(|count| count as usize),
+            skipped_seeds: self.first_seed - 1,
+            budget: self.budget.map(f64::from),
             region_minutes: self.region,
             keeps_iterations: self.keep_iterations,
             has_clones,

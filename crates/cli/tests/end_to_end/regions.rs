@@ -8,7 +8,7 @@ use crate::rig::Rig;
 const WIDEN: &str = "[[change]]\nlinks = ['neck']\ncapacity = 5400";
 const CLOSE: &str = "[[close]]\nlinks = ['neck']";
 
-/// Each link has its nodes, its kilometres, which are minutes too, and its capacity. 1,000 trips far away have nothing to do with them.
+/// Each link has its nodes, its kilometres, which are minutes too, and its capacity. 4,000 trips far away have nothing to do with them.
 fn study(links: &[(&str, [u32; 4])], trips: &str) -> Rig {
     let rig = fork(0, 0);
     let row = |(id, [from, to, km, capacity]): &(&str, [u32; 4])| {
@@ -20,7 +20,7 @@ fn study(links: &[(&str, [u32; 4])], trips: &str) -> Rig {
         "files/link.csv",
         &format!("link_id,from_node_id,to_node_id,length,capacity,lanes,free_speed\n{rows}"),
     );
-    rig.write("files/demand.csv", &format!("o_node_id,d_node_id,volume\n8,9,1000\n{trips}\n"));
+    rig.write("files/demand.csv", &format!("o_node_id,d_node_id,volume\n8,9,4000\n{trips}\n"));
     rig.import("--accept demand");
     rig.assign("", "study");
     rig
@@ -51,10 +51,7 @@ fn a_region_gives_the_verdict_and_the_outputs_of_the_whole() {
     let (whole, region) =
         (compare(&rig, WIDEN, "", "whole"), compare(&rig, WIDEN, "--region 1 --iterations 2", "out"));
     assert_saves(&region, queue(1500.0, 900.0), 1500);
-    // Its trips take 19 minutes and the queue, and meet no delay beyond it.
-    let border = 0.0005 * (1500.0 * 19.0 / 60.0 + queue(1500.0, 900.0));
-    assert!((region["margins"]["border"].as_f64().unwrap() - border).abs() < 0.05, "{}", region["margins"]);
-    assert_eq!(whole["margins"]["border"], 0.0);
+    assert!(region["margins"]["border"] == 0.0 && whole["margins"]["border"] == 0.0, "{}", region["margins"]);
     for total in ["base_vehicle_hours", "project_vehicle_hours"] {
         assert!(
             (region[total].as_f64().unwrap() / whole[total].as_f64().unwrap() - 1.0).abs() < 0.01,
@@ -82,6 +79,20 @@ fn a_region_gives_the_verdict_and_the_outputs_of_the_whole() {
         rig.json("ranked/ranking.json")["projects"][0]["vehicle_hours_saved"],
         region["vehicle_hours_saved"]
     );
+}
+
+#[test]
+fn all_trips_are_driven_only_for_maps_or_skims() {
+    let rig =
+        study(&[("in", [1, 2, 9, 5400]), ("neck", [2, 3, 1, 900]), ("out", [3, 4, 9, 5400])], "1,4,1500");
+    let options = "--region 1 --iterations 2 --skim-minutes 0";
+    let (plain, mapped) = (compare(&rig, WIDEN, options, "out"), compare(&rig, WIDEN, &format!("{options} --maps"), "maps"));
+    assert_eq!(plain["vehicle_hours_saved"], mapped["vehicle_hours_saved"]);
+    assert_eq!(rig.summary("maps/project").rows["trips"], 5500);
+    assert!(!rig.json("out/chain-record.json").to_string().contains("whole") && !rig.path("out/project").exists());
+    ["resume out", "verify out", "report out"].iter().for_each(|command| drop(rig.ok(command)));
+    assert_eq!(rig.page("out")["comparison"]["effect"], "saves");
+    rig.refuses("measure out --out measured", "--maps");
 }
 
 #[test]
@@ -133,20 +144,23 @@ fn beyond_it_trips_meet_the_delays_of_the_study() {
     let hours = verdict["seeds"][0]["base"]["vehicle_hours"].as_f64().unwrap();
     assert!((hours - 39.0).abs() < 1.0 && verdict["region"]["trips"] == 60, "{hours}");
 
-    // What they lose on a slower road, others gain in that queue.
+    // What they lose on a slower road, others gain in that queue. A region that leaves those out must not say otherwise.
     let slow = "[[change]]\nlinks = ['neck']\nspeed_kph = 30";
-    let [left, whole] =
-        [1, 0].map(|it| compare(&rig, slow, &format!("--region {it}"), &format!("slow-{it}")));
-    assert!(left["region"].is_null() && left["vehicle_hours_saved"] == whole["vehicle_hours_saved"]);
-    rig.ok("resume slow-1");
-    rig.ok("verify slow-1");
-    assert_eq!(rig.json("slow-1/comparison.json")["digest"], left["digest"]);
+    for others in [740, 1740] {
+        let rig = study(&[main, shared].concat(), &format!("1,6,60\n7,6,{others}"));
+        let [region, whole] = [1, 0].map(|it| compare(&rig, slow, &format!("--region {it}"), &format!("slow-{it}")));
+        assert_eq!(region["region"]["trips"], 60 + others);
+        let [found, truth] = [&region, &whole].map(|it| it["vehicle_hours_saved"]["mean"].as_f64().unwrap());
+        assert!((found - truth).abs() < 0.001, "{found} for {truth}");
+        rig.ok("resume slow-1");
+        rig.ok("verify slow-1");
+        assert_eq!(rig.json("slow-1/comparison.json")["digest"], region["digest"]);
+    }
+}
 
-    // Where the queue grows faster, the margin for the delays that they meet allows for that.
-    let rig = study(&[main, shared].concat(), "1,6,60\n7,6,1740");
-    let verdict = compare(&rig, slow, "--region 1", "out");
-    assert!(
-        verdict["margins"]["border"].as_f64() > Some(0.2)
-            && verdict["warnings"].to_string().contains("--region")
-    );
+#[test]
+fn a_region_that_has_most_of_the_traffic_gives_way_to_the_whole_network() {
+    let rig = study(&[("in", [1, 2, 9, 9000]), ("neck", [2, 3, 1, 4500]), ("out", [3, 4, 9, 9000])], "1,4,5000");
+    let [asked, whole] = [1, 0].map(|it| compare(&rig, WIDEN, &format!("--region {it} --iterations 2"), &it.to_string()));
+    assert!(asked["region"].is_null() && asked["vehicle_hours_saved"] == whole["vehicle_hours_saved"]);
 }

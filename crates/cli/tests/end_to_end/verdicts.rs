@@ -219,6 +219,26 @@ fn there_is_no_verdict_before_routes_have_settled_and_by_default_it_waits_for_th
     assert_eq!(Verdict::of(&rig, project, "").0["effect"], "saves");
 }
 
+/// Drivers are slow to find so small a gain, so the iterations are always worth doubling.
+#[test]
+fn work_is_doubled_as_far_as_the_budget_allows() {
+    let rig = study(&["old,A,C,30,60,1800"], "A,C,600", "");
+    let project = "[[add]]\nid = 'new'\nfrom = 'A'\nto = 'C'\nlength_m = 29940\nspeed_kph = 60";
+    for (budget, iterations) in [(0, 20), (239, 20), (240, 40)] {
+        let verdict = Verdict::of(&rig, project, &format!("--budget {budget}")).0;
+        assert!(verdict["iterations"] == iterations && verdict["work"] == 6.0 * f64::from(iterations), "{budget}");
+        assert_eq!(verdict["settled"], false);
+    }
+}
+
+#[test]
+fn a_later_first_seed_repeats_the_later_seeds() {
+    let rig = study(&JUNCTION, "A,C,1500\nA,D,1100", "");
+    let seeds = |options| Verdict::of(&rig, "[[widen]]\nlinks = ['neck']", options).0["seeds"].clone();
+    let (first, later) = (seeds("--iterations 2"), seeds("--iterations 2 --first-seed 3"));
+    assert!(later[0] == first[2] && later[1] != first[1]);
+}
+
 #[test]
 fn there_is_none_in_gridlock() {
     let rig = Rig::new();

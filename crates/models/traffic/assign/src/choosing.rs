@@ -101,8 +101,8 @@ impl<N: BaseNetwork> Network for Choosing<N> {
     }
 
     #[inline(always)]
-    fn replayed_delay_ms(&self, from: LpId, exit: u16, entered: Time) -> u32 {
-        self.routed.replayed_delay_ms(from, exit, entered)
+    fn replayed_delay_ms(&self, from: LpId, exit: u16, entered: Time, sets_out: bool) -> u32 {
+        self.routed.replayed_delay_ms(from, exit, entered, sets_out)
     }
 
     fn incidents(&self, link: &Link) -> Vec<Incident> {

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock, PoisonError};
 
 use tidewarp_model::ColumnKind::U32;
 use tidewarp_model::{
@@ -12,27 +12,27 @@ use tidewarp_model::{
 };
 use tidewarp_traffic::Settings;
 
-use crate::loaded::{Loaded, grouped};
+use crate::loaded::grouped;
 use crate::loading::is_study_run;
 use crate::plans::{Plan, Plans, planning_spec};
 use crate::roads::{BaseNetwork, Roads};
-use crate::router::{ArcId, BIN_MS, Graph, NEVER};
+use crate::router::{ArcId, Graph, Landmarks, NEVER, Router, Search, Start, TravelTimes};
 
 const REGION: usize = 2;
 /// A link has a queue if it was ever delayed for so long. A region reaches so many times as far along those, to take in their causes.
 const QUEUE_MS: u32 = 60_000;
 const ALONG_QUEUES: u32 = 4;
-/// A project strains a link if it changes its traffic, and the link has a queue or comes to this share of its capacity.
-const STRAINING_LOAD: f32 = 0.9;
-/// A region reaches this part as far from such a link as from the project.
+/// A region reaches this part as far from a [strained](crate::strain) link as from the project.
 const STRAINED_PART: u32 = 4;
+/// A worker can attend to its agent only between events.
+const TRIPS_IN_AN_EVENT: usize = 4096;
 
 /// A row for each intersection of the region.
 pub fn region_table() -> Table {
     Table::new("region", &[("distance_ms", U32)])
 }
 
-/// The model for a traffic scenario that has `cordon`. Each intersection has one event.
+/// The model for a traffic scenario that has `cordon`. Each event is a batch of one origin's trips.
 pub struct Cordon<N> {
     /// With the project.
     roads: Roads<N>,
@@ -50,23 +50,32 @@ enum Task {
 struct Extent {
     /// The ends of the links that a project changes.
     around: Vec<LpId>,
+    /// Those of the links that it strained in smaller regions.
+    strained: Vec<LpId>,
     reach_ms: u32,
     loading: EarlierRun,
-    /// The plans that a pilot came to, without the project and with it.
-    pilot: Vec<EarlierRun>,
-    distances: OnceLock<(Graph, Distances)>,
+    drawn: OnceLock<Drawn>,
+    /// The working memory of as many threads as have run it at once.
+    idle: Mutex<Vec<Search>>,
 }
 
-/// Each intersection's time from the nearest of those ends, on empty roads in either direction; and the same with queues shortened,
-/// and with strained links brought near.
-type Distances = (Array<u32>, Array<u32>);
+struct Drawn {
+    /// With the loading's mean time on each link.
+    router: Router,
+    landmarks: Landmarks,
+    /// Each intersection's time from the project in either direction, with queues shortened and strained links brought near.
+    distances: Array<u32>,
+    /// Its time from the region, on empty roads.
+    from_region: Array<u32>,
+}
 
 impl<N: BaseNetwork> Model for Cordon<N> {
     const NAME: &'static str = "traffic";
 
-    /// The trips that it has written.
-    type State = u32;
-    type Event = u8;
+    /// The trips that it has written, and the links of those that it has taken out.
+    type State = [u64; 2];
+    /// The batch's number.
+    type Event = u32;
     type Cell = ();
     type Item = ();
     /// All plans, and any that are put back.
@@ -83,18 +92,17 @@ impl<N: BaseNetwork> Model for Cordon<N> {
     fn from_scenario(scenario: &Scenario) -> Result<Self, ScenarioError> {
         scenario.read(|root| {
             let (roads, keys) = (Roads::read(root, &Settings::read(root)?)?, root.get("cordon"));
+            let intersections =
+                |key: &str| serde_json::from_str(&keys.get(key).text()?).map_err(|error| keys.error(error));
             let task = match keys.get("put_back").optional() {
                 Some(name) => Task::PutBack(name.earlier_run()?),
                 None => Task::TakeOut(Box::new(Extent {
-                    around: serde_json::from_str(&keys.get("around").text()?)
-                        .map_err(|error| keys.error(error))?,
+                    around: intersections("around")?,
+                    strained: intersections("strained")?,
                     reach_ms: keys.get("reach_ms").integer(0..=NEVER - 1)?,
                     loading: keys.get("loading").earlier_run()?,
-                    pilot: ["without", "with"]
-                        .into_iter()
-                        .filter_map(|case| Some(keys.get(case).optional()?.earlier_run()))
-                        .collect::<Result<_, _>>()?,
-                    distances: OnceLock::new(),
+                    drawn: OnceLock::new(),
+                    idle: Mutex::default(),
                 })),
             };
             Ok(Self { roads, plans: keys.get("plans").earlier_run()?, task })
@@ -104,14 +112,17 @@ impl<N: BaseNetwork> Model for Cordon<N> {
     fn spec(&self) -> ModelSpec {
         let mut spec = planning_spec(self.roads.intersections(), 1);
         spec.tables.push(region_table());
-        ModelSpec { totals: vec![Total::new("trips", TotalFormat::Count)], ..spec }
+        ModelSpec {
+            totals: ["trips", "links"].map(|name| Total::new(name, TotalFormat::Count)).into(),
+            ..spec
+        }
     }
 
     fn constants(&self, lps: &LpSet) -> [Plans; 2] {
         let returned = match &self.task {
             Task::PutBack(plans) => Plans::read(plans, lps.span()),
             Task::TakeOut(extent) => {
-                extent.distances(&self.roads);
+                extent.drawn(&self.roads);
                 Plans::default()
             }
         };
@@ -127,23 +138,33 @@ impl<N: BaseNetwork> Model for Cordon<N> {
     }
 
     fn start(&self, lp: &mut Context<Self>) {
-        lp.send(lp.id(), 0, 0);
+        let batches = match self.task {
+            Task::TakeOut(_) => lp.constants[0].from(lp.id()).len().div_ceil(TRIPS_IN_AN_EVENT).max(1),
+            Task::PutBack(_) => 1,
+        };
+        (0..batches as u32).for_each(|batch| lp.send(lp.id(), 0, batch));
     }
 
-    fn handle(&self, lp: &mut Context<Self>, _: &u8) {
+    fn handle(&self, lp: &mut Context<Self>, &batch: &u32) {
         let ([all, returned], origin) = (lp.constants, lp.id());
         match &self.task {
             Task::TakeOut(extent) => {
-                let (_, (_, shortened)) = extent.distances(&self.roads);
-                if shortened[origin as usize] <= extent.reach_ms {
-                    lp.emit(REGION, &[shortened[origin as usize].into()]);
+                let Drawn { router: Router { graph, .. }, distances, .. } = extent.drawn(&self.roads);
+                if batch == 0 && distances[origin as usize] <= extent.reach_ms {
+                    lp.emit(REGION, &[distances[origin as usize].into()]);
                 }
-                for plan in
-                    all.from(origin).iter().filter(|plan| extent.reaches(&self.roads, origin, plan, all))
+                let idle = || extent.idle.lock().unwrap_or_else(PoisonError::into_inner);
+                let mut search = idle().pop().unwrap_or_default();
+                for plan in all.from(origin).chunks(TRIPS_IN_AN_EVENT).nth(batch as usize).unwrap_or_default()
                 {
-                    all.emit(lp, plan);
-                    *lp.state += 1;
+                    let route = Vec::from_iter(graph.follow(origin, plan, all));
+                    let start = self.roads.start(graph, origin, plan.trip, plan.time);
+                    if extent.reaches(&self.roads, &mut search, start, plan, &route) {
+                        all.emit(lp, plan);
+                        *lp.state = [lp.state[0] + 1, lp.state[1] + route.len() as u64];
+                    }
                 }
+                idle().push(search);
             }
             Task::PutBack(_) => {
                 let mut newer = returned.from(origin).iter().peekable();
@@ -152,64 +173,40 @@ impl<N: BaseNetwork> Model for Cordon<N> {
                         Some(newer) => returned.emit(lp, newer),
                         None => all.emit(lp, plan),
                     }
-                    *lp.state += 1;
+                    lp.state[0] += 1;
                 }
                 assert!(newer.next().is_none(), "a region's plans keep their order");
             }
         }
     }
 
-    fn close(&self, lp: &mut Context<Self>, _: &[(Time, u8)]) {
-        lp.add_to_total(0, (*lp.state).into());
+    fn close(&self, lp: &mut Context<Self>, _: &[(Time, u32)]) {
+        (0..2).for_each(|total| lp.add_to_total(total, lp.state[total]));
     }
 }
 
 impl Extent {
-    fn distances<N: BaseNetwork>(&self, roads: &Roads<N>) -> &(Graph, (Array<u32>, Array<u32>)) {
-        self.distances.get_or_init(|| {
+    fn drawn<N: BaseNetwork>(&self, roads: &Roads<N>) -> &Drawn {
+        self.drawn.get_or_init(|| {
             let graph = Graph::new(roads);
-            let (name, runs) = (
-                format!("distances {} {:?}", self.reach_ms, self.around),
-                Vec::from_iter(self.pilot.iter().chain([&self.loading])),
-            );
-            let distances = graph.shelf.get(&name, &runs, || {
-                let (loaded, empty_ms) = (Loaded::read(roads, &self.loading), |arc| graph.arc(arc).empty_ms);
-                let shortened_ms =
-                    |arc| empty_ms(arc) / if has_queue(&loaded, arc) { ALONG_QUEUES } else { 1 };
-                let ends =
-                    || self.around.iter().filter(|&&end| end < graph.intersections()).map(|&end| (0, end));
+            let times = TravelTimes::means(&self.loading, &graph);
+            let name = format!("distances {} {:?} {:?}", self.reach_ms, self.around, self.strained);
+            let (distances, from_region) = graph.shelf.get(&name, &[&self.loading], || {
+                let empty_ms = |arc| graph.arc(arc).empty_ms;
+                let has_queue =
+                    |arc| times.marks(arc).any(|(_, ms)| ms >= empty_ms(arc).saturating_add(QUEUE_MS));
+                let shortened_ms = |arc| empty_ms(arc) / if has_queue(arc) { ALONG_QUEUES } else { 1 };
                 let near_ms = self.reach_ms - self.reach_ms / STRAINED_PART;
-                let strained = self.strained(&loaded).into_iter().map(|arc| (near_ms, graph.arc(arc).to));
-                (
-                    Self::spread(&graph, ends(), empty_ms),
-                    Self::spread(&graph, ends().chain(strained), shortened_ms),
-                )
+                let ends = self.around.iter().map(|&end| (0, end));
+                let ends = ends.chain(self.strained.iter().map(|&end| (near_ms, end)));
+                let distances =
+                    Self::spread(&graph, ends.filter(|it| it.1 < graph.intersections()), shortened_ms);
+                let inside = (0..graph.intersections()).filter(|&at| distances[at as usize] <= self.reach_ms);
+                let from_region = Self::spread(&graph, inside.map(|at| (0, at)), empty_ms);
+                (distances, from_region)
             });
-            (graph, distances)
+            Drawn { landmarks: graph.landmarks(), router: Router { graph, times }, distances, from_region }
         })
-    }
-
-    /// The links whose delays cannot be replayed, since the project would change them.
-    fn strained(&self, loaded: &Loaded) -> Vec<ArcId> {
-        let (graph, [without, with]) = (&loaded.router.graph, &self.pilot[..]) else { return Vec::new() };
-        let [without, with] = [without, with].map(|run| {
-            let (plans, mut volumes) =
-                (Plans::read(run, 0..graph.intersections()), vec![0_u32; graph.arcs()]);
-            for origin in 0..graph.intersections() {
-                let arcs = plans.from(origin).iter().flat_map(|plan| graph.follow(origin, plan, &plans));
-                arcs.for_each(|arc| volumes[arc as usize] += 1);
-            }
-            volumes
-        });
-        let is_strained = |&arc: &ArcId| {
-            let ([before, after], volumes) =
-                ([&without, &with].map(|it| it[arc as usize] as f32), loaded.volumes.of(arc));
-            let share = (after - before) / volumes.between([0, Time::MAX / 2]).max(1.0);
-            let load = volumes.most().unwrap_or(0.0) * graph.headway_ms(arc) as f32 / BIN_MS as f32;
-            let is_beyond_chance = (after - before) * (after - before) > 2.0 * (before + after);
-            is_beyond_chance && (has_queue(loaded, arc) || load * (1.0 + share.max(0.0)) >= STRAINING_LOAD)
-        };
-        (0..graph.arcs() as ArcId).filter(is_strained).collect()
     }
 
     /// Dijkstra's search from several intersections at once, both with and against the links.
@@ -240,21 +237,33 @@ impl Extent {
         distances.into()
     }
 
-    /// Whether a trip comes into the region, or could gain by going out of its way to the project.
-    fn reaches<N: BaseNetwork>(&self, roads: &Roads<N>, origin: LpId, plan: &Plan, plans: &Plans) -> bool {
-        let (graph, (distances, shortened)) = self.distances(roads);
-        let route = || graph.follow(origin, plan, plans);
-        let mut passed = [origin].into_iter().chain(route().map(|arc| graph.arc(arc).to));
-        let by_project_ms =
-            distances[origin as usize].saturating_add(distances[plan.route.destination as usize]);
-        let clock = |arc, elapsed_ms: u32| elapsed_ms.saturating_add(graph.arc(arc).empty_ms);
-        let own = || graph.cost_of(roads.start(graph, origin, plan.trip, plan.time), route(), clock);
-        passed.any(|at| shortened[at as usize] <= self.reach_ms)
-            || own().is_none_or(|own| by_project_ms < own.cost_ms)
+    /// Whether a trip comes into the region, or would if the project left its roads empty. No project can make them faster than that.
+    fn reaches<N: BaseNetwork>(
+        &self,
+        roads: &Roads<N>,
+        search: &mut Search,
+        start: Start,
+        plan: &Plan,
+        route: &[ArcId],
+    ) -> bool {
+        let Drawn { router: router @ Router { graph, .. }, landmarks, distances, from_region } =
+            self.drawn(roads);
+        let is_inside = |at: LpId| distances[at as usize] <= self.reach_ms;
+        let comes_in = |route: &[ArcId]| route.iter().any(|&arc| is_inside(graph.arc(arc).to));
+        if is_inside(start.origin) || comes_in(route) {
+            return true;
+        }
+        let clock = |arc, elapsed_ms: u32| match is_inside(graph.arc(arc).to) {
+            true => elapsed_ms.saturating_add(graph.arc(arc).empty_ms),
+            false => router.after(arc, start.depart, elapsed_ms),
+        };
+        let own_ms = graph.cost_of(start, route.iter().copied(), clock).map_or(NEVER, |own| own.cost_ms);
+        let destination = plan.route.destination;
+        if from_region[start.origin as usize].saturating_add(from_region[destination as usize]) >= own_ms {
+            return false;
+        }
+        let journey = router.journey(search, start, destination, route.iter().copied());
+        graph.cheapest(search, landmarks, journey, own_ms, clock).is_some()
+            && comes_in(&journey.route(search))
     }
-}
-
-fn has_queue(Loaded { router, .. }: &Loaded, arc: ArcId) -> bool {
-    router.times.marks(arc).any(|(_, ms)| ms >= router.graph.arc(arc).empty_ms.saturating_add(QUEUE_MS))
-        || router.graph.turn_queues.longest_ms(arc) >= Some(QUEUE_MS)
 }

@@ -1,7 +1,7 @@
 //! The part of a large network in which a project is judged. `journal/regions.md` has the trials.
 //!
 //! Only the trips that the project can reach are driven, over their whole routes. Beyond the region each link adds the delay
-//! that it had in the study, in place of the traffic that is left out.
+//! that it had in the study, and the wait of those who set out on it, in place of the traffic that is left out.
 
 use std::sync::{Arc, OnceLock};
 
@@ -13,7 +13,8 @@ use crate::roads::{BaseNetwork, Roads};
 use crate::router::{ArcId, Graph, Router, TravelTimes};
 
 pub struct Region {
-    cordon: EarlierRun,
+    /// It has the routes that its trips had in the study.
+    pub cordon: EarlierRun,
     /// The study's last loading.
     pub background: EarlierRun,
     /// Without those that a project adds, which are all inside.
@@ -61,8 +62,11 @@ impl Replay {
         Some(Self { times: TravelTimes::read(&region.background, &graph), graph })
     }
 
-    pub fn on_exit_ms(&self, from: LpId, exit: u16, entered: Time) -> u32 {
-        self.on_arc_ms(self.graph.arc_id(from, exit), entered)
+    pub fn on_exit_ms(&self, from: LpId, exit: u16, entered: Time, sets_out: bool) -> u32 {
+        let arc = self.graph.arc_id(from, exit);
+        let waits = sets_out && self.graph.excludes(self.graph.arc(arc).to);
+        let wait_ms = if waits { self.times.origin_wait_ms(arc, entered) } else { 0 };
+        wait_ms.saturating_add(self.on_arc_ms(arc, entered + Time::from(wait_ms)))
     }
 
     /// The sum along a route, which is driven by the router's times.

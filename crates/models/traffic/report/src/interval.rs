@@ -50,8 +50,9 @@ impl Confidence {
 }
 
 impl Interval {
+    /// On its wider side.
     pub fn margin(&self) -> f64 {
-        self.high - self.mean
+        (self.high - self.mean).max(self.mean - self.low)
     }
 
     pub fn excludes_zero(&self) -> bool {

@@ -5,7 +5,7 @@ use tidewarp_assign::Iteration;
 use tidewarp_traffic::rules::{Class, ClassTotals};
 
 use crate::interval::{Interval, mean};
-use crate::margins::{Difference, Estimate, Margins, later_half};
+use crate::margins::{Difference, Estimate, Margins, Steps, later_half};
 use crate::verdict::Seed;
 
 const HOUR_MS: f64 = 3_600_000.0;
@@ -39,7 +39,7 @@ pub struct ClassFigures {
 
 impl Appraisal {
     /// `None` if there is one class and nobody pays, so that vehicle-hours say it all.
-    pub fn of(seeds: &[Seed], classes: &[Class], expansion: f64, border: f64) -> Option<Self> {
+    pub fn of(seeds: &[Seed], classes: &[Class], expansion: f64, steps: Steps) -> Option<Self> {
         let effect = |class: &Class| {
             let figures = |iterations: fn(&Seed) -> &[Iteration]| {
                 let averaged = || seeds.iter().flat_map(|seed| later_half(iterations(seed)));
@@ -85,10 +85,11 @@ impl Appraisal {
                 expansion,
             )
         };
-        let estimate = Estimate::of(&Vec::from_iter(seeds.iter().map(differences)));
+        let estimate =
+            Estimate::of(&Vec::from_iter(seeds.iter().map(differences))).in_region(steps.reach, steps.beyond);
         let margins = estimate.margins(expansion, hours / sum(|it| it.base.trips).max(1.0));
         let Interval { mean, low, high } =
-            Margins { edge: Seed::edge(seeds), border, ..margins }.around(estimate.mean());
+            Margins { edge: Seed::edge(seeds), ..margins }.around(estimate.mean(), estimate.steps());
         let net_benefit = Interval { mean: mean_vot * mean, low: mean_vot * low, high: mean_vot * high };
         let drivers_benefit = net_benefit.mean - (project_revenue - base_revenue);
         Some(Self { net_benefit, drivers_benefit, base_revenue, project_revenue, classes: effects })

@@ -4,11 +4,12 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tidewarp::{Chain, Folder, Time, note};
 
-use crate::cases::{BASE, Cases, Terms};
+use crate::cases::{BASE, Cases};
 use crate::changed_links::{ChangedLink, listing};
 use crate::project::Project;
 use crate::runner::{ChainRunner, check_own};
 use crate::study::State;
+use crate::terms::Terms;
 use crate::verdict::{PROJECT, Seed, Verdict};
 use crate::verdict_words::{CLONES, closing_report};
 use crate::{earlier_work, last_loadings, outputs, page};
@@ -22,6 +23,9 @@ pub struct Comparison {
     /// Whether it keeps sums of each seed's trips. A generated city has no zones, and too many origins for that.
     #[serde(default)]
     pub sums_trips: bool,
+    /// Whether it leaves out the results folders and the links' volumes, for which all trips must be driven.
+    #[serde(default)]
+    pub has_no_maps: bool,
     #[serde(flatten)]
     pub terms: Terms,
 }
@@ -61,8 +65,12 @@ impl ComparisonRecord {
 impl Comparison {
     pub(crate) fn carry_out(&self, mut chain: Chain) -> Result<()> {
         if earlier_work::is_one(&chain)? {
-            let had_finished = chain.had_finished() && chain.has_finished(BASE);
-            match earlier_work::finished_record(&chain) {
+            let has_its_loadings = self.has_no_maps || chain.has_finished(BASE);
+            let had_finished = chain.had_finished() && has_its_loadings;
+            match earlier_work::finished_record(&chain).filter(|_| has_its_loadings) {
+                Some(record) if self.has_no_maps => {
+                    return earlier_work::check_outputs(&chain).and_then(|()| finish(chain, &record));
+                }
                 Some(record) => {
                     return earlier_work::mend(&mut chain).and_then(|()| finish(chain, &record));
                 }
@@ -79,37 +87,32 @@ impl Comparison {
         finish(runner.chain, &record)
     }
 
-    fn iterate(&self, runner: &mut ChainRunner, cases: &mut Cases) -> Result<()> {
-        while let Some(stage) = self.terms.stage_after(cases.iterations(0)) {
-            match Verdict::of(cases, 0) {
-                Some(verdict) if verdict.has_settled => break,
-                Some(Verdict { doubts, iterations, .. }) => note(format_args!(
-                    "The {} has not settled after {iterations} iterations, so as many again follow",
-                    doubts.first().and_then(|doubt| doubt.case.as_deref()).unwrap_or("effect")
-                )),
-                None => {}
-            }
-            cases.advance(runner, &[stage], |runner, cases, state| {
+    fn iterate(&self, runner: &mut ChainRunner, cases: &mut Cases) -> Result<Verdict> {
+        loop {
+            cases.advance(runner, |runner, cases, state| {
                 Verdict::of(cases, 0).map_or(Ok(()), |it| self.save(runner, it.cut_short(), state).map(drop))
             })?;
+            let verdict = Verdict::of(cases, 0).context("a comparison needs one iteration at least")?;
+            if !cases.double(runner, 0, &verdict)? {
+                return Ok(verdict);
+            }
         }
-        cases.test(runner)
     }
 
     fn judge(&self, runner: &mut ChainRunner, cases: &mut Cases) -> Result<ComparisonRecord> {
-        self.iterate(runner, cases)?;
-        let has_left_region = cases.iterations(0) == 0;
-        if has_left_region {
-            self.iterate(runner, cases)?;
+        let mut verdict = self.iterate(runner, cases)?;
+        match self.has_no_maps {
+            true => cases.discard(runner, &[])?,
+            false => last_loadings::drive(runner, cases, &mut verdict, self)?,
         }
-        let mut verdict = Verdict::of(cases, 0).context("a comparison needs one iteration at least")?;
-        last_loadings::drive(runner, cases, &mut verdict, self)?;
         runner.chain.save_runs()?;
         let series = (1..).zip(&verdict.seeds).flat_map(|(seed, Seed { base, project, .. })| {
             [(BASE, base), (PROJECT, project)].map(|(name, case)| (Some((name, seed)), &case.iterations[..]))
         });
         outputs::write_iterations(runner.chain.folder(), &Vec::from_iter(series))?;
-        outputs::write_link_volumes(runner.chain.folder(), runner.chain.models(), &verdict.seeds)?;
+        if !self.has_no_maps {
+            outputs::write_link_volumes(runner.chain.folder(), runner.chain.models(), &verdict.seeds)?;
+        }
         if self.sums_trips {
             outputs::write_trip_sums(runner.chain.folder(), &verdict.seeds)?;
         }
@@ -137,9 +140,9 @@ impl Comparison {
 }
 
 fn finish(chain: Chain, record: &ComparisonRecord) -> Result<()> {
-    let folder = Folder::clone(chain.folder());
+    let (folder, has_maps) = (Folder::clone(chain.folder()), chain.has_finished(BASE));
     chain.finish(
-        |models| page::write_comparison(&folder, models),
+        |models| page::write_comparison(&folder, models, has_maps),
         &closing_report(record, &folder),
         &record.warnings,
     )

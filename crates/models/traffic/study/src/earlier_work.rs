@@ -19,7 +19,7 @@ pub fn is_one(chain: &Chain) -> Result<bool> {
 pub fn finished_record(chain: &Chain) -> Option<ComparisonRecord> {
     let record = chain.folder().read_json::<ComparisonRecord>(ComparisonRecord::NAME).ok()??;
     check_own(chain.folder(), ComparisonRecord::NAME, &record.digest).ok()?;
-    (record.state == State::Finished && chain.has_finished(BASE)).then_some(record)
+    (record.state == State::Finished).then_some(record)
 }
 
 /// Its results folders have their own scenarios and inputs.

@@ -5,13 +5,14 @@ use std::collections::{BTreeMap, HashSet};
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use tidewarp::{EarlierRun, Scenario};
-use tidewarp_assign::Iteration;
+use tidewarp_assign::{Equilibrium, Iteration};
 use tidewarp_import::{Labels, TripZones};
 use tidewarp_model::Table;
 use tidewarp_report::measures::TripGroup;
 use tidewarp_traffic::{link_stats_table, trips_table};
 
-use crate::cases::{BASE, Branch, Cases};
+use crate::branch::last_runs;
+use crate::cases::{BASE, Cases};
 use crate::comparison::Comparison;
 use crate::outputs::write_case;
 use crate::runner::{ChainRunner, SideRunner};
@@ -23,19 +24,21 @@ pub fn drive(
     verdict: &mut Verdict,
     asked: &Comparison,
 ) -> Result<()> {
-    let by_seed = cases.projects[0].iter().zip(cases.base(0)).zip(1..).flat_map(|((project, base), seed)| {
+    let [bases, projects] = cases.pair(0, cases.trials[0].areas.len() - 1);
+    let by_seed = projects.iter().zip(bases).zip(1..).flat_map(|((project, base), seed)| {
         [(PROJECT, project), (BASE, base)]
-            .map(|(case, branch)| (format!("seed-{seed}-{case}-volumes"), branch))
+            .map(|(case, branch)| (format!("seed-{seed}-{case}-volumes"), &branch.equilibrium))
     });
     let of_seeds = Vec::from_iter(by_seed);
-    let wholes = Vec::from_iter(of_seeds[..2].iter().filter_map(|it| it.1.whole.as_deref()));
+    let mut in_regions =
+        Vec::from_iter(of_seeds[..2].iter().map(|it| it.1).filter(|it| it.cordon().is_some()));
+    let wholes = runner.side_by_side(&mut in_regions, |runner, it| it.put_back(runner, &cases.starts[0]))?;
 
     // The first two are of all trips.
-    let of_wholes =
-        [PROJECT, BASE].map(|case| format!("whole-{case}-volumes")).into_iter().zip(wholes.clone());
+    let of_wholes = [PROJECT, BASE].map(|case| format!("whole-{case}-volumes")).into_iter().zip(&wholes);
     let mut loadings = Vec::new();
     for (name, branch) in of_wholes.chain(of_seeds) {
-        let loading = runner.as_driven(&branch.equilibrium, last(branch)?, &name)?;
+        let loading = runner.as_driven(branch, last(branch)?, &name)?;
         loadings.push((name, branch, loading));
     }
     let trips = asked.sums_trips.then(|| trips_table(cases.classes.len()));
@@ -51,11 +54,9 @@ pub fn drive(
     for (case, (_, branch, loading)) in with_folders {
         write_case(&mut runner.chain, case, loading, last(branch)?, asked.skim_period_ms)?;
     }
-    for (place, (_, branch, _)) in loadings.iter().enumerate() {
-        // `resume` writes the routes and skims of the results folders again.
-        branch.discard(runner, place < 2)?;
-    }
-    cases.discard_regions(runner)?;
+    // `resume` writes the routes and skims of the results folders again.
+    runner.discard(wholes.iter().flat_map(|whole| last_runs(whole, true)))?;
+    cases.discard(runner, &[loadings[0].1, loadings[1].1])?;
 
     let zones = Labels::of(&loadings[0].2)?.map(|labels| labels.zoning.trip_zones()).unwrap_or_default();
     let counted = Vec::from_iter(counted.into_iter().flatten().map(|run| Counted {
@@ -80,22 +81,22 @@ pub fn drive(
     Ok(())
 }
 
-fn last(branch: &Branch) -> Result<&Iteration> {
-    branch.iterations().last().context("there is no iteration to drive")
+fn last(branch: &Equilibrium) -> Result<&Iteration> {
+    branch.own_iterations().last().context("there is no iteration to drive")
 }
 
 /// Drives a loading again with one bin for the whole run.
 fn count(
     runner: &mut SideRunner,
     name: &str,
-    branch: &Branch,
+    branch: &Equilibrium,
     loading: Scenario,
     has_trips: bool,
 ) -> Result<EarlierRun> {
-    let mut loading = branch.equilibrium.in_overtime(loading);
+    let mut loading = branch.in_overtime(loading);
     let tables = if has_trips { "output.tables=[link_stats,trips]" } else { "output.tables=[link_stats]" };
     loading.overrides.extend([tables, "output.bin=24000h"].map(String::from));
-    let run = branch.equilibrium.run(runner, name, loading, &[&last(branch)?.plans])?;
+    let run = branch.run(runner, name, loading, &[&last(branch)?.plans])?;
     runner.side.chain().fetch(&run.id)
 }
 

@@ -5,6 +5,7 @@
 //! its start, and the chain answers at once for the runs that have finished.
 
 mod appraisal;
+mod branch;
 mod calibration;
 mod cases;
 mod changed_links;
@@ -31,6 +32,7 @@ mod sampled_signals;
 mod standing;
 mod status;
 mod study;
+mod terms;
 mod time_left;
 mod verdict;
 mod verdict_words;
@@ -39,7 +41,6 @@ mod winding_up;
 use anyhow::Result;
 pub use calibration::Calibration;
 use cases::BASE;
-pub use cases::Terms;
 pub use comparison::{Comparison, ComparisonRecord};
 pub use counts::Counts;
 pub use day::{Day, UsualDay};
@@ -49,6 +50,7 @@ pub use project::Project;
 pub use ranking::{Measure, Ranking};
 use serde::{Deserialize, Serialize};
 pub use study::{Study, StudyRecord};
+pub use terms::Terms;
 use tidewarp::{Chain, Exit, Folder, Models};
 use tidewarp_assign::seed_draws_only_departures;
 use tidewarp_report::interval;
@@ -85,6 +87,9 @@ impl Purpose {
             Self::Study(study) => {
                 let skims = if study.skim_period_ms.is_some() { &outputs::OF_SKIMS[..] } else { &[] };
                 [&[StudyRecord::NAME, study::FINAL], &outputs::OF_A_STUDY[..], skims].concat()
+            }
+            Self::Comparison(comparison) if comparison.has_no_maps => {
+                vec![ComparisonRecord::NAME, outputs::OF_A_COMPARISON[0]]
             }
             Self::Comparison(comparison) => {
                 let sums = comparison.sums_trips.then_some(TRIP_SUMS);
@@ -145,7 +150,7 @@ impl Purpose {
         self.check_scenario(folder)?;
         match self {
             Self::Study(_) => page::write_study(folder, models),
-            Self::Comparison(_) => page::write_comparison(folder, models),
+            Self::Comparison(comparison) => page::write_comparison(folder, models, !comparison.has_no_maps),
             Self::Calibration(_) => calibration::write_page(folder),
             Self::Ranking(_) => ranking::write_page(folder),
         }

@@ -5,18 +5,16 @@ use tidewarp_assign::Iteration;
 
 use crate::interval::{CONFIDENCE, Confidence, Interval, mean};
 
-/// An effect often moves as much in each doubling of the iterations as in the last. It is taken to do so up to here.
-const LONG_RUN: f64 = 320.0;
-/// In so many iterations drivers are still finding a project, which says nothing of its drift.
-const FIRST_SWINGS: usize = 4;
-/// An effect has settled if the margin for its drift is under this share of it.
-const SETTLED_SHARE: f64 = 0.05;
+/// Nothing is doubled once the seeds' margin and the steps come to no more than this share of the effect.
+const CLOSE_SHARE: f64 = 0.1;
+/// Nor is anything that gives less than this share of their sum.
+const MOVING_SHARE: f64 = 0.25;
 /// A sample errs by chance, in which vehicles it holds; and by bias, in how they queue.
 const SAMPLE_DEVIATIONS: f64 = 2.5;
 const SAMPLE_BIAS: f64 = 0.02;
 const ROUNDING_SHARE: f64 = 0.01;
 
-/// In vehicle-hours. The interval reaches as far as their sum on each side of the mean.
+/// In vehicle-hours. `drift` and `border` are the sizes of [`Steps`]. The others count on both sides of the mean.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Margins {
     /// Student's, from the spread between the seeds.
@@ -31,18 +29,61 @@ pub struct Margins {
     /// For the model's whole vehicles, places and milliseconds, which are the same under every seed.
     #[serde(default)]
     pub rounding: f64,
-    /// For what the trips of a region do to others beyond it.
+    /// How far a larger region might move it.
     #[serde(default)]
     pub border: f64,
 }
 
+/// Where further work would take the saving, in vehicle-hours. A doubling is taken to remove at least half of a bias, so what is
+/// left of one lies between zero and the last step.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Steps {
+    /// The saving, less that after half as many iterations.
+    pub iterations: f64,
+    /// How much more drivers could still gain by switching in the project than in the base. They are so slow to take up a small
+    /// gain that a step shows only a part of it, and what they gain others may lose.
+    pub unclaimed: f64,
+    /// The saving, less that in the region of half the reach.
+    pub reach: f64,
+    /// What is reckoned to be saved in the queues beyond the region.
+    pub beyond: f64,
+}
+
+/// What can be doubled.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Lever {
+    Reach,
+    Iterations,
+    Seeds,
+}
+
+impl Steps {
+    /// How far they extend the interval above the mean, or with -1 below it.
+    fn towards(self, side: f64) -> f64 {
+        (side * self.iterations).max(self.unclaimed.abs())
+            + (side * self.reach).max(side * self.beyond).max(0.0)
+    }
+}
+
 impl Margins {
-    pub fn sum(self) -> f64 {
-        self.seeds + self.drift + self.sample + self.edge + self.rounding + self.border
+    pub fn around(self, mean: f64, steps: Steps) -> Interval {
+        let both = self.seeds + self.sample + self.edge + self.rounding;
+        Interval { mean, low: mean - both - steps.towards(-1.0), high: mean + both + steps.towards(1.0) }
     }
 
-    pub fn around(self, mean: f64) -> Interval {
-        Interval { mean, low: mean - self.sum(), high: mean + self.sum() }
+    /// Whether so many hours are more than the noise, and more than a planner would mind in this effect.
+    pub fn is_outweighed_by(self, hours: f64, effect: f64) -> bool {
+        hours.abs() > self.seeds.max(CLOSE_SHARE * effect.abs())
+    }
+
+    /// What still moves the answer, and first what moves it most.
+    pub fn levers(self, effect: f64) -> Vec<Lever> {
+        let mut parts =
+            vec![(Lever::Reach, self.border), (Lever::Iterations, self.drift), (Lever::Seeds, self.seeds)];
+        let sum = self.border + self.drift + self.seeds;
+        parts.retain(|&(_, hours)| sum > CLOSE_SHARE * effect.abs() && hours >= MOVING_SHARE * sum);
+        parts.sort_by(|one, other| other.1.total_cmp(&one.1));
+        parts.into_iter().map(|(lever, _)| lever).collect()
     }
 }
 
@@ -62,10 +103,6 @@ impl Difference {
         };
         base.iter().zip(project).map(between).collect()
     }
-
-    pub fn distance_to(self, other: Self) -> f64 {
-        (self.saved - other.saved).abs() + (self.unclaimed - other.unclaimed).abs()
-    }
 }
 
 /// A project's saving, as far as it has been iterated.
@@ -74,32 +111,35 @@ pub struct Estimate {
     saving: Interval,
     /// How much that has changed since there were half as many.
     drift: Interval,
-    /// The same for the doubling before. An effect that is turning round hardly changes for a while.
-    earlier_drift: Option<Interval>,
-    /// Drivers are so slow to take up a small gain that the drift can show only a part of it.
     unclaimed: Interval,
-    iterations: usize,
+    /// [`Steps::reach`] and [`Steps::beyond`].
+    of_region: [f64; 2],
 }
 
 impl Estimate {
     pub fn of(seeds: &[Vec<Difference>]) -> Self {
-        let (confidence, iterations) = (Confidence::new(CONFIDENCE, seeds.len()), seeds[0].len());
+        let confidence = Confidence::new(CONFIDENCE, seeds.len());
         let averaged = |seed: &[Difference], figure: fn(&Difference) -> f64| match seed {
             [] => 0.0,
             _ => mean(later_half(seed).iter().map(figure)),
         };
         let saved = |seed: &[Difference]| averaged(seed, |difference| difference.saved);
         let unclaimed = |seed: &[Difference]| averaged(seed, |difference| difference.unclaimed);
-        let drift_until = |count: usize| {
-            confidence.interval(seeds.iter().map(|seed| saved(&seed[..count]) - saved(&seed[..count / 2])))
-        };
         Self {
             saving: confidence.interval(seeds.iter().map(|seed| saved(seed))),
-            drift: drift_until(iterations),
-            earlier_drift: (iterations / 4 >= FIRST_SWINGS).then(|| drift_until(iterations / 2)),
+            drift: confidence.interval(seeds.iter().map(|seed| saved(seed) - saved(&seed[..seed.len() / 2]))),
             unclaimed: confidence.interval(seeds.iter().map(|seed| unclaimed(seed))),
-            iterations,
+            of_region: [0.0; 2],
         }
+    }
+
+    pub fn in_region(self, reach: f64, beyond: f64) -> Self {
+        Self { of_region: [reach, beyond], ..self }
+    }
+
+    pub fn steps(&self) -> Steps {
+        let [reach, beyond] = self.of_region;
+        Steps { iterations: self.drift.mean, unclaimed: self.unclaimed.mean, reach, beyond }
     }
 
     pub fn mean(&self) -> f64 {
@@ -112,32 +152,20 @@ impl Estimate {
         let (effect, grain) = (self.mean().abs(), (expansion - 1.0) * trip_hours);
         let deviation = ((effect + grain) * grain).sqrt();
         let sample = SAMPLE_DEVIATIONS * deviation + SAMPLE_BIAS * (expansion - 1.0).sqrt() * effect;
+        let Steps { iterations, unclaimed, reach, beyond } = self.steps();
         Margins {
             seeds: self.saving.margin(),
-            drift: self.drift_margin(),
+            drift: iterations.abs().max(unclaimed.abs()),
             sample,
             edge: 0.0,
-            border: 0.0,
+            border: reach.abs().max(beyond.abs()),
             rounding: ROUNDING_SHARE * effect,
         }
     }
 
-    /// Whether more iterations would do little for the interval.
-    pub fn has_settled(&self) -> bool {
-        self.drift_margin() <= self.saving.margin().max(SETTLED_SHARE * self.mean().abs())
-    }
-
-    /// Whether it has not settled, and noise does not explain that.
+    /// Whether the seeds agree that further iterations would move it.
     pub fn is_moving(&self) -> bool {
-        !self.has_settled() && (self.drift.excludes_zero() || self.unclaimed.excludes_zero())
-    }
-
-    fn drift_margin(&self) -> f64 {
-        let doublings = (LONG_RUN / self.iterations as f64).log2().max(1.0);
-        // What may be noise does not go on from one doubling to the next.
-        let beyond_noise = |drift: Interval| drift.mean.abs() - drift.margin() / 2.0;
-        let in_a_doubling = beyond_noise(self.drift).max(self.earlier_drift.map_or(0.0, beyond_noise) / 2.0);
-        (doublings * in_a_doubling).max(self.drift.mean.abs()).max(self.unclaimed.mean.abs())
+        self.drift.excludes_zero() || self.unclaimed.excludes_zero()
     }
 }
 
@@ -158,29 +186,42 @@ mod tests {
         Estimate::of(&[-1.0, 0.0, 1.0].map(under))
     }
 
+    fn ends(estimate: &Estimate) -> [f64; 2] {
+        let Interval { low, high, .. } = estimate.margins(1.0, 0.5).around(estimate.mean(), estimate.steps());
+        [low, high]
+    }
+
     #[test]
-    fn the_interval_of_a_creeping_effect_covers_a_long_run() {
-        let creeping = |number: f64| 1000.0 - 30.0 * number.log2();
-        let long = estimate(300, creeping).mean();
-        for iterations in [1, 2, 20, 40, 80] {
-            let short = estimate(iterations, creeping);
-            let Interval { low, high, .. } = short.margins(1.0, 0.5).around(short.mean());
-            assert!((low..=high).contains(&long) && short.is_moving(), "{iterations}: {low} to {high}");
+    fn the_interval_holds_the_limit_of_any_effect_whose_bias_at_least_halves() {
+        for (bias, power) in [(-900.0, 1.0), (900.0, 1.0), (-900.0, 1.5), (900.0, 3.0)] {
+            for iterations in [20, 40, 80] {
+                let [low, high] = ends(&estimate(iterations, |number| 1000.0 + bias / number.powf(power)));
+                assert!((low..=high).contains(&1000.0), "{bias} {power} {iterations}: {low} to {high}");
+            }
         }
     }
 
     #[test]
-    fn an_effect_that_is_turning_round_has_not_settled() {
-        let turning = |number: f64| 1000.0 + 100.0 * (number / 21.0).log2().abs();
-        let short = estimate(40, turning);
-        let Interval { low, high, .. } = short.margins(1.0, 0.5).around(short.mean());
-        assert!(!short.has_settled() && (low..=high).contains(&estimate(80, turning).mean()));
+    fn a_step_extends_only_the_side_to_which_it_points() {
+        let steady = |reach, beyond| ends(&estimate(20, |_| 100.0).in_region(reach, beyond)).map(f64::round);
+        assert_eq!(steady(0.0, 0.0), [97.0, 103.0]);
+        assert_eq!(steady(20.0, 5.0), [97.0, 123.0]);
+        assert_eq!(steady(20.0, -5.0), [92.0, 123.0]);
+    }
+
+    #[test]
+    fn what_moves_the_answer_most_is_doubled_first_and_nothing_once_it_is_close() {
+        let levers =
+            |seeds, drift, border| Margins { seeds, drift, border, ..Margins::default() }.levers(-100.0);
+        assert!(levers(3.0, 3.0, 3.0).is_empty());
+        assert!(levers(8.0, 1.0, 12.0) == [Lever::Reach, Lever::Seeds]);
+        assert!(levers(2.0, 30.0, 0.0) == [Lever::Iterations]);
     }
 
     #[test]
     fn a_steady_effect_of_all_the_trips_has_only_students_margin() {
         let steady = estimate(20, |number| if number < 3.0 { 0.0 } else { 100.0 });
         let Margins { seeds, drift, sample, .. } = steady.margins(1.0, 0.5);
-        assert!(steady.has_settled() && (seeds - 2.484).abs() < 0.001 && drift + sample == 0.0);
+        assert!(!steady.is_moving() && (seeds - 2.484).abs() < 0.001 && drift + sample == 0.0);
     }
 }

@@ -50,11 +50,11 @@ pub fn write_study(folder: &Folder, models: &Models) -> Result<PathBuf> {
     )
 }
 
-pub fn write_comparison(folder: &Folder, models: &Models) -> Result<PathBuf> {
+pub fn write_comparison(folder: &Folder, models: &Models, has_maps: bool) -> Result<PathBuf> {
     let record = folder.read_json::<ComparisonRecord>(ComparisonRecord::NAME)?;
     let Some(record) = record else { return write_empty(folder) };
     check_own(folder, ComparisonRecord::NAME, &record.digest)?;
-    if record.state != State::Finished {
+    if record.state != State::Finished || !has_maps {
         return write(folder, BODY, &[SCRIPT], json!({ "comparison": record }));
     }
     let [project, base] = [PROJECT, BASE].map(|case| models.open_run(&folder.within(case)));

@@ -24,6 +24,7 @@ pub enum Cause {
     BrokenBans,
     SampleOnly,
     CutShort,
+    FarBottleneck,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

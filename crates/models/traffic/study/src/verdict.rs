@@ -5,22 +5,19 @@ use tidewarp_assign::Iteration;
 use tidewarp_report::measures::TripGroup;
 
 use crate::appraisal::Appraisal;
-use crate::cases::{BASE, Branch, Cases};
+use crate::branch::Branch;
+use crate::cases::{BASE, Cases};
 use crate::interval::{CONFIDENCE, Interval, mean};
-use crate::margins::{Difference, Estimate, Margins, later_half};
+use crate::margins::{Difference, Estimate, Lever, Margins, Steps, later_half};
+use crate::regions::Beyond;
 use crate::standing::{AddedLate, Cause, Doubt, doubt_of};
 use crate::study::expanded;
-use crate::verdict_words::{border_warning, drift_warning, edge_warning, new_trips_warning, sample_warning};
+use crate::terms::Effort;
+use crate::verdict_words::{
+    beyond_warning, border_warning, drift_warning, edge_warning, new_trips_warning, sample_warning,
+};
 
 pub const PROJECT: &str = "project";
-/// An effect is on a knife's edge if the margin for that is over this share of it, and over the noise.
-const EDGE_SHARE: f64 = 0.1;
-/// Where iterations are dear, they end once the whole margin is under this share of the effect.
-const CLOSE_ENOUGH: f64 = 0.2;
-/// Whoever meets more delay beyond a region, or less, may change that of others by so many times as much.
-const BORDER_FACTOR: f64 = 2.0;
-/// A region has missed the whole network's figure by about this share of its hours. See `journal/regions.md`.
-const REGION_SHARE: f64 = 0.0005;
 
 #[derive(Serialize, Deserialize)]
 pub struct Verdict {
@@ -34,6 +31,8 @@ pub struct Verdict {
     /// What makes up that interval.
     #[serde(default)]
     pub margins: Margins,
+    #[serde(default)]
+    pub steps: Steps,
     pub base_vehicle_hours: f64,
     pub project_vehicle_hours: f64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -41,13 +40,18 @@ pub struct Verdict {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub region: Option<Region>,
     pub iterations: usize,
+    /// All that it took, in iterations of the whole network.
+    #[serde(default)]
+    pub work: f64,
     pub seeds: Vec<Seed>,
-    /// Whether more iterations would do little for it.
+    /// Whether more iterations and a larger region would do little for it.
     #[serde(skip)]
     pub has_settled: bool,
-    /// Whether its region's routes did something else among all trips, by more than the interval allows.
+    /// What is worth doubling, with the most pressing first.
     #[serde(skip)]
-    pub outgrows_region: bool,
+    pub levers: Vec<Lever>,
+    #[serde(skip)]
+    pub beyond: Beyond,
     /// What the user should hear besides the doubts.
     #[serde(skip)]
     pub remarks: Vec<String>,
@@ -80,18 +84,17 @@ impl Seed {
         mean(seeds.iter().map(|seed| seed.tipping)).abs()
     }
 
-    /// [`Margins::border`].
-    fn border(seeds: &[Self], expansion: f64, has_region: bool) -> f64 {
-        let share = if has_region { REGION_SHARE } else { 0.0 };
-        Self::strain(seeds, expansion) + share * mean(seeds.iter().map(|seed| seed.base.vehicle_hours))
-    }
-
-    /// The part of that which a larger region would end.
-    fn strain(seeds: &[Self], expansion: f64) -> f64 {
-        let hours = |case: &Case| mean(later_half(&case.iterations).iter().map(Iteration::replayed_hours));
-        BORDER_FACTOR
-            * expansion
-            * mean(seeds.iter().map(|seed| hours(&seed.base) - hours(&seed.project))).abs()
+    /// Each one's figures after an effort, in the area of that effort.
+    fn all(cases: &Cases, project: usize, Effort { area, seeds, iterations }: Effort) -> Vec<Self> {
+        let seed = |(base, project): (&Branch, &Branch)| {
+            let findings = base.findings.get(&iterations).zip(project.findings.get(&iterations));
+            let tipping = findings.map_or(0.0, |(base, project)| base.tipping - project.tipping);
+            let [base, project] =
+                [base, project].map(|it| Case::of(&it.iterations()[..iterations], cases.expansion));
+            Self { vehicle_hours_saved: base.vehicle_hours - project.vehicle_hours, tipping, base, project }
+        };
+        let [base, project] = cases.pair(project, area);
+        base.iter().zip(project).take(seeds).map(seed).collect()
     }
 }
 
@@ -135,91 +138,74 @@ impl Case {
     }
 }
 
-/// The hours by which a region's last iteration misses what its routes do among all trips: in the time that they save, and in
-/// what drivers could still gain, at once or when the others have answered. `None` until they have been driven there. Gridlock there leaves no figure to go by.
-fn miss_of_region(base: &Branch, project: &Branch, expansion: f64) -> Option<f64> {
-    let between = |[base, project]: [&Branch; 2]| {
-        Difference::by_iteration(base.iterations(), project.iterations(), expansion).pop()
-    };
-    let wholes = [base.whole.as_deref()?, project.whole.as_deref()?];
-    if wholes.iter().flat_map(|whole| whole.iterations()).any(|it| it.is_locked_up() || it.unfinished > 0) {
-        return Some(f64::INFINITY);
-    }
-    let own = between([base, project])?;
-    let onward = Difference::by_iteration(&wholes[0].onward, &wholes[1].onward, expansion);
-    // What lasts is no swing of one iteration.
-    let lasting = later_half(&onward).iter().map(|it| it.distance_to(own)).reduce(f64::min)?;
-    Some(between(wholes)?.distance_to(own).max(lasting))
-}
-
 impl Verdict {
     /// `None` until the project has had an iteration.
     pub fn of(cases: &Cases, project: usize) -> Option<Self> {
-        let (iterations, expansion, study) = (cases.iterations(project), cases.expansion, &cases.terms.study);
-        if iterations == 0 {
-            return None;
-        }
-        let seed = |(base, project): (&Branch, &Branch)| {
-            let tippings = base.tipping_after(iterations).zip(project.tipping_after(iterations));
-            let tipping = tippings.map_or(0.0, |(base, project)| base - project);
-            let [base, project] =
-                [base, project].map(|it| Case::of(&it.iterations()[..iterations], expansion));
-            Seed { vehicle_hours_saved: base.vehicle_hours - project.vehicle_hours, tipping, base, project }
-        };
-        let seeds = Vec::from_iter(cases.base(project).iter().zip(&cases.projects[project]).map(seed));
+        let (trial, expansion, study) = (&cases.trials[project], cases.expansion, &cases.terms.study);
+        let effort @ Effort { area, iterations, .. } = cases.effort(project)?;
+        let (seeds, region) = (Seed::all(cases, project, effort), trial.areas[area].region.as_ref());
         let differences = |seed: &Seed| {
             Difference::by_iteration(&seed.base.iterations, &seed.project.iterations, expansion)
         };
         let estimate = Estimate::of(&Vec::from_iter(seeds.iter().map(differences)));
+        let effect = estimate.mean();
+
+        let [bases, projects] = cases.pair(project, area);
+        let findings = bases.iter().zip(projects).take(seeds.len()).filter_map(|(base, project)| {
+            Some([base.findings.get(&iterations)?, project.findings.get(&iterations)?])
+        });
+        let findings = Vec::from_iter(findings);
+        let strains = Vec::from_iter(findings.iter().map(|both| both.map(|it| &it.strains)));
+        let beyond = trial.reached.map_or_else(Beyond::default, |_| Beyond::of(&strains));
+        let smaller =
+            region.and(area.checked_sub(1)).map(|area| Seed::all(cases, project, Effort { area, ..effort }));
+        let is_unchecked = region.is_some() && smaller.is_none();
+        let reach = smaller.map_or(0.0, |seeds| effect - mean(seeds.iter().map(|it| it.vehicle_hours_saved)));
+        let estimate = estimate.in_region(reach, beyond.hours_saved());
+        let (steps, trip_hours) = (estimate.steps(), study.vehicle_hours / study.trips.max(1) as f64);
+        let mut margins = Margins { edge: Seed::edge(&seeds), ..estimate.margins(expansion, trip_hours) };
+        margins.sample +=
+            findings.first().map_or(0.0, |[base, project]| (base.hidden - project.hidden).abs());
+        let (saved, matters) =
+            (margins.around(effect, steps), |hours| margins.is_outweighed_by(hours, effect));
+
         let doubt = |name, case: fn(&Seed) -> &Case| {
             let averaged = Vec::from_iter(seeds.iter().map(|seed| later_half(&case(seed).iterations)));
             doubt_of(name, study.goal, expansion, &averaged)
         };
         let doubts = [doubt(BASE, |seed| &seed.base), doubt(PROJECT, |seed| &seed.project)];
         let mut doubts = Vec::from_iter(doubts.into_iter().flatten());
-        let (first, strain) = (&cases.base(project)[0].equilibrium, Seed::strain(&seeds, expansion));
-        let mut margins = Margins {
-            edge: Seed::edge(&seeds),
-            border: Seed::border(&seeds, expansion, first.cordon().is_some()),
-            ..estimate.margins(expansion, study.vehicle_hours / study.trips.max(1) as f64)
-        };
-        let is_close_enough = cases.are_dear() && margins.sum() <= CLOSE_ENOUGH * estimate.mean().abs();
-        let has_settled = doubts.is_empty() && (estimate.has_settled() || is_close_enough);
-        let hidden =
-            [&cases.base(project)[0], &cases.projects[project][0]].map(|it| it.hidden_after(iterations));
-        margins.sample += hidden[0].zip(hidden[1]).map_or(0.0, |(base, project)| (base - project).abs());
-        let new_trips = cases.project(project).connected_trips;
+        let mut levers = Vec::from_iter((is_unchecked || matters(steps.beyond)).then_some(Lever::Reach));
+        levers.extend(if doubts.is_empty() { margins.levers(effect) } else { vec![Lever::Iterations] });
+        let of_both = |cause, text| Doubt { cause, case: None, text };
+        doubts.extend(matters(steps.beyond).then(|| of_both(Cause::FarBottleneck, beyond_warning(steps))));
+        let has_settled = doubts.is_empty() && !matters(margins.drift) && !matters(margins.border);
         let averaged = |case: fn(&Seed) -> &Case| {
             Vec::from_iter(seeds.iter().flat_map(|seed| later_half(&case(seed).iterations)))
         };
         let late = AddedLate::of([averaged(|seed| &seed.base), averaged(|seed| &seed.project)], expansion);
         doubts.extend(late.as_ref().and_then(AddedLate::doubt));
-        doubts.extend((expansion > 1.0).then(|| Doubt {
-            cause: Cause::SampleOnly,
-            case: None,
-            text: sample_warning(margins),
-        }));
-        let miss = miss_of_region(&cases.base(project)[0], &cases.projects[project][0], expansion);
-        let outgrows_region = miss.is_some_and(|miss| miss > margins.sum());
-        margins.border += miss.filter(|_| !outgrows_region).unwrap_or(0.0);
-        let is_unproved = first.cordon().is_some() && (miss.is_none() || outgrows_region);
-        let saved = margins.around(estimate.mean());
+        doubts.extend((expansion > 1.0).then(|| of_both(Cause::SampleOnly, sample_warning(saved, margins))));
+        let new_trips = trial.project.connected_trips;
         let remarks = [
             (new_trips > 0).then(|| new_trips_warning(new_trips)),
             late.as_ref().and_then(AddedLate::remark),
-            estimate.is_moving().then(|| drift_warning(margins, iterations)),
-            (margins.edge > margins.seeds.max(EDGE_SHARE * saved.mean.abs())).then(|| edge_warning(margins)),
-            (strain > margins.seeds.max(EDGE_SHARE * saved.mean.abs())).then(|| border_warning(margins)),
+            (matters(margins.drift) && estimate.is_moving()).then(|| drift_warning(margins, iterations)),
+            matters(margins.edge).then(|| edge_warning(margins)),
+            matters(steps.reach).then(|| border_warning(steps)),
         ];
-        let region = first.cordon().and(cases.terms.reach_minutes()).map(|minutes| {
+        let region = region.map(|region| {
             let own_hours = mean(seeds.iter().map(|seed| seed.base.vehicle_hours_by_iteration[0]));
-            let other_vehicle_hours = (study.vehicle_hours - own_hours).max(0.0);
-            Region { minutes, trips: expanded(first.trips(), expansion), other_vehicle_hours }
+            Region {
+                minutes: region.reach_ms.div_ceil(60_000),
+                trips: expanded(region.starts[0].trips(), expansion),
+                other_vehicle_hours: (study.vehicle_hours - own_hours).max(0.0),
+            }
         });
         let elsewhere = region.map_or(0.0, |region| region.other_vehicle_hours);
-        Some(Self {
+        let verdict = Self {
             effect: match saved {
-                _ if is_unproved || !doubts.is_empty() => Effect::Unknown,
+                _ if !doubts.is_empty() => Effect::Unknown,
                 Interval { low, .. } if low > 0.0 => Effect::Saves,
                 Interval { high, .. } if high < 0.0 => Effect::Costs,
                 _ => Effect::None,
@@ -228,16 +214,20 @@ impl Verdict {
             vehicle_hours_saved: saved,
             confidence: CONFIDENCE,
             margins,
+            steps,
             region,
             base_vehicle_hours: elsewhere + mean(seeds.iter().map(|seed| seed.base.vehicle_hours)),
             project_vehicle_hours: elsewhere + mean(seeds.iter().map(|seed| seed.project.vehicle_hours)),
-            appraisal: Appraisal::of(&seeds, &cases.classes, expansion, margins.border),
+            appraisal: Appraisal::of(&seeds, &cases.classes, expansion, steps),
             iterations,
+            work: trial.work,
             seeds,
             has_settled,
-            outgrows_region,
+            levers,
+            beyond,
             remarks: remarks.into_iter().flatten().collect(),
-        })
+        };
+        Some(if is_unchecked || trial.reached.is_none() { verdict.cut_short() } else { verdict })
     }
 
     /// For one whose iterations were to go on.
@@ -246,6 +236,7 @@ impl Verdict {
             "The work was not finished, and these are the figures after {} iterations.",
             self.iterations
         );
+        self.doubts.retain(|doubt| doubt.cause != Cause::CutShort);
         self.doubts.insert(0, Doubt { cause: Cause::CutShort, case: None, text });
         Self { effect: Effect::Unknown, has_settled: false, ..self }
     }

@@ -6,7 +6,7 @@ use crate::appraisal::Appraisal;
 use crate::changed_links::listing;
 use crate::comparison::ComparisonRecord;
 use crate::interval::Interval;
-use crate::margins::Margins;
+use crate::margins::{Margins, Steps};
 use crate::standing::Cause;
 use crate::verdict::{Effect, Verdict};
 
@@ -20,20 +20,28 @@ pub fn edge_warning(Margins { edge, .. }: Margins) -> String {
     )
 }
 
-pub fn border_warning(Margins { border, .. }: Margins) -> String {
+pub fn border_warning(Steps { reach, .. }: Steps) -> String {
     format!(
-        "The project moves traffic on congested roads beyond the region that was simulated. The interval has been widened by \
-         {border:.1} vehicle-hours either way. A larger --region may narrow it."
+        "The saving changed by {reach:+.1} vehicle-hours when the region last grew, so the interval has been extended as far again. \
+         A larger --budget may narrow it."
     )
 }
 
-pub fn sample_warning(margins: Margins) -> String {
+pub fn beyond_warning(Steps { beyond, .. }: Steps) -> String {
+    format!(
+        "The project changes queues beyond its region, where by a rough reckoning it {} vehicle-hours. A region that takes them \
+         in is over the budget. Give a larger --budget.",
+        in_words(beyond)
+    )
+}
+
+pub fn sample_warning(saved: Interval, margins: Margins) -> String {
     format!(
         "This is an estimate on a sample, and no verdict. A sample can misjudge a project. With every trip simulated, the effect could be anywhere in the interval, \
-         which reaches {:.1} vehicle-hours either way; {:.1} of that is for the sample. In trials, samples of 10% were \
+         which reaches up to {:.1} vehicle-hours either way; {:.1} of that is for the sample. In trials, samples of 10% were \
          typically out by a tenth and samples of 2% by a third, and some by far more. \
          Leave out --sample-only for a verdict.",
-        margins.sum(),
+        saved.margin(),
         margins.sample
     )
 }
@@ -47,9 +55,8 @@ pub fn new_trips_warning(trips: u64) -> String {
 
 pub fn drift_warning(Margins { drift, .. }: Margins, iterations: usize) -> String {
     format!(
-        "The effect was still moving after {iterations} iterations, so the interval has been widened by {drift:.1} \
-         vehicle-hours either way. --iterations {} may narrow it.",
-        (2 * iterations).min(999)
+        "The effect was still moving after {iterations} iterations, so the interval has been extended by {drift:.1} \
+         vehicle-hours. More --iterations, or a larger --budget, may narrow it."
     )
 }
 
@@ -68,13 +75,14 @@ pub fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
                 Some(Cause::SampleOnly) => "this is an estimate on a sample",
                 Some(Cause::BrokenBans) => "it brings trips into a ban that they cannot avoid",
                 Some(Cause::CutShort) => "the work was cut short",
+                Some(Cause::FarBottleneck) => "it changes queues beyond its region",
                 Some(Cause::LockedUp) => "the network locks up",
                 Some(Cause::UnfinishedTrips) => "some trips never arrive",
                 Some(Cause::NotSettled) | None => "routes have not settled",
             };
             (
                 format!("gets no verdict, since {why}"),
-                format!("{} so far, give or take {:.1}", in_words(mean), high - mean),
+                format!("{} so far, give or take {:.1}", in_words(mean), record.vehicle_hours_saved.margin()),
             )
         }
         Effect::Saves => {
@@ -96,7 +104,7 @@ pub fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
     let others = [
         (rounding, "rounding"),
         (edge, "ties at forks"),
-        (border, "the region's border"),
+        (border, "the region's reach"),
         (sample, "the sample"),
     ]
     .into_iter()

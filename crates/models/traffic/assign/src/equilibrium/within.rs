@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
-use tidewarp_model::Scenario;
+use tidewarp_model::{LpId, Scenario};
 
 use super::{Equilibrium, Runner, project_key, with};
 use crate::changes::Changes;
@@ -18,29 +18,26 @@ pub struct RegionRuns {
 }
 
 impl Equilibrium {
-    /// Goes on with only the trips that come within some time of these changes, or that they could attract. `pilot` has none, or
-    /// the plans that an earlier region came to without the changes and with them. The links that those strain are then taken in.
+    /// Goes on with only the trips that come within some time of these changes or near the `strained` intersections, or that
+    /// could be drawn there.
     pub fn within(
         &self,
         runner: &mut dyn Runner,
         name: &str,
         changes: &Changes,
         reach_ms: u32,
-        pilot: &[FinishedRun],
+        strained: &BTreeSet<LpId>,
     ) -> Result<Self> {
         let background = self.iterations.last().context("there is no loading to replay")?.loading.clone();
         let around =
             Vec::from_iter(BTreeSet::from_iter(changes.values().flat_map(|link| [link.from, link.to])));
         let (plans, loading, prefix) = (&self.plans.id, &background.id, format!("{}{name}-", self.prefix));
-        let tried = String::from_iter(
-            ["without", "with"].iter().zip(pilot).map(|(key, run)| format!(",{key}='{}'", run.id)),
-        );
+        let strained = Vec::from_iter(strained);
         let keys = format!(
-            "cordon={{plans='{plans}',loading='{loading}',around='{around:?}',reach_ms={reach_ms}{tried}}}"
+            "cordon={{plans='{plans}',loading='{loading}',around='{around:?}',strained='{strained:?}',reach_ms={reach_ms}}}"
         );
-        let inputs = Vec::from_iter([&self.plans, &background].into_iter().chain(pilot));
         let scenario = with(&self.scenario, [project_key(changes)?, keys]);
-        let cordon = runner.run(&format!("{prefix}cordon"), scenario, &inputs)?;
+        let cordon = runner.run(&format!("{prefix}cordon"), scenario, &[&self.plans, &background])?;
         Ok(Self {
             scenario: with(
                 &self.scenario,
@@ -62,6 +59,23 @@ impl Equilibrium {
     /// The run that drew its region, if it has one.
     pub fn cordon(&self) -> Option<&FinishedRun> {
         self.region.as_ref().map(|region| &region.cordon)
+    }
+
+    /// Makes the run that tells what its last loading does to the queues [beyond its region](crate::strain), if it has one.
+    pub fn strain(&self, runner: &mut dyn Runner) -> Result<Option<FinishedRun>> {
+        let (Some(region), Some(last)) = (&self.region, self.own_iterations().last()) else {
+            return Ok(None);
+        };
+        let keys = format!(
+            "strain={{plans='{}',loading='{}',all_trips={},background_trips={}}}",
+            last.plans.id,
+            last.loading.id,
+            region.all_trips,
+            self.iterations[self.inherited - 1].trips
+        );
+        let name = format!("{}{:03}-strain", self.prefix, self.iterations.len());
+        let scenario = self.in_overtime(with(&self.scenario, [keys]));
+        self.run(runner, &name, scenario, &[&last.plans, &last.loading]).map(Some)
     }
 
     /// Puts its last routes back among those of the search that it was taken out of, and drives them all once.

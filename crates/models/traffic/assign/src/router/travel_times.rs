@@ -196,10 +196,17 @@ impl Draft {
 
     fn read_waits(&mut self, loading: &EarlierRun, graph: &Graph) -> Vec<[Time; 2]> {
         let ([_, origin_waits], mut waits, mut sorted) = (delay_tables(), Vec::new(), Vec::new());
-        read_any(loading, &origin_waits, |row| {
-            let &[got_on, origin, exit, wait_ms] = row else { unreachable!() };
-            waits.push((graph.arc_id(origin as LpId, exit as u16), [got_on - wait_ms, got_on]));
-        });
+        // Beyond a region links never fill, and the study's waits are replayed.
+        let background = graph.region.as_ref().map(|region| (&region.background, true));
+        for (run, is_beyond) in [(loading, false)].into_iter().chain(background) {
+            read_any(run, &origin_waits, |row| {
+                let &[got_on, origin, exit, wait_ms] = row else { unreachable!() };
+                let arc = graph.arc_id(origin as LpId, exit as u16);
+                if graph.excludes(graph.arc(arc).to) == is_beyond {
+                    waits.push((arc, [got_on - wait_ms, got_on]));
+                }
+            });
+        }
         each_arc(&waits, graph, |arc, own| {
             self.profile_mut(arc).waits = [sorted.len(), sorted.len() + own.len()].map(|it| it as u32);
             sorted.extend_from_slice(own);

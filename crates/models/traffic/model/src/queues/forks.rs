@@ -364,7 +364,7 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
         });
         let at_end = entered
             + Time::from(penalty_ms)
-            + Time::from(self.model.network.replayed_delay_ms(road.from, road.exit, entered))
+            + Time::from(self.model.network.replayed_delay_ms(road.from, road.exit, entered, false))
             + Time::from(rules.map_or(road.free_flow_ms, |it| it.drive_ms(road.free_flow_ms, entered)));
         let crossing = self.next_crossing(road, at_end, clock.leaves as i64 - at_end as i64);
         let next = post.ways.get(position + 1).filter(|(next, _)| next.way == way.way);

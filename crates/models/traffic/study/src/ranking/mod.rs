@@ -10,11 +10,12 @@ pub use outputs::{OUTPUTS, RankingRecord, write_page};
 use serde::{Deserialize, Serialize};
 use tidewarp::{Chain, note};
 
-use crate::cases::{Cases, Terms};
+use crate::cases::Cases;
 use crate::earlier_work;
 use crate::project::Project;
 use crate::runner::ChainRunner;
 use crate::study::State;
+use crate::terms::Terms;
 use crate::verdict::Verdict;
 
 /// What the user asked for.
@@ -43,42 +44,30 @@ impl Ranking {
             Ok(cases) => cases,
             Err(error) => return runner.fail_at_start(error),
         };
-        loop {
-            let wanted = self.wanted(&cases);
-            let going_on = (0..).zip(&wanted).filter(|&(project, &goal)| goal > cases.iterations(project));
-            match going_on.count() {
-                0 => break,
-                count => note(format_args!("Iterating {count} of the {} projects", wanted.len())),
-            }
-            // Figures from the middle of a stage allow for no ties at forks, so they do not replace verdicts.
-            let has_verdicts = (0..wanted.len()).any(|project| cases.iterations(project) > 0);
-            if has_verdicts && runner.chain.has_worked() {
-                outputs::save(self, &mut runner, &cases, State::Running)?;
-            }
-            cases.advance(&mut runner, &wanted, |runner, cases, state| match has_verdicts {
-                true => outputs::note_state(&runner.chain, state),
-                false => outputs::save(self, runner, cases, state).map(drop),
-            })?;
-            cases.test(&mut runner)?;
+        cases.advance(&mut runner, |runner, cases, state| {
+            outputs::save(self, runner, cases, state).map(drop)
+        })?;
+        while self.double(&mut runner, &mut cases)? {
+            cases.advance(&mut runner, |runner, _, state| outputs::note_state(&runner.chain, state))?;
         }
-        let mut branches = cases.bases.iter().chain(&cases.projects).flatten();
-        branches.try_for_each(|branch| branch.discard_with_whole(&mut runner))?;
-        cases.discard_regions(&mut runner)?;
+        cases.discard(&mut runner, &[])?;
         outputs::save(self, &mut runner, &cases, State::Finished)?.finish(runner.chain)
     }
 
-    /// The iterations that each project is to have had by the end of the next stage.
-    fn wanted(&self, cases: &Cases) -> Vec<usize> {
+    /// Gives more work to the projects whose places are in doubt, and says whether there are any. The figures so far are saved.
+    fn double(&self, runner: &mut ChainRunner, cases: &mut Cases) -> Result<bool> {
+        if runner.chain.has_worked() {
+            outputs::save(self, runner, cases, State::Running)?;
+        }
         let verdicts = Vec::from_iter((0..self.projects.len()).map(|project| Verdict::of(cases, project)));
-        let order = Order::of(self, &verdicts);
-        let wanted = |(project, verdict): (usize, &Option<Verdict>)| {
-            let done = cases.iterations(project);
-            let goes_on = verdict.as_ref().is_none_or(|verdict| {
-                let is_in_equilibrium = verdict.doubts.iter().all(|doubt| doubt.case.is_none());
-                !(verdict.has_settled || is_in_equilibrium && order.is_clear(project))
-            });
-            self.terms.stage_after(done).filter(|_| goes_on).unwrap_or(done)
-        };
-        verdicts.iter().enumerate().map(wanted).collect()
+        let (order, mut going_on) = (Order::of(self, &verdicts), 0);
+        for (project, verdict) in verdicts.iter().enumerate() {
+            let in_doubt = verdict.as_ref().filter(|it| !(it.has_sound_figures() && order.is_clear(project)));
+            going_on += usize::from(in_doubt.map_or(Ok(false), |it| cases.double(runner, project, it))?);
+        }
+        if going_on > 0 {
+            note(format_args!("Going on with {going_on} of the {} projects", verdicts.len()));
+        }
+        Ok(going_on > 0)
     }
 }

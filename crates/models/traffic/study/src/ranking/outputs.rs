@@ -66,13 +66,7 @@ pub(super) fn save(
     cases: &Cases,
     state: State,
 ) -> Result<RankingRecord> {
-    let verdict = |project: usize| {
-        let is_tipped = |it: &Verdict| {
-            cases.projects[project].iter().all(|branch| branch.tipping_after(it.iterations).is_some())
-        };
-        Verdict::of(cases, project).map(|it| if is_tipped(&it) { it } else { it.cut_short() })
-    };
-    let mut verdicts = Vec::from_iter((0..asked.projects.len()).map(verdict));
+    let mut verdicts = Vec::from_iter((0..asked.projects.len()).map(|project| Verdict::of(cases, project)));
     let order = Order::of(asked, &verdicts);
     let ranked = |(rank, index): (usize, usize)| {
         let (project, verdict) = (&asked.projects[index], verdicts[index].take());
@@ -111,17 +105,17 @@ pub(super) fn save(
         cpu_s: runner.chain.cpu_seconds(),
     };
     runner.chain.save_runs()?;
-    let named = asked.projects.iter().map(|project| &*project.name).zip(&cases.projects);
-    let named = named.map(|(name, case)| (name, &case[..]));
-    let own_bases = (0..)
-        .zip(&asked.projects)
-        .map(|(it, project)| (format!("{BASE} of {}", project.name), cases.base(it)));
-    let own_bases = Vec::from_iter(own_bases.filter(|(_, base)| base[0].equilibrium.cordon().is_some()));
-    let bases = own_bases.iter().map(|(name, base)| (&**name, *base));
-    let series =
-        [(BASE, &cases.bases[0][..])].into_iter().chain(bases).chain(named).flat_map(|(name, case)| {
-            (1..).zip(case).map(move |(seed, branch)| (Some((name, seed)), branch.iterations()))
-        });
+    let mut named = vec![(BASE.to_owned(), &cases.base[..])];
+    for (index, project) in asked.projects.iter().enumerate() {
+        let area = cases.effort(index).map_or(0, |effort| effort.area);
+        let [base, own] = cases.pair(index, area);
+        let has_own_base = cases.trials[index].areas[area].region.is_some();
+        named.extend(has_own_base.then(|| (format!("{BASE} of {}", project.name), base)));
+        named.push((project.name.clone(), own));
+    }
+    let series = named.iter().flat_map(|(name, case)| {
+        (1..).zip(*case).map(move |(seed, branch)| (Some((&**name, seed)), branch.iterations()))
+    });
     let folder = runner.chain.folder();
     write_iterations(folder, &Vec::from_iter(series))?;
     record.write_table(folder)?;

@@ -1,0 +1,94 @@
+//! How projects are to be judged, and how much work that may take.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::study::{StudyRecord, expanded};
+
+/// What a project has at first, unless the user fixes their number. Ten iterations can show half of a closure's cost.
+const FIRST_SEEDS: usize = 5;
+const FIRST_ITERATIONS: usize = 20;
+const FIRST_REACH_MINUTES: u32 = 16;
+/// A network whose trips drive no more links than this can afford to be judged whole.
+const MOST_LINKS_JUDGED_WHOLE: u64 = 20_000_000;
+/// Without a budget, a project's runs may drive so many links, which takes about 30 core-hours. Its seeds and iterations
+/// may grow only by this factor between them, since a small network would never come to that.
+const USUAL_BUDGET_LINKS: f64 = 50e9;
+const USUAL_GROWTH: usize = 4;
+/// An iteration reads the whole network however few its trips are, so it counts as this share of one that drives them all, at least.
+const LEAST_ITERATION: f64 = 0.01;
+
+/// What the user asked for, and what the study had come to.
+#[derive(Serialize, Deserialize)]
+pub struct Terms {
+    /// Each is `None` for as many as a project needs. The later half of the iterations are averaged.
+    pub seeds: Option<u32>,
+    pub iterations: Option<usize>,
+    /// How many seeds come before its first.
+    #[serde(default)]
+    pub skipped_seeds: u32,
+    /// How far a project's region reaches at first, or 0 for the whole network. `None` leaves that to the study's size.
+    #[serde(default)]
+    pub region_minutes: Option<u32>,
+    /// The work that a project may take, in iterations of the whole network.
+    #[serde(default)]
+    pub budget: Option<f64>,
+    pub keeps_iterations: bool,
+    /// Whether the study is of a sample, whose trips have been cloned for want of the whole table.
+    #[serde(default)]
+    pub has_clones: bool,
+    pub study_folder: PathBuf,
+    pub study: StudyRecord,
+}
+
+/// What a project's verdict rests on.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Effort {
+    /// The place of its area among those that it has had. Each reaches twice as far as the one before.
+    pub area: usize,
+    pub seeds: usize,
+    pub iterations: usize,
+}
+
+impl Terms {
+    pub fn first_seeds(&self) -> usize {
+        self.seeds.map_or(FIRST_SEEDS, |seeds| seeds as usize)
+    }
+
+    pub(crate) fn first_effort(&self) -> Effort {
+        Effort { area: 0, seeds: self.first_seeds(), iterations: self.iterations.unwrap_or(FIRST_ITERATIONS) }
+    }
+
+    /// `None` if projects are judged on the whole network.
+    pub fn first_reach_minutes(&self) -> Option<u32> {
+        let usual = (self.links() > MOST_LINKS_JUDGED_WHOLE).then_some(FIRST_REACH_MINUTES);
+        self.region_minutes.or(usual).filter(|&it| it > 0)
+    }
+
+    /// Whether a verdict could rest on so many iterations.
+    pub(crate) fn is_stage(&self, iterations: usize) -> bool {
+        let first = self.first_effort().iterations;
+        iterations.is_multiple_of(first) && (iterations / first).is_power_of_two()
+    }
+
+    /// Those that all trips drive in one loading.
+    pub(crate) fn links(&self) -> u64 {
+        self.study.history.last().map_or(0, |last| expanded(last.traversals, self.study.expansion))
+    }
+
+    /// That of one iteration in which so many links are driven, in the budget's unit.
+    pub(crate) fn work_of(&self, links: u64) -> f64 {
+        (links as f64 / self.links().max(1) as f64).max(LEAST_ITERATION)
+    }
+
+    /// Whether a project may go on to an effort that brings its work to so much.
+    pub(crate) fn affords(&self, effort: Effort, work: f64) -> bool {
+        let first = self.first_effort();
+        let keeps_fixed_numbers = (self.seeds.is_none() || effort.seeds == first.seeds)
+            && (self.iterations.is_none() || effort.iterations == first.iterations);
+        let is_usual = work * self.links() as f64 <= USUAL_BUDGET_LINKS
+            && effort.seeds * effort.iterations <= USUAL_GROWTH * first.seeds * first.iterations;
+        keeps_fixed_numbers && self.budget.map_or(is_usual, |budget| work <= budget)
+    }
+}
