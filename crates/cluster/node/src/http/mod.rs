@@ -6,6 +6,7 @@ mod answering;
 mod budget;
 mod commands;
 mod dating;
+mod dead;
 mod drain;
 mod failure;
 mod folders;
@@ -120,7 +121,7 @@ impl Api {
 fn router(api: Arc<Api>) -> Router {
     let guarded = Router::new()
         .route("/lineage", get(results::lineage))
-        .route("/dead", post(commands::declare_dead))
+        .route("/dead", post(dead::declare))
         .route("/runs", get(results::list))
         .route("/runs/{run}", get(results::status).put(commands::submit).delete(commands::delete))
         .route("/runs/{run}/cancel", post(commands::cancel))
@@ -145,6 +146,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/disk/foreign", get(folders::portions))
         .route("/disk/ids", get(folders::used_ids))
         .route("/disk/kinship", get(adoption::kinships))
+        .route("/disk/spared", get(adoption::spared))
         .route("/disk/adopt", post(adoption::obey))
         .route("/drain", post(drain::begin).delete(drain::undo))
         .route("/agent", get(watching::agent))
