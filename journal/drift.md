@@ -1,5 +1,7 @@
 # An interval that allows for not having converged
 
+The rule that this arrives at was last in `211d5a8e`. [The last step](#the-last-step-and-no-fitted-factor) has replaced it.
+
 **Problem.** Closing link 33-24 of Eastern Massachusetts cost 3,645 vehicle-hours [3,608, 3,683] after the default 20 iterations, and 3,442
 [3,410, 3,474] after 80. All seeds start from the same study and are equally far from equilibrium, so they agree with each other and are wrong together.
 On 30 projects drawn at random in six small towns, that 95% interval covered the answer of 200 iterations 12 times.
@@ -39,7 +41,7 @@ These are the same 30 projects. Each rule was worked out from the first iteratio
 | 80 iterations, widened | 30 | 0.23 | 0.15 | 80 |
 
 Iterating alone is not honest, and widening alone is honest but says little. Both together cost three times the iterations of before, on average. Whoever cannot afford that
-gives `--iterations 20`, and gets the wide interval. [The evidence](../docs/evidence/verdicts.md#drift) tries the four main rules on 57 other projects, where they covered 32, 46, 56 and 56.
+gives `--iterations 20`, and gets the wide interval. On 57 other projects the four main rules covered 32, 46, 56 and 56; `211d5a8e` has the script and the figures.
 
 ## A second look
 
@@ -76,3 +78,14 @@ The figures of before are of a model in which [a trip's last link had no capacit
 | A lane on 33-24 saves | 841 [832, 849] | | 805 [753, 856] | 763 |
 | … on a sample of 10% | 248 [222, 275] | | 890 [623, 1,156] | |
 | Cutting 3-2 to 50 an hour costs | 0 [0, 0] | | 13,968 [13,564, 14,372] | |
+
+## The last step, and no fitted factor
+
+That rule was fitted before the steps [were annealed](annealing.md), and it let a large study stop after ten iterations. Closing 411-410 of Chicago Sketch then costs 810 hours. It costs 1,440 after 24, 1,690 after 48 and 1,681 after 80.
+A fixed step of 10 settled no sooner, and one of 40 later.
+
+So a comparison now begins with 20, and the interval is extended by the last step alone, on the side to which it points. That holds the limit if a doubling removes half of what is left. For that closure it would
+miss at 10 iterations, and holds at 20. The time that drivers could still save stays as a margin on both sides, for the reason above.
+
+A trial proposed 4 seeds and 24 iterations. We kept 5 and 20, which cost the same, since Student's factor is 2.8 for 3.2 and the seeds' default was documented.
+One long chain in place of seeds was tried there too: twelve iterations are worth about two independent ones, so an interval from one chain would be 2.4 times too narrow.

@@ -24,6 +24,8 @@ Giving far links only the capacity that the others leave was considered. It coun
 **A mistake** was to give choice only at forks inside the region. A full link that enters it blocks the fork outside, so every loading found newly blocked forks, and no case settled.
 Another was to ignore changes of under 3% of a link's traffic. Twenty trips that joined a queue of 2,400 then cost 3.9 ± 2.6 hours, where the figure on paper is 19.
 
+The pilot, and the margin for the border that is described next, were last in `211d5a8e`. [Two regions](#two-regions) replaced them.
+
 ## What was measured
 
 Five random projects in Winnipeg, with 3 seeds and 10 iterations. These are the hours saved, and the seeds' margin. The whole network still had a study's steps.
@@ -43,10 +45,55 @@ Chicago Regional's regions ran one after another on workers, and kept 7 of 32 co
 
 ## Against the whole
 
-[The evidence](../docs/evidence/verdicts.md#regions) has the figures. On Chicago Sketch all three regions came out low, in eight pairs of seeds of nine, by 0.05%, 0.02% and 0.08% of their hours. The margin for the border was 1 to 4 hours,
+On Chicago Sketch all three regions came out low, in eight pairs of seeds of nine, by 0.05%, 0.02% and 0.08% of their hours. The margin for the border was 1 to 4 hours,
 for misses of 15 to 41. Only the margin for drift covered them, and that shrinks. So the border's now has 0.05% of the region's hours too. An untested guess at the cause is that trips from beyond never move into the room that a project makes.
 
 On Chicago Regional the whole network's saving swung by 100 to 600 hours from one iteration to the next, where the region's settled within about 20 of its mean. The whole cannot judge one lane there at any bearable cost, so networks of that size have regions by default.
 
 **Closures are dear.** Shutting a road of 2,767 vehicles cost 45,000 hours in the first loading, and about 100 by the tenth. Cutting a freeway's capacity by 30% cost 1.2 million, and then 350. The pilot sees that gridlock, so their regions had 424,382 and
 689,105 trips. A ranking of those two and the lane, under three seeds, had not finished ten iterations in 342 s on 32 cores. A longer pilot, or a gentler first loading, has not been tried.
+
+## Two regions
+
+A region was then [tested among all trips](tested-regions.md). On the main job's city a bridge's region saved 32.5 hours, for 8.4 core-hours. Its test took 20 more, gave savings of 54, 2,150, 855, 24 and −2,815, and failed.
+The whole network, which came next, would have taken 190 or more, and its noise would have hidden the effect too. So a region is now checked against one of half the reach, and the whole network is never driven for a verdict.
+
+The trial was on a coarse twin of a city of 130,000 intersections, whose links never fill, with 11 projects, 4 seeds and 24 iterations.
+
+| reach, minutes | 4 | 8 | 16 |
+|---|---|---|---|
+| Share of the trips | 6% | 13% | 32% |
+| Median error against the whole | 14% | 6% | 2% |
+| Largest error | 105% | 31% | 11% |
+
+Each doubling cut the error to less than half, which is the interval's one assumption. Regions of 8 and 16 minutes held the whole's answer 11 times, and those of 4 and 8 only 9 times. So the default is 16.
+
+| other ideas in that trial | finding |
+|---|---|
+| Drive again only what a change disturbs, perhaps within a tolerance | Among queues 32% of all link entries differ. The answer follows the tolerance: −282 hours exactly, −149 with 1 s, and +34 with 5 s |
+| One base for many projects' regions | A region's base falls by 250 to 390 hours as it is iterated, so it must be the same region's |
+| Add a price for the flows beyond the border | The median error rose, since prices ignore that others move. On Chicago Sketch they sum to 35 times the delay |
+| Other borders: delays alone, or delays that follow the flow | Neither was clearly better |
+| A fitted margin of twice the replayed delay | It was 120 hours for a miss of 410 |
+
+The budget is counted in links driven, since a limit on time would give another digest on other machines. A small network would never reach a budget that suits a city, so by default seeds and iterations also stop at four times their first product.
+
+## Which trips
+
+Trips were taken if the way by the project could be shorter on empty roads. That missed those whom a longer bypass spares a queue, and those who move into room that the project makes somewhere else in the region.
+Now one rule covers all: **a trip is left out only if it would stay out were the region's roads empty,** and all others as in the study. It takes a search for each trip that a lower bound does not rule out.
+
+Waits at origins beyond the region are now replayed too. Without them a region's trips reached a bottleneck faster than their first link had let them out, and made a queue that the study did not have. No guard could see that, since both cases had it.
+
+## The guard
+
+Two regions agree, and are both wrong, if what matters lies beyond both. Seven bugs were of that kind. A rule for which links are strained had missed each of them in another way, so the guard instead reckons hours: for each queue beyond the
+region, what the region's last routes would do to everyone in it. That is the price which failed above as a correction. As a guard it may be far too large, since all that follows is a larger region, in which others do move.
+
+- Each case is reckoned against the study, and the two are then subtracted. Reckoning the project against the base would turn noise into queues at every link that is nearly full.
+- A link counts only if the seeds agree on it. A test of the sum would lose one far bridge in the noise of a thousand other links.
+- Time that the region's own trips newly queue out there counts in full, since a link that never fills does not show whom its queue blocks. That makes the region grow until it has the queue's tail.
+- A queue that backed out of the region in the study is replayed even if the project ends it. So the share by which a link inside is relieved is carried back along each route.
+
+**A mistake** was to count each arrival in one bin. Sixty trips that came a minute later to a standing queue then crossed a bin's edge only by luck, the seeds disagreed, and a region gave a cost of 1.3 hours for none.
+An arrival is now shared between the two nearest bins.

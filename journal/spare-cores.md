@@ -22,7 +22,7 @@ That leaves 60 core-seconds in the replanning and 20 in the admission.
 | **A tick's tiles go to the cores that have no run** | These runs have under ten ticks, so lock step needs no history. `verify` still uses the sequential engine |
 
 The two tipped loadings, the two results folders and the counts of volumes now go side by side too. Skims are encoded in eight blocks at once. With four blocks for each thread they passed the test's bound on memory.
-These changes were not timed apart. [Together](../docs/evidence/verdicts.md#regions) they keep 15 cores busy in a comparison, and 21 in a ranking of three projects. A loading still has one core, and so has each of a region's two desks.
+These changes were not timed apart. Together they keep 15 cores busy in a comparison, and 21 in a ranking of three projects. A loading still has one core, and so has each of a region's two desks.
 
 On four idle cores at `b9162d4e`, once each, the example town took 0.7 s to study, 0.9 to calibrate, 4.3 to compare, 3.9 to rank and 0.05 to measure.
 

@@ -1,4 +1,6 @@
-# A region is tested among all trips
+# A region was tested among all trips
+
+This design was last in `211d5a8e`. [Two regions and a guard](regions.md#two-regions) have replaced it.
 
 Seven different projects got confident, wrong verdicts from regions, each by a route that the pilot did not foresee. **A region's routes must give the same saving among all trips, and leave drivers the same to gain, within the interval.**
 

@@ -19,7 +19,8 @@ Verdict = dict[str, Any]
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--region", type=int, default=2, help="the first reach, in minutes")
+    parser.add_argument("--region", type=int, default=1, help="the first reach, in minutes")
+    parser.add_argument("--budget", type=int, default=200, help="with 200, a region cannot give way to the whole later")
     parser.add_argument("--long", type=int, default=120, help="the iterations of the long comparison")
     parser.add_argument("--long-seeds", type=int, default=4)
     parser.add_argument("--only-long", action="store_true", help="makes the long comparisons, and stops")
@@ -44,8 +45,9 @@ def long_answers(network: str) -> dict[str, Verdict]:
 
 
 def judge(network: str, project: Path) -> Verdict:
-    terms = ["--region", bench.options.region, "--first-seed", OTHER_SEEDS, "--skim-minutes", 0]
-    verdict: Verdict = bench.compare(bench.study(network), project, f"region-{bench.options.region}", *terms)
+    region, budget = bench.options.region, bench.options.budget
+    terms = ["--region", region, "--budget", budget, "--first-seed", OTHER_SEEDS, "--skim-minutes", 0]
+    verdict: Verdict = bench.compare(bench.study(network), project, f"region-{region}-{budget}", *terms)
     return verdict
 
 

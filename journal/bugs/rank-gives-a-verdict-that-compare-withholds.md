@@ -4,7 +4,7 @@
 
 **Cause.** Only `compare` drove a region's routes among all trips.
 
-**Fix.** [A region is tested among all trips](../tested-regions.md), and this project is then judged on the whole network.
+**Fix.** Both commands share one method, which now has [the guard for far bottlenecks](../regions.md#the-guard).
 
 **Test.** `drawn::regions` in the end-to-end tests sets drawn projects against `--region 0`, in `compare` and `rank`. The case itself was run again by hand.
 

@@ -4,8 +4,8 @@
 
 **Cause.** Waits at origins beyond a region are not replayed.
 
-**Fix.** [A region is tested among all trips](../tested-regions.md), and this project is then judged on the whole network.
+**Fix.** [The guard for far bottlenecks](../regions.md#the-guard), with the choice of trips by loaded times. At first [a region was tested among all trips](../tested-regions.md).
 
-**Test.** `drawn::regions` in the end-to-end tests sets drawn projects against `--region 0`, in `compare` and `rank`. The case itself was run again by hand.
+**Test.** `drawn::regions` in the end-to-end tests has a case of this kind, and sets drawn projects against `--region 0`, in `compare` and `rank`.
 
-**Cost.** The time of a comparison on the whole network.
+**Cost.** A larger region.

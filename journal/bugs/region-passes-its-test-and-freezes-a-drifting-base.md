@@ -4,8 +4,8 @@
 
 **Cause.** Trips outside it could each gain 18 s by moving into a merge where its trips queue. One loading among all trips showed their gain of 2 hours, and not the harm.
 
-**Fix.** [The test](../tested-regions.md) goes on for four iterations in which every trip may switch.
+**Fix.** A region has every trip that [would come into it if its roads were empty](../regions.md#which-trips). At first [its test](../tested-regions.md) went on for four iterations in which every trip could switch.
 
-**Test.** `drawn::regions::a_region_is_left_if_other_trips_would_move_into_its_queue`.
+**Test.** `drawn::regions::it_has_the_trips_that_would_move_into_its_queue`.
 
-**Cost.** The test takes five iterations of the whole network for each case, and not one.
+**Cost.** A search for each trip that passes near the region, when it is drawn.

@@ -86,10 +86,13 @@ fn all_trips_are_driven_only_for_maps_or_skims() {
     let rig =
         study(&[("in", [1, 2, 9, 5400]), ("neck", [2, 3, 1, 900]), ("out", [3, 4, 9, 5400])], "1,4,1500");
     let options = "--region 1 --iterations 2 --skim-minutes 0";
-    let (plain, mapped) = (compare(&rig, WIDEN, options, "out"), compare(&rig, WIDEN, &format!("{options} --maps"), "maps"));
+    let (plain, mapped) =
+        (compare(&rig, WIDEN, options, "out"), compare(&rig, WIDEN, &format!("{options} --maps"), "maps"));
     assert_eq!(plain["vehicle_hours_saved"], mapped["vehicle_hours_saved"]);
     assert_eq!(rig.summary("maps/project").rows["trips"], 5500);
-    assert!(!rig.json("out/chain-record.json").to_string().contains("whole") && !rig.path("out/project").exists());
+    assert!(
+        !rig.json("out/chain-record.json").to_string().contains("whole") && !rig.path("out/project").exists()
+    );
     ["resume out", "verify out", "report out"].iter().for_each(|command| drop(rig.ok(command)));
     assert_eq!(rig.page("out")["comparison"]["effect"], "saves");
     rig.refuses("measure out --out measured", "--maps");
@@ -148,7 +151,8 @@ fn beyond_it_trips_meet_the_delays_of_the_study() {
     let slow = "[[change]]\nlinks = ['neck']\nspeed_kph = 30";
     for others in [740, 1740] {
         let rig = study(&[main, shared].concat(), &format!("1,6,60\n7,6,{others}"));
-        let [region, whole] = [1, 0].map(|it| compare(&rig, slow, &format!("--region {it}"), &format!("slow-{it}")));
+        let [region, whole] =
+            [1, 0].map(|it| compare(&rig, slow, &format!("--region {it}"), &format!("slow-{it}")));
         assert_eq!(region["region"]["trips"], 60 + others);
         let [found, truth] = [&region, &whole].map(|it| it["vehicle_hours_saved"]["mean"].as_f64().unwrap());
         assert!((found - truth).abs() < 0.001, "{found} for {truth}");
@@ -160,7 +164,9 @@ fn beyond_it_trips_meet_the_delays_of_the_study() {
 
 #[test]
 fn a_region_that_has_most_of_the_traffic_gives_way_to_the_whole_network() {
-    let rig = study(&[("in", [1, 2, 9, 9000]), ("neck", [2, 3, 1, 4500]), ("out", [3, 4, 9, 9000])], "1,4,5000");
-    let [asked, whole] = [1, 0].map(|it| compare(&rig, WIDEN, &format!("--region {it} --iterations 2"), &it.to_string()));
+    let rig =
+        study(&[("in", [1, 2, 9, 9000]), ("neck", [2, 3, 1, 4500]), ("out", [3, 4, 9, 9000])], "1,4,5000");
+    let [asked, whole] =
+        [1, 0].map(|it| compare(&rig, WIDEN, &format!("--region {it} --iterations 2"), &it.to_string()));
     assert!(asked["region"].is_null() && asked["vehicle_hours_saved"] == whole["vehicle_hours_saved"]);
 }

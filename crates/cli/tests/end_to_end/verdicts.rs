@@ -226,7 +226,10 @@ fn work_is_doubled_as_far_as_the_budget_allows() {
     let project = "[[add]]\nid = 'new'\nfrom = 'A'\nto = 'C'\nlength_m = 29940\nspeed_kph = 60";
     for (budget, iterations) in [(0, 20), (239, 20), (240, 40)] {
         let verdict = Verdict::of(&rig, project, &format!("--budget {budget}")).0;
-        assert!(verdict["iterations"] == iterations && verdict["work"] == 6.0 * f64::from(iterations), "{budget}");
+        assert!(
+            verdict["iterations"] == iterations && verdict["work"] == 6.0 * f64::from(iterations),
+            "{budget}"
+        );
         assert_eq!(verdict["settled"], false);
     }
 }

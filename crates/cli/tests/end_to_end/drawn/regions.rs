@@ -104,13 +104,18 @@ fn assert_region_finds(rig: &Rig, importing: &str, project: &str) -> f64 {
     let (whole, region) = (compare("--region 0", "whole"), compare("--region 4", "region"));
     let truth = figure(&whole, "mean");
     let holds = |verdict: &Value| (figure(verdict, "low")..=figure(verdict, "high")).contains(&truth);
-    let said = |it: &Value| format!("{} {} {} for {truth}", it["effect"], it["vehicle_hours_saved"], it["steps"]);
+    let said =
+        |it: &Value| format!("{} {} {} for {truth}", it["effect"], it["vehicle_hours_saved"], it["steps"]);
     println!("{} in {}", said(&region), region["region"]);
     assert!(region["region"].is_object() && region["effect"] == whole["effect"], "{}", said(&region));
     assert!(holds(&region) && (figure(&region, "mean") / truth - 1.0).abs() < 0.05, "{}", said(&region));
 
     let unfunded = compare("--region 1 --budget 0", "unfunded");
-    assert!(holds(&unfunded) || unfunded["doubts"].to_string().contains("far_bottleneck"), "{}", said(&unfunded));
+    assert!(
+        holds(&unfunded) || unfunded["doubts"].to_string().contains("far_bottleneck"),
+        "{}",
+        said(&unfunded)
+    );
     truth
 }
 
@@ -146,8 +151,12 @@ fn it_finds_a_far_signal_that_a_detour_overloads() {
 
 #[test]
 fn it_finds_that_a_widening_only_moves_its_queue() {
-    let main = [("OX", 5000, 3600), ("XY", 1000, 900), ("YP", 8000, 3600), ("PQ", 1000, 1800), ("QD", 3000, 3600)];
-    let rig = padded(&[&main[..], &[("SP", 5000, 3600), ("QT", 3000, 3600)]].concat(), &[("OD", 1500), ("ST", 880)]);
+    let main =
+        [("OX", 5000, 3600), ("XY", 1000, 900), ("YP", 8000, 3600), ("PQ", 1000, 1800), ("QD", 3000, 3600)];
+    let rig = padded(
+        &[&main[..], &[("SP", 5000, 3600), ("QT", 3000, 3600)]].concat(),
+        &[("OD", 1500), ("ST", 880)],
+    );
     assert!(assert_region_finds(&rig, "", WIDEN) < 250.0);
 }
 
@@ -164,19 +173,24 @@ fn it_finds_the_others_that_a_new_queue_blocks_as_it_backs_out() {
     ];
     let rig = padded(&links, &[("OD", 1750), ("OE", 3000)]);
     let queue_of_its_own = 1750.0 * (1750.0 / 300.0 - 1.0) / 2.0;
-    assert!(assert_region_finds(&rig, "", "[[change]]\nlinks = ['XY']\ncapacity = 300") < -1.02 * queue_of_its_own);
+    assert!(
+        assert_region_finds(&rig, "", "[[change]]\nlinks = ['XY']\ncapacity = 300")
+            < -1.02 * queue_of_its_own
+    );
 }
 
 #[test]
 fn it_finds_the_others_that_the_end_of_a_long_queue_frees() {
-    let links = [("OF", 9000, 5400), ("FE", 4000, 5400), ("FG", 1000, 1800), ("GX", 5000, 1800), ("XY", 200, 300)];
+    let links =
+        [("OF", 9000, 5400), ("FE", 4000, 5400), ("FG", 1000, 1800), ("GX", 5000, 1800), ("XY", 200, 300)];
     let rig = padded(&links, &[("OY", 1700), ("OE", 3000)]);
     assert!(assert_region_finds(&rig, "", WIDEN) > 1.1 * 1700.0 * (1700.0 / 300.0 - 1.0) / 2.0);
 }
 
 #[test]
 fn it_has_the_trips_that_a_longer_bypass_relieves() {
-    let links = [("OX", 5000, 5400), ("XY", 1000, 1800), ("YD", 4000, 5400), ("OP", 6700, 3600), ("QD", 6700, 3600)];
+    let links =
+        [("OX", 5000, 5400), ("XY", 1000, 1800), ("YD", 4000, 5400), ("OP", 6700, 3600), ("QD", 6700, 3600)];
     let bridge = "[[add]]\nid = 'new'\nfrom = 'P'\nto = 'Q'\nlength_m = 1000\nspeed_kph = 60\nlanes = 2";
     assert!(assert_region_finds(&padded(&links, &[("OD", 3600), ("OP", 100)]), "", bridge) > 1000.0);
 }
@@ -185,14 +199,16 @@ fn it_has_the_trips_that_a_longer_bypass_relieves() {
 fn it_has_the_trips_that_a_new_road_spares_a_wait_at_their_origin() {
     let links = [("OA", 100, 1800), ("AD", 21_000, 3600), ("AE", 3000, 3600), ("OP", 23_000, 3600)];
     let road = "[[add]]\nid = 'new'\nfrom = 'P'\nto = 'Z'\nlength_m = 1500\nspeed_kph = 60";
-    let rig = padded(&[&links[..], &[("ZD", 9000, 3600)]].concat(), &[("OD", 1500), ("OE", 1500), ("OP", 50)]);
+    let rig =
+        padded(&[&links[..], &[("ZD", 9000, 3600)]].concat(), &[("OD", 1500), ("OE", 1500), ("OP", 50)]);
     assert!(assert_region_finds(&rig, "", road) > 100.0);
 }
 
 /// Their first link lets them out no faster than the neck takes them.
 #[test]
 fn trips_wait_at_an_origin_beyond_it_as_they_did_in_the_study() {
-    let links = [("OA", 100, 1800), ("AE", 3000, 3600), ("AB", 9000, 3600), ("BX", 9000, 3600), ("XY", 1000, 1200)];
+    let links =
+        [("OA", 100, 1800), ("AE", 3000, 3600), ("AB", 9000, 3600), ("BX", 9000, 3600), ("XY", 1000, 1200)];
     let faster = format!("{WIDEN}\nspeed_kph = 120");
     let saved = assert_region_finds(&padded(&links, &[("OY", 1500), ("OE", 1500)]), "", &faster);
     assert!(saved < 25.0, "{saved}");

@@ -50,6 +50,14 @@ struct Arrivals {
     seen_ms: f32,
 }
 
+impl Arrivals {
+    fn add(&mut self, other: Self, share: f32) {
+        self.in_study += share * other.in_study;
+        self.now += share * other.now;
+        self.seen_ms += share * other.seen_ms;
+    }
+}
+
 /// A trip on one link of its route.
 struct Leg {
     arc: ArcId,
@@ -124,19 +132,24 @@ impl<N: BaseNetwork> Strain<N> {
     /// At each queue beyond the region, by bin.
     fn arrivals(&self, study: &Loaded, own: &Router) -> BTreeMap<Group, BTreeMap<Time, Arrivals>> {
         let (graph, mut all) = (&own.graph, HashMap::<Group, BTreeMap<Time, Arrivals>>::new());
-        let mut note = |start: Start, leg: &Leg, count: &dyn Fn(&mut Arrivals)| {
+        let mut note = |start: Start, leg: &Leg, one: Arrivals| {
             if study.volumes.of(leg.arc).most().is_some() || own.is_ever_delayed(leg.arc) {
                 let entered = start.depart + Time::from(leg.elapsed_ms);
                 let place =
                     graph.turn_queues.line(leg.turn, entered).map_or(WHOLE_LINK, |(group, _)| group.1);
-                count(all.entry((leg.arc, place)).or_default().entry(entered / BIN_MS).or_default());
+                // It is shared between the two nearest bins, so that a shift of a few seconds shows, and not just by luck.
+                let (bins, time) =
+                    (all.entry((leg.arc, place)).or_default(), entered.saturating_sub(BIN_MS / 2));
+                let later = (time % BIN_MS) as f32 / BIN_MS as f32;
+                bins.entry(time / BIN_MS).or_default().add(one, 1.0 - later);
+                bins.entry(time / BIN_MS + 1).or_default().add(one, later);
             }
         };
         let is_beyond = |leg: &Leg| graph.excludes(graph.arc(leg.arc).to);
         self.each_trip(&self.region.cordon, &study.router, |start, legs| {
             legs.iter()
                 .filter(|leg| is_beyond(leg))
-                .for_each(|leg| note(start, leg, &|it| it.in_study += 1.0));
+                .for_each(|leg| note(start, leg, Arrivals { in_study: 1.0, ..Arrivals::default() }));
         });
         self.each_trip(&self.plans, own, |start, legs| {
             // A queue that backed out of the region in the study shrinks out there as it does inside.
@@ -152,10 +165,11 @@ impl<N: BaseNetwork> Strain<N> {
                 if is_beyond(leg) {
                     let added_ms =
                         if graph.turn_queues.has_lines(leg.arc) { at_lights_ms } else { now_ms - before_ms };
-                    note(start, leg, &|it| {
-                        it.now += 1.0;
-                        it.seen_ms += added_ms - relief * before_ms;
-                    });
+                    note(
+                        start,
+                        leg,
+                        Arrivals { in_study: 0.0, now: 1.0, seen_ms: added_ms - relief * before_ms },
+                    );
                 }
             }
         });

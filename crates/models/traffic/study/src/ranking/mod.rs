@@ -12,6 +12,7 @@ use tidewarp::{Chain, note};
 
 use crate::cases::Cases;
 use crate::earlier_work;
+use crate::margins::Lever;
 use crate::project::Project;
 use crate::runner::ChainRunner;
 use crate::study::State;
@@ -61,12 +62,16 @@ impl Ranking {
         }
         let verdicts = Vec::from_iter((0..self.projects.len()).map(|project| Verdict::of(cases, project)));
         let (order, mut going_on) = (Order::of(self, &verdicts), 0);
-        for (project, verdict) in verdicts.iter().enumerate() {
-            let in_doubt = verdict.as_ref().filter(|it| !(it.has_sound_figures() && order.is_clear(project)));
-            going_on += usize::from(in_doubt.map_or(Ok(false), |it| cases.double(runner, project, it))?);
+        for (project, verdict) in verdicts.into_iter().enumerate() {
+            let Some(mut verdict) = verdict else { continue };
+            if verdict.has_sound_figures() && order.is_clear(project) {
+                // A region that is too small may be wrong, and not only unsure.
+                verdict.levers.retain(|&lever| lever == Lever::Reach);
+            }
+            going_on += usize::from(cases.double(runner, project, &verdict)?);
         }
         if going_on > 0 {
-            note(format_args!("Going on with {going_on} of the {} projects", verdicts.len()));
+            note(format_args!("Going on with {going_on} of the {} projects", self.projects.len()));
         }
         Ok(going_on > 0)
     }
