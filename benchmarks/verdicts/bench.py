@@ -20,6 +20,7 @@ class Bench:
         parser.add_argument("--program", default="target/release/tidewarp")
         parser.add_argument("--projects", type=int, default=5, help="for each network")
         parser.add_argument("--draw", type=int, default=1, help="the seed for drawing them")
+        parser.add_argument("--length", type=int, default=1, help="the links in a row that each changes")
         add_options(parser)
         self.options = parser.parse_args()
         lines = map(shlex.split, self.options.networks.read_text().splitlines())
@@ -48,7 +49,7 @@ class Bench:
     def projects(self, network):
         """The files of the projects that are drawn for a network."""
         study = self.study(network)
-        for name, text in projects.draw(study, self.options.projects, self.options.draw):
+        for name, text in projects.draw(study, self.options.projects, self.options.draw, self.options.length):
             (path := study.parents[1] / f"{name}.toml").write_text(text)
             yield path
 

@@ -8,14 +8,15 @@ import pyarrow.parquet as parquet
 KINDS = ["widen", "close", "narrow", "slow", "bypass"]
 
 
-def draw(study, count, seed):
-    """Yields a name and the text of a project file, taking each kind in turn."""
+def draw(study, count, seed, length=1):
+    """Yields a name and the text of a project file, taking each kind in turn. Each changes `length` links in a row."""
     links, dice = roads(study), random.Random(seed)
     for number in range(count):
         kind = KINDS[number % len(KINDS)]
         weight = "delay" if kind == "widen" else "volume"
         link = dice.choices(links, [link[weight] for link in links])[0]
-        yield f"{number}-{kind}", bypass(link, links) if kind == "bypass" else change(kind, link)
+        changes = (change(kind, it) for it in road_from(link, links, length))
+        yield f"{number}-{kind}", bypass(road_from(link, links, length + 2)) if kind == "bypass" else "".join(changes)
 
 
 def roads(study):
@@ -47,14 +48,20 @@ def change(kind, link):
     return f"[[{table}]]\nlinks = [{json.dumps(link['link_id'])}]\n{key}\n"
 
 
-def bypass(first, links):
-    """A new road beside this link and the two busiest that follow it, a fifth shorter than they are."""
+def road_from(first, links, length):
+    """This link, and the busiest that follow it."""
     path = [first]
-    for _ in range(2):
+    for _ in range(length - 1):
         passed = {link["from_node_id"] for link in path}
         onward = [link for link in links if link["from_node_id"] == path[-1]["to_node_id"]]
         onward = [link for link in onward if link["to_node_id"] not in passed]
         path += sorted(onward, key=lambda link: link["volume"])[-1:]
+    return path
+
+
+def bypass(path):
+    """A new road beside these links, a fifth shorter than they are."""
+    first = path[0]
     return (
         f"[[add]]\nid = 'bypass'\nfrom = {json.dumps(first['from_node_id'])}\nto = {json.dumps(path[-1]['to_node_id'])}\n"
         f"length_m = {max(1, 0.8 * sum(link['length_m'] for link in path)):.0f}\nspeed_kph = {speed_kph(first):.1f}\n"

@@ -20,8 +20,8 @@ Verdict = dict[str, Any]
 
 def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--region", type=int, default=1, help="the first reach, in minutes")
-    parser.add_argument("--budget", type=int, default=200, help="with 200, a region cannot give way to the whole later")
-    parser.add_argument("--long", type=int, default=120, help="the iterations of the long comparison")
+    parser.add_argument("--budget", type=int, default=300, help="with 300, a region seldom gives way to the whole")
+    parser.add_argument("--long", type=int, default=80, help="the iterations of the long comparison")
     parser.add_argument("--long-seeds", type=int, default=4)
     parser.add_argument("--only-long", action="store_true", help="makes the long comparisons, and stops")
 
