@@ -96,6 +96,7 @@ class ImportOptions(TypedDict, total=False):
     modes: Sequence[str]
     depart_unit: Literal["hours", "minutes", "seconds", "clock"]
     day: str
+    vot: float
     demand_scale: float
     sample: float
     rounds: int
@@ -104,6 +105,7 @@ class ImportOptions(TypedDict, total=False):
     speed_unit: str
     time_unit: str | float
     capacity_per: Literal["lane", "link"]
+    undirected: Literal["both-ways", "one-way"]
     decimal_mark: Literal["point", "comma"]
     capacity_scale: float
     centroids: Literal["zones", "none"]

@@ -37,8 +37,14 @@ pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
     let has_no_maps = terms.first_reach_minutes().is_some() && !options.maps && skim_period_ms.is_none();
     let sums_trips = !has_no_maps && roads_of(&scenario)?.is_imported();
     let launcher = options.launcher.for_parts(2 * terms.first_seeds());
-    let purpose =
-        Purpose::Comparison(Box::new(Comparison { project, skim_period_ms, sums_trips, has_no_maps, terms }));
+    let purpose = Purpose::Comparison(Box::new(Comparison {
+        project,
+        skim_period_ms,
+        sums_trips,
+        sums_speeds: sums_trips,
+        has_no_maps,
+        terms,
+    }));
     let outputs = Needs { names: purpose.outputs(), ..Needs::default() };
     let chain = launcher.start_chain(scenario, &purpose, &options.out, outputs, models)?;
     options.unattended.see_through::<super::TrafficCommand>(chain)

@@ -23,6 +23,9 @@ pub struct Comparison {
     /// Whether it keeps sums of each seed's trips. A generated city has no zones, and too many origins for that.
     #[serde(default)]
     pub sums_trips: bool,
+    /// Whether it also keeps the distances that they drove at each speed.
+    #[serde(default)]
+    pub sums_speeds: bool,
     /// Whether it leaves out the results folders and the links' volumes, for which all trips must be driven.
     #[serde(default)]
     pub has_no_maps: bool,
@@ -115,6 +118,9 @@ impl Comparison {
         }
         if self.sums_trips {
             outputs::write_trip_sums(runner.chain.folder(), &verdict.seeds)?;
+        }
+        if self.sums_speeds {
+            outputs::write_speed_sums(runner.chain.folder(), &verdict.seeds)?;
         }
         self.save(runner, verdict, State::Finished)
     }

@@ -54,7 +54,7 @@ pub use terms::Terms;
 use tidewarp::{Chain, Exit, Folder, Models};
 use tidewarp_assign::seed_draws_only_departures;
 use tidewarp_report::interval;
-use tidewarp_report::measures::TRIP_SUMS;
+use tidewarp_report::measures::{SPEED_SUMS, TRIP_SUMS};
 use verdict::PROJECT;
 
 /// The results folders that a study or a comparison holds.
@@ -92,7 +92,11 @@ impl Purpose {
                 vec![ComparisonRecord::NAME, outputs::OF_A_COMPARISON[0]]
             }
             Self::Comparison(comparison) => {
-                let sums = comparison.sums_trips.then_some(TRIP_SUMS);
+                let sums = [
+                    comparison.sums_trips.then_some(TRIP_SUMS),
+                    comparison.sums_speeds.then_some(SPEED_SUMS),
+                ];
+                let sums = Vec::from_iter(sums.into_iter().flatten());
                 [&[ComparisonRecord::NAME, BASE, PROJECT], &outputs::OF_A_COMPARISON[..], sums.as_slice()]
                     .concat()
             }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewarp_assign::Iteration;
-use tidewarp_report::measures::TripGroup;
+use tidewarp_report::measures::{SpeedGroup, TripGroup};
 
 use crate::appraisal::Appraisal;
 use crate::branch::Branch;
@@ -122,6 +122,8 @@ pub struct Case {
     /// Its trips likewise, if the network is imported.
     #[serde(skip)]
     pub trips: Vec<TripGroup>,
+    #[serde(skip)]
+    pub speeds: Vec<SpeedGroup>,
 }
 
 impl Case {
@@ -134,6 +136,7 @@ impl Case {
             iterations: iterations.into(),
             volumes: Vec::new(),
             trips: Vec::new(),
+            speeds: Vec::new(),
         }
     }
 }
