@@ -19,7 +19,7 @@ for_each_release!(
     ]
 );
 for_each_release!(
-    [studies_of_d2a2f1a, studies_of_bd93a2d, studies_of_ca1633c, studies_of_9ef12375],
+    [studies_of_d2a2f1a, studies_of_bd93a2d, studies_of_ca1633c, studies_of_9ef12375, studies_of_211d5a8e],
     [finished_ones_keep_their_figures, unfinished_ones_are_carried_on]
 );
 
