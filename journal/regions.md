@@ -78,6 +78,23 @@ Each doubling cut the error to less than half, which is the interval's one assum
 
 The budget is counted in links driven, since a limit on time would give another digest on other machines. A small network would never reach a budget that suits a city, so by default seeds and iterations also stop at four times their first product.
 
+## Why regions seemed to miss on Chicago Sketch
+
+In that trial, after 14 iterations, two lanes saved 128 hours on the whole network and 79 in a region of 16 minutes, and a speed limit cost 222 and 250. A larger region had not helped, so no step would have warned.
+**It was the whole network that was wrong.** We ran both for longer, from a study of 07:00 to 09:00 with the default goal. These are the hours saved under two seeds.
+
+| after so many iterations | 7 | 14 | 24 | 48 |
+|---|---|---|---|---|
+| The lanes, on the whole network | 169, 243 | 153, 140 | 82, 135 | 61, 97 |
+| The lanes, in a region of 4 minutes | 88, 80 | 86, 83 | 94, 92 | 85, 92 |
+| The limit, on the whole network | −177, −141 | −266, −246 | −274, −247 | −306, −233 |
+
+The miss at 14 came back, and was gone by 48. The first, very large steps stir up the whole network: the lanes seem to save 340 to 465 hours in its second and third iterations, and that takes tens of iterations to die down.
+The region is over it by the fifth. The likely cause is that the whole has eight desks, which overshoot together, where the region has one. That was not tested.
+The limit's miss of 28 hours is well inside the whole network's own spread between two seeds.
+
+The wrong guess was to take 14 iterations of the whole network for the truth. The last step in iterations would have warned of that figure.
+
 ## Which trips
 
 Trips were taken if the way by the project could be shorter on empty roads. That missed those whom a longer bypass spares a queue, and those who move into room that the project makes somewhere else in the region.

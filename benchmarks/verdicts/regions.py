@@ -20,7 +20,9 @@ Verdict = dict[str, Any]
 
 def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--region", type=int, default=1, help="the first reach, in minutes")
-    parser.add_argument("--budget", type=int, default=300, help="with 300, a region seldom gives way to the whole")
+    parser.add_argument(
+        "--budget", type=int, default=300, help="with 300, a region seldom gives way to the whole"
+    )
     parser.add_argument("--long", type=int, default=80, help="the iterations of the long comparison")
     parser.add_argument("--long-seeds", type=int, default=4)
     parser.add_argument("--only-long", action="store_true", help="makes the long comparisons, and stops")
@@ -68,15 +70,29 @@ def main() -> None:
     answers = dict(zip(networks, bench.each(long_answers, [[network] for network in networks])))
     if bench.options.only_long:
         return
-    cases = [(network, path) for network in networks for path in bench.projects(network) if path.stem in answers[network]]
-    pairs = [(verdict, answers[network][path.stem]) for (network, path), verdict in zip(cases, bench.each(judge, cases))]
+    cases = [
+        (network, path)
+        for network in networks
+        for path in bench.projects(network)
+        if path.stem in answers[network]
+    ]
+    pairs = [
+        (verdict, answers[network][path.stem])
+        for (network, path), verdict in zip(cases, bench.each(judge, cases))
+    ]
 
     print("network,project,long,long_margin,mean,low,high,effect,minutes,trips,seeds,iterations,work")
     for (network, path), (verdict, long) in zip(cases, pairs):
-        hours = [long["vehicle_hours_saved"]["mean"], long["margins"]["seeds"], *verdict["vehicle_hours_saved"].values()]
+        hours = [
+            long["vehicle_hours_saved"]["mean"],
+            long["margins"]["seeds"],
+            *verdict["vehicle_hours_saved"].values(),
+        ]
         region = [verdict.get("region", {}).get(key, "") for key in ("minutes", "trips")]
         effort = [len(verdict["seeds"]), verdict["iterations"], round(verdict["work"])]
-        print(network, path.stem, *(f"{it:.2f}" for it in hours), verdict["effect"], *region, *effort, sep=",")
+        print(
+            network, path.stem, *(f"{it:.2f}" for it in hours), verdict["effect"], *region, *effort, sep=","
+        )
     print("\nverdicts,projects,held,unknown,clear,median_error,largest_error,median_half_width")
     print_scores("all", pairs)
     print_scores("ended in a region", [pair for pair in pairs if "region" in pair[0]])

@@ -4,6 +4,7 @@ import contextlib
 import html
 import io
 import json
+import math
 import os
 import tomllib
 import warnings
@@ -58,6 +59,12 @@ class Network:
     def unused(self) -> list[str]:
         """What the files give that bears on traffic, and that the model does without."""
         return self._caveats("unused")
+
+    @property
+    def reading(self) -> list[dict[str, Any]]:
+        """For each table of demand, its `file` and the roles of its `columns` and `labels`, as in `demand.toml`."""
+        path = self.path / "reading.toml"
+        return list(tomllib.loads(path.read_text(encoding="utf-8"))["table"]) if path.exists() else []
 
     def _caveats(self, key: str) -> list[Any]:
         return list(tomllib.loads(self.scenario.read_text(encoding="utf-8")).get("import", {}).get(key, []))
@@ -365,7 +372,18 @@ class Study(Chain):
 
     @property
     def converged(self) -> bool:
+        """Whether the hours are level and the gap is under its goal. Level hours with a gap that stalls are only `settled`."""
         return bool(self.summary["converged"])
+
+    @property
+    def vehicle_hours(self) -> float:
+        """Those of the last loading."""
+        return float(self.summary["vehicle_hours"])
+
+    @property
+    def vehicle_hours_margin(self) -> float | None:
+        """How far four times as many iterations may move them. One iteration cannot tell, and earlier releases did not."""
+        return self.summary.get("vehicle_hours_margin")
 
     @property
     def gap(self) -> float | None:
@@ -387,8 +405,10 @@ class Study(Chain):
         return int(self.summary["history"][-1]["trips"]) if name == "routes" and self.finished else None
 
     def _outcome(self) -> str:
-        outcome = "converged" if self.converged else "did not converge"
-        return f"{outcome} in {self.summary['iterations']} iterations, with a gap of {self.gap:.2%}"
+        outcome = "converged" if self.converged else "levelled off" if self.settled else "did not converge"
+        margin = "" if self.vehicle_hours_margin is None else f" ± {math.ceil(self.vehicle_hours_margin):,}"
+        hours = f"{self.vehicle_hours:,.0f}{margin} vehicle-hours"
+        return f"{outcome} in {self.summary['iterations']} iterations, with a gap of {self.gap:.2%} and {hours}"
 
 
 class Interval(NamedTuple):

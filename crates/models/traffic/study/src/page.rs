@@ -14,7 +14,7 @@ use tidewarp_report::{Summed, batches, numbers};
 use crate::cases::BASE;
 use crate::changed_links::ChangedLink;
 use crate::comparison::ComparisonRecord;
-use crate::counts::Counts;
+use crate::counts::{Counts, CountsFile};
 use crate::interval::Confidence;
 use crate::outputs::{GAP_SAMPLE, ORIGIN_WAITS};
 use crate::runner::check_own;
@@ -34,8 +34,8 @@ pub fn write_study(folder: &Folder, models: &Models) -> Result<PathBuf> {
         return write(folder, BODY, &[SCRIPT], json!({ "study": record, "driven_gaps": driven_gaps }));
     }
     let last = models.open_run(&folder.within(FINAL))?;
-    let name = folder.path().join(Counts::NAME).display().to_string();
-    let counts = folder.read(Counts::NAME)?.map(|text| Counts::read(&name, &text, &last.scenario));
+    let file = CountsFile::in_study(folder).map_err(Exit::BadInput.mark())?;
+    let counts = file.map(|file| Counts::read(&file, &last.scenario));
     let counts = counts
         .transpose()
         .map_err(Exit::BadInput.mark())?
@@ -100,15 +100,7 @@ pub fn write(folder: &Folder, body: &str, own: &[&str], mut data: Value) -> Resu
 fn gap_by_period(folder: &Folder) -> Result<Vec<(i64, f64)>> {
     let mut sums = BTreeMap::<i64, [f64; 2]>::new();
     for batch in batches(folder, GAP_SAMPLE)? {
-        let own_ms = numbers(&batch, "own_ms")?;
-        // Studies of `9ef12375` and before have no such column.
-        let doubts_ms = batch.column_by_name("doubt_ms").map(|_| numbers(&batch, "doubt_ms")).transpose()?;
-        let doubts_ms = doubts_ms.into_iter().flatten().chain(std::iter::repeat(0));
-        let times = own_ms
-            .into_iter()
-            .zip(doubts_ms)
-            .map(|(own, doubt)| own - doubt)
-            .zip(numbers(&batch, "best_ms")?);
+        let times = numbers(&batch, "own_ms")?.into_iter().zip(numbers(&batch, "best_ms")?);
         for (depart, (own_ms, best_ms)) in numbers(&batch, "depart")?.into_iter().zip(times) {
             let [own, best] = sums.entry(depart - depart % GAP_PERIOD_MS + GAP_PERIOD_MS / 2).or_default();
             (*own, *best) = (*own + own_ms as f64, *best + best_ms as f64);

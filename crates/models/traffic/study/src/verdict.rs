@@ -10,7 +10,7 @@ use crate::cases::{BASE, Cases};
 use crate::interval::{CONFIDENCE, Interval, mean};
 use crate::margins::{Difference, Estimate, Lever, Margins, Steps, later_half};
 use crate::regions::Beyond;
-use crate::standing::{AddedLate, Cause, Doubt, doubt_of};
+use crate::standing::{AddedLate, Cause, Doubt, doubt_of, gap_remark};
 use crate::study::expanded;
 use crate::terms::Effort;
 use crate::verdict_words::{
@@ -172,11 +172,11 @@ impl Verdict {
         let (saved, matters) =
             (margins.around(effect, steps), |hours| margins.is_outweighed_by(hours, effect));
 
-        let doubt = |name, case: fn(&Seed) -> &Case| {
-            let averaged = Vec::from_iter(seeds.iter().map(|seed| later_half(&case(seed).iterations)));
-            doubt_of(name, study.goal, expansion, &averaged)
-        };
-        let doubts = [doubt(BASE, |seed| &seed.base), doubt(PROJECT, |seed| &seed.project)];
+        let searches =
+            |case: fn(&Seed) -> &Case| Vec::from_iter(seeds.iter().map(|seed| &case(seed).iterations[..]));
+        let courses = [(BASE, &searches(|seed| &seed.base)), (PROJECT, &searches(|seed| &seed.project))];
+        let doubts = courses.map(|(name, seeds)| doubt_of(name, study.goal, expansion, seeds));
+        let [bases_gap, projects_gap] = courses.map(|(name, seeds)| gap_remark(name, study.goal, seeds));
         let mut doubts = Vec::from_iter(doubts.into_iter().flatten());
         let mut levers = Vec::from_iter((is_unchecked || matters(steps.beyond)).then_some(Lever::Reach));
         levers.extend(if doubts.is_empty() { margins.levers(effect) } else { vec![Lever::Iterations] });
@@ -193,6 +193,8 @@ impl Verdict {
         let remarks = [
             (new_trips > 0).then(|| new_trips_warning(new_trips)),
             late.as_ref().and_then(AddedLate::remark),
+            bases_gap,
+            projects_gap,
             (matters(margins.drift) && estimate.is_moving()).then(|| drift_warning(margins, iterations)),
             matters(margins.edge).then(|| edge_warning(margins)),
             matters(steps.reach).then(|| border_warning(steps)),
