@@ -114,3 +114,5 @@ region, what the region's last routes would do to everyone in it. That is the pr
 
 **A mistake** was to count each arrival in one bin. Sixty trips that came a minute later to a standing queue then crossed a bin's edge only by luck, the seeds disagreed, and a region gave a cost of 1.3 hours for none.
 An arrival is now shared between the two nearest bins.
+
+Another was to count only those who still use a far link. A bypass emptied a distant merge of all its trips, so nothing seemed at stake, and the trips that would have moved in were left out: 215 hours for 253. Those who leave a queue now count too.

@@ -245,7 +245,8 @@ fn change_ms(arrivals: &BTreeMap<Time, Arrivals>, driven: impl Fn(Time) -> Drive
             (arrivals.get(&bin).copied().unwrap_or_default(), driven(bin));
         let closing_ms = driven.queue_change_ms(opening_ms, now - in_study);
         let (reckoned_ms, seen_ms) = (f32::midpoint(opening_ms, closing_ms), seen_ms / now.max(1.0));
-        let vehicles = (driven.volume + now - in_study).max(now);
+        // Those who have left it count too, since trips from outside the region may take their room.
+        let vehicles = (driven.volume + (now - in_study).max(0.0)).max(now);
         total_ms += vehicles * if seen_ms.abs() > reckoned_ms.abs() { seen_ms } else { reckoned_ms };
         opening_ms = closing_ms;
         next = if closing_ms == 0.0 {
