@@ -112,7 +112,7 @@ region, what the region's last routes would do to everyone in it. That is the pr
 - Time that the region's own trips newly queue out there counts in full, since a link that never fills does not show whom its queue blocks. That makes the region grow until it has the queue's tail.
 - A queue that backed out of the region in the study is replayed even if the project ends it. So the share by which a link inside is relieved is carried back along each route.
 
-**A mistake** was to count each arrival in one bin. Sixty trips that came a minute later to a standing queue then crossed a bin's edge only by luck, the seeds disagreed, and a region gave a cost of 1.3 hours for none.
-An arrival is now shared between the two nearest bins.
+**A mistake** was to time the study's own routes on the project's roads. Sixty trips that a lower speed limit brought a minute later to a standing queue then seemed to come as before, and a region gave a cost of 1.3 hours for none.
+We first blamed the bins, in which so small a shift shows only by luck. That was a wrong guess, though an arrival is still shared between the two nearest bins.
 
 Another was to count only those who still use a far link. A bypass emptied a distant merge of all its trips, so nothing seemed at stake, and the trips that would have moved in were left out: 215 hours for 253. Those who leave a queue now count too.

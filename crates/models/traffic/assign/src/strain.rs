@@ -18,7 +18,7 @@ use crate::loading::is_study_run;
 use crate::plans::Plans;
 use crate::region::Region;
 use crate::roads::{BaseNetwork, Roads};
-use crate::router::{ArcId, BIN_MS, Group, GroupQueue, Router, Start, Turn};
+use crate::router::{ArcId, BIN_MS, Graph, Group, GroupQueue, Router, Start, Turn};
 
 /// The place of the only queue of a link that has no lane groups.
 const WHOLE_LINK: u16 = u16::MAX;
@@ -33,6 +33,8 @@ pub fn strain_table() -> Table {
 /// The model for a traffic scenario that has `strain`. It has one LP and one event.
 pub struct Strain<N> {
     roads: Roads<N>,
+    /// Without the project, as the study drove them.
+    roads_before: Roads<N>,
     region: Arc<Region>,
     /// The routes as they were driven in this loading of the region.
     plans: EarlierRun,
@@ -84,12 +86,16 @@ impl<N: BaseNetwork> Model for Strain<N> {
     }
 
     fn from_scenario(scenario: &Scenario) -> Result<Self, ScenarioError> {
+        let mut before = scenario.clone();
+        before.overrides.retain(|key| !key.starts_with("project="));
+        let before = before.root()?;
         scenario.read(|root| {
             let (roads, keys) = (Roads::read(root, &Settings::read(root)?)?, root.get("strain"));
             let trips = |key: &str| keys.get(key).integer(0..=u64::MAX).map(|trips| trips.max(1) as f32);
             Ok(Self {
                 region: roads.region.clone().ok_or_else(|| keys.error("this needs a `region`"))?,
                 roads,
+                roads_before: Roads::read(&before, &Settings::read(&before)?)?,
                 plans: keys.get("plans").earlier_run()?,
                 loading: keys.get("loading").earlier_run()?,
                 scale: trips("all_trips")? / trips("background_trips")?,
@@ -146,12 +152,19 @@ impl<N: BaseNetwork> Strain<N> {
             }
         };
         let is_beyond = |leg: &Leg| graph.excludes(graph.arc(leg.arc).to);
-        self.each_trip(&self.region.cordon, &study.router, |start, legs| {
-            legs.iter()
-                .filter(|leg| is_beyond(leg))
-                .for_each(|leg| note(start, leg, Arrivals { in_study: 1.0, ..Arrivals::default() }));
+        let before = Router::read(&self.region.background, Graph::new(&self.roads_before));
+        Self::each_trip(&self.roads_before, &self.region.cordon, &before, |start, legs| {
+            for leg in legs {
+                // A project's links shift the arcs' numbers, but not the exits.
+                let from = before.graph.tail(leg.arc);
+                let arc = graph.arc_id(from, (leg.arc - before.graph.arc_id(from, 0)) as u16);
+                let leg = Leg { arc, ..*leg };
+                if is_beyond(&leg) {
+                    note(start, &leg, Arrivals { in_study: 1.0, ..Arrivals::default() });
+                }
+            }
         });
-        self.each_trip(&self.plans, own, |start, legs| {
+        Self::each_trip(&self.roads, &self.plans, own, |start, legs| {
             // A queue that backed out of the region in the study shrinks out there as it does inside.
             let mut relief = 0.0;
             for leg in legs.iter().rev() {
@@ -177,12 +190,12 @@ impl<N: BaseNetwork> Strain<N> {
     }
 
     /// Drives each plan by a router's times.
-    fn each_trip(&self, run: &EarlierRun, router: &Router, mut visit: impl FnMut(Start, &[Leg])) {
-        let (graph, intersections) = (&router.graph, self.roads.intersections());
+    fn each_trip(roads: &Roads<N>, run: &EarlierRun, router: &Router, mut visit: impl FnMut(Start, &[Leg])) {
+        let (graph, intersections) = (&router.graph, roads.intersections());
         let (plans, mut legs) = (Plans::read(run, 0..intersections), Vec::new());
         let of_origin = |origin: LpId| plans.from(origin).iter().map(move |plan| (origin, plan));
         for (origin, plan) in (0..intersections).flat_map(of_origin) {
-            let start = self.roads.start(graph, origin, plan.trip, plan.time);
+            let start = roads.start(graph, origin, plan.trip, plan.time);
             let (route, mut elapsed_ms) = (Vec::from_iter(graph.follow(origin, plan, &plans)), 0);
             legs.clear();
             for (place, &arc) in route.iter().enumerate() {
