@@ -119,6 +119,24 @@ fn a_toll_in_a_currency_that_the_usual_value_does_not_fit_needs_a_value_of_time(
 }
 
 #[test]
+fn a_road_still_charges_after_a_first_piece_that_is_made_free() {
+    let nodes = Vec::from_iter((1..=4).map(|id| (id, [1000.0 * id as f64, 0.0], "")));
+    let ways = Vec::from_iter(
+        (1..=3).map(|at| (10 + at as u64, vec![at, at + 1], "highway=primary,toll=yes,charge=2 EUR")),
+    );
+    for hours in ["", "from = '06:00'\nto = '09:00'", "from = '15:00'\nto = '16:00'"] {
+        let rig = Rig::new();
+        std::fs::create_dir(rig.path("files")).unwrap();
+        std::fs::write(rig.path("files/map.osm.pbf"), extract(&nodes, &ways)).unwrap();
+        rig.write("files/demand.csv", "origin,destination,trips\n1,4,100\n");
+        rig.ok("import osm files --out roads");
+        rig.write("free.toml", &format!("[[toll]]\nlinks = ['11-1']\nprice = 0\n{hours}"));
+        rig.assign("--project free.toml", "study");
+        assert_eq!(rig.json("study/final/summary.json")["model"]["toll_cents"], 20_000, "{hours}");
+    }
+}
+
+#[test]
 fn a_toll_road_needs_a_link_with_a_toll() {
     let rig = with_a_way_round("1 EUR");
     rig.ok("import osm files --out roads");

@@ -118,6 +118,7 @@ impl Project {
         edits.iter().try_for_each(|(edit, table)| edit(&mut editor, table))?;
         additions::refuse_lone_nodes(&editor, &root.get("node").list()?)?;
         opened_turns::light(&mut editor).map_err(|problem| root.error(problem))?;
+        toll_roads::charge_after_repriced(&mut editor);
         let guess = weigh_tolls(editor.rules(), currency.as_deref())
             .map_err(|(problem, fix)| root.error(format!("{problem}; {fix}")))?
             .filter(|guess| Ok(Some(guess)) != weigh_tolls(&roads.rules, None).as_ref().map(Option::as_ref));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewarp::{ScenarioError, Setting};
 use tidewarp_traffic::Link;
-use tidewarp_traffic::rules::{Rules, Toll};
+use tidewarp_traffic::rules::{Classes, Hours, Rules, Toll};
 
 use super::editor::Editor;
 
@@ -64,6 +64,40 @@ fn waive(editor: &mut Editor, from: &Link, to: &Link) {
         });
         if is_repeated && !toll.paid_turns.contains(&[from.id, to.id]) {
             toll.paid_turns.push([from.id, to.id]);
+        }
+    }
+}
+
+/// A turn from a link that the project has given another toll is paid for only where and when it still bears the charge.
+pub fn charge_after_repriced(editor: &mut Editor) {
+    let own =
+        |rules: &Rules, link: u32| Vec::from_iter(rules.tolls.iter().filter(|it| it.link == link).cloned());
+    let turns = editor.rules().tolls.iter().flat_map(|toll| &toll.paid_turns);
+    let turns = BTreeSet::from_iter(turns.copied().filter(|[from, _]| editor.changes.contains_key(from)));
+    for turn @ [from, to] in turns {
+        let (before, after) = (own(&editor.roads.rules, from), own(editor.rules(), from));
+        let Some(&link) =
+            editor.links.iter().find(|link| link.id == to && !before.is_empty() && before != after)
+        else {
+            continue;
+        };
+        let classes = editor.rules().classes.len().max(1) as u8;
+        let tolls = &mut editor.rules_of(&link).tolls;
+        for toll in Vec::from_iter(tolls.extract_if(.., |toll| toll.paid_turns.contains(&turn))) {
+            let edges = after.iter().chain([&toll]).flat_map(|it| [it.hours.from, it.hours.to]);
+            let edges = BTreeSet::from_iter(edges.map(|edge| edge.clamp(toll.hours.from, toll.hours.to)));
+            for (&from, &to) in edges.iter().zip(edges.iter().skip(1)) {
+                let bearing =
+                    after.iter().filter(|it| it.price == toll.price && it.hours.contains(from.into()));
+                let paid = bearing.fold(Classes::NONE, |all, it| all.with(it.classes));
+                let (hours, due) = (Hours { from, to }, toll.classes.among((0..classes).collect()));
+                let others = toll.paid_turns.iter().copied().filter(|&other| other != turn).collect();
+                let parts = [
+                    Toll { hours, classes: due.among(paid), ..toll.clone() },
+                    Toll { hours, classes: due.without(paid), paid_turns: others, ..toll },
+                ];
+                tolls.extend(parts.into_iter().filter(|part| part.classes != Classes::NONE));
+            }
         }
     }
 }
