@@ -1,5 +1,7 @@
 # How does a cluster stay the same one under other hosts?
 
+This design was replaced by [an id on the command line](cluster-id.md). `211d5a8e` has it.
+
 ## The problem
 
 A cluster's id was [a hash of its hosts](disk-identity.md). Each change made another cluster, which had to inherit the files and set the

@@ -145,14 +145,13 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 
 **Saved data**
 - A disk's test reads through the page cache.
-- An interim generation cannot see an id that only absent disks have used. A host with an empty disk doubts an old record for only 20 s.
 
 **Stops and stalls**
 - Seen: fast churn with slow events and a large `--step` crawls at a few events a second.
 - A manifest that takes over 20 s to cross a link may show no progress. A run that waits for a lost piece copies no other that takes over 3 s.
 
 **Commands and folders**
-- Seen: in an interim, `resume --dead` of a run from before the change of hosts waits. Once, after a coordinator's death, `cancel` of a waiting submission exited with 3, and its `run` went on waiting.
+- Seen: once, after a coordinator's death, `cancel` of a waiting submission exited with 3, and its `run` went on waiting.
 - Seen: a truncated `base/run.json` in an earlier release's comparison makes even `--recompute` exit with 2. With `final/`'s index and summary both gone, a changed input passes `verify`.
 - `--dead` judges etcd's majority by one read of a second, so a brief stall may replace a sound etcd.
 - Of two resumptions with one date, the last to arrive sets the workers and the like, [even if it was sent first](bugs/held-up-resumption-undoes-a-later-hold.md).

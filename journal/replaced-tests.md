@@ -955,3 +955,22 @@ Second readers found each old check wrong, and the two tests of tails as strict.
 - The crowd's checker would pass a 409 while the resumption is only waiting. A unit test covers that.
 - The tombstone's excuse lasts as long as its bearer is down.
 - The guest's also covers one that had time to speak before the fault.
+
+## With `--cluster-id`
+
+[The id now comes from the command line](cluster-id.md), so the stories about changed hosts give the option. Nobody else has read these yet.
+
+| test | now |
+|---|---|
+| Those in `changed_hosts.rs`, `test_hosts.py`, `test_identity.py` and `test_operations.py` that change the hosts | They give the option, and declare a removed host dead before they demand a complete list. The other assertions are the same |
+| Those that demanded 503 or an empty list for earlier runs while a host was awaited | The runs are served at once, and a used id gets 409. An unknown run still gets 503 until the awaited machine is heard or declared dead |
+| `the_disks_keep_their_runs_and_a_deletion_holds_...` | The deleted run may be in a list that says it is incomplete, as after a power cut, and must be in no complete one |
+| Those about copies of disks, and a drain that waits for another cluster's work | The copy adopts the runs, where it inherited them |
+| `test_a_cluster_keeps_its_id_its_runs_and_its_deletions` | Each seed runs once with each kind of etcd, where it drew the kind at each change |
+| The two about a record that was left in an operator's etcd | `test_a_cluster_cannot_leave_its_etcd_so_no_record_is_left_behind` demands the refusal, and that an adopter's deletion stays out |
+| `a_machine_that_starts_alone_does_not_vouch_for_a_record_in_an_operators_etcd` | No record can be left behind, so the machine must give the GVT that was published, and a complete list |
+| `test_the_losers_of_a_tie_stay_whole_and_lend_the_only_copies_if_they` | There is one cluster, so the deletion holds on every disk. The kept run must still be read from either half |
+| `a_deletion_holds_for_disks_that_have_each_served_alone_...` | A disk that serves alone is left as it was, so nothing is adopted back |
+| `verdict_tests.rs`, `uniting_tests.rs`, and the tests of loans, notes of dead hosts and an interim's adoption | Removed with their code. `saved/tests.rs` has the choice of a home, cut short at every write |
+| `a_run_is_being_entered_until_the_register_has_what_all_its_disks_show` | The entry is made from all the disks, and the new test demands that one disk does not take it back |
+| `a_checkpoint_is_unadopted_until_the_home_has_it_or_one_as_far` | The same cases, put to the judgement that the drain now shares with `adopt` |

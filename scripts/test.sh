@@ -202,7 +202,7 @@ stage_python() (
 # Each reproducer is expected to fail. The groups that are left out compile models, or exhaust cores and memory.
 stage_known_bugs() {
     testing/known-bugs/run.py --seconds 300 --jobs "$(nproc)" \
-        clients history imports operations saving traffic
+        clients history imports saving traffic
 }
 
 all=" ${groups[*]#* } "

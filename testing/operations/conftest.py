@@ -187,6 +187,17 @@ class Cluster:
     def gives(self, run, seed):
         return hash(self.site.run("follow", f"{self.url()}/runs/{run}").stdout) == self.site.rows(seed)
 
+    def identity(self):
+        until("an answer", lambda: self.ask("/agent")[0] == 200)
+        return self.headers["Tidewarp-Cluster"]
+
+    def with_hosts(self, hosts):
+        """The same cluster after a change of hosts, with no agent started. Its first disk shows its id."""
+        if "--cluster-id" in self.options:
+            return self.site.cluster(hosts, *self.options)
+        [label] = self.site.folder.glob(f"d{self.hosts[0]}/saved/cluster-*")
+        return self.site.cluster(hosts, *self.options, "--cluster-id", label.name.removeprefix("cluster-"))
+
     def foreign(self):
         return until("foreign runs", lambda: (answer := self.ask("/foreign"))[0] == 200 and json.loads(answer[1]))
 

@@ -64,6 +64,15 @@ def test_an_adoption_outlives_a_power_cut_and_no_machine_is_released_before_its_
     assert cluster.status(runs["cancelled"])["reason"].endswith("lunch")
 
 
+def test_an_adoption_waits_for_the_machines_that_may_know_of_a_cancel_or_a_deletion(site):
+    cluster, runs, origin = strangers(site)
+    cluster.kill(*OLD[:2])
+    until("a refusal", lambda: site.address(OLD[0]) + ", " in str(cluster.ask(f"/foreign/{origin}/adopt", "POST")))
+    assert cluster.states() == {}
+    cluster.start(*OLD[:2]).run("adopt", "--from", origin)
+    assert cluster.states() == {runs["held"]: "finished", runs["finished"]: "finished", runs["cancelled"]: "stopped"}
+
+
 def test_a_drain_awaits_no_adoption_that_has_nothing_to_take(site):
     """The guest's old folder has a checkpoint that the cluster has since passed."""
     cluster = site.cluster(HOSTS).start(*HOSTS, 3)

@@ -1,4 +1,4 @@
-"""Changes of hosts and of etcd, held against a model of the runs that should exist."""
+"""Changes of hosts, held against a model of the runs that should exist."""
 
 import json
 import os
@@ -31,11 +31,6 @@ class Model:
         assert all(cluster.order(f"/runs/{run}", "GET") == 404 for run in self.deleted)
 
 
-def identity(cluster):
-    assert cluster.order("/lineage", "GET") == 200
-    return cluster.headers["Tidewarp-Cluster"]
-
-
 def declare_the_awaited_dead(cluster, model):
     """The list may wait only for machines that are off."""
     off = {cluster.site.address(machine) for machine in MACHINES if machine not in cluster.agents}
@@ -53,21 +48,20 @@ def next_hosts(draws, lists, with_disks):
     """They include most of the last, and most have the cluster's disks. They are often an earlier list."""
     while True:
         hosts = draws.choice(lists) if draws.random() < 0.3 else draws.sample(MACHINES, draws.randint(3, 5))
-        kept = set(hosts) & with_disks
-        if 2 * len(kept) > len(hosts) and 2 * len(kept & set(lists[-1])) > len(lists[-1]):
+        if 2 * len(set(hosts) & with_disks) > len(hosts) and 2 * len(set(hosts) & set(lists[-1])) > len(lists[-1]):
             return hosts
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_a_cluster_keeps_its_id_its_runs_and_its_deletions(site, seed):
-    draws, model, etcd, lists = random.Random(seed), Model(), site.etcd(), [[0, 1, 2]]
-    cluster, with_disks = site.cluster(lists[0]).start(*range(5)), set(range(5))
-    first = identity(cluster)
+def test_a_cluster_keeps_its_id_its_runs_and_its_deletions(site, seed, etcd):
+    draws, model, lists = random.Random(seed), Model(), [[0, 1, 2]]
+    cluster, with_disks = site.cluster(lists[0], *etcd).start(*range(5)), set(range(5))
+    first = cluster.identity()
     for _ in range(5):
         model.work(cluster, draws)
         cluster.kill()
         lists.append(hosts := next_hosts(draws, lists, with_disks))
-        cluster = site.cluster(hosts, *draws.choice([[], etcd]))
+        cluster = site.cluster(hosts, *etcd, "--cluster-id", first)
         for machine in draws.sample(MACHINES, len(MACHINES)):
             if machine in hosts or draws.random() < 0.4:
                 cluster.boot(machine)
@@ -76,7 +70,7 @@ def test_a_cluster_keeps_its_id_its_runs_and_its_deletions(site, seed):
         cluster.await_one_coordinator()
         declare_the_awaited_dead(cluster, model)
         model.check(cluster)
-        assert identity(cluster) == first
+        assert cluster.identity() == first
     for machine in set(MACHINES) - set(cluster.agents):
         cluster.boot(machine)
     cluster.await_one_coordinator()
@@ -88,23 +82,26 @@ def test_a_cluster_keeps_its_id_its_runs_and_its_deletions(site, seed):
     until("every deletion", lambda: not [it for run in model.deleted for it in site.folder.glob(f"d?/saved*/{run}-*")])
 
 
-def test_a_host_with_an_empty_disk_that_starts_first_does_not_believe_a_record_that_was_left_behind(site):
+def test_a_cluster_cannot_leave_its_etcd_so_no_record_is_left_behind(site):
     etcd = site.etcd()
     cluster = site.cluster([0, 1, 2], *etcd).start()
-    old = cluster.finished(1, copies=3)
+    old, first = cluster.finished(1, copies=3), cluster.identity()
     cluster.kill()
-    cluster = site.cluster([0, 1, 2]).start()
-    new = cluster.finished(2, copies=3)
-    cluster.run("delete", old)
-    cluster.kill()
+    for hosts, options in [([0, 1, 2], []), ([0, 1, 3], []), ([0, 1, 2], [*etcd, "--etcd-name", "other"])]:
+        refused = site.cluster(hosts, *options, "--cluster-id", first)
+        refused.boot(0)
+        assert refused.agents[0].wait(60) == 2
+        assert f"tidewarp adopt --from {first}" in (site.folder / "agent0.log").read_text().splitlines()[-1]
+
+    other = site.cluster([0, 1, 2]).start()
+    other.run("adopt", "--from", first)
+    new = other.finished(2, copies=3)
+    other.run("delete", old)
+    assert other.identity() != first
+    other.kill()
     shutil.rmtree(site.folder / "d0")
-    cluster = site.cluster([0, 1, 2], *etcd)
-    cluster.boot(0)
-    deadline = time.monotonic() + 8
-    while time.monotonic() < deadline:
-        assert cluster.ask(f"/runs/{new}")[0] in (None, 503)
-        time.sleep(0.1)
-    assert list(cluster.start(1, 2).states()) == [new]
+    assert list(cluster.start().states()) == [old] and cluster.gives(old, 1)
+    assert [it["run"] for it in cluster.foreign()] == [new]
 
 
 def test_a_deletion_holds_when_all_the_new_hosts_have_missed_it(site):
@@ -114,15 +111,15 @@ def test_a_deletion_holds_when_all_the_new_hosts_have_missed_it(site):
     cluster.kill(3, 4)
     cluster.run("delete", deleted)
     cluster.kill()
-    assert list(site.cluster([3, 4, 5]).start(*range(6)).states()) == [kept]
+    assert list(cluster.with_hosts([3, 4, 5]).start(*range(6)).states()) == [kept]
 
 
 def test_hosts_that_lose_their_disks_after_a_change_learn_the_cluster_from_its_other_machines(site, etcd):
     cluster = site.cluster([0, 1], *etcd).start(*range(4))
     cluster.await_one_coordinator()
-    run, first = cluster.finished(1, copies=4), identity(cluster)
+    run, first = cluster.finished(1, copies=4), cluster.identity()
     cluster.kill()
-    cluster = site.cluster([1, 0], *etcd).start(*range(4))
+    cluster = cluster.with_hosts([1, 0]).start(*range(4))
     cluster.await_one_coordinator()
     cluster.kill(0, 1)
     for host in cluster.hosts:
@@ -130,7 +127,7 @@ def test_hosts_that_lose_their_disks_after_a_change_learn_the_cluster_from_its_o
         cluster.boot(host)
     cluster.await_one_coordinator()
     assert list(cluster.states()) == [run] and cluster.gives(run, 1)
-    assert identity(cluster) == first
+    assert cluster.identity() == first
 
 
 def test_an_id_that_the_last_release_let_be_used_again_keeps_its_later_run(site, earlier):
@@ -145,9 +142,10 @@ def test_an_id_that_the_last_release_let_be_used_again_keeps_its_later_run(site,
     cluster = site.cluster([2, 1, 0], program=earlier).start()
     until("the relabelling", lambda: len(list(site.folder.glob("d?/saved/heir-of-*"))) == 3)
     cluster.finished(2, run=reused)
+    heir = cluster.identity()
     cluster.kill()
     for hosts in [[2, 1, 0], [0, 1, 2], [1, 2, 0]]:
-        cluster = site.cluster(hosts).start()
+        cluster = site.cluster(hosts, "--cluster-id", heir).start()
         cluster.await_one_coordinator()
         cluster.start(3, 4).await_one_coordinator()
         assert list(cluster.states()) == [reused] and cluster.gives(reused, 2)
@@ -164,8 +162,10 @@ def test_a_run_that_was_deleted_before_a_change_is_neither_adopted_again_nor_sal
     cluster.run("adopt", "--from", cluster.foreign()[0]["from"])
     cluster.run("delete", *cluster.states())
     kept, last = (cluster.finished(seed, copies=3) for seed in (2, 3))
+    own = cluster.identity()
     cluster.kill()
-    cluster = site.cluster([0, 1, 3]).start()
+    cluster = site.cluster([0, 1, 3], "--cluster-id", own).start()
+    assert cluster.order(f"/runs/{kept}/resume", "POST", {"dead": [site.address(2)]}) == 204
     cluster.run("adopt", "--from", cluster.foreign()[0]["from"])
     cluster.run("delete", last)
     assert list(cluster.states()) == [kept]
@@ -173,17 +173,18 @@ def test_a_run_that_was_deleted_before_a_change_is_neither_adopted_again_nor_sal
     assert f"of run {kept}" in site.run("salvage", "d0", "d1", "d2", "d3", "--out", "rescued").stdout
 
 
-def test_runs_that_are_taken_while_a_host_is_awaited_get_new_ids_and_outlast_its_replacement(site):
+def test_runs_that_are_taken_while_a_host_is_awaited_take_no_used_id_and_outlast_its_replacement(site):
     cluster = site.cluster([0, 1, 2]).start(0, 1, 2)
     first = cluster.finished(1, copies=3)
     cluster.kill()
-    cluster = site.cluster([0, 1, 3])
+    cluster = cluster.with_hosts([0, 1, 3])
     cluster.boot(0)
     cluster.boot(1)
     cluster.run("run", site.scenario(2), "--out", "out", "--no-report")
-    assert cluster.ask(f"/runs/{first}", "PUT", submission(3))[0] == 503
+    assert cluster.order(f"/runs/{first}", "PUT", submission(3)) == 409
     cluster.kill()
-    cluster = site.cluster([0, 1, 4]).start(0, 1, 4)
+    cluster = cluster.with_hosts([0, 1, 4]).start(0, 1, 4)
+    assert cluster.order(f"/runs/{first}/resume", "POST", {"dead": [site.address(2)]}) == 204
     until("both runs", lambda: list(cluster.states().values()) == ["finished"] * 2)
     assert first in cluster.states()
 

@@ -94,16 +94,16 @@ def test_traffic_that_an_earlier_release_left_unfinished_is_resumed(site, any_ea
 
 @pytest.mark.parametrize("hosts", [[2, 1, 0], [0, 2, 3], [0, 1, 2, 3, 4]], ids=str)
 def test_a_change_of_hosts_keeps_every_kind_of_run(site, before, etcd, hosts):
-    runs = with_every_kind_of_run(site.cluster([0, 1, 2], *etcd, program=before))
-    cluster = site.cluster(hosts, *etcd).start()
+    runs = with_every_kind_of_run(first := site.cluster([0, 1, 2], *etcd, program=before))
+    cluster = first.with_hosts(hosts).start()
     if gone := [site.address(machine) for machine in range(3) if machine not in hosts]:
         assert cluster.order(f"/runs/{runs['finished']}/resume", "POST", {"dead": gone}) == 204
     check_every_kind_of_run(cluster, runs)
 
 
 def test_so_does_a_change_of_hosts_that_is_taken_back(site, etcd):
-    runs = with_every_kind_of_run(site.cluster([0, 1, 2], *etcd))
-    site.cluster([0, 1, 3], *etcd).start().kill()
+    runs = with_every_kind_of_run(first := site.cluster([0, 1, 2], *etcd))
+    first.with_hosts([0, 1, 3]).start().kill()
     cluster = site.cluster([0, 1, 2], *etcd).start()
     assert cluster.order(f"/runs/{runs['finished']}/resume", "POST", {"dead": [site.address(3)]}) == 204
     check_every_kind_of_run(cluster, runs)
@@ -111,7 +111,8 @@ def test_so_does_a_change_of_hosts_that_is_taken_back(site, etcd):
 
 @pytest.mark.parametrize("seconds", [0.05, 0.3, 0.8])
 def test_so_does_one_in_which_the_power_is_cut(site, seconds):
-    runs, after = with_every_kind_of_run(site.cluster([0, 1, 2])), site.cluster([2, 0, 1])
+    runs = with_every_kind_of_run(first := site.cluster([0, 1, 2]))
+    after = first.with_hosts([2, 0, 1])
     for machine in after.hosts:
         after.boot(machine)
     time.sleep(seconds)
@@ -220,7 +221,8 @@ def test_a_trial_on_copies_of_the_disks_leaves_the_cluster_alone(site, etcd):
     first.kill()
     for machine in range(3):
         shutil.copytree(site.folder / f"d{machine}/saved", site.folder / f"d{machine + 5}/saved")
-    trial = site.cluster([5, 6, 7], *etcd).start()
+    trial = site.cluster([5, 6, 7], *etcd, *(["--etcd-name", "trial"] if etcd else [])).start()
+    trial.run("adopt", "--from", trial.foreign()[0]["from"])
     assert trial.gives(run, 1)
     trial.run("delete", run)
     trial.kill()

@@ -112,6 +112,11 @@ fn the_known_issues_are_the_bugs_that_have_a_reproducer() {
         });
         listed.insert(test.unwrap_or_else(|| panic!("this known issue does not link to its test: {issue}")));
     }
+    let limits = events(&root().join("docs/known-issues.md")).into_iter().filter_map(|event| match event {
+        Event::Start(Tag::Link { dest_url, .. }) => Some(root().join(dest_url.strip_prefix("../")?)),
+        _ => None,
+    });
+    listed.extend(limits.filter(|test| test.ends_with("repro")));
     listed.retain(|test| test.starts_with(root().join("testing/known-bugs")));
     let strays: Vec<_> = reproducers.symmetric_difference(&listed).collect();
     assert!(strays.is_empty(), "these lack a reproducer, or a line under Known issues: {strays:#?}");

@@ -1,17 +1,16 @@
 //! A cluster whose list of hosts changes, and which keeps its disks.
 
 use std::fs;
-use std::time::{Duration, Instant};
 
 use reqwest::Method;
 use tidewarp_api::INCOMPLETE_HEADER;
 use tidewarp_catalog::files;
-use tidewarp_node::{RealDisk, SavedFolder};
+use tidewarp_node::RealDisk;
 
-use crate::job::{ENDLESS, Job, settings, submission};
+use crate::job::{ENDLESS, Job, command, settings, submission};
 use crate::moved_disks::*;
 use crate::rig::{Cluster, eventually};
-use crate::samples::copy;
+use crate::samples::{self, copy};
 
 /// It is down, and has kept one run and deleted another. The third disk has missed that.
 fn after_a_missed_deletion() -> (Cluster, String) {
@@ -22,29 +21,45 @@ fn after_a_missed_deletion() -> (Cluster, String) {
     (cluster, id)
 }
 
+/// With the same id, other addresses and no agent started.
+fn successor(before: &Cluster, hosts: usize, id: &str) -> Cluster {
+    let mut after = before.beside(hosts);
+    after.id = Some(id.into());
+    after
+}
+
+/// With the machines that it awaits.
+fn list(cluster: &Cluster, machine: usize) -> (String, Option<String>) {
+    let ask = || cluster.api.request(Method::GET, machine, "/runs").send().ok()?.error_for_status().ok();
+    let list = eventually("the list", ask);
+    let awaited = list.headers().get(INCOMPLETE_HEADER).map(|it| it.to_str().unwrap().into());
+    (list.text().unwrap(), awaited)
+}
+
+fn complete_list(cluster: &Cluster) -> String {
+    eventually("a list that awaits nobody", || Some(list(cluster, 0)).filter(|it| it.1.is_none())).0
+}
+
 #[test]
 fn the_disks_keep_their_runs_and_a_deletion_holds_however_late_the_disk_comes_that_knows_of_it() {
-    let (before, _) = after_a_missed_deletion();
-    let mut after = before.beside(3);
+    let (before, id) = after_a_missed_deletion();
+    let mut after = successor(&before, 3, &id);
     [0, 2].into_iter().for_each(|machine| move_disk((&before, machine), (&after, machine)));
     (1..3).for_each(|machine| after.boot(machine));
-    for machine in 1..3 {
-        let ask = || after.api.request(Method::GET, machine, "/runs").send().ok()?.error_for_status().ok();
-        let list = eventually("the list", ask);
-        assert!(list.headers().contains_key(INCOMPLETE_HEADER));
-        assert_eq!(list.text().unwrap(), "[]");
-    }
+    assert!((1..3).all(|machine| list(&after, machine).1.is_some()));
     after.boot(0);
+    declare_dead(&after, KEPT, &before.api.addresses[..3]);
+    assert!(!complete_list(&after).contains(RUN));
     assert_eq!([KEPT, RUN].map(|run| status_of(&after, run)), [200, 404]);
-    assert!(!has_file(&after, 2, RUN));
+    eventually("its files to go", || (!has_file(&after, 2, RUN)).then_some(()));
     assert_serves_all_parts(&after, KEPT);
     delete(&after, KEPT);
 }
 
 #[test]
-fn a_disk_that_joins_later_is_relabelled_and_does_not_bring_back_what_it_missed_the_deletion_of() {
-    let (before, _) = after_a_missed_deletion();
-    let after = before.beside(2);
+fn a_disk_that_joins_later_does_not_bring_back_what_it_missed_the_deletion_of() {
+    let (before, id) = after_a_missed_deletion();
+    let after = successor(&before, 2, &id);
     (0..3).for_each(|machine| move_disk((&before, machine), (&after, machine)));
     let mut after = after.booted();
     finish(&after, OTHER);
@@ -55,7 +70,7 @@ fn a_disk_that_joins_later_is_relabelled_and_does_not_bring_back_what_it_missed_
 }
 
 #[test]
-fn among_mostly_new_hosts_a_disk_that_missed_a_deletion_does_not_bring_the_run_back() {
+fn in_another_cluster_a_disk_that_missed_a_deletion_does_not_bring_the_run_back() {
     let (before, id) = after_a_missed_deletion();
     let after = before.beside(3);
     move_disk((&before, 2), (&after, 0));
@@ -74,44 +89,40 @@ fn among_mostly_new_hosts_a_disk_that_missed_a_deletion_does_not_bring_the_run_b
 fn a_cluster_that_began_with_copies_of_anothers_disks_does_not_take_its_later_deletions() {
     let mut first = Cluster::start(3);
     finish(&first, RUN);
-    switch_off(&mut first);
+    let id = switch_off(&mut first);
     let second = first.beside(2);
     (0..2).for_each(|machine| copy(&first.data(machine).join("saved"), &second.data(machine).join("saved")));
     let mut second = second.booted();
+    adopt(&second, &id);
     assert_eq!(status_of(&second, RUN), 200);
 
     let mut first = first.booted();
     delete(&first, RUN);
     first.kill(2);
     move_disk((&first, 2), (&second, 2));
+    let untouched = samples::files(&second.data(2).join("saved"));
     second.boot(2);
-    eventually("its deletion to be refused", || second.log(2).contains("left untouched").then_some(()));
+    second.wait_until_healthy(2);
     finish(&second, OTHER);
     assert_serves_all_parts(&second, RUN);
 
-    let refusals = |cluster: &Cluster| cluster.log(2).matches("left untouched").count();
-    let knows_both = |folder: SavedFolder| {
-        let catalog = files::read(&*folder.storage).ok()?.catalog;
-        [RUN, OTHER].iter().all(|run| catalog.entry(run.parse().unwrap()).is_some()).then_some(())
-    };
-    eventually("the guest to know the runs", || {
-        SavedFolder::all_in(&second.data(2)).ok()?.into_iter().flatten().find_map(knows_both)
-    });
     second.kill_together(0..3);
-    let before = refusals(&second);
     second.boot(2);
-    eventually("the guest to refuse it alone too", || (refusals(&second) > before).then_some(()));
-    assert_serves_all_parts(&second.booted(), RUN);
+    second.agent(2);
+    let second = second.booted();
+    assert_serves_all_parts(&second, RUN);
+    assert!(samples::files(&second.data(2).join("saved")) == untouched);
 }
 
 fn assert_old_disks_are_taken_over_after_a_guest(stopped: usize) {
-    let (before, _) = after_a_missed_deletion();
-    let mut after = before.beside(3).booted();
+    let (before, id) = after_a_missed_deletion();
+    let mut after = successor(&before, 3, &id).booted();
     after.boot(3);
     for machine in 2..4 {
         let catalog = || Some(files::read(&RealDisk::inside(after.data(machine))).ok()?.catalog);
-        eventually("the disk to name the guest", || catalog().filter(|it| it.guests().count() == 1));
+        eventually("the disk to name every machine", || catalog().filter(|it| it.guests().count() == 4));
     }
+    assert!(list(&after, 0).1.unwrap().contains(&id));
     after.kill_together(Vec::from_iter(0..stopped));
     (0..2).for_each(|machine| move_disk((&before, machine), (&after, machine)));
     (0..stopped).for_each(|machine| after.boot(machine));
@@ -133,33 +144,31 @@ fn assert_a_host_can_be_replaced(cluster: Cluster) {
     let mut cluster = cluster.booted();
     [RUN, KEPT].iter().for_each(|run| finish(&cluster, run));
     delete(&cluster, RUN);
-    switch_off(&mut cluster);
+    switch_off_for_a_change(&mut cluster);
     cluster.add_address();
     cluster.api.addresses.swap(2, 4);
     fs::remove_dir_all(cluster.data(2)).unwrap();
 
     let cluster = cluster.booted();
     assert_serves_all_parts(&cluster, KEPT);
-    let list = eventually("a list that awaits nobody", || {
-        let list = cluster.api.request(Method::GET, 0, "/runs").send().ok()?;
-        (list.status() == 200 && !list.headers().contains_key(INCOMPLETE_HEADER)).then_some(list.text().ok()?)
-    });
+    declare_dead(&cluster, KEPT, &cluster.api.addresses[4..]);
+    let list = complete_list(&cluster);
     assert!(list.contains(KEPT) && !list.contains(RUN));
     finish(&cluster, OTHER);
 }
 
 #[test]
-fn replacing_a_host_needs_no_command() {
+fn a_host_can_be_replaced() {
     assert_a_host_can_be_replaced(Cluster::new(3));
 }
 
 #[test]
-fn nor_does_it_with_an_operators_etcd() {
+fn so_can_it_with_an_operators_etcd() {
     assert_a_host_can_be_replaced(Cluster::only_operators_etcd(3));
 }
 
 #[test]
-fn nor_with_an_object_store() {
+fn and_with_an_object_store() {
     let mut cluster = Cluster::new(3);
     fs::create_dir(cluster.path("store")).unwrap();
     cluster.store = Some(format!("file://{}", cluster.path("store").display()));
@@ -170,7 +179,7 @@ fn assert_a_spare_can_stand_in_for_a_while(cluster: Cluster) {
     let mut cluster = cluster.booted();
     finish(&cluster, KEPT);
     miss_a_deletion(&mut cluster, RUN);
-    switch_off(&mut cluster);
+    switch_off_for_a_change(&mut cluster);
     cluster.add_address();
     cluster.api.addresses.swap(2, 4);
     move_disk((&cluster, 2), (&cluster, 4));
@@ -179,6 +188,7 @@ fn assert_a_spare_can_stand_in_for_a_while(cluster: Cluster) {
     digest_of(&cluster, KEPT);
     finish(&cluster, OTHER);
     switch_off(&mut cluster);
+    cluster.id = None;
     cluster.api.addresses.swap(2, 4);
     move_disk((&cluster, 4), (&cluster, 2));
 
@@ -197,26 +207,26 @@ fn so_can_they_with_an_operators_etcd() {
 }
 
 #[test]
-fn a_deletion_holds_for_disks_that_have_each_served_alone_and_are_adopted_back() {
+fn a_deletion_holds_for_disks_that_have_each_served_alone() {
     let (cluster, _) = after_a_missed_deletion();
-    let slips = [0, 1, 2].map(|machine| {
+    for machine in 0..3 {
         let alone = cluster.beside(1);
         move_disk((&cluster, machine), (&alone, 0));
         let mut alone = alone.booted();
-        eventually("it to be relabelled", || has_file(&alone, 0, "generation-1").then_some(()));
-        let id = switch_off(&mut alone);
+        assert_eq!(complete_list(&alone), "[]");
+        switch_off(&mut alone);
         move_disk((&alone, 0), (&cluster, machine));
-        id
-    });
+    }
     let cluster = cluster.booted();
-    slips.iter().for_each(|id| adopt(&cluster, id));
+    assert!(!complete_list(&cluster).contains(RUN));
     digest_of(&cluster, KEPT);
     assert_eq!(status_of(&cluster, RUN), 404);
 }
 
 #[test]
 fn the_id_of_a_deleted_run_stays_barred_under_other_hosts() {
-    let (mut cluster, _) = after_a_missed_deletion();
+    let (mut cluster, id) = after_a_missed_deletion();
+    cluster.id = Some(id);
     cluster.api.addresses.swap(0, 1);
     let cluster = cluster.booted();
     finish(&cluster, OTHER);
@@ -227,32 +237,9 @@ fn the_id_of_a_deleted_run_stays_barred_under_other_hosts() {
 }
 
 #[test]
-fn a_record_that_was_left_in_an_operators_etcd_is_not_believed_on_the_return() {
-    for stagger in [0, 4].map(Duration::from_secs) {
-        let mut cluster = Cluster::with_operators_etcd(3);
-        finish(&cluster, RUN);
-        switch_off(&mut cluster);
-        (0..3).for_each(|machine| cluster.boot_without_operators_etcd(machine));
-        digest_of(&cluster, RUN);
-        finish(&cluster, KEPT);
-        delete(&cluster, RUN);
-        switch_off(&mut cluster);
-
-        cluster.boot(0);
-        let began = Instant::now();
-        while began.elapsed() < stagger {
-            let answer = cluster.api.request(Method::GET, 0, &format!("/runs/{KEPT}")).send();
-            assert!(!answer.is_ok_and(|it| it.status() == 404));
-            std::thread::sleep(Duration::from_millis(50));
-        }
-        (1..3).for_each(|machine| cluster.boot(machine));
-        assert_eq!([KEPT, RUN].map(|run| status_of(&cluster, run)), [200, 404]);
-    }
-}
-
-#[test]
 fn a_run_that_is_submitted_while_a_host_is_late_joins_the_earlier_ones() {
     let (mut cluster, id) = after_a_missed_deletion();
+    cluster.id = Some(id.clone());
     cluster.api.addresses.swap(0, 1);
     (0..2).for_each(|machine| cluster.boot(machine));
     finish(&cluster, OTHER);
@@ -267,7 +254,7 @@ fn a_run_that_is_submitted_while_a_host_is_late_joins_the_earlier_ones() {
 fn half_of_the_hosts_keep_their_work_when_the_others_are_listed_again() {
     let mut cluster = Cluster::start(4);
     finish(&cluster, RUN);
-    switch_off(&mut cluster);
+    switch_off_for_a_change(&mut cluster);
     cluster.list_hosts(2);
     let mut cluster = cluster.booted();
     finish(&cluster, KEPT);
@@ -275,12 +262,12 @@ fn half_of_the_hosts_keep_their_work_when_the_others_are_listed_again() {
     cluster.kill_together(0..2);
     cluster.list_hosts(4);
     let cluster = cluster.booted();
-    eventually("the offshoot's run", || cluster.api.json(3, &format!("/runs/{KEPT}")));
+    eventually("their run", || cluster.api.json(3, &format!("/runs/{KEPT}")));
     assert_eq!([KEPT, RUN].map(|run| status_of(&cluster, run)), [200, 404]);
 }
 
 #[test]
-fn a_machine_that_starts_alone_does_not_vouch_for_a_record_in_an_operators_etcd() {
+fn a_machine_that_starts_alone_answers_from_the_record_in_an_operators_etcd() {
     let mut cluster = Cluster::with_operators_etcd(3);
     cluster.boot(3);
     cluster.wait_until_healthy(3);
@@ -289,31 +276,13 @@ fn a_machine_that_starts_alone_does_not_vouch_for_a_record_in_an_operators_etcd(
     let gvt = |cluster: &Cluster| {
         eventually("a status", || cluster.api.json(3, &job.path))["published_gvt"].as_u64()
     };
-    let cancel = || {
-        cluster
-            .api
-            .request(Method::POST, 0, &format!("{}/cancel", job.path))
-            .send()
-            .ok()?
-            .error_for_status()
-            .ok()
-    };
-    eventually("the cancel", cancel);
+    command(&cluster, Method::POST, &format!("{}/cancel", job.path), Vec::new());
     let published = gvt(&cluster).unwrap();
     cluster.kill_together(0..4);
 
     cluster.boot(3);
-    assert_eq!(gvt(&cluster), None);
-    let ask = |method, path: &str| {
-        cluster.api.request(method, 3, path).timeout(Duration::from_secs(60)).send().unwrap()
-    };
-    let list = eventually("the list", || ask(Method::GET, "/runs").error_for_status().ok());
-    assert!(list.headers().contains_key(INCOMPLETE_HEADER));
-    for method in [Method::GET, Method::DELETE] {
-        assert_eq!(ask(method, &format!("/runs/{OTHER}")).status(), 503);
-    }
-    cluster.boot(1);
-    assert_eq!(eventually("the GVT", || gvt(&cluster)), published);
-    cluster.boot(0);
+    assert_eq!(gvt(&cluster), Some(published));
+    let (runs, awaited) = list(&cluster, 3);
+    assert!(runs.contains(KEPT) && awaited.is_none());
     assert_eq!(status_of(&cluster, OTHER), 404);
 }

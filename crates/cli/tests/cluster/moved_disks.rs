@@ -68,6 +68,16 @@ pub fn switch_off(cluster: &mut Cluster) -> String {
     id
 }
 
+/// Stops every agent. Those that start from now on keep the cluster's id, whatever their hosts.
+pub fn switch_off_for_a_change(cluster: &mut Cluster) {
+    cluster.id = Some(switch_off(cluster));
+}
+
+pub fn declare_dead(cluster: &Cluster, run: &str, machines: &[String]) {
+    let dead = serde_json::json!({ "dead": machines });
+    command(cluster, Method::POST, &format!("/runs/{run}/resume"), dead.to_string().into());
+}
+
 pub fn move_disk((from, machine): (&Cluster, usize), (to, place): (&Cluster, usize)) {
     fs::remove_dir_all(to.data(place)).ok();
     fs::rename(from.data(machine), to.data(place)).unwrap();

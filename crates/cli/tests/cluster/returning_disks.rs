@@ -20,8 +20,7 @@ fn the_list_names_a_silent_host_and_runs_are_adopted_once_it_is_declared_dead() 
     }
     const NEW: &str = "00000000000000dd";
     finish(&cluster, NEW);
-    let dead = serde_json::json!({ "dead": [cluster.api.addresses[2]] });
-    command(&cluster, Method::POST, &format!("/runs/{NEW}/resume"), dead.to_string().into());
+    declare_dead(&cluster, NEW, &cluster.api.addresses[2..3]);
     adopt(&cluster, &from);
     digest_of(&cluster, KEPT);
     assert_serves_all_parts(&cluster, KEPT);
@@ -51,16 +50,18 @@ fn disks_that_come_back_together_do_not_bring_the_deletion_of_a_run_that_stayed_
     // With two copies, so that two machines can delete it.
     command(&first, Method::PUT, &format!("/runs/{RUN}"), submission(&[], &settings()));
     digest_of(&first, RUN);
-    switch_off(&mut first);
+    let id = switch_off(&mut first);
     let second = first.beside(2);
     (0..2).for_each(|machine| move_disk((&first, 1 + machine), (&second, machine)));
     let mut second = second.booted();
+    adopt(&second, &id);
     assert_eq!(status_of(&second, RUN), 200);
-    delete(&second, RUN);
+    command(&second, Method::DELETE, &format!("/runs/{RUN}"), Vec::new());
     switch_off(&mut second);
 
     (0..2).for_each(|machine| move_disk((&second, machine), (&first, 1 + machine)));
     let first = first.booted();
     finish(&first, OTHER);
+    assert_serves_all_parts(&first, RUN);
     assert!(has_file(&first, 0, RUN), "its last files are gone");
 }

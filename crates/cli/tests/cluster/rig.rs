@@ -74,6 +74,8 @@ pub struct Cluster {
     operators_etcd: Option<(Child, String)>,
     /// The URL that agents are given as `--store`.
     pub store: Option<String>,
+    /// What agents are given as `--cluster-id`.
+    pub id: Option<String>,
     /// Each letter is the `--zone` of one agent.
     pub zones: &'static str,
     /// Further options for every agent.
@@ -170,6 +172,7 @@ impl Cluster {
             agents: (0..=hosts).map(|_| None).collect(),
             operators_etcd: None,
             store: None,
+            id: None,
             zones: "",
             flags: &[],
             absent_hosts: Vec::new(),
@@ -231,13 +234,6 @@ impl Cluster {
         self.operators_etcd.as_mut().unwrap().1 = usual;
     }
 
-    /// With an etcd of the agents' own, while the operator's goes on running.
-    pub fn boot_without_operators_etcd(&mut self, machine: usize) {
-        let operators = self.operators_etcd.take();
-        self.boot(machine);
-        self.operators_etcd = operators;
-    }
-
     /// The agents that boot from now on list so many of the first machines as hosts.
     pub fn list_hosts(&mut self, hosts: usize) {
         self.hosts = hosts;
@@ -251,6 +247,7 @@ impl Cluster {
             .args(["--address", &self.api.addresses[machine], "--cores", "1"])
             .args(["--parent", &std::process::id().to_string()])
             .args(self.operators_etcd.iter().flat_map(|(_, url)| ["--etcd", url]))
+            .args(self.id.iter().flat_map(|id| ["--cluster-id", id]))
             .args(self.store.iter().flat_map(|url| ["--store", url]))
             .args(self.zones.get(machine..=machine).into_iter().flat_map(|zone| ["--zone", zone]))
             .args(self.flags)

@@ -147,8 +147,9 @@ fn whole_files(cluster: &Cluster, machine: usize) -> (BTreeMap<PathBuf, Vec<u8>>
 }
 
 #[test]
-fn nor_do_they_delete_a_run_that_only_an_unlisted_machine_has_when_they_pass_for_the_parent() {
-    let (cluster, _, digest) = with_two_strangers();
+fn nor_do_they_delete_a_run_that_only_an_unlisted_machine_has_when_the_agents_are_given_their_id() {
+    let (mut cluster, id, digest) = with_two_strangers();
+    cluster.id = Some(id);
     move_disk((&cluster, 2), (&cluster, 3));
     let mut cluster = cluster.booted();
     assert_eq!(status_of(&cluster, KEPT), 200);
@@ -170,6 +171,7 @@ fn nor_do_they_delete_a_run_that_only_an_unlisted_machine_has_when_they_pass_for
 
     // Without the strangers, the first cluster serves its runs again.
     switch_off(&mut cluster);
+    cluster.id = None;
     (0..2).for_each(|machine| fs::remove_dir_all(cluster.data(machine)).unwrap());
     move_disk((&cluster, 3), (&cluster, 2));
     for folder in fs::read_dir(cluster.data(2)).unwrap().map(Result::unwrap) {

@@ -12,12 +12,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
-use futures_util::future::OptionFuture;
 use tidewarp_agent::{Agent, AgentInput, Saved};
-use tidewarp_checkpoint::PieceStore;
+use tidewarp_checkpoint::{ClusterId, PieceStore};
 use tidewarp_credentials::Credentials;
 use tidewarp_kernel::Catalog;
 use tidewarp_messages::{AgentConfig, Provenance};
+use tidewarp_model::hash::mix;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
@@ -26,16 +26,14 @@ use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::agent::{
-    AgentOptions, Builders, Coordination, Driver, Greeting, Handle, Identity, Io, Links, LogFormat, Reach,
-    Site, Workers,
+    AgentOptions, Builders, Coordination, Driver, Greeting, Handle, Io, Links, LogFormat, Reach, Site,
+    Workers,
 };
 use crate::http::{Context, Server};
 use crate::listener;
 use crate::os::spool::RealSpool;
 use crate::os::{SharedStorage, build, data_folder, room, speed};
-use crate::saved::{
-    Descent, Generation, Home, Portion, Premises, Seat, Verdict, Volume, open_volume, unreadable_catalog,
-};
+use crate::saved::{Home, Portion, WrongLine, open_volume, unreadable_catalog};
 use crate::transport::doors::Doors;
 use crate::transport::net;
 
@@ -69,62 +67,18 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         retry_while(io::ErrorKind::AddrInUse, || net::listen(identity.listen))
     };
     let listener = listener.with_context(|| format!("cannot listen on {}", identity.listen))?;
-    let coordination = Coordination::start(&options, &identity, &credentials)?.into();
     let volume = open_volume(&options.data, options.store.as_deref(), &identity.address)?;
     let suffixes = volume.suffixes().unwrap_or_else(|_| vec![String::new()]);
     suffixes.iter().filter_map(|it| volume.path_of(it)).for_each(|it| data_folder::make_private(&it));
     // A local run's disks never leave it, and its ports differ at each launch.
-    let mut seat = first_seat(&volume, &identity).context(UNREADABLE)?.filter(|_| options.local.is_none());
-    let machine = Machine { options, identity, credentials, listener, coordination, volume, catalog };
-    loop {
-        seat = serve(&machine, seat)?;
-    }
-}
-
-/// What the process keeps when its agent starts again for another generation. So its member of etcd lives on.
-struct Machine {
-    options: AgentOptions,
-    identity: Identity,
-    credentials: Credentials,
-    listener: std::net::TcpListener,
-    coordination: Arc<Coordination>,
-    volume: Arc<dyn Volume>,
-    catalog: Catalog,
-}
-
-/// By its own disk alone, since the other hosts may be dead.
-fn first_seat(volume: &Arc<dyn Volume>, identity: &Identity) -> io::Result<Option<Seat>> {
-    let own = Vec::from_iter(Premises::survey(volume)?.tenants.into_values());
-    let hosts = identity.first_hosts().iter().map(|host| (*host == identity.address).then(|| own.clone()));
-    Ok(match Verdict::of(identity.lineup, &Vec::from_iter(hosts), &own) {
-        Verdict::Serve(descent) => Some(Seat::new(descent)),
-        _ => None,
-    })
-}
-
-/// With no seat, a cluster's agent only waits for one. It returns the next, once all its work has ended.
-fn serve(machine: &Machine, seat: Option<Seat>) -> anyhow::Result<Option<Seat>> {
-    let Machine { options, identity, credentials, listener, coordination, volume, catalog } = machine;
-    let (is_local, is_waiting) = (options.local.is_some(), options.local.is_none() && seat.is_none());
-    let cores = std::thread::available_parallelism()?.get();
-    let first = Descent::first(identity.lineup).latest;
-    let generation = match &seat {
-        None if is_waiting => Generation { id: identity.lineup.id_while_waiting(), ..first },
-        seat => seat.as_ref().map_or(first, |it| it.descent.latest),
-    };
-    let home = seat.map(|seat| Home::open(volume.clone(), seat, identity.first_hosts()).map(Arc::new));
-    let home = home.transpose().context(UNREADABLE)?;
-    let premises = Arc::new(Premises::survey(volume).context(UNREADABLE)?);
-    let disk: SharedStorage = match &home {
-        Some(home) => home.clone(),
-        None if is_waiting => premises.vacancy.clone(),
-        None => volume.open(""),
-    };
+    let (is_local, line) = (options.local.is_some(), identity.line);
+    let home = (!is_local).then(|| Home::open(volume.clone(), line).map(Arc::new)).transpose();
+    let home =
+        home.map_err(|error| if error.is::<WrongLine>() { error } else { error.context(UNREADABLE) })?;
+    let coordination = Arc::new(Coordination::start(&options, &identity, &credentials)?);
+    let disk = home.clone().map_or_else(|| volume.open(""), |home| home as SharedStorage);
     if home.is_some() {
-        unreadable_catalog::set_aside_if_others_serve(&*disk, identity, generation.cluster, credentials)
-            .context(UNREADABLE)?;
-    } else if is_waiting {
-        tracing::info!("the hosts may have changed; the saved runs wait for the word of the first five");
+        unreadable_catalog::set_aside_if_others_serve(&*disk, &identity, &credentials).context(UNREADABLE)?;
     }
     if let Some(Err(error)) = home.as_ref().map(|home| home.finish_adoption(&identity.address)) {
         tracing::warn!(%error, "cannot finish an adoption that was cut short; repeat `tidewarp adopt`");
@@ -133,16 +87,21 @@ fn serve(machine: &Machine, seat: Option<Seat>) -> anyhow::Result<Option<Seat>> 
     let portions = home.as_ref().map(|home| home.portions()).transpose()?.unwrap_or_default();
     let provenance = Provenance {
         unadopted: portions.iter().flat_map(Portion::at_stake).collect(),
-        has_foreign_runs: portions.iter().any(|it| !it.runs.is_empty()),
+        knows_of_others: portions.iter().any(|it| !it.runs.is_empty() || !it.deleted.is_empty()),
     };
-    if !provenance.unadopted.is_empty() {
-        tracing::info!(
-            "this machine holds runs that were saved under other hosts; `tidewarp runs` says more"
-        );
+    for Portion { owner, .. } in portions.iter().filter(|it| it.at_stake().next().is_some()) {
+        match owner.filter(|&it| it != line.cluster()) {
+            Some(other) => tracing::warn!(
+                "this machine holds runs of the cluster {other}. If that is this one under new hosts, add `--cluster-id {other}` \
+                 to the line of every agent. Otherwise `tidewarp adopt --from {other}` takes them in"
+            ),
+            None => tracing::info!("this machine holds runs in another folder; `tidewarp runs` says more"),
+        }
     }
     let config = AgentConfig {
         clock_origin: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
-        cluster: home.as_ref().map(|_| generation.id),
+        cluster: home.as_ref().map(|_| line.cluster()),
+        is_original: home.as_ref().is_some_and(|home| home.is_original),
         address: identity.address.clone(),
         hosts: identity.hosts.clone(),
         incarnation: std::hash::RandomState::new().hash_one(Instant::now()),
@@ -163,7 +122,7 @@ fn serve(machine: &Machine, seat: Option<Seat>) -> anyhow::Result<Option<Seat>> 
         address: config.address.clone(),
         incarnation: config.incarnation,
         build: config.build,
-        cluster: generation.id,
+        cluster: ClusterId(line.hash.0 ^ mix(line.shift()) ^ mix(0)),
     };
     let unreadable_runs = PieceStore(&*disk).contents()?.unreadable;
     for (run, unreadable) in &unreadable_runs {
@@ -191,7 +150,7 @@ fn serve(machine: &Machine, seat: Option<Seat>) -> anyhow::Result<Option<Seat>> 
 
     let (handle, inbox) = Handle::new(RealSpool::new(&options.data, options.memory.as_u64())?);
     let links =
-        Links::new(greeting, handle.clone(), credentials, main.handle().clone(), transfer.handle().clone());
+        Links::new(greeting, handle.clone(), &credentials, main.handle().clone(), transfer.handle().clone());
     let position = identity.hosts.iter().position(|host| *host == identity.address).unwrap_or(0);
     let neighbours = tidewarp_messages::neighbours(&identity.hosts, position, 0);
     neighbours.iter().filter(|&host| *host != identity.address).for_each(|host| links.introduce(host));
@@ -201,12 +160,10 @@ fn serve(machine: &Machine, seat: Option<Seat>) -> anyhow::Result<Option<Seat>> 
         None => Reach::Relay(doors.clone(), links.clone()),
     };
     let register = coordination.register.clone();
-    tracing::info!(address = %identity.address, listen = %identity.listen, generation = generation.number, "agent started");
+    tracing::info!(address = %identity.address, listen = %identity.listen, cluster = %line.cluster(), "agent started");
 
     let context = Context {
         identity: identity.clone(),
-        premises,
-        generation,
         agent: handle.clone(),
         disk: disk.clone(),
         room: room::watch(&options.data, options.store.as_deref())?,
@@ -229,7 +186,7 @@ fn serve(machine: &Machine, seat: Option<Seat>) -> anyhow::Result<Option<Seat>> 
     };
     transfer.block_on(async {
         tokio::spawn(listener::accept_all(
-            tokio::net::TcpListener::from_std(listener.try_clone()?)?,
+            tokio::net::TcpListener::from_std(listener)?,
             links.clone(),
             doors,
             server.clone(),
@@ -251,31 +208,20 @@ fn serve(machine: &Machine, seat: Option<Seat>) -> anyhow::Result<Option<Seat>> 
         io::Result::Ok(())
     })?;
     if home.is_some() {
-        coordination.is_operators().then(|| transfer.spawn(server.clone().note_record()));
         transfer.spawn(speed::remember(handle.clone(), options.data.clone(), config.cores));
     }
     transfer.spawn(server.clone().look_for_leftovers());
     transfer.spawn(server.clone().attend_to_drains());
-    let inquiry = (!is_local).then(|| transfer.spawn(server.find_other_seat(links.clone())));
     let mut agent = Agent::new(config, saved, Duration::ZERO);
-    agent.take_note(Duration::ZERO, AgentInput::Title(home.map(|it| it.title()).unwrap_or_default()));
     agent.handle(Duration::ZERO, AgentInput::Provenance(provenance));
-    let next = main.block_on(async {
+    main.block_on(async {
         let workers = Workers::new(handle.clone(), site)?;
-        let (builders, catalog) = (Arc::new(Builders::new(is_local)), catalog.clone());
+        let builders = Arc::new(Builders::new(is_local));
         let (tasks, transfer) = (tasks.handle().clone(), transfer.handle().clone());
         let outputs = Io { handle, links, workers, builders, register, disk, catalog, tasks, transfer };
-        let driver = Driver::new(agent, outputs);
-        let work = async { if is_waiting { driver.stand_by(inbox).await } else { driver.run(inbox).await } };
-        tokio::select! {
-            () = work => unreachable!("the driver never ends"),
-            Some(next) = OptionFuture::from(inquiry) => anyhow::Ok(next?),
-        }
-    });
-    // Each waits for its work that blocks, so nothing of this generation writes to the disk afterwards. Their tasks wait
-    // only for those of later ones.
-    drop([background, main, transfer, tasks]);
-    next
+        Driver::new(agent, outputs).run(inbox).await;
+        unreachable!("the driver never ends")
+    })
 }
 
 /// The kernel's id for this boot, which its containers share. Agents that cannot read theirs count as on one computer.

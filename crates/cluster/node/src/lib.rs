@@ -24,6 +24,6 @@ pub use builder::run_builder;
 pub use os::bucket::Bucket;
 pub use os::build::identify as identify_build;
 pub use os::disk::RealDisk;
-pub use saved::{Owner, SavedFolder};
+pub use saved::{Owner, SavedFolder, WrongLine};
 pub use transport::unauthenticated::{Admission, Unauthenticated};
 pub use worker::run_worker;

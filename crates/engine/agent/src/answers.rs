@@ -20,9 +20,7 @@ impl Agent {
         match held.as_ref().or(own) {
             _ if self.catalog.is_deleted(run) => Err(NoAnswer::Deleted),
             Some(Item::Deleted(_)) => Err(NoAnswer::Deleted),
-            _ if record.census == Census::NotTaken || self.election.doubts(record) => {
-                Err(NoAnswer::CensusUnderWay)
-            }
+            _ if record.census == Census::NotTaken => Err(NoAnswer::CensusUnderWay),
             _ if held.is_none() && !self.has_the_rest(record, own.is_some()) => Err(NoAnswer::CopyBehind),
             Some(Item::Run(entry)) => self.vouch_for(record, entry),
             _ if self.holdings.is_unentered(record, run) => Err(NoAnswer::CensusUnderWay),
@@ -35,7 +33,7 @@ impl Agent {
         self.holdings_told < self.holdings_adopted
     }
 
-    /// The unlisted machines that its copy of the catalog knows to have joined, whether or not they have left.
+    /// The machines that its copy of the catalog knows to have joined, whether or not they have left.
     pub fn guests(&self) -> Vec<Address> {
         let address =
             |it: &Item| if let Item::Guest(guest) = it { Some(guest.address.clone()) } else { None };
@@ -55,7 +53,6 @@ impl Agent {
         limit: usize,
     ) -> Result<RunList, NoAnswer> {
         let unheard = match &record.census {
-            _ if self.election.doubts(record) => return Err(NoAnswer::CensusUnderWay),
             Census::Complete => Vec::new(),
             Census::Incomplete { unheard } if !unheard.is_empty() => unheard.clone(),
             _ => return Err(NoAnswer::CensusUnderWay),

@@ -72,7 +72,7 @@ impl CatalogKeeper {
         (self.note_changes(now, changed), has_moved_on)
     }
 
-    /// For what the disk has gained from its cluster's parent, or by adoption. Names the runs that are newly deleted.
+    /// For what the disk has gained by adoption. Names the runs that are newly deleted.
     pub fn gain(&mut self, now: Duration, Stored { catalog, mut segments, .. }: Stored) -> Vec<RunId> {
         segments.retain(|new| self.segments.iter().all(|it| it.name != new.name));
         self.segments.extend(segments);

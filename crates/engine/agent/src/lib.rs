@@ -53,7 +53,7 @@ use tidewarp_checkpoint::{Address, EpochId, FileId, HistoryId, PieceId, PieceKin
 use tidewarp_coordinator::{Election, Holders, NoAnswer, Record, Swapped, UnusableRecord};
 use tidewarp_messages::{
     AgentConfig, AgentHeartbeat, Ailment, Broadcast, Command, DiskFault, LeaderHeartbeat, Message, Post,
-    Provenance, Refusal, Speed, Title, ToAgent, ToCoordinator, timing, validation,
+    Provenance, Refusal, Speed, ToAgent, ToCoordinator, timing, validation,
 };
 use tidewarp_model::WorkerId;
 use tidewarp_telemetry::{Overview, TileMap, TimelineRow, Trace};
@@ -68,7 +68,6 @@ use crate::task::{Task, TaskOutput};
 pub enum AgentInput {
     /// It replaces what was said before, and must come before the first tick.
     Provenance(Provenance),
-    Title(Title),
     /// It replaces [`Provenance::unadopted`].
     Unadopted(Vec<RunId>),
     /// From an earlier life, or from timing the machine.
@@ -321,7 +320,6 @@ impl Agent {
                 self.heartbeat.bring_forward(now);
             }
             AgentInput::Unadopted(runs) => self.provenance.unadopted = runs,
-            AgentInput::Title(title) => self.election.title = title,
             AgentInput::Speed(speed) => self.health.speed = speed,
             AgentInput::Drain { voters } => self.begin_drain(now, voters),
             AgentInput::Votes(votes) => self.note_votes(now, votes),
@@ -355,10 +353,6 @@ impl Agent {
         self.election.leader().map(|(leader, _)| leader)
     }
 
-    pub fn is_coordinator(&self) -> bool {
-        self.election.coordinator().is_some()
-    }
-
     /// Whether it is the coordinator, and one of its jobs is in this epoch.
     pub fn coordinates(&self, epoch: EpochId) -> bool {
         self.election.coordinator().is_some_and(|coordinator| coordinator.has_job_in(epoch))
@@ -384,8 +378,8 @@ impl Agent {
         self.election.coordinator().map_or(Vec::new(), |coordinator| coordinator.standbys(epoch))
     }
 
-    /// The machines that are up, each with whether it has foreign runs. Only the coordinator knows.
-    pub fn machines(&self) -> Option<Vec<(Address, bool)>> {
+    /// See [`tidewarp_coordinator::Coordinator::machines`].
+    pub fn machines(&self) -> Option<(Vec<(Address, bool)>, Vec<Address>)> {
         self.election.coordinator()?.machines(self.next_tick)
     }
 
@@ -483,7 +477,8 @@ impl Agent {
             ailment: self.ailment_told,
             draining: self.draining(),
             fitness: self.fitness(),
-            has_foreign_runs: self.provenance.has_foreign_runs,
+            knows_of_others: self.provenance.knows_of_others,
+            is_original: self.config.is_original,
             catalog: self.catalog.report(),
         };
         self.heartbeat.note_sent(now, &heartbeat, self.election.interval);

@@ -120,7 +120,6 @@ pub fn write(storage: &dyn Storage, stored: Stored, mut runs: BTreeSet<RunId>) -
         replaced.push(old.name);
     }
     let items = Vec::from_iter(runs.iter().filter_map(|&run| catalog.get(run)).cloned());
-    // A cluster that has never had a run leaves no trace, so that another may yet be found to be its parent.
     if !catalog.is_empty() {
         let bytes = CATALOG.pack(&Body { position: position.map(|it| (it, catalog.digest())), items });
         let name = segment_name(&bytes);

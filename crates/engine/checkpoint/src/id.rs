@@ -13,46 +13,15 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 /// A machine, named by its agent's `host:port`.
 pub type Address = Arc<str>;
 
-/// A hash of what must not change while any agent runs: the first hosts, and the name in an operator's etcd.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Lineup(pub u64);
-
-impl Lineup {
-    pub const FIRST_HOSTS: usize = 5;
-
-    pub fn of(hosts: &[Address], name_in_operators_etcd: Option<&str>) -> Self {
-        let first = hosts[..hosts.len().min(Self::FIRST_HOSTS)].join(",");
-        Self(xxh3_64(format!("{first} {}", name_in_operators_etcd.unwrap_or_default()).as_bytes()))
-    }
-
-    /// That of a cluster which begins with these hosts. It is not drawn, so that hosts which lose their disks find it again.
-    pub fn first_id(self) -> ClusterId {
-        ClusterId(self.0)
-    }
-
-    /// That of the generation which these hosts make of another. Each of them comes to the same.
-    pub fn id_after(self, last: ClusterId) -> ClusterId {
-        ClusterId(self.0 ^ u64::from((mix(mix(last.0) ^ self.0) as u32).max(2)))
-    }
-
-    /// No generation has it.
-    pub fn id_while_waiting(self) -> ClusterId {
-        ClusterId(self.0 ^ 1)
-    }
-
-    pub fn has(self, generation: ClusterId) -> bool {
-        self.first_id().shares_hosts_with(generation)
-    }
-}
-
-/// Names a *generation*: a cluster between two changes of its [`Lineup`], with whose first half it begins. A cluster keeps
-/// the id of its first generation for life, which tells it from another that has the same credentials.
+/// A cluster keeps it for life, which tells it from another that has the same credentials.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
 
 impl ClusterId {
-    pub fn shares_hosts_with(self, other: Self) -> bool {
-        self.0 >> 32 == other.0 >> 32
+    /// That of a cluster which begins with these hosts. It is not drawn, so that hosts which lose their disks find it again.
+    pub fn of(hosts: &[Address], name_in_operators_etcd: Option<&str>) -> Self {
+        let first = hosts[..hosts.len().min(5)].join(",");
+        Self(xxh3_64(format!("{first} {}", name_in_operators_etcd.unwrap_or_default()).as_bytes()))
     }
 
     /// Only its own spelling, since a file with another in its name is a user's.

@@ -23,7 +23,7 @@ mod tombstone;
 pub use disk::Disk;
 pub use headway::Headway;
 pub use holdups::{ByCause, Cause, Holdups, MachineHoldup};
-pub use id::{Address, CheckpointId, ClusterId, EpochId, HistoryId, Lineage, Lineup, RunId};
+pub use id::{Address, CheckpointId, ClusterId, EpochId, HistoryId, Lineage, RunId};
 pub use manifest::{Demand, Manifest, ManifestSummary, Part, PieceRef, StatePiece, positioned};
 pub use outcome::{Absent, Machines, Outcome, StopReason};
 pub use owed::Owed;

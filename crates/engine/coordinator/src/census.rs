@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use tidewarp_catalog::{Catalog, Entry, Item, Standing};
-use tidewarp_checkpoint::{CheckpointId, ManifestSummary, Outcome, RunId};
+use tidewarp_catalog::{Entry, Item, Standing};
+use tidewarp_checkpoint::{Address, CheckpointId, ManifestSummary, Outcome, RunId};
 use tidewarp_messages::{HeldManifest, RunHoldings};
 
 use super::Coordinator;
@@ -22,19 +22,39 @@ impl Coordinator {
         if self.record.census == Census::NotTaken {
             // The record may have outlived every copy of the catalog in reach.
             for machine in self.record.guests.clone() {
-                let stranger = Catalog::default().guest(&machine);
-                if self.record.runs.guest(&machine) == stranger {
-                    self.take_found(&Item::Guest(stranger.moved()));
+                if self.is_unknown(&machine) {
+                    self.take_found(&Item::Guest(self.record.runs.guest(&machine).moved()));
                 }
             }
         }
+        let origin = self.first_hosts();
+        if let Some(origin) = origin.as_ref().filter(|it| self.is_unknown(it))
+            && self
+                .roster
+                .alive()
+                .iter()
+                .any(|(machine, it)| it.is_original && self.roster.has_holdings_of(machine))
+        {
+            self.write_off(origin);
+        }
         let (hosts, runs) = (self.roster.hosts(), &self.record.runs);
-        let belongs = |machine| hosts.contains(machine) || runs.guest(machine).belongs();
+        // A disk's catalog comes in pages, and the last may name other machines.
+        let is_merging =
+            || self.roster.alive().iter().any(|(machine, _)| !self.roster.has_holdings_of(machine));
+        let is_sought = |it: &Address| origin.as_ref() == Some(it) && (self.is_unknown(it) || is_merging());
+        let belongs =
+            |machine| hosts.contains(machine) || runs.guest(machine).belongs() || is_sought(machine);
         let awaited = match &self.record.census {
             Census::Incomplete { unheard } if unheard.iter().all(belongs) => unheard,
             // If the hosts have been given other names, any of them may be the one that was unheard.
             Census::NotTaken | Census::Incomplete { .. } => {
-                &hosts.iter().chain(runs.guests().filter(|it| !hosts.contains(it))).cloned().collect()
+                let others = runs.guests().filter(|it| !hosts.contains(it));
+                &hosts
+                    .iter()
+                    .chain(others)
+                    .chain(origin.iter().filter(|it| self.is_unknown(it)))
+                    .cloned()
+                    .collect()
             }
             Census::Complete => return,
         };

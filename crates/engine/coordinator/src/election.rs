@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewarp_catalog::Replica;
 use tidewarp_checkpoint::{Address, CheckpointId, Lineage};
-use tidewarp_messages::{AgentConfig, LeaderHeartbeat, Message, Title, timing};
+use tidewarp_messages::{AgentConfig, LeaderHeartbeat, Message, timing};
 
 use crate::incumbent::Incumbent;
 use crate::outbox::Outbox;
@@ -39,7 +39,6 @@ pub struct Election {
     next_request: Duration,
     /// Set while it asks the register in vain who coordinates.
     next_hail: Option<Duration>,
-    pub title: Title,
     /// Until then it leaves a stranger's record alone, since a coordinator has answered for that.
     next_reclaim: Duration,
     /// The coordinator's patience with this agent, while there is an epoch and no challenge has been answered.
@@ -117,7 +116,6 @@ impl Election {
             request: None,
             next_request: Duration::ZERO,
             next_hail: None,
-            title: Title::default(),
             next_reclaim: Duration::ZERO,
             patience: None,
             interval: Default::default(),
@@ -141,12 +139,6 @@ impl Election {
         let has_heard =
             self.leader.is_some() && self.led_at.is_some_and(|then| now < then + timing::LEADERLESS);
         has_heard || self.coordinator().is_some()
-    }
-
-    /// Whether the record may be one that the cluster left behind, and no living coordinator answers for it.
-    pub fn doubts(&self, record: &Record) -> bool {
-        self.title.may_be_outdated
-            && ![self.config.incarnation, self.incumbent.incarnation].contains(&record.incarnation)
     }
 
     pub fn coordinator(&self) -> Option<&Coordinator> {
@@ -386,16 +378,15 @@ impl Election {
             Err(unknown) => return self.bar(unknown),
         };
         let is_answered = matches!(&self.role, Role::Challenger { record: watched, .. } if *watched != bytes);
-        let stranger = record
-            .cluster
-            .filter(|it| Some(*it) != self.config.cluster && !self.title.ancestors.contains(it));
+        let stranger = record.cluster.filter(|&owner| self.config.cluster != Some(owner)); // Only an operator's etcd can be shared.
         if let Some(stranger) = stranger {
             if is_answered {
                 self.next_reclaim = now + RECLAIM_INTERVAL;
             }
-            if now < self.next_reclaim
-                || !self.config.cluster.is_some_and(|own| self.title.may_reclaim(own, stranger))
-            {
+            // A disk that is not empty shows that this cluster has had its record here, since it keeps its etcd for life.
+            self.reach.call_roll_if_due(now, &self.config, outbox);
+            let has_most_hosts = 2 * self.reach.machines(now) as usize > self.config.hosts.len();
+            if now < self.next_reclaim || self.has_empty_disk || !has_most_hosts {
                 return self.bar(UnusableRecord::OfOtherCluster(stranger));
             }
         }
@@ -453,9 +444,6 @@ impl Election {
     }
 
     fn claim(&mut self, now: Duration, expected: Option<Bytes>, old: Record, outbox: &mut Outbox) {
-        if self.doubts(&old) && old.tells_of_runs() {
-            return;
-        }
         // Once coordinators are being lost, one that has only just started may be an agent that keeps restarting.
         let is_second_loss = old.attempts.windows(2).any(|pair| pair[0].incarnation != pair[1].incarnation);
         // A guest is less likely to last than a host, and what a coordinator has learnt ends with it.
@@ -472,8 +460,7 @@ impl Election {
         };
         if now >= *self.deferring_since.get_or_insert(now) + deference {
             // Only its own record is believed, since another's deletions would destroy runs here.
-            let is_believed = old.cluster == self.config.cluster && !self.doubts(&old);
-            let old = if is_believed { old } else { self.fresh_record(now) };
+            let old = if old.cluster == self.config.cluster { old } else { self.fresh_record(now) };
             self.write_claim(expected, old, outbox);
         }
     }

@@ -1,27 +1,32 @@
-//! Keeps the catalog's account of the machines that are not among the hosts.
+//! Keeps the catalog's account of the cluster's machines, each of which it has as a [`Guest`] whether or not it is listed.
 //!
-//! Any of them may come to hold the only trace of a command. So each disk names them all, and a new record awaits those that
-//! any disk in its reach names.
+//! Any of them may come to hold the only trace of a command, and any host may be left out of the next list. So each disk names them
+//! all, and a new record awaits those that any disk in its reach names.
 
-use tidewarp_catalog::{Guest, Item};
+use tidewarp_catalog::{Catalog, Guest, Item};
 use tidewarp_checkpoint::Address;
 use tidewarp_messages::AgentHeartbeat;
 
 use crate::{Census, Coordinator};
 
 impl Coordinator {
-    /// A blank record leaves no trace on the disks, which may yet prove to be another cluster's.
+    /// A local run's hosts are left out, since their ports differ at each launch.
     pub(super) fn enter_guests(&mut self) {
-        if self.record.census != Census::Complete && !self.record.tells_of_runs() {
-            return;
-        }
-        let staying = self
-            .record
-            .guests
-            .iter()
-            .filter(|it| self.roster.heartbeat(it).is_some_and(|it| !it.is_draining()));
+        let hosts = self.roster.hosts().iter().filter(|_| self.record.cluster.is_some());
+        let is_staying = |it: &&Address| self.roster.heartbeat(it).is_some_and(|it| !it.is_draining());
+        let staying = hosts.chain(&self.record.guests).filter(is_staying);
         let new = Vec::from_iter(staying.map(|it| self.record.runs.guest(it)).filter(|it| !it.belongs()));
         new.into_iter().for_each(|guest| self.record.push(Item::Guest(guest.moved())));
+    }
+
+    /// Hosts that are given an id may have none of that cluster's disks. So until the catalog has an item of this name, a new
+    /// record awaits it like a machine.
+    pub(super) fn first_hosts(&self) -> Option<Address> {
+        self.record.cluster.map(|id| format!("first-hosts:{id}").into())
+    }
+
+    pub(super) fn is_unknown(&self, machine: &Address) -> bool {
+        self.record.runs.guest(machine) == Catalog::default().guest(machine)
     }
 
     /// For a machine that is drained or declared dead.
@@ -29,6 +34,8 @@ impl Coordinator {
         let guest = self.record.runs.guest(machine);
         if guest.belongs() {
             self.record.push(Item::Guest(guest.moved()));
+        } else if self.first_hosts().as_ref() == Some(machine) && self.is_unknown(machine) {
+            self.record.push(Item::Guest(guest.moved().moved()));
         }
         self.set_awaited(machine, false);
     }
@@ -46,7 +53,9 @@ impl Coordinator {
     /// For a disk that knows more of a guest than the record does.
     pub(super) fn take_found_guest(&mut self, found: Guest) {
         if found > self.record.runs.guest(&found.address) {
-            if !self.roster.hosts().contains(&found.address) {
+            if !self.roster.hosts().contains(&found.address)
+                && self.first_hosts().as_ref() != Some(&found.address)
+            {
                 self.set_awaited(&found.address, found.belongs());
             }
             self.record.take_from_disks(Item::Guest(found));

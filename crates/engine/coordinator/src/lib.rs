@@ -203,11 +203,13 @@ impl Coordinator {
         self.roster.holders(self.now, run, has_lost_pieces)
     }
 
-    /// The machines that are up, each with whether it has foreign runs. `None` until they have had time to speak.
-    pub fn machines(&self, now: Duration) -> Option<Vec<(Address, bool)>> {
+    /// The machines that are up, each with whether it knows of other clusters, and those of the rest that may. `None` until they have
+    /// had time to speak.
+    pub fn machines(&self, now: Duration) -> Option<(Vec<(Address, bool)>, Vec<Address>)> {
         let alive =
-            self.roster.alive().into_iter().map(|(machine, it)| (machine.clone(), it.has_foreign_runs));
-        self.roster.is_ready_for_census(now).then(|| alive.collect())
+            self.roster.alive().into_iter().map(|(machine, it)| (machine.clone(), it.knows_of_others));
+        let silent = self.record.runs.guests().filter(|it| self.roster.may_know_of_others_unheard(it));
+        self.roster.is_ready_for_census(now).then(|| (alive.collect(), silent.cloned().collect()))
     }
 
     pub fn overviews(&self) -> Vec<Overview> {

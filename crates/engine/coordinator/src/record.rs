@@ -103,8 +103,8 @@ pub enum UnusableRecord {
     Unreadable(#[from] Unreadable),
     #[error(
         "the record under this --etcd-name belongs to another cluster, {0}. It is left untouched, so there can be no \
-         coordinator. Give this cluster an --etcd-name of its own, or if it is that cluster under other hosts, start \
-         all of the first five"
+         coordinator. Give this cluster an --etcd-name of its own, or if it is that cluster under other hosts, add \
+         `--cluster-id {0}` to the line of every agent"
     )]
     OfOtherCluster(ClusterId),
 }
@@ -130,10 +130,6 @@ impl Record {
 
     pub fn encode(&self) -> Bytes {
         RECORD.pack(self).into()
-    }
-
-    pub(crate) fn tells_of_runs(&self) -> bool {
-        self.floor > 0 || !self.recent.is_empty() || !self.working.is_empty()
     }
 
     pub fn lineage(&self) -> Lineage {

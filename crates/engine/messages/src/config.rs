@@ -9,8 +9,10 @@ use tidewarp_model::Time;
 #[derive(Clone, Debug)]
 pub struct AgentConfig {
     pub address: Address,
-    /// Its generation's id. `None` for the agents of a local run, whose record and disks never leave it.
+    /// `None` for the agents of a local run, whose record and disks never leave it.
     pub cluster: Option<ClusterId>,
+    /// Whether it needs no catalog to show that its cluster exists: the id is the hash of its hosts, or an earlier release gave it.
+    pub is_original: bool,
     /// The machines to expect. Others may join.
     pub hosts: Vec<Address>,
     /// Random, to tell this process from earlier ones at the same address.

@@ -36,7 +36,7 @@ pub use message::{
 };
 pub use neighbours::{nearest, neighbours};
 pub use post::Post;
-pub use provenance::{Provenance, Title};
+pub use provenance::Provenance;
 pub use rating::{Fitness, Rating, Speed};
 pub use round::{Measurement, Pace, Poll, Report, Tally};
 pub use tree::Tree;

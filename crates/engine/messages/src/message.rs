@@ -100,7 +100,8 @@ pub struct AgentHeartbeat {
     pub draining: Option<crate::Draining>,
     pub fitness: crate::Fitness,
     /// See [`crate::Provenance`].
-    pub has_foreign_runs: bool,
+    pub knows_of_others: bool,
+    pub is_original: bool,
     pub catalog: catalog::Report,
 }
 

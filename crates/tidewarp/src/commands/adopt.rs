@@ -85,9 +85,19 @@ pub(super) fn advice(runs: &[ForeignRun]) -> Vec<String> {
         holders.entry(&run.from).or_default().extend(run.machines.iter().map(|machine| &**machine));
     }
     let advise = |(from, machines): (&String, _)| {
-        let whose = if from == UNLABELLED { "with no cluster's label" } else { "of another cluster" };
+        let (whose, other_cure) = match from == UNLABELLED {
+            true => ("with no cluster's label", String::new()),
+            false => (
+                "of another cluster",
+                format!(
+                    "\nIf this is that cluster under new hosts, start every agent with --cluster-id {from} instead."
+                ),
+            ),
+        };
         let machines = Vec::from_iter(machines).join(", ");
-        format!("There are runs {whose} on {machines}. To take them in: tidewarp adopt --from {from}")
+        format!(
+            "There are runs {whose} on {machines}. To take them in: tidewarp adopt --from {from}{other_cure}"
+        )
     };
     holders.into_iter().map(advise).collect()
 }

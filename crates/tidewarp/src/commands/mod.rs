@@ -106,7 +106,15 @@ impl<C: Commands> CommandLine<C> {
             Command::Own(command) => command.carry_out(&models),
             Command::Report(options) => report::report::<C>(&options, &models),
             Command::Completions(options) => completions::completions(&options, Self::command()),
-            Command::Agent(options) => tidewarp_node::run_agent(options, models.into_catalog()),
+            Command::Agent(options) => {
+                tidewarp_node::run_agent(options, models.into_catalog()).map_err(|error| {
+                    if error.is::<tidewarp_node::WrongLine>() {
+                        crate::exit::Exit::BadInput.mark()(error)
+                    } else {
+                        error
+                    }
+                })
+            }
             Command::Builder => {
                 tidewarp_node::run_builder(models.clone().into_catalog(), |scenario, precedent| {
                     models.rules_of(scenario, precedent)

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidewarp_agent::{Agent, AgentInput, BlockingTask, Saved};
 use tidewarp_catalog::Item;
-use tidewarp_checkpoint::{Address, EpochId, Manifest};
+use tidewarp_checkpoint::{Address, ClusterId, EpochId, Manifest};
 use tidewarp_messages::AgentConfig;
 use tidewarp_messages::timing::MEMBER_SILENCE;
 use tidewarp_model::WorkerId;
@@ -135,7 +135,9 @@ impl World<'_> {
             cores: self.plan.cluster.cores,
             zone: self.plan.zone_of(id).map(|zone| zone.to_string().into()),
             machine_timeout: MEMBER_SILENCE,
-            cluster: None,
+            cluster: Some(ClusterId(1)),
+            // So a guest that is alone needs a catalog to show that the cluster exists.
+            is_original: id < self.plan.cluster.machines,
             clock_origin: self.now + self.plan.clock_error(id, machine.lives),
 
             is_voter: id < VOTERS && self.plan.cluster.machines > VOTERS,

@@ -17,8 +17,8 @@ impl World<'_> {
         let has_finished =
             |entry: Option<&_>| matches!(entry, Some(Entry { outcome: Outcome::Finished, .. }));
         let unheard = match &record.census {
-            Census::Incomplete { unheard } => &unheard[..],
-            _ => &[],
+            Census::Incomplete { unheard } => Vec::from_iter(unheard.iter().filter(|it| it.starts_with('m'))),
+            _ => Vec::new(),
         };
         let mut earlier = self.checker.run_of_epoch.keys().filter(|epoch| epoch.lineage != record.lineage());
         let marks = [

@@ -50,6 +50,7 @@ impl Coordination {
         };
         let supervision = Supervision::start(SupervisionSettings {
             hosts: identity.hosts.iter().map(|address| host(address)).collect::<anyhow::Result<_>>()?,
+            cluster: identity.line.shift(),
             me,
             zone: options.zone.clone(),
             listen: identity.listen.ip(),
@@ -60,10 +61,6 @@ impl Coordination {
         let is_one_of_few_voters =
             identity.hosts.len() > FIRST_VOTERS && me.is_some_and(|me| me < FIRST_VOTERS);
         Ok(Self { register: supervision.register(), is_one_of_few_voters, supervision: Some(supervision) })
-    }
-
-    pub(crate) fn is_operators(&self) -> bool {
-        self.supervision.is_none()
     }
 
     pub(crate) fn etcd_pid(&self) -> Option<u32> {

@@ -64,15 +64,6 @@ impl Driver {
         }
     }
 
-    /// The state machine can be looked at, but is told nothing and does nothing.
-    pub(crate) async fn stand_by(self, mut inbox: mpsc::Receiver<Event>) {
-        while let Some(event) = inbox.recv().await {
-            if let Event::Inspect(look) = event {
-                look(&self.agent);
-            }
-        }
-    }
-
     pub(crate) async fn run(mut self, mut inbox: mpsc::Receiver<Event>) {
         let (mut events, mut cpu_reported) = (Vec::new(), (Duration::ZERO, 0, 0));
         let timer = tokio::time::sleep_until(self.began);

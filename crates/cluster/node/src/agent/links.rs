@@ -3,7 +3,7 @@
 //! Each agent sends on connections that it dialled, one for each [`Lane`]. A message that cannot be sent is
 //! dropped, never kept for later, and the state machine is told so.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, Once};
 use std::time::{Duration, Instant};
@@ -53,12 +53,13 @@ impl Lane {
     }
 }
 
-/// The dialler greets, and sends messages only once it is greeted back by an agent of the same generation and build.
+/// The dialler greets, and sends messages only once it is greeted back by an agent of the same cluster, first hosts and build.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Greeting {
     pub address: Address,
     pub incarnation: u64,
     pub build: u64,
+    /// A hash of its cluster's id and its first hosts.
     pub cluster: ClusterId,
 }
 
@@ -89,7 +90,6 @@ pub(crate) struct Links {
     bulk_runtime: Runtime,
     peers: Mutex<HashMap<Address, Peer>>,
     readers: tokio::sync::Mutex<HashMap<(Address, Lane), JoinHandle<()>>>,
-    callers: watch::Sender<BTreeMap<Address, ClusterId>>,
     warned_of_version: Once,
     warned_of_build: Once,
     warned_of_cluster: Once,
@@ -112,16 +112,10 @@ impl Links {
             bulk_runtime,
             peers: Mutex::default(),
             readers: tokio::sync::Mutex::default(),
-            callers: watch::Sender::default(),
             warned_of_version: Once::new(),
             warned_of_build: Once::new(),
             warned_of_cluster: Once::new(),
         })
-    }
-
-    /// The agents with the same hosts that it has exchanged greetings with. Only another generation counts as a change.
-    pub(crate) fn callers(&self) -> watch::Receiver<BTreeMap<Address, ClusterId>> {
-        self.callers.subscribe()
     }
 
     /// Drops the links to a peer, so that the next probe tests whether it takes new connections.
@@ -210,15 +204,9 @@ impl Links {
     /// To the state machine, an agent of another cluster or another build is simply down.
     fn can_work_with(&self, greeting: &Greeting) -> bool {
         let peer = &greeting.address;
-        let (theirs, own) = (greeting.cluster, self.me.cluster);
-        self.callers.send_if_modified(|callers| {
-            theirs.shares_hosts_with(own)
-                && callers.insert(peer.clone(), theirs) != Some(theirs)
-                && theirs != own
-        });
-        if !theirs.shares_hosts_with(own) {
+        if greeting.cluster != self.me.cluster {
             self.warned_of_cluster.call_once(|| {
-                tracing::warn!(%peer, "an agent is of another cluster: its first five hosts or its etcd differ")
+                tracing::warn!(%peer, "an agent is of another cluster: its --cluster-id, its first five hosts or its etcd differ")
             });
         } else if greeting.build != self.me.build {
             self.warned_of_build.call_once(

@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use tidewarp_checkpoint::{Address, Lineup};
+use tidewarp_checkpoint::{Address, ClusterId};
 use tidewarp_messages::timing::{MACHINE_SILENCE, MEMBER_SILENCE};
 
+use crate::saved::Line;
 use crate::transport::net;
 
 /// An agent's own memory, unless it is given more.
@@ -18,6 +19,9 @@ pub struct AgentOptions {
     /// The cluster's first machines, as HOST or HOST:PORT, in the same order on every machine
     #[arg(long, required = true, value_delimiter = ',', value_name = "A,B,...")]
     pub hosts: Vec<String>,
+    /// The cluster's id, to keep it when the hosts change. Agents log it as they start [default: a hash of the first five hosts and the --etcd-name]
+    #[arg(long, value_name = "ID", value_parser = cluster_id, conflicts_with = "local")]
+    pub cluster_id: Option<ClusterId>,
     /// Where this machine keeps checkpoints and output
     #[arg(long, value_name = "DIR")]
     pub data: PathBuf,
@@ -99,15 +103,11 @@ pub enum LogFormat {
 pub(crate) struct Identity {
     pub address: Address,
     pub hosts: Vec<Address>,
-    pub lineup: Lineup,
+    pub line: Line,
     pub listen: SocketAddr,
 }
 
 impl Identity {
-    pub(crate) fn first_hosts(&self) -> &[Address] {
-        &self.hosts[..self.hosts.len().min(Lineup::FIRST_HOSTS)]
-    }
-
     pub(crate) fn position_of(&self, host: &str) -> Option<usize> {
         self.hosts.iter().position(|address| is_named(address, host))
     }
@@ -149,8 +149,10 @@ impl AgentOptions {
             && resolved.iter().filter(|(_, host)| host.ip().is_loopback()).count() == hosts.len();
         let ip = self.listen.unwrap_or(if on_loopback { own.ip() } else { any_address(own) });
         ensure!(self.local.is_none() || on_loopback && ip.is_loopback(), "--local works on loopback only");
-        let lineup = Lineup::of(&hosts, (!self.etcd.is_empty()).then_some(&self.etcd_name));
-        Ok(Identity { address, hosts, lineup, listen: SocketAddr::new(ip, own.port()) })
+        let name = (!self.etcd.is_empty()).then_some(&*self.etcd_name);
+        let register = name.map_or(0, |name| xxhash_rust::xxh3::xxh3_64(name.as_bytes()));
+        let line = Line { given: self.cluster_id, hash: ClusterId::of(&hosts, name), register };
+        Ok(Identity { address, hosts, line, listen: SocketAddr::new(ip, own.port()) })
     }
 }
 
@@ -158,6 +160,10 @@ impl AgentOptions {
 fn size(text: &str) -> Result<bytesize::ByteSize, &'static str> {
     let least = if text.ends_with(|it: char| it.is_ascii_alphabetic()) { 1 } else { 1 << 22 };
     text.parse().ok().filter(|it: &bytesize::ByteSize| it.0 >= least).ok_or("expected a size such as 512MiB")
+}
+
+fn cluster_id(text: &str) -> Result<ClusterId, &'static str> {
+    ClusterId::parse(&text.to_ascii_lowercase()).ok_or("expected 16 hexadecimal digits")
 }
 
 /// Every heartbeat carries it.
@@ -244,6 +250,7 @@ mod tests {
         assert!(refusal("--hosts 127.0.0.1,127.0.0.2").contains("--address"));
         assert!(refusal("--hosts 127.0.0.1,127.0.0.1:7400").contains("twice"));
         assert!(refusal("--hosts 192.0.2.200,localhost --local file").contains("loopback"));
+        assert!(refusal("--hosts localhost --cluster-id night").contains("16 hexadecimal"));
         assert!(refusal("--hosts localhost --etcd-name night").contains("--etcd <"));
     }
 }

@@ -1,6 +1,7 @@
 //! Lists the runs that lie in other clusters' folders, and takes them in at an operator's word.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::time::Duration;
 
 use axum::Json;
@@ -9,14 +10,14 @@ use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewarp_agent::{Agent, AgentInput, Saved};
 use tidewarp_api::{Adoption, ForeignRun, UNLABELLED};
-use tidewarp_checkpoint::{Address, RunId};
+use tidewarp_checkpoint::{Address, Machines, RunId};
 use tidewarp_coordinator::NoAnswer;
 use tokio::time::{Instant, sleep};
 
-use super::budget::{Size, Source};
+use super::budget::{DiskJob, Size, Source};
 use super::peers::BufferedRequest;
 use super::{Api, Failure, Shared};
-use crate::saved::{Account, ForeignCopy, Home, Kinship, Order, Owner};
+use crate::saved::{Account, ForeignCopy, Home, Kinship, Order, Owner, Portion};
 
 const MOST_ASKED_AT_ONCE: usize = 32;
 /// So many entries fit the body of a request.
@@ -34,6 +35,16 @@ struct Found {
     kinship: Option<Kinship>,
     /// Not if its own cluster has deleted it, or neither has a manifest of it in reach.
     is_listed: bool,
+}
+
+/// What the machines say of one cluster's run.
+#[derive(Default)]
+struct Held {
+    machines: Vec<Address>,
+    scenarios: BTreeSet<u64>,
+    has_manifest: bool,
+    /// An operator removes a folder whose runs are adopted, so that takes the word of each machine that holds one.
+    kinship: Option<Kinship>,
 }
 
 /// The runs that lose nothing if these machines' folders of that cluster are lost.
@@ -58,7 +69,7 @@ pub(super) async fn list(State(api): Shared, request: BufferedRequest) -> Result
         Some(response) => Ok(response),
         None => {
             let _turn = api.budget.answers.turn(Source::Published, Size::Any).await?;
-            api.find_foreign_runs().await.map(describe)
+            api.find_foreign_runs(api.machines().await?.0).await.map(describe)
         }
     }
 }
@@ -72,8 +83,16 @@ pub(super) async fn adopt(
     if let Some(response) = api.pass_on(&request).await? {
         return Ok(response);
     }
-    let mut found = api.find_foreign_runs().await?;
+    let (machines, silent) = api.machines().await?;
+    let mut found = api.find_foreign_runs(machines.clone()).await?;
     found.retain(|it| it.is_listed && name_of(it.from) == from);
+    let is_new = |it: &Found| it.adoption == Ok(Adoption::Waiting) && it.kinship.is_none();
+    if !silent.is_empty() && (found.is_empty() || found.iter().any(is_new)) {
+        return Err(Failure::unsure(format!(
+            "{} may know that some of these runs were cancelled or deleted. Bring them back, or declare them dead",
+            Machines::from_iter(silent)
+        )));
+    }
     if found.is_empty() {
         return Err(Failure::not_found(format!("no machine that is up holds a run from {from}")));
     }
@@ -86,10 +105,10 @@ pub(super) async fn adopt(
             .filter(|it| it.adoption == Ok(Adoption::Waiting) && it.kinship != Some(Kinship::Unknown)),
     );
     for some in wanted.chunks(MOST_RUNS_IN_AN_ORDER) {
-        let new = some.iter().filter(|it| it.kinship.is_none()).map(|it| it.run).collect();
+        let new = some.iter().filter(|it| is_new(it)).map(|it| it.run).collect();
         let runs = some.iter().map(|it| (it.run, it.scenario)).collect();
         // A machine that has none of a run's files may know of its cancel.
-        let machines = api.machines().await?.into_iter().map(|(machine, _)| machine).collect();
+        let machines = machines.iter().map(|(machine, _)| machine.clone()).collect();
         let give = |machine, order| api.give_order(machine, order);
         Order { from: some[0].from, runs, entries: None }.carry_out(new, machines, give).await?;
     }
@@ -110,12 +129,12 @@ pub(super) async fn obey(State(api): Shared, request: BufferedRequest) -> Result
     postcard::to_stdvec(&account).map_err(Failure::unsure)
 }
 
-pub(super) async fn spared(State(api): Shared) -> Result<Json<Spared>, Failure> {
-    api.spared().await.map(Json)
+pub(super) async fn portions(State(api): Shared) -> Result<Json<Vec<Portion>>, Failure> {
+    api.portions().await.map(Json)
 }
 
-pub(super) async fn kinships(State(api): Shared) -> Result<Json<Vec<(Owner, RunId, Kinship)>>, Failure> {
-    api.own_kinships().await.map(Json)
+pub(super) async fn spared(State(api): Shared) -> Result<Json<Spared>, Failure> {
+    api.spared().await.map(Json)
 }
 
 impl Api {
@@ -148,29 +167,33 @@ impl Api {
     }
 
     async fn spared(&self) -> Result<Spared, Failure> {
-        let mut found = self.find_foreign_runs().await?;
+        let mut found = self.find_foreign_runs(self.machines().await?.0).await?;
         found.retain(|it| matches!(it.adoption, Ok(Adoption::Adopted | Adoption::DeletedHere)));
         Ok(found.into_iter().map(|it| (it.from, it.run, it.machines)).collect())
     }
 
-    async fn machines(&self) -> Result<Vec<(Address, bool)>, Failure> {
+    async fn machines(&self) -> Result<(Vec<(Address, bool)>, Vec<Address>), Failure> {
         let machines = self.context.agent.inspect(Agent::machines).await;
         machines.ok_or_else(|| Failure::unsure("the coordinator has yet to hear from the machines"))
     }
 
-    async fn find_foreign_runs(&self) -> Result<Vec<Found>, Failure> {
-        let machines = self.machines().await?;
-        if machines.iter().all(|(_, has_foreign_runs)| !has_foreign_runs) {
+    async fn find_foreign_runs(&self, machines: Vec<(Address, bool)>) -> Result<Vec<Found>, Failure> {
+        if machines.iter().all(|(_, knows_of_others)| !knows_of_others) {
             return Ok(Vec::new());
         }
         // A machine that has none may know that one was deleted.
-        let ask = |(machine, _)| async move {
-            self.portions_of(&machine).await.map(|portions| (machine, portions))
+        let ask = |(machine, _): (Address, _)| async move {
+            let portions = match machine == self.context.identity.address {
+                true => Some(self.portions().await?),
+                false => self.ask_peer(&machine, "/disk/foreign").await,
+            };
+            let silence = format!("{machine} does not say what it holds of other clusters");
+            portions.map(|portions| (machine, portions)).ok_or_else(|| Failure::unsure(silence))
         };
         let answers = stream::iter(machines).map(ask).buffered(MOST_ASKED_AT_ONCE).try_collect::<Vec<_>>();
-        let mut held = BTreeMap::<_, (Vec<Address>, BTreeSet<u64>, bool)>::new();
+        let mut held = BTreeMap::<_, Held>::new();
         let (mut inherited, mut deleted, mut retired) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
-        for (machine, portions) in answers.await.map_err(Failure::unsure)? {
+        for (machine, portions) in answers.await? {
             // A run that lies beside its parent's tombstone is a later one with that id. Any other may have missed it.
             for (portion, parent) in portions.iter().filter_map(|it| Some((it, Some(it.parent?)))) {
                 let is_later = |run| portions.iter().any(|it| it.owner == parent && it.deleted.contains(run));
@@ -181,78 +204,57 @@ impl Api {
             for portion in portions {
                 retired.extend(portion.retired);
                 deleted.extend(portion.deleted.into_iter().map(|run| (portion.owner, run)));
-                for (run, own) in portion.runs {
-                    let (machines, scenarios, has_manifest) = held.entry((portion.owner, run)).or_default();
-                    machines.push(machine.clone());
-                    scenarios.extend(own);
-                    *has_manifest |= portion.with_manifests.contains(&run);
+                for (run, scenarios) in portion.runs {
+                    let held = held.entry((portion.owner, run)).or_default();
+                    held.machines.push(machine.clone());
+                    held.scenarios.extend(scenarios);
+                    held.has_manifest |= portion.with_manifests.contains(&run);
+                    held.kinship =
+                        held.kinship.max(portion.kinships.get(&run).copied().or(Some(Kinship::Unknown)));
                 }
             }
         }
         inherited.retain(|&(_, parent, run)| deleted.contains(&(parent, run)));
         deleted.extend(inherited.into_iter().map(|(heir, _, run)| (heir, run)));
         let record = self.record().await?;
-        let judge = move |agent: &Agent| {
-            let judge =
-                |((from, run), (machines, scenarios, has_manifest)): (_, (_, BTreeSet<u64>, bool))| {
-                    let (published, is_deleted) =
-                        (agent.published(&record, run), deleted.contains(&(from, run)));
-                    let own = published.as_ref().ok().map(|it| it.history.scenario);
-                    let scenario = own.or(scenarios.first().copied()).unwrap_or_default();
-                    let is_same = scenarios.iter().all(|&it| it == scenario);
-                    let adoption = match published {
-                        _ if is_deleted => Ok(Adoption::DeletedHere),
-                        Ok(_) if is_same => Ok(Adoption::Adopted),
-                        Err(NoAnswer::UnknownRun) if retired.contains(&run) => Ok(Adoption::DeletedHere),
-                        Err(NoAnswer::UnknownRun) if is_same => Ok(Adoption::Waiting),
-                        Ok(_) | Err(NoAnswer::UnknownRun) => Ok(Adoption::IdTaken),
-                        Err(NoAnswer::Deleted) => Ok(Adoption::DeletedHere),
-                        Err(doubt) => Err(doubt),
-                    };
-                    let is_listed = !is_deleted && (has_manifest || adoption == Ok(Adoption::Adopted));
-                    Found { from, run, scenario, machines, adoption, kinship: None, is_listed }
-                };
-            Vec::from_iter(held.into_iter().map(judge))
-        };
-        let mut found = self.context.agent.inspect(judge).await;
-        self.compare_files(found.iter_mut().filter(|it| it.adoption == Ok(Adoption::Adopted)).collect())
-            .await?;
-        Ok(found)
-    }
-
-    /// An operator removes a folder whose runs are adopted, so that takes the word of each machine that holds one.
-    async fn compare_files(&self, namesakes: Vec<&mut Found>) -> Result<(), Failure> {
-        let holders = BTreeSet::from_iter(namesakes.iter().flat_map(|it| it.machines.clone()));
-        let ask = |machine: Address| async move {
-            let kinships = match machine == self.context.identity.address {
-                true => self.own_kinships().await?,
-                false => self.ask_peer(&machine, "/disk/kinship").await.unwrap_or_default(),
+        let judge = move |agent: &Agent, ((from, run), held): (_, Held)| {
+            let (published, is_deleted) = (agent.published(&record, run), deleted.contains(&(from, run)));
+            let own = published.as_ref().ok().map(|it| it.history.scenario);
+            let scenario = own.or(held.scenarios.first().copied()).unwrap_or_default();
+            let is_same = held.scenarios.iter().all(|&it| it == scenario);
+            let kinship = held.kinship.filter(|_| own.is_some() && is_same);
+            let adoption = match (published, kinship) {
+                _ if is_deleted => Ok(Adoption::DeletedHere),
+                (_, Some(Kinship::Redundant)) => Ok(Adoption::Adopted),
+                (_, Some(Kinship::Needed | Kinship::Unknown)) => Ok(Adoption::Waiting),
+                (Err(NoAnswer::UnknownRun), _) if retired.contains(&run) => Ok(Adoption::DeletedHere),
+                (Err(NoAnswer::UnknownRun), _) if is_same => Ok(Adoption::Waiting),
+                (Ok(_) | Err(NoAnswer::UnknownRun), _) => Ok(Adoption::IdTaken),
+                (Err(NoAnswer::Deleted), _) => Ok(Adoption::DeletedHere),
+                (Err(doubt), _) => Err(doubt),
             };
-            let by_run = kinships.into_iter().map(|(from, run, kinship)| ((from, run), kinship));
-            Ok::<_, Failure>((machine, BTreeMap::from_iter(by_run)))
+            let is_listed = !is_deleted && (held.has_manifest || kinship.is_some());
+            Found { from, run, scenario, machines: held.machines, adoption, kinship, is_listed }
         };
-        let answers: BTreeMap<_, _> =
-            stream::iter(holders).map(ask).buffer_unordered(MOST_ASKED_AT_ONCE).try_collect().await?;
-        for found in namesakes {
-            let of =
-                |machine| answers[machine].get(&(found.from, found.run)).copied().unwrap_or(Kinship::Unknown);
-            found.kinship = found.machines.iter().map(of).max();
-            found.adoption = Ok(match found.kinship {
-                Some(Kinship::Redundant) => Adoption::Adopted,
-                Some(Kinship::Rival) => Adoption::IdTaken,
-                _ => Adoption::Waiting,
-            });
-        }
-        Ok(())
+        Ok(self
+            .context
+            .agent
+            .inspect(move |agent| held.into_iter().map(|it| judge(agent, it)).collect())
+            .await)
     }
 
-    /// For each run in this machine's other folders whose id the cluster has.
-    async fn own_kinships(&self) -> Result<Vec<(Owner, RunId, Kinship)>, Failure> {
-        let portions = self.at_home(Home::portions).await.map_err(Failure::unsure)?;
+    /// This machine's, with the kinship of each run whose id the cluster has.
+    async fn portions(&self) -> Result<Vec<Portion>, Failure> {
+        let mut portions = self.at_home(Home::portions).await?;
+        let runs = Vec::from_iter(portions.iter().flat_map(|it| it.runs.keys().copied()));
+        if runs.is_empty() {
+            return Ok(portions);
+        }
         let record = self.record().await?;
         let look_up = move |agent: &Agent| {
-            let runs = portions.into_iter().flat_map(|it| it.runs.into_keys());
-            BTreeMap::from_iter(runs.filter_map(|run| Some((run, agent.published(&record, run).ok()?))))
+            BTreeMap::from_iter(
+                runs.into_iter().filter_map(|run| Some((run, agent.published(&record, run).ok()?))),
+            )
         };
         let entries = &self.context.agent.inspect(look_up).await;
         let runs = BTreeMap::from_iter(entries.values().map(|it| (it.run(), it.history.scenario)));
@@ -268,14 +270,26 @@ impl Api {
             };
             (copy.from, copy.run, kinship)
         };
-        let copies = stream::iter(copies.await.map_err(Failure::unsure)?);
-        let mut kinships: Vec<_> = copies.map(judge).buffer_unordered(MOST_ASKED_AT_ONCE).collect().await;
-        if self.context.agent.inspect(Agent::has_untold_adoptions).await {
-            kinships.iter_mut().for_each(|(.., kinship)| *kinship = Kinship::Unknown.max(*kinship));
+        let kinships: Vec<_> =
+            stream::iter(copies.await?).map(judge).buffer_unordered(MOST_ASKED_AT_ONCE).collect().await;
+        let is_untold = self.context.agent.inspect(Agent::has_untold_adoptions).await;
+        // Two folders may have one owner.
+        for (from, run, kinship) in kinships {
+            let Some(portion) = portions.iter_mut().find(|it| it.owner == from) else { continue };
+            let worst =
+                portion.kinships.entry(run).or_insert(if is_untold { Kinship::Unknown } else { kinship });
+            *worst = kinship.max(*worst);
         }
-        // Two folders may have one owner, and the last word counts.
-        kinships.sort();
-        Ok(kinships)
+        Ok(portions)
+    }
+
+    async fn at_home<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Home) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let home =
+            self.context.home.clone().ok_or_else(|| Failure::unsure("these disks serve no cluster"))?;
+        self.budget.disk.run(DiskJob::Survey, move || work(&home)).await.flatten().map_err(Failure::unsure)
     }
 
     async fn give_order(&self, machine: Address, order: Order) -> Result<Account, Failure> {
@@ -284,6 +298,6 @@ impl Api {
         }
         let (agent, runtime) = (self.context.agent.clone(), self.context.foreground.clone());
         let tell = move |gained: Saved| runtime.block_on(agent.tell(AgentInput::Gained(gained.into())));
-        self.at_home(move |home| home.obey(&order, &machine, tell)).await.map_err(Failure::unsure)
+        self.at_home(move |home| home.obey(&order, &machine, tell)).await
     }
 }

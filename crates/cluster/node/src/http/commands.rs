@@ -224,7 +224,7 @@ impl Api {
             | Refusal::OtherScenario(_)
             | Refusal::OtherFormat(_)
             | Refusal::Overtaken(_) => StatusCode::CONFLICT,
-            Refusal::UnknownRun(run) => return Err(self.denial(run, refusal.to_string()).await),
+            Refusal::UnknownRun(_) => StatusCode::NOT_FOUND,
             Refusal::BadInput(_) => StatusCode::BAD_REQUEST,
             Refusal::Stopped(_) | Refusal::Unconfirmed(_) => StatusCode::GONE,
         };

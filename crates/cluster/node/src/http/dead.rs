@@ -72,12 +72,7 @@ impl Api {
         if !hosts.is_empty() && !request.was_passed_on() {
             self.context.coordination.declare_dead(&hosts).await.map_err(Failure::unsure)?;
         }
-        let dead = [known, unknown].concat();
-        self.doubt.rule_out(&dead);
-        if !hosts.is_empty() && self.context.coordination.is_operators() {
-            self.note_dead(dead.clone(), Vec::new()).await;
-        }
-        Ok(dead)
+        Ok([known, unknown].concat())
     }
 
     pub(super) fn voters(&self) -> Vec<Address> {
@@ -90,10 +85,6 @@ impl Api {
     }
 
     pub(super) async fn prepare_for_command(&self) -> Result<(), Failure> {
-        if !self.doubt.is_over() {
-            // So that a run which is submitted now is known to be new.
-            self.record().await?;
-        }
         self.context.agent.tell(AgentInput::Voters(self.voters())).await;
         Ok(())
     }

@@ -9,8 +9,6 @@ mod dating;
 mod dead;
 mod drain;
 mod failure;
-mod folders;
-mod generation;
 mod ipc;
 mod leftovers;
 mod metrics;
@@ -22,13 +20,10 @@ mod selections;
 mod server;
 mod socket;
 mod stream;
-mod vouching;
-mod waiting;
 mod watching;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use crate::os::SharedStorage;
 use axum::Router;
@@ -49,7 +44,7 @@ use self::failure::Failure;
 use self::server::ConnectionHandle;
 pub(crate) use self::server::Server;
 use crate::agent::{Coordination, Handle, Identity};
-use crate::saved::{Generation, Home, Premises};
+use crate::saved::Home;
 use tidewarp_api::CLUSTER_HEADER;
 
 /// What the API is given by its agent.
@@ -58,10 +53,8 @@ pub(crate) struct Context {
     pub agent: Handle,
     pub disk: SharedStorage,
     pub room: crate::os::room::Watch,
-    /// The same disk, unless the agent is a local run's or is waiting.
+    /// The same disk, unless the agent is a local run's.
     pub home: Option<Arc<Home>>,
-    pub premises: Arc<Premises>,
-    pub generation: Generation,
     /// Runs on that disk that were saved in a format which this build does not serve.
     pub unreadable_runs: BTreeMap<RunId, Unreadable>,
     pub coordination: Arc<Coordination>,
@@ -84,12 +77,6 @@ struct Api {
     allowance: allowance::Allowance,
     open_streams: Gauge,
     input_bytes: Counter,
-    awaited: tokio::sync::watch::Sender<waiting::Awaited>,
-    /// Whether most of the first hosts have agreed on its generation.
-    was_confirmed: AtomicBool,
-    /// Whether a run has been submitted while it waited.
-    is_pressed: AtomicBool,
-    doubt: vouching::Doubt,
     drain_has_begun: tokio::sync::Notify,
 }
 
@@ -108,10 +95,6 @@ impl Api {
             budget,
             open_streams: Gauge::default(),
             input_bytes: Counter::default(),
-            awaited: Default::default(),
-            was_confirmed: AtomicBool::default(),
-            is_pressed: AtomicBool::default(),
-            doubt: vouching::Doubt::new(&context),
             drain_has_begun: Default::default(),
             context,
         })
@@ -142,10 +125,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/allowance", post(allowance::grant))
         .route("/foreign", get(adoption::list))
         .route("/foreign/{from}/adopt", post(adoption::adopt))
-        .route("/disk/origin", get(folders::origin))
-        .route("/disk/foreign", get(folders::portions))
-        .route("/disk/ids", get(folders::used_ids))
-        .route("/disk/kinship", get(adoption::kinships))
+        .route("/disk/foreign", get(adoption::portions))
         .route("/disk/spared", get(adoption::spared))
         .route("/disk/adopt", post(adoption::obey))
         .route("/drain", post(drain::begin).delete(drain::undo))
@@ -153,7 +133,6 @@ fn router(api: Arc<Api>) -> Router {
         .route("/metrics", get(metrics::scrape))
         .fallback(async || Failure::not_found("there is no such path"))
         .layer(middleware::from_fn_with_state(api.clone(), answering::blame_full_etcd))
-        .layer(middleware::from_fn_with_state(api.clone(), waiting::hold_back))
         .layer(middleware::from_fn_with_state(api.clone(), answering::count))
         .layer(middleware::from_fn_with_state(api.clone(), demand_own_cluster))
         .layer(middleware::from_fn_with_state(api.clone(), demand_token));
@@ -182,17 +161,14 @@ async fn demand_token(State(api): Shared, request: Request, next: Next) -> Respo
 
 /// A request that names another cluster was meant for an agent that had this address before.
 async fn demand_own_cluster(State(api): Shared, request: Request, next: Next) -> Response {
-    // Agents name the hosts, since they must ask each other before they know their cluster.
-    let [own, hosts] = [api.context.generation.cluster, api.context.identity.lineup.first_id()]
-        .map(|id| HeaderValue::try_from(id.to_string()).expect("it is hexadecimal"));
-    let mut response = if request.headers().get(CLUSTER_HEADER).is_some_and(|it| *it != own && *it != hosts) {
+    let own =
+        HeaderValue::try_from(api.context.identity.line.cluster().to_string()).expect("it is hexadecimal");
+    let mut response = if request.headers().get(CLUSTER_HEADER).is_some_and(|it| *it != own) {
         Failure::unsure("this agent is of another cluster").into_response()
     } else {
         next.run(request).await
     };
-    if api.awaited().is_none() {
-        response.headers_mut().insert(CLUSTER_HEADER, own);
-    }
+    response.headers_mut().insert(CLUSTER_HEADER, own);
     response
 }
 

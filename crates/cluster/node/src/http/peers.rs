@@ -274,7 +274,7 @@ impl Api {
         let mut request = pool
             .request(original.method.clone(), self.url(agent, path))
             .bearer_auth(self.context.credentials.token().reveal())
-            .header(tidewarp_api::CLUSTER_HEADER, self.context.identity.lineup.first_id().to_string())
+            .header(tidewarp_api::CLUSTER_HEADER, self.context.identity.line.cluster().to_string())
             .header(PASSED_ON, "true");
         if let Some(content_type) = original.headers.get(header::CONTENT_TYPE) {
             request = request.header(header::CONTENT_TYPE, content_type);

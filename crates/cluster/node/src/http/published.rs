@@ -92,9 +92,9 @@ impl Api {
         let record = self.record().await?;
         let answer = self.context.agent.inspect(move |agent| agent.published(&record, run)).await;
         match answer {
-            Ok(entry) => self.doubt.temper(entry),
+            Ok(entry) => Ok(entry),
             Err(NoAnswer::UnknownRun) => {
-                Err(self.denial(run, format!("the cluster knows of no run {run}")).await)
+                Err(Failure::not_found(format!("the cluster knows of no run {run}")))
             }
             Err(NoAnswer::Deleted) => Err(Failure::not_found(format!("run {run} has been deleted"))),
             Err(reason) => Err(Failure::unsure(reason)),
@@ -104,15 +104,7 @@ impl Api {
     pub(super) async fn entries(&self, after: Option<Place>, limit: usize) -> Result<RunList, Failure> {
         let record = self.record().await?;
         let answers = self.context.agent.inspect(move |agent| agent.page_published(&record, after, limit));
-        let RunList { entries, mut unheard } = answers.await.map_err(Failure::unsure)?;
-        let mut may_know_better = self.doubt.awaited();
-        may_know_better.retain(|host| !unheard.contains(host));
-        unheard.append(&mut may_know_better);
-        if unheard.is_empty() {
-            unheard = self.doubt.interim_awaits();
-        }
-        let entries = entries.into_iter().map(|it| self.doubt.temper(it)).collect::<Result<_, _>>()?;
-        Ok(RunList { entries, unheard })
+        answers.await.map_err(Failure::unsure)
     }
 
     pub(super) async fn record(&self) -> Result<Record, Failure> {
@@ -129,8 +121,7 @@ impl Api {
         let record = Record::decode(&bytes).map_err(Failure::unsure)?;
         self.context.agent.date.advance(record.date());
         match record.cluster {
-            _ if self.context.local || record.cluster == Some(self.context.generation.id) => {
-                self.doubt.note(&record);
+            _ if self.context.local || record.cluster == Some(self.context.identity.line.cluster()) => {
                 Ok(record)
             }
             Some(owner) => Err(Failure::unsure(UnusableRecord::OfOtherCluster(owner))),

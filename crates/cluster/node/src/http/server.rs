@@ -16,12 +16,10 @@ use tokio_rustls::TlsAcceptor;
 
 use super::budget::{Access, Connection, Connections};
 use super::dating::SentAfter;
-use super::generation::Inquiry;
 use super::socket::Socket;
 use super::{Api, Context};
-use crate::agent::{Links, PastDate};
+use crate::agent::PastDate;
 use crate::os::courtesy;
-use crate::saved::Seat;
 use crate::transport::unauthenticated::Admission;
 
 /// Bounds a request's head, and so what a client without the token can make us hold.
@@ -100,15 +98,6 @@ impl Server {
 
     pub(crate) async fn attend_to_drains(self: Arc<Self>) {
         tokio::join!(self.api.poll_voters(), self.api.review_foreign_runs_while_draining());
-    }
-
-    /// See [`Inquiry::run`].
-    pub(crate) async fn find_other_seat(self: Arc<Self>, links: Arc<Links>) -> Option<Seat> {
-        Inquiry::new(&self.api, &links).run().await
-    }
-
-    pub(crate) async fn note_record(self: Arc<Self>) {
-        self.api.note_record().await;
     }
 
     pub(crate) async fn serve(&self, socket: TcpStream, admission: Arc<Admission>) -> io::Result<()> {

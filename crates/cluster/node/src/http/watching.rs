@@ -16,13 +16,6 @@ use super::{Api, Failure, Run, Shared};
 const NO_COORDINATOR: &str = "this agent knows no coordinator";
 
 pub(super) async fn health(State(api): Shared) -> Result<&'static str, Failure> {
-    if let Some(awaited) = api.awaited() {
-        return if awaited.is_lasting {
-            Ok("ok, but it waits for other hosts")
-        } else {
-            Err(Failure::unsure(NO_COORDINATOR))
-        };
-    }
     let is_short = api.context.room.borrow().is_some_and(|room| room.is_short());
     let look = move |agent: &Agent| match (agent.is_led(), agent.obstacle()) {
         (true, _) if is_short => Ok("ok, but its disk is nearly full"),

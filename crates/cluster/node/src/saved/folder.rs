@@ -5,29 +5,14 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewarp_catalog::Item;
-use tidewarp_catalog::files::{self, Stored};
-use tidewarp_checkpoint::{
-    ClusterId, Lineage, Outcome, PieceStore, RunId, Storage, Tombstones, is_stores_name, run_of,
-};
+use tidewarp_catalog::{Item, files};
+use tidewarp_checkpoint::{ClusterId, Lineage, RunId, Tombstones, is_stores_name, run_of};
 use tidewarp_legacy::disk::{Translation, name_parts, translate};
 
-use super::descent::{DELETED_BY, HEIR_OF, deleter};
-use super::verdict::Work;
-use super::{DataFolder, Descent, Generation, Tenant, UsedIds, Volume, half_moved};
+use super::marks::{HEIR_OF, Marks, deleter};
+use super::{DataFolder, Volume, half_moved};
 use crate::Bucket;
 use crate::os::SharedStorage;
-
-/// With a generation's id, it names the file that lists its first hosts.
-pub(super) const HOSTS_OF: &str = "hosts-of-";
-/// Likewise, those of them that were declared dead and have not been heard since.
-pub(super) const DEAD_OF: &str = "dead-of-";
-/// Likewise an empty file, which says that the generation has had its record in the operator's etcd.
-pub(super) const RECORD_OF: &str = "record-of-";
-/// Likewise, that it has adopted runs.
-pub(super) const ADOPTIONS_OF: &str = "adoptions-of-";
-/// With a number, `-of-` and such an id, it names an empty file. Of a disk's folders, the last to be served has the highest.
-const TURN: &str = "turn-";
 
 /// `None` for a folder with no label: a local run's, or one from before folders had any.
 pub type Owner = Option<ClusterId>;
@@ -35,7 +20,7 @@ pub type Owner = Option<ClusterId>;
 pub struct SavedFolder {
     pub storage: SharedStorage,
     pub owner: Owner,
-    pub(super) descent: Option<Descent>,
+    pub(super) marks: Option<Marks>,
     pub(super) suffix: String,
     /// Of its files, when it was opened.
     pub(super) names: Vec<String>,
@@ -68,42 +53,13 @@ impl SavedFolder {
         // Runs that cannot be translated now are refused by name, as those of any unknown format are.
         let translation = translate(&storage, &names).ok().flatten().map(Arc::new);
         let storage = translation.clone().map_or(storage, |it| it as SharedStorage);
-        let descent = Descent::read(&names);
-        Ok(Self {
-            names,
-            storage,
-            owner: descent.as_ref().map(|it| it.latest.cluster),
-            descent,
-            suffix,
-            translation,
-        })
+        let marks = Marks::read(&names, !suffix.is_empty());
+        Ok(Self { names, storage, owner: marks.as_ref().map(|it| it.cluster), marks, suffix, translation })
     }
 
-    pub(super) fn tenant(&self) -> Option<Tenant> {
-        let descent = self.descent.clone()?;
-        let name = Some(format!("{HOSTS_OF}{}", descent.latest.id)).filter(|it| self.names.contains(it));
-        let hosts =
-            name.and_then(|name| PieceStore(&*self.storage).read_checked(&name).ok()).unwrap_or_default();
-        let hosts = String::from_utf8_lossy(&hosts).lines().map(Into::into).collect();
-        let has_adopted = self.marks(ADOPTIONS_OF).any(|id| id == descent.latest.id);
-        Some(Tenant {
-            turn: self.turn(),
-            has_adopted,
-            has_history: self.has_history(),
-            hosts,
-            ..Tenant::empty(descent)
-        })
-    }
-
-    /// Earlier releases noted none, but gave a folder a suffix only if another was there before it.
-    pub(super) fn turn(&self) -> u32 {
-        let noted = self.names.iter().filter_map(|name| Some(parse_turn(name)?.0)).max();
-        noted.unwrap_or((!self.suffix.is_empty()).into())
-    }
-
-    /// The clusters whose disks its own began with.
+    /// The clusters whose disks an earlier release gave to its own.
     pub fn forebears(&self) -> impl Iterator<Item = ClusterId> {
-        self.descent.iter().flat_map(Descent::ancestors).filter(|&it| Some(it) != self.owner)
+        self.marks.iter().flat_map(|it| it.forebears.iter().copied())
     }
 
     /// Tells it the scenarios of some runs, which it needs to show their parts of format 0. Says whether it has any.
@@ -143,97 +99,37 @@ impl SavedFolder {
         Ok(standing.chain(present.tombstones().iter()).collect())
     }
 
-    pub(super) fn used_ids(&self) -> io::Result<UsedIds> {
-        let catalog = files::read(&*self.storage)?.catalog;
-        let retired = files::read_where(&*self.storage, |name| deleter(name).is_some())?.catalog;
-        let saved = self.names.iter().filter(|it| it.ends_with(".manifest")).filter_map(|name| run_of(name));
-        let entries = catalog.items().filter_map(|it| it.entry());
-        Ok(UsedIds {
-            work: entries.map(|it| (it.run(), Work { gvt: it.gvt, cancels: it.cancels.clone() })).collect(),
-            histories: catalog.items().filter_map(|it| Some(it.entry()?.history)).collect(),
-            finished: catalog
-                .items()
-                .filter_map(|it| it.entry())
-                .filter(|it| it.outcome == Outcome::Finished)
-                .map(|it| it.run())
-                .collect(),
-            held: catalog.items().filter_map(|it| Some(it.entry()?.run())).chain(saved).collect(),
-            deleted: catalog.tombstones().iter().map(|it| it.run).collect(),
-            retired: retired.tombstones().iter().map(|it| it.run).collect(),
-        })
-    }
-
-    /// They remain its present owner's when it gets another.
-    pub(super) fn note_deletions(&self, deleted: &Tombstones) -> io::Result<()> {
-        let keep =
-            |owner| PieceStore(&*self.storage).keep_tombstones_in(&format!("{DELETED_BY}{owner}"), deleted);
-        self.owner.map_or(Ok(()), keep)
-    }
-
     /// Its owner, and the clusters whose deletions it has kept.
     pub(super) fn clusters_known(&self) -> impl Iterator<Item = Owner> {
         self.names.iter().filter_map(|name| deleter(name)).map(Some).chain([self.owner])
-    }
-
-    pub(super) fn parent(&self) -> Option<ClusterId> {
-        self.descent.as_ref().and_then(Descent::parent).or(self.former_id())
     }
 
     pub(super) fn former_id(&self) -> Option<ClusterId> {
         self.marks(HEIR_OF).find(|&parent| Some(parent) != self.owner)
     }
 
+    /// Whether it shows any run, kept or deleted. A catalog that cannot be read may.
     pub(super) fn has_history(&self) -> bool {
-        self.names.iter().any(|name| shows_a_run(&*self.storage, name))
+        let has_no_run = |it: files::Stored| it.catalog.items().all(|item| matches!(item, Item::Guest(_)));
+        self.names.iter().any(|it| it.ends_with(".manifest"))
+            || !files::read(&*self.storage).is_ok_and(has_no_run)
+    }
+
+    /// Their catalogs do not show how the cluster began.
+    pub(super) fn is_an_earlier_releases(&self) -> bool {
+        self.marks.as_ref().is_some_and(|it| it.register.is_none())
+            || self.marks("hosts-of-").next().is_some()
     }
 
     fn is_unused(&self) -> bool {
-        self.owner.is_none()
-            && !self
-                .names
-                .iter()
-                .any(|name| may_show_a_run(name) || is_stores_name(name) || tells_of_forebear(name))
+        let is_used =
+            |name: &String| name.ends_with(".manifest") || is_stores_name(name) || deleter(name).is_some();
+        self.owner.is_none() && !self.names.iter().any(is_used) && self.former_id().is_none()
     }
 
     pub(super) fn marks<'a>(&'a self, kind: &'a str) -> impl Iterator<Item = ClusterId> + 'a {
         self.names.iter().filter_map(move |name| ClusterId::parse(name.strip_prefix(kind)?))
     }
-}
-
-fn may_show_a_run(name: &str) -> bool {
-    files::is_catalogs(name) || name.ends_with(".manifest")
-}
-
-/// A catalog may name guests before there is any run. One that cannot be read is taken to show runs.
-pub(super) fn shows_a_run(storage: &dyn Storage, name: &str) -> bool {
-    let has_only_guests = |Stored { catalog, .. }| {
-        !catalog.is_empty() && catalog.items().all(|item| matches!(item, Item::Guest(_)))
-    };
-    match files::is_catalogs(name) {
-        true => !files::read_where(storage, |it| it == name).is_ok_and(has_only_guests),
-        false => may_show_a_run(name),
-    }
-}
-
-pub(super) fn tells_of_forebear(name: &str) -> bool {
-    deleter(name).is_some() || name.strip_prefix(HEIR_OF).and_then(ClusterId::parse).is_some()
-}
-
-/// The generation that a file of this name tells of.
-pub(super) fn generation_named(name: &str) -> Option<ClusterId> {
-    let noted = [HOSTS_OF, DEAD_OF, RECORD_OF, ADOPTIONS_OF]
-        .into_iter()
-        .find_map(|kind| ClusterId::parse(name.strip_prefix(kind)?));
-    noted.or(Generation::parse(name).map(|it| it.id)).or(parse_turn(name).map(|(_, id)| id))
-}
-
-pub(super) fn turn_mark(turn: u32, generation: ClusterId) -> String {
-    format!("{TURN}{turn}-of-{generation}")
-}
-
-fn parse_turn(name: &str) -> Option<(u32, ClusterId)> {
-    let (turn, id) = name.strip_prefix(TURN)?.split_once("-of-")?;
-    Some((turn.parse().ok()?, ClusterId::parse(id)?)).filter(|&(turn, id)| turn_mark(turn, id) == name)
 }
 
 pub(super) fn unused_suffix(folders: &[SavedFolder], cluster: ClusterId) -> String {

@@ -21,6 +21,8 @@ pub(crate) struct Portion {
     pub with_manifests: BTreeSet<RunId>,
     /// Those that are in a format which this build does not read, and so are not among `runs`.
     pub unreadable: BTreeSet<RunId>,
+    /// Of those whose ids this cluster has, once they have been compared.
+    pub kinships: BTreeMap<RunId, Kinship>,
     pub deleted: BTreeSet<RunId>,
     /// Those of them that it had deleted when an earlier release gave its disks to this cluster.
     pub retired: BTreeSet<RunId>,
@@ -46,7 +48,7 @@ impl Home {
                 portion.deleted.extend(deleted);
             }
             let Some(portion) = portions.get_mut(&folder.owner).filter(|_| !is_home) else { continue };
-            portion.parent = portion.parent.or(folder.parent());
+            portion.parent = portion.parent.or(folder.forebears().last());
             let contents = PieceStore(&*folder.storage).contents()?;
             portion.unreadable.extend(contents.unreadable.keys());
             portion.with_manifests.extend(contents.manifests.iter().map(|&(run, _)| run));

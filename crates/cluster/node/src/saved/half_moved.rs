@@ -6,8 +6,8 @@ use std::io;
 
 use tidewarp_checkpoint::{ClusterId, HistoryId, Lineage, PieceStore, manifest_name};
 
-use super::descent::LABEL;
 use super::folder::unused_suffix;
+use super::marks::LABEL;
 use super::{SavedFolder, Volume};
 
 /// `brought-RECORD-from-CLUSTER`: that record's manifests came from there.

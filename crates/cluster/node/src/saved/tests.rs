@@ -10,15 +10,15 @@ use tidewarp_agent::Saved;
 use tidewarp_catalog::Item;
 use tidewarp_catalog::files::{self, Stored};
 use tidewarp_checkpoint::{
-    ClusterId, HistoryId, Lineup, PieceId, PieceKind, PieceStore, RunId, Storage, Tombstone, Tombstones,
+    ClusterId, HistoryId, PieceId, PieceKind, PieceStore, RunId, Storage, Tombstone, Tombstones,
 };
 
 use super::*;
 use crate::RealDisk;
 use crate::os::SharedStorage;
 
-pub(super) const HERE: ClusterId = ClusterId(0xa);
-pub(super) const THERE: ClusterId = ClusterId(0xb);
+pub(super) const HERE: ClusterId = ClusterId(0xa << 32);
+pub(super) const THERE: ClusterId = ClusterId(0xb << 32);
 
 /// It takes only so many more changes, and if it is full, only empty files.
 struct Frail<T> {
@@ -75,8 +75,8 @@ impl Volume for Frail<DataFolder> {
     }
 }
 
-pub(super) fn seat(cluster: ClusterId) -> Seat {
-    Seat::new(Descent::first(Lineup(cluster.0)))
+fn line(hosts: u64, given: Option<ClusterId>) -> Line {
+    Line { given, hash: ClusterId(hosts), register: 0 }
 }
 
 pub(super) fn home(data: &Path, cluster: ClusterId) -> Home {
@@ -84,7 +84,7 @@ pub(super) fn home(data: &Path, cluster: ClusterId) -> Home {
 }
 
 pub(super) fn open(volume: Arc<dyn Volume>, cluster: ClusterId) -> Home {
-    Home::open(volume, seat(cluster), &[]).unwrap()
+    Home::open(volume, line(cluster.0, None)).unwrap()
 }
 
 fn frail(data: &Path, is_full: bool, changes: usize) -> Arc<dyn Volume> {
@@ -133,50 +133,47 @@ fn a_folder_that_is_anothers_or_has_no_label_is_left_as_it_was() {
 }
 
 #[test]
-fn folders_that_join_a_generation_lose_no_run_and_no_deletion_wherever_that_is_cut_short() {
-    let cases = [false, true].into_iter().flat_map(|it| [(it, false), (it, true)]);
-    for ((is_full, is_continued), changes) in cases.flat_map(|it| (0..20).map(move |changes| (it, changes))) {
+fn a_change_of_hosts_loses_no_run_and_no_deletion_wherever_that_is_cut_short() {
+    for (is_full, changes) in
+        [false, true].into_iter().flat_map(|it| (0..4).map(move |changes| (it, changes)))
+    {
         let data = tempfile::tempdir().unwrap();
-        let (old, new) = (home(data.path(), THERE), home(data.path(), HERE));
+        let old = home(data.path(), THERE);
         keep_piece(&old, 1);
         keep_deletions(&old, &[3]);
-        old.put("0000000000000004-2.deleted", b"").unwrap();
-        keep_piece(&new, 2);
-        keep_deletions(&new, &[5]);
-
-        let descent = old.descent().then(Lineup(HERE.0), is_continued);
+        let open = |volume, given| Home::open(volume, line(HERE.0, given));
+        assert_eq!(runs_on(&open(frail(data.path(), is_full, changes), Some(THERE)).unwrap()), [1]);
         let sound = frail(data.path(), false, usize::MAX);
-        let join = |volume| {
-            let admitted = Premises::survey(&sound).unwrap().tenants.into_keys().collect();
-            Home::open(volume, Seat { admitted, ..Seat::new(descent.clone()) }, &["a".into()]).unwrap()
-        };
-        assert!(runs_on(&join(frail(data.path(), is_full, changes))).contains(&1));
-        let own = join(sound.clone());
-        assert_eq!((runs_on(&own), deleted(&own)), (vec![1, 2], vec![3, 4, 5]), "{is_full} {changes}");
-        assert_eq!(Premises::survey(&sound).unwrap().tenants, [own.tenant(false)].into());
+        let own = open(sound.clone(), Some(THERE)).unwrap();
+        assert_eq!((runs_on(&own), deleted(&own), own.is_original), (vec![1], vec![3], false));
+        let refusal = open(sound, None).err().unwrap().to_string();
+        assert!(refusal.contains(&format!("Add `--cluster-id {THERE}`")), "{refusal}");
     }
 }
 
 #[test]
-fn a_loan_that_the_disk_refused_is_wanted_again_once_that_takes_writes() {
+fn the_option_may_be_dropped_once_the_hosts_have_served_their_own_cluster() {
     let data = tempfile::tempdir().unwrap();
-    keep_piece(&home(data.path(), THERE), 1);
-    let history = HistoryId { run: RunId(1), scenario: 1 };
-    let loans = BTreeSet::from([Loan { suffix: String::new(), history, with_manifests: true }]);
-    let volume = Arc::new(Frail {
-        real: DataFolder(data.path().into()),
-        is_full: false,
-        changes_left: Arc::default(),
-    });
-    let open = || Home::open(volume.clone(), Seat { loans: loans.clone(), ..seat(HERE) }, &[]).unwrap();
+    let open = |given| Home::open(Arc::new(DataFolder(data.path().into())), line(HERE.0, given));
+    for _ in 0..2 {
+        keep_piece(&open(Some(THERE)).unwrap(), 1);
+        assert!(open(None).is_err());
+        keep_piece(&open(Some(HERE)).unwrap(), 2);
+        assert_eq!(runs_on(&open(None).unwrap()), [2]);
+    }
+}
 
-    let own = open();
-    assert!(own.loans().is_empty() && own.would_gain_by(&loans).is_err());
-    assert!(own.portions().unwrap()[0].at_stake().eq([RunId(1)]));
-    volume.changes_left.store(usize::MAX, Relaxed);
-    assert!(own.would_gain_by(&loans).unwrap());
-    let own = open();
-    assert_eq!((own.loans(), runs_on(&own)), (&loans, vec![1]));
+#[test]
+fn of_two_folders_with_the_id_the_home_is_the_last_that_has_runs() {
+    for (runs, expected) in [([true, true], 2), ([true, false], 1), ([false, true], 2)] {
+        let data = tempfile::tempdir().unwrap();
+        for ((suffix, run), has_run) in [(String::new(), 1), (format!("-{HERE}"), 2)].into_iter().zip(runs) {
+            let folder = DataFolder(data.path().into()).open(&suffix);
+            folder.put(&format!("cluster-{HERE}"), b"").unwrap();
+            has_run.then(|| keep_deletions(&*folder, &[run]));
+        }
+        (0..2).for_each(|_| assert_eq!(deleted(&home(data.path(), HERE)), [expected]));
+    }
 }
 
 #[test]
@@ -198,6 +195,7 @@ fn a_users_file_is_no_mark() {
         "heir-of-A",
         "generation-1-a-b",
         "hosts-of-mine",
+        "served-1-a-b",
         "brought-notes",
         "brought-7-from-0000000000000001",
         "my.shadowed",
@@ -205,20 +203,6 @@ fn a_users_file_is_no_mark() {
         disk.put(name, b"mine").unwrap();
         let own = home(data.path(), HERE);
         assert_eq!(own.get(name).ok().as_deref(), Some(&b"mine"[..]), "{name}");
-        assert_eq!(Descent::read(&own.list().unwrap()), Some(seat(HERE).descent));
+        assert_eq!(own.folders().unwrap()[0].owner, Some(HERE));
     }
-}
-
-#[test]
-fn a_host_stays_dead_through_restarts_until_it_is_heard() {
-    let data = tempfile::tempdir().unwrap();
-    let hosts = ["a", "b", "c"].map(Arc::from);
-    let open = || Home::open(Arc::new(DataFolder(data.path().into())), seat(HERE), &hosts).unwrap();
-    open().note_dead(&["b".into(), "guest".into()], &[]).unwrap();
-    open().note_dead(&hosts[2..], &[]).unwrap();
-    assert_eq!(Vec::from_iter(open().dead()), hosts[1..]);
-    open().note_dead(&[], &hosts[..2]).unwrap();
-    assert_eq!(Vec::from_iter(open().dead()), hosts[2..]);
-    open().note_dead(&[], &hosts).unwrap();
-    assert!(open().dead().is_empty());
 }

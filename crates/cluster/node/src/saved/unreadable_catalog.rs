@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidewarp_catalog::files::is_catalogs;
-use tidewarp_checkpoint::{ClusterId, Storage};
+use tidewarp_checkpoint::Storage;
 use tidewarp_credentials::Credentials;
 
 use crate::agent::Identity;
@@ -18,7 +18,6 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub(crate) fn set_aside_if_others_serve(
     disk: &dyn Storage,
     identity: &Identity,
-    cluster: ClusterId,
     credentials: &Credentials,
 ) -> anyhow::Result<()> {
     let names = disk.list()?.into_iter().filter(|name| is_catalogs(name));
@@ -32,14 +31,11 @@ pub(crate) fn set_aside_if_others_serve(
     let http = &http.use_preconfigured_tls(Arc::unwrap_or_clone(credentials.node_client())).build()?;
     let others = identity.hosts.iter().filter(|&host| *host != identity.address);
     let mut lists = FuturesUnordered::from_iter(others.map(|host| async move {
-        let ask = |path| {
-            let request =
-                http.get(format!("https://{host}/{path}")).bearer_auth(credentials.token().reveal());
-            request.header(tidewarp_api::CLUSTER_HEADER, cluster.to_string()).send()
+        let ask = || {
+            let request = http.get(format!("https://{host}/runs")).bearer_auth(credentials.token().reveal());
+            request.header(tidewarp_api::CLUSTER_HEADER, identity.line.cluster().to_string()).send()
         };
-        let gives = async |path| ask(path).await.is_ok_and(|answer| answer.status().is_success());
-        // An agent that waits for other hosts gives a list, but has no record.
-        while !(gives("lineage").await && gives("runs").await) {
+        while !ask().await.is_ok_and(|answer| answer.status().is_success()) {
             tokio::time::sleep(Duration::from_millis(250)).await;
         }
     }));

@@ -52,6 +52,7 @@ async fn write(register: &Register, value: Bytes) {
 fn supervise(folder: &Path) -> Supervision {
     let name = format!("{}.1", loopback_subnet());
     let settings = SupervisionSettings {
+        cluster: 0,
         listen: name.parse().unwrap(),
         hosts: vec![Host { name, port: PORT }],
         me: Some(0),

@@ -45,6 +45,7 @@ async fn main() {
         }
         Role::Supervised { hosts, me, folder, credentials } => {
             let settings = SupervisionSettings {
+                cluster: 0,
                 listen: hosts[me].parse().unwrap(),
                 hosts: hosts.into_iter().map(|name| Host { name, port: PORT }).collect(),
                 me: Some(me),

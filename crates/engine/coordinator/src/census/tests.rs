@@ -1,5 +1,5 @@
 use tidewarp_catalog::{Catalog, Date, Item, Turn};
-use tidewarp_checkpoint::{HistoryId, Lineage, Manifest, Share, StopReason};
+use tidewarp_checkpoint::{ClusterId, HistoryId, Lineage, Manifest, Share, StopReason};
 use tidewarp_fixtures::{FINAL, HISTORY, HOSTS, cancelled, config, entry, epoch, heartbeat, manifest};
 use tidewarp_messages::{AgentHeartbeat, Command, Refusal, RunHoldings};
 use {Outcome::*, Standing::*};
@@ -182,6 +182,38 @@ fn a_guest_that_any_disk_names_is_awaited_until_another_shows_that_it_left() {
         coordinator = coordinator.after(&[]);
         assert_eq!(coordinator.record.explain_absence(), absence);
     }
+}
+
+fn of_a_cluster() -> Coordinator {
+    in_office(Record { cluster: Some(ClusterId(1)), ..Record::new(NEW) })
+}
+
+#[test]
+fn a_clusters_catalog_names_its_hosts_and_a_local_runs_does_not() {
+    for (coordinator, expected) in [(of_a_cluster(), &HOSTS[..]), (in_office(Record::new(NEW)), &[])] {
+        let mut coordinator = coordinator.after(&vec![(None, None); 3]);
+        coordinator.enter_guests();
+        let mut named = Vec::from_iter(coordinator.record.runs.guests().map(|it| &**it));
+        named.sort();
+        assert_eq!(named, expected);
+    }
+}
+
+#[test]
+fn hosts_that_were_given_an_id_deny_nothing_until_a_disk_has_shown_all_of_that_clusters_catalog() {
+    let (mut coordinator, origin) = (of_a_cluster(), Address::from("first-hosts:0000000000000001"));
+    let hear = |coordinator: &mut Coordinator, machine: &str, holdings| {
+        let heartbeat = AgentHeartbeat { is_original: false, ..heartbeat() };
+        coordinator.roster.hear(Duration::ZERO, &machine.into(), heartbeat, holdings);
+        coordinator.take_census(LATER);
+        coordinator.record.explain_absence()
+    };
+    let awaiting = NoAnswer::HostsUnheard([origin.clone()].into_iter().collect());
+    assert_eq!(HOSTS.map(|host| hear(&mut coordinator, host, Some(holdings(&[]))))[2], awaiting);
+    hear(&mut coordinator, "old", None);
+    coordinator.take_found(&Item::Guest(Catalog::default().guest(&origin).moved().moved()));
+    assert_eq!(hear(&mut coordinator, "old", None), awaiting);
+    assert_eq!(hear(&mut coordinator, "old", Some(holdings(&[]))), NoAnswer::UnknownRun);
 }
 
 #[test]

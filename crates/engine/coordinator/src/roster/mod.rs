@@ -185,6 +185,10 @@ impl Roster {
         })
     }
 
+    pub fn may_know_of_others_unheard(&self, machine: &Address) -> bool {
+        !self.is_up(machine) && self.machines.get(machine).is_none_or(|it| it.heartbeat.knows_of_others)
+    }
+
     pub fn zone_of(&self, machine: &Address) -> Option<&str> {
         self.machines.get(machine)?.heartbeat.zone.as_deref()
     }

@@ -229,7 +229,7 @@ impl Disks {
     }
 
     /// A disk may have missed a deletion, so each holds for all the folders of its cluster. One with no label may be any's.
-    /// An offshoot's holds for its forebears' folders too, unless the run is `named`, since they may have carried on.
+    /// A cluster's holds for its forebears' folders too, unless the run is `named`, since they may have carried on.
     fn pass_over_deleted_runs(&mut self, named: Option<RunId>, doubts: &mut Doubts) {
         let (mut owners, mut deleted) = (BTreeSet::new(), BTreeSet::new());
         for (folder, contents) in &self.0 {

@@ -72,7 +72,7 @@ impl EventLoop {
             supervisor: Supervisor::new(Duration::ZERO, me, hosts, voter_set.clone(), fastrand::u64(..))
                 .placed(settings.zone.clone(), settings.etcd.is_absolute()),
             origin: Instant::now(),
-            port: Arc::new(Port::new(&settings.credentials, fingerprint)),
+            port: Arc::new(Port::new(&settings.credentials, fingerprint ^ settings.cluster)),
             peer_server: settings.member_credentials()?.etcd_peer_server()?,
             sockets: Arc::default(),
             outfit: Outfit {
@@ -178,7 +178,7 @@ impl EventLoop {
         }
         let (folder, voter_set) = (&self.settings.folder, self.supervisor.voter_set());
         if !voter_set.is_first() && !folder.join(VOTER_SET_FILE).exists() {
-            remember(folder, self.port.fingerprint, voter_set).ok();
+            remember(folder, fingerprint(&self.settings.hosts), voter_set).ok();
         }
     }
 
@@ -244,7 +244,9 @@ impl EventLoop {
             }
             Action::Remember(voter_set) => {
                 self.publish_endpoints();
-                if let Err(error) = remember(&self.settings.folder, self.port.fingerprint, &voter_set) {
+                if let Err(error) =
+                    remember(&self.settings.folder, fingerprint(&self.settings.hosts), &voter_set)
+                {
                     tracing::warn!(%error, "cannot save which hosts run etcd; the others will remind us");
                 }
             }

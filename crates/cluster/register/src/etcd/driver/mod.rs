@@ -39,7 +39,9 @@ const CANVASS: Duration = Duration::from_secs(3);
 pub struct SupervisionSettings {
     /// The same list, in the same order, on every machine.
     pub hosts: Vec<Host>,
-    /// This machine's position in it. A machine that is not listed uses etcd, but never runs it.
+    /// Tells apart clusters that have the same hosts. They share no etcd.
+    pub cluster: u64,
+    /// This machine's position among the hosts. A machine that is not listed uses etcd, but never runs it.
     pub me: Option<usize>,
     pub zone: Option<String>,
     pub listen: IpAddr,
