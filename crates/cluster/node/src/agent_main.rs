@@ -76,7 +76,13 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
     let home =
         home.map_err(|error| if error.is::<WrongLine>() { error } else { error.context(UNREADABLE) })?;
     let coordination = Arc::new(Coordination::start(&options, &identity, &credentials)?);
-    let disk = home.clone().map_or_else(|| volume.open(""), |home| home as SharedStorage);
+    let disk: SharedStorage = match &home {
+        Some(home) => home.clone(),
+        None if options.follow_no_links => {
+            Arc::new(crate::RealDisk::inside(&options.data).following_no_links())
+        }
+        None => volume.open(""),
+    };
     if home.is_some() {
         unreadable_catalog::set_aside_if_others_serve(&*disk, &identity, &credentials).context(UNREADABLE)?;
     }
@@ -197,9 +203,13 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         let drain_timeout = if options.local.is_some() { Duration::ZERO } else { options.drain_timeout };
         tokio::spawn(async move {
             terminated.recv().await;
+            let asked_again = async {
+                tokio::time::sleep(tidewarp_process::SIGNALS_ECHO).await;
+                signal(SignalKind::terminate()).ok()?.recv().await
+            };
             tokio::select! {
                 () = server.drain_before_exit(drain_timeout) => {}
-                _ = terminated.recv() => {}
+                Some(()) = asked_again => {}
             }
             server.let_streams_end().await;
             // Nothing needs saving: whatever was promised is already synced.
