@@ -67,27 +67,30 @@ def test_an_adoption_outlives_a_power_cut_and_no_machine_is_released_before_its_
 def test_an_adoption_waits_for_the_machines_that_may_know_of_a_cancel_or_a_deletion(site):
     cluster, runs, origin = strangers(site)
     cluster.kill(*OLD[:2])
-    until("a refusal", lambda: site.address(OLD[0]) + ", " in str(cluster.ask(f"/foreign/{origin}/adopt", "POST")))
+    until("a refusal", lambda: "may know that" in str(cluster.ask(f"/foreign/{origin}/adopt", "POST")))
     assert cluster.states() == {}
     cluster.start(*OLD[:2]).run("adopt", "--from", origin)
     assert cluster.states() == {runs["held"]: "finished", runs["finished"]: "finished", runs["cancelled"]: "stopped"}
 
 
 def test_a_drain_awaits_no_adoption_that_has_nothing_to_take(site):
-    """The guest's old folder has a checkpoint that the cluster has since passed."""
+    """The guest's other folder has a checkpoint that the cluster has since passed."""
     cluster = site.cluster(HOSTS).start(*HOSTS, 3)
     cluster.await_one_coordinator()
-    run = cluster.submit(1, work_ns=50_000_000, copies=3)
+    run, own = cluster.submit(1, work_ns=20_000_000, copies=4), cluster.identity()
     until("a checkpoint", lambda: cluster.status(run).get("events_committed"))
     assert cluster.order(f"/runs/{run}/cancel", "POST", {}) == 204
-    saved = cluster.status(run)["events_committed"]
-    cluster.kill(3)
-    shutil.copytree(site.folder / "d0/saved", site.folder / "d3/saved-00000000000000f1")
-    for mark in site.folder.glob("d3/saved-*/cluster-*"):
-        mark.rename(mark.with_name("cluster-00000000000000f1"))
-    cluster.start(3).await_one_coordinator()
-    assert cluster.order(f"/runs/{run}/resume", "POST", {}) == 204
+    saved = until("a status", lambda: cluster.status(run))["events_committed"]
+    cluster.kill()
+    other = site.cluster([0]).start(0, 3)
+    other.await_one_coordinator()
+    other.run("adopt", "--from", own)
+    origin = other.identity()
+    other.kill()
+
+    cluster.start(*HOSTS, 3).await_one_coordinator()
+    assert cluster.order(f"/runs/{run}/resume", "POST", {"settings": {"copies": 2}}) == 204
     until("a later checkpoint", lambda: cluster.status(run).get("events_committed", 0) > saved)
     assert cluster.order(f"/runs/{run}/cancel", "POST", {}) == 204
-    cluster.run("adopt", "--from", "00000000000000f1")
+    cluster.run("adopt", "--from", origin)
     assert site.spawn("drain", "drain", site.address(3)).wait(120) == 0
