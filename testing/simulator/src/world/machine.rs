@@ -136,8 +136,7 @@ impl World<'_> {
             zone: self.plan.zone_of(id).map(|zone| zone.to_string().into()),
             machine_timeout: MEMBER_SILENCE,
             cluster: Some(ClusterId(1)),
-            // So a guest that is alone needs a catalog to show that the cluster exists.
-            is_original: id < self.plan.cluster.machines,
+            is_original: true,
             clock_origin: self.now + self.plan.clock_error(id, machine.lives),
 
             is_voter: id < VOTERS && self.plan.cluster.machines > VOTERS,
