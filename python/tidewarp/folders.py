@@ -59,6 +59,12 @@ class Network:
         """What the files give that bears on traffic, and that the model does without."""
         return self._caveats("unused")
 
+    @property
+    def reading(self) -> list[dict[str, Any]]:
+        """For each table of demand, its `file` and the roles of its `columns` and `labels`, as in `demand.toml`."""
+        path = self.path / "reading.toml"
+        return list(tomllib.loads(path.read_text(encoding="utf-8"))["table"]) if path.exists() else []
+
     def _caveats(self, key: str) -> list[Any]:
         return list(tomllib.loads(self.scenario.read_text(encoding="utf-8")).get("import", {}).get(key, []))
 
@@ -425,9 +431,12 @@ class Comparison(Chain):
 
     @property
     def net_benefit(self) -> Interval | None:
-        """What the time saved is worth, in the tolls' unit, if there are several classes or anyone pays."""
-        appraisal = self.summary.get("appraisal")
-        return Interval(**appraisal["net_benefit"]) if appraisal else None
+        """What the time saved is worth, in the tolls' unit, if there are several classes or anyone pays.
+
+        It is for the simulated period, before the project's cost, and is `None` unless every class has a value of time.
+        """
+        worth = self.summary.get("appraisal", {}).get("net_benefit")
+        return Interval(**worth) if worth else None
 
     def classes(self) -> pd.DataFrame:
         """In the same cases, a row for each class, with its trips, hours and tolls in the base and the project."""
