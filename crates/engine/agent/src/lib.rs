@@ -50,7 +50,7 @@ pub use saved::Saved;
 use scrubber::Scrubber;
 pub use task::{BlockingTask, TaskResult};
 use tidewarp_checkpoint::{Address, EpochId, FileId, HistoryId, PieceId, PieceKind, RunId};
-use tidewarp_coordinator::{Election, Holders, NoAnswer, Record, Swapped, UnusableRecord};
+use tidewarp_coordinator::{Attendance, Election, Holders, NoAnswer, Record, Swapped, UnusableRecord};
 use tidewarp_messages::{
     AgentConfig, AgentHeartbeat, Ailment, Broadcast, Command, DiskFault, LeaderHeartbeat, Message, Post,
     Provenance, Refusal, Speed, ToAgent, ToCoordinator, timing, validation,
@@ -378,8 +378,8 @@ impl Agent {
         self.election.coordinator().map_or(Vec::new(), |coordinator| coordinator.standbys(epoch))
     }
 
-    /// See [`tidewarp_coordinator::Coordinator::machines`].
-    pub fn machines(&self) -> Option<(Vec<(Address, bool)>, Vec<Address>)> {
+    /// Only the coordinator knows.
+    pub fn machines(&self) -> Option<Attendance> {
         self.election.coordinator()?.machines(self.next_tick)
     }
 

@@ -378,7 +378,7 @@ impl Election {
             Err(unknown) => return self.bar(unknown),
         };
         let is_answered = matches!(&self.role, Role::Challenger { record: watched, .. } if *watched != bytes);
-        let stranger = record.cluster.filter(|&owner| self.config.cluster != Some(owner)); // Only an operator's etcd can be shared.
+        let stranger = record.cluster.filter(|&owner| self.config.cluster != Some(owner));
         if let Some(stranger) = stranger {
             if is_answered {
                 self.next_reclaim = now + RECLAIM_INTERVAL;

@@ -75,8 +75,8 @@ use queue::{Pool, Queue};
 pub use record::{Attempt, Census, NoAnswer, Record, UnusableRecord};
 use repairs::Repairs;
 use replication::Replication;
-pub use roster::Holders;
 use roster::Roster;
+pub use roster::{Attendance, Holders};
 use telemetry::Telemetry;
 use tidewarp_catalog::{Entry, Replica, Standing, Turn};
 use tidewarp_checkpoint::{Address, CheckpointId, EpochId, Outcome, RunId, StopReason};
@@ -203,13 +203,9 @@ impl Coordinator {
         self.roster.holders(self.now, run, has_lost_pieces)
     }
 
-    /// The machines that are up, each with whether it knows of other clusters, and those of the rest that may. `None` until they have
-    /// had time to speak.
-    pub fn machines(&self, now: Duration) -> Option<(Vec<(Address, bool)>, Vec<Address>)> {
-        let alive =
-            self.roster.alive().into_iter().map(|(machine, it)| (machine.clone(), it.knows_of_others));
-        let silent = self.record.runs.guests().filter(|it| self.roster.may_know_of_others_unheard(it));
-        self.roster.is_ready_for_census(now).then(|| (alive.collect(), silent.cloned().collect()))
+    /// `None` until they have had time to speak.
+    pub fn machines(&self, now: Duration) -> Option<Attendance> {
+        self.roster.is_ready_for_census(now).then(|| self.roster.attendance(self.record.runs.guests()))
     }
 
     pub fn overviews(&self) -> Vec<Overview> {

@@ -11,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewarp_agent::{Agent, AgentInput, Saved};
 use tidewarp_api::{Adoption, ForeignRun, UNLABELLED};
 use tidewarp_checkpoint::{Address, Machines, RunId};
-use tidewarp_coordinator::NoAnswer;
+use tidewarp_coordinator::{Attendance, NoAnswer};
 use tokio::time::{Instant, sleep};
 
 use super::budget::{DiskJob, Size, Source};
@@ -69,7 +69,7 @@ pub(super) async fn list(State(api): Shared, request: BufferedRequest) -> Result
         Some(response) => Ok(response),
         None => {
             let _turn = api.budget.answers.turn(Source::Published, Size::Any).await?;
-            api.find_foreign_runs(api.machines().await?.0).await.map(describe)
+            api.find_foreign_runs(&api.machines().await?).await.map(describe)
         }
     }
 }
@@ -83,14 +83,14 @@ pub(super) async fn adopt(
     if let Some(response) = api.pass_on(&request).await? {
         return Ok(response);
     }
-    let (machines, silent) = api.machines().await?;
-    let mut found = api.find_foreign_runs(machines.clone()).await?;
+    let machines = api.machines().await?;
+    let mut found = api.find_foreign_runs(&machines).await?;
     found.retain(|it| it.is_listed && name_of(it.from) == from);
     let is_new = |it: &Found| it.adoption == Ok(Adoption::Waiting) && it.kinship.is_none();
-    if !silent.is_empty() && (found.is_empty() || found.iter().any(is_new)) {
+    if !machines.silent.is_empty() && (found.is_empty() || found.iter().any(is_new)) {
         return Err(Failure::unsure(format!(
             "{} may know that some of these runs were cancelled or deleted. Bring them back, or declare them dead",
-            Machines::from_iter(silent)
+            Machines::from_iter(machines.silent)
         )));
     }
     if found.is_empty() {
@@ -107,10 +107,8 @@ pub(super) async fn adopt(
     for some in wanted.chunks(MOST_RUNS_IN_AN_ORDER) {
         let new = some.iter().filter(|it| is_new(it)).map(|it| it.run).collect();
         let runs = some.iter().map(|it| (it.run, it.scenario)).collect();
-        // A machine that has none of a run's files may know of its cancel.
-        let machines = machines.iter().map(|(machine, _)| machine.clone()).collect();
         let give = |machine, order| api.give_order(machine, order);
-        Order { from: some[0].from, runs, entries: None }.carry_out(new, machines, give).await?;
+        Order { from: some[0].from, runs, entries: None }.carry_out(new, machines.up.clone(), give).await?;
     }
     if let Some(Found { run, .. }) = found.iter().find(|it| it.kinship == Some(Kinship::Unknown)) {
         return Err(Failure::unsure(format!(
@@ -167,22 +165,22 @@ impl Api {
     }
 
     async fn spared(&self) -> Result<Spared, Failure> {
-        let mut found = self.find_foreign_runs(self.machines().await?.0).await?;
+        let mut found = self.find_foreign_runs(&self.machines().await?).await?;
         found.retain(|it| matches!(it.adoption, Ok(Adoption::Adopted | Adoption::DeletedHere)));
         Ok(found.into_iter().map(|it| (it.from, it.run, it.machines)).collect())
     }
 
-    async fn machines(&self) -> Result<(Vec<(Address, bool)>, Vec<Address>), Failure> {
+    async fn machines(&self) -> Result<Attendance, Failure> {
         let machines = self.context.agent.inspect(Agent::machines).await;
         machines.ok_or_else(|| Failure::unsure("the coordinator has yet to hear from the machines"))
     }
 
-    async fn find_foreign_runs(&self, machines: Vec<(Address, bool)>) -> Result<Vec<Found>, Failure> {
-        if machines.iter().all(|(_, knows_of_others)| !knows_of_others) {
+    async fn find_foreign_runs(&self, machines: &Attendance) -> Result<Vec<Found>, Failure> {
+        if !machines.knows_of_others {
             return Ok(Vec::new());
         }
         // A machine that has none may know that one was deleted.
-        let ask = |(machine, _): (Address, _)| async move {
+        let ask = |machine: Address| async move {
             let portions = match machine == self.context.identity.address {
                 true => Some(self.portions().await?),
                 false => self.ask_peer(&machine, "/disk/foreign").await,
@@ -190,7 +188,8 @@ impl Api {
             let silence = format!("{machine} does not say what it holds of other clusters");
             portions.map(|portions| (machine, portions)).ok_or_else(|| Failure::unsure(silence))
         };
-        let answers = stream::iter(machines).map(ask).buffered(MOST_ASKED_AT_ONCE).try_collect::<Vec<_>>();
+        let answers =
+            stream::iter(machines.up.clone()).map(ask).buffered(MOST_ASKED_AT_ONCE).try_collect::<Vec<_>>();
         let mut held = BTreeMap::<_, Held>::new();
         let (mut inherited, mut deleted, mut retired) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for (machine, portions) in answers.await? {

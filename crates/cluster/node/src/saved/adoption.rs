@@ -38,7 +38,8 @@ pub(crate) struct Account {
 }
 
 impl Order {
-    /// Has all the machines obey it. The runs that are not `new` keep the entries that the cluster has.
+    /// Has all the machines obey it, since one that has no file of a run may know of its cancel.
+    /// The runs that are not `new` keep the entries that the cluster has.
     pub(crate) async fn carry_out<E, F: Future<Output = Result<Account, E>>>(
         self,
         new: BTreeSet<RunId>,

@@ -39,6 +39,15 @@ pub struct Roster {
     changed_runs: BTreeSet<RunId>,
 }
 
+/// Who can be asked about other clusters' folders.
+pub struct Attendance {
+    pub up: Vec<Address>,
+    /// Whether any of those has such a folder.
+    pub knows_of_others: bool,
+    /// The cluster's other machines, as far as they may have one.
+    pub silent: Vec<Address>,
+}
+
 struct Machine {
     heartbeat: AgentHeartbeat,
     disk: Disk,
@@ -185,8 +194,11 @@ impl Roster {
         })
     }
 
-    pub fn may_know_of_others_unheard(&self, machine: &Address) -> bool {
-        !self.is_up(machine) && self.machines.get(machine).is_none_or(|it| it.heartbeat.knows_of_others)
+    pub fn attendance<'a>(&self, members: impl Iterator<Item = &'a Address>) -> Attendance {
+        let may_know = |it: &Address| self.machines.get(it).is_none_or(|it| it.heartbeat.knows_of_others);
+        let up = Vec::from_iter(self.alive().into_iter().map(|(machine, _)| machine.clone()));
+        let silent = members.filter(|it| !self.is_up(it) && may_know(it)).cloned().collect();
+        Attendance { knows_of_others: up.iter().any(may_know), up, silent }
     }
 
     pub fn zone_of(&self, machine: &Address) -> Option<&str> {
