@@ -442,6 +442,7 @@ impl Agent {
             while let Some(task) = self.catalog.next_task(now) {
                 self.outbox.push(task.for_epoch(self.epoch));
             }
+            self.election.is_draining = self.is_draining();
             self.election.advance(now, &mut self.outbox);
             let Some(message) = self.outbox.loopback.pop_front() else { break };
             self.receive(now, &address, message);

@@ -38,7 +38,6 @@ impl Agent {
         self.look_after_disk(now, late_by);
         self.health.sit_out_if_due(now, self.has_workers());
 
-        self.election.is_draining = self.is_draining();
         self.election.has_empty_disk =
             self.epoch == EpochId::default() && self.catalog.replica.catalog.is_empty();
         let ailment = self.health.ailment();

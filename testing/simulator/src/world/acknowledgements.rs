@@ -1,5 +1,7 @@
 //! What an acknowledged command is owed: it is on the disks, and no agent denies or omits its run.
 
+use std::time::Duration;
+
 use tidewarp_agent::RunList;
 use tidewarp_catalog::Item;
 use tidewarp_checkpoint::{Address, Lineage, Manifest, RunId, manifest_name};
@@ -196,8 +198,11 @@ impl World<'_> {
         let born = self.checker.lineages[&record.lineage()];
         let owed = (0..).zip(&self.machines).filter(move |&(id, machine)| {
             let is_known = id < self.plan.cluster.machines || self.is_named_by_the_hosts(machine, record);
-            let deaf_until = self.machines[machine_at(&record.coordinator)].other_build_until;
-            let is_deaf = !deaf_until.is_zero() && self.now < deaf_until + SETTLING;
+            let coordinator = &self.machines[machine_at(&record.coordinator)];
+            let is_recent = |until: Duration| !until.is_zero() && self.now < until + SETTLING;
+            // While the register fails, nobody may be able to replace a coordinator that is out of action.
+            let is_deaf = is_recent(coordinator.other_build_until)
+                || (!self.is_sound(coordinator) && is_recent(self.register.troubled_until()));
             let can_know = is_known || !is_deaf || record.guests.contains(&machine.address);
             let has_spoken = is_known || machine.unled_until.is_none_or(|then| self.now >= then + SETTLING);
             (is_known && machine.disk_changed_at <= born)
