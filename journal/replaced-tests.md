@@ -1027,5 +1027,5 @@ These have had no second reader. [holding-runs.md](holding-runs.md) has the mech
 | `queued-run-waits-behind-many-repairs` | It no longer brings its situation about | The case stays as it is, and is not that bug's guard. `repairs_spare_a_run_at_work_but_do_not_slow_down_for_a_queued_one` is: 34 repairs take under 2 s beside a queued run, and 34 s beside a started one |
 | `a_slow_download_comes_to_its_end`, `a_slow_upload_comes_to_its_end` | Each took 35 s, to outlast limits of 30 s | The steps and the limits are a fifth as long. The library's own limit on a request is cut too, so a client that failed to lift it would still fail |
 | The stage `known_bugs` | It ran every group but `stress`, though only a steady reproducer could fail it | It runs the steady ones. The others are no longer run by the script, so nothing shows when one of them breaks |
-| The simulator's `owed_a_hearing` | A guest that no host's disk names is not owed a hearing while the coordinator is out of action and the register fails, since nobody can hear it. Attempt 27 of `deleted-run-returns-beside-its-tombstone` failed so before this change too |
+| The simulator's `owed_a_hearing` | A guest that no host's disk names is not owed a hearing until the register works, if it starts while that fails and the coordinator is dead or paused. Nobody can hear it before. Attempt 27 of `deleted-run-returns-beside-its-tombstone` failed so before this change too |
 A file of rates with the class `trucks` was refused, and now means trucks. The test of a misspelt class writes `trukcs`.

@@ -1,16 +1,14 @@
 //! What an acknowledged command is owed: it is on the disks, and no agent denies or omits its run.
 
-use std::time::Duration;
-
 use tidewarp_agent::RunList;
 use tidewarp_catalog::Item;
 use tidewarp_checkpoint::{Address, Lineage, Manifest, RunId, manifest_name};
 use tidewarp_coordinator::{Census, NoAnswer, Record};
 use tidewarp_messages::{Command, Refusal};
 
-use super::World;
 use super::machine::{Machine, MachineId, machine_at};
 use super::stops::SETTLING;
+use super::{RUN, World};
 use crate::Mark;
 
 impl World<'_> {
@@ -28,8 +26,9 @@ impl World<'_> {
             Command::Delete { .. } => unreachable!("a deletion is checked apart"),
         };
         // A submission that is called off before anything is saved leaves no run.
-        if matches!(command, Command::Cancel { .. }) && self.checker.manifests_of(run).next().is_none() {
-            return;
+        self.note_acknowledged(command);
+        if matches!(command, Command::Cancel { .. }) && self.is_unlisted(run) {
+            return self.check_call_off(run);
         }
         let opened = self.checker.manifests_of(run).map(|it| self.checker.epochs_up_to(it.id.epoch));
         let inventory = opened.max().unwrap_or(0);
@@ -38,13 +37,7 @@ impl World<'_> {
                 .manifests_of(run)
                 .any(|it| self.counts_as_copy(machine, &manifest_name(run, it.id), inventory))
         };
-        let shows = |item: &Item| {
-            item.entry().is_none_or(|entry| match *command {
-                Command::Cancel { after, .. } => self.has_cancel_since(&entry.cancels, after),
-                Command::Resume { after, .. } => self.register.was_decided_since(entry, after),
-                _ => true,
-            })
-        };
+        let shows = |item: &Item| item.tombstone().is_some() || self.shows_command(item, command);
         let mut copies = self.machines.iter().filter(|it| self.counts_as_shown(it, run, shows)).count();
         if !matches!(command, Command::Cancel { .. }) {
             copies = copies.min(self.machines.iter().filter(|it| has_manifest(it)).count());
@@ -80,13 +73,25 @@ impl World<'_> {
                 guest.address
             );
         }
-        if let Command::Cancel { after, .. } = *command {
-            self.note_acknowledged_cancel(run, after);
-        }
+        self.mark_times(Mark::CancelConfirmed, matches!(command, Command::Cancel { run: RUN, .. }).into());
         self.checker.taken_on.extend(self.register.record.iter().map(|record| (run, record.lineage())));
         if !self.checker.acknowledged.contains(&run) {
             self.checker.acknowledged.push(run);
         }
+    }
+
+    fn is_unlisted(&self, run: RunId) -> bool {
+        self.register.entry_of(run).is_none() && !self.checker.acknowledged.contains(&run)
+    }
+
+    fn check_call_off(&mut self, run: RunId) {
+        let hosts = &self.machines[..self.plan.cluster.machines];
+        let is_shown = hosts.iter().any(|it| self.counts_as_shown(it, run, |_| true));
+        assert!(
+            is_shown || !hosts.iter().all(|it| self.is_sound(it)),
+            "a call-off was confirmed, but no host has it"
+        );
+        self.mark(Mark::CalledOff);
     }
 
     /// A run that no record has entered may be refused outright only if it has left nothing that could be taken up. A
@@ -159,11 +164,7 @@ impl World<'_> {
         self.owed_a_hearing(record).filter(move |machine| {
             let mut manifests = self.owed_manifests(run, lineage);
             manifests.any(|manifest| machine.disk.holds(&manifest_name(run, manifest.id)))
-                || machine
-                    .disk
-                    .catalog_before(self.checker.epochs_before(record.lineage()))
-                    .get(run)
-                    .is_some()
+                || machine.disk.catalog_before(self.checker.epochs_before(record.lineage())).accounts_for(run)
         })
     }
 
@@ -192,19 +193,29 @@ impl World<'_> {
             })
     }
 
+    pub(super) fn note_speakers(&mut self) {
+        let is_led = |it: &Record| self.is_sound(&self.machines[machine_at(&it.coordinator)]);
+        if self.register.record.as_ref().is_some_and(is_led)
+            && self.now >= self.register.troubled_until() + SETTLING
+        {
+            let sound = Vec::from_iter(self.sound_machines().map(|it| machine_at(&it.address)));
+            sound.into_iter().for_each(|it| self.machines[it].spoke_at = self.now);
+        }
+    }
+
     /// The machines that this record had to ask, whether or not it can reach them. It cannot know of one that neither
     /// the list nor the hosts' disks name, or that has been given another disk since, until that has had time to speak, and to a coordinator of its own build.
     pub(super) fn owed_a_hearing(&self, record: &Record) -> impl Iterator<Item = &Machine> {
         let born = self.checker.lineages[&record.lineage()];
         let owed = (0..).zip(&self.machines).filter(move |&(id, machine)| {
             let is_known = id < self.plan.cluster.machines || self.is_named_by_the_hosts(machine, record);
-            let coordinator = &self.machines[machine_at(&record.coordinator)];
-            let is_recent = |until: Duration| !until.is_zero() && self.now < until + SETTLING;
-            // While the register fails, nobody may be able to replace a coordinator that is out of action.
-            let is_deaf = is_recent(coordinator.other_build_until)
-                || (!self.is_sound(coordinator) && is_recent(self.register.troubled_until()));
+            let deaf_until = self.machines[machine_at(&record.coordinator)].other_build_until;
+            let is_deaf = !deaf_until.is_zero() && self.now < deaf_until + SETTLING;
             let can_know = is_known || !is_deaf || record.guests.contains(&machine.address);
-            let has_spoken = is_known || machine.unled_until.is_none_or(|then| self.now >= then + SETTLING);
+            let spoke_before = machine.spoke_at >= born.max(machine.disk_changed_at) + SETTLING;
+            let has_spoken = is_known
+                || spoke_before
+                || machine.unled_until.is_none_or(|then| self.now >= then + SETTLING);
             (is_known && machine.disk_changed_at <= born)
                 || (self.is_sound(machine) && can_know && has_spoken)
         });

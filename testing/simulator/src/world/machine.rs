@@ -55,7 +55,7 @@ pub struct Machine {
     pub cut_from_register_until: Duration,
     /// When the last fault that touched it ends.
     pub disturbed_until: Duration,
-    /// If an agent of it has started under a record that nobody can read, when there could be a coordinator again.
+    /// If an agent of it has started under a record that nobody can read, or a failing one whose coordinator is dead or paused, when there could be a coordinator again.
     pub unled_until: Option<Duration>,
     /// When its disk was last swapped for an old one.
     pub disk_changed_at: Duration,
@@ -114,6 +114,9 @@ impl World<'_> {
     }
 
     pub(super) fn boot(&mut self, id: MachineId) {
+        let coordinator = self.register.record.as_ref().map(|it| &self.machines[machine_at(&it.coordinator)]);
+        let is_unled =
+            coordinator.is_some_and(|it| it.agent.as_ref().is_none_or(|it| self.now < it.paused_until));
         let machine = &mut self.machines[id];
         if machine.is_destroyed || machine.agent.is_some() || self.now < machine.down_until {
             return;
@@ -150,8 +153,9 @@ impl World<'_> {
         if machine.lives > 1 {
             machine.disturbed_until = machine.disturbed_until.max(self.now);
         }
-        if self.now < self.register.unknown_until {
-            machine.unled_until = Some(self.register.unknown_until);
+        let unled_until = if is_unled { self.register.troubled_until() } else { self.register.unknown_until };
+        if self.now < unled_until {
+            machine.unled_until = Some(unled_until);
         }
         machine.told_saved.clear();
         // It counts on what it reads now, as on what it writes later.
