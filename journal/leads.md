@@ -143,15 +143,11 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 
 None has a reproducer. "Seen" means on the real program; the rest are from reading.
 
-**Saved data**
-- An interim generation cannot see an id that only absent disks have used. A host with an empty disk doubts an old record for only 20 s.
-
 **Stops and stalls**
 - Seen: fast churn with slow events and a large `--step` crawls at a few events a second.
 - A manifest that takes over 20 s to cross a link may show no progress. A run that waits for a lost piece copies no other that takes over 3 s.
 
 **Commands and folders**
-- Seen: in an interim, `resume --dead` of a run from before the change of hosts waits.
 - Seen: a truncated `base/run.json` in an earlier release's comparison makes even `--recompute` exit with 2.
 
 **Studies and traffic**
