@@ -143,15 +143,11 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 
 None has a reproducer. "Seen" means on the real program; the rest are from reading.
 
-**Saved data**
-- An interim generation cannot see an id that only absent disks have used. A host with an empty disk doubts an old record for only 20 s.
-
 **Stops and stalls**
 - Seen: fast churn with slow events and a large `--step` crawls at a few events a second.
 - A manifest that takes over 20 s to cross a link may show no progress. A run that waits for a lost piece copies no other that takes over 3 s.
 
 **Commands and folders**
-- Seen: in an interim, `resume --dead` of a run from before the change of hosts waits.
 - Seen: a truncated `base/run.json` in an earlier release's comparison makes even `--recompute` exit with 2.
 
 **Studies and traffic**
@@ -160,7 +156,7 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - A gap that swings in one part of a network may excuse routes that are stuck in another. Other traffic may dilute the test for blocked forks, and only one case may get sparing choice.
 - Seen: long ways that merge into a bottleneck, and short ways with arrows, had not converged after 25 iterations. `9ef12375` took 2 to 4.
 - Seen: a sample's estimate of a signal's cost is low, though its interval covers the truth.
-- `rank` tests regions after every stage, and `compare` only at the end.
+- Beyond a region, a link with a signal plan replays its mean delay, red included, and then has its own red too. By reading; the step in reach should show any bias from it.
 
 **Imports, all seen**
 - The leads about headings, modes, lanes and uses were all confirmed, and are [mended](stated-readings.md): each such table is now read rightly, or refused with a draft.

@@ -173,11 +173,6 @@ impl Iteration {
         self.travel_ms as f64 / 3.6e6
     }
 
-    /// The part of them that links added beyond its region.
-    pub fn replayed_hours(&self) -> f64 {
-        self.replanning.total("replayed_ms").unwrap_or(0) as f64 / 3.6e6
-    }
-
     /// What drivers could still save, each by switching alone. The gap is a share of their tolls as well as of their time.
     pub fn excess_hours(&self) -> f64 {
         let toll_hours = self.replanning.total("tolls_ms").unwrap_or(0) as f64 / 3.6e6;
