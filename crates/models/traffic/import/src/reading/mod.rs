@@ -32,6 +32,8 @@ pub struct Entry {
     pub is_stated: bool,
     /// Of its figures, as the file has them.
     pub total: Option<f64>,
+    /// What a total has in the rows where its parts have nothing.
+    pub rest: f64,
     /// Why its role is only a suggestion, and where the file first has it.
     pub doubt: Option<String>,
     pub place: Place,
@@ -39,7 +41,7 @@ pub struct Entry {
 
 impl Entry {
     pub fn new(name: &str, role: Role, place: Place) -> Self {
-        Self { name: name.into(), role, is_stated: false, total: None, doubt: None, place }
+        Self { name: name.into(), role, is_stated: false, total: None, rest: 0.0, doubt: None, place }
     }
 
     /// Its line in a statement.
@@ -57,7 +59,13 @@ impl Entry {
             Role::NotDriven => "not driven".into(),
             Role::Ignored => "ignored".into(),
             Role::Vehicles(Vehicles { total_of, .. }) if !total_of.is_empty() => {
-                format!("the total of `{}`, which is passed over", total_of.join("` + `"))
+                let rest =
+                    format!(", but for {} that count as vehicles since those have none", self.rest.round());
+                format!(
+                    "the total of `{}`, which is passed over{}",
+                    total_of.join("` + `"),
+                    if self.rest > 0.0 { &rest } else { "" }
+                )
             }
             Role::Vehicles(Vehicles { class, period, persons_per_vehicle, .. }) => String::from_iter([
                 persons_per_vehicle

@@ -181,6 +181,13 @@ impl<Row: Ord + Copy> Sums<Row> {
         }
         let mut own = std::mem::take(&mut self.series[whole].0);
         own.retain(|&(row, _)| parts.iter().all(|&part| self.series[part].at(row) == 0.0));
+        let has_others = parts.iter().any(|&part| entries[part].role == Role::NotDriven);
+        let entry = &mut entries[whole];
+        entry.rest = own.iter().fold(0.0, |rest, (_, figure)| rest + figure);
+        if has_others && entry.rest > 0.0 && !entry.is_stated {
+            entry.doubt =
+                Some(format!("cannot tell whether the trips that only `{}` has are driven", entry.name));
+        }
         self.series[whole].0 = own;
     }
 

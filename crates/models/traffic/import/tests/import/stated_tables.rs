@@ -31,6 +31,8 @@ fn a_name_that_would_change_the_trips_is_asked_about_with_its_total() {
         ("o,d,class,trips\nA,D,Car,9\nA,D,Car (persons),14\nA,D,HGV %,4\n", r#""HGV %" = "ignored""#, 9),
         ("o,d,day_type,trips\nA,D,Friday,9\nA,D,Sunday,4\n", r#""Sunday" = "ignored""#, 9),
         ("o,d,segment,trips\nA,D,Work,9\nA,D,Other,4\nA,D,Gesamt,13\n", r#""Gesamt" = "ignored""#, 13),
+        ("o,d,Car,Walk,Total\nA,D,9,4,13\nA,B,,,5\n", "the trips that only `Total` has", 14),
+        ("o,d,class,trips\nA,D,Car,9\nA,D,Car occupancy,1.2\n", r#""Car occupancy" = "ignored""#, 9),
         ("o,d,Cars,Buses\nA,D,9,4\n", r#""Buses" = { class = "buses" }"#, 13),
         ("o,d,Car,Truck (M/H)\nA,D,9,4\n", r#""Truck (M/H)" = { class = "truck" }"#, 13),
         ("o,d,Car (base),Car (future)\nA,D,9,4\n", r#""Car (future)" = { class = "car" }"#, 13),
@@ -125,6 +127,7 @@ fn the_reading_is_printed_and_saved() {
             .text("reading.toml")
             .contains(r#""Total" = { total_of = ["Car", "HGV", "Walk"] }  # 20 in all"#)
     );
+    assert!(with("o,d,Car,HGV,Total\nA,D,9,4,13\nA,B,,,5\n").import(&[]).has_note("but for 5 that count"));
     assert!(with(",B,D\nA,1,3\n").import(&[]).has_note("every cell (4)"));
 }
 

@@ -105,8 +105,7 @@ fn may_be_a_measure(label: &str, name: &Name) -> bool {
     let is_listed = |word: &String| lists("persons", word) && word != "users" || lists("no vehicles", word);
     let ends_as_one = words.last().is_some_and(|word| lists("measures", word))
         && (words.len() == 1 || name.likely_meaning().is_some());
-    let is_known =
-        name.meaning().is_some() && !words.last().is_some_and(|word| lists("sizes", word) && is_listed(word));
+    let is_known = name.meaning().is_some() && !name.has("no vehicles");
     label.contains('%')
         || (!is_known
             && label.len() > 1
