@@ -1,5 +1,6 @@
 //! Whether a column or a label only adds up others. This one check serves classes, periods and lanes.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use super::{Entry, Role};
@@ -29,20 +30,25 @@ pub enum Claim {
     Settled,
 }
 
-/// One name's figures that are over zero, in the order of their rows.
+/// One name's figures that are over zero, in the order of their rows, and where the last was looked for.
 #[derive(Clone)]
-struct Series<Row>(Vec<(Row, f64)>);
+struct Series<Row>(Vec<(Row, f64)>, Cell<usize>);
 
 impl<Row: Ord + Copy> Series<Row> {
     fn new(mut figures: Vec<(Row, f64)>) -> Self {
         figures.retain(|&(_, figure)| figure > 0.0);
         figures.sort_by_key(|&(row, _)| row);
         figures.dedup_by(|later, first| (later.0 == first.0).then(|| first.1 += later.1).is_some());
-        Self(figures)
+        Self(figures, Cell::new(0))
     }
 
     fn at(&self, row: Row) -> f64 {
-        self.0.binary_search_by_key(&row, |&(row, _)| row).map_or(0.0, |at| self.0[at].1)
+        // Rows are mostly asked for in their order.
+        let is_before = |at: usize| self.0.get(at).is_some_and(|it| it.0 < row);
+        let near =
+            (self.1.get()..self.1.get() + 3).find(|&at| !is_before(at) && (at == 0 || is_before(at - 1)));
+        self.1.set(near.unwrap_or_else(|| self.0.partition_point(|it| it.0 < row)));
+        self.0.get(self.1.get()).filter(|it| it.0 == row).map_or(0.0, |it| it.1)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Figures become trips, by the roles of their column and their labels.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use super::Survey;
 use crate::formats::demand_tables::columns::Says;
@@ -11,14 +11,15 @@ use crate::formats::table::Table;
 use crate::notes::Notes;
 use crate::od_table::{Group, OdTable};
 use crate::problem::Result;
-use crate::reading::{Meaning, Role, Vehicles};
+use crate::reading::{Meaning, Role};
 
 impl Survey<'_> {
     /// The column of classes comes before the heading, and that before the mode. A truck stays one.
-    fn class_of<'s>(&self, roles: &[&'s Vehicles]) -> Option<&'s String> {
-        let mut classes = roles.iter().filter_map(|role| role.class.as_ref());
-        let truck = classes.clone().find(|class| self.file.modes.meaning(class) == Some(Meaning::Trucks));
-        truck.or(classes.next())
+    fn class_of<'s>(&self, classes: &'s [String]) -> Option<&'s String> {
+        classes
+            .iter()
+            .find(|class| self.file.modes.meaning(class) == Some(Meaning::Trucks))
+            .or(classes.first())
     }
 
     pub fn load(
@@ -29,7 +30,7 @@ impl Survey<'_> {
         trips: &mut OdTable,
         notes: &mut Notes,
     ) -> Result<()> {
-        let (mut groups, mut used) = (Vec::new(), BTreeSet::new());
+        let (mut groups, mut used, mut classes) = (Vec::new(), BTreeSet::new(), HashMap::new());
         let axes = self.axes.len();
         let mut order = Vec::from_iter(0..=axes);
         order.sort_by_key(|&at| {
@@ -50,10 +51,19 @@ impl Survey<'_> {
                 continue;
             }
             let roles = Vec::from_iter(entries.iter().filter_map(|entry| entry.role.vehicles()));
-            let place = entries.first().map_or(table.heading_place(), |entry| entry.place.clone());
             let persons = roles.iter().find_map(|role| role.persons_per_vehicle);
-            let class =
-                self.class_of(&roles).map(|name| self.file.class_named(name, trips, &place)).transpose()?;
+            let stated = Vec::from_iter(roles.iter().filter_map(|role| role.class.clone()));
+            let class = match classes.get(&stated) {
+                Some(&class) => class,
+                None => {
+                    let place = entries.first().map_or(table.heading_place(), |entry| entry.place.clone());
+                    let class = self
+                        .class_of(&stated)
+                        .map(|name| self.file.class_named(name, trips, &place))
+                        .transpose()?;
+                    *classes.entry(stated).or_insert(class)
+                }
+            };
             let named = roles.iter().find_map(|role| role.period.clone());
             let time = named
                 .map(|name| self.departures.of_period(&name, &table.heading_place()))
