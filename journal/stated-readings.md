@@ -38,12 +38,36 @@ and only then is it loaded, by the roles alone. The old code looked for sums aft
 
 ## The evidence
 
-The inputs of every import in the tests and in the reproducers were frozen first.
+The inputs of every import in the tests and in the reproducers were frozen first: 6,087 sets of files, of which `211d5a8e` imported 3,454.
+With the first version, 29 gave another `network.bin` or another exit code. Two were regressions, which were mended, and two differ only in a class's name. The rest were the bugs themselves, mangled files,
+`hov4`, which now holds three persons at least and not two, or are in [replaced-tests.md](replaced-tests.md). Lima, Tucson, DTALite's Chicago, Roanoke, Arlington and Sioux Falls give the same `network.bin`.
+Of 103 variants of two tables, as spreadsheets and people save them, both builds read and refused the same ones.
 
 `drawn_tables.rs` draws tables with known totals. Each must be read rightly, or refused with a draft that is accepted as it stands and is right once its marked lines alone are corrected.
 The saved `reading.toml` must give the same `network.bin`. `stated_counts.rs` draws lanes likewise.
 
+## Wrong guesses
+
+- A closed dictionary at first refused `National Rail`, `Cargo bike` and `SCH_BUS`, which had been skipped rightly. A few last words now settle a name whatever stands before them.
+- An independent tester's tables showed that known words can be as wrong as unknown ones. `car` beside `car_drivers`, two columns headed `Car`, and `Car (persons)` among the classes were all added up.
+  So two names that include each other are now a total and its one part, and labels are held to the same doubts as headings.
+- Of 600 further draws, one was wrong: a lone `Sum` was taken for the volume, and its parts, all unknown and two not driven, were only listed. Such a total's parts are now asked about.
+
+## The cost
+
+**The code did not shrink.** The aim was 1,100 lines for the 1,900. The files that took their place have about 3,600, with 260 more of dictionary. That includes what is new,
+which is statements, drafts and printed readings for both demand and counts, and the loading of both.
+
+Reading is slower, since figures are held until their roles are settled. These are processor seconds up to the check of the zones, in three alternate runs on a crowded machine, against `211d5a8e`'s release build. The new one was the tests' build.
+
+| table | `211d5a8e` | now | memory |
+|---|---|---|---|
+| 1.96 million pairs with one volume | 1.3 to 1.5 | 1.9 to 2.1 | 135 MB for 63 |
+| 320,000 rows of five modes and their total | 1.2 to 1.6 | 1.0 to 1.5 | 128 MB for 93 |
+| 1.5 million trips, at 61,000 different times | 2.4 to 3.1 | 3.4 to 4.9 | 165 MB for 76 |
+
 ## What stays undetectable
 
 A sum with an unknown name whose parts have fixed shares, or which has only one row, is loaded, with a guess that says so.
-A column of classes may hold a name that means nothing and is no vehicle, which is loaded as cars. That is why every total is printed.
+A column of classes may hold a name that means nothing and is no vehicle, which is loaded as cars. An unread column that tells apart the rows of one pair, under a heading such as `purpose`, is added up as a guess.
+A further column of trips with an unknown heading beside `volume` is only listed as not used. That is why every total is printed.

@@ -5,7 +5,9 @@ use super::labels::{doubt_years, is_listed_as, settle_riders};
 use crate::formats::table::Table;
 use crate::options::Options;
 use crate::problem::Result;
-use crate::reading::{Entry, Headings, Meaning, Role, Sense, Title, Vehicles, lists, names, position_of};
+use crate::reading::{
+    Entry, Headings, Meaning, Name, Role, Sense, Title, Vehicles, lists, names, position_of,
+};
 
 /// A column with figures.
 pub struct Volume {
@@ -105,7 +107,9 @@ pub fn find(
     // Beside one volume, other columns are listed as not used.
     let has_a_volume = has_a_volume || sure.iter().any(is_bare);
     let is_wide = file.column.is_none()
-        && (!has_a_volume || sure.iter().chain(&stated).any(|it| !is_bare(it)) && !states_the_volume);
+        && (!has_a_volume
+            || adds_up_unknown_columns(&sure, &rest, table)
+            || sure.iter().chain(&stated).any(|it| !is_bare(it)) && !states_the_volume);
     for Volume { at, title, is_tentative } in &mut rest {
         let (entry, name) = (&mut entries[*at], table.label(*at));
         entry.doubt = match title.sense {
@@ -133,6 +137,23 @@ pub fn find(
     let mut all = Vec::from_iter(stated.into_iter().chain(sure).chain(rest.into_iter().filter(|_| is_wide)));
     all.sort_by_key(|volume| volume.at);
     Ok(all)
+}
+
+/// A lone `Total` is not the volume if, in the first row, it is the sum of columns that may not all be driven.
+fn adds_up_unknown_columns(sure: &[Volume], rest: &[Volume], table: &Table) -> bool {
+    let is_open = |it: &&Volume| matches!(it.title.sense, Sense::Unknown | Sense::Unclear(_));
+    let parts = Vec::from_iter(rest.iter().filter(is_open).filter_map(|it| table.glimpse(it.at)).take(12));
+    let sum = |bits: u32| (0..parts.len()).filter(|at| bits >> at & 1 == 1).map(|at| parts[at]).sum::<f64>();
+    let adds_up = |total: f64| {
+        (0..1_u32 << parts.len()).any(|bits| bits.count_ones() > 1 && (sum(bits) - total).abs() <= 1.0)
+    };
+    // Purposes such as `HBW` and `HBO` are known, and leave it the volume.
+    let has_unknown_words =
+        rest.iter().filter(is_open).any(|it| Name::new(table.label(it.at)).has_unknown_words());
+    has_unknown_words
+        && sure
+            .iter()
+            .any(|it| Name::new(table.label(it.at)).is_a_total() && table.glimpse(it.at).is_some_and(adds_up))
 }
 
 /// `total_auto` is of the class `auto`.
