@@ -27,15 +27,20 @@ def write_signals(case: Case, near: dict[int, list[int]]) -> None:
         (case.folder / f"{name}.csv").write_text("\n".join(rows) + "\n")
 
 
+def neighbours(side: int) -> dict[int, list[int]]:
+    """A node's two digits are its column and its row."""
+    nodes = [10 * x + y for x, y in itertools.product(range(1, side + 1), repeat=2)]
+    return {node: [other for other in nodes if abs(other - node) in (1, 10)] for node in nodes}
+
+
 def build_grid(case: Case) -> None:
     dice = random.Random(case.number)
     side, is_lit = dice.randint(3, 5), dice.random() < 0.5
-    nodes = [10 * x + y for x, y in itertools.product(range(1, side + 1), repeat=2)]
-    near = {node: [other for other in nodes if abs(other - node) in (1, 10)] for node in nodes}
+    near = neighbours(side)
     capacities = [1800, 3200] if is_lit else [400, 600, 1200]
-    links: list[Link] = [(f"l{a}_{b}", a, b, dice.randint(250, 550), dice.choice(capacities)) for a in nodes for b in near[a]]
+    links: list[Link] = [(f"l{a}_{b}", a, b, dice.randint(250, 550), dice.choice(capacities)) for a in near for b in near[a]]
     if is_lit:
         write_signals(case, near)
-    pairs = dice.sample(list(itertools.permutations(nodes, 2)), 5 * side)
+    pairs = dice.sample(list(itertools.permutations(near, 2)), 5 * side)
     load = dice.randint(100, 300)
     case.make_roads(links, [(start, end, dice.randint(load // 2, 3 * load // 2)) for start, end in pairs])

@@ -35,8 +35,8 @@ class Case:
         self.run(f"assign roads/scenario.toml --set end=18:00 {options} --sequential --no-report --skim-minutes 0 --out study")
         return self.record("study/study.json")
 
-    def make_roads(self, links: list[Link], trips: Iterable[tuple[int, int, int]], options: str = "") -> None:
-        """Writes roads/scenario.toml. The trips, between two nodes, leave from 07:00 to 08:00."""
+    def make_roads(self, links: list[Link], trips: Iterable[tuple[int, int, int]], options: str = "", until: str = "08:00") -> None:
+        """Writes roads/scenario.toml. The trips, between two nodes, leave from 07:00 on."""
         tables: dict[str, list[Iterable[object]]] = {
             "node": [["node_id"], *([node] for node in sorted({end for link in links for end in link[1:3]}))],
             "link": [["link_id,from_node_id,to_node_id,length,capacity,lanes,free_speed"], *([*it, 1, 60] for it in links)],
@@ -44,7 +44,7 @@ class Case:
         }
         for name, rows in tables.items():
             (self.folder / f"{name}.csv").write_text("".join(",".join(map(str, row)) + "\n" for row in rows))
-        self.run(f"import gmns . --period 07:00-08:00 --length-unit m --speed-unit kph --accept demand {options} --out roads")
+        self.run(f"import gmns . --period 07:00-{until} --length-unit m --speed-unit kph --accept demand {options} --out roads")
 
 
 def each_case(description: str | None, count: int, function: Callable[[Case], Result]) -> list[Result]:

@@ -3,6 +3,7 @@
 import json
 import math
 import os
+import random
 import re
 import shutil
 import subprocess
@@ -13,7 +14,7 @@ import duckdb
 import openmatrix
 import pytest
 from playwright.sync_api import expect
-from rig import BRIDGE, ROOT, SMALL, card, colours, figure, number, rows, tidewarp
+from rig import BRIDGE, PROGRAM, ROOT, SMALL, card, colours, figure, number, rows, tidewarp
 
 GREY = (0x55, 0x60, 0x6E)
 PINK = (0xFF, 0x5F, 0xD2)
@@ -106,6 +107,22 @@ def test_skims_are_the_same_in_parquet_and_omx_and_right_on_paper(study):
     assert early["n0-2", "n9-2"][0] > early["n9-2", "n0-2"][0] + 10 and early["n3-3", "n3-3"] == [0, 0]
 
 
+def test_an_overloaded_grid_with_arrows_levels_off_and_shows_its_gap(page, tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(ROOT / "benchmarks/verdicts")
+    import grids
+
+    case, dice, near = grids.Case(0, PROGRAM, tmp_path), random.Random(1), grids.neighbours(8)
+    grids.write_signals(case, near)
+    links = [(f"l{a}_{b}", a, b, dice.randint(340, 460), 3200) for a in near for b in near[a]]
+    case.make_roads(links, [(*dice.sample(list(near), 2), 20) for _ in range(200)], until="07:10")
+    record = case.assign("--require-settled")
+    assert record["gap"] > 0.02 and record["vehicle_hours_margin"] < 0.02 * record["vehicle_hours"]
+    tidewarp("report", tmp_path / "study")
+    page.goto((tmp_path / "study/report.html").as_uri())
+    expect(figure(page, "Outcome")).to_have_text("Levelled off")
+    expect(figure(page, "Gap")).to_have_text(f"{record['gap']:.2%}")
+
+
 def test_a_study_shows_its_convergence_and_its_fit_to_counts(page, study):
     in_period = "time > 25200000 AND time <= 27000000"
     volumes = f"SELECT link_id, sum(volume) FROM 'final/link_stats/*.parquet' JOIN 'links.parquet' USING (link) WHERE {in_period}"
@@ -117,7 +134,8 @@ def test_a_study_shows_its_convergence_and_its_fit_to_counts(page, study):
     page.goto((study / "report.html").as_uri())
 
     record = json.loads((study / "study.json").read_text())
-    expect(figure(page, "Outcome")).to_have_text("Converged" if record["converged"] else "Not converged")
+    outcomes = {"converged": "Converged", "level": "Levelled off", None: "Not converged"}
+    expect(figure(page, "Outcome")).to_have_text(outcomes[record["ending"]])
     expect(figure(page, "Vehicle-hours")).to_have_text(re.compile(r"^[\d,.]+ ± [\d,.]+$"))
     expect(figure(page, "Gap")).to_have_text(f"{record['gap']:.2%}")
     assert (0x1F, 0x6F, 0xB2) in colours(card(page, "Convergence").locator("canvas"))
