@@ -156,10 +156,10 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - Of two resumptions with one date, the last to arrive sets the workers and the like, [even if it was sent first](bugs/held-up-resumption-undoes-a-later-hold.md).
 
 **Studies and traffic**
-- Seen: nested forks with a side street at the first signal converge at 218 hours, and at 196 with `9ef12375`. Which is right is not known. A 5% sample of Chicago Sketch stalls at a gap of 3.66%.
-- Seen: an unconverged study had a route that goes six times round a block.
-- A gap that swings in one part of a network may excuse routes that are stuck in another. Other traffic may dilute the test for blocked forks, and only one case may get sparing choice.
-- Seen: long ways that merge into a bottleneck, and short ways with arrows, had not converged after 25 iterations. `9ef12375` took 2 to 4.
+- Nested forks that converged at 218 hours, and at 196 with `9ef12375`: [the higher figure had stopped too soon](settling.md#nested-forks-218-hours-or-196). A 5% sample of Chicago Sketch now levels off after 32 iterations, and states its gap of 3.67%.
+- A route six times round a block did not show again. In the last routes of 183 drawn studies, one trip drove one link twice, in a grid that had not converged.
+- A gap that swings in one place no longer excuses anything, and the test for blocked forks [is gone](settling.md#the-tests-that-went). One case alone may still get sparing choice. Eight tangles were put beside a ring that locks up, which makes their choice sparing: six kept their hours to 0.1%, and two moved by 1.1%, one each way.
+- Long ways that merge into a bottleneck, and short ways with arrows, now settle in the tests of `drawn::true_gaps` and `drawn::settling`.
 - Routes give a U-turn no light, though it waits in the main lane group.
 - Seen: a sample's estimate of a signal's cost is low, though its interval covers the truth.
 - Drivers who wait at an origin get no news, and a desk holds 1,024 bulletins.
