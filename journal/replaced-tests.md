@@ -981,12 +981,13 @@ These changed when the gap stopped forgiving anything, and studies began to [sto
 
 | test | the change | as strict? |
 |---|---|---|
-| `drawn::true_gaps` | No true gap may be over 4%, where one could be 4.1%. The test of grids is no longer expected to fail. Nine in ten must settle, and not converge | The old bound was right, and is back. Studies that level off are now held to it too, where they were left out. They count as over the usual gap only by what they did not state |
+| `drawn::true_gaps` | No true gap may be over 4%, where one could be 4.1%. The test of grids is no longer expected to fail. Nine in ten must settle, and of the drawn forks six in ten must converge | The old bound was right, and is back. Studies that level off are now held to it too, where they were left out. **It is weaker** in that fewer need reach the goal, and that a level study counts as over the usual gap only by what it did not state |
 | `drivers_learn_to_go_round_an_incident_whose_queue…`, `nobody_is_caught_on_a_link_that_shuts…` | They ask for `settled` and not `converged` | The bounds on the hours are the same. Means over five minutes show a gap at a closure's edge, which was forgiven and is now stated |
 | `closing_a_road_for_good…` | A study of one iteration must warn that it is too soon to tell, and not of a blocked fork | Yes. No study of one iteration settles |
 | `a_study_that_ended_by_other_rules…` | It forges broken bans, and not blocked forks | Yes |
 | `unfinished_ones_are_carried_on` | `verify` takes every earlier release's runs as given. A resumed study keeps its edition, but not that release's digest | **No.** The method has changed for all of them. Their hours are held as before |
 | `a_large_gap_is_tolerated_only_if…`, `seeds_that_are_stuck…` | Replaced by a test of the new rule | **No, by design:** a stalled gap on level hours now gets a verdict that states it |
+| Five reproducers of known bugs | Each has a test in `drawn::settling`, `trend.rs` or, for the overloaded grid, `test_study.py` | **No, by design,** for the three that did not settle. They asked for a gap under the goal, and their tests ask for level hours and a stated gap |
 | Two checks of `doubt_ms` in `test_study.py` | Deleted with that column | `check-gap.py` now allows nothing |
 ## Tests that hold a run
 

@@ -28,6 +28,10 @@ The window is the iterations from *n* / 2 on. A miss is a study whose hours afte
 - The trial reported the mean of the later half. We kept the last loading's hours, since `final/`, the skims and the routes are that loading's, and a mean lags behind a drift.
 - The trial looked only at 10, 20 and 40. Looking after every iteration gives chance more tries at a small margin, but lets an empty network stop after two, and Chicago Sketch after six.
 
+**That rule then missed on Sioux Falls at 0.6 of its demand.** Its hours stood still from about iteration 30 to 50, and the margin dipped under 2% at 46. It converged at 92,936 ± 1,855, and went on to 95,465.
+So the margin is now the widest of the last eighth of the iterations. It then misses after no number of iterations up to 46 on that course, and changes nothing under eight. On the 183 records it misses 1, in 9.5 iterations, and 25 reach the limit.
+Three doublings in place of two also kept that study from converging, but would have widened every margin by half.
+
 A gap has stalled if a doubling takes under a fifth off it. We did not ask whether it would reach the goal in time, since a smaller goal would then stop a study sooner.
 
 ## The tests that went

@@ -163,12 +163,12 @@ pub fn true_gap(rig: &Rig) -> f64 {
 
 #[test]
 fn a_converged_study_has_a_small_true_gap() {
-    check_true_gaps(60, 0.02, |dice| draw(dice, false));
+    assert!(check_true_gaps(60, 0.02, |dice| draw(dice, false)) >= 0.6, "too few converged");
 }
 
 #[test]
 fn so_has_one_with_a_signal_plan_on_a_forks_way() {
-    check_true_gaps(60, 0.02, |dice| draw(dice, true));
+    assert!(check_true_gaps(60, 0.02, |dice| draw(dice, true)) >= 0.6, "too few converged");
 }
 
 #[test]
@@ -324,7 +324,8 @@ fn so_has_one_in_a_grid_with_arrows() {
     check_true_gaps(8, 0.02, draw_grid);
 }
 
-fn check_true_gaps(cases: u64, usual: f64, draw: impl Fn(&mut Rng) -> Rig + Sync) {
+/// Gives the share that converged.
+fn check_true_gaps(cases: u64, usual: f64, draw: impl Fn(&mut Rng) -> Rig + Sync) -> f64 {
     let gaps = each_case(0..cases, |seed, dice| {
         let rig = draw(dice);
         let study = rig.assign("--set end=18:00 --no-report --skim-minutes 0", "study");
@@ -337,11 +338,12 @@ fn check_true_gaps(cases: u64, usual: f64, draw: impl Fn(&mut Rng) -> Rig + Sync
         );
         // One that has only levelled off owns up to its gap.
         let stated = study["gap"].as_f64().filter(|_| study["ending"] == "level").unwrap_or(0.0);
-        has_settled.then_some((gap, gap - stated))
+        has_settled.then_some((gap, gap - stated, study["converged"] == true))
     });
     let settled = Vec::from_iter(gaps.iter().flatten());
-    assert!(settled.iter().all(|(gap, _)| *gap <= 0.04), "some are over 4%");
+    assert!(settled.iter().all(|(gap, ..)| *gap <= 0.04), "some are over 4%");
     assert!(10 * settled.len() >= 9 * gaps.len(), "too few settled");
-    let unusual = settled.iter().filter(|(_, unstated)| *unstated > usual).count();
+    let unusual = settled.iter().filter(|(_, unstated, _)| *unstated > usual).count();
     assert!(50 * unusual <= gaps.len(), "{unusual} are over the usual gap");
+    settled.iter().filter(|(.., has_converged)| *has_converged).count() as f64 / gaps.len() as f64
 }

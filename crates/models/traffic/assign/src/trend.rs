@@ -13,6 +13,8 @@ const DOUBLINGS: f64 = 2.0;
 const DEVIATIONS: f64 = 3.0;
 /// Hours that have stood still for a few iterations may yet creep by this share.
 const LEAST_SHARE: f64 = 0.002;
+/// The margin is the widest in this last part of the iterations. A study looks after each, and would otherwise stop in any lull.
+const RECENT_PART: usize = 8;
 /// A gap has stalled if the last doubling has left this share of it.
 const STALLED_SHARE: f64 = 0.8;
 /// Fewer iterations cannot show that.
@@ -72,10 +74,15 @@ impl Trend {
 
     /// How far from the last iteration's hours those of four times as many may lie. One iteration cannot tell.
     pub fn hours_margin(&self) -> Option<f64> {
-        let (count, last) = (self.hours.len(), self.hours.last().filter(|_| self.hours.len() > 1)?);
+        let count = self.hours.len();
+        let recent = (count - count / RECENT_PART).max(2)..=count;
+        recent.map(|count| self.margin_after(count)).reduce(f64::max)
+    }
+
+    fn margin_after(&self, count: usize) -> f64 {
         let points = Vec::from_iter((count / 2..=count).map(|at| [(at as f64).log2(), self.hours[at - 1]]));
         let (drift, deviation) = fit_line(&points);
-        Some(DOUBLINGS * drift.abs() + DEVIATIONS * deviation + LEAST_SHARE * last)
+        DOUBLINGS * drift.abs() + DEVIATIONS * deviation + LEAST_SHARE * self.hours[count - 1]
     }
 
     /// That margin, as a share of the hours.
