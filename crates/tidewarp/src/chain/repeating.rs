@@ -13,8 +13,12 @@ use crate::options::Access;
 use crate::request::{Engine, Request};
 use crate::{Commands, Models};
 
-/// By name, the recorded runs that are yet to be made again.
-pub struct Expected(HashMap<String, ChainedRun>);
+pub struct Expected {
+    /// By name, the recorded runs that are yet to be made again.
+    runs: HashMap<String, ChainedRun>,
+    /// Whether an earlier release made them all. Its method is then taken to be another as soon as any other run is made.
+    are_inherited: bool,
+}
 
 /// Ends a repetition once it has caught up with the record.
 #[derive(Debug)]
@@ -30,7 +34,7 @@ impl std::error::Error for CaughtUp {}
 
 impl Expected {
     pub fn check(&mut self, Entry { name, run, .. }: &Entry) -> anyhow::Result<()> {
-        match self.0.remove(name) {
+        match self.runs.remove(name) {
             Some(saved) if saved.digest != run.digest => Err(Exit::Different.because(format!(
                 "the run {name} has the digest {}, and a sequential run gives {}",
                 saved.digest, run.digest
@@ -38,7 +42,10 @@ impl Expected {
             Some(saved) if saved.totals != run.totals => {
                 Err(Exit::Different.because(format!("the run {name} has other totals than a sequential run")))
             }
-            _ if self.0.is_empty() => Err(CaughtUp.into()),
+            None if self.are_inherited => {
+                Err(Exit::Different.because(format!("the record has no run {name}")))
+            }
+            _ if self.runs.is_empty() => Err(CaughtUp.into()),
             _ => Ok(()),
         }
     }
@@ -111,8 +118,10 @@ impl Chain<'_> {
             return Ok(Ok(()));
         }
         let is_this_builds = expected.iter().all(|entry| entry.maker.as_ref() == Some(&chain.maker));
-        chain.expected =
-            Some(Expected(expected.iter().map(|it| (it.name.clone(), it.run.clone())).collect()));
+        chain.expected = Some(Expected {
+            runs: expected.iter().map(|it| (it.name.clone(), it.run.clone())).collect(),
+            are_inherited: expected.iter().all(|it| it.is_inherited()),
+        });
         let difference = match C::resume_chain(chain) {
             Err(error) if error.is::<CaughtUp>() => return Ok(Ok(())),
             Err(error) if Exit::of(&error) != Some(Exit::Different) => return Err(error),
