@@ -143,17 +143,12 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 
 None has a reproducer. "Seen" means on the real program; the rest are from reading.
 
-**Saved data**
-- An interim generation cannot see an id that only absent disks have used. A host with an empty disk doubts an old record for only 20 s.
-
 **Stops and stalls**
 - Seen: fast churn with slow events and a large `--step` crawls at a few events a second.
 - A manifest that takes over 20 s to cross a link may show no progress. A run that waits for a lost piece copies no other that takes over 3 s.
 
 **Commands and folders**
-- Seen: in an interim, `resume --dead` of a run from before the change of hosts waits. Once, after a coordinator's death, `cancel` of a waiting submission exited with 3, and its `run` went on waiting.
 - Seen: a truncated `base/run.json` in an earlier release's comparison makes even `--recompute` exit with 2.
-- Of two resumptions with one date, the last to arrive sets the workers and the like, [even if it was sent first](bugs/held-up-resumption-undoes-a-later-hold.md).
 
 **Studies and traffic**
 - Nested forks that converged at 218 hours, and at 196 with `9ef12375`: [the higher figure had stopped too soon](settling.md#nested-forks-218-hours-or-196). A 5% sample of Chicago Sketch now levels off after 32 iterations, and states its gap of 3.67%.
@@ -163,7 +158,7 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - Routes give a U-turn no light, though it waits in the main lane group.
 - Seen: a sample's estimate of a signal's cost is low, though its interval covers the truth.
 - Drivers who wait at an origin get no news, and a desk holds 1,024 bulletins.
-- `rank` tests regions after every stage, and `compare` only at the end. A fork's clock keeps a truck's debt at an incident's rate.
+- Beyond a region, a link with a signal plan replays its mean delay, red included, and then has its own red too. By reading; the step in reach should show any bias from it. A fork's clock keeps a truck's debt at an incident's rate.
 - A paid penalty into a short jammed link lends it room. `volume_over_capacity` is one figure for all of a link's lane groups.
 
 **Imports, all seen**

@@ -956,6 +956,24 @@ Second readers found each old check wrong, and the two tests of tails as strict.
 - The tombstone's excuse lasts as long as its bearer is down.
 - The guest's also covers one that had time to speak before the fault.
 
+## With `--cluster-id`
+
+[The id now comes from the command line](cluster-id.md), so the stories about changed hosts give the option. Nobody else has read these yet.
+
+| test | now |
+|---|---|
+| Those in `changed_hosts.rs`, `test_hosts.py`, `test_identity.py` and `test_operations.py` that change the hosts | They give the option, and declare a removed host dead before they demand a complete list. The other assertions are the same |
+| Those that demanded 503 or an empty list for earlier runs while a host was awaited | The runs are served at once, and a used id gets 409. An unknown run still gets 503 until the awaited machine is heard or declared dead |
+| `the_disks_keep_their_runs_and_a_deletion_holds_...` | The deleted run may be in a list that says it is incomplete, as after a power cut, and must be in no complete one |
+| Those about copies of disks, and a drain that waits for another cluster's work | The copy adopts the runs, where it inherited them |
+| `test_a_cluster_keeps_its_id_its_runs_and_its_deletions` | Each seed runs once with each kind of etcd, where it drew the kind at each change |
+| The two about a record that was left in an operator's etcd | `test_a_cluster_cannot_leave_its_etcd_so_no_record_is_left_behind` demands the refusal, and that an adopter's deletion stays out |
+| `a_machine_that_starts_alone_does_not_vouch_for_a_record_in_an_operators_etcd` | No record can be left behind, so the machine must give the GVT that was published, and a complete list |
+| `test_the_losers_of_a_tie_stay_whole_and_lend_the_only_copies_if_they` | There is one cluster, so the deletion holds on every disk. The kept run must still be read from either half |
+| `a_deletion_holds_for_disks_that_have_each_served_alone_...` | A disk that serves alone is left as it was, so nothing is adopted back |
+| `verdict_tests.rs`, `uniting_tests.rs`, and the tests of loans, notes of dead hosts and an interim's adoption | Removed with their code. `saved/tests.rs` has the choice of a home, cut short at every write |
+| `a_run_is_being_entered_until_the_register_has_what_all_its_disks_show` | The entry is made from all the disks, and the new test demands that one disk does not take it back |
+| `a_checkpoint_is_unadopted_until_the_home_has_it_or_one_as_far` | The same cases, put to the judgement that the drain now shares with `adopt` |
 ## Tables are read as stated
 
 These import tests held [a guess that was itself the wrong answer](stated-readings.md), or a refusal of a table that is now read rightly. Each now demands the right total or the refusal.
@@ -975,6 +993,24 @@ The second has 20 cases for 7, in which the hours of the works must make no diff
 
 Five tests of the import drop over 2% of their few trips on purpose, and now give `--accept routes`. One with a toll in rupees, and one in Python that priced time at the usual value, now give `--vot 20`.
 
+## Commands with ids
+
+[The design](order-of-cancels.md) changed what some commands are owed. No second reader has yet checked these.
+
+| test | change |
+|---|---|
+| `patches_that_come_together_all_take_effect` | Three patches with one `after` all got 204. Now each reads a new ticket after a 409, and all three must still take effect. That the second with one ticket gets 409 is a test of its own |
+| `a_resumption_that_is_dated_in_the_future_shuts_out_no_later_command` | It got 204, and must now get 409. Later commands must still pass |
+| `of_two_resumptions_with_one_date_the_one_that_keeps_more_prevails`, `a_resumption_overtakes_a_cancel_only_if_it_set_the_run_going` | Stricter: the second is refused either way round, and the record is no longer moved on between two commands |
+| `a_resumption_with_a_records_very_first_date_lifts_a_cancel_that_a_late_disk_brings` | **Asks otherwise.** The order of the two is unknown now, so the cancel must win. A late disk's other stops must still give way |
+| `a_resumption_is_refused_if_a_cancel_has_come_since_its_client_looked` | A repeated cancel gets 204, and not 503, while a later resumption waits |
+| `a_cancel_calls_off_a_submission_that_has_saved_nothing_and_waits_for_one_that_may_have` | The cancel no longer waits. It must stop the run if that turns up on a disk |
+| The catalog's model of dates, and its test of a stamp from before an upgrade | A model of tickets replaces them, which covers settings too. An `after` of an earlier release is now a ticket that no agent gave |
+| The simulator's checks of cancels, and `has_lifted_every_cancel` | Replaced by four rules that hold for every run and for held-up commands, and under later records too |
+| Its excuse for a tombstone whose bearer has gone down | Narrower: it lasts 8 s, and not for as long as the bearer is down |
+| Its excuse for a guest that starts under an unknown record | Narrower: it no longer covers one that had time to speak to that record before |
+| Its allowance for other owners' refusals | Narrower: they may put off the end of a seed, but not a run that is going |
+| The crowd's excuse of a 409 | Narrower, to the table in `http.md`. In a calm cluster an equal resumption excuses none, nor does one that was itself refused. A cancel needs a resumption that may have ended a stop, and one that got 410 lifts no cancel |
 ## Level hours
 
 These changed when the gap stopped forgiving anything, and studies began to [stop on level hours](settling.md).
@@ -989,6 +1025,19 @@ These changed when the gap stopped forgiving anything, and studies began to [sto
 | `a_large_gap_is_tolerated_only_if…`, `seeds_that_are_stuck…` | Replaced by a test of the new rule | **No, by design:** a stalled gap on level hours now gets a verdict that states it |
 | Five reproducers of known bugs | Each has a test in `drawn::settling`, `trend.rs` or, for the overloaded grid, `test_study.py` | **No, by design,** for the three that did not settle. They asked for a gap under the goal, and their tests ask for level hours and a stated gap |
 | Two checks of `doubt_ms` in `test_study.py` | Deleted with that column | `check-gap.py` now allows nothing |
+
+## Regions
+
+Regions are [no longer tested on the whole network](regions.md#two-regions), so three tests that expected a project to leave its region now demand the right answer in one.
+
+| test | before | now |
+|---|---|---|
+| `beyond_it_trips_meet_the_delays_of_the_study` | With 740 other trips, the whole network's figure after a restart. With 1,740, only a margin and a warning | With both, a region that has taken in the others, and the whole network's figure to 0.001 hours |
+| `a_region_is_left_if_other_trips_would_move_into_its_queue` | No region, and over 220 hours | `it_has_the_trips_that_would_move_into_its_queue`: a region within 5% of the whole, which saves over 220 |
+| `a_regions_verdict_is_that_of_the_whole_network` | A quarter or more kept their regions | Its networks are padded with a separate road, and all must keep them |
+
+`a_region_gives_the_verdict_and_the_outputs_of_the_whole` demanded the fitted margin for the border, and now demands none. Two unit tests of the fitted margin for drift went with it:
+an effect that creeps for ever, or that is just turning round, is outside the new rule's assumption. One for biases that halve replaces them.
 ## Tests that hold a run
 
 These have had no second reader. [holding-runs.md](holding-runs.md) has the mechanism. No assertion was removed, and no workload or limit changed, unless a row says so.
@@ -1010,3 +1059,5 @@ These have had no second reader. [holding-runs.md](holding-runs.md) has the mech
 | `queued-run-waits-behind-many-repairs` | It no longer brings its situation about | The case stays as it is, and is not that bug's guard. `repairs_spare_a_run_at_work_but_do_not_slow_down_for_a_queued_one` is: 34 repairs take under 2 s beside a queued run, and 34 s beside a started one |
 | `a_slow_download_comes_to_its_end`, `a_slow_upload_comes_to_its_end` | Each took 35 s, to outlast limits of 30 s | The steps and the limits are a fifth as long. The library's own limit on a request is cut too, so a client that failed to lift it would still fail |
 | The stage `known_bugs` | It ran every group but `stress`, though only a steady reproducer could fail it | It runs the steady ones. The others are no longer run by the script, so nothing shows when one of them breaks |
+| The simulator's `owed_a_hearing` | A guest that no host's disk names is not owed a hearing until the register works, if it starts while that fails and the coordinator is dead or paused. Nobody can hear it before. Attempt 27 of `deleted-run-returns-beside-its-tombstone` failed so before this change too |
+A file of rates with the class `trucks` was refused, and now means trucks. The test of a misspelt class writes `trukcs`.

@@ -75,8 +75,8 @@ use queue::{Pool, Queue};
 pub use record::{Attempt, Census, NoAnswer, Record, UnusableRecord};
 use repairs::Repairs;
 use replication::Replication;
-pub use roster::Holders;
 use roster::Roster;
+pub use roster::{Attendance, Holders};
 use telemetry::Telemetry;
 use tidewarp_catalog::{Entry, Replica, Standing, Turn};
 use tidewarp_checkpoint::{Address, CheckpointId, EpochId, Outcome, RunId, StopReason};
@@ -203,11 +203,9 @@ impl Coordinator {
         self.roster.holders(self.now, run, has_lost_pieces)
     }
 
-    /// The machines that are up, each with whether it has foreign runs. `None` until they have had time to speak.
-    pub fn machines(&self, now: Duration) -> Option<Vec<(Address, bool)>> {
-        let alive =
-            self.roster.alive().into_iter().map(|(machine, it)| (machine.clone(), it.has_foreign_runs));
-        self.roster.is_ready_for_census(now).then(|| alive.collect())
+    /// `None` until they have had time to speak.
+    pub fn machines(&self, now: Duration) -> Option<Attendance> {
+        self.roster.is_ready_for_census(now).then(|| self.roster.attendance(self.record.runs.guests()))
     }
 
     pub fn overviews(&self) -> Vec<Overview> {
@@ -448,6 +446,11 @@ impl Coordinator {
     fn serve_queue(&mut self, now: Duration) {
         let at_end = self.record.unfinished().filter(|entry| self.roster.shows_end_of(entry));
         self.queue.at_end = at_end.map(Entry::run).collect();
+        for entry in self.record.unfinished().filter(|entry| entry.is_at_work()) {
+            if self.queue.turn(entry.run()) == Turn::Queued {
+                self.queue.start(entry.run(), entry.demand, &queue::settings_of(entry), None, Vec::new());
+            }
+        }
         let idle =
             self.record.unfinished().filter(|entry| self.jobs.get(&entry.run()).is_none_or(Job::is_repair));
         let (started, queued): (Vec<_>, Vec<_>) =
@@ -455,7 +458,6 @@ impl Coordinator {
         for entry in started {
             let short_since = self.earlier_shortages.remove(&entry.saved);
             self.start_run(now, Job::after_failure(now, entry.history).short_from(short_since));
-            self.queue.start(entry.run(), entry.demand, &queue::settings_of(&entry), None, Vec::new());
         }
         for entry in self.queue.serve(queued, &mut self.record, &Pool::of(&self.roster)) {
             self.start_run(now, Job::new(now, entry.history, Intent::Continue));
@@ -570,17 +572,17 @@ impl Coordinator {
             JobEvent::Started { demand, settings, allotment, machines } => {
                 self.queue.start(run, demand, &settings, Some(allotment), machines)
             }
-            JobEvent::Saved(mut entry) => {
+            JobEvent::Saved(entry, settings) => {
+                let mut entry = entry.with(&self.record.runs.decisions(run));
                 if entry.saved.sequence > 0 {
                     attempts::forget(&mut self.record, run);
                 }
                 entry.turn =
                     if entry.outcome == Outcome::Running { self.queue.turn(run) } else { Turn::Queued };
-                let was_going = self.record.entry(run).is_some_and(|old| old.outcome == Outcome::Running);
                 if self
                     .jobs
                     .get(&run)
-                    .is_some_and(|job| job.carry_out_command(&mut entry, was_going, self.record.lineage()))
+                    .is_some_and(|job| job.carry_out_command(&mut entry.decisions, &settings))
                 {
                     self.record.decide(entry);
                     self.enter_guests();

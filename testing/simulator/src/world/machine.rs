@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidewarp_agent::{Agent, AgentInput, BlockingTask, Saved};
 use tidewarp_catalog::Item;
-use tidewarp_checkpoint::{Address, EpochId, Manifest};
+use tidewarp_checkpoint::{Address, ClusterId, EpochId, Manifest};
 use tidewarp_messages::AgentConfig;
 use tidewarp_messages::timing::MEMBER_SILENCE;
 use tidewarp_model::WorkerId;
@@ -55,8 +55,10 @@ pub struct Machine {
     pub cut_from_register_until: Duration,
     /// When the last fault that touched it ends.
     pub disturbed_until: Duration,
-    /// If an agent of it has started under a record that nobody can read, when there could be a coordinator again.
+    /// If an agent of it has started under a record that nobody can read, or a failing one whose coordinator is dead or paused, when there could be a coordinator again.
     pub unled_until: Option<Duration>,
+    /// When it and the coordinator had last both been sound for long enough to hear each other.
+    pub spoke_at: Duration,
     /// When its disk was last swapped for an old one.
     pub disk_changed_at: Duration,
     /// The checkpoints that its latest agent has been told are saved.
@@ -114,6 +116,9 @@ impl World<'_> {
     }
 
     pub(super) fn boot(&mut self, id: MachineId) {
+        let coordinator = self.register.record.as_ref().map(|it| &self.machines[machine_at(&it.coordinator)]);
+        let is_unled =
+            coordinator.is_some_and(|it| it.agent.as_ref().is_none_or(|it| self.now < it.paused_until));
         let machine = &mut self.machines[id];
         if machine.is_destroyed || machine.agent.is_some() || self.now < machine.down_until {
             return;
@@ -135,7 +140,8 @@ impl World<'_> {
             cores: self.plan.cluster.cores,
             zone: self.plan.zone_of(id).map(|zone| zone.to_string().into()),
             machine_timeout: MEMBER_SILENCE,
-            cluster: None,
+            cluster: Some(ClusterId(1)),
+            is_original: true,
             clock_origin: self.now + self.plan.clock_error(id, machine.lives),
 
             is_voter: id < VOTERS && self.plan.cluster.machines > VOTERS,
@@ -149,8 +155,9 @@ impl World<'_> {
         if machine.lives > 1 {
             machine.disturbed_until = machine.disturbed_until.max(self.now);
         }
-        if self.now < self.register.unknown_until {
-            machine.unled_until = Some(self.register.unknown_until);
+        let unled_until = if is_unled { self.register.troubled_until() } else { self.register.unknown_until };
+        if self.now < unled_until {
+            machine.unled_until = Some(unled_until);
         }
         machine.told_saved.clear();
         // It counts on what it reads now, as on what it writes later.

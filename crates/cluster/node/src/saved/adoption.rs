@@ -38,7 +38,8 @@ pub(crate) struct Account {
 }
 
 impl Order {
-    /// Has all the machines obey it. The runs that are not `new` keep the entries that the cluster has.
+    /// Has all the machines obey it, since one that has no file of a run may know of its cancel.
+    /// The runs that are not `new` keep the entries that the cluster has.
     pub(crate) async fn carry_out<E, F: Future<Output = Result<Account, E>>>(
         self,
         new: BTreeSet<RunId>,
@@ -126,10 +127,11 @@ impl Home {
             if let Some(copy) = copies.iter().find(|it| it.is_in_doubt) {
                 return Err(io::Error::other(format!("a manifest of run {} cannot be read", copy.run)));
             }
-            let entries = order.runs.iter().filter_map(|(&run, &scenario)| {
-                catalog.entry(run).filter(|it| it.history.scenario == scenario)
+            // That may be the cancel of a run which this disk had yet to list.
+            let items = order.runs.iter().filter_map(|(&run, &scenario)| {
+                catalog.get(run).filter(|it| it.entry().is_none_or(|it| it.history.scenario == scenario))
             });
-            account.entries.extend(entries.cloned().map(Item::from));
+            account.entries.extend(items.cloned());
             gained.runs.with_pieces.extend(copies.iter().map(|it| it.run));
             shares.extend(copies.iter().flat_map(|it| &it.manifests).map(|it| Share::of(it, machine)));
             let lacking = copies.into_iter().flat_map(|it| it.lacking);

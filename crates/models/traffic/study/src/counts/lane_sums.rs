@@ -102,16 +102,23 @@ pub fn settle(
     for label in labels.iter_mut().filter(|it| !it.is_stated && lists("whole road", &it.name)) {
         label.role = Role::Key(ROAD.into());
     }
+    for label in labels
+        .iter_mut()
+        .filter(|it| !it.is_stated && words_of(&it.name).iter().any(|word| lists("no lanes", word)))
+    {
+        label.role = Role::Ignored;
+        label.doubt = Some(format!("cannot tell whether the lane `{}` counts motor vehicles", label.name));
+    }
     let roads_labels =
         BTreeSet::from_iter(labels.iter().filter(|it| it.role == Role::Key(ROAD.into())).map(|it| &it.name));
     rows.iter_mut().for_each(|row| _ = row.lane.take_if(|lane| roads_labels.contains(lane)));
 
     // Roads that have the same lanes are judged together.
     let mut layouts = BTreeMap::<_, Vec<Vec<usize>>>::new();
+    let places = HashMap::<_, usize>::from_iter(all.iter().zip(0..));
     for road in roads(rows) {
-        let lanes = BTreeSet::from_iter(
-            road.iter().filter_map(|&at| all.iter().position(|it| Some(it) == rows[at].lane.as_ref())),
-        );
+        let lanes =
+            BTreeSet::from_iter(road.iter().filter_map(|&at| places.get(rows[at].lane.as_ref()?).copied()));
         layouts.entry((usize::MAX - lanes.len(), Vec::from_iter(lanes))).or_default().push(road);
     }
     let (mut guesses, mut sums, mut subtotals, unjudged) =
