@@ -1018,6 +1018,7 @@ These changed when the gap stopped forgiving anything, and studies began to [sto
 | test | the change | as strict? |
 |---|---|---|
 | `drawn::true_gaps` | No true gap may be over 4%, where one could be 4.1%. The test of grids is no longer expected to fail. Nine in ten must settle, and of the drawn forks six in ten must converge | The old bound was right, and is back. Studies that level off are now held to it too, where they were left out. **It is weaker** in that fewer need reach the goal, and that a level study counts as over the usual gap only by what it did not state |
+| `so_has_one_in_a_grid_with_arrows` | All eight must have a true gap of 2% at most, settled or not. Six must settle, where all had to converge | Stricter in the gap, which it was expected to fail. **Weaker** in the count: the hours of these small grids swing, so not all become level |
 | `drivers_learn_to_go_round_an_incident_whose_queue…`, `nobody_is_caught_on_a_link_that_shuts…` | They ask for `settled` and not `converged` | The bounds on the hours are the same. Means over five minutes show a gap at a closure's edge, which was forgiven and is now stated |
 | `closing_a_road_for_good…` | A study of one iteration must warn that it is too soon to tell, and not of a blocked fork | Yes. No study of one iteration settles |
 | `a_study_that_ended_by_other_rules…` | It forges broken bans, and not blocked forks | Yes |
