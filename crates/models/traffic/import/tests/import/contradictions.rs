@@ -42,6 +42,20 @@ fn a_row_without_a_partner_is_one_way_where_the_others_have_theirs() {
 }
 
 #[test]
+fn ways_back_of_another_length_are_not_taken_for_second_roads() {
+    let links = "link_id,from_node_id,to_node_id,directed,length,free_speed\n\
+                 a,101,102,0,2,60\nb,102,101,0,2.1,60\nc,102,103,0,2,60\nd,103,102,0,2.1,60\ne,101,103,0,5,60\n";
+    let files = road(0, "1800,2", "1800,2")
+        .with("node.csv", "node_id\n101\n102\n103\n")
+        .with("link.csv", links)
+        .with("demand.csv", "o_node_id,d_node_id,trips\n103,101,100\n");
+    assert!(files.refusal(&[]).contains("--undirected one-way"));
+    for (how, ways) in [("one-way", 5), ("both-ways", 10)] {
+        assert_eq!(files.import(&["--undirected", how]).text("links.csv").lines().count(), 1 + ways);
+    }
+}
+
+#[test]
 fn connectors_without_lanes_or_capacity_have_no_limit_unless_others_have_them() {
     for connector in ["1800,0", "0,1", "0,0"] {
         let import = road(1, connector, "1800,4").edit("demand.csv", "100", "5000").import(&[]);

@@ -62,7 +62,7 @@ pub fn read(folder: &Folder, options: &Options, roads: &mut Roads, notes: &mut N
     let files = settings.demand_files(folder, &uses.modes, options, notes)?;
     let mut trips = demand_tables::read(&files, options, &mut roads.rules, notes)?;
     uses.apply(&roads.rules.classes, &mut links, notes)?;
-    links::settle_directions(&mut links, options.undirected, notes);
+    links::settle_directions(&mut links, options.undirected, notes)?;
     let calendar = Calendar::read(folder, options, notes)?;
     if let Some(table) = open_table(folder, "lane", &["link_id"], notes)? {
         let changes = open_table(folder, "lane_tod", &["lane_id"], notes)?;

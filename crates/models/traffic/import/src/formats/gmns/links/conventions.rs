@@ -6,16 +6,26 @@ use super::{Direction, LinkRow};
 use crate::formats::gmns::settings::{Settings, names_connector};
 use crate::notes::{Kind, Notes};
 use crate::options::Undirected;
+use crate::problem::Result;
 use crate::roads::Roads;
 
 /// Some exporters call every row undirected, though they write one for each direction. A row with no partner is then a
 /// one-way road. The rows are in the order of their ends.
-pub fn settle_directions(rows: &mut [LinkRow], stated: Option<Undirected>, notes: &mut Notes) {
+pub fn settle_directions(rows: &mut [LinkRow], stated: Option<Undirected>, notes: &mut Notes) -> Result<()> {
     let is_in_doubt = |row: &LinkRow| row.for_cars && row.may_run_both_ways() && row.ends != row.back();
     let has_partner =
         |row: &&LinkRow| row.against(rows).iter().any(|other| other.for_cars && row.is_as_long_as(other));
     let (paired, lone): (Vec<_>, Vec<_>) = rows.iter().filter(|row| is_in_doubt(row)).partition(has_partner);
     let are_one_way = stated.map_or(paired.len() > lone.len(), |stated| stated == Undirected::OneWay);
+    // With another length, a row the other way may be a second carriageway, or a second road between the same nodes.
+    let opposed =
+        Vec::from_iter(lone.iter().filter(|row| row.against(rows).iter().any(|other| other.for_cars)));
+    if stated.is_none() && !are_one_way && 2 * (paired.len() + opposed.len()) > paired.len() + lone.len() {
+        return Err(opposed[0].place.clone().error(
+            "most links that are said to run both ways have a row the other way too, but of another length",
+            "give --undirected one-way if each row is one direction, or --undirected both-ways if each is a road of its own",
+        ));
+    }
     if stated.is_none() && !paired.is_empty() {
         let what = match are_one_way {
             true => {
@@ -32,6 +42,7 @@ pub fn settle_directions(rows: &mut [LinkRow], stated: Option<Undirected>, notes
             .filter(|row| row.may_run_both_ways())
             .for_each(|row| row.direction = Direction::OneWay);
     }
+    Ok(())
 }
 
 /// Planning models give their connectors no lanes or no capacity, to mean no limit. Where other connectors have them,
