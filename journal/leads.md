@@ -158,7 +158,7 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - Routes give a U-turn no light, though it waits in the main lane group.
 - Seen: a sample's estimate of a signal's cost is low, though its interval covers the truth.
 - Drivers who wait at an origin get no news, and a desk holds 1,024 bulletins.
-- `rank` tests regions after every stage, and `compare` only at the end. A fork's clock keeps a truck's debt at an incident's rate.
+- Beyond a region, a link with a signal plan replays its mean delay, red included, and then has its own red too. By reading; the step in reach should show any bias from it. A fork's clock keeps a truck's debt at an incident's rate.
 - A paid penalty into a short jammed link lends it room. `volume_over_capacity` is one figure for all of a link's lane groups.
 
 **Imports, all seen**

@@ -1024,6 +1024,19 @@ These changed when the gap stopped forgiving anything, and studies began to [sto
 | `unfinished_ones_are_carried_on` | `verify` takes every earlier release's runs as given. A resumed study keeps its edition, but not that release's digest | **No.** The method has changed for all of them. Their hours are held as before |
 | `a_large_gap_is_tolerated_only_if…`, `seeds_that_are_stuck…` | Replaced by a test of the new rule | **No, by design:** a stalled gap on level hours now gets a verdict that states it |
 | Two checks of `doubt_ms` in `test_study.py` | Deleted with that column | `check-gap.py` now allows nothing |
+
+## Regions
+
+Regions are [no longer tested on the whole network](regions.md#two-regions), so three tests that expected a project to leave its region now demand the right answer in one.
+
+| test | before | now |
+|---|---|---|
+| `beyond_it_trips_meet_the_delays_of_the_study` | With 740 other trips, the whole network's figure after a restart. With 1,740, only a margin and a warning | With both, a region that has taken in the others, and the whole network's figure to 0.001 hours |
+| `a_region_is_left_if_other_trips_would_move_into_its_queue` | No region, and over 220 hours | `it_has_the_trips_that_would_move_into_its_queue`: a region within 5% of the whole, which saves over 220 |
+| `a_regions_verdict_is_that_of_the_whole_network` | A quarter or more kept their regions | Its networks are padded with a separate road, and all must keep them |
+
+`a_region_gives_the_verdict_and_the_outputs_of_the_whole` demanded the fitted margin for the border, and now demands none. Two unit tests of the fitted margin for drift went with it:
+an effect that creeps for ever, or that is just turning round, is outside the new rule's assumption. One for biases that halve replaces them.
 ## Tests that hold a run
 
 These have had no second reader. [holding-runs.md](holding-runs.md) has the mechanism. No assertion was removed, and no workload or limit changed, unless a row says so.

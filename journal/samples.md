@@ -34,7 +34,7 @@ is the difference from the whole's effect, over that effect plus 0.2% of all tra
 | The same with 1 headway | 0.12 | 0.41 | 946 | 2,519 | 12,004 |
 | The same with two deviations | | 0.38 | | | 11,492 |
 
-The figures are noisy, and the best of a dozen is flattered by being the best. [The evidence](../docs/evidence/verdicts.md#samples) has other projects and networks.
+The figures are noisy, and the best of a dozen is flattered by being the best. [The evidence](#the-test-on-other-projects) has other projects and networks.
 
 | headways saved up | Kelheim's gap | its vehicle-hours |
 |---|---|---|
@@ -62,7 +62,7 @@ would not do: effects of thousands of hours were within a tenth, and those of te
 
 ## The largest effects
 
-These are of [the test at `b3e414b`](../docs/evidence/verdicts.md#samples). Here are the vehicle-hours saved by every project that
+These are of [the test at `b3e414b`](#the-test-on-other-projects). Here are the vehicle-hours saved by every project that
 moved 40 or more. The one miss is the closure in Barcelona, whose effect on all the trips is itself unclear.
 
 | network | project | all the trips | 10% | 2% |
@@ -76,3 +76,26 @@ moved 40 or more. The one miss is the closure in Barcelona, whose effect on all 
 | Town 11 | close | −97 ± 20 | −104 ± 91 | −90 ± 175 |
 | Town 13 | close | −143 ± 16 | −99 ± 102 | −50 ± 99 |
 | Town 14 | bypass | 62 ± 7 | 59 ± 62 | 46 ± 84 |
+
+## The test on other projects
+
+    benchmarks/verdicts/samples.py networks.txt --work /tmp/samples --draw 2
+
+These are the estimates of `--sample-only`. At commit `b3e414b`, 40 projects were compared on all the trips, on 10% and on 2%, with 3 seeds and 40 iterations. The networks were Barcelona, Winnipeg and
+four towns, which the rules were not fitted to, and Anaheim and Eastern Massachusetts. [Every figure is kept](../benchmarks/verdicts/results/samples.csv).
+
+| | 10% | 2% |
+|---|---|---|
+| The sample's interval covered the whole's effect | 39 of 40 | 40 of 40 |
+| The margin for the sample would have done so alone | 31 of 40 | 35 of 40 |
+| Median error, in the 17 projects whose effect on all the trips was clear | 9% | 37% |
+| Largest error among those | 67% | 12 times the effect |
+| Error in the base's vehicle-hours | −6.0% to +1.1% | −3.6% to +5.0% |
+| Projects for which the sample said "saves" or "costs" | 5 | 0 |
+
+So the intervals are honest, and they show that a sample settles little about a project on one link. 
+
+A sample can also err in one direction. Where one queue blocks a junction, a fiftieth finds a quarter too few of its hours. A twentieth finds them to within 5%, and a tenth to within 2%.
+The other figures for samples were measured without [the rule that makes this so](bugs/sample-understates-a-benefit.md).
+
+None of these networks has signals. A sample finds too little delay at a busy one, and its interval [allows for that](bugs/sample-only-interval-misses-a-signals-cost.md).
