@@ -76,13 +76,22 @@ impl Trend {
     pub fn hours_margin(&self) -> Option<f64> {
         let count = self.hours.len();
         let recent = (count - count / RECENT_PART).max(2)..=count;
-        recent.map(|count| self.margin_after(count)).reduce(f64::max)
+        recent.map(|count| self.margins_after(count).iter().sum()).reduce(f64::max)
     }
 
-    fn margin_after(&self, count: usize) -> f64 {
+    /// Whether they are not level, and more by scatter than by drift. More iterations would do little for that.
+    pub fn hours_scatter(&self) -> bool {
+        let count = self.hours.len();
+        count >= LEAST_TO_STALL
+            && !self.hours_are_level()
+            && matches!(self.margins_after(count), [drift, scatter, _] if scatter > drift)
+    }
+
+    /// For drift, for scatter, and the least.
+    fn margins_after(&self, count: usize) -> [f64; 3] {
         let points = Vec::from_iter((count / 2..=count).map(|at| [(at as f64).log2(), self.hours[at - 1]]));
         let (drift, deviation) = fit_line(&points);
-        DOUBLINGS * drift.abs() + DEVIATIONS * deviation + LEAST_SHARE * self.hours[count - 1]
+        [DOUBLINGS * drift.abs(), DEVIATIONS * deviation, LEAST_SHARE * self.hours[count - 1]]
     }
 
     /// That margin, as a share of the hours.
@@ -152,6 +161,8 @@ mod tests {
     fn a_small_gap_does_not_end_one_whose_hours_creep_or_swing() {
         assert_eq!(end(|_| 0.001, |n| 40_000.0 + 1000.0 * n.log2()), None);
         assert_eq!(end(|_| 0.001, |n| 1000.0 + 15.0 * (n % 2.0)), None);
+        assert!(trend(60, |_| 0.001, |n| 1000.0 + 15.0 * (n % 2.0)).hours_scatter());
+        assert!(!trend(60, |_| 0.001, |n| 40_000.0 + 1000.0 * n.log2()).hours_scatter());
     }
 
     /// Sioux Falls at half its demand. Its gap was under 1% from the eleventh iteration on, and the 44th had 43,143 hours.

@@ -60,6 +60,9 @@ fn unconverged_warning(last: &Iteration, history: &[Iteration], goal: f64) -> St
         last.has_extra_storage().then(|| "the links still have extra storage".into()),
     ];
     let advice = match history.iter().filter(|iteration| iteration.is_locked_up()).count() {
+        0 if trend.hours_scatter() => {
+            "The hours scatter more than they drift, so more iterations will do little. Use them with their margin.".into()
+        }
         0 => "More iterations may help: `tidewarp resume --iterations N` goes on from here.".into(),
         locked => format!("The network locked up in {locked} of them, so it is close to gridlock."),
     };
