@@ -116,3 +116,9 @@ region, what the region's last routes would do to everyone in it. That is the pr
 We first blamed the bins, in which so small a shift shows only by luck. That was a wrong guess, though an arrival is still shared between the two nearest bins.
 
 Another was to count only those who still use a far link. A bypass emptied a distant merge of all its trips, so nothing seemed at stake, and the trips that would have moved in were left out: 215 hours for 253. Those who leave a queue now count too.
+
+## What is not known
+
+[The evidence](../docs/evidence/verdicts.md#regions) is of small cities and of little more than the first round. There the guard withheld ten verdicts of twenty whose intervals held all the same, so it errs on the side of larger regions.
+In a network of millions of trips it may take the reach to the budget. Every region's trips are chosen under its own seed, so the totals of `measure` can differ a little between seeds; the changes do not.
+A difference in what drivers could still gain that never shrinks has the iterations doubled to no purpose, as it had before.
