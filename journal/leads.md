@@ -155,11 +155,8 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - A route six times round a block did not show again. In the last routes of 183 drawn studies, one trip drove one link twice, in a grid that had not converged.
 - A gap that swings in one place no longer excuses anything, and the test for blocked forks [is gone](settling.md#the-tests-that-went). One case alone may still get sparing choice. Eight tangles were put beside a ring that locks up, which makes their choice sparing: six kept their hours to 0.1%, and two moved by 1.1%, one each way.
 - Long ways that merge into a bottleneck, and short ways with arrows, now settle in the tests of `drawn::true_gaps` and `drawn::settling`.
-- Routes give a U-turn no light, though it waits in the main lane group.
 - Seen: a sample's estimate of a signal's cost is low, though its interval covers the truth.
-- Drivers who wait at an origin get no news, and a desk holds 1,024 bulletins.
-- Beyond a region, a link with a signal plan replays its mean delay, red included, and then has its own red too. By reading; the step in reach should show any bias from it. A fork's clock keeps a truck's debt at an incident's rate.
-- A paid penalty into a short jammed link lends it room. `volume_over_capacity` is one figure for all of a link's lane groups.
+- Beyond a region, a link with a signal plan replays its mean delay, red included, and then has its own red too. By reading; the step in reach should show any bias from it.
 
 **Imports, all seen**
 - The leads about headings, modes, lanes and uses were all confirmed, and are [mended](stated-readings.md): each such table is now read rightly, or refused with a draft.

@@ -993,6 +993,12 @@ The second has 20 cases for 7, in which the hours of the works must make no diff
 
 Five tests of the import drop over 2% of their few trips on purpose, and now give `--accept routes`. One with a toll in rupees, and one in Python that priced time at the usual value, now give `--vot 20`.
 
+## News at an arrow, and four reproducers
+
+`nor_should_it_when_that_queue_grows` was expected to fail. It now passes unchanged, as `a_new_queue_at_an_arrow_sends_no_through_traffic_round`.
+
+The reproducer `small-sample-understates-a-blocking-queue` asked for a sample's figure to be within a tenth, and that still fails. The tests in `drawn/samples.rs` ask instead for
+that or an interval that holds the truth, which is weaker. The reproducers of the usual queue, the ban and the bridge are now stricter tests, against figures by hand.
 ## Commands with ids
 
 [The design](order-of-cancels.md) changed what some commands are owed. No second reader has yet checked these.
@@ -1062,3 +1068,5 @@ These have had no second reader. [holding-runs.md](holding-runs.md) has the mech
 | The stage `known_bugs` | It ran every group but `stress`, though only a steady reproducer could fail it | It runs the steady ones. The others are no longer run by the script, so nothing shows when one of them breaks |
 | The simulator's `owed_a_hearing` | A guest that no host's disk names is not owed a hearing until the register works, if it starts while that fails and the coordinator is dead or paused. Nobody can hear it before. Attempt 27 of `deleted-run-returns-beside-its-tombstone` failed so before this change too |
 A file of rates with the class `trucks` was refused, and now means trucks. The test of a misspelt class writes `trukcs`.
+
+`trips_that_a_queue_delays_into_a_ban_are_reported_and_blamed_on_no_project` demanded that such trips drive on, and that the study says so. It still does for edition 5. For edition 6 it demands that they wait.

@@ -2,11 +2,15 @@
 //!
 //! `DRAWN_SEEDS=1000..1500` draws other cases than the usual ones, and `--nocapture` shows each.
 
+mod bans;
 mod borrowing;
 mod days;
+mod news;
 mod regions;
+mod samples;
 mod settling;
 mod true_gaps;
+mod u_turns;
 
 use std::ops::Range;
 use std::sync::Mutex;

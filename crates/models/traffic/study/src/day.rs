@@ -4,7 +4,8 @@ use anyhow::{Context, Result};
 use tidewarp::{Chain, Folder, Scenario, Summary, Time};
 use tidewarp_assign::DAYS_OVERTIME_MS;
 use tidewarp_model::{ModelVersion, format_clock};
-use tidewarp_traffic::{Edition, Incident};
+use tidewarp_rows::attachment_key;
+use tidewarp_traffic::{Edition, Incident, surveys_table};
 
 use crate::changed_links::listing;
 use crate::project::Project;
@@ -15,6 +16,8 @@ pub struct Day {
     /// It holds the study's routes, so its results stand alone. The overrides before `day` are the study's.
     pub scenario: Scenario,
     pub usual: UsualDay,
+    /// The day without its surprise, if anyone is to hear news. That is what differs from it, so it is driven first.
+    pub surveyed: Option<Scenario>,
 }
 
 /// What a day is set against.
@@ -83,15 +86,30 @@ impl Day {
             "--set end: a day has all the study's trips; expected {} or later",
             format_clock(studys_end)
         );
-        let usual =
-            if last.unfinished == 0 && !sets("queues") && Edition::number_for(&usual)? == studys_edition {
-                UsualDay::Study
-            } else if usual.overrides == scenario.overrides {
-                UsualDay::Itself
-            } else {
-                UsualDay::Driven(usual.into())
-            };
-        Ok(Self { study, scenario, usual })
+        let (edition, has_surprise) = (Edition::number_for(&usual)?, usual.overrides != scenario.overrides);
+        let has_news = has_surprise && informed > 0.0 && edition >= Edition::Refinements as u32;
+        let surveyed = has_news.then(|| usual.clone());
+        let usual = if last.unfinished == 0 && !sets("queues") && edition == studys_edition {
+            UsualDay::Study
+        } else if has_surprise {
+            UsualDay::Driven(usual.into())
+        } else {
+            UsualDay::Itself
+        };
+        Ok(Self { study, scenario, usual, surveyed })
+    }
+
+    /// From the finished results of [`Self::surveyed`].
+    pub fn take_surveys(&mut self, usual: &Folder) -> Result<()> {
+        const RUN: &str = "usual-day";
+        let table = surveys_table().name;
+        for (number, part) in usual.file_names(&table)?.into_iter().enumerate() {
+            let bytes =
+                usual.read(&part)?.with_context(|| format!("{} is gone", usual.place(&part).display()))?;
+            self.scenario.files.insert(attachment_key(RUN, &table, number), bytes.into());
+        }
+        self.scenario.overrides.push(format!("day.surveys='{RUN}'"));
+        Ok(())
     }
 
     /// What the day came to, against a usual one, or else against the study.

@@ -28,6 +28,7 @@ mod project;
 mod ranking;
 mod regions;
 mod runner;
+mod sample_doubt;
 mod sampled_signals;
 mod standing;
 mod status;

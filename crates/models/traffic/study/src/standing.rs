@@ -68,6 +68,19 @@ pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -
     Some(Doubt { cause, case: Some(case.into()), text: format!("In the {case} case: {text}") })
 }
 
+/// A few long waits can be much of an effect, and a planner may not expect drivers to make them.
+pub fn waiting_remark(cases: [Vec<&Iteration>; 2], expansion: f64) -> Option<String> {
+    let [before, after] = cases.map(|case| {
+        expanded(mean(case.iter().map(|it| it.waiting_trips() as f64)).round() as u64, expansion)
+    });
+    (before != after).then(|| {
+        format!(
+            "About {before} trips without the project, and {after} with it, come too late to keep clear of a ban, have no \
+             other way, and wait for it to end. Those waits are in the figures. Check the ban's hours."
+        )
+    })
+}
+
 /// States the gap of a case that has a verdict in spite of it, and the queues that the gap cannot see.
 pub fn gap_remark(case: &str, goal: f64, seeds: &[&[Iteration]]) -> Option<String> {
     let of_gap = large_gap(goal, seeds).map(|gap| format!("the gap has stopped falling at {}", percent(gap)));
@@ -118,10 +131,13 @@ impl AddedLate {
     pub fn of([base, project]: [Vec<&Iteration>; 2], expansion: f64) -> Option<Self> {
         let [before, after] =
             [&base, &project].map(|case| mean(case.iter().map(|it| it.late_trips() as f64)));
-        let added = after - before;
+        // One who waits in the one case and drives on in the other would make a saving or a cost out of nothing.
+        let has_waits = base.iter().chain(&project).any(|it| it.waiting_trips() > 0);
+        let added = if has_waits { (after - before).abs() } else { after - before };
         (added >= (NOISE_OF_LATE * before).max(1.0)).then(|| Self {
             trips: expanded(added.round() as u64, expansion),
-            is_tolerated: added <= TOLERATED_LATE * mean(project.iter().map(|it| it.trips as f64)),
+            is_tolerated: !has_waits
+                && added <= TOLERATED_LATE * mean(project.iter().map(|it| it.trips as f64)),
         })
     }
 
@@ -135,7 +151,7 @@ impl AddedLate {
 
     fn text(&self) -> String {
         format!(
-            "With the project, {} more trips come too late to keep clear of a ban's hours, have no other way, and drive on. \
+            "In one case, {} more trips come too late to keep clear of a ban that they cannot wait out, have no other way, and drive on. \
              The figures leave out what the ban would cost them. Check those hours, or give the trips another way.",
             self.trips
         )

@@ -89,14 +89,14 @@ impl Room {
     }
 }
 
-/// An exit that has variations or penalties.
+/// An exit that has variations, penalties, or bans for some hours.
 #[derive(Clone)]
 pub struct RuledExit {
     pub link: Link,
     pub rooms: Timeline<Room>,
 }
 
-/// The places that an exit has lent to vehicles which are serving a turn's penalty.
+/// The places that an exit has lent to vehicles which are serving a turn's penalty. Later editions have [`super::penalties`].
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 struct Loans {
@@ -178,13 +178,17 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     }
 
     /// A turn's penalty is to cost no capacity. So where the link's own places are too few for that, a vehicle that enters at
-    /// `time` borrows its places until it has served the penalty. Says whether it does.
+    /// `time` borrows its places until it has served the penalty. Says whether it does, which is only in earlier editions.
     pub fn lends(&mut self, exit: u16, places: u8, penalty_ms: u32, time: Time) -> bool {
         let (Some(ruled), Some(rulebook)) = (self.ruled_exit(exit), self.model.network.rulebook()) else {
             return false;
         };
         let link = rulebook.of(ruled.link.id).in_force(&ruled.link, time);
         let needed = Link { free_flow_ms: link.free_flow_ms.saturating_add(penalty_ms), ..link }.places();
+        if self.is_refined() {
+            self.begin_penalty(exit, places, [penalty_ms, needed - link.places()], time);
+            return false;
+        }
         let loans @ Loans { lent, most, .. } = cast(self.lp.cells()[self.loans_cell(exit)]);
         let most = (needed - link.places()).max(if lent == 0 { 0 } else { most });
         if lent >= most {
@@ -197,17 +201,21 @@ impl<'b, N: Network> Intersection<'_, 'b, N> {
     }
 
     pub fn end_loan(&mut self, exit: u16, places: u8) {
+        if self.is_refined() {
+            return self.end_penalty(exit, places);
+        }
         let loans: &mut Loans = cast_mut(self.lp.cell_mut(self.loans_cell(exit)));
         loans.lent = loans.lent.saturating_sub(places.into());
         let space = self.space_mut(exit);
         space.taken = space.taken.wrapping_add(places.into());
     }
 
-    fn loans_cell(&self, exit: u16) -> usize {
+    pub fn loans_cell(&self, exit: u16) -> usize {
         self.meter_cell(self.span.approaches + exit)
     }
 
     /// An intersection with a ruled link has a cell for each approach and then for each exit, after those of the classes.
+    /// From [`crate::Edition::Refinements`] it then has one more for each approach.
     pub fn meter_cell(&self, approach: u16) -> usize {
         self.class_cell(self.model.classes().len() as u8) + usize::from(approach)
     }
