@@ -38,7 +38,7 @@ struct Given {
     lineage: Lineage,
     was_listed: bool,
     was_stopped: bool,
-    /// Whether some list was incomplete, or the record another, while a try of it was about.
+    /// Whether the list was incomplete when it was read or a try of it came, or another record acknowledged it.
     met_doubt: bool,
     first_arrival: Option<Moment>,
     /// When its last try had a final answer. `None` while one may yet take effect.
@@ -109,7 +109,7 @@ impl Commands {
             self.of(resumption.run).partition(|it| it.wish == Wish::Cancel);
         let mut cancels = cancels.into_iter().filter(|it| it.first_arrival.is_some());
         cancels.all(|cancel| {
-            let is_rival = |it: &&Given| it.read != resumption.read && it.was_about_after(cancel.read);
+            let is_rival = |it: &&Given| cancel.may_have_seen(it) && it.was_about_after(cancel.read);
             let is_restart = resumption.was_stopped && !others.iter().any(is_rival);
             cancel.acknowledged.is_some_and(|(then, _)| then < resumption.read)
                 || (cancel.read < resumption.read && is_restart)
@@ -162,8 +162,7 @@ impl World<'_> {
         let (now, given) = (commands.tick(), commands.given.get_mut(&ticket).expect("it was read"));
         given.first_arrival.get_or_insert(now);
         given.at_rest = None;
-        given.met_doubt |=
-            record.is_none_or(|it| it.census != Census::Complete || it.lineage() != given.lineage);
+        given.met_doubt |= record.is_none_or(|it| it.census != Census::Complete);
         self.checker.may_be_resumed.extend((given.wish != Wish::Cancel).then_some(given.run));
         commands.arrived.insert(request, ticket);
     }
