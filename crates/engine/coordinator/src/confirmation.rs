@@ -102,7 +102,16 @@ impl Coordinator {
         match self.record.runs.get(run) {
             Some(Item::Run(entry)) => entry.demand.copies as usize,
             Some(Item::Deleted(tombstone)) => tombstone.copies as usize,
-            Some(Item::Guest(_) | Item::CalledOff(..)) | None => 0,
+            // Its submission may have been waiting for the very machines that its copies would need.
+            Some(Item::CalledOff(..)) => {
+                let alive = self.roster.alive();
+                alive
+                    .iter()
+                    .filter(|(_, it)| it.can_keep_copies() && !it.catalog.is_failing)
+                    .count()
+                    .clamp(1, 2)
+            }
+            Some(Item::Guest(_)) | None => 0,
         }
     }
 

@@ -81,10 +81,14 @@ impl World<'_> {
     }
 
     fn is_unlisted(&self, run: RunId) -> bool {
-        self.register.entry_of(run).is_none() && !self.checker.acknowledged.contains(&run)
+        let item = self.register.record.as_ref().and_then(|it| it.runs.get(run));
+        matches!(item, Some(Item::CalledOff(..)))
+            || (self.register.entry_of(run).is_none() && !self.checker.acknowledged.contains(&run))
     }
 
     fn check_call_off(&mut self, run: RunId) {
+        let is_kept = self.machines.iter().any(|it| self.counts_as_shown(it, run, |_| true));
+        assert!(is_kept, "a call-off was confirmed, but is on no disk");
         let hosts = &self.machines[..self.plan.cluster.machines];
         let is_shown = hosts.iter().any(|it| self.counts_as_shown(it, run, |_| true));
         assert!(
