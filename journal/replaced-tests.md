@@ -1017,13 +1017,28 @@ These changed when the gap stopped forgiving anything, and studies began to [sto
 
 | test | the change | as strict? |
 |---|---|---|
-| `drawn::true_gaps` | No true gap may be over 4%, where one could be 4.1%. The test of grids is no longer expected to fail. Nine in ten must settle, and not converge | The old bound was right, and is back. Studies that level off are now held to it too, where they were left out. They count as over the usual gap only by what they did not state |
+| `drawn::true_gaps` | No true gap may be over 4%, where one could be 4.1%. The test of grids is no longer expected to fail. Nine in ten must settle, and of the drawn forks six in ten must converge | The old bound was right, and is back. Studies that level off are now held to it too, where they were left out. **It is weaker** in that fewer need reach the goal, and that a level study counts as over the usual gap only by what it did not state |
+| `so_has_one_in_a_grid_with_arrows` | All eight must have a true gap of 2% at most, settled or not. Six must settle, where all had to converge | Stricter in the gap, which it was expected to fail. **Weaker** in the count: the hours of these small grids swing, so not all become level |
 | `drivers_learn_to_go_round_an_incident_whose_queue…`, `nobody_is_caught_on_a_link_that_shuts…` | They ask for `settled` and not `converged` | The bounds on the hours are the same. Means over five minutes show a gap at a closure's edge, which was forgiven and is now stated |
 | `closing_a_road_for_good…` | A study of one iteration must warn that it is too soon to tell, and not of a blocked fork | Yes. No study of one iteration settles |
 | `a_study_that_ended_by_other_rules…` | It forges broken bans, and not blocked forks | Yes |
 | `unfinished_ones_are_carried_on` | `verify` takes every earlier release's runs as given. A resumed study keeps its edition, but not that release's digest | **No.** The method has changed for all of them. Their hours are held as before |
 | `a_large_gap_is_tolerated_only_if…`, `seeds_that_are_stuck…` | Replaced by a test of the new rule | **No, by design:** a stalled gap on level hours now gets a verdict that states it |
+| Five reproducers of known bugs | Each has a test in `drawn::settling`, `trend.rs` or, for the overloaded grid, `test_study.py` | **No, by design,** for the three that did not settle. They asked for a gap under the goal, and their tests ask for level hours and a stated gap |
 | Two checks of `doubt_ms` in `test_study.py` | Deleted with that column | `check-gap.py` now allows nothing |
+
+## Regions
+
+Regions are [no longer tested on the whole network](regions.md#two-regions), so three tests that expected a project to leave its region now demand the right answer in one.
+
+| test | before | now |
+|---|---|---|
+| `beyond_it_trips_meet_the_delays_of_the_study` | With 740 other trips, the whole network's figure after a restart. With 1,740, only a margin and a warning | With both, a region that has taken in the others, and the whole network's figure to 0.001 hours |
+| `a_region_is_left_if_other_trips_would_move_into_its_queue` | No region, and over 220 hours | `it_has_the_trips_that_would_move_into_its_queue`: a region within 5% of the whole, which saves over 220 |
+| `a_regions_verdict_is_that_of_the_whole_network` | A quarter or more kept their regions | Its networks are padded with a separate road, and all must keep them |
+
+`a_region_gives_the_verdict_and_the_outputs_of_the_whole` demanded the fitted margin for the border, and now demands none. Two unit tests of the fitted margin for drift went with it:
+an effect that creeps for ever, or that is just turning round, is outside the new rule's assumption. One for biases that halve replaces them.
 ## Tests that hold a run
 
 These have had no second reader. [holding-runs.md](holding-runs.md) has the mechanism. No assertion was removed, and no workload or limit changed, unless a row says so.

@@ -25,6 +25,7 @@ pub enum Cause {
     BrokenBans,
     SampleOnly,
     CutShort,
+    FarBottleneck,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
