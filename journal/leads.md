@@ -144,6 +144,7 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 None has a reproducer. "Seen" means on the real program; the rest are from reading.
 
 **Stops and stalls**
+- Seen, on cores with a load of seven each: a replanning of the main job's city on three workers began one tick again ten times, since a worker "does not answer, and is hardly running", although `--worker-timeout` was 300 s.
 - Seen: fast churn with slow events and a large `--step` crawls at a few events a second.
 - A manifest that takes over 20 s to cross a link may show no progress. A run that waits for a lost piece copies no other that takes over 3 s.
 
@@ -159,4 +160,6 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - Beyond a region, a link with a signal plan replays its mean delay, red included, and then has its own red too. By reading; the step in reach should show any bias from it.
 
 **Imports, all seen**
+- In counts, `count` wins over `volume`, which is listed as not used. A `Total` row that disagrees with its column is passed over in silence. A heading with a line break is refused with no draft.
+- A sample of 2% hid 25 trips of 1,000 that had no route from the rule on such trips, which counts only the sampled ones. With rates for cars and trucks alone, the class `lgv` takes the car's curve and nothing says so.
 - The leads about headings, modes, lanes and uses were all confirmed, and are [mended](stated-readings.md): each such table is now read rightly, or refused with a draft.
