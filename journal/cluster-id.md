@@ -17,7 +17,7 @@ The disks cannot tell a move from a copy, or a new host that never came from the
 
 **The id is `--cluster-id`, or else the hash that a cluster always began with. Disks never decide it.**
 
-1. An agent serves the folder with that id, or makes one. Any other is foreign. Of two with the id, the home is the last served of those that have runs.
+1. An agent serves the folder with that id, or makes one. Any other is foreign. Of two with the id, the home is the last served of those that have runs, and then the one whose catalog is further on.
 2. Agents work together, and share a supervised etcd, only if both their ids and their first five hosts agree.
 3. A cluster keeps its kind of etcd and its name there for life, so it leaves no record behind. An agent exits if its home says otherwise.
 4. The catalog names every machine, listed or not, until it is drained or declared dead. A new record awaits them all.
@@ -46,6 +46,13 @@ The first two were run, and the rest weighed by reading.
 - **Reclaiming a record could not go.** An earlier release's record names no cluster that is still known, and a stranger may take a key that is missing. Since a cluster never leaves its etcd, any disk
   that is not empty proves the right. That replaced five fields.
 - **An adoption that is retried while machines restart** could go by the one disk that missed a deletion. Now that the catalog names every machine, it waits for those that may know.
+
+## What independent testing found
+
+- **A run that was here already gained no commands.** A return from another etcd, or a machine that came late, lost a hold, and `--keep` then deleted the run. Commands merge by union, so `adopt` now takes them, and
+  calls no run here already before it has. A deletion still does not cross, since the folder may be a trial's.
+- **A backup beside `saved` was served,** since it has the same turn. The catalogs now break the tie.
+- **A host that was down during the upgrade was never entered.** All the listed hosts now are, with `first-hosts:ID`.
 
 ## What it costs
 

@@ -73,6 +73,50 @@ def test_an_adoption_waits_for_the_machines_that_may_know_of_a_cancel_or_a_delet
     assert cluster.states() == {runs["held"]: "finished", runs["finished"]: "finished", runs["cancelled"]: "stopped"}
 
 
+def assert_is_held_and_cancelled(cluster, held, cancelled, other):
+    assert cluster.states()[cancelled] == "stopped"
+    cluster.options, machines = [*cluster.options, "--keep", "1s"], list(cluster.agents)
+    cluster.kill()
+    cluster.start(*machines)
+    until("--keep to delete what is not held", lambda: other not in cluster.states())
+    assert held in cluster.states() and cluster.states()[cancelled] == "stopped"
+
+
+def test_a_late_machine_brings_a_cancel_and_a_hold_to_runs_that_are_here_already(site):
+    old = site.cluster(OLD).start()
+    held, other = (old.finished(1, end=SHORT, copies=3) for _ in range(2))
+    cancelled = old.submit(3, work_ns=20_000_000, copies=3)
+    for run in (held, cancelled):
+        assert old.order(f"/runs/{run}/resume", "POST", {"settings": {"copies": 3}}) == 204
+    old.kill(OLD[-1])
+    assert old.order(f"/runs/{held}/resume", "POST", {"settings": {"held": True, "copies": 2}}) == 204
+    assert old.order(f"/runs/{cancelled}/resume", "POST", {"settings": {"copies": 2}}) == 204
+    assert old.order(f"/runs/{cancelled}/cancel", "POST", {}) == 204
+    origin = old.identity()
+    old.kill()
+    cluster = site.cluster(HOSTS).start(*HOSTS, OLD[-1])
+    cluster.await_one_coordinator()
+    cluster.run("adopt", "--from", origin)
+    cluster.start(OLD[0]).await_one_coordinator()
+    cluster.run("adopt", "--from", origin)
+    assert_is_held_and_cancelled(cluster, held, cancelled, other)
+
+
+def test_so_does_a_return_from_another_etcd(site):
+    cluster = site.cluster([0, 1]).start()
+    held, other = (cluster.finished(1, end=SHORT) for _ in range(2))
+    cancelled, own = cluster.submit(3, work_ns=20_000_000), cluster.identity()
+    cluster.kill()
+    away = site.cluster([0, 1], *site.etcd()).start()
+    away.run("adopt", "--from", own)
+    assert away.order(f"/runs/{held}/resume", "POST", {"settings": {"held": True}}) == 204
+    assert away.order(f"/runs/{cancelled}/cancel", "POST", {}) == 204
+    origin = away.identity()
+    away.kill()
+    cluster.start().run("adopt", "--from", origin)
+    assert_is_held_and_cancelled(cluster, held, cancelled, other)
+
+
 def test_a_drain_awaits_no_adoption_that_has_nothing_to_take(site):
     """The guest's other folder has a checkpoint that the cluster has since passed."""
     cluster = site.cluster(HOSTS).start(*HOSTS, 3)

@@ -35,6 +35,10 @@ impl Coordinator {
                 .iter()
                 .any(|(machine, it)| it.is_original && self.roster.has_holdings_of(machine))
         {
+            // An earlier release's catalog names no hosts, and one that is down now may be left out of the next list.
+            let hosts = self.roster.hosts().iter().filter(|it| self.is_unknown(it));
+            let hosts = Vec::from_iter(hosts.map(|it| self.record.runs.guest(it).moved()));
+            hosts.into_iter().for_each(|host| self.record.push(Item::Guest(host)));
             self.write_off(origin);
         }
         let (hosts, runs) = (self.roster.hosts(), &self.record.runs);

@@ -10,6 +10,7 @@ use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewarp_agent::{Agent, AgentInput, Saved};
 use tidewarp_api::{Adoption, ForeignRun, UNLABELLED};
+use tidewarp_catalog::Decisions;
 use tidewarp_checkpoint::{Address, Machines, RunId};
 use tidewarp_coordinator::{Attendance, NoAnswer};
 use tokio::time::{Instant, sleep};
@@ -191,6 +192,7 @@ impl Api {
         let answers =
             stream::iter(machines.up.clone()).map(ask).buffered(MOST_ASKED_AT_ONCE).try_collect::<Vec<_>>();
         let mut held = BTreeMap::<_, Held>::new();
+        let mut decisions = BTreeMap::<_, Decisions>::new();
         let (mut inherited, mut deleted, mut retired) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for (machine, portions) in answers.await? {
             // A run that lies beside its parent's tombstone is a later one with that id. Any other may have missed it.
@@ -202,6 +204,9 @@ impl Api {
             }
             for portion in portions {
                 retired.extend(portion.retired);
+                for (history, known) in &portion.decisions {
+                    decisions.entry((portion.owner, *history)).or_default().merge(known);
+                }
                 deleted.extend(portion.deleted.into_iter().map(|run| (portion.owner, run)));
                 for (run, scenarios) in portion.runs {
                     let held = held.entry((portion.owner, run)).or_default();
@@ -221,7 +226,11 @@ impl Api {
             let own = published.as_ref().ok().map(|it| it.history.scenario);
             let scenario = own.or(held.scenarios.first().copied()).unwrap_or_default();
             let is_same = held.scenarios.iter().all(|&it| it == scenario);
-            let kinship = held.kinship.filter(|_| own.is_some() && is_same);
+            let lacks_commands = published.as_ref().is_ok_and(|own| {
+                decisions.get(&(from, own.history)).is_some_and(|theirs| own.clone().with(theirs) != *own)
+            });
+            let kinship = held.kinship.max(lacks_commands.then_some(Kinship::Needed));
+            let kinship = kinship.filter(|_| own.is_some() && is_same);
             let adoption = match (published, kinship) {
                 _ if is_deleted => Ok(Adoption::DeletedHere),
                 (_, Some(Kinship::Redundant)) => Ok(Adoption::Adopted),

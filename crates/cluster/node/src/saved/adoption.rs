@@ -26,7 +26,7 @@ pub(crate) struct Order {
     pub from: Owner,
     /// Each with its scenario.
     pub runs: BTreeMap<RunId, u64>,
-    /// Those that the cluster lacks. With `None`, only pieces are linked.
+    /// What the catalog is to gain. With `None`, only pieces are linked.
     pub entries: Option<Vec<Item>>,
 }
 
@@ -39,7 +39,7 @@ pub(crate) struct Account {
 
 impl Order {
     /// Has all the machines obey it, since one that has no file of a run may know of its cancel.
-    /// The runs that are not `new` keep the entries that the cluster has.
+    /// The runs that are not `new` keep the entries that the cluster has, and gain only commands.
     pub(crate) async fn carry_out<E, F: Future<Output = Result<Account, E>>>(
         self,
         new: BTreeSet<RunId>,
@@ -59,20 +59,24 @@ impl Order {
             };
             let disks = Vec::from_iter(accounts.iter().map(of_run));
             tidewarp_coordinator::entry_on(&disks).into_iter().for_each(|it| _ = catalog.merge(&it.into()));
-            let Some(entry) = catalog.entry(run) else { continue };
-            let reach = |disk: &[ManifestSummary]| {
-                (disk.iter().map(|it| it.gvt).max(), disk.iter().any(|it| it.id == entry.manifest))
+            let item = match new.contains(&run) {
+                true => catalog.entry(run).cloned().map(Item::from),
+                false => Some(Item::CalledOff(run, catalog.decisions(run).into())),
             };
-            let mut holders = Vec::from_iter(machines.iter().zip(&disks).filter(|(_, it)| !it.is_empty()));
+            let published = catalog.entry(run).map(|it| it.manifest);
+            let reach = |disk: &[ManifestSummary]| {
+                (disk.iter().map(|it| it.gvt).max(), disk.iter().any(|it| Some(it.id) == published))
+            };
+            let mut holders = Vec::from_iter(machines.iter().zip(&disks));
             holders.sort_by_key(|(_, disk)| std::cmp::Reverse(reach(disk)));
+            // Some machine must take the commands for a run of which no manifest has come.
+            holders
+                .truncate(disks.iter().filter(|it| !it.is_empty()).count().max((!new.contains(&run)).into()));
             for (rank, (machine, _)) in holders.into_iter().enumerate() {
                 let blank = || Self { from: self.from, runs: BTreeMap::new(), entries: Some(Vec::new()) };
                 let order = rounds[rank.min(1)].entry(machine.clone()).or_insert_with(blank);
                 order.runs.insert(run, scenario);
-                order
-                    .entries
-                    .get_or_insert_default()
-                    .extend(new.contains(&run).then(|| entry.clone().into()));
+                order.entries.get_or_insert_default().extend(item.clone());
             }
         }
         for round in rounds {
@@ -92,7 +96,7 @@ impl Home {
     ) -> io::Result<Account> {
         let (_turn, mut gained) = (self.adopting.lock().unwrap(), Saved::default());
         let account = self.take(order, machine, &mut gained);
-        if !gained.runs.with_pieces.is_empty() {
+        if !gained.runs.with_pieces.is_empty() || !gained.catalog.catalog.is_empty() {
             tell(gained);
         }
         account

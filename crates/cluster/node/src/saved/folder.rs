@@ -53,7 +53,7 @@ impl SavedFolder {
         // Runs that cannot be translated now are refused by name, as those of any unknown format are.
         let translation = translate(&storage, &names).ok().flatten().map(Arc::new);
         let storage = translation.clone().map_or(storage, |it| it as SharedStorage);
-        let marks = Marks::read(&names, !suffix.is_empty());
+        let marks = Marks::read(&names);
         Ok(Self { names, storage, owner: marks.as_ref().map(|it| it.cluster), marks, suffix, translation })
     }
 
@@ -113,6 +113,16 @@ impl SavedFolder {
         let has_no_run = |it: files::Stored| it.catalog.items().all(|item| matches!(item, Item::Guest(_)));
         self.names.iter().any(|it| it.ends_with(".manifest"))
             || !files::read(&*self.storage).is_ok_and(has_no_run)
+    }
+
+    /// It is no less than that of any backup of the folder, since items are only added, deleted or changed later.
+    pub(super) fn progress(&self) -> impl Ord + use<> {
+        let catalog = files::read(&*self.storage).unwrap_or_default().catalog;
+        (
+            catalog.items().count(),
+            catalog.tombstones().count(),
+            catalog.entries().map(|it| it.latest_stamp()).max(),
+        )
     }
 
     /// Their catalogs do not show how the cluster began.

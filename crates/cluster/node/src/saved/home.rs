@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tidewarp_checkpoint::{Parcel, RunId, Storage};
 
 use super::folder::unused_suffix;
-use super::marks::{LABEL, parse_served};
+use super::marks::{LABEL, Marks, parse_served};
 use super::{Line, SavedFolder, Volume, half_moved};
 use crate::os::SharedStorage;
 
@@ -48,15 +48,17 @@ impl Home {
                 last.cluster
             )));
         }
-        // A folder that was made while the cluster's own was away must not hide that.
+        // A folder that was made while the cluster's own was away must not hide that, and nor must a backup of it.
         let own = labelled().filter(|(_, it)| it.cluster == cluster);
-        let own = own.max_by_key(|(folder, it)| (folder.has_history(), it.turn));
+        let rank =
+            |(folder, marks): &(&SavedFolder, &Marks)| (folder.has_history(), marks.turn, folder.progress());
+        let own = own.max_by(|one, other| rank(one).cmp(&rank(other)));
         if let Some(register) = own.and_then(|(_, it)| it.register).filter(|&it| it != line.register) {
             let etcd = if register == 0 { "without --etcd" } else { "with --etcd and its first --etcd-name" };
+            let hosts = if line.hash == cluster { " and with the first hosts in another order" } else { "" };
             anyhow::bail!(WrongLine(format!(
-                "the cluster {cluster} keeps its etcd for life, so start it {etcd}. To move its runs to another, give every \
-                 agent `--cluster-id {}` instead, and run `tidewarp adopt --from {cluster}`",
-                line.hash
+                "the cluster {cluster} keeps its etcd for life, so start it {etcd}. To move its runs to another, start every \
+                 agent without --cluster-id{hosts}, and run `tidewarp adopt --from {cluster}`"
             )));
         }
         if let Some((folder, _)) = own {

@@ -70,8 +70,8 @@ pub(super) struct Marks {
 }
 
 impl Marks {
-    /// `None` for a folder with no label. Earlier releases gave a folder a suffix only if another was there before it.
-    pub(super) fn read(names: &[String], has_suffix: bool) -> Option<Self> {
+    /// `None` for a folder with no label.
+    pub(super) fn read(names: &[String]) -> Option<Self> {
         let mut changes = BTreeSet::from_iter(names.iter().filter_map(|it| Some((parse_change(it)?, it))));
         let parents =
             Vec::from_iter(names.iter().filter_map(|it| ClusterId::parse(it.strip_prefix(HEIR_OF)?)));
@@ -84,8 +84,7 @@ impl Marks {
         let forebears = formers.chain(changes.iter().map(|it| it.0.2)).filter(|&it| it != cluster).collect();
         let served = names.iter().filter_map(|name| parse_served(name)).max_by_key(|it| it.0);
         let old_turn = |name: &String| name.strip_prefix("turn-")?.split_once("-of-")?.0.parse().ok();
-        let turn =
-            served.map(|it| it.0).or(names.iter().filter_map(old_turn).max()).unwrap_or(has_suffix.into());
+        let turn = served.map(|it| it.0).or(names.iter().filter_map(old_turn).max()).unwrap_or(0);
         let (hosts, register) = (served.map_or(id, |it| it.1.hash).0 >> 32, served.map(|it| it.1.register));
         Some(Self { cluster, label: label.clone(), turn, hosts, register, forebears })
     }

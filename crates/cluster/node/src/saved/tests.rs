@@ -164,15 +164,22 @@ fn the_option_may_be_dropped_once_the_hosts_have_served_their_own_cluster() {
 }
 
 #[test]
-fn of_two_folders_with_the_id_the_home_is_the_last_that_has_runs() {
-    for (runs, expected) in [([true, true], 2), ([true, false], 1), ([false, true], 2)] {
+fn of_two_folders_with_the_id_the_home_is_neither_a_blank_one_nor_a_backup() {
+    let (live, backup, blank): (&[u64], &[u64], &[u64]) = (&[1, 2], &[1], &[]);
+    for folders in [
+        [(live, 0), (backup, 0)],
+        [(backup, 0), (live, 0)],
+        [(live, 0), (blank, 1)],
+        [(&[3, 4, 5], 0), (live, 1)],
+    ] {
         let data = tempfile::tempdir().unwrap();
-        for ((suffix, run), has_run) in [(String::new(), 1), (format!("-{HERE}"), 2)].into_iter().zip(runs) {
+        for (suffix, (runs, turn)) in [String::new(), format!("-{HERE}")].into_iter().zip(folders) {
             let folder = DataFolder(data.path().into()).open(&suffix);
             folder.put(&format!("cluster-{HERE}"), b"").unwrap();
-            has_run.then(|| keep_deletions(&*folder, &[run]));
+            folder.put(&line(HERE.0, None).mark(turn), b"").unwrap();
+            keep_deletions(&*folder, runs);
         }
-        (0..2).for_each(|_| assert_eq!(deleted(&home(data.path(), HERE)), [expected]));
+        (0..2).for_each(|_| assert_eq!(deleted(&home(data.path(), HERE)), live));
     }
 }
 

@@ -195,9 +195,9 @@ fn of_a_cluster() -> Coordinator {
 }
 
 #[test]
-fn a_clusters_catalog_names_its_hosts_and_a_local_runs_does_not() {
+fn a_clusters_catalog_names_its_first_hosts_though_one_is_down_and_a_local_runs_does_not() {
     for (coordinator, expected) in [(of_a_cluster(), &HOSTS[..]), (in_office(Record::new(NEW)), &[])] {
-        let mut coordinator = coordinator.after(&vec![(None, None); 3]);
+        let mut coordinator = coordinator.after(&vec![(None, None); 2]);
         coordinator.enter_guests();
         let mut named = Vec::from_iter(coordinator.record.runs.guests().map(|it| &**it));
         named.sort();
