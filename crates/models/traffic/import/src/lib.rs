@@ -35,6 +35,7 @@ mod reweighting;
 mod roads;
 mod routing;
 mod rules;
+mod rushes;
 mod spells;
 mod stranded;
 mod trial;

@@ -22,7 +22,9 @@ pub fn warnings(last: &Iteration, history: &[Iteration], goal: f64, expansion: f
                 expansion * high
             )
         });
-    let others = [edge, late_warning(last, expansion), unfinished_warning(last, expansion)];
+    let of_sample =
+        tidewarp_traffic::sample_interval(1.0 / expansion, |name| last.loading.total(name).unwrap_or(0));
+    let others = [edge, late_warning(last, expansion), of_sample, unfinished_warning(last, expansion)];
     of_routes.into_iter().chain(others.into_iter().flatten()).collect()
 }
 

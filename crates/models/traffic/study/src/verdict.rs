@@ -10,6 +10,7 @@ use crate::cases::{BASE, Cases};
 use crate::interval::{CONFIDENCE, Interval, mean};
 use crate::margins::{Difference, Estimate, Lever, Margins, Steps, later_half};
 use crate::regions::Beyond;
+use crate::sample_doubt;
 use crate::standing::{AddedLate, Cause, Doubt, doubt_of, gap_remark};
 use crate::study::expanded;
 use crate::terms::Effort;
@@ -167,8 +168,13 @@ impl Verdict {
         let estimate = estimate.in_region(reach, beyond.hours_saved());
         let (steps, trip_hours) = (estimate.steps(), study.vehicle_hours / study.trips.max(1) as f64);
         let mut margins = Margins { edge: Seed::edge(&seeds), ..estimate.margins(expansion, trip_hours) };
-        margins.sample +=
-            findings.first().map_or(0.0, |[base, project]| (base.hidden - project.hidden).abs());
+        let hidden = findings.first().map_or(0.0, |[base, project]| (base.hidden - project.hidden).abs());
+        // Those who leave together after a red are in both.
+        margins.sample += f64::max(hidden, sample_doubt::of_queues(&seeds, expansion));
+        if cases.terms.has_clones {
+            margins.sample +=
+                sample_doubt::of_clones(seeds.len(), estimate.margins(study.expansion, trip_hours));
+        }
         let (saved, matters) =
             (margins.around(effect, steps), |hours| margins.is_outweighed_by(hours, effect));
 
@@ -193,6 +199,10 @@ impl Verdict {
         let remarks = [
             (new_trips > 0).then(|| new_trips_warning(new_trips)),
             late.as_ref().and_then(AddedLate::remark),
+            crate::standing::waiting_remark(
+                [averaged(|seed| &seed.base), averaged(|seed| &seed.project)],
+                expansion,
+            ),
             bases_gap,
             projects_gap,
             (matters(margins.drift) && estimate.is_moving()).then(|| drift_warning(margins, iterations)),
