@@ -1070,3 +1070,6 @@ These have had no second reader. [holding-runs.md](holding-runs.md) has the mech
 A file of rates with the class `trucks` was refused, and now means trucks. The test of a misspelt class writes `trukcs`.
 
 `trips_that_a_queue_delays_into_a_ban_are_reported_and_blamed_on_no_project` demanded that such trips drive on, and that the study says so. It still does for edition 5. For edition 6 it demands that they wait.
+
+The new checker of commands was itself wrong twice. It held a late, acknowledged resumption against settings whose ticket was read after its own (seeds 3000002001556 and 3000002002174), and
+its called-off submissions quoted no lineage, and so rightly named no GVT (3000002001022). It also excused every command that arrived under a later record, until a planted bug got past it.

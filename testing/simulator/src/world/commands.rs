@@ -2,7 +2,7 @@
 //!
 //! 1. An acknowledged cancel holds, unless a resumption's client may have seen it.
 //! 2. An acknowledged resumption is undone by no cancel that came before it.
-//! 3. Acknowledged settings hold, unless the client of other settings may have seen them.
+//! 3. Acknowledged settings hold, unless other settings were given with a later ticket.
 //! 4. A command is called overtaken only if another has had the chance.
 //!
 //! They hold under the record that acknowledged the command, and under any later one whose list is complete.
@@ -259,7 +259,9 @@ impl World<'_> {
             let has_settings = |it: &&Given| matches!(it.wish, Wish::Go(Some(_)));
             for given in commands.of(run).filter(has_settings).filter(|it| is_owed(it)) {
                 let Wish::Go(Some(settings)) = &given.wish else { unreachable!() };
-                if commands.of(run).filter(has_settings).any(|it| it.may_have_seen(given)) {
+                // One that asked for what the run had already may be answered after a later one was read.
+                let is_later = |it: &Given| it.first_arrival.is_some() && it.read > given.read;
+                if commands.of(run).filter(has_settings).any(is_later) {
                     continue;
                 }
                 assert!(

@@ -42,10 +42,14 @@ impl World<'_> {
         else {
             return;
         };
-        self.deliver_late(life, submission(&self.plan, run));
+        let mut submit = submission(&self.plan, run);
+        if let Command::Submit { first_tried_under, .. } = &mut submit {
+            *first_tried_under = self.register.record.as_ref().map(|it| it.lineage());
+        }
+        self.deliver_late(life, submit.clone());
         let delay = self.rng.pick(&[0, 1, 4, 8, 16]) * self.plan.cluster.latency + Duration::from_nanos(1);
         self.deliver_after(delay, life, cancel);
-        self.held_up.waiting.push(submission(&self.plan, run));
+        self.held_up.waiting.push(submit);
     }
 
     pub(super) fn release_held_up_commands(&mut self) {
