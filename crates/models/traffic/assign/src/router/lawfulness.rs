@@ -5,6 +5,10 @@ use tidewarp_model::Time;
 use super::{ArcId, Graph, Journey, Landmarks, NEVER, Router, Search, Start};
 use crate::plans::{Plan, Plans};
 
+/// One who waits for the end of a ban takes another way only if that saves so much. No route knows of the queue in which
+/// those who have waited then leave, so they would all crowd into one that is a second shorter.
+pub(super) const WORTH_LEAVING_A_WAIT_MS: u32 = 300_000;
+
 #[derive(Debug, PartialEq)]
 pub enum Lawfulness {
     Lawful,
@@ -16,6 +20,22 @@ pub enum Lawfulness {
 }
 
 impl Router {
+    /// For a trip that is [late](Lawfulness::Late), the route on which it waits for the end of a ban, if it can.
+    pub(crate) fn waiting_route(
+        &self,
+        search: &mut Search,
+        landmarks: &Landmarks,
+        journey: Journey,
+        route: &[ArcId],
+    ) -> Option<Vec<ArcId>> {
+        let journey = Journey { start: Start { waits: true, ..journey.start }, ..journey };
+        let own = self.reach(journey.start, route.iter().copied());
+        let limit_ms = own.map_or(NEVER, |own| own.cost_ms.saturating_sub(WORTH_LEAVING_A_WAIT_MS));
+        self.cheapest(search, landmarks, journey, limit_ms)
+            .map(|_| journey.route(search))
+            .or(own.map(|_| route.into()))
+    }
+
     /// The journey is that of [`Self::journey`].
     pub(crate) fn lawfulness(
         &self,
