@@ -38,7 +38,7 @@ struct Given {
     lineage: Lineage,
     was_listed: bool,
     was_stopped: bool,
-    /// Whether the list was incomplete when it was read or a try of it came, or another record acknowledged it.
+    /// Whether a later record's list was incomplete when it was read or a try of it came, or another record acknowledged it.
     met_doubt: bool,
     first_arrival: Option<Moment>,
     /// When its last try had a final answer. `None` while one may yet take effect.
@@ -140,7 +140,7 @@ impl World<'_> {
             lineage: record.lineage(),
             was_listed: record.entry(run).is_some(),
             was_stopped: record.entry(run).is_some_and(|it| matches!(it.outcome, Outcome::Stopped { .. })),
-            met_doubt: record.census != Census::Complete,
+            met_doubt: self.register.has_forgotten && record.census != Census::Complete,
             first_arrival: None,
             at_rest: None,
             acknowledged: None,
@@ -162,7 +162,8 @@ impl World<'_> {
         let (now, given) = (commands.tick(), commands.given.get_mut(&ticket).expect("it was read"));
         given.first_arrival.get_or_insert(now);
         given.at_rest = None;
-        given.met_doubt |= record.is_none_or(|it| it.census != Census::Complete);
+        given.met_doubt |=
+            self.register.has_forgotten && record.is_none_or(|it| it.census != Census::Complete);
         self.checker.may_be_resumed.extend((given.wish != Wish::Cancel).then_some(given.run));
         commands.arrived.insert(request, ticket);
     }
