@@ -30,7 +30,7 @@ impl Period {
         (!span.is_empty() && span.end <= LATEST).then(|| Self::new(span))
     }
 
-    /// Neither time may be after [`LATEST`].
+    /// Neither time may be after `LATEST`.
     pub fn new(Range { start, end }: Range<Time>) -> Self {
         Self { start: start as u32, length: (end - start) as u32 }
     }
