@@ -1073,3 +1073,11 @@ A file of rates with the class `trucks` was refused, and now means trucks. The t
 
 The new checker of commands was itself wrong twice. It held a late, acknowledged resumption against settings whose ticket was read after its own (seeds 3000002001556 and 3000002002174), and
 its called-off submissions quoted no lineage, and so rightly named no GVT (3000002001022). It also excused every command that arrived under a later record, until a planted bug got past it.
+
+## After the merge of these changes
+
+| check | was the old one wrong? | its replacement |
+|---|---|---|
+| A black-box chain had 180 s to end, after its last fault | Yes, once that limit counted the test's own processor time. On crowded cores a sound ranking had made 93 of its 124 runs, one every two seconds, and was called endless | Each run still has 180 s, and a chain may have 250 runs. A chain that spins or never ends fails as before. One that is only slow no longer does |
+| The story `calibration` knew of one run for its day with a surprise | Yes. Such a day now drives a usual day first, which the judge took for a run that was made up | It names both runs |
+| The reproducer `small-sample-understates-a-blocking-queue`, removed above | No | It is back, and is expected to fail |

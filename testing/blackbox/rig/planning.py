@@ -58,7 +58,7 @@ def drive_a_day(trial, study):
         coordinator.wipe()
         run.note("lose the coordinator and its disk during a day with a surprise", coordinator)
         advance()
-    record_a_day(day, "outputs", [{"id": commands.read_run_id(day.folder), "place": "cluster"}])
+    record_a_day(day, "outputs", [{"id": commands.read_run_id(it), "place": "cluster"} for it in (day.folder / "usual", day.folder)])
     record_a_day(right, "sequential outputs", [])
 
 

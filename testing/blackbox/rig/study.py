@@ -6,13 +6,14 @@ from pathlib import Path
 
 from record import commands
 from record.history import now
-from record.run import HANG_S, wait_for
-from record.spare_time import Limit
+from record.run import wait_for
 
 from .small_runs import await_a_complete_list
 
 SCENARIO = Path(__file__).resolve().parents[1] / "town.toml"
 OPTIONS = ["--set", "city.intersections=2500", "--set", "demand.trips=20_000", "--gap", 0, "--iterations", 8, "--no-report"]
+# Twice as many as the longest story's chain has.
+MOST_RUNS = 250
 EXACT = ("state", "digest", "iterations", "gap", "trips", "unfinished", "vehicle_hours")
 
 
@@ -44,15 +45,14 @@ class Study:
         self.run.history.add("at work")
 
     def await_end(self):
-        """It may have a hundred runs to go. So the limit on the whole counts only the time in which a core was free."""
-        limit = Limit(HANG_S)
+        """It may have a hundred runs to go. So each has the limit on a hang, and the whole a limit on its runs."""
 
         def has_gone_on():
-            assert not limit.has_run_out(), "the study goes on and on"
             return len(self.finished_runs()) > done or not self.thread.is_alive()
 
         while self.thread.is_alive():
             done = len(self.finished_runs())
+            assert done <= MOST_RUNS, "the study goes on and on"
             wait_for("a study to go on or end", has_gone_on)
 
     def record(self, kind):
