@@ -61,7 +61,7 @@ impl Equilibrium {
         self.region.as_ref().map(|region| &region.cordon)
     }
 
-    /// Makes the run that tells what its last loading does to the queues [beyond its region](crate::strain), if it has one.
+    /// Makes the run that tells what its last loading does to the queues beyond its region, if it has one.
     pub fn strain(&self, runner: &mut dyn Runner) -> Result<Option<FinishedRun>> {
         let (Some(region), Some(last)) = (&self.region, self.own_iterations().last()) else {
             return Ok(None);
