@@ -104,7 +104,7 @@ fn keep_spares_a_studys_runs_until_it_has_finished() {
 fn a_study_that_is_taken_further_without_its_cluster_ends_by_its_deadline_unsettled() {
     let rig = Rig::new();
     let machines = Machines::start(&rig);
-    rig.ok(&assign(9, &format!("{} --out study", machines.through(0))).replace("--gap 0", "--gap 10%"));
+    rig.ok(&assign(30, &format!("{} --out study", machines.through(0))).replace("--gap 0", "--gap 10%"));
     assert_eq!(rig.status("study")["settled"], true);
     let places = || {
         let record = rig.json("study/chain-record.json");
