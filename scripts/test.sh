@@ -16,12 +16,12 @@ source scripts/side-by-side.sh
 # a run prints. The stages that compile share an entry, since cargo would make them wait for each other.
 queue=(
     releases
+    cargo.1 cargo.2
     blackbox.1 blackbox.2
-    cargo
-    operations.1 operations.2
-    cluster
     "lint docs example python"
-    storm sweep networks pages crowd known_bugs systemd s3 scripts
+    cluster
+    operations.1 operations.2
+    pages crowd storm networks s3 sweep systemd scripts known_bugs
 )
 shards=2
 # The tests of upgrades run these, and `releases` builds them.
@@ -166,7 +166,7 @@ stage_docs() {
 
 with_agents='binary(cluster) | binary(processes)'
 stage_cluster() { rust_tests "$with_agents"; }
-stage_cargo() { rust_tests "not ($with_agents)"; }
+stage_cargo() { rust_tests "not ($with_agents)" --partition "hash:$1/$shards"; }
 
 stage_networks() {
     if [ -z "${TIDEWARP_NETWORKS:-}" ]; then
