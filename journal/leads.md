@@ -152,8 +152,6 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - Seen: a truncated `base/run.json` in an earlier release's comparison makes even `--recompute` exit with 2.
 
 **Studies and traffic**
-- Seen: a town whose only bridge is jammed levels off at a gap of 5.3%, yet a second bridge gets no verdict by default. `211d5a8e` gave one. Annealing raises the base's gap to 20% for the first twenty iterations, so iterations 21 to 40 average 8.7% and 41 to 80 average 5.9%, and the gap does not count as stalled.
-  To judge the later half alone would call it stalled at 40 iterations, which is false. To set it against the study's own stalled gap is untried.
 - Nested forks that converged at 218 hours, and at 196 with `9ef12375`: [the higher figure had stopped too soon](settling.md#nested-forks-218-hours-or-196). A 5% sample of Chicago Sketch now levels off after 32 iterations, and states its gap of 3.67%.
 - A route six times round a block did not show again. In the last routes of 183 drawn studies, one trip drove one link twice, in a grid that had not converged.
 - A gap that swings in one place no longer excuses anything, and the test for blocked forks [is gone](settling.md#the-tests-that-went). One case alone may still get sparing choice. Eight tangles were put beside a ring that locks up, which makes their choice sparing: six kept their hours to 0.1%, and two moved by 1.1%, one each way.

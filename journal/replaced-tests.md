@@ -1084,3 +1084,4 @@ its called-off submissions quoted no lineage, and so rightly named no GVT (30000
 | `a_study_that_is_taken_further_without_its_cluster…` allowed its study 9 iterations | Yes. Level hours take all nine, so none was left to take it further with | It allows 30, and demands the same |
 | One of the five rushes in `clones_keep_a_rush_that_shows_only_on_a_bridge` | No. It has failed since clones were kept within their spells: two seeds of five find 30 hours of 50 | It keeps its bounds, as a test of its own that is expected to fail, and is a known issue |
 | The pages' comparison of a second bridge had the default iterations | **No.** Now that the gap forgives nothing, it gets no verdict within 80. [The cause](leads.md) is open | It gives `--iterations 160`, and demands the same of the page |
+| That comparison, with `--iterations 160`, on a study that was cut short at 10 | In part. Its study had a gap of 18% | The study and the comparison both have [the default iterations](settling.md#a-comparisons-gap-after-annealing), and it demands the same of the page |

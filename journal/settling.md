@@ -73,3 +73,13 @@ Under the first row's margin no true gap of the 64 was over 1.4%, against 4.2% f
 - **Means over five minutes show a gap at a closure's edge** that no driver could claim. Such a study has the right hours, and now levels off after ten iterations where it converged after three.
 - **Earlier releases' runs cannot be made again,** since no code forgives any more. The chain's `METHOD` went up, so `verify` takes them as given. A run that such a release left half done is begun anew.
 - **Not everything settles.** A grid of four by four with arrows, given a quarter hour's trips in five minutes, still had a margin of 5.5% after 60 iterations, and said so.
+
+## A comparison's gap, after annealing
+
+A town whose only bridge is jammed levels off at a gap of 5.3%, yet a second bridge got no verdict by default, where `211d5a8e` gave one. Annealing raises the base's gap to 20% for
+the first twenty iterations. Iterations 21 to 40 then average 8.7% and 41 to 80 average 5.9%, so the gap seemed to be falling still.
+
+- To judge the later half alone would call it stalled at 40 iterations, which is false.
+- The study has already shown where the gap stalls. So a case has stalled too once its gap is back there, within the same fifth. That was built, and needs no new threshold.
+
+The first attempt seemed to fail, since the pages' fixture cut its study short at ten iterations, with a gap of 18%. Such a study shows nothing, and its comparison still needs 160 iterations.

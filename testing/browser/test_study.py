@@ -43,10 +43,8 @@ def comparison(one_bridge, tmp_path_factory):
     folder = tmp_path_factory.mktemp("comparison")
     (folder / "bridge.toml").write_text(SECOND_BRIDGE)
     scenario = one_bridge.parent / "town/scenario.toml"
-    tidewarp("assign", scenario, "--set", "end=12:00", "--iterations", "10", "--sequential", "--out", folder / "study")
-    # The base's gap shows that it has stalled only after more iterations than the default's 80.
-    options = ["--seeds", "5", "--iterations", "160", "--sequential", "--out", folder / "out"]
-    tidewarp("compare", folder / "study", "--project", folder / "bridge.toml", *options)
+    tidewarp("assign", scenario, "--set", "end=12:00", "--sequential", "--out", folder / "study")
+    tidewarp("compare", folder / "study", "--project", folder / "bridge.toml", "--seeds", "5", "--sequential", "--out", folder / "out")
     return folder / "out"
 
 

@@ -105,8 +105,21 @@ impl Trend {
 
     pub fn gap_has_stalled(&self) -> bool {
         let count = self.gaps.len();
-        let until = |end: usize| mean(self.gaps[end / 2..end].iter().copied());
-        count >= LEAST_TO_STALL && until(count) >= STALLED_SHARE * until(count / 2)
+        count >= LEAST_TO_STALL && self.gap_until(count) >= STALLED_SHARE * self.gap_until(count / 2)
+    }
+
+    /// Whether the gap has come back to where that of an earlier search stalled. A search that goes on from there
+    /// with long steps raises the gap at first, so its own course takes far longer to show the same.
+    pub fn gap_is_where_it_stalled_in(&self, earlier: &Self) -> bool {
+        let [own, earliers] = [self, earlier].map(|it| it.gap_until(it.gaps.len()));
+        self.gaps.len() >= LEAST_TO_STALL
+            && earlier.gap_has_stalled()
+            && own.min(earliers) >= STALLED_SHARE * own.max(earliers)
+    }
+
+    /// The mean over the later half of that many iterations.
+    fn gap_until(&self, end: usize) -> f64 {
+        mean(self.gaps[end / 2..end].iter().copied())
     }
 
     pub fn has_avoidable_queues(&self) -> bool {

@@ -36,13 +36,20 @@ pub struct Doubt {
     pub text: String,
 }
 
+/// What a case's gap is held to: the goal of the study that it starts from, and that study's own course.
+#[derive(Clone, Copy)]
+pub struct Standard<'a> {
+    pub goal: f64,
+    pub study: &'a [Iteration],
+}
+
 /// The worst thing that can be said of a case, given all its iterations under each seed.
-pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -> Option<Doubt> {
+pub fn doubt_of(case: &str, standard: Standard, expansion: f64, seeds: &[&[Iteration]]) -> Option<Doubt> {
     let all = averaged(seeds);
     let any = |is: fn(&Iteration) -> bool| all.iter().any(|it| is(it));
     let unfinished = all.iter().map(|iteration| expanded(iteration.unfinished, expansion)).max().unwrap_or(0);
     let is_blocked =
-        is_usual(&all, Iteration::breaks_bans) || (has_avoidable_queues(seeds) && !is_level(seeds));
+        is_usual(&all, Iteration::breaks_bans) || (has_avoidable_queues(seeds) && !is_level(standard, seeds));
     let (cause, text) = if let Some(locked_up) = all.iter().find(|iteration| iteration.is_locked_up()) {
         (Cause::LockedUp, unfinished_warning(locked_up, expansion)?)
     } else if any(Iteration::has_extra_storage) {
@@ -57,7 +64,7 @@ pub fn doubt_of(case: &str, goal: f64, expansion: f64, seeds: &[&[Iteration]]) -
         let text = "In iterations that were averaged, drivers queued for links that they might go round, or met bans. \
                     Give more --iterations.";
         (Cause::NotSettled, text.into())
-    } else if let Some(gap) = large_gap(goal, seeds).filter(|_| !is_level(seeds)) {
+    } else if let Some(gap) = large_gap(standard.goal, seeds).filter(|_| !is_level(standard, seeds)) {
         (
             Cause::NotSettled,
             format!("The gap is still {}, so routes have not settled. Give more --iterations.", percent(gap)),
@@ -82,14 +89,15 @@ pub fn waiting_remark(cases: [Vec<&Iteration>; 2], expansion: f64) -> Option<Str
 }
 
 /// States the gap of a case that has a verdict in spite of it, and the queues that the gap cannot see.
-pub fn gap_remark(case: &str, goal: f64, seeds: &[&[Iteration]]) -> Option<String> {
-    let of_gap = large_gap(goal, seeds).map(|gap| format!("the gap has stopped falling at {}", percent(gap)));
+pub fn gap_remark(case: &str, standard: Standard, seeds: &[&[Iteration]]) -> Option<String> {
+    let of_gap =
+        large_gap(standard.goal, seeds).map(|gap| format!("the gap has stopped falling at {}", percent(gap)));
     let of_queues = has_avoidable_queues(seeds).then(|| {
         let share = percent(mean(averaged(seeds).iter().map(|it| it.avoidable_share())));
         format!("{share} of them go in queues for a full link whose way round is nearly as fast")
     });
     let flaws = Vec::from_iter(of_gap.into_iter().chain(of_queues)).join(", and ");
-    (!flaws.is_empty() && is_level(seeds)).then(|| {
+    (!flaws.is_empty() && is_level(standard, seeds)).then(|| {
         format!(
             "In the {case} case the vehicle-hours are level, but {flaws}. \
              So single drivers could still gain, and the changes on single links are less sure than the hours."
@@ -115,9 +123,10 @@ fn large_gap(goal: f64, seeds: &[&[Iteration]]) -> Option<f64> {
     (gap > (TOLERATED_GOALS * goal).clamp(least, most)).then_some(gap)
 }
 
-fn is_level(seeds: &[&[Iteration]]) -> bool {
+fn is_level(standard: Standard, seeds: &[&[Iteration]]) -> bool {
     let trend = Trend::mean(seeds);
-    trend.hours_are_level() && trend.gap_has_stalled()
+    trend.hours_are_level()
+        && (trend.gap_has_stalled() || trend.gap_is_where_it_stalled_in(&Trend::of(standard.study)))
 }
 
 /// The trips that a project adds to those which meet a ban and have no other way. They drive on, at no cost.
@@ -164,6 +173,8 @@ mod tests {
 
     use super::*;
 
+    const CONVERGED: Standard = Standard { goal: 0.01, study: &[] };
+
     /// Every trip finishes, as it does even in gridlock when the end is late enough.
     fn iteration(forced_releases: u64) -> Iteration {
         let run = || FinishedRun { id: String::new(), digest: String::new(), totals: Default::default() };
@@ -196,13 +207,33 @@ mod tests {
                 let (gap, hours) = figures(f64::from(number));
                 Iteration { gap, travel_ms: (hours * 3.6e6) as u64, ..iteration(0) }
             }));
-            (doubt_of("base", 0.01, 1.0, &[&case]).map(|it| it.cause), gap_remark("base", 0.01, &[&case]))
+            (
+                doubt_of("base", CONVERGED, 1.0, &[&case]).map(|it| it.cause),
+                gap_remark("base", CONVERGED, &[&case]),
+            )
         };
         let (doubt, remark) = judge(|number| (0.2, 1330.0 + number % 2.0));
         assert!(doubt.is_none() && remark.unwrap().contains("20.00%"));
         assert_eq!(judge(|number| (0.2, 1330.0 + 10.0 * number)), (Some(Cause::NotSettled), None));
         assert_eq!(judge(|number| (0.5 / number, 1330.0)), (Some(Cause::NotSettled), None));
         assert_eq!(judge(|_| (0.015, 1330.0)), (None, None));
+    }
+
+    #[test]
+    fn a_gap_that_is_back_where_the_studys_stalled_is_stated_though_it_has_just_fallen() {
+        let course = |gaps: &[f64]| {
+            let each =
+                gaps.iter().flat_map(|&gap| vec![Iteration { gap, travel_ms: 1 << 30, ..iteration(0) }; 5]);
+            Vec::from_iter(each)
+        };
+        let has_verdict = |study: &[f64], case: &[f64]| {
+            let standard = Standard { goal: 0.01, study: &course(study) };
+            doubt_of("base", standard, 1.0, &[&course(case)]).is_none()
+        };
+        assert!(has_verdict(&[0.053, 0.053], &[0.2, 0.087, 0.059, 0.059]));
+        assert!(!has_verdict(&[0.053, 0.053], &[0.2, 0.2, 0.087, 0.087]));
+        assert!(!has_verdict(&[0.053, 0.053], &[0.2, 0.087, 0.03, 0.03]));
+        assert!(!has_verdict(&[0.2, 0.053], &[0.2, 0.087, 0.059, 0.059]));
     }
 
     #[test]
@@ -217,7 +248,7 @@ mod tests {
         for (seed, number) in (0..2).flat_map(|seed| (0..6).map(move |number| (seed, number))) {
             let mut seeds = [(); 2].map(|()| vec![iteration(0); 6]);
             seeds[seed][number] = iteration(500);
-            let doubt = doubt_of("base", 0.01, 1.0, &seeds.each_ref().map(|seed| &seed[..]));
+            let doubt = doubt_of("base", CONVERGED, 1.0, &seeds.each_ref().map(|seed| &seed[..]));
             let is_averaged = number >= 3;
             assert_eq!(
                 doubt.is_some_and(|it| it.cause == Cause::LockedUp && it.text.contains("gridlock")),

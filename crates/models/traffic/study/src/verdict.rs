@@ -11,7 +11,7 @@ use crate::interval::{CONFIDENCE, Interval, mean};
 use crate::margins::{Difference, Estimate, Lever, Margins, Steps, later_half};
 use crate::regions::Beyond;
 use crate::sample_doubt;
-use crate::standing::{AddedLate, Cause, Doubt, doubt_of, gap_remark};
+use crate::standing::{AddedLate, Cause, Doubt, Standard, doubt_of, gap_remark};
 use crate::study::expanded;
 use crate::terms::Effort;
 use crate::verdict_words::{
@@ -181,8 +181,9 @@ impl Verdict {
         let searches =
             |case: fn(&Seed) -> &Case| Vec::from_iter(seeds.iter().map(|seed| &case(seed).iterations[..]));
         let courses = [(BASE, &searches(|seed| &seed.base)), (PROJECT, &searches(|seed| &seed.project))];
-        let doubts = courses.map(|(name, seeds)| doubt_of(name, study.goal, expansion, seeds));
-        let [bases_gap, projects_gap] = courses.map(|(name, seeds)| gap_remark(name, study.goal, seeds));
+        let standard = Standard { goal: study.goal, study: &study.history };
+        let doubts = courses.map(|(name, seeds)| doubt_of(name, standard, expansion, seeds));
+        let [bases_gap, projects_gap] = courses.map(|(name, seeds)| gap_remark(name, standard, seeds));
         let mut doubts = Vec::from_iter(doubts.into_iter().flatten());
         let mut levers = Vec::from_iter((is_unchecked || matters(steps.beyond)).then_some(Lever::Reach));
         levers.extend(if doubts.is_empty() { margins.levers(effect) } else { vec![Lever::Iterations] });
