@@ -377,8 +377,14 @@ class Study(Chain):
 
     @property
     def vehicle_hours(self) -> float:
-        """Those of the last loading."""
+        """Those of the last loading. Use `sample_range` in their place, if there is one."""
         return float(self.summary["vehicle_hours"])
+
+    @property
+    def sample_range(self) -> tuple[float, float] | None:
+        """The fewest and the most vehicle-hours of all the trips, if a sample is too small to tell them to within a tenth."""
+        ends = self.summary.get("sample_range")
+        return (ends[0], ends[1]) if ends else None
 
     @property
     def vehicle_hours_margin(self) -> float | None:
@@ -408,6 +414,8 @@ class Study(Chain):
         outcome = "converged" if self.converged else "levelled off" if self.settled else "did not converge"
         margin = "" if self.vehicle_hours_margin is None else f" ± {math.ceil(self.vehicle_hours_margin):,}"
         hours = f"{self.vehicle_hours:,.0f}{margin} vehicle-hours"
+        if self.sample_range:
+            hours = f"anything from {self.sample_range[0]:,.0f} to {self.sample_range[1]:,.0f} vehicle-hours"
         return f"{outcome} in {self.summary['iterations']} iterations, with a gap of {self.gap:.2%} and {hours}"
 
 

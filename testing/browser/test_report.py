@@ -153,6 +153,29 @@ def test_a_sample_is_scaled_up_and_streets_are_named(page, tmp_path):
     )
 
 
+def test_a_sample_that_cannot_tell_its_delay_gives_a_range_in_its_place(page, tmp_path):
+    (files := tmp_path / "files").mkdir()
+    (files / "config.csv").write_text("long_length,speed\nmeter,kph\n")
+    (files / "node.csv").write_text("node_id,x_coord,y_coord\nO,0,0\nF,2000,0\nA,2600,0\nD,3600,0\nE,2000,1000\n")
+    links = "1,O,F,2000,3600,1,60\n2,F,E,1000,3600,1,60\n3,F,A,600,1200,1,60\n4,A,D,1000,3600,1,60\n"
+    (files / "link.csv").write_text("link_id,from_node_id,to_node_id,length,capacity,lanes,free_speed\n" + links)
+    (files / "demand.csv").write_text("o_node_id,d_node_id,volume\nO,D,1500\nO,E,1000\n")
+    options = ["--period", "07:00-08:00", "--accept", "demand", "--sample", "0.02"]
+    tidewarp("import", "gmns", files, *options, "--out", tmp_path / "roads")
+    tidewarp("run", tmp_path / "roads/scenario.toml", "--sequential", "--out", tmp_path / "run")
+    tidewarp("assign", tmp_path / "roads/scenario.toml", "--sequential", "--out", tmp_path / "study")
+    tidewarp("measure", tmp_path / "run", "--out", tmp_path / "measured")
+    # All the trips have 290 hours of delay, and 140 of driving.
+    for out, label, hours in [
+        ("run", "Delay on links", 290),
+        ("study", "Vehicle-hours", 430),
+        ("measured", "Hours of delay", 290),
+    ]:
+        show(page, tmp_path / out)
+        low, high = map(number, figure(page, label).inner_text().split(" to "))
+        assert low < hours < high, out
+
+
 @pytest.mark.parametrize("end", ["09:00", "45:00", "100:00", "400:00"])
 def test_the_charts_of_a_long_run_keep_their_time_axis(page, tmp_path, end):
     tidewarp("run", SMALL, "--sequential", "--out", tmp_path, *TINY, "--set", f"end={end}")

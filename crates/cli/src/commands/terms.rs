@@ -51,6 +51,7 @@ impl Options {
             false => AllTrips::of(&scenario, folder.read(AllTrips::FILE)?.map(Into::into))
                 .map_err(Exit::BadInput.mark())?,
         };
+        let is_thinned = all_trips.as_ref().is_some_and(|all| all.is_thinned);
         let (scenario, has_clones) =
             all_trips.map_or((scenario, false), |all| (all.scenario, all.are_clones));
         let terms = Terms {
@@ -61,6 +62,7 @@ impl Options {
             region_minutes: self.region,
             keeps_iterations: self.keep_iterations,
             has_clones,
+            is_thinned,
             study_folder: folder.path().into(),
             study,
         };

@@ -4,6 +4,7 @@
 
 mod bans;
 mod borrowing;
+mod clones;
 mod days;
 mod news;
 mod regions;

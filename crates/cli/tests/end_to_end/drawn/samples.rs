@@ -65,3 +65,33 @@ fn an_estimate_on_a_small_sample_holds_the_saving_of_a_blocking_queue() {
     });
     assert!(whole[1] > 200.0 && (sample[0]..sample[2]).contains(&whole[1]), "{whole:?} {sample:?}");
 }
+
+/// It finds 120 hours of delay, and all the trips have 290.
+#[test]
+fn a_small_sample_gives_ranges_in_place_of_the_hours_of_a_blocking_queue() {
+    let figures = |share: f64| {
+        let links = [("OF", 2000, 3600), ("FE", 1000, 3600), ("FA", 600, 1200), ("AD", 1000, 3600)];
+        let rig = network(&links, &[("OD", 1500), ("OE", 1000)]);
+        rig.import(&format!("--accept demand --sample {share}"));
+        let commands = [
+            "assign roads/scenario.toml --sequential --out study",
+            "status study",
+            "measure study --out measured",
+        ];
+        (commands.map(|it| rig.ok(it)), rig.json("study/study.json"), rig.json("measured/measures.json"))
+    };
+    let ((_, whole_study, whole), (said, study, measures)) = (figures(1.0), figures(0.02));
+    let ends = |range: &serde_json::Value| [0, 1].map(|end| range[end].as_f64().unwrap());
+    for key in ["vehicle_hours", "delay_hours", "speed_kph", "minutes_a_trip"] {
+        let [low, high] = ends(&measures["sample_ranges"][key]);
+        assert!((low..high).contains(&whole["totals"][key].as_f64().unwrap()), "{measures} {whole}");
+        assert!(said[2].contains(&format!("{low:.1} to {high:.1}")), "{}", said[2]);
+    }
+    let [low, high] = ends(&study["sample_range"]);
+    assert!((low..high).contains(&whole_study["vehicle_hours"].as_f64().unwrap()), "{low} {high}");
+    assert!(
+        said[..2].iter().all(|it| it.contains(&format!("anything from {low:.0} to {high:.0}"))),
+        "{said:?}"
+    );
+    assert!(whole_study["sample_range"].is_null() && whole["sample_ranges"] == serde_json::json!({}));
+}

@@ -23,6 +23,8 @@ const MOST_KEPT_TRIPS: f64 = 50e6;
 pub struct AllTrips {
     pub scenario: Scenario,
     pub are_clones: bool,
+    /// Whether the import is known to have thinned a table, which leaves nothing to chance.
+    pub is_thinned: bool,
 }
 
 impl AllTrips {
@@ -74,9 +76,10 @@ impl AllTrips {
         let keys = [("sample", 1.0), ("flow_factor", flow), ("storage_factor", storage.min(flow.max(1.0)))];
         let keys = keys.into_iter().chain(whole.is_none().then_some(("clones", 1.0 / share)));
         scenario.overrides.extend(keys.map(|(key, value)| format!("network.{key}={value:?}")));
-        let are_clones = whole.is_none();
+        let (are_clones, is_thinned) =
+            (whole.is_none(), root.get("network").get("all_trips").optional().is_some());
         scenario.files.extend(whole.map(|bytes| (FILE_KEY.into(), bytes)));
-        Ok(Some(Self { scenario, are_clones }))
+        Ok(Some(Self { scenario, are_clones, is_thinned }))
     }
 }
 

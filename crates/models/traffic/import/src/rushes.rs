@@ -3,7 +3,7 @@
 //! A sample cannot always tell such a change from chance. So each seed draws its own, each as often as the sample makes it
 //! likely, and what is in doubt shows as a spread between the seeds. `journal/what-a-sample-cannot-tell.md` has the trials.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use tidewarp_model::Time;
@@ -35,12 +35,15 @@ impl Passings {
     }
 
     pub fn draw(self, seed: u64) -> Rushes {
+        let hours = HashSet::<_>::from_iter(self.0.keys().copied());
         let busy = self.0.into_iter().filter(|(_, times)| times.len() >= FEWEST_TRIPS as usize);
         // Links that have the same trips draw the same changes, or a long road would have many chances of a false one.
         let changes = busy.map(|(key, mut times)| {
             let draw = mix(mix(seed) ^ key.1);
             times.sort_unstable();
-            (key, sharpened(&draw_division(&times, draw), &times, !draw))
+            let is_empty_beside =
+                [key.1.wrapping_sub(1), key.1 + 1].map(|hour| !hours.contains(&(key.0, hour)));
+            (key, sharpened(&draw_division(&times, is_empty_beside, draw), &times, !draw))
         });
         Rushes(changes.filter(|(_, changes)| !changes.is_empty()).collect())
     }
@@ -98,7 +101,8 @@ fn sharpened(edges: &[u32], times: &[u32], draw: u64) -> Vec<u32> {
 
 /// The edges of one division of an hour into steady spells of whole minutes, drawn by its probability (Fearnhead's
 /// recursion). Each spell's trips come at random, at a rate whose prior is exponential about the hour's mean.
-fn draw_division(times: &[u32], mut draw: u64) -> Vec<u32> {
+/// Beside an empty hour, before or after, a spell with trips that reaches this one's edge is a change like any other.
+fn draw_division(times: &[u32], is_empty_beside: [bool; 2], mut draw: u64) -> Vec<u32> {
     let mut before = [0.0; MINUTES + 1];
     times.iter().for_each(|&time| before[(Time::from(time) / MINUTE_MS) as usize + 1] += 1.0);
     (1..=MINUTES).for_each(|end| before[end] += before[end - 1]);
@@ -112,7 +116,9 @@ fn draw_division(times: &[u32], mut draw: u64) -> Vec<u32> {
         for (start, share) in own.iter_mut().enumerate() {
             let trips = before[end] - before[start];
             let spell = by_length[0] + libm::lgamma(trips + 1.0) - (trips + 1.0) * by_length[end - start];
-            *share = spell + if start == 0 { 0.0 } else { totals[start] + odds };
+            let edges = [start == 0 && is_empty_beside[0], end == MINUTES && is_empty_beside[1]];
+            let changes = edges.into_iter().filter(|&it| it && trips > 0.0).count();
+            *share = spell + changes as f64 * odds + if start == 0 { 0.0 } else { totals[start] + odds };
         }
         let most = own.iter().copied().fold(f64::MIN, f64::max);
         own.iter_mut().for_each(|share| *share = libm::exp(*share - most));

@@ -31,7 +31,7 @@ pub use queues::{
 pub use sample::Sample;
 pub use settings::Settings;
 pub use synthetic_city::City;
-pub use warnings::{sample_interval, shows_gridlock, warnings};
+pub use warnings::{sample_interval, sample_range, shows_gridlock, travel_range, warnings};
 
 /// Traffic in a city that is computed from the scenario's seed.
 pub type SyntheticTraffic = Traffic<City>;

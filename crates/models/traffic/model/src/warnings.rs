@@ -42,18 +42,24 @@ pub fn warnings(trips: Option<u64>, total: impl Fn(&str) -> u64) -> Vec<String> 
     warnings
 }
 
-/// Gives the interval of a sample's hours, unless that is narrow.
+/// What stands in the place of some real vehicle-hours, of travel or of delay, that a sample cannot tell to within a tenth.
+/// `margin` is its run's [`Sample::margin_hours`].
+pub fn sample_range(margin: f64, hours: f64) -> Option<[f64; 2]> {
+    (margin > NARROW_MARGIN * hours).then(|| [(hours - margin).max(0.0), hours + margin])
+}
+
+/// That of a run's hours of travel.
+pub fn travel_range(share: f64, total: impl Fn(&str) -> u64) -> Option<[f64; 2]> {
+    let hours = total("travel_ms") as f64 / 3.6e6 / share;
+    sample_range(Sample::of(share)?.margin_hours(total(Sample::DOUBT) as f64), hours).filter(|_| hours > 0.0)
+}
+
+/// Says why there is such a range.
 pub fn sample_interval(share: f64, total: impl Fn(&str) -> u64) -> Option<String> {
-    let (margin, hours) = (
-        Sample::of(share)?.margin_hours(total(Sample::DOUBT) as f64),
-        total("travel_ms") as f64 / 3.6e6 / share,
-    );
-    (hours > 0.0 && margin > NARROW_MARGIN * hours).then(|| {
+    travel_range(share, total).map(|[low, high]| {
         format!(
-            "This sample is too small to tell its queues from chance. All the trips would take from {:.0} to {:.0} \
-             vehicle-hours, and the delays are as far in doubt. Import with a larger --sample for a closer figure.",
-            (hours - margin).max(0.0),
-            hours + margin
+            "This sample is too small to tell its queues from chance. All the trips would take from {low:.0} to {high:.0} \
+             vehicle-hours, and the delays are as far in doubt. Import with a larger --sample for a closer figure."
         )
     })
 }

@@ -102,7 +102,10 @@ function showWorst(title, note, key) {
 }
 
 showHeader(measures.name, hasBase ? `Measures, and their changes from the base${measures.seeds > 1 ? ` · means over ${measures.seeds} seeds, ± what chance allows` : ""}` : "Measures", measures.warnings);
-byId("figures").append(...Object.entries(LABELS).map(([key, label]) => figure(label, amount(totals[key]), changeOf(totals, key))));
+byId("figures").append(...Object.entries(LABELS).map(([key, label]) => {
+  const range = measures.sample_ranges[key]?.map(amount).join(" to ");
+  return range ? figure(label, range, "the sample is too small to tell more closely") : figure(label, amount(totals[key]), changeOf(totals, key));
+}));
 byId("maps").style.gridTemplateColumns = "repeat(auto-fit, minmax(min(100%, 480px), 1fr))";
 const loadMap = showLinkMaps();
 showWinners();

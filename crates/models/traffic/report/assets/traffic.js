@@ -113,10 +113,20 @@ class TrafficReport {
     }
     for (const [label, name, write, remark, sense = -1] of figures) {
       if (Number.isNaN(morning[name]) || (name === "finished" && !morning.departures)) continue;
-      const shown = figure(label, write(morning[name]), baseline ? change(name, write, sense) : remark);
+      const range = this.sampleRange(name);
+      const shown = range
+        ? figure(label, range.map(write).join(" to "), "the sample is too small to tell more closely")
+        : figure(label, write(morning[name]), baseline ? change(name, write, sense) : remark);
       shown.append(...this.leftOut(name).map((text) => element("div", element("small", text))));
       byId("traffic-figures").append(shown);
     }
+  }
+
+  /** What stands in the place of a time that a sample cannot tell to within a tenth. */
+  sampleRange(name) {
+    const { sample_margin_hours: hours, finished, [name]: ms } = this.morning;
+    const margin = (3_600_000 * hours) / { linkDelayMs: 1, meanTripMs: finished, meanDelayMs: finished }[name];
+    return margin > 0.1 * ms ? [Math.max(0, ms - margin), ms + margin] : null;
   }
 
   /** What a figure lacks, for each run that has unfinished trips. */

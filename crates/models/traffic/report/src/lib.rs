@@ -16,6 +16,7 @@ mod parts;
 mod periods;
 mod replay;
 mod roads;
+mod sample_margin;
 mod scale;
 mod tallies;
 mod trip_tally;

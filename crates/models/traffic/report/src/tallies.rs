@@ -20,7 +20,7 @@ use crate::origin_waits::OriginWaits;
 use crate::parts::Parts;
 use crate::roads::Roads;
 use crate::trip_tally::TripTally;
-use crate::{bottlenecks, replay};
+use crate::{bottlenecks, replay, sample_margin};
 
 /// More would only wait for memory.
 const MOST_THREADS: usize = 8;
@@ -188,6 +188,7 @@ impl Morning {
         let mut json = json!({ "trips": self.trips.lock().to_json(&self.roads, map) });
         json["classes"] = self.classes.as_ref().map_or(json!([]), |classes| classes.to_json(&self.roads));
         json["expansion"] = self.roads.expansion().into();
+        json["sample_margin_hours"] = sample_margin::hours(&self.run, &self.roads).into();
         json["has_origin_waits"] = self.waits().is_some().into();
         let unlisted_ms = self.unlisted_ms.get().copied().flatten();
         json["unlisted_delay_ms"] = unlisted_ms.map(|ms| (ms as f64 * self.roads.expansion()).round()).into();

@@ -26,7 +26,7 @@ function showStudy({ name, study, driven_gaps, gap_by_period, counts }) {
   byId("loading-title").textContent = "The last loading";
   const trouble = study.locked_up ? "Locked up" : study.knife_edge ? "On a knife's edge" : "Not converged";
   const margin = study.vehicle_hours_margin === null ? "" : ` ± ${hoursText(study.vehicle_hours_margin)}`;
-  const hours = study.knife_edge?.map(hoursText).join(" to ") ?? hoursText(study.vehicle_hours) + margin;
+  const hours = (study.sample_range ?? study.knife_edge)?.map(hoursText).join(" to ") ?? hoursText(study.vehicle_hours) + margin;
   const outcome = !isFinished ? "Not finished" : converged ? "Converged" : study.settled ? "Levelled off" : trouble;
   byId("study-figures").append(
     figure("Outcome", element(isFinished && converged ? "span.good" : study.settled ? "span" : "span.bad", outcome), `after ${format.counted(history.length, "iteration")}`),

@@ -9,6 +9,7 @@ use tidewarp_assign::{Changes, CutOff, Equilibrium, FinishedRun, Iteration, Runn
 use crate::project::Project;
 use crate::regions::Strains;
 use crate::runner::{ChainRunner, SideRunner};
+use crate::sampled_queues::Queues;
 use crate::sampled_signals::hidden_hours;
 use crate::study::{describe, percent};
 use crate::time_left::Countdown;
@@ -28,6 +29,8 @@ pub struct Findings {
     pub tipping: f64,
     /// For a sample's first seed: those at signals that it does not show.
     pub hidden: f64,
+    /// For the first seed of clones whose sample chance chose.
+    pub queues: Queues,
     pub strains: Strains,
 }
 
@@ -80,7 +83,12 @@ impl Branch {
     }
 
     /// Makes the [`Findings`] of each, where it stands.
-    pub fn examine(runner: &mut ChainRunner, branches: &mut [&mut Self], expansion: f64) -> Result<()> {
+    pub fn examine(
+        runner: &mut ChainRunner,
+        branches: &mut [&mut Self],
+        expansion: f64,
+        is_by_chance: bool,
+    ) -> Result<()> {
         let found = runner.side_by_side(branches, |runner, branch| {
             let tipping = branch.tipped_hours(runner, true)? - branch.tipped_hours(runner, false)?;
             Ok((expansion * tipping, Strains::of(runner, &branch.equilibrium, expansion)?))
@@ -88,7 +96,9 @@ impl Branch {
         for (branch, (tipping, strains)) in branches.iter_mut().zip(found) {
             let hides = expansion > 1.0 && branch.is_first;
             let hidden = if hides { expansion * hidden_hours(runner, &branch.equilibrium)? } else { 0.0 };
-            branch.findings.insert(branch.iterations().len(), Findings { tipping, hidden, strains });
+            let queues = (is_by_chance && branch.is_first).then(|| Queues::of(runner, &branch.equilibrium));
+            let queues = queues.transpose()?.unwrap_or_default();
+            branch.findings.insert(branch.iterations().len(), Findings { tipping, hidden, queues, strains });
         }
         Ok(())
     }

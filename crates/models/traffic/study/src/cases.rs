@@ -312,7 +312,12 @@ impl<'a> Cases<'a> {
         })?;
         let at_a_stage =
             all.into_iter().map(|it| it.0).filter(|branch| terms.is_stage(branch.iterations().len()));
-        Branch::examine(runner, &mut Vec::from_iter(at_a_stage), expansion)?;
+        Branch::examine(
+            runner,
+            &mut Vec::from_iter(at_a_stage),
+            expansion,
+            terms.clones_by_chance().is_some(),
+        )?;
         Ok(true)
     }
 }

@@ -5,13 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
-use tidewarp::{EarlierRun, Model, Time};
+use anyhow::Result;
+use tidewarp::{Model, Time};
 use tidewarp_assign::{Equilibrium, Loading};
 use tidewarp_import::Imported;
+use tidewarp_traffic::Link;
 use tidewarp_traffic::rules::{ClassId, GroupInForce, Rulebook};
-use tidewarp_traffic::{Link, link_stats_table};
 
+use crate::recount::{Bin, Count};
 use crate::runner::ChainRunner;
 
 const BIN_MS: Time = 900_000;
@@ -26,9 +27,8 @@ struct StopLine {
 
 /// The hours that the vehicles of a sample's last loading would have waited besides, in real queues.
 pub fn hidden_hours(runner: &mut ChainRunner, equilibrium: &Equilibrium) -> Result<f64> {
-    let last = equilibrium.iterations.last().context("there is no iteration to count")?;
-    let mut loading = equilibrium.judged_loading(&last.plans, last.storage_percent);
-    let model = Loading::<Imported>::from_scenario(&loading)?;
+    let count = Count::of(equilibrium)?;
+    let model = Loading::<Imported>::from_scenario(&count.loading)?;
     let (roads, rulebook) = (&model.network.roads, model.network.roads.rulebook().map(|it| &**it));
     let is_lit = |link: &Link| link.signal.is_some() || rulebook.is_some_and(|it| it.has_plan(link.id));
     let lit = roads.all_entering(0..roads.intersections()).map(|(link, _)| link).filter(is_lit);
@@ -37,16 +37,11 @@ pub fn hidden_hours(runner: &mut ChainRunner, equilibrium: &Equilibrium) -> Resu
         return Ok(0.0);
     }
 
-    loading.overrides.extend(crate::calibration::counting_keys(BIN_MS));
-    let name = format!("{}-at-signals", equilibrium.next_names()[0]);
-    let counted = equilibrium.run(runner, &name, loading, &[&last.plans])?;
-    runner.chain.fetch(&counted.id)?.read(&link_stats_table(), EarlierRun::ALL_ROWS, |row| {
-        let &[end, _, link, volume, ..] = row else { unreachable!() };
-        if let Some((_, volumes)) = lit.get_mut(&(link as u32)) {
-            *volumes.entry(end).or_default() += volume as f64;
+    count.read(runner, "at-signals", BIN_MS, |Bin { link, end, volume, .. }| {
+        if let Some((_, volumes)) = lit.get_mut(&link) {
+            *volumes.entry(end).or_default() += volume;
         }
-    });
-    runner.chain.keep_only_here(&counted.id)?;
+    })?;
     let of_link = |(link, volumes): &(Link, BTreeMap<Time, f64>)| {
         let onward = link.onward(&roads.links(&(link.to..link.to + 1).into()));
         hidden_ms(volumes, |time| stop_lines(link, &onward, rulebook, time))

@@ -26,6 +26,7 @@ pub enum Cause {
     SampleOnly,
     CutShort,
     FarBottleneck,
+    FewSampled,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

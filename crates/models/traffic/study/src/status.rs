@@ -7,7 +7,7 @@ use tidewarp::{ChainStatus, Folder};
 use crate::Purpose;
 use crate::ranking::RankingRecord;
 use crate::study::percent;
-use crate::study_words::with_margin;
+use crate::study_words::{in_range, with_margin};
 
 impl Purpose {
     pub fn status(&self, folder: &Folder) -> Result<ChainStatus> {
@@ -44,6 +44,7 @@ impl Purpose {
             ))
         };
         let hours = || Some(with_margin(number("/vehicle_hours")?, Some(number("/vehicle_hours_margin")?)));
+        let range = || Some(in_range([number("/sample_range/0")?, number("/sample_range/1")?]));
         let effect = || {
             let [low, high] = ["/vehicle_hours_saved/low", "/vehicle_hours_saved/high"].map(number);
             Some(format!("{}; {:.1} to {:.1} vehicle-hours saved", record["effect"].as_str()?, low?, high?))
@@ -52,7 +53,7 @@ impl Purpose {
         let figures = [
             ("iterations", number("/iterations").map(|count| count.to_string())),
             ("gap", gap()),
-            ("hours", hours()),
+            ("hours", range().or_else(hours)),
             ("effect", effect()),
             ("projects", ranking.map(|it| format!("{}\n  {}", it.projects.len(), it.table()))),
             ("rounds", number("/rounds").map(|count| count.to_string())),

@@ -72,6 +72,9 @@ pub struct StudyRecord {
     /// The fewest and the most vehicle-hours, if they hang on a near tie.
     #[serde(default)]
     pub knife_edge: Option<[f64; 2]>,
+    /// Likewise, if the trips are a sample that cannot tell them. They then stand in the place of `vehicle_hours`.
+    #[serde(default)]
+    pub sample_range: Option<[f64; 2]>,
     pub iterations: usize,
     pub gap: Option<f64>,
     pub goal: f64,
@@ -308,6 +311,11 @@ impl Study {
             converged: ending == Some(Ending::Converged),
             settled: ending.is_some() && state == State::Finished,
             knife_edge,
+            sample_range: last.and_then(|last| {
+                tidewarp_traffic::travel_range(provenance.sample, |name| {
+                    last.loading.total(name).unwrap_or(0)
+                })
+            }),
             locked_up: last.is_some_and(Iteration::is_locked_up),
             iterations: history.len(),
             gap: last.map(|last| last.gap),

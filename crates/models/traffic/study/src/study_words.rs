@@ -87,6 +87,10 @@ pub fn with_margin(hours: f64, margin: Option<f64>) -> String {
     format!("{hours:.0}{}", margin.map(|margin| format!(" ± {:.0}", margin.ceil())).unwrap_or_default())
 }
 
+pub fn in_range([low, high]: [f64; 2]) -> String {
+    format!("anything from {low:.0} to {high:.0}")
+}
+
 pub fn closing_report(record: &StudyRecord, folder: &Folder) -> String {
     let StudyRecord { iterations, wall_s, trips, unfinished, vehicle_hours, digest, .. } = record;
     let outcome = match (record.ending, record.knife_edge) {
@@ -97,10 +101,13 @@ pub fn closing_report(record: &StudyRecord, folder: &Folder) -> String {
         (None, None) => "Did not converge",
         (None, Some(_)) => "Came to a knife's edge",
     };
-    let about = with_margin(*vehicle_hours, record.vehicle_hours_margin);
+    let about = record
+        .sample_range
+        .map_or_else(|| with_margin(*vehicle_hours, record.vehicle_hours_margin), in_range);
     let hours = match record.knife_edge {
+        Some(_) if record.sample_range.is_some() => about,
         Some([low, high]) if record.settled => format!("{about}, or anything from {low:.0} to {high:.0},"),
-        Some([low, high]) => format!("anything from {low:.0} to {high:.0}"),
+        Some(ends) => in_range(ends),
         None => about,
     };
     let [gap, goal, driven] =

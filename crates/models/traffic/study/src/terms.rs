@@ -38,6 +38,9 @@ pub struct Terms {
     /// Whether the study is of a sample, whose trips have been cloned for want of the whole table.
     #[serde(default)]
     pub has_clones: bool,
+    /// Whether that sample is known to be an evenly thinned table.
+    #[serde(default)]
+    pub is_thinned: bool,
     pub study_folder: PathBuf,
     pub study: StudyRecord,
 }
@@ -52,6 +55,11 @@ pub struct Effort {
 }
 
 impl Terms {
+    /// If the trips are clones of some that chance may have chosen, how many each of those has become.
+    pub(crate) fn clones_by_chance(&self) -> Option<f64> {
+        (self.has_clones && !self.is_thinned).then_some(self.study.expansion)
+    }
+
     pub fn first_seeds(&self) -> usize {
         self.seeds.map_or(FIRST_SEEDS, |seeds| seeds as usize)
     }

@@ -15,7 +15,8 @@ use crate::standing::{AddedLate, Cause, Doubt, doubt_of, gap_remark};
 use crate::study::expanded;
 use crate::terms::Effort;
 use crate::verdict_words::{
-    beyond_warning, border_warning, drift_warning, edge_warning, new_trips_warning, sample_warning,
+    FEW_SAMPLED, beyond_warning, border_warning, drift_warning, edge_warning, new_trips_warning,
+    sample_warning,
 };
 
 pub const PROJECT: &str = "project";
@@ -175,6 +176,10 @@ impl Verdict {
             margins.sample +=
                 sample_doubt::of_clones(seeds.len(), estimate.margins(study.expansion, trip_hours));
         }
+        let clones = cases.terms.clones_by_chance();
+        if let Some((clones, [base, project])) = clones.zip(findings.first()) {
+            margins.sample += base.queues.margin(&project.queues, clones);
+        }
         let (saved, matters) =
             (margins.around(effect, steps), |hours| margins.is_outweighed_by(hours, effect));
 
@@ -195,6 +200,9 @@ impl Verdict {
         let late = AddedLate::of([averaged(|seed| &seed.base), averaged(|seed| &seed.project)], expansion);
         doubts.extend(late.as_ref().and_then(AddedLate::doubt));
         doubts.extend((expansion > 1.0).then(|| of_both(Cause::SampleOnly, sample_warning(saved, margins))));
+        // The sample may lack a rush altogether, so it can never show that there is no effect.
+        let is_untold = clones.is_some() && !saved.excludes_zero();
+        doubts.extend(is_untold.then(|| of_both(Cause::FewSampled, FEW_SAMPLED.into())));
         let new_trips = trial.project.connected_trips;
         let remarks = [
             (new_trips > 0).then(|| new_trips_warning(new_trips)),
@@ -263,7 +271,8 @@ impl Verdict {
 
     /// Whether its figures are a verdict, or would be one if the trips were no sample.
     pub fn has_sound_figures(&self) -> bool {
-        self.effect != Effect::Unknown || matches!(self.doubts[..], [Doubt { cause: Cause::SampleOnly, .. }])
+        self.effect != Effect::Unknown
+            || matches!(self.doubts[..], [Doubt { cause: Cause::SampleOnly | Cause::FewSampled, .. }])
     }
 
     pub fn warnings(&self) -> impl Iterator<Item = String> {

@@ -13,6 +13,9 @@ use crate::verdict::{Effect, Verdict};
 pub const CLONES: &str = "The study is of a sample, and the whole table is not at hand, so its trips were cloned to full size for \
                           this verdict. The interval is wider for the chance of which trips were sampled.";
 
+pub const FEW_SAMPLED: &str = "Too few trips were sampled to tell this project's effect. A few more or fewer in a rush make or end a queue, \
+                               so a project that seems to do nothing may do much. Import a larger sample, or all the trips.";
+
 pub fn edge_warning(Margins { edge, .. }: Margins) -> String {
     format!(
         "The equilibrium is on a knife's edge: a way round a full link is so nearly as fast that a second decides how long the \
@@ -73,6 +76,7 @@ pub fn closing_report(record: &ComparisonRecord, folder: &Folder) -> String {
         Effect::Unknown => {
             let why = match record.doubts.first().map(|doubt| doubt.cause) {
                 Some(Cause::SampleOnly) => "this is an estimate on a sample",
+                Some(Cause::FewSampled) => "too few trips were sampled",
                 Some(Cause::BrokenBans) => "it brings trips into a ban that they cannot avoid",
                 Some(Cause::CutShort) => "the work was cut short",
                 Some(Cause::FarBottleneck) => "it changes queues beyond its region",

@@ -258,10 +258,9 @@ fn clones_keep_a_rush_that_shows_only_on_a_bridge() {
     [0, 1500, 1790, 3300].into_iter().for_each(assert_the_rush_is_kept);
 }
 
-/// A known issue: two seeds of five find 30 hours of its 50.
+/// The empty hour before it shows that it may begin as well at seven as two minutes later.
 #[test]
-#[should_panic(expected = "the rush is blurred")]
-fn clones_should_keep_a_rush_that_begins_just_after_the_first_trips() {
+fn clones_keep_a_rush_that_begins_just_after_the_first_trips() {
     assert_the_rush_is_kept(130);
 }
 

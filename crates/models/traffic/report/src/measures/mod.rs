@@ -183,7 +183,10 @@ pub fn measure(
     let alike = base.as_ref().filter(|base| own.roads.check_links_match(&base.roads).is_ok());
     warnings.extend((alike.is_some() != base.is_some()).then(|| UNLIKE_LINKS.into()));
     let links = link_sums::sheet(&own, alike, wishes.units);
-    let record = json!({ "name": name, "units": wishes.units.names(), "seeds": own.travel.seeds(), "totals": classes.record(0), "warnings": warnings });
+    let margin = crate::sample_margin::hours(&case.run, &own.roads);
+    let ranges =
+        margin.map(|margin| travel::sample_ranges(&classes, margin, wishes.units)).unwrap_or_default();
+    let record = json!({ "name": name, "sample_ranges": ranges, "units": wishes.units.names(), "seeds": own.travel.seeds(), "totals": classes.record(0), "warnings": warnings });
     let mut layer = Vec::new();
     write_sheet(&own.roads, links.sheet.headings(), &links.links, links.sheet.rows(), &mut layer)?;
     let page = page::html(record.clone(), &own, [&classes, &zones, &districts], &links);
@@ -196,5 +199,5 @@ pub fn measure(
         (Folder::REPORT, page.into()),
         ("measures.json", format!("{record:#}\n").into()),
     ];
-    Ok(Measures { files, closing_report: classes.listing(0), warnings })
+    Ok(Measures { files, closing_report: classes.listing(0, &ranges), warnings })
 }

@@ -1,5 +1,7 @@
 //! A table whose columns depend on what was asked for.
 
+use std::collections::BTreeMap;
+
 use serde_json::{Map, Value};
 use tidewarp_import::csv_table;
 
@@ -7,6 +9,9 @@ use crate::interval::{Confidence, mean};
 
 /// A row's figures, with their headings. Each has one value, or one for each seed. One that is not known is NaN.
 pub type Figures = Vec<(String, Vec<f64>)>;
+
+/// The least and the most that some figures may be, by their headings.
+pub type Ranges = BTreeMap<String, [f64; 2]>;
 
 pub struct Sheet {
     headings: Vec<String>,
@@ -66,9 +71,12 @@ impl Sheet {
         csv_table(&self.headings.join(","), self.rows.iter())
     }
 
-    /// A row's figures, a line for each.
-    pub fn listing(&self, row: usize) -> String {
+    /// A row's figures, a line for each. A range stands in the place of its figure.
+    pub fn listing(&self, row: usize, ranges: &Ranges) -> String {
         let line = |heading: &String| {
+            if let Some([low, high]) = ranges.get(heading) {
+                return Some(format!("  {heading:24}{:>16}", format!("{low:.1} to {high:.1}")));
+            }
             let change =
                 self.number(row, &format!("{heading}_change")).map(|change| format!("  {change:+14.2}"));
             let margin =

@@ -10,7 +10,7 @@ use super::areas::Areas;
 use super::emissions;
 use super::rates::Rates;
 use super::seeds::{Start, TripGroup};
-use super::sheet::{Figures, Sheet};
+use super::sheet::{Figures, Ranges, Sheet};
 use super::{Case, Measured, Wishes};
 use crate::interval::{CONFIDENCE, Confidence};
 use crate::roads::Roads;
@@ -191,6 +191,27 @@ impl Measured {
         let class = classes.iter().position(|it| Some(it.name.as_str()) == class).unwrap_or(0);
         Some(jobs[self.areas.zones.iter().position(|(id, _)| id == zone)?][class])
     }
+}
+
+/// The totals that a sample with this margin, in hours, cannot tell.
+pub fn sample_ranges(classes: &Sheet, margin: f64, units: super::Units) -> Ranges {
+    let ([length, speed], total) =
+        (units.names(), |heading: &str| classes.number(0, heading).unwrap_or(f64::NAN));
+    let [hours, delay] =
+        ["vehicle_hours", "delay_hours"].map(|it| tidewarp_traffic::sample_range(margin, total(it)));
+    let distance = total(&format!("vehicle_{length}"));
+    let ranges = [
+        ("vehicle_hours".into(), hours),
+        ("delay_hours".into(), delay),
+        (
+            format!("speed_{speed}"),
+            hours.map(|[low, high]| {
+                [high, low.max(total("vehicle_hours") - total("delay_hours"))].map(|it| distance / it)
+            }),
+        ),
+        ("minutes_a_trip".into(), hours.map(|ends| ends.map(|it| 60.0 * it / total("trips")))),
+    ];
+    ranges.into_iter().filter_map(|(heading, range)| Some((heading, range?))).collect()
 }
 
 /// Those of the classes, the zones and the districts. An area's row for all classes comes first.

@@ -1,0 +1,53 @@
+//! A search's last loading, driven again to count its links.
+
+use anyhow::{Context, Result};
+use tidewarp::{EarlierRun, Scenario, Time};
+use tidewarp_assign::{Equilibrium, FinishedRun};
+use tidewarp_traffic::link_stats_table;
+
+use crate::runner::ChainRunner;
+
+pub struct Count<'a> {
+    search: &'a Equilibrium,
+    plans: &'a FinishedRun,
+    pub loading: Scenario,
+}
+
+/// The vehicles that left a link in the bin that has this end.
+pub struct Bin {
+    pub link: u32,
+    pub end: Time,
+    pub volume: f64,
+    pub mean_travel_ms: Time,
+}
+
+impl<'a> Count<'a> {
+    pub fn of(search: &'a Equilibrium) -> Result<Self> {
+        let last = search.iterations.last().context("there is no iteration to count")?;
+        Ok(Self {
+            search,
+            plans: &last.plans,
+            loading: search.judged_loading(&last.plans, last.storage_percent),
+        })
+    }
+
+    /// `purpose` ends the run's name.
+    pub fn read(
+        &self,
+        runner: &mut ChainRunner,
+        purpose: &str,
+        bin_ms: Time,
+        mut visit: impl FnMut(Bin),
+    ) -> Result<()> {
+        let mut loading = self.loading.clone();
+        loading.overrides.extend(crate::calibration::counting_keys(bin_ms));
+        let name = format!("{}-{purpose}", self.search.next_names()[0]);
+        let counted = self.search.run(runner, &name, loading, &[self.plans])?;
+        runner.chain.fetch(&counted.id)?.read(&link_stats_table(), EarlierRun::ALL_ROWS, |row| {
+            let &[end, _, link, volume, mean_travel_ms, ..] = row else { unreachable!() };
+            visit(Bin { link: link as u32, end, volume: volume as f64, mean_travel_ms });
+        });
+        runner.chain.keep_only_here(&counted.id)?;
+        Ok(())
+    }
+}
