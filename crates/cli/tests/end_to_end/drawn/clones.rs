@@ -3,7 +3,8 @@
 use fastrand::Rng;
 use serde_json::Value;
 
-use super::{each_case, network, write_table};
+use super::each_case;
+use crate::rig::Rig;
 
 /// The hours for which trips that come at these seconds wait, if one passes in so many.
 fn hours_waited(seconds: &[u32], headway: f64) -> f64 {
@@ -14,19 +15,39 @@ fn hours_waited(seconds: &[u32], headway: f64) -> f64 {
     waited / 3600.0
 }
 
+/// Each trip has its first and last links, and its second after seven. `AB` is the bridge.
+fn plans(trips: impl Iterator<Item = ([&'static str; 2], u32)>) -> Rig {
+    let nodes = String::from_iter(
+        "NOABDWXY".chars().zip(0..).map(|(id, km)| format!("<node id='{id}' x='{km}000' y='0'/>")),
+    );
+    let links = String::from_iter(["NO", "OA", "AB", "BD", "WX", "XY"].map(|id| {
+        let ((from, to), (capacity, lanes)) = (id.split_at(1), if id == "AB" { (1800, 1) } else { (18_000, 9) });
+        format!("<link id='{id}' from='{from}' to='{to}' length='4000' freespeed='16.6667' capacity='{capacity}' permlanes='{lanes}'/>")
+    }));
+    let persons = String::from_iter(trips.zip(0..).map(|(([first, last], second), id)| {
+        let home = format!("<activity link='{first}' end_time='{}'/>", 25_200 + second);
+        format!("<person id='{id}'><plan>{home}<leg mode='car'/><activity link='{last}'/></plan></person>")
+    }));
+    let rig = Rig::new();
+    std::fs::create_dir(rig.path("files")).unwrap();
+    rig.write(
+        "files/network.xml",
+        &format!("<network><nodes>{nodes}</nodes><links>{links}</links></network>"),
+    );
+    rig.write("files/plans.xml", &format!("<population>{persons}</population>"));
+    rig
+}
+
 /// The bridge passes 1,800 an hour, and the project doubles that. If it `is_faster` too, it saves each trip two minutes.
 /// Gives the true saving, and the comparison.
 fn judge(dice: &mut Rng, mut seconds: Vec<u32>, share: f64, is_faster: bool) -> (f64, Value) {
     seconds.sort_unstable();
     let faster = if is_faster { seconds.len() as f64 / 30.0 } else { 0.0 };
     let saved = hours_waited(&seconds, 2.0) - hours_waited(&seconds, 1.0) + faster;
-    let rig = network(&[("OA", 3000, 9000), ("AB", 4000, 1800), ("BD", 1000, 9000), ("XY", 1000, 9000)], &[]);
-    let elsewhere = Vec::from_iter((0..6000).map(|_| ("X,Y", dice.u32(0..7200))));
-    let trips = seconds.into_iter().map(|it| ("O,D", it)).chain(elsewhere).filter(|_| dice.f64() < share);
-    let row =
-        |(ends, at): (&str, u32)| format!("{ends},{:02}:{:02}:{:02}", 7 + at / 3600, at / 60 % 60, at % 60);
-    write_table(&rig, "demand", "origin,destination,depart", trips.map(row));
-    rig.import(&format!("--accept demand --sample {share}"));
+    let elsewhere = Vec::from_iter((0..6000).map(|_| (["WX", "XY"], dice.u32(0..7200))));
+    let trips = seconds.into_iter().map(|it| (["NO", "BD"], it)).chain(elsewhere);
+    let rig = plans(trips.filter(|_| dice.f64() < share));
+    rig.ok(&format!("import matsim files --accept demand --sample {share} --out roads"));
     rig.assign("--no-report --skim-minutes 0", "study");
     let speed = if is_faster { "speed_kph = 120" } else { "" };
     rig.write("project.toml", &format!("[[change]]\nlinks = ['AB']\ncapacity = 3600\n{speed}"));
@@ -57,4 +78,11 @@ fn a_verdict_on_clones_holds_the_truth_or_is_withheld() {
     let held = given.iter().filter(|it| ***it).count();
     println!("{} of {} were given, and {held} of those held", given.len(), outcomes.len());
     assert!(10 * held >= 9 * given.len() && (1..outcomes.len()).contains(&given.len()));
+}
+
+/// Its 600 trips wait for 50 hours, and clones of about thirty of them may find half of that, or twice.
+#[test]
+fn a_short_rush_of_thirty_sampled_trips_gets_no_verdict() {
+    let (_, verdict) = judge(&mut Rng::with_seed(1), Vec::from_iter(130..730), 0.05, false);
+    assert!(verdict["effect"] == "unknown" && verdict["doubts"][0]["cause"] == "few_sampled", "{verdict}");
 }

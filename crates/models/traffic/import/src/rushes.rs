@@ -3,7 +3,7 @@
 //! A sample cannot always tell such a change from chance. So each seed draws its own, each as often as the sample makes it
 //! likely, and what is in doubt shows as a spread between the seeds. `journal/what-a-sample-cannot-tell.md` has the trials.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::ops::Range;
 
 use tidewarp_model::Time;
@@ -14,8 +14,6 @@ const MINUTES: usize = 60;
 const HOUR_MS: Time = MINUTES as Time * MINUTE_MS;
 /// The odds that a link's rate changes at any one minute, before its trips are seen.
 const ODDS_OF_A_CHANGE: f64 = 1.0 / 300.0;
-/// Those that its trips begin or end just on the hour, as many a demand does.
-const ODDS_ON_THE_HOUR: f64 = 1.0 / 20.0;
 /// Fewer trips in an hour could not outweigh those.
 const FEWEST_TRIPS: u32 = 5;
 /// Links one after the other see one change at slightly different moments, which must not leave a sliver between them.
@@ -37,15 +35,12 @@ impl Passings {
     }
 
     pub fn draw(self, seed: u64) -> Rushes {
-        let hours = HashSet::<_>::from_iter(self.0.keys().copied());
         let busy = self.0.into_iter().filter(|(_, times)| times.len() >= FEWEST_TRIPS as usize);
         // Links that have the same trips draw the same changes, or a long road would have many chances of a false one.
         let changes = busy.map(|(key, mut times)| {
             let draw = mix(mix(seed) ^ key.1);
             times.sort_unstable();
-            let is_empty_beside =
-                [key.1.wrapping_sub(1), key.1 + 1].map(|hour| !hours.contains(&(key.0, hour)));
-            (key, sharpened(&draw_division(&times, is_empty_beside, draw), &times, !draw))
+            (key, sharpened(&draw_division(&times, draw), &times, !draw))
         });
         Rushes(changes.filter(|(_, changes)| !changes.is_empty()).collect())
     }
@@ -103,8 +98,7 @@ fn sharpened(edges: &[u32], times: &[u32], draw: u64) -> Vec<u32> {
 
 /// The edges of one division of an hour into steady spells of whole minutes, drawn by its probability (Fearnhead's
 /// recursion). Each spell's trips come at random, at a rate whose prior is exponential about the hour's mean.
-/// Beside an empty hour, before or after, a spell with trips that reaches this one's edge is a change too.
-fn draw_division(times: &[u32], is_empty_beside: [bool; 2], mut draw: u64) -> Vec<u32> {
+fn draw_division(times: &[u32], mut draw: u64) -> Vec<u32> {
     let mut before = [0.0; MINUTES + 1];
     times.iter().for_each(|&time| before[(Time::from(time) / MINUTE_MS) as usize + 1] += 1.0);
     (1..=MINUTES).for_each(|end| before[end] += before[end - 1]);
@@ -118,9 +112,7 @@ fn draw_division(times: &[u32], is_empty_beside: [bool; 2], mut draw: u64) -> Ve
         for (start, share) in own.iter_mut().enumerate() {
             let trips = before[end] - before[start];
             let spell = by_length[0] + libm::lgamma(trips + 1.0) - (trips + 1.0) * by_length[end - start];
-            let edges = [start == 0 && is_empty_beside[0], end == MINUTES && is_empty_beside[1]];
-            let changes = edges.into_iter().filter(|&it| it && trips > 0.0).count();
-            *share = spell + changes as f64 * libm::log(ODDS_ON_THE_HOUR) + if start == 0 { 0.0 } else { totals[start] + odds };
+            *share = spell + if start == 0 { 0.0 } else { totals[start] + odds };
         }
         let most = own.iter().copied().fold(f64::MIN, f64::max);
         own.iter_mut().for_each(|share| *share = libm::exp(*share - most));
