@@ -142,9 +142,8 @@ def test_a_sample_is_scaled_up_and_streets_are_named(page, tmp_path):
     show(page, out)
     finished = json.loads((out / "summary.json").read_text())["model"]["trips_finished"]
     assert number(figure(page, "Trips finished").inner_text()) == 4 * finished
-    assert number(figure(page, "Delay on links").inner_text()) == pytest.approx(
-        4 * sum(delays(out).values()), abs=0.5
-    )
+    low, high = map(number, figure(page, "Delay on links").inner_text().split(" to "))
+    assert (low + high) / 2 == pytest.approx(4 * sum(delays(out).values()), abs=0.5)
     expect(figure(page, "Scaled up")).to_have_text("× 4")
     expect(page.locator(".warning").first).to_contain_text("25% sample")
     link, hours, *_ = rows(page, "Worst bottlenecks")[0]

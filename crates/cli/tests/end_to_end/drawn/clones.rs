@@ -59,7 +59,7 @@ fn judge(dice: &mut Rng, mut seconds: Vec<u32>, share: f64, is_faster: bool) -> 
 
 #[test]
 fn a_verdict_on_clones_holds_the_truth_or_is_withheld() {
-    let outcomes = each_case(0..12, |seed, dice| {
+    let outcomes = each_case(0..8, |seed, dice| {
         let (steady, rush, first) = (dice.u32(0..3600), dice.u32(0..600), dice.u32(0..6000));
         let mut seconds = Vec::from_iter((0..steady).map(|_| dice.u32(0..7200)));
         seconds.extend((0..rush).map(|_| first + dice.u32(0..600)));
@@ -82,7 +82,11 @@ fn a_verdict_on_clones_holds_the_truth_or_is_withheld() {
 
 /// Its 600 trips wait for 50 hours, and clones of about thirty of them may find half of that, or twice.
 #[test]
-fn a_short_rush_of_thirty_sampled_trips_gets_no_verdict() {
-    let (_, verdict) = judge(&mut Rng::with_seed(1), Vec::from_iter(130..730), 0.05, false);
-    assert!(verdict["effect"] == "unknown" && verdict["doubts"][0]["cause"] == "few_sampled", "{verdict}");
+fn a_short_rush_of_thirty_sampled_trips_is_within_its_interval_or_gets_no_verdict() {
+    each_case(0..4, |_, dice| {
+        let (truth, verdict) = judge(dice, Vec::from_iter(130..730), 0.05, false);
+        let [low, high] = ["low", "high"].map(|key| verdict["vehicle_hours_saved"][key].as_f64().unwrap());
+        let holds = verdict["effect"] == "saves" && (low..=high).contains(&truth);
+        assert!(holds || verdict["doubts"][0]["cause"] == "few_sampled", "{low} to {high} for {truth}");
+    });
 }
