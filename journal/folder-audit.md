@@ -3,7 +3,7 @@
 **The problem.** `delete`, `status`, `follow`, `report` and Python each had a rule for what a folder lacks. Outside tests found a hole in each,
 and two of those [lost data](bugs/delete-gives-up-the-only-good-copy-of-a-damaged-part.md).
 
-**The choice.** `Folder::audit` holds each file to the index, by the rule that readers use. `crates/tidewarp/src/audit.rs` adds what the summary
+**The choice.** `Folder::audit` holds each file to the index, by the rule that readers use. `crates/runs/run/src/audit.rs` adds what the summary
 and a manifest count. That is the cluster's manifest, or the one in a killed local run's `machines/`. `status`, `delete` and `follow` go by it.
 `report` and Python check files as they read them, and ask it only what a killed command had yet to copy.
 

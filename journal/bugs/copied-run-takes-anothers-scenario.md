@@ -8,7 +8,7 @@ given the `chain.json` of one with half the capacity, was resumed to 2,102 vehic
 **The cause.** A run's fingerprint was only in a hidden file, and a folder with none was taken on trust.
 
 **The fix.** The summary has the fingerprint too, from whichever engine computed the rows. It counts only while the folder has no rows past that summary. If neither place has the request's, `report` computes all the rows again, under each edition in turn, and refuses with 2 unless they come out
-(`crates/tidewarp/src/vetting.rs`). The first rows would not do, since a scenario can differ in a late incident alone. `resume` does the same before it replaces a label or reports on a finished run, and so does Python before it
+(`crates/runs/run/src/vetting.rs`). The first rows would not do, since a scenario can differ in a late incident alone. `resume` does the same before it replaces a label or reports on a finished run, and so does Python before it
 takes warnings from a `run.json`. A resumed run that stops again with no fingerprint leaves its report to `report`.
 
 A study or a comparison with no fingerprint and no last loading makes the study's first plans and latest loading again, and stops with 3 unless they come out. The first edition's plans lacked one rule for that: a trip from before `start` leaves at the start.

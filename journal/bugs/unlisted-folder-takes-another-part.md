@@ -9,7 +9,7 @@ twice, and `report` counted them, in silence. So did the report of a `resume` th
 
 **The fix.** A stopped summary that lists nothing as missing proves the files by its digest. Otherwise nothing in the folder can: another seed's part has the right
 name, size and columns, and its times often fit too. So `follow`, `report` and Python compute the rows again, as far as the folder has them, and refuse the first file
-that differs (`crates/tidewarp/src/vetting.rs`). `verify` always did. A `resume` that stops again checks the checksums, and leaves the report of a folder without them to `report`.
+that differs (`crates/runs/run/src/vetting.rs`). `verify` always did. A `resume` that stops again checks the checksums, and leaves the report of a folder without them to `report`.
 The report no longer joins a tail to parts that it does not follow.
 
 **The tests.** `a_folder_without_checksums_or_a_digest_takes_no_stray` and `a_stopped_folder_without_checksums_is_held_to_its_summary`, which Python has too, and

@@ -7,8 +7,15 @@ use std::process::Command;
 use serde_json::Value;
 
 /// A crate may depend on those of its own folder, and of the folders before it.
-const LAYERS: [&str; 6] =
-    ["crates/engine", "crates/cluster", "crates/tidewarp", "crates/models", "crates/cli", "testing"];
+const LAYERS: [&str; 7] = [
+    "crates/engine",
+    "crates/cluster",
+    "crates/runs",
+    "crates/tidewarp",
+    "crates/models",
+    "crates/cli",
+    "testing",
+];
 
 struct Crate {
     layer: usize,

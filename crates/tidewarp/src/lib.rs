@@ -13,38 +13,28 @@
 //! [`tidewarp_model`] begins with an example of a whole model. [`Hooks`] add to a model's results, and
 //! [`Commands`] add subcommands.
 
-mod audit;
-mod chain;
 mod commands;
-mod distributed;
-mod earlier_runs;
-mod exit;
-mod finish;
-mod hold;
-mod hooks;
-mod interrupt;
-mod models;
 mod options;
-mod outlook;
-mod progress;
-mod request;
-mod sequential;
-mod vetting;
+mod own_commands;
+mod program;
 
 use std::process::ExitCode;
 
-pub use chain::{Chain, ChainStatus, ChainedRun, Side, Unattended};
 pub use commands::run::{Launcher, Options as RunOptions};
-pub use exit::Exit;
-pub use hooks::{Commands, Hooks};
-pub use models::Models;
-pub use outlook::Outlook;
-pub use progress::{note, say};
+pub use options::Unattended;
+pub use own_commands::Commands;
+pub use program::Models;
+pub use tidewarp_chain::{Chain, ChainStatus, ChainedRun, Side};
 pub use tidewarp_model::{
     Array, ColumnKind, Context, EarlierRun, LpId, Model, ModelSpec, Pod, Scenario, ScenarioError, Setting,
     Shelf, Table, Time, Total, TotalFormat, Zeroable, hash,
 };
 pub use tidewarp_results::{Folder, Needs, Summary};
+pub use tidewarp_run::ModelSet;
+pub use tidewarp_run::exit::Exit;
+pub use tidewarp_run::hooks::Hooks;
+pub use tidewarp_run::outlook::Outlook;
+pub use tidewarp_run::progress::{note, say};
 pub use tidewarp_web::report;
 
 /// The whole command line, for one model. For several, see [`Models`].

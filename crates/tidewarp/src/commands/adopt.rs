@@ -3,11 +3,11 @@ use std::ffi::OsString;
 
 use anyhow::ensure;
 use tidewarp_client::{Adoption, ForeignRun, UNLABELLED};
+use tidewarp_run::distributed::block_on;
+use tidewarp_run::exit::{Exit, from_client};
+use tidewarp_run::progress::say;
 
-use crate::distributed::block_on;
-use crate::exit::{Exit, from_client};
 use crate::options::AgentsOptions;
-use crate::progress::say;
 
 #[derive(clap::Args)]
 pub struct Options {

@@ -2,13 +2,13 @@ use std::time::Instant;
 
 use tidewarp_client::{Error, Run};
 use tidewarp_results::Folder;
+use tidewarp_run::distributed::block_on;
+use tidewarp_run::exit::{Exit, from_client};
+use tidewarp_run::progress::say;
+use tidewarp_run::request::{Engine, Request};
 
 use crate::Chain;
-use crate::distributed::block_on;
-use crate::exit::{Exit, from_client};
 use crate::options::{Doubt, FOLDER_INTERVAL, Place, Target};
-use crate::progress::say;
-use crate::request::{Engine, Request};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -21,7 +21,9 @@ pub struct Options {
 
 pub fn cancel(options: &Options) -> anyhow::Result<()> {
     if let Some(folder) = options.target.chain() {
-        return say(Chain::cancel_in(&folder, &options.reason, &options.target)?);
+        return say(Chain::cancel_in(&folder, &options.reason, options.target.patience(), || {
+            options.target.agents()
+        })?);
     }
     loop {
         let said = block_on(options.target.ask(Doubt::Refuse, async |place| match place {

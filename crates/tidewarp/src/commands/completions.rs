@@ -1,8 +1,7 @@
 use std::path::PathBuf;
 
 use clap_complete::Shell;
-
-use crate::progress::say;
+use tidewarp_run::progress::say;
 
 #[derive(clap::Args)]
 #[group(skip)]

@@ -1,9 +1,8 @@
 use std::path::PathBuf;
 
 use tidewarp_credentials::{AUTHORITY_FILE, Credentials, TOKEN_FILE};
-
-use crate::exit::Exit;
-use crate::progress::say;
+use tidewarp_run::exit::Exit;
+use tidewarp_run::progress::say;
 
 #[derive(clap::Args)]
 pub struct Options {

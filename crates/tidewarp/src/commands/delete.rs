@@ -4,14 +4,14 @@ use std::path::Path;
 use tidewarp_checkpoint::{Manifest, Outcome, RunId};
 use tidewarp_client::{Error, Run};
 use tidewarp_results::{Audit, Folder, State, Summary, hex};
+use tidewarp_run::audit::lacking;
+use tidewarp_run::distributed::{block_on, summarise};
+use tidewarp_run::exit::{Exit, from_client};
+use tidewarp_run::progress::say;
+use tidewarp_run::request::{Engine, FILES, Request, another_scenario};
 
 use crate::Chain;
-use crate::audit::lacking;
-use crate::distributed::{block_on, summarise};
-use crate::exit::{Exit, from_client};
 use crate::options::{AgentsOptions, run_in_url};
-use crate::progress::say;
-use crate::request::{Engine, FILES, Request, another_scenario};
 
 #[derive(clap::Args)]
 pub struct Options {

@@ -1,10 +1,10 @@
 use futures_util::future::join_all;
 use tidewarp_client::Agents;
+use tidewarp_run::distributed::block_on;
+use tidewarp_run::exit::from_client;
+use tidewarp_run::progress::{note, say};
 
-use crate::distributed::block_on;
-use crate::exit::from_client;
 use crate::options::AgentsOptions;
-use crate::progress::{note, say};
 
 #[derive(clap::Args)]
 pub struct Options {

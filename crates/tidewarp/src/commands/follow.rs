@@ -10,15 +10,16 @@ use tidewarp_client::{Error as ClientError, Run, SavedRows, Watch};
 use tidewarp_model::{ModelSpec, Table};
 use tidewarp_results::{Error, Folder, State, Summary, part_name};
 use tidewarp_rows::{PartSizes, Tail, count_rows, read_batches, schema};
+use tidewarp_run::audit::lacking;
+use tidewarp_run::distributed::{LocalCheckpoints, block_on};
+use tidewarp_run::exit::{Exit, from_client};
+use tidewarp_run::interrupt;
+use tidewarp_run::progress::note;
+use tidewarp_run::request::{Engine, Request};
+use tidewarp_run::vetting::{Vetted, vet};
 
-use crate::audit::lacking;
-use crate::distributed::{LocalCheckpoints, block_on};
-use crate::exit::{Exit, from_client};
+use crate::Models;
 use crate::options::{Doubt, FOLDER_INTERVAL, Place, Target, folder_knows_more};
-use crate::progress::note;
-use crate::request::{Engine, Request};
-use crate::vetting::{Vetted, vet};
-use crate::{Models, interrupt};
 
 #[derive(clap::Args)]
 pub struct Options {

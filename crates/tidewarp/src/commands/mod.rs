@@ -8,7 +8,7 @@ mod delete;
 mod drain;
 mod extended;
 mod follow;
-pub mod report;
+mod report;
 mod resume;
 pub mod run;
 mod runs;
@@ -108,20 +108,20 @@ impl<C: Commands> CommandLine<C> {
             Command::Report(options) => report::report::<C>(&options, &models),
             Command::Completions(options) => completions::completions(&options, Self::command()),
             Command::Agent(options) => {
-                tidewarp_node::run_agent(options, models.into_catalog()).map_err(|error| {
+                tidewarp_node::run_agent(options, models.0.into_catalog()).map_err(|error| {
                     if error.is::<tidewarp_node::WrongLine>() {
-                        crate::exit::Exit::BadInput.mark()(error)
+                        tidewarp_run::exit::Exit::BadInput.mark()(error)
                     } else {
                         error
                     }
                 })
             }
             Command::Builder => {
-                tidewarp_node::run_builder(models.clone().into_catalog(), |scenario, precedent| {
+                tidewarp_node::run_builder(models.0.clone().into_catalog(), |scenario, precedent| {
                     models.rules_of(scenario, precedent)
                 })
             }
-            Command::Worker => tidewarp_node::run_worker(&models.into_catalog()),
+            Command::Worker => tidewarp_node::run_worker(&models.0.into_catalog()),
         }
     }
 }

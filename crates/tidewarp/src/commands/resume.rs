@@ -2,25 +2,26 @@ use std::io::{IsTerminal, stderr, stdin};
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use tidewarp_chain::Resumption;
 use tidewarp_checkpoint::StopReason;
 use tidewarp_results::{Folder, State, Writer};
+use tidewarp_run::distributed::{Cluster, Start, local_files};
+use tidewarp_run::earlier_runs::with_attached_runs;
+use tidewarp_run::exit::{Exit, from_client};
+use tidewarp_run::finish::{Stopwatch, finish, tell_of_set_aside};
+use tidewarp_run::hooks::Reviewer;
+use tidewarp_run::interrupt::Interrupt;
+use tidewarp_run::models::check_tables;
+use tidewarp_run::progress::note;
+use tidewarp_run::report::{AfterRun, set_aside_stale_report};
+use tidewarp_run::request::{Engine, Request};
+use tidewarp_run::vetting::{check_rows_recur, check_scenario};
+use tidewarp_run::{Task, Venue};
 use tidewarp_web::report::Run;
 
 use super::extended::{Extended, Extensible};
-use super::report::{AfterRun, set_aside_stale_report};
-use crate::chain::Resumption;
-use crate::distributed::{self, Cluster, Order, Start, Tables, local_files};
-use crate::earlier_runs::with_attached_runs;
-use crate::exit::{Exit, from_client};
-use crate::finish::{Stopwatch, finish, tell_of_set_aside};
-use crate::hooks::Reviewer;
-use crate::interrupt::Interrupt;
-use crate::models::check_tables;
 use crate::options::{Access, EngineOptions};
-use crate::progress::note;
-use crate::request::{Engine, Request};
-use crate::vetting::{check_rows_recur, check_scenario};
-use crate::{Chain, Commands, Models, Unattended, sequential};
+use crate::{Chain, Commands, Models, Unattended};
 
 const SALVAGED: &str = "salvaged results cannot be resumed; resume the run's own folder";
 
@@ -209,35 +210,32 @@ fn carry_on<C: Commands>(given: Extended<Options, C>, models: &Models) -> anyhow
     let stopwatch = Stopwatch::after(earlier.as_ref());
     let go_on = || {
         let interrupt = &Interrupt::watch()?;
-        let simulate = |model: &_, earlier: Option<&_>| {
-            sequential::simulate(model, reviewer, &folder, earlier, &stopwatch, interrupt)
-        };
-        if matches!(request.engine, Engine::Sequential) {
-            return simulate(&*model, earlier.as_ref());
-        }
-        drop(model);
         let start = Start::Resume {
             recompute: options.recompute,
             dead: options.dead,
-            earlier: earlier.map(Box::new),
+            earlier: earlier.clone().map(Box::new),
             is_replacement: false,
         };
-        let (scenario, spec, folder, stopwatch) = (&scenario, &spec, &folder, &stopwatch);
-        let order =
-            Order { scenario, spec, models, folder, start, tables: Tables::Copied, stopwatch, interrupt };
-        let summary = distributed::attend(&request.engine, &options.access, order)?;
+        let task = |model| Task { scenario: &scenario, model, models, stopwatch: &stopwatch, interrupt };
+        let venue = Venue::of_one_run(&request.engine, &folder, &options.access, start)?;
+        let is_here = matches!(venue, Venue::Here);
+        let summary = venue.run_into(&folder, earlier.as_ref(), task(model))?;
         // The reason goes on to name any part that the workers could not make again.
         let differs = summary
             .reason
             .as_ref()
             .is_some_and(|it| it.starts_with(&StopReason::RecomputationDiffers.to_string()));
-        if !(differs && models.has_earlier_rules(&request.scenario)) {
+        if is_here || !(differs && models.has_earlier_rules(&request.scenario)) {
             return Ok(summary);
         }
         note(format_args!(
             "The agents could not tell which rules the run had. Trying those of earlier builds, sequentially."
         ));
-        simulate(&*models.build_for(&mut request.scenario, Some(&summary))?, Some(&summary))
+        Venue::Here.run_into(
+            &folder,
+            Some(&summary),
+            task(models.build_for(&mut request.scenario, Some(&summary))?),
+        )
     };
     let summary = go_on().map(|summary| reviewer.add_warnings(summary));
     // If an earlier build's command was killed, its tables are known only now.

@@ -3,23 +3,25 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::Serialize;
+use tidewarp_chain::needs_no_workers;
 use tidewarp_checkpoint::{RunId, Settings};
 use tidewarp_model::Scenario;
 use tidewarp_results::{Folder, Needs, Writer};
+use tidewarp_run::distributed::{Start, local_files};
+use tidewarp_run::earlier_runs::with_attached_runs;
+use tidewarp_run::exit::Exit;
+use tidewarp_run::finish::{Stopwatch, finish};
+use tidewarp_run::hooks::Reviewer;
+use tidewarp_run::interrupt::Interrupt;
+use tidewarp_run::models::AnyModel;
+use tidewarp_run::report::AfterRun;
+use tidewarp_run::request::{Engine, Job, Request};
+use tidewarp_run::{Task, Venue};
 use tidewarp_web::report::Run;
 
 use super::extended::{Extended, Extensible};
-use super::report::AfterRun;
-use crate::chain::needs_no_workers;
-use crate::distributed::{self, Start, local_files};
-use crate::earlier_runs::with_attached_runs;
-use crate::exit::Exit;
-use crate::finish::Stopwatch;
-use crate::hooks::Reviewer;
-use crate::models::AnyModel;
 use crate::options::{Access, EngineOptions};
-use crate::request::{Engine, Job, Request};
-use crate::{Chain, Commands, Models, sequential};
+use crate::{Chain, Commands, Models};
 
 /// All the options of `run`.
 #[derive(Clone, clap::Args)]
@@ -138,11 +140,11 @@ impl Launcher {
         };
         let reviewer = Reviewer { models, scenario: &run.scenario };
         let outcome = self.report.follow(&run, models, || {
-            if self.sequential {
-                return sequential::run(&*model, reviewer, &folder, None, stopwatch);
-            }
-            drop(model);
-            distributed::run(&request, &spec, reviewer, &folder, Start::Submit, &self.access, stopwatch)
+            let (scenario, interrupt) = (&request.scenario, &Interrupt::watch()?);
+            let venue = Venue::of_one_run(&request.engine, &folder, &self.access, Start::Submit)?;
+            let summary =
+                venue.run_into(&folder, None, Task { scenario, model, models, stopwatch, interrupt })?;
+            finish(&folder, &spec, reviewer.add_warnings(summary))
         });
         // The cluster has refused it, so the folder is free for another try.
         if outcome.as_ref().err().and_then(Exit::of) == Some(Exit::BadInput) {

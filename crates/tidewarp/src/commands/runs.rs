@@ -3,11 +3,11 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use tidewarp_client::{RunList, RunStatus};
+use tidewarp_run::distributed::block_on;
+use tidewarp_run::exit::from_client;
+use tidewarp_run::progress::say;
 
-use crate::distributed::block_on;
-use crate::exit::from_client;
 use crate::options::{AgentsOptions, again_if_agents_end, why_incomplete};
-use crate::progress::say;
 
 /// The list does not wait long for a coordinator, which it does not need.
 const FOREIGN_PATIENCE: Duration = Duration::from_secs(3);
@@ -42,6 +42,6 @@ pub fn runs(options: &Options) -> anyhow::Result<()> {
             say(format!("{run}  {state:8}  {note}").trim_end())?;
         }
     }
-    super::adopt::advice(&foreign).into_iter().for_each(crate::progress::note);
+    super::adopt::advice(&foreign).into_iter().for_each(tidewarp_run::progress::note);
     unheard.map_or(Ok(()), |hosts| Err(anyhow!(why_incomplete(&hosts))))
 }

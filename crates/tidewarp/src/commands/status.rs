@@ -3,14 +3,14 @@ use serde_json::json;
 use tidewarp_checkpoint::Outcome;
 use tidewarp_client::{Error, Run, RunStatus};
 use tidewarp_results::Folder;
+use tidewarp_run::audit::lacking;
+use tidewarp_run::distributed::block_on;
+use tidewarp_run::exit::{Exit, from_client};
+use tidewarp_run::finish::closing_report;
+use tidewarp_run::progress::{Sample, note, say, share_done};
+use tidewarp_run::request::Request;
 
-use crate::audit::lacking;
-use crate::distributed::block_on;
-use crate::exit::{Exit, from_client};
-use crate::finish::closing_report;
 use crate::options::{Doubt, Place, Target, folder_knows_more};
-use crate::progress::{Sample, note, say, share_done};
-use crate::request::Request;
 use crate::{Chain, Commands, Models};
 
 #[derive(clap::Args)]
@@ -28,7 +28,7 @@ pub fn status<C: Commands>(options: &Options, models: &Models) -> anyhow::Result
         say(if options.json { format!("{json:#}") } else { text })
     };
     if let Some(folder) = target.chain() {
-        return tell(Chain::status_in::<C>(&folder)?);
+        return tell(Chain::status_in(&folder, C::chain_status)?);
     }
     let answer = match target.folder_without_credentials()? {
         Some((folder, lack)) => without_cluster(&folder, Exit::BadInput.because(lack), models)?,
@@ -142,7 +142,7 @@ fn of_folder(folder: &Folder, models: &Models) -> anyhow::Result<(String, serde_
         return Ok((closing_report(folder, &spec, &summary) + &reason, serde_json::to_value(summary)?));
     }
     let (state, reason) =
-        if is_in_use { ("running", None) } else { ("stopped", Some(crate::interrupt::KILLED)) };
+        if is_in_use { ("running", None) } else { ("stopped", Some(tidewarp_run::interrupt::KILLED)) };
     let text = format!("The run is {state}{}", reason.map_or(String::new(), |reason| format!(": {reason}")));
     // The state can be told even of a model that only another program has.
     let missing =

@@ -2,12 +2,12 @@ use std::path::PathBuf;
 
 use indicatif::HumanCount;
 use tidewarp_results::{Error, Folder, Unverified, Verifier};
+use tidewarp_run::exit::Exit;
+use tidewarp_run::models::AnyModel;
+use tidewarp_run::progress::{Progress, Sample, say};
+use tidewarp_run::request::{Request, open_folder};
 
 use crate::Models;
-use crate::exit::Exit;
-use crate::models::AnyModel;
-use crate::progress::{Progress, Sample, say};
-use crate::request::{Request, open_folder};
 
 #[derive(clap::Args)]
 pub struct Options {

@@ -1,11 +1,12 @@
 //! `verify`, for the folder of a chain of runs.
 
+use tidewarp_chain::Command;
 use tidewarp_results::{Error, Folder};
+use tidewarp_run::exit::Exit;
+use tidewarp_run::progress::say;
+use tidewarp_run::request::Request;
 
 use super::verify;
-use crate::exit::Exit;
-use crate::progress::say;
-use crate::request::Request;
 use crate::{Chain, Commands, Models};
 
 pub fn verify<C: Commands>(folder: &Folder, models: &Models) -> anyhow::Result<()> {
@@ -24,7 +25,7 @@ pub fn verify<C: Commands>(folder: &Folder, models: &Models) -> anyhow::Result<(
             return Err(Exit::Different.because(format!("{} is missing", inner.path().display())));
         }
     }
-    say(Chain::repeat::<C>(folder, models)?)
+    say(Chain::repeat(folder, models, Command { outputs: C::chain_outputs, resume: C::resume_chain })?)
 }
 
 /// A results folder in a chain's is held to the chain's record, which vouches for its inputs when nothing else is left.

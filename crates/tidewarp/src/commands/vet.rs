@@ -1,10 +1,11 @@
 use std::path::PathBuf;
 
 use tidewarp_results::Folder;
+use tidewarp_run::progress::say;
+use tidewarp_run::request::{Request, open_folder};
+use tidewarp_run::{audit, vetting};
 
-use crate::progress::say;
-use crate::request::{Request, open_folder};
-use crate::{Models, audit, vetting};
+use crate::Models;
 
 #[derive(clap::Args)]
 pub struct Options {

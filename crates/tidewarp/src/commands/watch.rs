@@ -2,13 +2,13 @@ use std::ffi::OsString;
 
 use anyhow::Context;
 use tidewarp_results::Folder;
+use tidewarp_run::distributed::{block_on, live_page};
+use tidewarp_run::exit::{Exit, from_client};
+use tidewarp_run::interrupt::Interrupt;
+use tidewarp_run::request::Request;
 
 use crate::Chain;
-use crate::distributed::{block_on, live_page};
-use crate::exit::{Exit, from_client};
-use crate::interrupt::Interrupt;
 use crate::options::{AgentsOptions, run_in_url};
-use crate::request::Request;
 
 #[derive(clap::Args)]
 pub struct Options {

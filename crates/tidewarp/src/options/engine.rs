@@ -6,12 +6,12 @@ use std::time::Duration;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use strum::VariantNames;
 use tidewarp_checkpoint::{Pacing, Settings};
+use tidewarp_run::distributed::local_files::MOST_AGENTS;
+use tidewarp_run::exit::Exit;
+use tidewarp_run::models::AnyModel;
 use tidewarp_settings::{Metric, Placement};
 
 use super::duration;
-use crate::distributed::local_files::MOST_AGENTS;
-use crate::exit::Exit;
-use crate::models::AnyModel;
 
 /// With less than this, workers spend more on starting and on their borders than they gain by sharing the work.
 const FEWEST_EVENTS_FOR_A_WORKER: u64 = 250_000;

@@ -1,20 +1,14 @@
 //! Groups of options that several subcommands take.
 
-mod access;
 mod engine;
 mod target;
+mod unattended;
 
-pub use access::Access;
 pub use engine::EngineOptions;
 pub use target::{
-    AgentsOptions, Doubt, FOLDER_INTERVAL, Place, Target, again_if_agents_end, folder_knows_more, run_in_url,
-    why_incomplete,
+    AgentsOptions, Doubt, Place, Target, again_if_agents_end, folder_knows_more, run_in_url, why_incomplete,
 };
-
-use std::time::Duration;
-
-fn duration(text: &str) -> Result<Duration, &'static str> {
-    tidewarp_model::parse_duration(text)
-        .map(Duration::from_millis)
-        .ok_or("expected a duration such as 500ms, 30s or 2m")
-}
+pub use tidewarp_run::FOLDER_INTERVAL;
+pub use tidewarp_run::access::Access;
+use tidewarp_run::access::duration;
+pub use unattended::Unattended;

@@ -6,16 +6,14 @@ use std::time::Duration;
 use tidewarp_checkpoint::{Manifest, Outcome, RunId};
 use tidewarp_client::{Agents, Error, Run, RunList};
 use tidewarp_results::Folder;
+use tidewarp_run::distributed::{ClusterFile, LocalCluster};
+use tidewarp_run::exit::{Exit, from_client};
+use tidewarp_run::progress::note;
+use tidewarp_run::request::{Engine, Request};
 use tokio::time::sleep;
 
-use super::Access;
+use super::{Access, FOLDER_INTERVAL};
 use crate::Chain;
-use crate::distributed::{ClusterFile, LocalCluster};
-use crate::exit::{Exit, from_client};
-use crate::progress::note;
-use crate::request::{Engine, Request};
-
-pub const FOLDER_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Target {

@@ -53,7 +53,7 @@ pub use ranking::{Measure, Ranking};
 use serde::{Deserialize, Serialize};
 pub use study::{Study, StudyRecord};
 pub use terms::Terms;
-use tidewarp::{Chain, Exit, Folder, Models};
+use tidewarp::{Chain, Exit, Folder, ModelSet};
 use tidewarp_assign::seed_draws_only_departures;
 use tidewarp_report::interval;
 use tidewarp_report::measures::{SPEED_SUMS, TRIP_SUMS};
@@ -152,7 +152,7 @@ impl Purpose {
     }
 
     /// Writes `report.html` again, from as much as is known.
-    pub fn report(&self, folder: &Folder, models: &Models) -> Result<std::path::PathBuf> {
+    pub fn report(&self, folder: &Folder, models: &ModelSet) -> Result<std::path::PathBuf> {
         self.check_scenario(folder)?;
         match self {
             Self::Study(_) => page::write_study(folder, models),

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tidewarp::report::{Run, replace};
-use tidewarp::{Chain, Exit, Folder, Models};
+use tidewarp::{Chain, Exit, Folder, ModelSet};
 use tidewarp_report::measures::LINK_VOLUMES;
 use tidewarp_report::{Summed, batches, numbers};
 
@@ -25,7 +25,7 @@ const BODY: &str = include_str!("../assets/study.html");
 const SCRIPT: &str = include_str!("../assets/study.js");
 const GAP_PERIOD_MS: i64 = 900_000;
 
-pub fn write_study(folder: &Folder, models: &Models) -> Result<PathBuf> {
+pub fn write_study(folder: &Folder, models: &ModelSet) -> Result<PathBuf> {
     let record = folder.read_json::<StudyRecord>(StudyRecord::NAME).map_err(Exit::BadInput.mark())?;
     let Some(record) = record.filter(|record| !record.history.is_empty()) else { return write_empty(folder) };
     check_own(folder, StudyRecord::NAME, &record.digest)?;
@@ -50,7 +50,7 @@ pub fn write_study(folder: &Folder, models: &Models) -> Result<PathBuf> {
     )
 }
 
-pub fn write_comparison(folder: &Folder, models: &Models, has_maps: bool) -> Result<PathBuf> {
+pub fn write_comparison(folder: &Folder, models: &ModelSet, has_maps: bool) -> Result<PathBuf> {
     let record = folder.read_json::<ComparisonRecord>(ComparisonRecord::NAME)?;
     let Some(record) = record else { return write_empty(folder) };
     check_own(folder, ComparisonRecord::NAME, &record.digest)?;

@@ -6,11 +6,11 @@ use bytes::Bytes;
 use tidewarp_checkpoint::RunId;
 use tidewarp_model::Scenario;
 use tidewarp_rows::{attachment_key, encode_part};
+use tidewarp_run::earlier_runs::ids_named_in;
+use tidewarp_run::progress::note;
 
 use super::{Disks, Doubts};
 use crate::Models;
-use crate::earlier_runs::ids_named_in;
-use crate::progress::note;
 
 pub(super) fn attach(
     scenario: &mut Scenario,

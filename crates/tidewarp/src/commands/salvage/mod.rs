@@ -15,15 +15,15 @@ use tidewarp_model::{Scenario, Table};
 use tidewarp_node::{Bucket, SavedFolder};
 use tidewarp_results::{Folder, State, Writer, part_name};
 use tidewarp_rows::Tail;
+use tidewarp_run::distributed::summarise;
+use tidewarp_run::exit::Exit;
+use tidewarp_run::finish::{closing_report, tell_of_moves};
+use tidewarp_run::hooks::Reviewer;
+use tidewarp_run::progress::{note, say};
+use tidewarp_run::report::AfterRun;
+use tidewarp_run::request::{Engine, Request};
 
-use super::report::AfterRun;
 use crate::Models;
-use crate::distributed::summarise;
-use crate::exit::Exit;
-use crate::finish::{closing_report, tell_of_moves};
-use crate::hooks::Reviewer;
-use crate::progress::{note, say};
-use crate::request::{Engine, Request};
 
 /// Where parts go that follow a missing one, so that a table's own folder never has a gap.
 const AFTER_GAPS: &str = "after-gaps";

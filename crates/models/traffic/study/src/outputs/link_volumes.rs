@@ -1,7 +1,7 @@
 //! A comparison's links: their volumes under each seed, and the changes that stand out from the noise.
 
 use anyhow::Result;
-use tidewarp::Models;
+use tidewarp::ModelSet;
 use tidewarp_report::measures::LINK_VOLUMES;
 use tidewarp_results::Writer;
 
@@ -10,7 +10,7 @@ use crate::interval::{Confidence, mean};
 use crate::names::roads_of;
 use crate::verdict::{Case, PROJECT, Seed};
 
-pub fn write_link_volumes(folder: &Writer, models: &Models, seeds: &[Seed]) -> Result<()> {
+pub fn write_link_volumes(folder: &Writer, models: &ModelSet, seeds: &[Seed]) -> Result<()> {
     let roads = roads_of(&models.open_run(&folder.within(PROJECT))?.scenario)?;
     let volume = |case: &Case, link: u32| case.volumes.get(link as usize).copied().unwrap_or(0);
     let is_used =

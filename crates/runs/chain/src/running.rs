@@ -1,0 +1,250 @@
+//! Carrying out the runs of a chain.
+
+use std::sync::Arc;
+
+use tidewarp_checkpoint::RunId;
+use tidewarp_model::{Scenario, Table};
+use tidewarp_results::{Summary, Writer, named_totals};
+use tidewarp_rows::RowDigest;
+use tidewarp_run::distributed::Cluster;
+use tidewarp_run::exit::Exit;
+use tidewarp_run::finish::Stopwatch;
+use tidewarp_run::interrupt::{self, Interrupt};
+use tidewarp_run::models::{AnyModel, ModelSet};
+use tidewarp_run::outlook::shown;
+use tidewarp_run::sequential::EVENTS_IN_A_STEP;
+use tidewarp_run::{Task, Venue, hold};
+
+use crate::record::{Attachments, Entry, METHOD, Place, check_name, copy_path, hash_of};
+use crate::{Chain, ChainedRun};
+
+/// Larger tables are not sent to a cluster that still has them.
+const MOST_BYTES_SENT_ANYWAY: usize = 16 << 20;
+
+pub(crate) enum Next<'a> {
+    Finished(ChainedRun),
+    Errand(Box<Errand<'a>>),
+}
+
+/// All that it takes to carry out a run without the chain.
+pub(crate) struct Errand<'a> {
+    name: String,
+    id: RunId,
+    scenario: Scenario,
+    model: Box<dyn AnyModel>,
+    venue: Venue,
+    scratch: Option<Arc<Writer>>,
+    models: &'a ModelSet,
+    interrupt: Arc<Interrupt>,
+}
+
+pub(crate) struct Done {
+    name: String,
+    run: ChainedRun,
+    tables: Vec<Table>,
+    /// Unless agents have them.
+    files: Option<Attachments>,
+    stopwatch: Stopwatch,
+}
+
+impl Errand<'_> {
+    pub(crate) fn carry_out(self, may_spread: bool) -> anyhow::Result<Done> {
+        let Self { name, id, scenario, model, venue, scratch, models, interrupt } = self;
+        let (spec, stopwatch) = (model.spec(), Stopwatch::start());
+        let task = Task { scenario: &scenario, model, models, stopwatch: &stopwatch, interrupt: &interrupt };
+        let (summary, files) = venue.run_for_others(&id.to_string(), scratch.as_ref(), may_spread, task)?;
+        Ok(Done { name, run: ChainedRun::of(id.to_string(), summary), tables: spec.tables, files, stopwatch })
+    }
+}
+
+impl<'a> Chain<'a> {
+    /// Runs a scenario to its end, unless a run of this name has finished already. `inputs` are the ids of the runs
+    /// whose tables it reads.
+    pub fn run(&mut self, name: &str, scenario: Scenario, inputs: &[&str]) -> anyhow::Result<ChainedRun> {
+        match self.prepare(name, scenario, inputs)? {
+            Next::Finished(run) => Ok(run),
+            Next::Errand(errand) => self.take_in(errand.carry_out(false)?, false),
+        }
+    }
+
+    pub(crate) fn prepare(
+        &mut self,
+        name: &str,
+        scenario: Scenario,
+        inputs: &[&str],
+    ) -> anyhow::Result<Next<'a>> {
+        check_name(name)?;
+        self.forget_if_expired(name, inputs)?;
+        if let Some(finished) = self.finished(name)? {
+            return Ok(Next::Finished(finished));
+        }
+        for input in inputs {
+            // `verify` starts from these.
+            if self.record.runs[self.record.position(input)?].is_inherited() {
+                self.keep(input)?;
+            }
+        }
+        let scenario = self.with_what_agents_lack(scenario, inputs)?;
+        let model = self.models.build(&scenario)?;
+        self.begin_work()?;
+        let venue = self.venue(name, &scenario)?;
+        let scratch = match venue {
+            Venue::Here => None,
+            Venue::Agents { .. } => {
+                Some(self.folder.scratch_within(&copy_path(name), &model.spec().tables)?.into())
+            }
+        };
+        let id = self.id(name);
+        shown().run = Some([name.into(), id.to_string()]);
+        let (name, models, interrupt) = (name.into(), self.models, self.interrupt.clone());
+        Ok(Next::Errand(Box::new(Errand { name, id, scenario, model, venue, scratch, models, interrupt })))
+    }
+
+    pub(crate) fn take_in(
+        &mut self,
+        Done { name, run, tables, files, stopwatch }: Done,
+        is_beside_others: bool,
+    ) -> anyhow::Result<ChainedRun> {
+        self.others_cpu_s += stopwatch.agents_cpu_s.get().unwrap_or(&0.0);
+        let place = files.as_ref().map_or(Place::Agents, |files| Place::Folder(hash_of(files)));
+        let may_wait = (files.is_some() || is_beside_others) && self.unsaved.may_wait(files.is_some());
+        self.unsaved.add(&run.id, files);
+        self.add(self.entry(&name, &run, tables, place))?;
+        if may_wait { Ok(run) } else { self.save().map(|()| run) }
+    }
+
+    /// Whether the run with this id has finished, and may have followed other rules than it would now.
+    pub fn is_another_builds(&self, id: &str) -> bool {
+        self.record.position(id).is_ok_and(|at| self.record.runs[at].maker.as_ref() != Some(&self.maker))
+    }
+
+    /// Whether a run of this name has finished.
+    pub fn has_finished(&self, name: &str) -> bool {
+        self.record.named(name).is_some()
+    }
+
+    /// Finds by which rules a finished run was made, so that a later one can follow them: the overrides, if any, with which
+    /// a scenario comes out right in this process. `None` if there are no such rules.
+    pub fn rules_giving(
+        &mut self,
+        is_right: impl Fn(&Summary) -> bool,
+        scenario: Scenario,
+        inputs: &[&str],
+    ) -> anyhow::Result<Option<Vec<String>>> {
+        inputs.iter().try_for_each(|input| self.keep(input))?;
+        let scenario = self.with_attachments(scenario, inputs)?;
+        let earlier = self.models.earlier_models(&scenario).map(|(rules, model)| (vec![rules], model));
+        for (overrides, model) in std::iter::once((Vec::new(), self.models.build(&scenario)?)).chain(earlier)
+        {
+            let (spec, mut run, mut goes_on) = (model.spec(), model.start_sequential()?, true);
+            let mut digests = vec![RowDigest::default(); spec.tables.len()];
+            while goes_on {
+                if self.interrupt.is_raised() {
+                    return Err(Exit::Stopped.because(interrupt::REASON));
+                }
+                goes_on = run.advance(EVENTS_IN_A_STEP)?;
+                for ((digest, table), words) in digests.iter_mut().zip(&spec.tables).zip(run.rows()) {
+                    *digest = digest.then(RowDigest::of_rows(table.width(), &std::mem::take(words)));
+                }
+            }
+            let model = named_totals(&spec, &run.outcome().totals);
+            if is_right(&Summary { model, ..Summary::of_rows(&spec.tables, &digests) }) {
+                return Ok(Some(overrides));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Copies a run's tables into the folder, under `runs`, unless they are there.
+    pub fn keep(&mut self, id: &str) -> anyhow::Result<()> {
+        let entry = self.record.runs[self.record.position(id)?].clone();
+        if entry.place != Place::Agents {
+            return Ok(());
+        }
+        self.confirm(id)?;
+        let folder = Arc::new(self.folder.scratch_within(&copy_path(&entry.name), &entry.tables)?);
+        self.cluster()?.copy(id.parse()?, &folder, &self.interrupt)?;
+        folder.finish_tables(&entry.tables, entry.run.digest_of_all())?;
+        let place = Place::AgentsAndFolder(entry.read_unchecked(&self.folder)?.1);
+        self.enter(Entry { place, ..entry })
+    }
+
+    pub(crate) fn id(&self, name: &str) -> RunId {
+        self.record.id_of(name)
+    }
+
+    pub(crate) fn entry(&self, name: &str, run: &ChainedRun, tables: Vec<Table>, place: Place) -> Entry {
+        Entry {
+            name: name.into(),
+            run: run.clone(),
+            tables,
+            place,
+            maker: Some(self.maker.clone()),
+            method: METHOD,
+        }
+    }
+
+    pub(crate) fn finished(&self, name: &str) -> anyhow::Result<Option<ChainedRun>> {
+        hold::wait_at(name, &self.interrupt);
+        // A killed command may have left a run going on the cluster, and that must be reached to be stopped.
+        let may_be_going = self.is_on_cluster() && !self.record.begun.is_empty();
+        if self.interrupt.is_raised() && !may_be_going {
+            return Err(Exit::Stopped.because(interrupt::REASON));
+        }
+        Ok(self.record.named(name).map(|entry| entry.run.clone()))
+    }
+
+    /// Adds the tables of the inputs to a scenario's files.
+    pub(crate) fn with_attachments(
+        &self,
+        mut scenario: Scenario,
+        inputs: &[&str],
+    ) -> anyhow::Result<Scenario> {
+        for input in inputs {
+            scenario.files.extend(self.tables_of(&self.record.runs[self.record.position(input)?])?);
+        }
+        Ok(scenario)
+    }
+
+    /// The same for those that the run could not get otherwise.
+    pub(crate) fn with_what_agents_lack(
+        &mut self,
+        mut scenario: Scenario,
+        inputs: &[&str],
+    ) -> anyhow::Result<Scenario> {
+        for input in inputs {
+            self.confirm(input)?;
+            let entry = &self.record.runs[self.record.position(input)?];
+            if matches!(entry.place, Place::Folder(_)) {
+                let files = self.tables_of(entry)?;
+                let is_on_cluster = self.is_on_cluster()
+                    && !self.record.shared.contains(*input)
+                    && files.values().map(|file| file.len()).sum::<usize>() > MOST_BYTES_SENT_ANYWAY
+                    && self
+                        .cluster()?
+                        .find(input.parse()?, &self.interrupt)?
+                        .has_finished_with(&entry.run.digest);
+                scenario.files.extend(files.into_iter().filter(|_| !is_on_cluster));
+            }
+        }
+        Ok(scenario)
+    }
+
+    pub(crate) fn venue(&mut self, name: &str, scenario: &Scenario) -> anyhow::Result<Venue> {
+        if self.request.engine.job().is_none() {
+            return Ok(Venue::Here);
+        }
+        let start = self.start(name, scenario)?;
+        Ok(Venue::Agents { cluster: self.cluster()?.clone(), id: self.id(name), start })
+    }
+
+    pub(crate) fn cluster(&self) -> anyhow::Result<&Arc<Cluster>> {
+        if let Some(cluster) = self.cluster.get() {
+            return Ok(cluster);
+        }
+        let mut cluster = Cluster::reach(&self.request.engine, &self.folder, &self.access)?;
+        cluster.job.settings.held = self.is_on_cluster();
+        cluster.serve_page(None);
+        Ok(self.cluster.get_or_init(|| cluster.into()))
+    }
+}

@@ -1,0 +1,225 @@
+//! The agents that a command has its runs carried out by: its own on this machine, or a cluster's.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tidewarp_checkpoint::{Manifest, Outcome, RunId, Settings};
+use tidewarp_client::{Agents, Error, Run, Watch, collect};
+use tidewarp_results::{Summary, Writer, hex};
+use tidewarp_rows::digest_without_asides;
+
+use super::follower::{Order, RunFollower};
+use super::local::LocalCluster;
+use super::{ClusterFile, Runtime, live_page};
+use crate::access::Access;
+use crate::exit::{Exit, from_client};
+use crate::interrupt::{self, Interrupt};
+use crate::progress::note;
+use crate::request::{Engine, Job};
+
+/// How long after Ctrl-C a request that is on its way is waited for.
+const ERRAND_LIMIT: Duration = Duration::from_secs(2);
+const UNANSWERED: &str = "interrupted before the cluster had answered, so its work may still be going on";
+
+const RELEASES_AT_ONCE: usize = 8;
+
+/// What the agents have under an id.
+pub enum Found {
+    Nothing,
+    RunWithoutManifest,
+    Run(Box<Manifest>),
+}
+
+impl Found {
+    pub fn has_finished_with(&self, digest: &str) -> bool {
+        matches!(self, Self::Run(it) if it.outcome == Outcome::Finished
+            && hex(digest_without_asides(&it.spec.tables, &it.digests())) == digest)
+    }
+}
+
+pub struct Cluster {
+    pub job: Job,
+    engine: Engine,
+    /// One for all runs, since the connections to the agents belong to it.
+    runtime: Runtime,
+    agents: Agents,
+    access: Access,
+    /// The command's own.
+    folder: Arc<Writer>,
+    /// They last as long as this does.
+    local: Option<LocalCluster>,
+    /// What to tell a user whose command has lost touch with a run.
+    advice: String,
+}
+
+impl Cluster {
+    /// Local agents keep their data in `folder`.
+    pub fn reach(engine: &Engine, folder: &Arc<Writer>, access: &Access) -> anyhow::Result<Self> {
+        let job = engine.job().context("this run has no agents")?.clone();
+        // It keeps a few connections to every agent.
+        tidewarp_process::allow_many_files()?;
+        let (agents, local, advice) = match engine {
+            Engine::Cluster { urls, known, credentials, .. } => {
+                let advice = "the run may still be going on, and `tidewarp resume` attends to it again";
+                (access.recorded_agents(urls, known.as_ref(), credentials)?, None, advice.into())
+            }
+            Engine::Local { machines, .. } => {
+                let local = LocalCluster::start(folder, *machines, &job)?;
+                let advice = format!("the agents' logs are in {}", LocalCluster::logs(folder).display());
+                let agents = access.local_agents(&local.run_urls(), local.token())?;
+                (agents, Some(local), advice)
+            }
+            Engine::Sequential | Engine::Salvaged => unreachable!("they have no job"),
+        };
+        let (engine, access, folder) = (engine.clone(), access.clone(), folder.clone());
+        Ok(Self { job, engine, runtime: Runtime::new()?, agents, access, folder, local, advice })
+    }
+
+    /// Tells the user where to watch a run.
+    pub fn announce(&self, run: RunId) {
+        let Some((local, url)) = self.local.as_ref().zip(self.agents.url("/live")) else {
+            return self.serve_page(Some(run));
+        };
+        live_page::announce(&url, Some(run), local.token(), &self.folder.path().join(ClusterFile::NAME));
+    }
+
+    /// From this command. With no run, the page follows the command's.
+    pub fn serve_page(&self, run: Option<RunId>) {
+        let serve = async { live_page::open(self.agents.clone(), run, 0).await.map(tokio::spawn) };
+        if let Err(error) = self.runtime.block_on(serve) {
+            note(format_args!("warning: there is no live page: {error}"));
+        }
+    }
+
+    /// A cluster that does not answer gives an error, and never [`Found::Nothing`].
+    pub fn find(&self, id: RunId, interrupt: &Interrupt) -> anyhow::Result<Found> {
+        let run = Run { agents: self.agents.clone(), id };
+        let errand = async {
+            match run.manifest().await {
+                Ok(manifest) => Ok(Found::Run(manifest.into())),
+                Err(Error::NotFound(_)) => Ok(Found::Nothing),
+                Err(Error::Stopped(_)) => Ok(Found::RunWithoutManifest),
+                Err(error) => Err(error),
+            }
+        };
+        self.run_errand(errand, interrupt).map_err(from_client)
+    }
+
+    /// Leaves finished runs to the agents' `--keep`, unless they are gone already.
+    pub fn release(&self, ids: Vec<RunId>, interrupt: &Interrupt) -> Result<(), Error> {
+        let release = |id| async move {
+            let run = Run { agents: self.agents.clone(), id };
+            match run.status().await {
+                Ok(status) if status.state == "finished" => {
+                    if run.manifest().await?.is_of_an_earlier_study() {
+                        run.set_held(true).await?;
+                    }
+                    run.set_held(false).await
+                }
+                Ok(_) | Err(Error::NotFound(_)) => Ok(()),
+                Err(error) => Err(error),
+            }
+        };
+        self.run_errand(
+            stream::iter(ids).map(Ok).try_for_each_concurrent(RELEASES_AT_ONCE, release),
+            interrupt,
+        )
+    }
+
+    /// Starts or resumes a run, and stays with it to its end.
+    pub(crate) fn attend(&self, id: RunId, order: Order) -> anyhow::Result<Summary> {
+        let run = Run { agents: self.agents.clone(), id };
+        let Self { job: Job { settings, .. }, engine, advice, folder: home, .. } = self;
+        let follower = RunFollower {
+            run,
+            engine,
+            settings,
+            patch: self.job.patch(),
+            order,
+            advice,
+            home,
+            is_new: false.into(),
+        };
+        self.work_on(id, follower.attend())
+    }
+
+    /// Copies the tables of a finished run.
+    pub fn copy(&self, id: RunId, folder: &Arc<Writer>, interrupt: &Interrupt) -> anyhow::Result<()> {
+        let run = Run { agents: self.agents.clone(), id };
+        self.work_on(id, async {
+            tokio::select! {
+                copied = async { collect(&Watch::start(&run).await?, folder).await } => copied.map_err(Exit::Stopped.mark()),
+                () = interrupt.raised() => Err(Exit::Stopped.because(interrupt::REASON)),
+            }
+        })
+    }
+
+    /// Carries out the options of `resume` for a run whose results are all in its folder.
+    pub fn look_after(&self, recompute: bool, dead: &[String], interrupt: &Interrupt) -> anyhow::Result<()> {
+        let run = Run { agents: self.agents.clone(), id: self.job.run };
+        let errand = async {
+            match run.resume(self.job.patch(), recompute, dead).await {
+                // The hosts are declared dead before the run is looked for.
+                Err(Error::NotFound(_)) if !recompute => Ok(()),
+                Ok(()) if recompute => Watch::start(&run).await?.end().await,
+                other => other,
+            }
+        };
+        self.run_errand(errand, interrupt).map_err(from_client)
+    }
+
+    /// Gives a finished run as many copies as the job's settings ask for.
+    pub fn set_copies(&self, id: RunId, interrupt: &Interrupt) -> Result<(), Error> {
+        let run = Run { agents: self.agents.clone(), id };
+        // That key is then left out, so the run keeps its own.
+        let settings = Settings { held: false, ..self.job.settings.clone() };
+        self.run_errand(run.resume(tidewarp_client::SettingsPatch::of(&settings), false, &[]), interrupt)
+    }
+
+    pub fn delete(&self, id: RunId, interrupt: &Interrupt) -> Result<(), Error> {
+        self.run_errand(Run { agents: self.agents.clone(), id }.delete(), interrupt)
+    }
+
+    /// Deletes a run that may be going on, or may never have been submitted.
+    pub fn call_off(&self, id: RunId, interrupt: &Interrupt) -> Result<(), Error> {
+        let run = Run { agents: self.agents.clone(), id };
+        let errand = async {
+            // A repeated deletion would wait for as many disks as the run once had copies.
+            match run.status().await {
+                Err(Error::NotFound(_)) => return Ok(()),
+                Err(error @ Error::Unanswered(_)) => return Err(error),
+                _ => {}
+            }
+            match run.cancel("it is no longer needed").await {
+                Err(Error::NotFound(_)) => Ok(()),
+                _ => run.delete().await,
+            }
+        };
+        self.run_errand(errand, interrupt)
+    }
+
+    fn run_errand<T>(
+        &self,
+        errand: impl Future<Output = Result<T, Error>>,
+        interrupt: &Interrupt,
+    ) -> Result<T, Error> {
+        self.runtime.block_on(async {
+            tokio::select! {
+                done = errand => done,
+                () = interrupt.raised_for(ERRAND_LIMIT) => Err(Error::Stopped(UNANSWERED.into())),
+            }
+        })
+    }
+
+    fn work_on<T>(&self, id: RunId, work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+        self.runtime.block_on(async {
+            let Some(local) = &self.local else { return work.await };
+            tokio::select! {
+                outcome = work => outcome,
+                Err(error) = local.keep_file_current(id, &self.access) => Err(error),
+            }
+        })
+    }
+}

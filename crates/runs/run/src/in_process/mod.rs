@@ -1,0 +1,55 @@
+//! A run in this process whose rows are only for later runs to read.
+
+pub mod lock_step;
+pub mod spare_cores;
+
+use tidewarp_results::{State, Summary, named_totals};
+use tidewarp_rows::{RowDigest, attachment_key, encode_part};
+
+use self::spare_cores::{Core, share_out};
+use crate::exit::Exit;
+use crate::interrupt::{self, Interrupt};
+use crate::models::AnyModel;
+use crate::progress::{Progress, Sample};
+use crate::{Attachments, hold};
+
+const ROWS_IN_A_PART: usize = 1 << 18;
+
+/// Gives the tables too, as those of a run with this id. Unless it `may_spread` over spare cores, the sequential engine runs it.
+pub fn simulate(
+    model: &dyn AnyModel,
+    id: &str,
+    interrupt: &Interrupt,
+    may_spread: bool,
+) -> anyhow::Result<(Summary, Attachments)> {
+    let (spec, _core) = (model.spec(), Core::take());
+    let started = if may_spread && lock_step::suits(&spec) {
+        model.start_lock_step()
+    } else {
+        model.start_sequential()
+    };
+    let (mut oracle, mut progress) = (started.map_err(Exit::Stopped.mark())?, Progress::brief(&spec));
+    while hold::advance(&mut *oracle, interrupt).map_err(Exit::Stopped.mark())? {
+        if interrupt.is_raised() {
+            return Err(Exit::Stopped.because(interrupt::REASON));
+        }
+        progress.show(Sample {
+            gvt: oracle.outcome().gvt,
+            committed: oracle.outcome().events,
+            efficiency: 1.0,
+        });
+    }
+    let (mut digests, mut tables) = (Vec::new(), Attachments::new());
+    for (table, words) in spec.tables.iter().zip(oracle.rows()) {
+        let mut digest = RowDigest::default();
+        let parts = words.chunks(ROWS_IN_A_PART * table.width()).chain(words.is_empty().then_some(&[][..]));
+        for (index, part) in share_out(parts, |words| encode_part(table, words)).into_iter().enumerate() {
+            let part = part?;
+            tables.insert(attachment_key(id, &table.name, index), part.parquet);
+            digest = digest.then(part.digest);
+        }
+        digests.push(digest);
+    }
+    let model = named_totals(&spec, &oracle.outcome().totals);
+    Ok((Summary { state: State::Finished, model, ..Summary::of_rows(&spec.tables, &digests) }, tables))
+}
