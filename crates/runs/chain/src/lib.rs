@@ -144,7 +144,7 @@ impl<'a> Chain<'a> {
         bail!("{} {flaw}; move them away, and `tidewarp resume` makes the right ones again", path.display())
     }
 
-    /// See [`Record::is_small`].
+    /// Whether the chain in this folder has no workers only because it ends sooner without them.
     pub fn is_small_in(folder: &Folder) -> anyhow::Result<bool> {
         Ok(Record::load(folder)?.is_small)
     }

@@ -1,4 +1,4 @@
-//! Where a command waits at a test's [hold](tidewarp_process::hold). It says when it is there, and still heeds Ctrl-C.
+//! Where a command waits at a test's [hold]. It says when it is there, and still heeds Ctrl-C.
 
 use std::fmt::Display;
 use std::thread::sleep;
