@@ -1084,3 +1084,11 @@ its called-off submissions quoted no lineage, and so rightly named no GVT (30000
 | `a_study_that_is_taken_further_without_its_cluster…` allowed its study 9 iterations | Yes. Level hours take all nine, so none was left to take it further with | It allows 30, and demands the same |
 | One of the five rushes in `clones_keep_a_rush_that_shows_only_on_a_bridge` | No. It has failed since clones were kept within their spells: two seeds of five find 30 hours of 50 | It keeps its bounds, as a test of its own that is expected to fail, and is a known issue |
 | The pages' comparison of a second bridge had the default iterations | **No.** Now that the gap forgives nothing, it gets no verdict within 80. [The cause](leads.md) is open | It gives `--iterations 160`, and demands the same of the page |
+
+## When a sample's answers were withheld
+
+| check | was the old one wrong? | its replacement |
+|---|---|---|
+| `clones_should_keep_a_rush_that_begins_just_after_the_first_trips`, which was expected to fail | No. The mean of its five seeds is still low | **Looser** in the import: three seeds of five must keep the rush. `drawn/clones.rs` demands that the verdict on that rush holds the truth or is withheld |
+| The reproducer `small-sample-understates-a-blocking-queue` | No. The simulated vehicles' own total is still low | The same roads, in `drawn/samples.rs` and the pages' tests. A range must stand in the figure's place, and hold the truth |
+| `test_a_sample_is_scaled_up_and_streets_are_named` read one figure of delay | That figure is now a range | As strict, of the range's middle |

@@ -18,9 +18,20 @@ The bridge's thirty trips in ten minutes are plain to see, but only on the bridg
 Each seed is then one population that the sample may have come from. The real one is another, so a verdict on clones has a prediction interval, which is √(*n* + 1) times Student's for *n* seeds.
 All seeds share the chance of who was sampled, so the margin that `--sample-only` has for that is added too.
 
-**It still misses.** Populations with rushes of 0 to 600 trips on a steady flow were drawn, and 5% of each was sampled at random. Without that last margin the interval held the truth in 9 of 20.
+**That still missed.** Populations with rushes of 0 to 600 trips on a steady flow were drawn, and 5% of each was sampled at random. Without that last margin the interval held the truth in 9 of 20.
 With it, it held in 21 of 30 fresh ones. In seven of the nine misses the sample had too few of the rush's 20 or so trips to overload the bridge, and the verdict was `none`, for 5 to 43 hours.
-What is left to try is that each seed also draws how many real trips each sampled one stands for. The seeds would then have different trips, which plans and totals do not yet allow.
+
+| second round | |
+|---|---|
+| Each seed resamples the sampled trips | Tried outside `compare`, by importing five resamples of each of 60 drawn bridges at 5%. The interval held the truth in 58, against 43 without, but left out zero in only 3. The mean rose from 122 hours to 147, for a true 78, since chance is counted twice and delay is convex. The seeds would also have different trips, which plans and totals do not allow |
+| Odds against a spell that reaches the edge of an empty hour | It kept the rush that begins at 07:02, but a steady flow then overloaded its road by 377 trips of 8,000 at odds of 1 in 300, and by 214 at 1 in 20, where 160 are allowed. Commit `39d78889` has it |
+| **A margin for the queues, and no verdict if the interval includes zero** | Chosen |
+
+The old margin took a sampled trip's weight for its own time. But one more vehicle in a queue adds all the time until that ends, so a queue of 50 hours at 5% has a deviation of 20. The new margin sums the squares of those times.
+It cannot see a rush that the sample lacks, so an interval that includes zero is never `none`.
+
+Of 129 fresh bridges, at shares of 5% to 25%, 51 got a verdict, and 49 of those held the truth. The two misses said 81 hours for 167 and 106 for 300. The other 78 were withheld, and 4 of their intervals missed.
+They are the cases 1000 to 1048 and 2000 to 2079 of `drawn/clones.rs`, and no constant was changed after seeing them. No city was tried. There the margin ignores that drivers go round a queue, so it is probably too wide.
 
 Twelve steady flows that wait for under an hour in truth had a mean of 1.5 hours over five seeds each, and 14 at worst. Two first versions blurred the rush. Changes at whole minutes gave 42 hours for 50.
 And to skip a change that lay near the edge of the clock's half hour gave 30 under some seeds.
@@ -33,6 +44,8 @@ Five other sets of rules for the queues had been tried, and even none at all fin
 
 A few headways of each wait are in doubt. Summed over a whole network that would be a wide margin on every ordinary sample, whose hours are right to about 1%. But each link errs by itself, so the links' doubts are added in quadrature.
 One bottleneck then has a wide interval, and a city a narrow one. Of 30 drawn bottlenecks at shares from 1% to 25%, 7 were over a tenth out, and the interval held the truth in 29.
+
+At first that interval was only a warning beside the low figure. It now stands in the figure's place. Each total is judged by itself, since a margin that is small beside the hours of travel may be large beside the delay.
 
 ## Signals
 

@@ -17,6 +17,6 @@
 
 None comes within a tenth, and each adds delay where there is none, so none was kept. In a model of a point queue the last was within 3% on even streams. What it still lacks is probably the blocking, which a link of a few places begins late.
 
-**What was done.** The figure is still low. It now comes with [an interval that holds the truth](../what-a-sample-cannot-tell.md).
+**What was done.** The figure is withheld, and [a range that holds the truth](../what-a-sample-cannot-tell.md) stands in its place.
 
 **Test.** `drawn/samples.rs`, in the end-to-end tests. Verdicts are reached on all the trips, and do not have this error.

@@ -8,6 +8,6 @@ Independent testing of the fix for clones found it, and `9ef12375` has it too.
 
 **What was tried.** [Always to keep five minutes](../imports-without-guesses.md#clones) keeps any rush, but made a steady road's saving 14 times too large.
 
-**The fix.** [Each seed draws the changes of rate on each link](../what-a-sample-cannot-tell.md#clones).
+**The fix.** [Each seed draws the changes of rate on each link](../what-a-sample-cannot-tell.md#clones), and a verdict that the sample cannot bear is withheld.
 
-**The test.** `clones_keep_a_rush_that_shows_only_on_a_bridge`, in the import's tests.
+**The test.** `clones_keep_a_rush_that_shows_only_on_a_bridge`, in the import's tests, and `drawn/clones.rs` in the end-to-end ones.
