@@ -162,6 +162,5 @@ None has a reproducer. "Seen" means on the real program; the rest are from readi
 - Beyond a region, a link with a signal plan replays its mean delay, red included, and then has its own red too. By reading; the step in reach should show any bias from it.
 
 **Imports, all seen**
-- In counts, `count` wins over `volume`, which is listed as not used. A `Total` row that disagrees with its column is passed over in silence. A heading with a line break is refused with no draft.
-- A sample of 2% hid 25 trips of 1,000 that had no route from the rule on such trips, which counts only the sampled ones. With rates for cars and trucks alone, the class `lgv` takes the car's curve and nothing says so.
+- Rival columns of counts, totals that disagree, wrapped headings, trips with no route that a sample hid, and the rates of vans are [mended](stated-readings.md#later-misreadings).
 - The leads about headings, modes, lanes and uses were all confirmed, and are [mended](stated-readings.md): each such table is now read rightly, or refused with a draft.

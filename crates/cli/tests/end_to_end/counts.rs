@@ -77,6 +77,9 @@ fn a_remark_or_a_further_column_changes_no_count() {
         "link_id,count,truck_pct\nmain,980,8\n",
         "link_id,volume,observed\nmain,980,1\n",
         "link_id,volume,observed\nmain,980,yes\n",
+        "link_id,volume,count\nmain,980,980\n",
+        "link_id,count,vehicles\nmain,980,all\n",
+        "\"Link\nID\",\"Count\n(veh)\"\nmain,980\nTotal,980\n",
     ] {
         rig.write("study/counts.csv", counts);
         rig.ok("report study");
@@ -112,6 +115,9 @@ fn a_count_of_some_unknown_part_is_not_set_against_the_whole() {
         ("link_id,count (veh/15 min)\nmain,1\n", "nothing says when"),
         ("link_id,period,count (daily average)\nmain,7-8,1\n", "only a part of one"),
         ("link_id,volume,observed\nmain,980,2024\n", "or the year"),
+        ("link_id,volume,count\nmain,980,3\n", "whether `count` or `volume` holds the counts"),
+        ("link_id,flow,volume\nmain,980,3\n", "whether `volume` or `flow` holds the counts"),
+        ("link_id,count\nmain,980\nTotal,1400\n", "but its rows add up to 980"),
     ] {
         rig.write("study/counts.csv", counts);
         rig.refuses("report study", says);

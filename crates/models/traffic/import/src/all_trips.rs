@@ -5,6 +5,7 @@ use std::path::Path;
 use bytes::Bytes;
 use tidewarp_model::{Scenario, ScenarioError};
 
+use crate::checks::routes::Routing;
 use crate::compiled::{Compiled, compile};
 use crate::formats::{self, Dataset, Factors};
 use crate::network::{FILE_KEY, open};
@@ -29,8 +30,13 @@ impl AllTrips {
     /// The compiled network with the whole table. It lies beside a sample's scenario, and in its study, but travels with no run.
     pub const FILE: &str = "all-trips.bin";
 
-    /// That file, for an import that thins a table to this sample. `None` if the whole cannot be imported.
-    pub(crate) fn compile(options: &Options, sample: &Bytes, progress: &Progress) -> Option<Vec<u8>> {
+    /// That file, for an import that thins a table to this sample, and how its trips were routed.
+    /// `None` if the whole cannot be imported.
+    pub(crate) fn compile(
+        options: &Options,
+        sample: &Bytes,
+        progress: &Progress,
+    ) -> Option<(Vec<u8>, Routing)> {
         let sample = Compiled::open(sample.clone()).ok()?;
         let trips = sample.trips() as usize;
         options.sample.filter(|&share| share < 1.0 && trips as f64 / share <= MOST_KEPT_TRIPS)?;
@@ -44,7 +50,9 @@ impl AllTrips {
         // The sample's study will give better routes than more rounds would.
         assign(&roads, &mut demand, 1, factors.flow, progress, &mut notes);
         roads.restore_unwanted();
-        compile(&roads, &demand).ok().map(|whole| sample.named_in(whole))
+        compile(&roads, &demand)
+            .ok()
+            .map(|whole| (sample.named_in(whole), Routing::of(&demand, " of the whole table")))
     }
 
     /// The contents of that file, if the scenario names one.

@@ -11,6 +11,7 @@ use tidewarp_model::{Time, format_clock};
 use crate::all_trips::AllTrips;
 use crate::caveats::Caveats;
 use crate::checks::load::Load;
+use crate::checks::routes::Routing;
 use crate::compiled::{Compiled, compile};
 use crate::demand::{Demand, Reason};
 use crate::formats::{self, Dataset, Factors};
@@ -74,6 +75,10 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     load.check(&roads, &demand, &input, &mut notes)?;
     let too_large = |limit| input.clone().error(limit, "simplify the network, or import fewer trips");
     let compiled = Bytes::from(compile(&roads, &demand).map_err(too_large)?);
+    let all_trips = demand.legs.is_empty().then(|| AllTrips::compile(options, &compiled, progress)).flatten();
+    // A sample may have missed the trips that have no route, or have too many of them.
+    let (all_trips, routing) = all_trips.unzip();
+    routing.unwrap_or_else(|| Routing::of(&demand, "")).check(&roads, &input, &mut notes)?;
 
     let mut skipped = BTreeMap::new();
     demand.skipped.iter().for_each(|row| *skipped.entry(row.reason).or_default() += row.trips);
@@ -95,8 +100,6 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
         .map_err(|error| input.error(format!("a trial run failed: {error}"), "check the links' figures"))?;
     notes.extend(trial.warnings.iter().map(|warning| format!("a trial run warns: {warning}")));
     let end = start + (trial.length + 1).next_multiple_of(HOUR).min(LATEST);
-
-    let all_trips = demand.legs.is_empty().then(|| AllTrips::compile(options, &compiled, progress)).flatten();
 
     let summary = Summary { scenario, intersections, links, trips, skipped, reading, notes, caveats };
     let comment = |line: &str| format!("# {}\n", line.replace(char::is_control, " "));

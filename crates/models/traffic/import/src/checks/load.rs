@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 
 use super::{Check, Sample};
-use crate::demand::{Demand, Reason};
+use crate::demand::Demand;
 use crate::notes::Notes;
 use crate::problem::{Place, Result};
 use crate::roads::Roads;
@@ -12,8 +12,6 @@ use crate::routing::{throughputs, volumes};
 /// If most trips meet a link with this many times its capacity, the table is not for the period that it was
 /// given. The most congested of the published static models come to a little over 2.
 const HOPELESS_LOAD: f64 = 3.0;
-/// More trips than this share are dropped only if the user accepts it.
-const MOST_UNROUTED: f64 = 0.02;
 const HOURS_IN_A_DAY: f64 = 24.0;
 
 /// What the routed trips ask of the roads.
@@ -40,28 +38,6 @@ impl Load {
     }
 
     pub fn check(&self, roads: &Roads, demand: &Demand, place: &Place, notes: &mut Notes) -> Result<()> {
-        let unrouted = demand.skipped.iter().filter(|row| row.reason == Reason::NoRoute).map(|row| row.trips);
-        let (unrouted, routed) = (unrouted.sum::<u64>(), demand.trips.len() as u64);
-        if unrouted as f64 > MOST_UNROUTED * (unrouted + routed) as f64 {
-            let problem = format!("{unrouted} of the {} trips have no route", unrouted + routed);
-            let pair =
-                demand.skipped.iter().filter(|row| row.reason == Reason::NoRoute).max_by_key(|row| row.trips);
-            let problem = problem
-                + &pair
-                    .map(|it| format!(", such as those from `{}` to `{}`", it.origin, it.destination))
-                    .unwrap_or_default();
-            let mut fix =
-                String::from("check that the roads are connected, run both ways and are open to cars");
-            if roads.nodes.iter().any(|node| node.centroid) {
-                fix += "; if the zones are ordinary junctions that traffic drives through, give --centroids none";
-            }
-            notes.doubt(Check::Routes, place.clone().error(problem + &notes.links_left_out(), fix))?;
-        }
-
-        if unrouted > 0 {
-            notes.unused(format!("{unrouted} trips that have no route"));
-        }
-
         let worst_of = |links: &Vec<usize>| links.iter().map(|&link| self.ratios[link]).fold(0.0, f64::max);
         let worst_by_route: Vec<f64> = demand.routes.par_iter().map(worst_of).collect();
         // Plans say when each trip leaves, so there is no period to be mistaken about.

@@ -8,6 +8,7 @@ pub mod capacity;
 pub mod load;
 pub mod map;
 pub mod readings;
+pub mod routes;
 pub mod speed;
 
 use clap::ValueEnum;

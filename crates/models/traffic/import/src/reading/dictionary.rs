@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
+use tidewarp_traffic::rules::{Class, VehicleKind};
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Meaning {
     MotorTraffic,
@@ -82,6 +84,14 @@ pub fn words_of(name: &str) -> Vec<String> {
         }
     }
     spaced.split_whitespace().map(String::from).collect()
+}
+
+/// It drives as a car does, but counts and emission rates of cars leave it out.
+pub fn is_told_from_cars(class: &Class) -> bool {
+    let name = Name::new(&class.name);
+    let is_a_van = name.has("some vans and motorcycles")
+        || ["goods", "delivery"].iter().any(|word| class.name.contains(word));
+    class.kind == VehicleKind::Car && is_a_van && !name.has("cars")
 }
 
 /// `key` is in lower case, with nothing between its words.

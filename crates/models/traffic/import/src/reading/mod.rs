@@ -10,7 +10,7 @@ mod scope;
 mod statement;
 mod sums;
 
-pub use dictionary::{Meaning, Name, lists, names, words_of};
+pub use dictionary::{Meaning, Name, is_told_from_cars, lists, names, words_of};
 pub use headings::{Headings, Sense, Title};
 pub use scope::{Hours, Scope, claims};
 use statement::ROLES;

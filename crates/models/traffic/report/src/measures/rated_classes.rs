@@ -1,7 +1,7 @@
 //! Which of the classes in a table of rates stands for each class of the demand.
 
 use anyhow::{Context, Result, ensure};
-use tidewarp_import::reading::{Meaning, Name, words_of};
+use tidewarp_import::reading::{Meaning, Name, is_told_from_cars, words_of};
 use tidewarp_traffic::rules::{Class, VehicleKind};
 
 /// From the closest, which wins.
@@ -35,6 +35,7 @@ fn fit(label: &str, class: &Class) -> Option<Fit> {
         (Some(Meaning::Trucks), VehicleKind::Truck | VehicleKind::Bus) if name.has("trucks and buses") => {
             Some(Fit::TwoKinds)
         }
+        (Some(Meaning::Cars), _) if is_told_from_cars(class) && !name.has("cars and vans") => None,
         (Some(Meaning::Cars), VehicleKind::Car)
         | (Some(Meaning::Trucks), VehicleKind::Truck)
         | (Some(Meaning::Buses), VehicleKind::Bus) => Some(Fit::Kind),
@@ -60,7 +61,10 @@ pub fn choose<'a>(labels: &[&'a str], classes: &[Class]) -> Result<Vec<&'a str>>
         fitting.sort_unstable();
         let &(best, label) = fitting
             .first()
-            .with_context(|| format!("no row is for the class `{name}`, or for its kind or `all`"))?;
+            .with_context(|| match is_told_from_cars(class) {
+                true => format!("no row is for the class `{name}` or for `all`, and it does not emit as a car does; add rows for it"),
+                false => format!("no row is for the class `{name}`, or for its kind or `all`"),
+            })?;
         match fitting.get(1).filter(|other| other.0 == best) {
             Some((_, other)) => anyhow::bail!(
                 "both `{label}` and `{other}` fit the class `{name}`; give one of them its name"
@@ -71,7 +75,8 @@ pub fn choose<'a>(labels: &[&'a str], classes: &[Class]) -> Result<Vec<&'a str>>
     let chosen = classes.iter().map(of_class).collect::<Result<Vec<_>>>()?;
     // Of `car` and `cars`, one would be passed over, and with it a part of the curve.
     let kind = |label: &str| {
-        Some(Name::new(label)).and_then(|it| Some((whole_kind(&it)?, it.has("trucks and buses"))))
+        Some(Name::new(label))
+            .and_then(|it| Some((whole_kind(&it)?, it.has("trucks and buses") || it.has("cars and vans"))))
     };
     for label in labels.iter().filter(|label| !chosen.contains(label) && kind(label).is_some()) {
         if let Some(other) = chosen.iter().find(|other| kind(other) == kind(label)) {
@@ -84,6 +89,16 @@ pub fn choose<'a>(labels: &[&'a str], classes: &[Class]) -> Result<Vec<&'a str>>
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_van_does_not_take_the_rates_of_cars() {
+        let classes = ["car", "lgv"].map(Class::named);
+        let refusal = choose(&["car", "truck"], &classes).unwrap_err().to_string();
+        assert!(refusal.contains("no row is for the class `lgv`"), "{refusal}");
+        assert_eq!(choose(&["car", "all"], &classes).unwrap(), ["car", "all"]);
+        assert_eq!(choose(&["car", "ldv"], &classes).unwrap(), ["car", "ldv"]);
+        assert_eq!(choose(&["ldv"], &classes).unwrap(), ["ldv", "ldv"]);
+    }
 
     #[test]
     fn each_class_gets_the_closest_label_or_a_refusal() {

@@ -123,21 +123,8 @@ fn counts(table: &mut Table, reading: &mut Reading, file: &CountsFile) -> Result
     }
     let position = |name: &&str| table.headings().position(|own| tidewarp_import::same_name(own, name));
     let named = Vec::from_iter(names("counts: count").iter().filter_map(position));
-    // Beside a volume, `observed` may say whether or when that was counted.
-    let mut cells = Vec::new();
-    if let [first, _, ..] = named[..]
-        && table.heading(Some(first)) == "observed"
-    {
-        // Faulty rows are reported when the counts are read.
-        _ = Table::of_bytes(&file.path, &file.table, names("counts: count"))?.each_row(|row| {
-            cells.extend(row.id(Some(first)).map(str::to_lowercase));
-            Ok(())
-        });
-    }
-    let all_are = |test: &dyn Fn(&str) -> bool| !cells.is_empty() && cells.iter().all(|cell| test(cell));
-    let are_years = all_are(&|cell| cell.parse::<u16>().is_ok_and(|year| (1980..=2060).contains(&year)));
-    let holds_no_counts = are_years || all_are(&|cell| names("flags").contains(&cell) || is_a_date(cell));
-    if let Some(&first) = named.get(usize::from(holds_no_counts)) {
+    let (named, are_years) = rivals(table, named, file)?;
+    if let Some((&first, rivals)) = named.split_first() {
         // Such as `count (PCU)` and `count (veh)`.
         let alike =
             (0..reading.columns.len()).filter(|&at| table.heading(Some(at)) == table.heading(Some(first)));
@@ -146,7 +133,7 @@ fn counts(table: &mut Table, reading: &mut Reading, file: &CountsFile) -> Result
             |at: &&usize| !words_of(table.label(**at)).iter().any(|word| lists("no vehicles", word));
         let at = *alike.iter().find(is_of_vehicles).unwrap_or(&first);
         let name = reading.columns[at].name.clone();
-        for &other in alike.iter().filter(|&&other| other != at) {
+        for &other in alike.iter().chain(rivals).filter(|&&other| other != at) {
             let entry = &mut reading.columns[other];
             entry.doubt = Some(format!("cannot tell whether `{name}` or `{}` holds the counts", entry.name));
         }
@@ -194,4 +181,39 @@ fn counts(table: &mut Table, reading: &mut Reading, file: &CountsFile) -> Result
         table.required_columns([names("counts: count")])?;
     }
     Ok(counts(reading))
+}
+
+/// Of the columns whose headings may mean counts, those that may hold different ones. Says too whether a column
+/// `observed` was left out for holding years.
+fn rivals(table: &Table, named: Vec<usize>, file: &CountsFile) -> Result<(Vec<usize>, bool), InputError> {
+    if named.len() < 2 {
+        return Ok((named, false));
+    }
+    let mut columns = Vec::from_iter(named.iter().map(|&at| (at, Vec::new())));
+    // Faulty rows are reported when the counts are read.
+    _ = Table::of_bytes(&file.path, &file.table, names("counts: count"))?.each_row(|row| {
+        for (at, cells) in &mut columns {
+            cells.extend(row.id(Some(*at)).map(|text| (text.to_lowercase(), row.glimpse(*at))));
+        }
+        Ok(())
+    });
+    // Beside a volume, `observed` may say whether or when that was counted.
+    let mut are_years = false;
+    columns.retain(|(at, cells)| {
+        let all_are = |test: &dyn Fn(&str) -> bool| {
+            table.heading(Some(*at)) == "observed" && cells.iter().all(|cell| test(&cell.0))
+        };
+        let has_figures = cells.iter().any(|cell| cell.1.is_some());
+        let has_years = has_figures
+            && all_are(&|cell| cell.parse::<u16>().is_ok_and(|year| (1980..=2060).contains(&year)));
+        are_years |= has_years;
+        has_figures && !has_years && !all_are(&|cell| names("flags").contains(&cell) || is_a_date(cell))
+    });
+    let is_observed = |at: usize| lists("counts: observed", table.heading(Some(at)));
+    if columns.iter().any(|it| is_observed(it.0)) {
+        columns.retain(|it| is_observed(it.0) || lists("counts: plain", table.heading(Some(it.0))));
+    }
+    columns.dedup_by(|one, other| one.1 == other.1);
+    let rivals = Vec::from_iter(columns.into_iter().map(|it| it.0));
+    Ok((if rivals.is_empty() { named[..1].into() } else { rivals }, are_years))
 }

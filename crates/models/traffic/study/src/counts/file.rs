@@ -85,7 +85,7 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
 
     // Each with the names that its figures have in the file.
     let (mut rows, mut bounds) = (Vec::new(), HashSet::new());
-    errors.keep(table.each_row(|row| {
+    let read = table.each_row(|row| {
         let own = Vec::from_iter(
             places.iter().filter_map(|(at, places)| Some((*at, *places.get(row.id(Some(*at))?)?))),
         );
@@ -148,7 +148,8 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
             rows.push((counted, (at, own.iter().find(name).map(|it| it.1))));
         }
         Ok(())
-    }));
+    });
+    errors.keep(read.and_then(|()| table.check_total_rows(&columns.counts)));
     let mut rows = added_by_class(rows);
 
     bounds

@@ -22,7 +22,7 @@ use sites::Sites;
 pub use source::CountsFile;
 use tidewarp::hash::mix;
 use tidewarp::{Folder, Scenario, Time};
-use tidewarp_import::reading::{Name, lists};
+use tidewarp_import::reading::{is_told_from_cars, lists};
 use tidewarp_import::{Errors, InputError, TripCounts};
 use tidewarp_model::format_clock;
 use tidewarp_report::Roads;
@@ -281,14 +281,6 @@ impl Counts {
             "screenlines": screenlines,
         }))
     }
-}
-
-/// It drives as a car does, but a count of cars leaves it out.
-fn is_told_from_cars(class: &Class) -> bool {
-    let name = Name::new(&class.name);
-    let is_a_van = name.has("some vans and motorcycles")
-        || ["goods", "delivery"].iter().any(|word| class.name.contains(word));
-    class.kind == VehicleKind::Car && is_a_van && !name.has("cars")
 }
 
 /// All classes of that kind which are not `counted` apart on the same links, or else the class of that name.

@@ -12,8 +12,19 @@ use crate::options::Options;
 use crate::problem::{Located, Result};
 use crate::reading::{Reading, names};
 
-const KEYS: [&str; 10] =
-    ["origin", "destination", "mode", "class", "period", "depart", "start", "end", "trip_id", "weight"];
+const KEYS: [&str; 11] = [
+    "origin",
+    "destination",
+    "mode",
+    "class",
+    "period",
+    "depart",
+    "start",
+    "end",
+    "trip_id",
+    "weight",
+    "sample_rate",
+];
 
 /// What a table's own columns say of each row.
 #[derive(Default)]
@@ -54,6 +65,9 @@ pub fn read(
     let has_twins = !survey.lists_trips && survey.figures.repeated_pairs(|_| true) > 0;
     let guesses = survey.check_sums(&mut says)?;
     let mut reading = survey.reading();
+    if survey.lists_trips && survey.has_single_trips() {
+        others.doubt_weights(&mut reading, &table);
+    }
     others.doubt(&mut reading, &table, &says, has_twins, &file.modes);
     reading.settle(|statement| file.draft(files, &statement))?;
     if !survey.lists_trips && survey.volumes.iter().all(|volume| volume.is_tentative) {

@@ -4,14 +4,12 @@ use std::collections::BTreeSet;
 
 use super::DemandFile;
 use crate::formats::modes::Modes;
-use crate::reading::{Entry, Meaning, Name, Role, Vehicles, lists, words_of};
+use crate::reading::{Entry, Meaning, Name, Role, lists, words_of};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Subject {
     /// How persons travel.
     Mode,
-    /// The same in an activity-based model, which lists the trip of each person in a car.
-    PersonsMode,
     /// Such as `agent_type`, which may name modes as well as classes.
     Agent,
     Class,
@@ -20,6 +18,16 @@ pub enum Subject {
     /// Whatever else the user has stated labels for, such as years.
     Other,
     Time,
+}
+
+/// What the headings of a table say that its figures count.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Counted {
+    Vehicles,
+    /// An activity-based model lists the trip of each person in a car.
+    Persons,
+    PerhapsPersons,
+    Unknown,
 }
 
 /// Whether a name in `--modes` is that of a mode or a column.
@@ -41,13 +49,14 @@ impl DemandFile {
 pub fn settle(
     entries: &mut [Entry],
     subject: Subject,
+    counted: Counted,
     file: &DemandFile,
     driven: impl Fn(&str) -> Option<bool>,
 ) {
-    use Meaning::{Buses, NoTraffic, Pools, Trucks};
+    use Meaning::{Buses, NoTraffic, Trucks};
     let modes = &file.modes;
     let names = Vec::from_iter(entries.iter().map(|entry| modes.name(&entry.name)));
-    let is_of_modes = matches!(subject, Subject::Mode | Subject::PersonsMode);
+    let is_of_modes = subject == Subject::Mode;
     for (entry, name) in
         entries.iter_mut().zip(&names).filter(|(entry, _)| !entry.is_stated && !entry.name.is_empty())
     {
@@ -66,17 +75,10 @@ pub fn settle(
             // Whatever else a row says of its trucks, they are driven.
             _ => (name.likely_meaning() == Some(Trucks) && !name.has("persons")).then_some(true),
         });
-        let pool = modes
-            .class(label)
-            .ok()
-            .filter(|_| subject == Subject::PersonsMode && matches!(name.likely_meaning(), Some(Pools(_))));
         let class =
             if is_of_modes { file.class_for_mode(label) } else { label.trim_end_matches('.').to_lowercase() };
-        let persons_per_vehicle = pool.map(|pool| pool.occupancy).filter(|&persons| persons > 1.0);
         entry.role = match is_driven.unwrap_or(!matches!(name.likely_meaning(), Some(NoTraffic | Buses))) {
-            true => {
-                Role::Vehicles(Vehicles { class: Some(class), persons_per_vehicle, ..Vehicles::default() })
-            }
+            true => Role::of_class(&class),
             false => Role::NotDriven,
         };
         if driven(label).is_none()
@@ -95,6 +97,41 @@ pub fn settle(
             && subject != Subject::ClassOfDriven
         {
             settle_riders(entry, name, &names);
+        }
+    }
+    if is_of_modes {
+        share_cars(entries, &names, counted, modes);
+    }
+}
+
+/// Where the figures are persons, those of a car pool make one car together, unless its riders have rows of their own.
+fn share_cars(entries: &mut [Entry], names: &[Name], counted: Counted, modes: &Modes) {
+    let has = |list| names.iter().any(|name| name.has(list));
+    let has_no_traffic = names.iter().any(|name| name.meaning() == Some(Meaning::NoTraffic));
+    let is_sure = match counted {
+        Counted::Vehicles => return,
+        _ if has("riders") => return,
+        Counted::Persons => true,
+        _ if has("shared by persons") => true,
+        Counted::PerhapsPersons => false,
+        // Nobody walks in a table of vehicles.
+        Counted::Unknown if has_no_traffic => false,
+        Counted::Unknown => return,
+    };
+    for (entry, name) in entries.iter_mut().zip(names).filter(|(entry, _)| !entry.is_stated) {
+        let is_a_pool = matches!(name.likely_meaning(), Some(Meaning::Pools(_))) && !name.has("drivers");
+        let persons = modes.class(&entry.name).ok().map(|class| class.occupancy);
+        // Settings that define a mode list its vehicles.
+        let is_open = is_sure || !modes.defines(&entry.name);
+        if let Role::Vehicles(vehicles) = &mut entry.role
+            && is_a_pool
+            && is_open
+            && persons > Some(1.0)
+        {
+            vehicles.persons_per_vehicle = persons;
+            let doubt =
+                || format!("cannot tell whether `{}` counts cars, or the persons in them", entry.name);
+            entry.doubt = entry.doubt.take().or_else(|| (!is_sure).then(doubt));
         }
     }
 }

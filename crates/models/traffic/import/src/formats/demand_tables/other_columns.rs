@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::columns::Says;
 use crate::formats::modes::Modes;
 use crate::formats::table::{Table, is_total, parse_span, parse_time_of_day};
-use crate::reading::{Entry, Meaning, Name, Reading, Role, lists};
+use crate::reading::{Entry, Meaning, Name, Reading, Role, lists, words_of};
 
 /// So many different values are enough to tell what a column holds.
 const MOST_VALUES: usize = 40;
@@ -31,6 +31,27 @@ impl OtherColumns {
         }
     }
 
+    /// For a list whose rows would each be one trip.
+    pub fn doubt_weights(&self, reading: &mut Reading, table: &Table) {
+        for (at, values) in &self.0 {
+            let figures =
+                Vec::from_iter(values.keys().filter_map(|it| it.replace(',', ".").parse::<f64>().ok()));
+            let words = words_of(table.label(*at));
+            if words.iter().any(|word| lists("may weigh", word)) && figures.iter().any(|&it| it != 1.0) {
+                let entry = &mut reading.columns[*at];
+                let is_a_rate =
+                    words.iter().any(|word| word.starts_with("sampl")) && figures.iter().all(|&it| it <= 1.0);
+                entry.role = Role::Key(if is_a_rate { "sample_rate" } else { "weight" }.into());
+                entry.doubt = Some(format!(
+                    "cannot tell whether `{}` says how many trips a row stands for",
+                    entry.name
+                ));
+                // A table has one column of each key.
+                return;
+            }
+        }
+    }
+
     /// `has_twins` says whether some rows are told apart by nothing that was read.
     pub fn doubt(self, reading: &mut Reading, table: &Table, says: &Says, has_twins: bool, modes: &Modes) {
         use Meaning::{Buses, Cars, LoneDrivers, MotorTraffic, NoTraffic, Trucks};
@@ -49,8 +70,9 @@ impl OtherColumns {
                 names.iter().any(|name| name.meaning().is_some_and(|it| meanings.contains(&it)))
             };
             let has_riders = names.iter().any(|name| name.has("riders or cars") || name.has("persons"));
-            let has_modes =
-                has(&[Cars, LoneDrivers, MotorTraffic]) && (has(&[NoTraffic, Buses, Trucks]) || has_riders);
+            let has_modes = names.iter().any(|name| name.has("shared by persons"))
+                || has(&[Cars, LoneDrivers, MotorTraffic])
+                    && (has(&[NoTraffic, Buses, Trucks]) || has_riders);
             let is_a_year = |value: &String| value.parse().is_ok_and(|year| (1950..2200).contains(&year));
             let names_cases = |word: &str| match has_twins {
                 true => {

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use crate::formats::table::{Table, is_total, plain_id, same_name};
+use crate::formats::table::{Sum, Table, is_total, plain_id, same_name};
 use crate::od_table::OdTable;
 use crate::problem::{Located, Result};
 use crate::reading::names;
@@ -39,6 +39,7 @@ pub fn read(mut table: Table, trips: &mut OdTable) -> Result<()> {
     let columns = (1..table.headings().count()).map(|at| (at, plain_id(table.label(at)).to_owned()));
     let columns = Vec::from_iter(columns.filter(|(_, id)| !id.is_empty()));
     columns.iter().for_each(|&(at, _)| table.take_without_unit(at));
+    let margin = columns.iter().find(|(_, id)| is_a_margin(id)).map(|it| it.0);
     let (columns, ids): (Vec<_>, Vec<_>) = columns.into_iter().filter(|(_, id)| !is_a_margin(id)).unzip();
     let corner = table.take(0);
     let mut destinations = HashSet::new();
@@ -55,17 +56,16 @@ pub fn read(mut table: Table, trips: &mut OdTable) -> Result<()> {
         if !origins.insert(id.to_owned()) {
             return Err(row.error(format!("two rows are for the zone `{id}`"), IDS_FIX));
         }
-        let origin = trips.zone(id);
+        let (origin, mut sum) = (trips.zone(id), Sum::default());
         for (&column, &destination) in columns.iter().zip(&zones) {
             let cell = Some(column).filter(|&column| row.text(Some(column)) != Some("-"));
-            trips.add(
-                [origin, destination],
-                row.amount_in(cell)?.unwrap_or(0.0) * row.multiple(corner),
-                row,
-            )?;
+            let figure = row.amount_in(cell)?.unwrap_or(0.0);
+            sum.add(figure);
+            trips.add([origin, destination], figure * row.multiple(corner), row)?;
         }
-        Ok(())
+        margin.map_or(Ok(()), |margin| row.check_total_column(margin, sum))
     })?;
+    table.check_total_rows(&columns)?;
     // With a number in its corner, or with no corner, it may well be nothing but trips.
     let is_doubtful = table.lacks_corner() || table.label(0).starts_with(|c: char| c.is_ascii_digit());
     if is_doubtful && origins != destinations {

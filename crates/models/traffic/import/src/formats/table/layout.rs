@@ -15,6 +15,8 @@ const SEPARATORS: [u8; 4] = *b"|\t;,";
 const SPACE: u8 = b' ';
 /// The heading is sought among so many lines.
 const MOST_TITLE_LINES: usize = 50;
+/// A spreadsheet's heading may be wrapped onto so many lines, in all its cells together.
+const MOST_HEADING_LINES: usize = 40;
 /// More than any matrix has zones. Each column takes memory, however short it is in the file.
 const MOST_COLUMNS: usize = 1 << 16;
 /// Any more in brackets is a shape or a remark.
@@ -31,18 +33,18 @@ pub struct Heading {
 
 impl Heading {
     pub fn new(label: &str) -> Self {
-        let lower = label.trim().to_lowercase();
+        let label = on_one_line(label);
+        let lower = label.to_lowercase();
         let (name, unit) = lower.split_once(['(', '[']).unwrap_or((&lower, ""));
         let words = name.split(|c: char| !c.is_alphanumeric() && c != '+').filter(|word| !word.is_empty());
         let unit =
             StatedUnit::new(&unit[..unit.floor_char_boundary(LONGEST_UNIT)]).filter(|_| !is_a_plural(&lower));
-        Self {
-            label: label.trim().into(),
-            name: Vec::from_iter(words).join("_"),
-            unit,
-            has_figures: false.into(),
-        }
+        Self { label, name: Vec::from_iter(words).join("_"), unit, has_figures: false.into() }
     }
+}
+
+fn on_one_line(text: &str) -> String {
+    Vec::from_iter(text.trim().split(['\r', '\n']).map(str::trim).filter(|it| !it.is_empty())).join(" ")
 }
 
 /// `FromNodeID` is `from_node_id`.
@@ -71,6 +73,8 @@ pub struct Rows {
     row: StringRecord,
     /// The fields of every row, once the first has been read. Some programs end all but the heading with a separator.
     width: Option<usize>,
+    /// The rows so far that add up others, each with its line.
+    pub totals: Vec<(u64, StringRecord)>,
 }
 
 impl Rows {
@@ -98,7 +102,8 @@ impl Rows {
         let Some((line, separator)) = best.filter(|best| fit(best).0).or_else(spaced).or(best) else {
             return Err(input.error("the file is empty", "export or copy it again"));
         };
-        let ((headings, lacks_corner), below) = (headings_of(&lines[line..], separator), &lines[line + 1..]);
+        let end = line + lines_of_row(&lines[line..], separator);
+        let ((headings, lacks_corner), below) = (headings_of(&lines[line..], separator), &lines[end..]);
         if headings.len() > MOST_COLUMNS {
             let problem = format!("the heading has more than {MOST_COLUMNS} columns");
             return Err(Place::line(source.path(), line as u64 + 1)
@@ -112,13 +117,14 @@ impl Rows {
             key: key_in(&headings).unwrap_or(0),
             has_key: key_in(&headings).is_some(),
             headings,
-            heading_line: line as u64 + 1,
+            heading_line: end as u64,
             separator,
             lacks_corner,
             line_ends: line_ends.collect(),
             reader: builder(separator).from_reader(Cursor::new(below.concat()).chain(input)),
             row: StringRecord::new(),
             width: None,
+            totals: Vec::new(),
         })
     }
 
@@ -133,6 +139,8 @@ impl Rows {
                 for (heading, unit) in self.headings.iter_mut().zip(&self.row) {
                     heading.unit = Heading::new(&format!("({unit}")).unit.or(heading.unit.take());
                 }
+            } else if self.is_a_total() {
+                self.totals.push((self.line(), self.row.clone()));
             } else if self.holds_data() {
                 let named = self.headings.iter().rposition(|it| !it.label.is_empty()).map_or(0, |at| at + 1);
                 let width = || {
@@ -198,15 +206,22 @@ impl Rows {
             && !self.row.as_slice().contains(|c: char| c.is_ascii_digit())
     }
 
+    fn is_a_total(&self) -> bool {
+        let Some(first) = (0..self.row.len()).find(|&at| !self.field(at).is_empty()) else { return false };
+        let key = self.field(self.key);
+        let is_name = || !key.is_empty() && self.headings.get(first).is_some_and(|it| it.name == "name");
+        is_total(key) || (is_total(self.field(first)) && !is_name())
+    }
+
     fn holds_data(&self) -> bool {
         let mut filled = (0..self.row.len()).filter(|&at| !self.field(at).is_empty());
         let Some(first) = filled.next() else { return false };
-        let (start, key) = (self.field(first), self.field(self.key));
+        let start = self.field(first);
         let is_comment = (start.starts_with('#') || start.starts_with("```"))
             && (self.separator == SPACE || filled.next().is_none());
-        let is_name = || !key.is_empty() && self.headings.get(first).is_some_and(|it| it.name == "name");
-        let is_heading = || self.headings.iter().enumerate().all(|(at, it)| it.label == self.field(at));
-        !(is_comment || is_total(key) || (is_total(start) && !is_name()) || is_heading())
+        let is_label =
+            |label: &str, text: &str| label == text || text.contains('\n') && label == on_one_line(text);
+        !(is_comment || self.headings.iter().enumerate().all(|(at, it)| is_label(&it.label, self.field(at))))
     }
 }
 
@@ -222,15 +237,31 @@ fn builder(separator: u8) -> ReaderBuilder {
     builder
 }
 
-/// The fields of the first row below the first line.
+/// How many lines the first row has, since a quoted field may hold line breaks.
+fn lines_of_row(lines: &[String], separator: u8) -> usize {
+    let mut quotes = 0;
+    let closes = |line: &String| {
+        quotes += line.matches('"').count();
+        quotes % 2 == 0
+    };
+    let count = lines.iter().take(MOST_HEADING_LINES).position(closes).map_or(1, |last| last + 1);
+    let is_one_row =
+        || builder(separator).from_reader(lines[..count].concat().as_bytes()).records().count() == 1;
+    if count > 1 && is_one_row() { count } else { 1 }
+}
+
+/// The fields of the row below the first.
 fn next_row(lines: &[String], separator: u8) -> Vec<Heading> {
-    let next = lines[1..].iter().find(|line| !line.trim().is_empty() && !line.starts_with('#'));
+    let next = lines[lines_of_row(lines, separator)..]
+        .iter()
+        .find(|line| !line.trim().is_empty() && !line.starts_with('#'));
     next.map(|line| split(line, separator)).unwrap_or_default()
 }
 
 /// Those of the first line, and whether a corner was added: R writes a matrix with only the columns' ids above it.
 fn headings_of(lines: &[String], separator: u8) -> (Vec<Heading>, bool) {
-    let (mut headings, row) = (split(&lines[0], separator), next_row(lines, separator));
+    let first = lines[..lines_of_row(lines, separator)].concat();
+    let (mut headings, row) = (split(&first, separator), next_row(lines, separator));
     let lacks_corner = headings.len() > 1
         && row.len() == headings.len() + 1
         && headings.iter().all(|heading| !heading.label.is_empty())

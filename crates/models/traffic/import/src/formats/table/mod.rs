@@ -6,6 +6,7 @@ mod parquet_text;
 mod remainder;
 mod stated_units;
 mod times;
+mod totals;
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, HashSet};
@@ -26,6 +27,7 @@ pub use parquet_text::ParquetText;
 pub use remainder::{Remainders, unused_columns};
 pub use stated_units::{Price, Term};
 pub use times::{parse_span, parse_time_of_day};
+pub use totals::Sum;
 
 pub struct Table {
     source: Source,

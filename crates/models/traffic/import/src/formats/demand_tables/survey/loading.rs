@@ -34,9 +34,7 @@ impl Survey<'_> {
         let axes = self.axes.len();
         let mut order = Vec::from_iter(0..=axes);
         order.sort_by_key(|&at| {
-            self.axes.get(at).map_or(1, |it| {
-                if matches!(it.subject, Subject::Mode | Subject::PersonsMode) { 2 } else { 0 }
-            })
+            self.axes.get(at).map_or(1, |it| if it.subject == Subject::Mode { 2 } else { 0 })
         });
         for (names, total) in self.figures.kinds.clone().iter().zip(self.figures.totals()) {
             let entries = Vec::from_iter(order.iter().filter_map(|&axis| self.entry(axis, names[axis])));

@@ -1,13 +1,14 @@
 //! A table of trips on its way in. Its figures are gathered here, under the file's own names. Then `roles` settles
 //! what those mean, and only then does `loading` make trips of them, by their roles alone.
 
+mod expansion;
 mod loading;
 mod roles;
 
 use super::DemandFile;
 use super::departures::Departures;
 use super::figures::{Axis, Figures, NO_LABEL};
-use super::labels::Subject;
+use super::labels::{Counted, Subject};
 use super::other_columns::OtherColumns;
 use super::volumes::{self, Volume};
 use crate::formats::table::{Column, Table};
@@ -15,7 +16,8 @@ use crate::notes::{Kind, Notes};
 use crate::od_table::OdTable;
 use crate::options::Options;
 use crate::problem::Result;
-use crate::reading::{Entry, Reading, Role, names};
+use crate::reading::{Entry, Reading, Role, lists, names};
+use expansion::Expansion;
 
 pub struct Survey<'a> {
     file: &'a DemandFile,
@@ -28,6 +30,8 @@ pub struct Survey<'a> {
     pub volumes: Vec<Volume>,
     /// If no column counts trips, each row is one, or as many as this says.
     weight: Column,
+    expansion: Expansion,
+    counted: Counted,
     pub lists_trips: bool,
     pub figures: Figures,
 }
@@ -44,7 +48,7 @@ impl<'a> Survey<'a> {
         let mut departures = Departures::find(table, &ends, file, options);
         let [mode, class, trip] = ["mode", "class", "trip_id"].map(|key| table.column(names(key)));
         let mut axes = Vec::new();
-        let is_of_persons = table.heading(mode).starts_with("trip_mode");
+        let sample_rate = table.column(names("sample_rate"));
         let is_of_agents = ["agent_type", "mode_type"].contains(&table.heading(class));
         let headings = table.unique_labels();
         for name in file.statement.labels.keys() {
@@ -70,9 +74,7 @@ impl<'a> Survey<'a> {
             () => Subject::Class,
         };
         axes.extend(class.map(|at| Axis::new(at, subject)));
-        axes.extend(
-            mode.map(|at| Axis::new(at, if is_of_persons { Subject::PersonsMode } else { Subject::Mode })),
-        );
+        axes.extend(mode.map(|at| Axis::new(at, Subject::Mode)));
         axes.extend(departures.column.map(|at| Axis::new(at, Subject::Time)));
 
         let lacks_volumes = volumes.iter().all(|volume| volume.is_tentative);
@@ -93,7 +95,20 @@ impl<'a> Survey<'a> {
         if let Some(at) = weight {
             volumes.push(Volume { at, title: Default::default(), is_tentative: false });
         }
+        let counted = match () {
+            () if volumes.iter().any(|it| lists("count of vehicles", table.heading(Some(it.at)))) => {
+                Counted::Vehicles
+            }
+            () if table.heading(mode).starts_with("trip_mode") => Counted::Persons,
+            () if table.headings().any(|it| it.split('_').any(|word| word == "person")) => {
+                Counted::PerhapsPersons
+            }
+            () => Counted::Unknown,
+        };
+        let is_scaled = file.scale.or(options.demand_scale).is_some_and(|scale| scale != 1.0);
+        let expansion = Expansion::new(&columns, sample_rate, weight, !lacks_volumes || is_scaled);
         let keys = [
+            ("sample_rate", sample_rate),
             ("origin", ends[0]),
             ("destination", ends[1]),
             ("mode", mode),
@@ -113,6 +128,8 @@ impl<'a> Survey<'a> {
             axes,
             volumes,
             weight,
+            expansion,
+            counted,
             lists_trips,
             figures: Figures::default(),
         })
@@ -164,12 +181,17 @@ impl<'a> Survey<'a> {
                 volume = if is_tentative { volume } else { figure.max(volume) };
                 own.extend((figure > 0.0).then_some((at as u32, figure)));
             }
+            if !own.is_empty() {
+                let factor = self.expansion.of(row)?;
+                volume *= factor;
+                own.iter_mut().for_each(|(_, figure)| *figure *= factor);
+            }
             others.look_at(row, volume);
             for (axis, name) in self.axes.iter_mut().zip(&mut names) {
                 *name = match axis.subject {
                     Subject::Time if own.is_empty() => NO_LABEL,
                     Subject::Time => self.departures.of(row, volume)?.unwrap_or(NO_LABEL),
-                    Subject::Mode | Subject::PersonsMode if volume > 0.0 => {
+                    Subject::Mode if volume > 0.0 => {
                         row.required_id(Some(axis.at)).map(|_| axis.label(row))?
                     }
                     _ => axis.label(row),
@@ -181,11 +203,17 @@ impl<'a> Survey<'a> {
             }
             Ok(())
         })?;
+        table.check_total_rows(&Vec::from_iter(sure.iter().map(|volume| volume.at)))?;
         for volume in self.volumes.iter().filter(|volume| volume.is_tentative && leads[volume.at] < 0) {
             let entry = &mut self.columns[volume.at];
             (entry.role, entry.doubt) = (Role::Ignored, None);
         }
         Ok(())
+    }
+
+    /// Whether each row is taken for one trip, for want of a column that says otherwise.
+    pub fn has_single_trips(&self) -> bool {
+        self.volumes.iter().all(|volume| volume.is_tentative) && !self.expansion.is_given()
     }
 
     /// The last axis is that of the columns.

@@ -49,13 +49,14 @@ impl Survey<'_> {
                 let driven = |label: &str| {
                     (!self.options.modes.is_empty()).then(|| is_listed(label) || (lists_any && !has_listed))
                 };
-                labels::settle(&mut axis.entries, axis.subject, self.file, driven);
+                labels::settle(&mut axis.entries, axis.subject, self.counted, self.file, driven);
                 labels::doubt_years(if self.lists_trips { &mut [] } else { &mut axis.entries });
                 says.modes.extend(axis.entries.iter().map(|entry| entry.name.clone()));
                 says.class = true;
             }
         }
         self.add_up();
+        self.expansion.doubt(&mut self.columns);
         Ok(says)
     }
 
