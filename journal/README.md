@@ -82,6 +82,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [members](members.md) | Which machines can end a run's epoch, who may share one, and when does a coordinator step down? |
 | [disk-identity](disk-identity.md) | Whose is a disk, and whose is a record? |
 | [atomic-adoption](atomic-adoption.md) | How is an adoption made all or nothing? |
+| [adopted-deletions](adopted-deletions.md) | When does another cluster's deletion hold here? |
 | [generations](generations.md) | How does a cluster stay the same one under other hosts? Replaced by the next |
 | [cluster-id](cluster-id.md) | Who says which cluster this is? |
 | [one-id-one-run](one-id-one-run.md) | How does a run's id keep its meaning through adoption and changes of hosts? |

@@ -50,7 +50,7 @@ The first two were run, and the rest weighed by reading.
 ## What independent testing found
 
 - **A run that was here already gained no commands.** A return from another etcd, or a machine that came late, lost a hold, and `--keep` then deleted the run. Commands merge by union, so `adopt` now takes them, and
-  calls no run here already before it has. A deletion still does not cross, since the folder may be a trial's.
+  calls no run here already before it has. [A deletion crosses too](adopted-deletions.md), if it had seen every command.
 - **A backup beside `saved` was served,** since it has the same turn. The catalogs now break the tie.
 - **A host that was down during the upgrade was never entered.** All the listed hosts now are, with `first-hosts:ID`.
 

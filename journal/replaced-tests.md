@@ -974,6 +974,10 @@ Second readers found each old check wrong, and the two tests of tails as strict.
 | `verdict_tests.rs`, `uniting_tests.rs`, and the tests of loans, notes of dead hosts and an interim's adoption | Removed with their code. `saved/tests.rs` has the choice of a home, cut short at every write |
 | `a_run_is_being_entered_until_the_register_has_what_all_its_disks_show` | The entry is made from all the disks, and the new test demands that one disk does not take it back |
 | `a_checkpoint_is_unadopted_until_the_home_has_it_or_one_as_far` | The same cases, put to the judgement that the drain now shares with `adopt` |
+
+`test_a_cluster_cannot_leave_its_etcd_so_no_record_is_left_behind` demanded that `GET /foreign` name only the other cluster's new run. [Deletions are now adopted](adopted-deletions.md), so it demands
+that run as `waiting` and the deleted one as `deleted_there`. It still demands that nothing is deleted without `adopt`.
+
 ## Tables are read as stated
 
 These import tests held [a guess that was itself the wrong answer](stated-readings.md), or a refusal of a table that is now read rightly. Each now demands the right total or the refusal.

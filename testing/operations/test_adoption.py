@@ -5,7 +5,7 @@ import shutil
 import time
 
 import pytest
-from conftest import until
+from conftest import release, until
 
 SHORT = 2_000_000
 HOSTS, OLD = [0, 1, 2], [3, 4, 5]
@@ -115,6 +115,55 @@ def test_so_does_a_return_from_another_etcd(site):
     away.kill()
     cluster.start().run("adopt", "--from", origin)
     assert_is_held_and_cancelled(cluster, held, cancelled, other)
+
+
+def test_a_return_from_another_etcd_brings_deletions_but_none_of_a_run_that_they_had_not_seen(site):
+    cluster = site.cluster([0, 1]).start()
+    deleted, held, expired = (cluster.finished(1, end=SHORT) for _ in range(3))
+    running, own = cluster.submit(3, work_ns=20_000_000), cluster.identity()
+    cluster.kill()
+    away = site.cluster([0, 1], *site.etcd()).start()
+    away.run("adopt", "--from", own)
+    anew, origin = away.finished(2, end=SHORT), away.identity()
+    assert away.order(f"/runs/{running}/cancel", "POST", {}) == 204
+    away.run("delete", deleted, held, running, anew)
+    away.kill()
+    away.options = [*away.options, "--keep", "1s"]
+    away.start()
+    until("--keep to delete the last", lambda: away.states() == {})
+    away.kill()
+
+    cluster.start()
+    assert cluster.order(f"/runs/{held}/resume", "POST", {"settings": {"held": True}}) == 204
+    cluster.finished(2, end=SHORT, run=anew)
+    assert {it["run"]: it["adoption"] for it in cluster.foreign()} == dict.fromkeys([deleted, running], "deleted_there")
+    assert len(cluster.states()) == 5
+    assert cluster.run("adopt", "--from", origin).stdout.count("will be deleted") == 2
+    cluster.kill()
+    assert cluster.start().states() == dict.fromkeys([held, expired, anew], "finished")
+    assert cluster.foreign() == []
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+def test_a_late_machine_brings_a_deletion_but_none_of_a_run_that_is_held_since(site, is_released):
+    old = site.cluster(OLD, **({"program": release("9ef12375")} if is_released else {})).start()
+    old.await_one_coordinator()
+    deleted, held, kept = (old.finished(1, end=SHORT, copies=2) for _ in range(3))
+    for run in (deleted, held, kept):
+        assert old.order(f"/runs/{run}/resume", "POST", {"settings": {"copies": 3}}) == 204
+    origin = old.identity()
+    old.kill()
+    shutil.copytree(site.folder / f"d{OLD[-1]}/saved", site.folder / "d6/saved")
+    old.start().run("delete", deleted, held)
+    old.kill()
+    cluster = site.cluster(HOSTS).start(*HOSTS, 6)
+    cluster.await_one_coordinator()
+    cluster.run("adopt", "--from", origin)
+    assert set(cluster.states()) == {deleted, held, kept}
+    assert cluster.order(f"/runs/{held}/resume", "POST", {"settings": {"held": True}}) == 204
+    cluster.start(OLD[0]).await_one_coordinator()
+    cluster.run("adopt", "--from", origin)
+    assert set(cluster.states()) == {held, kept}
 
 
 def test_a_drain_awaits_no_adoption_that_has_nothing_to_take(site):

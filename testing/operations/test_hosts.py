@@ -101,7 +101,7 @@ def test_a_cluster_cannot_leave_its_etcd_so_no_record_is_left_behind(site):
     other.kill()
     shutil.rmtree(site.folder / "d0")
     assert list(cluster.start().states()) == [old] and cluster.gives(old, 1)
-    assert [it["run"] for it in cluster.foreign()] == [new]
+    assert {it["run"]: it["adoption"] for it in cluster.foreign()} == {new: "waiting", old: "deleted_there"}
 
 
 def test_a_deletion_holds_when_all_the_new_hosts_have_missed_it(site):

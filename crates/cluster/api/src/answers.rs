@@ -123,4 +123,6 @@ pub enum Adoption {
     /// By a run with another scenario, or other rows.
     IdTaken,
     DeletedHere,
+    /// Its deletion is yet to be taken over.
+    DeletedThere,
 }

@@ -19,7 +19,7 @@ impl Agent {
         let (held, own) = (record.held(run), self.catalog.replica.catalog.get(run));
         match held.as_ref().or(own) {
             _ if self.catalog.is_deleted(run) => Err(NoAnswer::Deleted),
-            Some(Item::Deleted(_)) => Err(NoAnswer::Deleted),
+            Some(Item::Deleted(..)) => Err(NoAnswer::Deleted),
             _ if record.census == Census::NotTaken => Err(NoAnswer::CensusUnderWay),
             _ if held.is_none() && !self.has_the_rest(record, own.is_some()) => Err(NoAnswer::CopyBehind),
             Some(Item::Run(entry)) => self.vouch_for(record, entry),

@@ -187,7 +187,7 @@ mod tests {
     fn a_long_removal_is_neither_taken_for_a_hung_disk_nor_waited_for() {
         let (mut keeper, mut outbox) =
             (CatalogKeeper::new(Duration::ZERO, Stored::default()), Outbox::new("a".into()));
-        let recent = vec![Item::Deleted(Tombstone { run: RunId(1), copies: 2 })];
+        let recent = vec![Item::from(Tombstone { run: RunId(1), copies: 2 })];
         keeper.take_news(Duration::ZERO, &News { recent, ..News::default() });
         assert!(matches!(keeper.next_task(Duration::ZERO), Some(Task::KeepCatalog { .. })));
         keeper.note_written(Duration::ZERO, Written::All(Vec::new(), true));

@@ -104,7 +104,7 @@ fn read_file(storage: &dyn Storage, name: &str) -> Result<Body, StoreError> {
             }
         }
     };
-    Ok(Body { position: None, items: tombstones.into_iter().map(Item::Deleted).collect() })
+    Ok(Body { position: None, items: tombstones.into_iter().map(Item::from).collect() })
 }
 
 /// Adds the items of these runs to the disk, and gives the segments that it then has.

@@ -6,15 +6,56 @@ use serde::{Deserialize, Serialize};
 use tidewarp_checkpoint::{Outcome, RunId, Tombstone};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Decisions, Entry, Guest};
+use crate::{Decisions, Entry, Grounds, Guest};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Packed", into = "Packed")]
 pub enum Item {
     Run(Arc<Entry>),
-    Deleted(Tombstone),
+    Deleted(Tombstone, Grounds),
     Guest(Guest),
     /// A submission that was cancelled before it was listed. Clients are told of no such run.
     CalledOff(RunId, Arc<Decisions>),
+}
+
+/// A deletion with no grounds keeps the bytes that earlier releases gave it, since digests go by them.
+#[derive(Serialize, Deserialize)]
+enum Packed {
+    Run(Arc<Entry>),
+    Tombstone(Tombstone),
+    Guest(Guest),
+    CalledOff(RunId, Arc<Decisions>),
+    Deleted(Tombstone, Grounds),
+}
+
+impl From<Item> for Packed {
+    fn from(item: Item) -> Self {
+        match item {
+            Item::Run(entry) => Self::Run(entry),
+            Item::Deleted(tombstone, Grounds::Unknown) => Self::Tombstone(tombstone),
+            Item::Deleted(tombstone, grounds) => Self::Deleted(tombstone, grounds),
+            Item::Guest(guest) => Self::Guest(guest),
+            Item::CalledOff(run, decisions) => Self::CalledOff(run, decisions),
+        }
+    }
+}
+
+impl From<Packed> for Item {
+    fn from(packed: Packed) -> Self {
+        match packed {
+            Packed::Run(entry) => Self::Run(entry),
+            Packed::Tombstone(tombstone) => tombstone.into(),
+            Packed::Deleted(tombstone, grounds) => Self::Deleted(tombstone, grounds),
+            Packed::Guest(guest) => Self::Guest(guest),
+            Packed::CalledOff(run, decisions) => Self::CalledOff(run, decisions),
+        }
+    }
+}
+
+impl From<Tombstone> for Item {
+    fn from(tombstone: Tombstone) -> Self {
+        Self::Deleted(tombstone, Grounds::Unknown)
+    }
 }
 
 impl From<Entry> for Item {
@@ -27,7 +68,7 @@ impl Item {
     pub fn run(&self) -> RunId {
         match self {
             Self::Run(entry) => entry.run(),
-            Self::Deleted(tombstone) => tombstone.run,
+            Self::Deleted(tombstone, _) => tombstone.run,
             Self::Guest(guest) => Guest::key(&guest.address),
             Self::CalledOff(run, _) => *run,
         }
@@ -41,12 +82,12 @@ impl Item {
         match self {
             Self::Run(entry) => Some(&entry.decisions),
             Self::CalledOff(_, decisions) => Some(decisions),
-            Self::Deleted(_) | Self::Guest(_) => None,
+            Self::Deleted(..) | Self::Guest(_) => None,
         }
     }
 
     pub fn tombstone(&self) -> Option<Tombstone> {
-        if let &Self::Deleted(tombstone) = self { Some(tombstone) } else { None }
+        if let &Self::Deleted(tombstone, _) = self { Some(tombstone) } else { None }
     }
 
     /// A deletion wins. Otherwise the later decision does, and then the later change, with the commands of both.
@@ -54,8 +95,10 @@ impl Item {
     pub fn merge(&self, other: &Self) -> Self {
         match (self, other) {
             _ if self == other => self.clone(),
-            (Self::Deleted(one), Self::Deleted(other)) => Self::Deleted(*one.max(other)),
-            (deleted @ Self::Deleted(_), _) | (_, deleted @ Self::Deleted(_)) => deleted.clone(),
+            (Self::Deleted(one, grounds), Self::Deleted(other, other_grounds)) => {
+                Self::Deleted(*one.max(other), std::cmp::max_by_key(grounds, other_grounds, pack).clone())
+            }
+            (deleted @ Self::Deleted(..), _) | (_, deleted @ Self::Deleted(..)) => deleted.clone(),
             (Self::Guest(one), Self::Guest(other)) => Self::Guest(one.max(other).clone()),
             (run, Self::Guest(_)) | (Self::Guest(_), run) => run.clone(),
             (Self::CalledOff(run, one), Self::CalledOff(_, other)) => {

@@ -10,6 +10,7 @@
 //! 4. **Vouched for.** A copy answers clients only from a [`Position`], which it earns by matching the coordinator's.
 
 mod decisions;
+mod deletion;
 mod entry;
 mod exchange;
 pub mod files;
@@ -20,6 +21,7 @@ mod table;
 mod ticket;
 
 pub use decisions::Decisions;
+pub use deletion::{Grounds, Witness};
 pub use entry::{Detail, Entry, Retention, SavedSettings, Stamp, Standing, Turn};
 pub use exchange::{Comparison, News, Position, Replica, Report};
 pub use guest::Guest;

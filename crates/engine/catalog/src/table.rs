@@ -63,12 +63,12 @@ impl Catalog {
     }
 
     pub fn is_deleted(&self, run: RunId) -> bool {
-        matches!(self.get(run), Some(Item::Deleted(_)))
+        matches!(self.get(run), Some(Item::Deleted(..)))
     }
 
     /// Whether the run is listed, or has been deleted.
     pub fn accounts_for(&self, run: RunId) -> bool {
-        matches!(self.get(run), Some(Item::Run(_) | Item::Deleted(_)))
+        matches!(self.get(run), Some(Item::Run(_) | Item::Deleted(..)))
     }
 
     pub fn decisions(&self, run: RunId) -> Decisions {

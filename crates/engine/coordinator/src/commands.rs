@@ -66,6 +66,10 @@ impl Coordinator {
             Command::Delete { run } => {
                 (run, self.delete(run).map(|()| Accepted::AwaitsDisks(Kind::Deletion)))
             }
+            Command::AdoptDeletion(witness) => (
+                witness.history.run,
+                self.adopt_deletion(witness).map(|()| Accepted::AwaitsDisks(Kind::Deletion)),
+            ),
         };
         match accepted {
             Ok(Accepted::AwaitsJob) => self.await_job(run, request),

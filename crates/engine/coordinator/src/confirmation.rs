@@ -101,7 +101,7 @@ impl Coordinator {
     fn copies_of(&self, run: RunId) -> usize {
         match self.record.runs.get(run) {
             Some(Item::Run(entry)) => entry.demand.copies as usize,
-            Some(Item::Deleted(tombstone)) => tombstone.copies as usize,
+            Some(Item::Deleted(tombstone, _)) => tombstone.copies as usize,
             // Its submission may have been waiting for the very machines that its copies would need.
             Some(Item::CalledOff(..)) => {
                 let alive = self.roster.alive();

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewarp_catalog::{Detail, Entry, Item, Retention, Stamp};
+use tidewarp_catalog::{Detail, Entry, Grounds, Item, Retention, Stamp};
 use tidewarp_checkpoint::RunId;
 
 use super::{Census, Coordinator};
@@ -82,7 +82,7 @@ impl Coordinator {
             if !has_expired(age) {
                 let detail = Detail::Kept { retention: Retention::Aged(age), patience: entry.patience() };
                 self.record.push(Entry { detail, ..entry }.into());
-            } else if self.delete(entry.run()).is_ok() {
+            } else if self.delete_on(entry.run(), Grounds::Age).is_ok() {
                 tracing::info!(run = %entry.run(), "deleting a finished run that is older than --keep");
             }
         }

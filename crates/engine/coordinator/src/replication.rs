@@ -148,7 +148,7 @@ impl Coordinator {
                 || takes_gvt_back(own, found)
         };
         match (self.record.runs.get(run), item.entry()) {
-            (Some(Item::Deleted(_)), _) => {}
+            (Some(Item::Deleted(..)), _) => {}
             (Some(Item::Run(own)), Some(found)) if own.lineage == present || takes_rows_back(own, found) => {
                 if let Some(revised) = revise(own, found, present) {
                     self.record.clock = self.record.clock.max(found.latest_stamp());

@@ -1,7 +1,7 @@
 //! What clients ask of the coordinator.
 
 use serde::{Deserialize, Serialize};
-use tidewarp_catalog::{Heads, Ticket};
+use tidewarp_catalog::{Heads, Ticket, Witness};
 use tidewarp_checkpoint::{Address, HistoryId, Lineage, RunId, Settings, StopReason};
 use tidewarp_model::Scenario;
 
@@ -42,6 +42,8 @@ pub enum Command {
     },
     /// Frees the disk space of a run that is finished or stopped, on every machine that is there or ever returns.
     Delete { run: RunId },
+    /// Takes over another cluster's deletion. It is refused unless that covers the run as it is here.
+    AdoptDeletion(Witness),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

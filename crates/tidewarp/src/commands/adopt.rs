@@ -29,6 +29,7 @@ pub struct Options {
 
 pub fn adopt(options: &Options) -> anyhow::Result<()> {
     let source = options.from.as_ref().filter(|_| !options.dry_run);
+    let mut deletions = 0;
     let runs = block_on(async {
         let agents = options.agents.reach(options.target.as_deref())?;
         let mut runs = agents.foreign_runs(agents.patience()).await.map_err(from_client)?;
@@ -43,6 +44,7 @@ pub fn adopt(options: &Options) -> anyhow::Result<()> {
         if !options.json {
             runs.iter().try_for_each(|run| say(describe(run)))?;
         }
+        deletions = runs.iter().filter(|it| it.adoption == Adoption::DeletedThere).count();
         match source {
             Some(from) => agents.adopt(from).await.map_err(from_client),
             None => Ok(runs),
@@ -51,7 +53,7 @@ pub fn adopt(options: &Options) -> anyhow::Result<()> {
     let with = |adoption| Vec::from_iter(runs.iter().filter(|it| it.adoption == adoption).map(|it| &*it.run));
     if options.json {
         say(serde_json::to_string_pretty(&runs)?)?;
-    } else if runs.is_empty() {
+    } else if runs.is_empty() && deletions == 0 {
         say("No machine that is up holds another cluster's runs.")?;
     } else if source.is_some() {
         let adopted = with(Adoption::Adopted).len();
@@ -74,6 +76,7 @@ fn describe(ForeignRun { from, run, adoption, machines }: &ForeignRun) -> String
         Adoption::Adopted => "is here already",
         Adoption::IdTaken => "its id is taken",
         Adoption::DeletedHere => "deleted here",
+        Adoption::DeletedThere => "will be deleted",
     };
     format!("{run}  from {from}  {standing:15}  on {}", machines.join(", "))
 }

@@ -23,7 +23,7 @@ impl World<'_> {
         let run = match *command {
             Command::Submit { history, .. } => history.run,
             Command::Resume { run, .. } | Command::Cancel { run, .. } => run,
-            Command::Delete { .. } => unreachable!("a deletion is checked apart"),
+            Command::Delete { .. } | Command::AdoptDeletion(_) => unreachable!("a deletion is checked apart"),
         };
         // A submission that is called off before anything is saved leaves no run.
         self.note_acknowledged(command);

@@ -20,7 +20,7 @@ impl World<'_> {
                     entry.changed == 0 || self.checker.changes.contains(&(run, entry.changed))
                 }
                 Item::CalledOff(..) => self.checker.cancelled.contains(&run),
-                Item::Deleted(_) => self.deletions.recorded.contains(&run),
+                Item::Deleted(..) => self.deletions.recorded.contains(&run),
             };
             assert!(was_recorded, "m{machine} has a change to run {run} that no record has held");
             self.machines[machine].items_had.push((item.clone(), None));

@@ -244,7 +244,7 @@ impl World<'_> {
             Command::Resume { recompute: false, .. } => "resume",
             Command::Resume { recompute: true, .. } => "recompute",
             Command::Cancel { .. } => "cancel",
-            Command::Delete { .. } => "delete",
+            Command::Delete { .. } | Command::AdoptDeletion(_) => "delete",
         };
         self.narrate(format_args!("request {request} to m{}: {what}", life.machine));
         self.tell(self.plan.cluster.latency, life, AgentInput::Command { request, command });

@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewarp_agent::{Agent, AgentInput, Saved};
 use tidewarp_api::{Adoption, ForeignRun, UNLABELLED};
-use tidewarp_catalog::Decisions;
+use tidewarp_catalog::{Decisions, Grounds, Witness};
 use tidewarp_checkpoint::{Address, Machines, RunId};
 use tidewarp_coordinator::{Attendance, NoAnswer};
+use tidewarp_messages::Command;
 use tokio::time::{Instant, sleep};
 
 use super::budget::{DiskJob, Size, Source};
@@ -36,6 +38,8 @@ struct Found {
     kinship: Option<Kinship>,
     /// Not if its own cluster has deleted it, or neither has a manifest of it in reach.
     is_listed: bool,
+    /// That cluster's deletion, if it holds for this cluster's run.
+    deletion: Option<Witness>,
 }
 
 /// What the machines say of one cluster's run.
@@ -46,6 +50,27 @@ struct Held {
     has_manifest: bool,
     /// An operator removes a folder whose runs are adopted, so that takes the word of each machine that holds one.
     kinship: Option<Kinship>,
+}
+
+/// What the machines say of one cluster's deletion of a run.
+#[derive(Default)]
+struct Deletion {
+    machines: BTreeSet<Address>,
+    grounds: Vec<Grounds>,
+    /// From that cluster's disks that have missed it.
+    missed_by: Vec<Witness>,
+}
+
+impl Deletion {
+    /// A cluster uses no id twice, so a deletion that notes no grounds has superseded whatever its other disks show.
+    fn witnesses(&self) -> impl Iterator<Item = &Witness> {
+        let has_no_grounds = self.grounds.iter().all(|it| *it == Grounds::Unknown);
+        let noted = self
+            .grounds
+            .iter()
+            .filter_map(|it| if let Grounds::Command(it) = it { Some(&**it) } else { None });
+        noted.chain(self.missed_by.iter().filter(move |_| has_no_grounds))
+    }
 }
 
 /// The runs that lose nothing if these machines' folders of that cluster are lost.
@@ -86,7 +111,10 @@ pub(super) async fn adopt(
     }
     let machines = api.machines().await?;
     let mut found = api.find_foreign_runs(&machines).await?;
-    found.retain(|it| it.is_listed && name_of(it.from) == from);
+    found.retain(|it| name_of(it.from) == from);
+    // An earlier try of this request may have taken over all that there was.
+    let has_deletions = found.iter().any(|it| it.adoption == Ok(Adoption::DeletedHere));
+    found.retain(|it| it.is_listed);
     let is_new = |it: &Found| it.adoption == Ok(Adoption::Waiting) && it.kinship.is_none();
     if !machines.silent.is_empty() && (found.is_empty() || found.iter().any(is_new)) {
         return Err(Failure::unsure(format!(
@@ -94,7 +122,7 @@ pub(super) async fn adopt(
             Machines::from_iter(machines.silent)
         )));
     }
-    if found.is_empty() {
+    if found.is_empty() && !has_deletions {
         return Err(Failure::not_found(format!("no machine that is up holds a run from {from}")));
     }
     if let Some(doubt) = found.iter().find_map(|it| it.adoption.as_ref().err()) {
@@ -111,6 +139,19 @@ pub(super) async fn adopt(
         let give = |machine, order| api.give_order(machine, order);
         Order { from: some[0].from, runs, entries: None }.carry_out(new, machines.up.clone(), give).await?;
     }
+    let deletions = Vec::from_iter(found.iter().filter_map(|it| it.deletion.clone()));
+    let adopt_deletion = |witness| api.obey(Command::AdoptDeletion(witness));
+    let answers = stream::iter(deletions).map(adopt_deletion).buffer_unordered(MOST_ASKED_AT_ONCE);
+    let answers = answers.map(IntoResponse::into_response).collect::<Vec<_>>().await;
+    if let Some(refusal) = answers.into_iter().find(|it| !it.status().is_success()) {
+        // The next try will find what has overtaken it.
+        let is_overtaken = refusal.status() == StatusCode::CONFLICT;
+        return if is_overtaken { Err(Failure::unsure("a run has just had a command")) } else { Ok(refusal) };
+    }
+    found
+        .iter_mut()
+        .filter(|it| it.deletion.is_some())
+        .for_each(|it| it.adoption = Ok(Adoption::DeletedHere));
     if let Some(Found { run, .. }) = found.iter().find(|it| it.kinship == Some(Kinship::Unknown)) {
         return Err(Failure::unsure(format!(
             "the manifests that would show whether run {run} is this cluster's run with that id are out of reach"
@@ -167,7 +208,9 @@ impl Api {
 
     async fn spared(&self) -> Result<Spared, Failure> {
         let mut found = self.find_foreign_runs(&self.machines().await?).await?;
-        found.retain(|it| matches!(it.adoption, Ok(Adoption::Adopted | Adoption::DeletedHere)));
+        found.retain(|it| {
+            matches!(it.adoption, Ok(Adoption::Adopted | Adoption::DeletedHere | Adoption::DeletedThere))
+        });
         Ok(found.into_iter().map(|it| (it.from, it.run, it.machines)).collect())
     }
 
@@ -193,6 +236,7 @@ impl Api {
             stream::iter(machines.up.clone()).map(ask).buffered(MOST_ASKED_AT_ONCE).try_collect::<Vec<_>>();
         let mut held = BTreeMap::<_, Held>::new();
         let mut decisions = BTreeMap::<_, Decisions>::new();
+        let (mut deletions, mut witnesses) = (BTreeMap::<_, Deletion>::new(), Vec::new());
         let (mut inherited, mut deleted, mut retired) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for (machine, portions) in answers.await? {
             // A run that lies beside its parent's tombstone is a later one with that id. Any other may have missed it.
@@ -204,8 +248,17 @@ impl Api {
             }
             for portion in portions {
                 retired.extend(portion.retired);
-                for (history, known) in &portion.decisions {
-                    decisions.entry((portion.owner, *history)).or_default().merge(known);
+                for witness in portion.witnesses {
+                    decisions.entry((portion.owner, witness.history)).or_default().merge(&witness.decisions);
+                    // Unlabelled folders need not be of one cluster, and an heir may have used an id again.
+                    witnesses
+                        .extend(portion.owner.filter(|_| portion.parent.is_none()).map(|it| (it, witness)));
+                }
+                for (run, grounds) in portion.grounds {
+                    let deletion = deletions.entry((portion.owner, run)).or_default();
+                    deletion.machines.insert(machine.clone());
+                    deletion.grounds.push(grounds);
+                    held.entry((portion.owner, run)).or_default();
                 }
                 deleted.extend(portion.deleted.into_iter().map(|run| (portion.owner, run)));
                 for (run, scenarios) in portion.runs {
@@ -218,10 +271,13 @@ impl Api {
                 }
             }
         }
+        for (owner, witness) in witnesses {
+            deletions.entry((Some(owner), witness.history.run)).and_modify(|it| it.missed_by.push(witness));
+        }
         inherited.retain(|&(_, parent, run)| deleted.contains(&(parent, run)));
         deleted.extend(inherited.into_iter().map(|(heir, _, run)| (heir, run)));
         let record = self.record().await?;
-        let judge = move |agent: &Agent, ((from, run), held): (_, Held)| {
+        let judge = move |agent: &Agent, ((from, run), mut held): (_, Held)| {
             let (published, is_deleted) = (agent.published(&record, run), deleted.contains(&(from, run)));
             let own = published.as_ref().ok().map(|it| it.history.scenario);
             let scenario = own.or(held.scenarios.first().copied()).unwrap_or_default();
@@ -231,7 +287,14 @@ impl Api {
             });
             let kinship = held.kinship.max(lacks_commands.then_some(Kinship::Needed));
             let kinship = kinship.filter(|_| own.is_some() && is_same);
+            let deletion =
+                deletions.get(&(from, run)).zip(published.as_ref().ok()).and_then(|(deletion, own)| {
+                    let witness = deletion.witnesses().find(|it| it.covers(own))?;
+                    held.machines = Vec::from_iter(&deletion.machines | &held.machines.drain(..).collect());
+                    Some(witness.clone())
+                });
             let adoption = match (published, kinship) {
+                _ if deletion.is_some() => Ok(Adoption::DeletedThere),
                 _ if is_deleted => Ok(Adoption::DeletedHere),
                 (_, Some(Kinship::Redundant)) => Ok(Adoption::Adopted),
                 (_, Some(Kinship::Needed | Kinship::Unknown)) => Ok(Adoption::Waiting),
@@ -241,8 +304,8 @@ impl Api {
                 (Err(NoAnswer::Deleted), _) => Ok(Adoption::DeletedHere),
                 (Err(doubt), _) => Err(doubt),
             };
-            let is_listed = !is_deleted && (held.has_manifest || kinship.is_some());
-            Found { from, run, scenario, machines: held.machines, adoption, kinship, is_listed }
+            let is_listed = deletion.is_some() || (!is_deleted && (held.has_manifest || kinship.is_some()));
+            Found { from, run, scenario, machines: held.machines, adoption, kinship, is_listed, deletion }
         };
         Ok(self
             .context

@@ -214,7 +214,7 @@ impl Api {
         self.obey(command.clone()).await
     }
 
-    async fn obey(&self, command: Command) -> Result<Response, Failure> {
+    pub(super) async fn obey(&self, command: Command) -> Result<Response, Failure> {
         self.prepare_for_command().await?;
         let Err(refusal) = self.context.agent.command(command).await else {
             return Ok(StatusCode::NO_CONTENT.into_response());

@@ -101,8 +101,7 @@ pub(super) fn runs_on(disk: &dyn Storage) -> Vec<u64> {
 }
 
 fn keep_deletions(disk: &dyn Storage, runs: &[u64]) {
-    let stored =
-        Stored { catalog: tombstones(runs).iter().map(Item::Deleted).collect(), ..Stored::default() };
+    let stored = Stored { catalog: tombstones(runs).iter().map(Item::from).collect(), ..Stored::default() };
     files::write(disk, stored, runs.iter().copied().map(RunId).collect()).unwrap();
 }
 

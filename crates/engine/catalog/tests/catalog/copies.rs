@@ -2,7 +2,9 @@ use std::collections::BTreeSet;
 
 use proptest::prelude::*;
 use tidewarp_catalog::files::{self, Stored};
-use tidewarp_catalog::{Catalog, Comparison, Decisions, Entry, Item, News, Position, Replica, Standing};
+use tidewarp_catalog::{
+    Catalog, Comparison, Decisions, Entry, Grounds, Item, News, Position, Replica, Standing,
+};
 use tidewarp_checkpoint::{HistoryId, Lineage, Outcome, RunId, Settings, Storage, Tombstone};
 use tidewarp_fixtures::{FINAL, Files, cancelled, entry, manifest};
 
@@ -41,7 +43,7 @@ fn item() -> impl Strategy<Value = Item> {
             entry.into()
         }
     });
-    prop_oneof![9 => run, 1 => (1..3u32).prop_map(|copies| Item::Deleted(Tombstone { run: RunId(1), copies }))]
+    prop_oneof![9 => run, 1 => (1..3u32, prop_oneof![Just(Grounds::Unknown), Just(Grounds::Age)]).prop_map(|(copies, grounds)| Item::Deleted(Tombstone { run: RunId(1), copies }, grounds))]
 }
 
 proptest! {
@@ -131,7 +133,7 @@ fn a_copy_that_has_lost_any_file_claims_no_more_than_it_has_and_one_that_cannot_
 #[test]
 fn a_segment_that_is_replaced_while_it_is_read_hides_no_deletion() {
     let (disk, run) = (Files::default(), RunId(1));
-    let catalog = [Item::Deleted(Tombstone { run, copies: 2 })].into_iter().collect();
+    let catalog = [Item::from(Tombstone { run, copies: 2 })].into_iter().collect();
     files::write(&disk, Stored { catalog, ..Stored::default() }, [run].into()).unwrap();
     let move_once_listed = |name: &str| name == "moved" || disk.move_file(name, "moved").is_ok();
     assert!(files::read_where(&disk, move_once_listed).unwrap().catalog.is_deleted(run));

@@ -1,5 +1,7 @@
 use tidewarp_fixtures::{HISTORY, HOSTS, cancelled, entry, epoch, heartbeat, manifest};
 
+use tidewarp_catalog::Witness;
+
 use super::*;
 use crate::fixtures::{Recorder, holdings, in_office, record_with};
 
@@ -54,6 +56,33 @@ fn a_run_is_denied_only_once_a_write_has_shown_that_no_successor_has_taken_it() 
         let refused = refusal(&mut coordinator(Outcome::Running), command);
         assert_eq!(refused, Some((10, Refusal::UnknownRun(RunId(8)))));
     }
+}
+
+#[test]
+fn a_deletion_is_adopted_only_if_it_had_seen_the_submission_and_every_command() {
+    let deletes = |change: &dyn Fn(&mut Coordinator)| {
+        let mut here = coordinator(cancelled());
+        let witness = Witness::of(here.record.entry(HISTORY.run).unwrap());
+        change(&mut here);
+        let is_refused = refusal(&mut here, Command::AdoptDeletion(witness)).is_some();
+        assert_ne!(is_refused, here.record.runs.is_deleted(HISTORY.run));
+        !is_refused
+    };
+    let rewrite = |here: &mut Coordinator, change: fn(&mut Entry)| {
+        let mut entry = here.record.entry(HISTORY.run).unwrap().clone();
+        change(&mut entry);
+        here.record.decide(entry);
+    };
+    assert!(deletes(&|_| {}));
+    assert!(deletes(&|here| rewrite(here, |it| it.outcome = Outcome::Running)));
+    assert!(!deletes(&|here| rewrite(here, |it| it.submitted += 1)));
+    assert!(!deletes(&|here| rewrite(here, |it| it.history.scenario += 1)));
+    assert!(!deletes(&|here| rewrite(here, |it| {
+        it.detail =
+            tidewarp_catalog::Detail::Kept { retention: tidewarp_catalog::Retention::Held, patience: None };
+    })));
+    assert!(!deletes(&|here| _ = refusal(here, resumption(Some(3), None, at_first()))));
+    assert!(!deletes(&|here| here.record.census = Census::Incomplete { unheard: ["c".into()].into() }));
 }
 
 #[test]
