@@ -23,7 +23,7 @@ pub struct Witness {
     pub history: HistoryId,
     submitted: Stamp,
     is_held: bool,
-    pub decisions: Decisions,
+    decisions: Decisions,
 }
 
 impl Witness {

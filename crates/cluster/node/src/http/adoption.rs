@@ -248,8 +248,10 @@ impl Api {
             }
             for portion in portions {
                 retired.extend(portion.retired);
+                for (history, known) in &portion.decisions {
+                    decisions.entry((portion.owner, *history)).or_default().merge(known);
+                }
                 for witness in portion.witnesses {
-                    decisions.entry((portion.owner, witness.history)).or_default().merge(&witness.decisions);
                     // Unlabelled folders need not be of one cluster, and an heir may have used an id again.
                     witnesses
                         .extend(portion.owner.filter(|_| portion.parent.is_none()).map(|it| (it, witness)));

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use serde::{Deserialize, Serialize};
-use tidewarp_catalog::{Entry, Grounds, Item, Witness, files};
-use tidewarp_checkpoint::{ClusterId, FileId, Manifest, PieceStore, RunId, Storage};
+use tidewarp_catalog::{Decisions, Entry, Grounds, Item, Witness, files};
+use tidewarp_checkpoint::{ClusterId, FileId, HistoryId, Manifest, PieceStore, RunId, Storage};
 use tidewarp_legacy::disk::part_named;
 
 use super::{Home, Owner, SavedFolder};
@@ -24,8 +24,9 @@ pub(crate) struct Portion {
     /// Of those whose ids this cluster has, once they have been compared.
     pub kinships: BTreeMap<RunId, Kinship>,
     /// The commands that its catalogs know of, whether or not this machine has any file of their runs.
+    pub decisions: Vec<(HistoryId, Decisions)>,
+    /// The runs and the deletions in those catalogs.
     pub witnesses: Vec<Witness>,
-    /// The deletions in those catalogs.
     pub grounds: Vec<(RunId, Grounds)>,
     pub deleted: BTreeSet<RunId>,
     /// Those of them that it had deleted when an earlier release gave its disks to this cluster.
@@ -55,6 +56,7 @@ impl Home {
             portion.parent = portion.parent.or(folder.forebears().last());
             let (contents, catalog) =
                 (PieceStore(&*folder.storage).contents()?, files::read(&*folder.storage)?.catalog);
+            portion.decisions.extend(catalog.entries().map(|it| (it.history, it.decisions.clone())));
             portion.witnesses.extend(catalog.entries().map(Witness::of));
             portion.grounds.extend(catalog.items().filter_map(|item| match item {
                 Item::Deleted(tombstone, grounds) => Some((tombstone.run, grounds.clone())),
