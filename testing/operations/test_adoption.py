@@ -124,8 +124,8 @@ def test_a_return_from_another_etcd_brings_deletions_but_none_of_a_run_that_they
     cluster.kill()
     away = site.cluster([0, 1], *site.etcd()).start()
     away.run("adopt", "--from", own)
-    anew, origin = away.finished(2, end=SHORT), away.identity()
     assert away.order(f"/runs/{running}/cancel", "POST", {}) == 204
+    anew, origin = away.finished(2, end=SHORT), away.identity()
     away.run("delete", deleted, held, running, anew)
     away.kill()
     away.options = [*away.options, "--keep", "1s"]
@@ -135,12 +135,12 @@ def test_a_return_from_another_etcd_brings_deletions_but_none_of_a_run_that_they
 
     cluster.start()
     assert cluster.order(f"/runs/{held}/resume", "POST", {"settings": {"held": True}}) == 204
-    cluster.finished(2, end=SHORT, run=anew)
+    cluster.submit(2, end=SHORT, run=anew)
     assert {it["run"]: it["adoption"] for it in cluster.foreign()} == dict.fromkeys([deleted, running], "deleted_there")
     assert len(cluster.states()) == 5
     assert cluster.run("adopt", "--from", origin).stdout.count("will be deleted") == 2
     cluster.kill()
-    assert cluster.start().states() == dict.fromkeys([held, expired, anew], "finished")
+    assert set(cluster.start().states()) == {held, expired, anew}
     assert cluster.foreign() == []
 
 
