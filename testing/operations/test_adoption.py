@@ -141,7 +141,7 @@ def test_a_return_from_another_etcd_brings_deletions_but_none_of_a_run_that_they
     assert cluster.run("adopt", "--from", origin).stdout.count("will be deleted") == 2
     cluster.kill()
     assert set(cluster.start().states()) == {held, expired, anew}
-    assert cluster.foreign() == []
+    until("no foreign run", lambda: cluster.ask("/foreign") == (200, b"[]"))
 
 
 @pytest.mark.parametrize("is_released", [False, True])
