@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use serde::{Deserialize, Serialize};
-use tidewarp_catalog::{Decisions, Entry, files};
+use tidewarp_catalog::{Decisions, Entry, Grounds, Item, Witness, files};
 use tidewarp_checkpoint::{ClusterId, FileId, HistoryId, Manifest, PieceStore, RunId, Storage};
 use tidewarp_legacy::disk::part_named;
 
@@ -25,6 +25,9 @@ pub(crate) struct Portion {
     pub kinships: BTreeMap<RunId, Kinship>,
     /// The commands that its catalogs know of, whether or not this machine has any file of their runs.
     pub decisions: Vec<(HistoryId, Decisions)>,
+    /// The runs and the deletions in those catalogs.
+    pub witnesses: Vec<Witness>,
+    pub grounds: Vec<(RunId, Grounds)>,
     pub deleted: BTreeSet<RunId>,
     /// Those of them that it had deleted when an earlier release gave its disks to this cluster.
     pub retired: BTreeSet<RunId>,
@@ -54,6 +57,11 @@ impl Home {
             let (contents, catalog) =
                 (PieceStore(&*folder.storage).contents()?, files::read(&*folder.storage)?.catalog);
             portion.decisions.extend(catalog.entries().map(|it| (it.history, it.decisions.clone())));
+            portion.witnesses.extend(catalog.entries().map(Witness::of));
+            portion.grounds.extend(catalog.items().filter_map(|item| match item {
+                Item::Deleted(tombstone, grounds) => Some((tombstone.run, grounds.clone())),
+                _ => None,
+            }));
             portion.unreadable.extend(contents.unreadable.keys());
             portion.with_manifests.extend(contents.manifests.iter().map(|&(run, _)| run));
             let old_parts = folder.names.iter().filter_map(|name| Some(part_named(name)?.0));
