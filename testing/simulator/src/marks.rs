@@ -17,6 +17,9 @@ pub enum Mark {
     Loading,
     /// A piece was copied again.
     Repair,
+    /// A checkpoint was given other holders, with no epoch of its own.
+    Restated,
+    SurplusFreed,
     Cut,
     Assembly,
     ManifestSent,

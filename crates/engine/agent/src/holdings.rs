@@ -41,6 +41,7 @@ struct Run {
     doubted: BTreeSet<FileId>,
     is_unreadable: bool,
     has_scenario: bool,
+    has_surplus: bool,
     /// Kept until the run changes, since every scrub asks for it.
     expected: OnceCell<Arc<[FileId]>>,
     changed_at: u64,
@@ -76,15 +77,17 @@ impl Run {
             } else {
                 share.own_copysets.clone()
             },
+            groups: share.groups.clone(),
             owed: share.owed.clone(),
         };
-        let &Self { losses, is_unreadable, has_scenario, .. } = self;
+        let &Self { losses, is_unreadable, has_scenario, has_surplus, .. } = self;
         let bytes = self.newest_share().map_or(0, |share| share.bytes);
         RunHoldings {
             manifests: self.readable_shares().map(describe).collect(),
             bytes,
             losses,
             has_scenario: has_scenario && !is_void,
+            has_surplus,
             is_unreadable,
         }
     }
@@ -105,7 +108,7 @@ impl Holdings {
     }
 
     pub fn take_in(&mut self, disk: DiskSummary) {
-        let DiskSummary { shares, in_doubt, unreadable, with_pieces, .. } = disk;
+        let DiskSummary { shares, in_doubt, unreadable, with_pieces, with_surplus, .. } = disk;
         let mut gained = with_pieces;
         gained.extend(shares.iter().map(|share| share.manifest.history.run));
         for run in gained {
@@ -120,6 +123,7 @@ impl Holdings {
         }
         self.doubtful.extend(in_doubt.iter().map(|file| file.run()));
         in_doubt.into_iter().for_each(|file| _ = self.change(file.run()).in_doubt.insert(file));
+        with_surplus.into_iter().for_each(|run| self.set_surplus(run, true));
         unreadable.into_iter().for_each(|run| self.change(run).is_unreadable = true);
         self.version += 1;
     }
@@ -171,7 +175,34 @@ impl Holdings {
 
     pub fn add_manifest(&mut self, manifest: &Manifest) {
         let share = Share::of(manifest, &self.machine);
-        self.change(manifest.run()).shares.push(share);
+        let run = self.change(manifest.run());
+        // Only an opening manifest gives pieces other holders.
+        if manifest.id.sequence == 0 {
+            let (had, keeps) = (BTreeSet::from_iter(run.files()), BTreeSet::from_iter(&share.files));
+            let mut listed = manifest
+                .kept_pieces()
+                .filter(|it| it.id.kind != PieceKind::Scenario)
+                .map(|it| FileId::Piece(it.id));
+            run.has_surplus |= listed.any(|file| had.contains(&file) && !keeps.contains(&file));
+        }
+        run.shares.retain(|known| known.manifest.id != manifest.id);
+        run.shares.push(share);
+    }
+
+    pub fn set_surplus(&mut self, run: RunId, has_surplus: bool) {
+        self.change(run).has_surplus = has_surplus;
+    }
+
+    /// As they begin to be removed, so that no scrub takes them for lost.
+    pub fn note_freed(&mut self, run: RunId, pieces: &[PieceId]) {
+        let (run, freed) = (self.change(run), BTreeSet::from_iter(pieces.iter().copied().map(FileId::Piece)));
+        for share in run.shares.iter_mut().filter(|it| it.files.iter().any(|file| freed.contains(file))) {
+            share.files.retain(|file| !freed.contains(file));
+            share.own_copysets.clear();
+        }
+        run.in_doubt.retain(|file| !freed.contains(file));
+        run.has_scenario &= pieces.iter().all(|piece| piece.kind != PieceKind::Scenario);
+        run.has_surplus = false;
     }
 
     pub fn remove_manifests(&mut self, run: RunId, removed: &[CheckpointId]) {
@@ -195,6 +226,7 @@ impl Holdings {
         let (run, intact) = (self.change(run), BTreeSet::from_iter(pieces));
         run.has_scenario = pieces.iter().any(|piece| piece.kind == PieceKind::Scenario);
         (run.shares, run.in_doubt) = (shares, in_doubt.into_iter().collect());
+        run.has_surplus |= Share::unasked(&run.shares, pieces).next().is_some();
         run.bad =
             run.files().filter(|file| matches!(file, FileId::Piece(it) if !intact.contains(it))).collect();
     }

@@ -19,6 +19,7 @@ mod holdings;
 mod local_workers;
 mod long_tasks;
 mod member;
+mod mender;
 mod outbox;
 mod parts;
 mod prober;
@@ -157,6 +158,7 @@ pub struct Agent {
     epoch: EpochId,
     /// Its part in the latest epoch of each run.
     members: BTreeMap<RunId, Member>,
+    mender: mender::Mender,
     holdings: Holdings,
     catalog: CatalogKeeper,
     disk: DiskHealth,
@@ -191,6 +193,7 @@ impl Agent {
             config,
             prober: Prober::default(),
             members: BTreeMap::new(),
+            mender: Default::default(),
             disk: DiskHealth::new(now),
             health: Health::default(),
             drain: drain::Drain::default(),
@@ -221,6 +224,7 @@ impl Agent {
             self.look_after_itself(now, late_by);
             self.prober.tick(now, &mut self.outbox);
             self.members.values_mut().for_each(|member| member.tick(now));
+            self.give_up_errands(now, None);
             if let Some(task) =
                 self.scrubber.next_task(now, &self.holdings, &self.catalog, self.config.incarnation)
             {
@@ -249,6 +253,7 @@ impl Agent {
 
     fn forget_deleted(&mut self, run: RunId) {
         self.holdings.forget(run);
+        self.mender.abandon(run);
         if let Some(mut member) = self.members.remove(&run) {
             member.leave(&mut self.outbox);
         }
@@ -285,9 +290,11 @@ impl Agent {
                 }
             },
             AgentInput::Arriving(epoch) => {
+                self.mender.hear(now, None);
                 self.members.values().for_each(|it| it.note_arrival(epoch, outbox))
             }
             AgentInput::LinkBroken { peer } => {
+                self.give_up_errands(now, Some(&peer));
                 self.members.values_mut().for_each(|member| member.link_broke(&peer));
                 if let Some(coordinator) = self.election.coordinator_mut() {
                     coordinator.link_broke(&peer);
@@ -450,6 +457,7 @@ impl Agent {
         let has_workers = self.members.values().any(Member::has_workers);
         let copying = self.members.values().filter(|member| member.copier.has_orders()).count();
         self.members.values_mut().for_each(|member| member.copy(now, has_workers, copying, &mut self.outbox));
+        self.send_what_is_asked(now, has_workers, copying);
     }
 
     /// A new coordinator, or new trouble, brings the heartbeat forward.
@@ -507,6 +515,7 @@ impl Agent {
                 if epoch > self.epoch && !self.catalog.is_deleted(history.run) =>
             {
                 self.epoch = epoch;
+                self.mender.abandon(history.run);
                 self.discarded.retain(|it| it.run != history.run);
                 self.health.note_enrolment(now, outbox);
                 self.disk.note_enrolment();
@@ -518,6 +527,7 @@ impl Agent {
                 self.take_inventory_when_tidy(history.run);
             }
             Message::Enrol { .. } => {}
+            Message::Repair(repair) => self.take_repair(now, from, repair),
             Message::ToAgent { epoch, body } => self.pass_to_member(now, from, epoch, body),
             Message::Hail
             | Message::AgentHeartbeat(..)
@@ -630,7 +640,7 @@ impl Agent {
 
     /// What a task shows of the disk holds in any epoch. The rest matters only in the task's own.
     fn take_result(&mut self, now: Duration, result: TaskResult) {
-        let TaskResult { epoch, mut output, bytes_written, manifest_of } = result;
+        let TaskResult { epoch, mut output, bytes_written, manifest_of, purpose } = result;
         bytes_written.into_iter().for_each(|bytes| self.outbox.writes.finish(now, bytes, manifest_of));
         // A write that was under way when its run was deleted may have outlasted the deletion.
         if let Some(run) = output.run_written().filter(|&run| self.catalog.is_deleted(run)) {
@@ -663,6 +673,7 @@ impl Agent {
                     self.outbox.push(AgentOutput::PartKept(*piece));
                 }
             }
+            TaskOutput::Vouched { intact, flawed } => self.note_vouched(intact, flawed),
             TaskOutput::Scrubbed { flaws, unread, pieces, manifests, bad_segments } => {
                 self.catalog.note_bad(now, bad_segments);
                 self.scrubber.note_done(std::mem::take(unread));
@@ -692,6 +703,9 @@ impl Agent {
                 self.disk.test_soon(now);
             }
             _ => {}
+        }
+        if let Some(purpose) = purpose {
+            return self.take_mended(now, purpose, output);
         }
         match (output, self.election.coordinator_mut(), member_in(&mut self.members, epoch)) {
             (TaskOutput::ModelInfo(info), Some(coordinator), _) => {

@@ -103,6 +103,10 @@ impl Member {
         self.place.as_ref().map_or(&[], |(tree, _)| &tree.members)
     }
 
+    pub fn has_left(&self) -> bool {
+        matches!(self.state, State::Left)
+    }
+
     pub fn has_workers(&self) -> bool {
         self.local_workers.is_some()
     }
@@ -248,6 +252,8 @@ impl Member {
             | TaskOutput::DeletedRemoved { .. }
             | TaskOutput::ModelInfo(_)
             | TaskOutput::Plan(_)
+            | TaskOutput::Listed(_)
+            | TaskOutput::Vouched { .. }
             | TaskOutput::Tidied { .. } => {}
             TaskOutput::EpochKept(_) => outbox.push(self.inventory().for_epoch(self.epoch)),
             TaskOutput::Inventory { inventory, .. } => {

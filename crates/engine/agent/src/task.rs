@@ -6,8 +6,9 @@ use std::sync::{Arc, Weak};
 
 use tidewarp_catalog::files::{self, Stored, Written};
 use tidewarp_checkpoint::{
-    Address, CheckpointId, Completeness, CutId, EpochId, FileId, Flaws, Headway, HistoryId, Manifest, Parcel,
-    PieceId, PieceKind, PieceStore, RunId, Spool, StopReason, Storage, StoreError, Tombstones, Unbounded,
+    Address, CheckpointId, Completeness, Contents, CutId, EpochId, FileId, Flaws, Headway, HistoryId,
+    Manifest, Parcel, PieceId, PieceKind, PieceStore, RunId, Spool, StopReason, Storage, StoreError,
+    Tombstones, Unbounded,
 };
 use tidewarp_coordinator::{ModelInfo, ModelOrder, Plan, PlanRequest};
 use tidewarp_kernel::Catalog;
@@ -15,6 +16,7 @@ use tidewarp_messages::{DiskFault, Inventory, ToAgent, ToCoordinator};
 use tidewarp_model::TileId;
 
 use crate::long_tasks::Watcher;
+use crate::mender::Purpose;
 use crate::{AgentOutput, Merge, state_piece};
 
 /// A disk is trusted again only with room to spare beyond the write that it refused.
@@ -24,6 +26,7 @@ pub struct BlockingTask {
     epoch: EpochId,
     task: Task,
     headway: Headway,
+    purpose: Option<Purpose>,
 }
 
 #[derive(Clone)]
@@ -33,6 +36,8 @@ pub struct TaskResult {
     pub(crate) bytes_written: Option<usize>,
     /// The run whose manifest it was to write, whether or not it could.
     pub(crate) manifest_of: Option<RunId>,
+    /// If it is for a repair, and not for the epoch.
+    pub(crate) purpose: Option<Purpose>,
 }
 
 pub(crate) enum Task {
@@ -84,6 +89,17 @@ pub(crate) enum Task {
         manifest: Arc<Manifest>,
         completeness: Completeness,
     },
+    List(RunId),
+    Vouch {
+        pieces: Vec<PieceId>,
+        /// Whether to read even those that this process has found intact before.
+        is_thorough: bool,
+    },
+    /// Tidies, and removes these pieces too.
+    Free {
+        manifest: Arc<Manifest>,
+        surplus: Vec<PieceId>,
+    },
     Discard(HistoryId),
     TestDisk {
         /// The size of the write that it has refused, if it has a fault.
@@ -128,6 +144,11 @@ pub(crate) enum TaskOutput {
         news: ToCoordinator,
     },
     ManifestKept(Arc<Manifest>),
+    Listed(Contents),
+    Vouched {
+        intact: Vec<PieceId>,
+        flawed: Vec<PieceId>,
+    },
     Tidied {
         run: RunId,
         removed: Vec<CheckpointId>,
@@ -148,7 +169,22 @@ pub(crate) enum TaskOutput {
 impl TaskResult {
     /// See [`BlockingTask::model_order`].
     pub fn of_model(epoch: EpochId, built: Result<ModelInfo, StopReason>) -> Self {
-        Self { epoch, output: TaskOutput::ModelInfo(built), bytes_written: None, manifest_of: None }
+        Self {
+            epoch,
+            output: TaskOutput::ModelInfo(built),
+            bytes_written: None,
+            manifest_of: None,
+            purpose: None,
+        }
+    }
+
+    /// The manifest that a repair has put on the disk.
+    pub fn restatement(&self) -> Option<&Arc<Manifest>> {
+        if let (TaskOutput::ManifestKept(manifest), Some(_)) = (&self.output, &self.purpose) {
+            Some(manifest)
+        } else {
+            None
+        }
     }
 
     /// Whether it is the balancer's, which fits only the epoch's own workers.
@@ -170,7 +206,21 @@ impl TaskOutput {
 
 impl Task {
     pub fn for_epoch(self, epoch: EpochId) -> AgentOutput {
-        AgentOutput::BlockingTask(BlockingTask { epoch, task: self, headway: Headway::default() })
+        AgentOutput::BlockingTask(BlockingTask {
+            epoch,
+            task: self,
+            headway: Headway::default(),
+            purpose: None,
+        })
+    }
+
+    pub fn for_repair(self, epoch: EpochId, purpose: Purpose) -> AgentOutput {
+        AgentOutput::BlockingTask(BlockingTask {
+            epoch,
+            task: self,
+            headway: Headway::default(),
+            purpose: Some(purpose),
+        })
     }
 }
 
@@ -198,7 +248,7 @@ impl BlockingTask {
             Task::Keep { bytes, .. } => Some(bytes.len()),
             Task::TestDisk { bytes, .. } => Some(2 * bytes.unwrap_or(0)),
             Task::KeepEpoch | Task::KeepManifest(_) | Task::KeepCatalog { .. } => Some(0),
-            Task::Tidy { .. } | Task::Discard(_) => Some(0),
+            Task::Tidy { .. } | Task::Free { .. } | Task::Discard(_) => Some(0),
             _ => None,
         }
     }
@@ -210,7 +260,7 @@ impl BlockingTask {
         );
         Watcher {
             headway: self.headway.clone(),
-            epoch: (!is_the_agents_own).then_some(self.epoch),
+            epoch: (!is_the_agents_own && self.purpose.is_none()).then_some(self.epoch),
             is_write: self.bytes_to_write().is_some(),
             is_scrub: matches!(self.task, Task::Scrub { .. }),
         }
@@ -238,6 +288,7 @@ impl BlockingTask {
             epoch: self.epoch,
             bytes_written,
             manifest_of,
+            purpose: self.purpose,
             output: output.unwrap_or_else(|error| TaskOutput::Trouble(error.to_string())),
         }
     }
@@ -303,6 +354,25 @@ fn perform(
             run: manifest.run(),
             removed: store.tidy(&manifest, completeness).unwrap_or_default(),
         },
+        Task::List(run) => TaskOutput::Listed(store.contents_of(run)?),
+        Task::Vouch { pieces, is_thorough } => {
+            let runs = Vec::from_iter(pieces.first().map(|piece| Some(piece.history.run)));
+            let listed = BTreeSet::from_iter(store.0.list_of(&runs)?);
+            let (intact, flawed) = pieces.into_iter().partition(|&piece| match is_thorough {
+                _ if !listed.contains(&piece.to_string()) => false,
+                true => store.verify(FileId::Piece(piece)).is_ok(),
+                false => store.vouch_for(piece).is_ok(),
+            });
+            TaskOutput::Vouched { intact, flawed }
+        }
+        Task::Free { manifest, surplus } => {
+            // Some other disk may have a further checkpoint, which may list an old tail.
+            let completeness =
+                if manifest.is_final() { Completeness::Complete } else { Completeness::Behind };
+            let removed = store.tidy(&manifest, completeness).unwrap_or_default();
+            surplus.iter().for_each(|piece| _ = store.0.delete(&piece.to_string()));
+            TaskOutput::Tidied { run: manifest.run(), removed }
+        }
         Task::Discard(history) => {
             store.discard(history).ok();
             TaskOutput::Tidied { run: history.run, removed: Vec::new() }

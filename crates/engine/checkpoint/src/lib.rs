@@ -29,7 +29,7 @@ pub use outcome::{Absent, Machines, Outcome, StopReason};
 pub use owed::Owed;
 pub use parcel::{PORTION_BYTES, Parcel, ParcelReader, Spool, Stowed, Unbounded};
 pub use piece::{CutId, PieceId, PieceKind};
-pub use share::{CopysetId, FileId, Share};
+pub use share::{CopysetId, FileId, Group, Share};
 pub use statistics::{Counters, SaveTimes, Statistics};
 pub use storage::{Storage, trial_name};
 pub use store::{

@@ -2,11 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Address, CheckpointId, Manifest, ManifestSummary, PieceId, PieceRef, RunId, manifest_name};
+use crate::{
+    Address, CheckpointId, Manifest, ManifestSummary, PieceId, PieceKind, PieceRef, RunId, manifest_name,
+};
 
 /// Any file of a run. Its text form is the file's name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +46,17 @@ impl CopysetId {
     }
 }
 
+/// Machines that hold some pieces together, in the order of their names.
+pub type Group = Arc<[Address]>;
+
+impl PieceRef {
+    /// The scenario has none, since it goes wherever the manifest does.
+    pub fn group(&self) -> Option<Group> {
+        (self.id.kind != PieceKind::Scenario)
+            .then(|| BTreeSet::from_iter(&self.holders).into_iter().cloned().collect())
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Share {
     pub manifest: ManifestSummary,
@@ -51,6 +65,8 @@ pub struct Share {
     /// The copysets of those pieces, and how many the whole manifest has.
     pub own_copysets: BTreeSet<CopysetId>,
     pub copysets: usize,
+    /// Of its own pieces.
+    pub groups: Vec<Group>,
     /// See [`crate::Owed`].
     pub owed: Vec<CheckpointId>,
     /// Of its parts, which are what a finished run leaves.
@@ -58,6 +74,19 @@ pub struct Share {
 }
 
 impl Share {
+    /// Those of a disk's pieces that none of its shares asks for, but for the scenario of a run that has any.
+    pub fn unasked<'a, P: IntoIterator<Item = &'a PieceId>>(
+        shares: &[Self],
+        pieces: P,
+    ) -> impl Iterator<Item = &'a PieceId> + use<'a, P> {
+        let asked = BTreeSet::from_iter(shares.iter().flat_map(|it| &it.files).copied());
+        let runs = BTreeSet::from_iter(shares.iter().map(|it| it.manifest.history));
+        pieces.into_iter().filter(move |it| match it.kind {
+            PieceKind::Scenario => !runs.contains(&it.history),
+            _ => !asked.contains(&FileId::Piece(**it)),
+        })
+    }
+
     pub fn of(manifest: &Manifest, machine: &Address) -> Self {
         let own = || manifest.kept_pieces().filter(|piece| piece.holders.contains(machine));
         let itself = FileId::Manifest(manifest.run(), manifest.id);
@@ -76,6 +105,7 @@ impl Share {
                 .sum(),
             own_copysets: own().map(CopysetId::of).collect(),
             copysets: BTreeSet::from_iter(manifest.kept_pieces().map(CopysetId::of)).len(),
+            groups: BTreeSet::from_iter(own().filter_map(PieceRef::group)).into_iter().collect(),
             owed: manifest.owed.checkpoints.iter().map(|it| it.id).collect(),
         }
     }

@@ -64,6 +64,8 @@ pub struct DiskSummary {
     pub unreadable: Vec<RunId>,
     /// The runs that it has pieces of, with or without a manifest.
     pub with_pieces: BTreeSet<RunId>,
+    /// Those with a piece that no manifest here asks of the machine, but for a witness's scenario.
+    pub with_surplus: BTreeSet<RunId>,
 }
 
 /// How much of a checkpoint is known to be synced on as many machines as it should be.
@@ -126,10 +128,15 @@ impl PieceStore<'_> {
             (self.contents()?, Flaws::default());
         let read = |(run, id)| flaws.sift(FileId::Manifest(run, id), self.manifest(run, id));
         let kept = manifests.into_iter().filter(|&(run, _)| !deleted.contains(run)).filter_map(read);
-        let shares = kept.map(|manifest| Share::of(&manifest, machine)).collect();
+        let shares = Vec::from_iter(kept.map(|manifest| Share::of(&manifest, machine)));
+        let with_surplus = Share::unasked(&shares, &pieces)
+            .map(|it| it.history.run)
+            .filter(|&it| !deleted.contains(it))
+            .collect();
         Ok(DiskSummary {
             epoch,
             shares,
+            with_surplus,
             in_doubt: flaws.in_doubt,
             unreadable: unreadable.into_keys().collect(),
             with_pieces: pieces.iter().map(|it| it.history.run).filter(|&it| !deleted.contains(it)).collect(),

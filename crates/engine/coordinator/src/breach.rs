@@ -1,14 +1,13 @@
-//! Whether a run that is not at work keeps the rule on copies, and which machines could mend that.
+//! Whether a run that is not at work keeps the rule on copies.
 //!
 //! The run's last manifest lists all that it must keep. Repairs, their metric and drains all go by what is found here.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tidewarp_catalog::Entry;
-use tidewarp_checkpoint::{Address, CopysetId, Lineage, ManifestSummary, Outcome};
+use tidewarp_checkpoint::{CopysetId, Lineage, ManifestSummary, Outcome};
 use tidewarp_messages::copysets::Spread;
 use tidewarp_messages::{AgentHeartbeat, HeldManifest, RunHoldings};
-use tidewarp_model::hash::mix;
 
 use super::placement::SPARE_COPIES;
 use super::recovery::is_left_unpublished;
@@ -20,8 +19,8 @@ pub struct Breach {
     /// Of the piece that has the fewest, with those on machines that are draining.
     pub copies: usize,
     pub facts: Facts,
-    /// The machines that have each copyset whole. `None` if that does not show all that a repair would need.
-    holders: Option<Vec<Vec<Address>>>,
+    /// Whether every file is known to be on some machine, and there is nothing else to look into.
+    pub is_plain: bool,
 }
 
 /// Unless one of these changes, a repair can do no more than the last one did.
@@ -73,61 +72,22 @@ impl Breach {
         };
         let is_slight = fewest.is_some() && holders.values().all(is_met);
         let lacks_spares = with_scenario < fit.min(copies + SPARE_COPIES);
-        let names =
-            |holders: &Vec<(&Address, _)>| holders.iter().map(|&(machine, _)| machine.clone()).collect();
         (!is_slight || lacks_spares || has_news).then(|| Self {
             is_slight,
             copies: fewest.unwrap_or(0),
             facts,
-            holders: (fewest.is_some() && !has_news).then(|| holders.values().map(names).collect()),
+            is_plain: fewest.is_some() && !has_news,
         })
-    }
-
-    /// Whether a repair must ask every machine.
-    pub fn needs_all(&self) -> bool {
-        self.holders.is_none()
-    }
-
-    /// The few machines that can mend it, unless all must be asked: the holders, those whose files are damaged, and as
-    /// many others as it takes for the spare copies, in every zone. Those differ from run to run.
-    pub fn repairers(&self, entry: &Entry, roster: &Roster) -> Option<BTreeSet<Address>> {
-        let (copies, mut holders) = (entry.demand.copies as usize, self.holders.clone()?);
-        let damaged = roster
-            .holdings(entry.run())
-            .filter(|(_, _, held)| held.is_some_and(|it| it.losses > 0 && whole(it, entry).is_none()));
-        let mut chosen: BTreeSet<_> = damaged.map(|(machine, ..)| machine.clone()).collect();
-        // The scenario's copyset is the largest, and any holder of another has that too.
-        holders.sort_by_key(Vec::len);
-        for holders in holders {
-            if holders.len() <= copies || !holders.iter().any(|it| chosen.contains(it)) {
-                chosen.extend(holders.into_iter().take(copies));
-            }
-        }
-        let mut able = roster.alive();
-        able.retain(|(_, heartbeat)| heartbeat.can_keep_copies());
-        let turn = mix(entry.run().0) as usize % able.len().max(1);
-        able.rotate_left(turn);
-        let has_spare = |it| roster.held_by(it, entry.run()).is_some_and(|it| has_spares(it, entry));
-        able.sort_by_key(|&(machine, heartbeat)| (!heartbeat.is_fit(), !has_spare(machine)));
-        for (machine, _) in able {
-            let fit = Vec::from_iter(
-                chosen.iter().filter(|it| roster.heartbeat(it).is_some_and(|it| it.is_fit())).cloned(),
-            );
-            if fit.len() < copies + SPARE_COPIES || roster.adds_a_zone(machine, &fit, copies) {
-                chosen.insert(machine.clone());
-            }
-        }
-        Some(chosen)
     }
 }
 
 /// Whether a machine has the last manifest and the scenario.
-fn has_spares(holdings: &RunHoldings, entry: &Entry) -> bool {
+pub fn has_spares(holdings: &RunHoldings, entry: &Entry) -> bool {
     let is_unnamed_in = |it: &HeldManifest| it.summary.id == entry.saved && it.summary.has_moved;
     whole(holdings, entry).is_some()
         || (holdings.has_scenario && holdings.manifests.iter().any(is_unnamed_in))
 }
 
-fn whole<'a>(holdings: &'a RunHoldings, entry: &Entry) -> Option<&'a HeldManifest> {
+pub fn whole<'a>(holdings: &'a RunHoldings, entry: &Entry) -> Option<&'a HeldManifest> {
     holdings.manifests.iter().find(|it| it.summary.id == entry.saved && !it.own_copysets.is_empty())
 }

@@ -235,7 +235,7 @@ impl Coordinator {
             return Ok(Accepted::AwaitsDisks(Kind::Cancel));
         }
         let reason = StopReason::Cancelled(words.into());
-        if let Some(job) = self.jobs.get(&run).filter(|job| !job.is_repair()) {
+        if let Some(job) = self.jobs.get(&run) {
             let refusal = job.refusal(reason.clone(), &self.record);
             self.abandoned.extend(job.last_epoch.filter(|_| entry.is_none() && !job.may_be_saved));
             if entry.is_some() && job.is_submission() {

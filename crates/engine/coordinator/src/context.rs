@@ -1,6 +1,5 @@
 //! What a job is given, and what it gives back.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -36,8 +35,6 @@ pub struct JobContext<'a> {
     pub telemetry: &'a mut Telemetry,
     pub outbox: &'a mut Outbox,
     pub shunned: Shunned,
-    /// See [`super::job::Job::invited`].
-    pub invited: Option<BTreeSet<Address>>,
     /// The job's own, lent for this call.
     pub outlook: Outlook,
     pub events: Vec<JobEvent>,

@@ -42,7 +42,7 @@ impl Coordinator {
             }
             Err(refusal) => return Err(refusal),
         };
-        if is_running || self.jobs.get(&run).is_some_and(|job| !job.is_repair()) {
+        if is_running || self.jobs.contains_key(&run) {
             return Err(Refusal::Unfinished(run));
         }
         self.bury(Tombstone { run, copies }, grounds);

@@ -92,13 +92,13 @@ impl Coordinator {
         if !self.knows_all(now) || !self.roster.has_latest_holdings_of(machine) {
             return Some(DrainWait::Census);
         }
-        let at_work = self.jobs.values().find(|job| match job.stage.members() {
+        let at_work = self.stages().find(|(_, stage)| match stage.members() {
             Some(members) => members.tree.rank(machine).is_some(),
-            None => job.stage.epoch().is_some_and(|epoch| self.roster.is_in(machine, epoch)),
+            None => stage.epoch().is_some_and(|epoch| self.roster.is_in(machine, epoch)),
         });
         let held = || self.roster.runs_on(machine);
         let mut runs = held().map(|(run, _)| run).chain(self.roster.runs_coming_to(machine));
-        (at_work.map(|job| DrainWait::Work(job.run())))
+        (at_work.map(|(run, _)| DrainWait::Work(run)))
             .or_else(|| runs.find(|&run| !self.can_spare(machine, run)).map(DrainWait::Copies))
             .or((*machine == self.record.coordinator).then_some(DrainWait::Handover))
             .or_else(|| {
@@ -111,10 +111,12 @@ impl Coordinator {
     /// Either the run has all its copies elsewhere, or an epoch has looked through this disk and copied what it found.
     fn can_spare(&self, machine: &Address, run: RunId) -> bool {
         let roster = &self.roster;
-        match self.jobs.get(&run).filter(|job| !job.is_repair()) {
+        match self.jobs.get(&run) {
             Some(job) => job.stage.active().is_some_and(|epoch| epoch.can_spare(machine, roster)),
-            None => breach_of(run, &self.record, roster)
-                .is_none_or(|(_, breach)| self.repairs.has_cleared(machine, run, &breach, roster)),
+            None => {
+                breach_of(run, &self.record, roster).is_none()
+                    || self.repairs.has_cleared(machine, run, roster)
+            }
         }
     }
 

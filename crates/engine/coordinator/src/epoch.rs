@@ -30,7 +30,7 @@ pub struct Epoch {
     /// A checkpoint that is further on, but could not be used. The run must pass through it, and agree with it.
     ahead: Option<Arc<Manifest>>,
     copies: Copies,
-    pub search: Search,
+    search: Search,
     /// Whether some of what the run must keep was not found, and has yet to be made again.
     lacks_something: bool,
     phase: Phase,
@@ -161,6 +161,11 @@ impl Epoch {
 
     pub fn id(&self) -> EpochId {
         self.members.epoch
+    }
+
+    /// Once its opening manifest has been saved.
+    pub fn finished_search(&self) -> Search {
+        self.search.clone().ending_with(&self.copies)
     }
 
     /// Whether its opening manifest has been saved.
@@ -469,7 +474,6 @@ mod tests {
             outbox: &mut Recorder::new(machine.clone()),
             shunned: BTreeMap::new(),
             outlook: Default::default(),
-            invited: None,
             events: Vec::new(),
         };
         let mut epoch = Epoch::begin(plan, context);

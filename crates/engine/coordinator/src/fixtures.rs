@@ -54,7 +54,6 @@ pub fn with_context(test: impl FnOnce(&mut JobContext)) {
         outbox: &mut Recorder::new("a".into()),
         shunned: Default::default(),
         outlook: Default::default(),
-        invited: None,
         events: Vec::new(),
     })
 }
@@ -64,6 +63,7 @@ pub fn holdings(manifests: &[Manifest]) -> HoldingsUpdate {
         summary: it.summary(),
         copysets: 0,
         own_copysets: [].into(),
+        groups: Vec::new(),
         owed: Vec::new(),
     };
     let runs = manifests

@@ -1,12 +1,9 @@
-//! One run in the coordinator's hands: through as many epochs as it takes, or through one if it is only to be repaired.
+//! One run in the coordinator's hands, through as many epochs as it takes.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewarp_catalog::Decisions;
-use tidewarp_checkpoint::{
-    Address, CheckpointId, Demand, EpochId, HistoryId, Outcome, RunId, Settings, StopReason,
-};
+use tidewarp_checkpoint::{CheckpointId, Demand, EpochId, HistoryId, Outcome, RunId, Settings, StopReason};
 use tidewarp_messages::{Ailment, Refusal, TroubleSource, timing};
 use tidewarp_model::Scenario;
 
@@ -51,13 +48,6 @@ pub enum Intent {
     },
     /// Nothing but to go on.
     Continue,
-    /// To start no workers, but to restore the run's copies.
-    Repair {
-        /// Since when earlier tries have found pieces missing.
-        lost_since: Option<Duration>,
-        /// `None` is every machine.
-        invited: Option<BTreeSet<Address>>,
-    },
 }
 
 impl Intent {
@@ -65,7 +55,7 @@ impl Intent {
         match self {
             Self::Submit { settings, .. } => Some(settings),
             Self::Resume { settings, .. } => settings.as_ref(),
-            Self::Continue | Self::Repair { .. } => None,
+            Self::Continue => None,
         }
     }
 
@@ -194,15 +184,6 @@ impl Job {
         self.history.run
     }
 
-    pub fn is_repair(&self) -> bool {
-        matches!(self.intent, Intent::Repair { .. })
-    }
-
-    /// The machines that are asked into its epoch, unless all are.
-    pub fn invited(&self) -> Option<&BTreeSet<Address>> {
-        if let Intent::Repair { invited, .. } = &self.intent { invited.as_ref() } else { None }
-    }
-
     /// Whether the run is saved and is to go on, and no epoch has all the copies of all that it must keep.
     pub fn may_lack_copies(&self) -> bool {
         matches!(self.intent, Intent::Continue | Intent::Resume { .. })
@@ -234,7 +215,7 @@ impl Job {
                 .pending()
                 .into_iter()
                 .for_each(|id| decisions.carry_out(id, settings.as_ref().map(|_| saved))),
-            Intent::Continue | Intent::Repair { .. } => return false,
+            Intent::Continue => return false,
         }
         true
     }
@@ -273,7 +254,7 @@ impl Job {
 
     /// Whether it has an epoch in which its model may be built or run.
     pub fn is_being_tried(&self) -> bool {
-        !self.is_repair() && self.held_since.is_none() && self.stage.epoch().is_some()
+        self.held_since.is_none() && self.stage.epoch().is_some()
     }
 
     pub fn due_since(&self) -> Option<Duration> {
@@ -304,9 +285,6 @@ impl Job {
         self.may_be_saved |= matches!(&self.stage, Stage::Active(epoch) if epoch.has_sent_a_manifest());
         self.last_epoch = self.stage.epoch().or(self.last_epoch);
         let Err(end) = result else { return };
-        if let Intent::Repair { lost_since, .. } = self.intent {
-            return self.fail_to_repair(end, lost_since, context);
-        }
         context.telemetry.note_ending(context.now, self.run(), self.stage.epoch(), end.to_string());
         if self.is_crowded_out(context) {
             context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
@@ -321,11 +299,8 @@ impl Job {
     }
 
     fn step(&mut self, context: &mut JobContext) -> Result<(), EpochEnd> {
-        let (is_repair, needs) = (self.is_repair(), self.needs(context));
+        let needs = self.needs(context);
         match &mut self.stage {
-            Stage::Waiting { .. } if is_repair => {
-                self.stage.recover_if_due(self.history, needs, timing::BRIEF_GRACE, context)
-            }
             Stage::Waiting { .. } => {
                 // The last coordinator may only seem lost because it has had no time to speak.
                 let is_suspect = attempts::check(context.record, self.run(), context.roster).is_err();
@@ -339,7 +314,7 @@ impl Job {
             }
             Stage::Recovering(recovery) => {
                 // By then the attempt is in the record too.
-                if context.recorded.epoch >= recovery.epoch && !is_repair {
+                if context.recorded.epoch >= recovery.epoch {
                     self.model.build_early(recovery.epoch, context);
                 }
                 let Some(findings) = recovery.advance(context)? else { return Ok(()) };
@@ -349,17 +324,13 @@ impl Job {
                     Intent::Submit { standing, .. } if entry.is_none() => Goal::Begin(standing),
                     Intent::Resume { recompute: true, .. } => Goal::Recompute,
                     Intent::Resume { .. } => Goal::Resume,
-                    Intent::Repair { .. } if entry.is_none_or(Entry::is_queued) => Goal::Hold,
-                    Intent::Repair { .. } => Goal::Repair,
                     _ => Goal::GoOn,
                 };
                 let base = match findings.choose_base(goal, entry, self.model.info(), context.roster) {
                     Ok(base) => base,
                     Err(end) => return recovery.end(end, context),
                 };
-                context.events.extend(is_repair.then_some(JobEvent::FoundPieces));
-
-                let launch = if base.has_work() && !is_repair {
+                let launch = if base.has_work() {
                     let Some((scenario, info)) =
                         self.model.advance(findings, base.manifest.as_deref(), entry.is_some(), context)?
                     else {
@@ -417,11 +388,6 @@ impl Job {
                 self.follows_failure = false;
                 self.stage = Stage::Active(Epoch::begin(plan, context));
             }
-            Stage::Active(epoch) if is_repair => {
-                if epoch.advance(context)?.is_some() {
-                    context.events.extend([JobEvent::Searched(epoch.search.clone()), JobEvent::Repaired]);
-                }
-            }
             Stage::Active(epoch) => {
                 let Some(saved) = epoch.advance(context)? else { return Ok(()) };
                 if saved.id.sequence == 0 {
@@ -459,12 +425,7 @@ impl Job {
         let least_members = copies.max(self.machines_too_few + 1);
         let most_working =
             self.settings.as_ref().and_then(|it| it.machines).unwrap_or(self.allotment_tried) as usize;
-        Needs {
-            least_members,
-            most_working,
-            copies,
-            their_pieces: self.is_repair() || self.setbacks.short_since.is_some(),
-        }
+        Needs { least_members, most_working, copies, their_pieces: self.setbacks.short_since.is_some() }
     }
 
     fn patience(&self, context: &JobContext) -> Duration {
@@ -601,28 +562,6 @@ impl Job {
         let unexplained =
             setbacks.failures.saturating_sub(1 + roster.detector.lapses.losses_since(setbacks.since));
         Ok(timing::REST_AFTER_FAILURE * unexplained.min(MOST_FAILURES))
-    }
-
-    /// A run never counts as finished with part of its results missing.
-    fn fail_to_repair(&self, end: EpochEnd, lost_since: Option<Duration>, context: &mut JobContext) {
-        let why = format!("the run could not be repaired, because {end}");
-        context.telemetry.note_ending(context.now, self.run(), self.stage.epoch(), why);
-        context.events.extend(self.stage.epoch().map(JobEvent::Dismiss));
-        let deadline = lost_since.unwrap_or(context.now) + self.patience(context);
-        let reason = match &end {
-            EpochEnd::Shortage(reason)
-                if reason.is_loss() && !self.stage.bears_shortage(deadline, context) =>
-            {
-                reason.clone()
-            }
-            _ => return context.events.push(JobEvent::RepairFailed(end)),
-        };
-        let entry = context.record.entry(self.run());
-        if let Some(entry) = entry.filter(|entry| !matches!(entry.outcome, Outcome::Stopped { .. })) {
-            context.outbox.push(Effect::Stopping { run: self.run(), reason: reason.clone() });
-            context.events.push(JobEvent::Stopped(entry.after_stopping(reason.clone())));
-        }
-        context.events.push(JobEvent::GaveUp(Refusal::Stopped(reason)));
     }
 
     /// For the commands that wait for a job which ends early.

@@ -2,8 +2,8 @@
 //!
 //! The `roster` knows what the machines have said, the `detector` judges which are up and fit, and `placement` gives them to runs.
 //! A `job` carries a run
-//! to its end once the `queue` lets it start. `repairs` finds the other runs that are short of copies, and gives each
-//! a job with no workers. A job works in epochs. Each begins with a `recovery`, which finds the machines and the
+//! to its end once the `queue` lets it start. `repairs` finds the other runs that are short of copies, and mends
+//! them. A job works in epochs. Each begins with a `recovery`, which finds the machines and the
 //! checkpoint to start from, and then the `epoch` itself polls for GVT and saves checkpoints. Whatever goes wrong, the
 //! answer is a new epoch.
 //!
@@ -26,6 +26,7 @@ mod expiry;
 #[cfg(test)]
 mod fixtures;
 mod foresight;
+mod groups;
 mod guests;
 mod gvt;
 mod holdups;
@@ -77,6 +78,7 @@ use repairs::Repairs;
 use replication::Replication;
 use roster::Roster;
 pub use roster::{Attendance, Holders};
+use stage::Stage;
 use telemetry::Telemetry;
 use tidewarp_catalog::{Entry, Replica, Standing, Turn};
 use tidewarp_checkpoint::{Address, CheckpointId, EpochId, Outcome, RunId, StopReason};
@@ -112,6 +114,7 @@ pub struct Coordinator {
     /// Epochs whose scenarios are to be discarded. A command may come just after a pause, before it knows that it still holds office.
     abandoned: Vec<EpochId>,
     repairs: Repairs,
+    next_look_at_groups: Duration,
     /// Commands that wait for a job.
     requests: Vec<(RunId, u64)>,
     confirmations: Vec<Confirmation>,
@@ -162,6 +165,7 @@ impl Coordinator {
             jobs: BTreeMap::new(),
             abandoned: Vec::new(),
             repairs: Repairs::default(),
+            next_look_at_groups: now,
             requests: Vec::new(),
             confirmations: Vec::new(),
             voters: Vec::new(),
@@ -192,7 +196,7 @@ impl Coordinator {
 
     /// The machines that are as fit for a run's epoch as its members, and that it has no need of.
     pub fn standbys(&self, epoch: EpochId) -> Vec<Address> {
-        let members = self.jobs.values().filter_map(|job| job.stage.members()).filter(|it| it.epoch == epoch);
+        let members = self.stages().filter_map(|(_, stage)| stage.members()).filter(|it| it.epoch == epoch);
         members.flat_map(|it| it.standbys.keys().cloned()).collect()
     }
 
@@ -230,7 +234,7 @@ impl Coordinator {
 
     /// How often it must read the record, to answer in time the challenges of agents that are in a hurry.
     pub fn reading_interval(&self) -> Duration {
-        if self.jobs.is_empty() { timing::HEARTBEAT } else { timing::HURRIED_HEARTBEAT }
+        if self.stages().next().is_none() { timing::HEARTBEAT } else { timing::HURRIED_HEARTBEAT }
     }
 
     pub fn note_register_failure(&mut self, now: Duration) {
@@ -264,7 +268,7 @@ impl Coordinator {
         self.roster.tick(now);
         self.calm.note(now, self.roster.detector.lost_since(Duration::ZERO));
         self.replication.items_sent = 0;
-        let is_at_work = |run| self.jobs.get(run).is_some_and(|job| !job.is_repair());
+        let is_at_work = |run| self.jobs.contains_key(run);
         self.telemetry.iter_mut().filter(|(run, _)| !is_at_work(*run)).for_each(|(_, it)| it.note_end(now));
         telemetry::share_room(now, &mut self.telemetry, (self.budget_bytes / 4) as usize);
         self.is_review_due = true;
@@ -284,13 +288,11 @@ impl Coordinator {
             Message::Probed { probe, unreachable } => {
                 self.take_complaint(probe, &unreachable);
                 let incarnation = self.roster.heartbeat(from).map_or(0, |it| it.incarnation);
-                self.jobs
-                    .values_mut()
-                    .for_each(|job| job.stage.take_probe(from, incarnation, probe, &unreachable));
+                self.stages_mut().for_each(|stage| stage.take_probe(from, incarnation, probe, &unreachable));
             }
             Message::ToCoordinator { epoch, body } => {
-                if let Some(job) = self.job_in(epoch) {
-                    job.stage.receive(now, from, body);
+                if let Some(stage) = self.stages_mut().find(|it| it.epoch() == Some(epoch)) {
+                    stage.receive(now, from, body);
                 }
             }
             _ => {}
@@ -299,13 +301,13 @@ impl Coordinator {
 
     pub fn note_load(&mut self, cpu_ns: u64) {
         let messages = std::mem::take(&mut self.messages);
-        for run in self.jobs.iter().filter(|(_, job)| !job.is_repair()).map(|(&run, _)| run) {
+        for &run in self.jobs.keys() {
             self.telemetry.entry(run).or_default().note_load(cpu_ns, messages);
         }
     }
 
     pub fn link_broke(&mut self, peer: &Address) {
-        self.jobs.values_mut().for_each(|job| job.stage.link_broke(peer));
+        self.stages_mut().for_each(|stage| stage.link_broke(peer));
     }
 
     pub fn note_end_of(&mut self, now: Duration, peer: &Address, incarnation: u64) {
@@ -314,12 +316,12 @@ impl Coordinator {
     }
 
     pub fn has_job_in(&self, epoch: EpochId) -> bool {
-        self.jobs.values().any(|job| job.stage.epoch() == Some(epoch))
+        self.stages().any(|(_, stage)| stage.epoch() == Some(epoch))
     }
 
     pub fn miss_message(&mut self, epoch: EpochId, from: &Address) {
-        if let Some(job) = self.job_in(epoch) {
-            job.stage.link_broke(from);
+        if let Some(stage) = self.stages_mut().find(|it| it.epoch() == Some(epoch)) {
+            stage.link_broke(from);
         }
     }
 
@@ -347,9 +349,11 @@ impl Coordinator {
             self.review(now);
         }
         self.consider_stepping_down(recorded, has_had_turn, outbox);
-        self.start_repairs(now);
+        self.mend(now, is_review_due, recorded, outbox);
+        self.repairs.begin_survey(now, &self.record, &self.roster);
         // Only one can claim an epoch at a time, and that must be the one that has waited longest.
         let mut turns = Vec::from_iter(self.jobs.iter().map(|(&run, job)| (job.due_since(), run)));
+        turns.extend(self.repairs.survey.iter().map(|it| (it.stage.due_since(), it.history.run)));
         turns.sort_unstable();
         for (_, run) in turns {
             self.advance_job(now, run, is_review_due, has_had_turn, recorded, outbox);
@@ -377,7 +381,7 @@ impl Coordinator {
             term: self.record.term,
             incarnation: self.record.incarnation,
             latest_epoch: self.record.epoch,
-            live_epochs: self.jobs.values().filter_map(|job| job.stage.epoch()).collect(),
+            live_epochs: self.stages().filter_map(|(_, stage)| stage.epoch()).collect(),
             holdings: self.roster.holdings_version(to),
             patience: self.roster.detector.patience_with(to),
             interval: self.roster.detector.heartbeat_interval(),
@@ -431,16 +435,33 @@ impl Coordinator {
         self.enter_guests();
         attempts::excuse_drains(&mut self.record, &self.roster);
         self.serve_queue(now);
-        let between_epochs = self.jobs.iter().filter(|(_, job)| job.stage.members().is_none());
-        Vec::from_iter(between_epochs.map(|(&run, _)| run)).into_iter().for_each(|run| self.settle(run));
+        let between_epochs = self.stages().filter(|(_, stage)| stage.members().is_none());
+        Vec::from_iter(between_epochs.map(|(run, _)| run)).into_iter().for_each(|run| self.settle(run));
+        if now >= self.next_look_at_groups {
+            self.next_look_at_groups = now + timing::REPAIR_GAP;
+            if self.roster.find_groups(self.repairs.coming_groups()) {
+                self.repairs.look_at_every_run();
+            }
+        }
         self.repairs.look(now, &self.record, &self.roster, |run| self.jobs.contains_key(&run));
-        self.start_repairs(now);
     }
 
-    fn start_repairs(&mut self, now: Duration) {
-        while let Some(job) = self.repairs.next(now, &self.record, &self.roster, &self.jobs) {
-            self.jobs.insert(job.run(), job);
-        }
+    /// Those of the jobs, and of the survey.
+    fn stages(&self) -> impl Iterator<Item = (RunId, &Stage)> {
+        let survey = self.repairs.survey.iter().map(|it| (it.history.run, &it.stage));
+        self.jobs.iter().map(|(&run, job)| (run, &job.stage)).chain(survey)
+    }
+
+    fn stages_mut(&mut self) -> impl Iterator<Item = &mut Stage> {
+        self.jobs
+            .values_mut()
+            .map(|job| &mut job.stage)
+            .chain(self.repairs.survey.iter_mut().map(|it| &mut it.stage))
+    }
+
+    /// See [`JobContext::may_claim`].
+    fn may_claim(&self, recorded: &Record) -> bool {
+        !self.is_abdicating() && !self.is_leaving() && self.record.epoch == recorded.epoch
     }
 
     fn serve_queue(&mut self, now: Duration) {
@@ -451,8 +472,7 @@ impl Coordinator {
                 self.queue.start(entry.run(), entry.demand, &queue::settings_of(entry), None, Vec::new());
             }
         }
-        let idle =
-            self.record.unfinished().filter(|entry| self.jobs.get(&entry.run()).is_none_or(Job::is_repair));
+        let idle = self.record.unfinished().filter(|entry| !self.jobs.contains_key(&entry.run()));
         let (started, queued): (Vec<_>, Vec<_>) =
             idle.cloned().partition(|entry| entry.turn == Turn::Started);
         for entry in started {
@@ -476,8 +496,8 @@ impl Coordinator {
 
     fn end_job(&mut self, run: RunId) -> Option<Job> {
         let job = self.jobs.remove(&run);
-        self.repairs.note_change(run);
-        if let Some(job) = job.as_ref().filter(|job| !job.is_repair()) {
+        let had_survey = self.repairs.interrupt(run);
+        if let Some(job) = &job {
             self.queue.end(run);
             self.foresight.note_end(run, self.telemetry.get(&run).map_or(&[], Telemetry::work));
             attempts::forget(&mut self.record, run);
@@ -498,7 +518,7 @@ impl Coordinator {
             noted.sort_by_key(|telemetry| telemetry.noted_since());
             noted.into_iter().rev().skip(ENDED_RUNS_NOTED - 1).for_each(Telemetry::drop_notes);
         }
-        if job.is_some() && self.telemetry.contains_key(&run) && !self.ended.contains(&run) {
+        if (job.is_some() || had_survey) && self.telemetry.contains_key(&run) && !self.ended.contains(&run) {
             self.ended.push_back(run);
             let forgotten = self.ended.drain(..self.ended.len().saturating_sub(ENDED_RUNS_KNOWN));
             forgotten
@@ -526,37 +546,40 @@ impl Coordinator {
         recorded: &Record,
         outbox: &mut Outbox,
     ) {
-        let is_waiting = |job: &Job| !job.is_repair() && !job.is_being_tried();
-        let is_held = self.jobs.get(&run).is_some_and(is_waiting) && self.must_hold_back(run);
+        let is_held =
+            self.jobs.get(&run).is_some_and(|job| !job.is_being_tried()) && self.must_hold_back(run);
         if is_held {
             attempts::withdraw(&mut self.record, run);
         }
-        let is_staying = !self.is_abdicating() && !self.is_leaving();
-        let Self { record, roster, queue, telemetry, jobs, .. } = self;
-        let Some(job) = jobs.get_mut(&run) else { return };
+        let may_claim = self.may_claim(recorded);
+        let Self { record, roster, queue, telemetry, jobs, repairs, .. } = self;
         let mut context = JobContext {
             now,
             is_review_due,
             has_had_turn,
             budget_bytes: self.budget_bytes,
-            may_claim: is_staying && record.epoch == recorded.epoch,
+            may_claim,
             record,
             recorded,
             roster,
             queue,
             telemetry: telemetry.entry(run).or_default(),
             outbox,
-            shunned: job.shunned(now, roster),
-            outlook: std::mem::take(&mut job.outlook),
-            invited: job.invited().cloned(),
+            shunned: Default::default(),
+            outlook: Default::default(),
             events: Vec::new(),
         };
-        if is_held {
-            job.hold_back(&mut context)
-        } else {
-            job.advance(&mut context)
+        if let Some(job) = jobs.get_mut(&run) {
+            (context.shunned, context.outlook) = (job.shunned(now, roster), std::mem::take(&mut job.outlook));
+            if is_held {
+                job.hold_back(&mut context)
+            } else {
+                job.advance(&mut context)
+            }
+            job.outlook = context.outlook;
+        } else if let Some(survey) = repairs.survey.as_mut().filter(|it| it.history.run == run) {
+            survey.advance(&mut context);
         }
-        job.outlook = context.outlook;
         for event in context.events {
             self.apply(now, run, event, outbox);
         }
@@ -644,7 +667,7 @@ impl Coordinator {
             }
             JobEvent::GaveUp(refusal) => {
                 self.succession.is_short = false;
-                if self.end_job(run).is_some_and(|job| !job.is_repair()) {
+                if self.end_job(run).is_some() {
                     self.roster.detector.failures = 0;
                 }
                 self.repairs.note_end(now, run, None);

@@ -75,6 +75,13 @@ impl Copies {
         self.holders.entry(piece).or_default().insert(holder.clone());
     }
 
+    /// Those of the manifest and of the pieces that have all their copies, and how many that is.
+    pub fn copysets(&self) -> (BTreeSet<Vec<Address>>, usize) {
+        let whole =
+            self.holders.values().filter(|it| it.len() >= self.copies).map(|it| it.iter().cloned().collect());
+        (whole.chain([self.sites.keys().cloned().collect()]).collect(), self.copies)
+    }
+
     pub fn completeness(&self) -> Completeness {
         if self.lost.is_empty() { Completeness::Complete } else { Completeness::Incomplete }
     }

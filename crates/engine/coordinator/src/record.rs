@@ -212,6 +212,11 @@ impl Record {
         self
     }
 
+    /// Given the highest that any machine has taken part in.
+    pub(crate) fn next_epoch(&self, highest: EpochId) -> EpochId {
+        EpochId { number: self.epoch.max(highest).number.saturating_add(1), lineage: self.lineage() }
+    }
+
     pub(crate) fn next_stamp(&self) -> Stamp {
         self.wall_clock.max(self.clock.saturating_add(1))
     }

@@ -193,7 +193,7 @@ impl Coordinator {
 
     /// For a record that has lost writes, or has outlived every copy that had what it leaves out.
     pub(super) fn begin_again(&mut self, now: Duration) {
-        while let Some(&run) = self.jobs.keys().next() {
+        for run in Vec::from_iter(self.jobs.keys().copied().chain(self.repairs.runs())) {
             self.note_found(run);
         }
         let lineage = Lineage::draw(self.record.incarnation ^ now.as_nanos() as u64);

@@ -86,7 +86,6 @@ impl Rig {
             outbox: &mut Recorder::new("a".into()),
             shunned: Default::default(),
             outlook: Default::default(),
-            invited: None,
             events: Vec::new(),
         };
         assert!(self.rounds.conclude(Default::default(), context).is_ok());

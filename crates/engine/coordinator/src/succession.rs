@@ -66,7 +66,7 @@ impl Coordinator {
         self.ask_for_complaints(outbox);
         let has_drained = self.is_leaving()
             && self.knows_all(self.now)
-            && self.jobs.values().all(|job| job.stage.epoch().is_none());
+            && self.stages().all(|(_, stage)| stage.epoch().is_none());
         if has_drained || self.succession.complaints >= MOST_COMPLAINTS {
             self.succession.is_resigning |= self.roster.alive().iter().any(|(_, it)| !it.is_draining());
         }
@@ -81,7 +81,7 @@ impl Coordinator {
     }
 
     fn ask_for_complaints(&mut self, outbox: &mut Outbox) {
-        if self.jobs.is_empty() || self.now < self.succession.next_question {
+        if self.stages().next().is_none() || self.now < self.succession.next_question {
             return;
         }
         self.succession.questions += 1;
@@ -125,7 +125,7 @@ impl Coordinator {
         self.succession.is_tied = recorded.challenge <= Some(self.roster.alive().len() as u32);
         let gives_way = may_do_better
             && self.roster.is_complete(now, timing::BRIEF_GRACE)
-            && !self.jobs.values().any(|job| !job.is_repair() && job.stage.members().is_some());
+            && !self.jobs.values().any(|job| job.stage.members().is_some());
         self.succession.holds_back_writes =
             gives_way && now < *self.succession.abdicating_until.get_or_insert(now + timing::ABDICATION);
         if !self.succession.holds_back_writes && self.record.revision == recorded.revision {

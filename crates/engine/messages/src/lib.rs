@@ -17,6 +17,7 @@ mod neighbours;
 mod post;
 mod provenance;
 mod rating;
+pub mod repair;
 mod round;
 pub mod timing;
 mod tree;

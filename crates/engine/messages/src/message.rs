@@ -7,8 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewarp_catalog as catalog;
 use tidewarp_checkpoint::{
-    Address, CheckpointId, Completeness, CopysetId, EpochId, HistoryId, Manifest, ManifestSummary, Parcel,
-    PieceId, RunId, Settings,
+    Address, CheckpointId, Completeness, CopysetId, EpochId, Group, HistoryId, Manifest, ManifestSummary,
+    Parcel, PieceId, RunId, Settings,
 };
 use tidewarp_kernel::CutSums;
 use tidewarp_model::{Table, TileId, Time, WorkerId};
@@ -16,6 +16,7 @@ use tidewarp_rows::{BlockSpan, RowDigest, Slice};
 
 use crate::Blocks;
 use crate::copysets::Site;
+use crate::repair::{Gift, Repair};
 use crate::round::{Poll, Report};
 
 /// Messages between two agents may be lost, but those in one lane arrive in order and never twice.
@@ -69,6 +70,7 @@ pub enum Message {
     TryWorker,
     /// With the share of a core that it got.
     WorkerTried(f32),
+    Repair(Repair),
 }
 
 impl Message {
@@ -79,6 +81,7 @@ impl Message {
             self,
             Self::ToAgent { body: A::Keep { .. } | A::Spread { .. } | A::Tiles { .. } | A::Rows { .. }, .. }
                 | Self::ToCoordinator { body: C::Scenario(..), .. }
+                | Self::Repair(Repair::Give { gift: Gift::Piece(..), .. })
         )
     }
 }
@@ -192,6 +195,8 @@ pub struct RunHoldings {
     pub losses: u32,
     /// Whether this process has written the scenario or read it intact. A manifest names no witness that it did not wait for.
     pub has_scenario: bool,
+    /// Whether it may have pieces that the last of its manifests does not ask of it.
+    pub has_surplus: bool,
     /// Whether it has files of a format that this build does not read, and so can keep no more.
     pub is_unreadable: bool,
 }
@@ -202,6 +207,8 @@ pub struct HeldManifest {
     /// How many copysets it has, and those that this machine is in: none, unless it has every file that it should.
     pub copysets: usize,
     pub own_copysets: BTreeSet<CopysetId>,
+    /// Those that name this machine.
+    pub groups: Vec<Group>,
     /// See [`tidewarp_checkpoint::Owed`].
     pub owed: Vec<CheckpointId>,
 }

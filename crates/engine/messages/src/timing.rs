@@ -151,6 +151,10 @@ pub const BRIEF_REMOVAL: Duration = ms(2000);
 
 /// How often the saved runs are held to the rule on copies. While a run is at work, one is repaired each time.
 pub const REPAIR_GAP: Duration = ms(1000);
+/// A machine that has asked another for a file gives up after this, unless it is told to wait.
+pub const ERRAND_SILENCE: Duration = ms(4000);
+/// Readers that have just been given a manifest have so long to fetch from the holders that it names.
+pub const REST_BEFORE_TIDYING: Duration = ms(4000);
 /// From the start of one scrub of a disk to the next, and the same for a pass, unless it takes longer.
 pub const SCRUB: Duration = ms(10_000);
 pub const SCRUB_PASS: Duration = ms(100_000);

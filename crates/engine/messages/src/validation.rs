@@ -11,6 +11,7 @@ use tidewarp_model::{ModelSpec, Time};
 use tidewarp_rows::PartSizes;
 
 use crate::cargo::MOST_ROWS_IN_A_BUNDLE;
+use crate::repair::{Gift, Repair};
 use crate::{Broadcast, Measurement, Message, Report, ToAgent, ToCoordinator, Work, timing};
 
 pub const MOST_WORKERS_ON_A_MACHINE: u32 = 4096;
@@ -58,6 +59,7 @@ pub fn check(message: &Message) -> Verdict {
             _ => Ok(()),
         },
         Message::ToAgent { body: ToAgent::KeepManifest(manifest), .. }
+        | Message::Repair(Repair::Give { gift: Gift::Manifest(manifest), .. })
         | Message::ToCoordinator { body: ToCoordinator::Manifest(manifest), .. } => check_manifest(manifest),
         Message::ToCoordinator { body: ToCoordinator::Cut(cut), .. } => {
             require(cut.took <= LONGEST_WORKER_TIMEOUT, "a cut took too long")?;

@@ -1,11 +1,13 @@
 //! Feeds the agents, and carries out what they say, as the real process does.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewarp_agent::{AgentInput, AgentOutput, BlockingTask, TaskResult};
 use tidewarp_catalog::files::is_catalogs;
-use tidewarp_checkpoint::{EpochId, Outcome};
+use tidewarp_checkpoint::{EpochId, Manifest, Outcome};
 use tidewarp_coordinator::open_scenario;
+use tidewarp_messages::repair::{Order, Repair, Step};
 use tidewarp_messages::{Broadcast, Message, ToAgent};
 
 use super::checker::is_new_checkpoint;
@@ -79,8 +81,26 @@ impl World<'_> {
         if let Some(before) = before {
             self.check_catalog_on_disk(id, &before);
         }
+        result.restatement().into_iter().for_each(|manifest| self.note_restatement(manifest));
         self.read_logs(id);
         result
+    }
+
+    /// Each of its holders works it out alone, and they must all agree.
+    fn note_restatement(&mut self, manifest: &Arc<Manifest>) {
+        if let Some(known) = self.checker.manifests_of(manifest.run()).find(|it| it.id == manifest.id) {
+            return assert!(*known == **manifest, "two manifests have the id {}", manifest.id);
+        }
+        self.check_prefix(manifest);
+        self.mark(Mark::Restated);
+        if manifest.run() == RUN {
+            let keepers = manifest.scenario.holders.iter().map(|it| machine_at(it));
+            self.checker.members.insert(manifest.id.epoch, keepers.collect());
+            self.checker.note_manifest(manifest);
+        } else {
+            self.checker.other_manifests.insert((manifest.run(), manifest.id), manifest.clone());
+        }
+        self.enter_phase(Mark::ManifestSent, manifest.id.epoch, manifest.gvt);
     }
 
     fn carry_out(&mut self, life: Life) {
@@ -90,6 +110,9 @@ impl World<'_> {
                 AgentOutput::Send { to, message } => {
                     self.observe_message(life, &message);
                     self.observe_sharing(life, &message);
+                    if let Message::Repair(repair) = &message {
+                        self.observe_proof(life.machine, machine_at(&to), repair);
+                    }
                     self.send_message(life, machine_at(&to), message);
                 }
                 AgentOutput::StartWorker(mut assignment, scenario) => {
@@ -164,6 +187,9 @@ impl World<'_> {
             Message::ToAgent { body: ToAgent::Copy { .. }, epoch } => {
                 self.enter_phase(Mark::Repair, *epoch, 0)
             }
+            Message::Repair(Repair::Order(Order { step: Step::Fill(restatement), run, .. })) => {
+                self.enter_phase(Mark::Repair, restatement.id.epoch, run.0)
+            }
             Message::ToAgent { body: ToAgent::Broadcast(broadcast), epoch } => match broadcast {
                 Broadcast::Begin { members, work: Some(work), .. } => {
                     let workers: u32 = work.workers_per_machine.iter().sum();
@@ -201,7 +227,7 @@ impl World<'_> {
                         );
                         self.mark(Mark::OtherRunSaved);
                         self.check_prefix(manifest);
-                        self.checker.other_manifests.insert(manifest.id, manifest.clone());
+                        self.checker.other_manifests.insert((manifest.run(), manifest.id), manifest.clone());
                     }
                     self.enter_phase(Mark::ManifestSent, *epoch, manifest.gvt);
                 }

@@ -30,7 +30,7 @@ pub struct Checker {
     /// Every manifest that was seen on a wire.
     pub manifests: BTreeMap<CheckpointId, Arc<Manifest>>,
     /// The same for the runs that others have submitted.
-    pub other_manifests: BTreeMap<CheckpointId, Arc<Manifest>>,
+    pub other_manifests: BTreeMap<(RunId, CheckpointId), Arc<Manifest>>,
     /// The first piece that any of them listed, by table and number.
     parts: BTreeMap<(usize, usize), PieceId>,
     /// The last whose rows the register offered to clients. This outlives the register.
@@ -94,8 +94,13 @@ impl Checker {
     }
 
     pub fn manifests_of(&self, run: RunId) -> impl Iterator<Item = &Manifest> {
-        let all = if run == RUN { &self.manifests } else { &self.other_manifests };
-        all.values().map(|manifest| &**manifest).filter(move |manifest| manifest.run() == run)
+        let others =
+            self.other_manifests.range((run, CheckpointId::default())..).take_while(move |it| it.0.0 == run);
+        self.manifests
+            .values()
+            .take_while(move |_| run == RUN)
+            .chain(others.map(|it| it.1))
+            .map(|manifest| &**manifest)
     }
 
     pub fn epoch(&self) -> EpochId {
@@ -168,7 +173,7 @@ impl World<'_> {
             let old = self.register.entry_of(other.run()).cloned();
             old.iter().for_each(|old| self.check_stop_is_final(old, other, record));
             if self.check_named_gvt(other) {
-                self.check_copies(&self.checker.other_manifests[&other.manifest], false);
+                self.check_copies(&self.checker.other_manifests[&(other.run(), other.manifest)], false);
             }
         }
         let Some(entry) = new.filter(|&new| Some(new) != old.as_ref()) else { return };

@@ -27,6 +27,7 @@ mod sharing;
 mod sickness;
 mod situations;
 mod stops;
+mod surplus;
 mod workers;
 
 use std::collections::BTreeMap;
@@ -140,6 +141,7 @@ struct World<'a> {
     checker: Checker,
     copies: Copies,
     ledger: ledger::Ledger,
+    surplus: surplus::Surplus,
     story: Story,
     ending: Option<Ending>,
     narrates: bool,
@@ -180,6 +182,7 @@ impl<'a> World<'a> {
             checker: Checker::default(),
             copies: Copies::default(),
             ledger: ledger::Ledger::default(),
+            surplus: Default::default(),
             story: Story::default(),
             ending: None,
             narrates,

@@ -1,4 +1,4 @@
-//! What the system may delete: only what a checkpoint that it has just saved replaces, and what a user has asked it to.
+//! What the system may delete: only what a checkpoint that it has just saved replaces, what a user has asked it to, and [surplus copies](super::surplus).
 
 use std::sync::Arc;
 
@@ -21,7 +21,7 @@ impl World<'_> {
         let complete = || told.iter().filter(|new| saved(new.run()).contains(&new.id));
         let present = self.register.record.as_ref().map(|record| record.lineage());
         let is_earlier = |manifest: &Manifest| Some(manifest.id.epoch.lineage) != present;
-        let mut found_too_late = 0;
+        let (mut found_too_late, mut freed) = (0, 0);
         let lists = |manifest: &Manifest, piece| manifest.pieces().any(|listed| listed.id == piece);
         for name in removed.iter().filter(|name| !self.deletions.asked.iter().any(|run| is_of(name, run))) {
             let is_allowed = if let Some(piece) = PieceId::parse(name) {
@@ -32,7 +32,8 @@ impl World<'_> {
                 };
                 // While a run is recomputed, the published checkpoint is further on than the last that was saved.
                 let entries = self.register.record.iter().flat_map(|record| record.runs.entries());
-                let others = entries.filter_map(|entry| checker.other_manifests.get(&entry.manifest));
+                let others =
+                    entries.filter_map(|entry| checker.other_manifests.get(&(entry.run(), entry.manifest)));
                 let named = checker.saved.iter().chain(&checker.published).chain(others);
                 // A new record may have found a checkpoint that an earlier one had replaced, which its agents cannot know.
                 let was_passed = |found: &&Arc<Manifest>| {
@@ -43,8 +44,12 @@ impl World<'_> {
                     named.filter(|it| lists(it, piece)).partition(was_passed);
                 found_too_late += passed.len() as u64;
                 let was_never_listed = !checker.manifests_of(piece.history.run).any(|it| lists(it, piece));
-                (complete().any(replaces) || was_never_listed && piece.kind == PieceKind::Scenario)
-                    && in_use.is_empty()
+                let is_replaced = (complete().any(replaces)
+                    || was_never_listed && piece.kind == PieceKind::Scenario)
+                    && in_use.is_empty();
+                freed += u64::from(!is_replaced);
+                is_replaced
+                    || self.copies_beside(machine, piece) >= *self.copies_of(piece.history.run).start()
             } else if name.ends_with(".manifest") {
                 let mut known = checker.manifests.values().chain(checker.other_manifests.values());
                 let old = known.find(|old| *name == manifest_name(old.run(), old.id)).expect("it was sent");
@@ -60,8 +65,13 @@ impl World<'_> {
                 // What goes of the catalog is checked apart.
                 true
             };
-            assert!(is_allowed, "m{machine} deleted {name}, which nothing replaces");
+            assert!(
+                is_allowed,
+                "m{machine} deleted {name}, which nothing replaces, and which has too few copies elsewhere"
+            );
         }
         self.mark_times(Mark::FoundStateTidied, found_too_late);
+        self.mark_times(Mark::SurplusFreed, freed);
+        self.note_freed(machine, removed);
     }
 }

@@ -227,6 +227,7 @@ impl Links {
                 }
                 let news = match *message {
                     Message::ToAgent { epoch, .. } => AgentInput::Arriving(epoch),
+                    Message::Repair(_) => AgentInput::Arriving(Default::default()),
                     Message::ToCoordinator { epoch, .. } => {
                         let message = Message::ToCoordinator { epoch, body: ToCoordinator::Headway };
                         AgentInput::Message { from: from.clone(), message }

@@ -77,12 +77,12 @@ impl JobContext<'_> {
     }
 
     /// Says which machines need not probe all the others, which takes 20,000 packets on a hundred. They were working
-    /// together until one was lost, or this is the first try at a repair. If that is a mistake, the next epoch probes in full.
+    /// together until one was lost. If that is a mistake, the next epoch probes in full.
     pub fn proven_links(&self) -> impl Fn(&Address) -> bool + use<> {
-        let (is_first_repair, crew) = (self.invited.is_some(), self.outlook.crew.clone());
+        let crew = self.outlook.crew.clone();
         let is_plain_loss = self.roster.detector.failures == 1
             && crew.iter().filter(|it| self.roster.heartbeat(it).is_none()).count() == 1;
-        move |machine| is_first_repair || (is_plain_loss && crew.contains(machine))
+        move |machine| is_plain_loss && crew.contains(machine)
     }
 
     pub fn ailment_of(&self, machine: &Address) -> Option<Ailment> {

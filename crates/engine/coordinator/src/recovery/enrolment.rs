@@ -38,9 +38,7 @@ impl Enrolment {
     pub fn begin(epoch: EpochId, history: HistoryId, context: &mut JobContext) -> Self {
         context.outlook.note_enrolment(context.now);
         let mut candidates = Vec::new();
-        let mut machines = context.roster.alive();
-        machines.retain(|(machine, _)| context.invited.as_ref().is_none_or(|it| it.contains(*machine)));
-        for (address, heartbeat) in machines {
+        for (address, heartbeat) in context.roster.alive() {
             context.outbox.send(address, Message::Enrol { epoch, history });
             let (address, cores, incarnation) = (address.clone(), heartbeat.cores, heartbeat.incarnation);
             candidates.push(Candidate {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewarp_checkpoint::{
     Address, CheckpointId, EpochId, HistoryId, Manifest, PieceId, Settings, StopReason,
 };
-use tidewarp_messages::{Inventory, Tree, copysets, timing};
+use tidewarp_messages::{Inventory, Tree, timing};
 
 use super::base::{self, Base, Goal, Loader};
 use crate::Entry;
@@ -191,9 +191,8 @@ impl Findings {
 }
 
 pub fn tree(members: &[&Machine], copies: u32, roster: &Roster) -> Tree {
-    let sites: Vec<_> = members.iter().map(|member| roster.site_of(&member.address)).collect();
-    let addresses = members.iter().map(|member| member.address.clone());
-    Tree::new(addresses.collect(), copysets::choose(&sites, copies as usize))
+    let addresses: Arc<[Address]> = members.iter().map(|member| member.address.clone()).collect();
+    Tree::new(addresses.clone(), roster.groups.among(&addresses, copies as usize, roster))
 }
 
 #[cfg(test)]

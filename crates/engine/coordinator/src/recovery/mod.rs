@@ -56,8 +56,7 @@ enum Step {
 
 impl Recovery {
     pub fn begin(history: HistoryId, needs: Needs, context: &mut JobContext) -> Self {
-        let number = context.record.epoch.max(context.roster.highest_epoch()).number.saturating_add(1);
-        let epoch = EpochId { number, lineage: context.record.lineage() };
+        let epoch = context.record.next_epoch(context.roster.highest_epoch());
         context.events.push(JobEvent::Claim(epoch));
         Self { epoch, history, needs, step: Step::Claiming, rescue: None, copies_due: None }
     }

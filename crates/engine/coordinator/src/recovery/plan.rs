@@ -108,9 +108,6 @@ pub fn plan_epoch(
     }
     manifest.owe(findings.owed_by(&manifest, entry));
     let lacks_something = findings.lack_something(&manifest, entry);
-    if lacks_something && context.invited.is_some() {
-        return Err(EpochEnd::Failure("the machines that were asked lack some of its pieces".into()));
-    }
     manifest.outcome = base.outcome;
     manifest.is_catching_up = base.standing == Standing::CatchingUp && !manifest.is_final();
     if let Some(launch) = &launch {

@@ -67,7 +67,9 @@ impl Rescue {
             self.note_headway(context.now);
         }
         if self.short.is_empty() {
-            context.events.extend(self.search.take().map(JobEvent::Searched));
+            context
+                .events
+                .extend(self.search.take().map(|it| JobEvent::Searched(it.ending_with(&self.copies))));
         } else if context.now >= self.deadline || context.roster.detector.changes != self.changes_of_machines
         {
             context.events.push(JobEvent::FellShort);

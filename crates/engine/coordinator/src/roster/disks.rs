@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewarp_checkpoint::{Address, Manifest, ManifestSummary, Outcome, RunId};
+use tidewarp_checkpoint::{Address, Group, Manifest, ManifestSummary, Outcome, RunId};
 use tidewarp_messages::{AgentHeartbeat, HoldingsUpdate, RunHoldings};
 
 use super::{Machine, Roster};
@@ -18,6 +18,8 @@ const BYTES_OF_ANY_RUN: u64 = 1 << 20;
 pub(super) struct Disk {
     runs: BTreeMap<RunId, RunHoldings>,
     bytes: u64,
+    /// How much it has in each, by the last manifest of each run.
+    groups: BTreeMap<Group, u64>,
     version: u64,
     /// Whether they have all come.
     has_told_all: bool,
@@ -35,17 +37,32 @@ impl Disk {
         (self.version, self.writing) = (update.version, update.writing);
         self.is_behind = update.is_partial;
         self.has_told_all |= !update.is_partial;
-        for (run, held) in update.runs {
+        for (run, mut held) in update.runs {
             changed_runs.insert(run);
             self.forget(run);
             self.bytes = self.bytes.wrapping_add(weight(&held));
+            for (group, bytes) in weights(&held) {
+                *self.groups.entry(group.clone()).or_default() += bytes;
+            }
+            for group in held.manifests.iter_mut().flat_map(|it| &mut it.groups) {
+                // Thousands of runs then share one list of names.
+                self.groups.get_key_value(group).into_iter().for_each(|(known, _)| *group = known.clone());
+            }
             self.runs.insert(run, held);
         }
     }
 
     fn forget(&mut self, run: RunId) {
-        self.bytes = self.bytes.wrapping_sub(self.runs.remove(&run).as_ref().map_or(0, weight));
+        let Some(held) = self.runs.remove(&run) else { return };
+        self.bytes = self.bytes.wrapping_sub(weight(&held));
+        weights(&held).for_each(|(group, bytes)| *self.groups.entry(group.clone()).or_default() -= bytes);
+        self.groups.retain(|_, bytes| *bytes > 0);
     }
+}
+
+fn weights(held: &RunHoldings) -> impl Iterator<Item = (&Group, u64)> {
+    let groups = held.manifests.iter().max_by_key(|it| it.summary.id).map_or(&[][..], |it| &it.groups);
+    groups.iter().map(|group| (group, weight(held).min(1 << 40) / groups.len() as u64 + 1))
 }
 
 fn weight(held: &RunHoldings) -> u64 {
@@ -63,6 +80,27 @@ pub struct Holders {
 }
 
 impl Roster {
+    /// Reads the groups off the disks again. Says whether there is a new stray.
+    pub fn find_groups<'a>(&mut self, coming: impl Iterator<Item = &'a Group>) -> bool {
+        let mut found = BTreeMap::<&Group, (usize, u64)>::new();
+        let able =
+            self.machines.iter().filter(|(it, _)| self.heartbeat(it).is_some_and(|it| it.can_keep_copies()));
+        for (group, bytes) in able.flat_map(|(_, machine)| &machine.disk.groups) {
+            let (members, sum) = found.entry(group).or_default();
+            (*members, *sum) = (*members + 1, *sum + bytes);
+        }
+        let mut whole =
+            Vec::from_iter(found.into_iter().filter(|(group, (members, _))| *members == group.len()));
+        whole.sort_by_key(|&(_, (_, bytes))| std::cmp::Reverse(bytes));
+        let all = whole
+            .into_iter()
+            .map(|(group, _)| group.clone())
+            .chain(BTreeSet::from_iter(coming).into_iter().cloned())
+            .collect();
+        let old = std::mem::replace(&mut self.groups, all);
+        !self.groups.strays.is_subset(&old.strays)
+    }
+
     /// How much of all the results a machine has, in coarse steps.
     pub fn fullness(&self, machine: &Address) -> u64 {
         self.machines.get(machine).map_or(0, |it| it.disk.bytes / STEP_OF_FULLNESS)

@@ -14,6 +14,7 @@ use tidewarp_messages::{AgentConfig, AgentHeartbeat, Ailment, HoldingsUpdate, Tr
 use tidewarp_model::Time;
 
 use super::detector::Detector;
+use super::groups::Groups;
 
 pub struct Roster {
     pub build: u64,
@@ -31,6 +32,7 @@ pub struct Roster {
     /// The first and the last of the machines that have lately come, each soon after another.
     arrivals: RangeInclusive<Duration>,
     pub detector: Detector,
+    pub groups: Groups,
     /// Until then, the machines that it does not hear may be following or choosing another coordinator.
     contested_until: Duration,
     /// For how long the register has worked, with no contest, since it last heard most hosts.
@@ -67,6 +69,7 @@ impl Roster {
             machines: BTreeMap::new(),
             arrivals: now..=now,
             detector: Detector::new(now, config),
+            groups: Groups::default(),
             contested_until: now,
             unchallenged_for: Duration::ZERO,
             changed_runs: BTreeSet::new(),

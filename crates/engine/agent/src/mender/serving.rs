@@ -1,0 +1,109 @@
+//! Answers the machines that ask this one for its files, or for proof that it has them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewarp_checkpoint::{Address, FileId, Parcel, PieceId, RunId};
+use tidewarp_messages::repair::{Gift, Repair, Want};
+use tidewarp_messages::{Message, Post, ToAgent, ToCoordinator, timing};
+
+use super::Purpose;
+use crate::Agent;
+use crate::copier::Copier;
+use crate::task::{Task, TaskOutput};
+
+#[derive(Default)]
+pub struct Serving {
+    copier: Copier,
+    /// The number of each request that the copier has.
+    queued: BTreeMap<(PieceId, Address), u64>,
+    /// How many answers each machine is owed, and when they are next told to wait.
+    owed: BTreeMap<Address, usize>,
+    next_news: Duration,
+    /// The pieces that are being freed.
+    going: BTreeMap<RunId, BTreeSet<PieceId>>,
+}
+
+impl Serving {
+    pub fn note_removal(&mut self, run: RunId, pieces: &[PieceId]) {
+        self.going.entry(run).or_default().extend(pieces);
+    }
+
+    pub fn note_removed(&mut self, run: RunId) {
+        self.going.remove(&run);
+    }
+}
+
+impl Agent {
+    pub(super) fn serve(&mut self, asker: &Address, run: RunId, number: u64, want: Want) {
+        let (is_draining, serving) = (self.is_draining(), &mut self.mender.serving);
+        let task = match want {
+            Want::Manifest(id) => Task::ReadManifest { run, id },
+            Want::Piece(piece) => {
+                if serving.queued.insert((piece, asker.clone()), number).is_none() {
+                    *serving.owed.entry(asker.clone()).or_default() += 1;
+                    serving.copier.order(piece, asker.clone());
+                }
+                return;
+            }
+            Want::Proof(pieces) => {
+                let is_going = |piece| serving.going.get(&run).is_some_and(|it| it.contains(piece));
+                if is_draining || pieces.iter().any(is_going) {
+                    return self
+                        .outbox
+                        .send(asker, Message::Repair(Repair::Give { run, number, gift: Gift::Refusal }));
+                }
+                self.mender.errands.entry(run).and_modify(|errand| errand.vouched_for.extend(&pieces));
+                Task::Vouch { pieces, is_thorough: true }
+            }
+        };
+        *serving.owed.entry(asker.clone()).or_default() += 1;
+        self.outbox.push(
+            task.for_repair(self.epoch, Purpose::Request { asker: asker.clone(), run, number, piece: None }),
+        );
+    }
+
+    pub(super) fn answer(
+        &mut self,
+        asker: &Address,
+        run: RunId,
+        number: u64,
+        piece: Option<PieceId>,
+        output: TaskOutput,
+    ) {
+        let serving = &mut self.mender.serving;
+        serving.owed.entry(asker.clone()).and_modify(|count| *count -= 1);
+        let gift = match output {
+            TaskOutput::ForCoordinator(ToCoordinator::Manifest(manifest)) => Gift::Manifest(manifest),
+            TaskOutput::ForAgent(_, ToAgent::Keep { piece, mut bytes }) => {
+                serving.copier.note_read(&mut bytes);
+                Gift::Piece(piece, bytes)
+            }
+            TaskOutput::Vouched { flawed, .. } if flawed.is_empty() => Gift::Proof,
+            _ => {
+                if let Some(piece) = piece {
+                    serving.copier.note_read(&mut Parcel::from(Vec::new()));
+                    self.holdings.note_doubt(FileId::Piece(piece));
+                }
+                Gift::Refusal
+            }
+        };
+        self.outbox.send(asker, Message::Repair(Repair::Give { run, number, gift }));
+    }
+
+    /// The machine's limits are shared with the epochs that are `copying` there.
+    pub(crate) fn send_what_is_asked(&mut self, now: Duration, has_workers: bool, copying: usize) {
+        let serving = &mut self.mender.serving;
+        while let Some(Task::ReadPiece { piece, to }) = serving.copier.next(now, has_workers, copying + 1) {
+            let number = serving.queued.remove(&(piece, to.clone())).expect("each order is queued");
+            let purpose =
+                Purpose::Request { asker: to.clone(), run: piece.history.run, number, piece: Some(piece) };
+            self.outbox.push(Task::ReadPiece { piece, to }.for_repair(self.epoch, purpose));
+        }
+        if now >= serving.next_news {
+            serving.next_news = now + timing::ARRIVAL_NEWS;
+            serving.owed.retain(|_, count| *count > 0);
+            serving.owed.keys().for_each(|asker| self.outbox.send(asker, Message::Repair(Repair::Wait)));
+        }
+    }
+}

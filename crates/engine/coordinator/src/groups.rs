@@ -1,0 +1,159 @@
+//! The cluster's groups: which machines keep copies together. Disks that are lost together cost data only if they are a group.
+//!
+//! They are not saved anywhere, but read off what the disks hold, so no coming or going of a machine reshuffles the others.
+//! Each machine's heaviest few are *established*. New pieces go to those where they can, and repairs empty the rest, which are *strays*.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidewarp_checkpoint::{Address, Group};
+use tidewarp_messages::copysets::{self, Spread};
+
+use crate::roster::Roster;
+
+/// Of each size. With one, the partner of a lost machine could be given no other until a whole group had been moved.
+const MOST_ON_A_MACHINE: usize = 3;
+
+#[derive(Default)]
+pub struct Groups {
+    /// Heaviest first.
+    established: BTreeMap<Address, Vec<Group>>,
+    pub strays: BTreeSet<Group>,
+}
+
+/// The machines that can keep a run's copies, in the order of the list of hosts.
+pub struct Keepers<'a> {
+    pub able: Vec<&'a Address>,
+    pub copies: usize,
+    wanted: Spread,
+    roster: &'a Roster,
+}
+
+impl FromIterator<Group> for Groups {
+    /// Takes the heaviest first.
+    fn from_iter<I: IntoIterator<Item = Group>>(all: I) -> Self {
+        let mut groups = Self::default();
+        all.into_iter().for_each(|group| groups.add(&group));
+        groups
+    }
+}
+
+impl Groups {
+    pub fn add(&mut self, group: &Group) {
+        if group.iter().any(|machine| self.of(machine, group.len()).any(|it| it == group)) {
+            // It is established already.
+        } else if group.iter().any(|machine| self.is_full(machine, group.len())) {
+            self.strays.insert(group.clone());
+        } else {
+            group.iter().for_each(|it| self.established.entry(it.clone()).or_default().push(group.clone()));
+        }
+    }
+
+    fn of(&self, machine: &Address, size: usize) -> impl Iterator<Item = &Group> + use<'_> {
+        self.established.get(machine).into_iter().flatten().filter(move |it| it.len() == size)
+    }
+
+    fn is_full(&self, machine: &Address, size: usize) -> bool {
+        self.of(machine, size).count() >= MOST_ON_A_MACHINE
+    }
+
+    /// The ranks that keep each member's pieces, its own first. Groups that do not overlap are taken first, so that the disks share the work.
+    pub fn among(&self, members: &[Address], copies: usize, roster: &Roster) -> Arc<[Vec<u32>]> {
+        let sites = Vec::from_iter(members.iter().map(|it| roster.site_of(it)));
+        let ranks = BTreeMap::from_iter(members.iter().zip(0..));
+        let spread = |ranks: &[u32]| Spread::of(copies, ranks.iter().map(|&rank| sites[rank as usize]));
+        let wanted = Spread::of(copies, sites.iter().copied());
+        let mut chosen = BTreeMap::<u32, Vec<u32>>::new();
+        for may_overlap in [false, true] {
+            for (member, rank) in members.iter().zip(0..) {
+                let present =
+                    |group: &Group| group.iter().map(|it| ranks.get(it).copied()).collect::<Option<Vec<_>>>();
+                let is_free = |group: &[u32]| {
+                    group.iter().all(|it| !chosen.contains_key(it) || (may_overlap && *it != rank))
+                };
+                let found = self
+                    .of(member, copies)
+                    .filter_map(present)
+                    .find(|it| is_free(it) && spread(it) >= wanted);
+                found.iter().flatten().for_each(|&it| {
+                    _ = chosen.entry(it).or_insert_with(|| found.clone().unwrap_or_default())
+                });
+            }
+        }
+        let everyone = Vec::from_iter(0..members.len() as u32);
+        let rest = Vec::from_iter(everyone.iter().copied().filter(|it| !chosen.contains_key(it)));
+        let line = if spread(&rest) >= wanted { rest } else { everyone };
+        let new = copysets::choose(&Vec::from_iter(line.iter().map(|&it| sites[it as usize])), copies);
+        for (&rank, places) in line.iter().zip(&*new) {
+            chosen.entry(rank).or_insert_with(|| places.iter().map(|&place| line[place as usize]).collect());
+        }
+        chosen.iter_mut().for_each(|(rank, group)| group.sort_by_key(|it| it != rank));
+        chosen.into_values().collect()
+    }
+}
+
+impl<'a> Keepers<'a> {
+    /// `None` if they are too few.
+    pub fn of(roster: &'a Roster, copies: usize) -> Option<Self> {
+        let able = roster.alive().into_iter().filter(|(_, it)| it.can_keep_copies());
+        let able = Vec::from_iter(able.map(|(machine, _)| machine));
+        let wanted = Spread::of(copies, able.iter().map(|it| roster.site_of(it)));
+        (able.len() >= copies).then_some(Self { able, copies, wanted, roster })
+    }
+
+    pub fn are_enough<'b>(&self, machines: impl IntoIterator<Item = &'b Address>) -> bool {
+        self.spread(machines) >= self.wanted
+    }
+
+    pub fn spread<'b>(&self, machines: impl IntoIterator<Item = &'b Address>) -> Spread {
+        Spread::of(self.copies, machines.into_iter().map(|it| self.roster.site_of(it)))
+    }
+
+    pub fn is_fit(&self, machine: &Address) -> bool {
+        self.roster.heartbeat(machine).is_some_and(|it| it.is_fit())
+    }
+
+    /// Where a group's pieces belong, given the machines that have them all. That may be where they are.
+    pub fn regroup(&self, group: &Group, holders: &[Address], groups: &Groups) -> Group {
+        let can_keep = |it: &Address| self.roster.heartbeat(it).is_some_and(|it| it.can_keep_copies());
+        let mut staying = Vec::from_iter(holders.iter().filter(|it| can_keep(it)));
+        let is_sound = |it: &Group| it.iter().all(can_keep) && self.are_enough(it.iter());
+        if staying.len() == group.len()
+            && group.len() == self.copies
+            && is_sound(group)
+            && !groups.strays.contains(group)
+        {
+            return group.clone();
+        }
+        let load =
+            |it: &Address| (!self.is_fit(it), groups.of(it, self.copies).count(), self.roster.fullness(it));
+        if staying.is_empty() {
+            staying.extend(self.able.iter().copied().min_by_key(|it| load(it)));
+        }
+        let overlap = |group: &Group| group.iter().filter(|it| staying.contains(it)).count();
+        let known = staying.iter().flat_map(|it| groups.of(it, self.copies)).filter(|it| is_sound(it));
+        let is_crowded = staying.iter().any(|it| groups.is_full(it, self.copies));
+        let best = known.min_by_key(|it| Reverse(overlap(it)));
+        if let Some(best) = best.filter(|it| is_crowded || overlap(it) >= staying.len().min(self.copies)) {
+            return best.clone();
+        }
+        // Neighbours in the list of hosts are likely to share a rack.
+        let first = self.able.iter().position(|it| *it == staying[0]).unwrap_or(0);
+        let distance = |at: usize| at.abs_diff(first).min(self.able.len() - at.abs_diff(first));
+        let mut chosen = BTreeSet::new();
+        while !self.are_enough(&chosen) {
+            let rest = self.able.iter().enumerate().filter(|(_, it)| !chosen.contains(**it));
+            let best = rest.max_by_key(|&(at, &it)| {
+                (
+                    self.spread(chosen.iter().chain([it])),
+                    staying.contains(&it),
+                    Reverse(load(it)),
+                    distance(at),
+                )
+            });
+            chosen.insert(Address::clone(best.expect("all together are enough").1));
+        }
+        chosen.into_iter().collect()
+    }
+}
