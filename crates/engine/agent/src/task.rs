@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use tidewarp_catalog::files::{self, Stored, Written};
 use tidewarp_checkpoint::{
     Address, CheckpointId, Completeness, Contents, CutId, EpochId, FileId, Flaws, Headway, HistoryId,
-    Manifest, Parcel, PieceId, PieceKind, PieceStore, RunId, Spool, StopReason, Storage, StoreError,
+    Manifest, Outcome, Parcel, PieceId, PieceKind, PieceStore, RunId, Spool, StopReason, Storage, StoreError,
     Tombstones, Unbounded,
 };
 use tidewarp_coordinator::{ModelInfo, ModelOrder, Plan, PlanRequest};
@@ -366,9 +366,12 @@ fn perform(
             TaskOutput::Vouched { intact, flawed }
         }
         Task::Free { manifest, surplus } => {
-            // Some other disk may have a further checkpoint, which may list an old tail.
-            let completeness =
-                if manifest.is_final() { Completeness::Complete } else { Completeness::Behind };
+            // A stopped run may list pieces that are lost, and another disk may have a further checkpoint of a queued one.
+            let completeness = match manifest.outcome {
+                Outcome::Finished => Completeness::Complete,
+                Outcome::Running => Completeness::Behind,
+                Outcome::Stopped { .. } => Completeness::Incomplete,
+            };
             let removed = store.tidy(&manifest, completeness).unwrap_or_default();
             surplus.iter().for_each(|piece| _ = store.0.delete(&piece.to_string()));
             TaskOutput::Tidied { run: manifest.run(), removed }

@@ -42,7 +42,7 @@ pub struct Checker {
     /// The checkpoints that were found to have all their copies when they were saved.
     pub complete: BTreeSet<CheckpointId>,
     /// The checkpoints that the record under which they were made took note of.
-    pub recorded: BTreeSet<CheckpointId>,
+    pub recorded: BTreeSet<(RunId, CheckpointId)>,
     /// The runs of which a command has been confirmed, in order.
     pub acknowledged: Vec<RunId>,
     /// Each run, with each record that has had an entry for it or under which it was confirmed.
@@ -162,8 +162,8 @@ impl World<'_> {
         self.checker.coordinators.insert((machine_at(&record.coordinator), record.incarnation), self.now);
         self.checker.taken_on.extend(record.runs.entries().map(|entry| (entry.run(), record.lineage())));
         self.checker.changes.extend(record.runs.entries().map(|entry| (entry.run(), entry.changed)));
-        let saved = record.runs.entries().map(|entry| entry.saved);
-        self.checker.recorded.extend(saved.filter(|id| id.epoch.lineage == record.lineage()));
+        let saved = record.runs.entries().map(|entry| (entry.run(), entry.saved));
+        self.checker.recorded.extend(saved.filter(|(_, id)| id.epoch.lineage == record.lineage()));
         self.note_offers(record);
         self.check_queue(record);
         self.check_commands_hold(record);

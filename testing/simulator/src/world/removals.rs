@@ -17,8 +17,10 @@ impl World<'_> {
             removed.iter().any(|name| self.deletions.acknowledged.iter().any(|run| is_of(name, run)));
         self.mark_times(Mark::DeletedLate, is_late.into());
         let (checker, told) = (&self.checker, &self.machines[machine].told_saved);
-        let saved = |run| if run == RUN { &checker.complete } else { &checker.recorded };
-        let complete = || told.iter().filter(|new| saved(new.run()).contains(&new.id));
+        let is_saved = |run, id| {
+            if run == RUN { checker.complete.contains(&id) } else { checker.recorded.contains(&(run, id)) }
+        };
+        let complete = || told.iter().filter(|new| is_saved(new.run(), new.id));
         let present = self.register.record.as_ref().map(|record| record.lineage());
         let is_earlier = |manifest: &Manifest| Some(manifest.id.epoch.lineage) != present;
         let (mut found_too_late, mut freed) = (0, 0);
@@ -58,8 +60,11 @@ impl World<'_> {
                 let restates = |new: &Arc<Manifest>| covers(new) && old.pieces().all(|it| lists(new, it.id));
                 // An agent cannot know what a later record has found on other disks.
                 let record = self.register.record.iter().filter(|it| it.lineage() == old.id.epoch.lineage);
-                let is_in_use = checker.saved.iter().any(|saved| saved.id == old.id)
-                    || record.flat_map(|record| record.runs.entries()).any(|entry| entry.manifest == old.id);
+                let is_in_use =
+                    checker.saved.iter().any(|saved| (saved.run(), saved.id) == (old.run(), old.id))
+                        || record
+                            .flat_map(|record| record.runs.entries())
+                            .any(|entry| (entry.run(), entry.manifest) == (old.run(), old.id));
                 (complete().any(covers) || told.iter().any(restates)) && !is_in_use
             } else {
                 // What goes of the catalog is checked apart.

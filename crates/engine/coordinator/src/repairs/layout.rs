@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewarp_catalog::{Entry, Standing};
-use tidewarp_checkpoint::{Address, CheckpointId, Group, Lineage, ManifestSummary};
+use tidewarp_checkpoint::{Address, CheckpointId, Group, Lineage, ManifestSummary, Outcome};
 use tidewarp_messages::DiskFault;
 use tidewarp_messages::repair::{Move, Restatement};
 use tidewarp_model::hash::mix;
@@ -62,7 +62,9 @@ impl Layout {
             layout.with_spares.extend(has_spares(held, entry).then(|| machine.clone()));
             let may_remove = !heartbeat.is_draining()
                 && matches!(heartbeat.disk_fault, None | Some(DiskFault::Refused(_)));
-            if may_remove && !manifests().any(is_further) {
+            let is_stopped = matches!(entry.outcome, Outcome::Stopped { .. });
+            // A stopped run may yet have to go on from another checkpoint.
+            if may_remove && (!is_stopped || manifests().all(|it| it.gvt == entry.gvt)) {
                 let is_needless = held.has_scenario && manifests().next().is_none();
                 let has_surplus =
                     held.has_surplus || is_needless || manifests().any(|it| it.id != entry.saved);
