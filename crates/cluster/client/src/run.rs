@@ -98,11 +98,17 @@ impl Run {
         &self,
         scenario: &Scenario,
         settings: &Settings,
+        leaves_copies: bool,
         lineage: Lineage,
     ) -> Result<(), Error> {
         let body = SUBMISSION.encode(&Submission { scenario: scenario.clone(), settings: settings.clone() });
-        self.command(Method::PUT, &format!("?lineage={lineage}"), "application/octet-stream", body.into())
-            .await
+        self.command(
+            Method::PUT,
+            &format!("?lineage={lineage}&default_copies={leaves_copies}"),
+            "application/octet-stream",
+            body.into(),
+        )
+        .await
     }
 
     /// `dead` names hosts whose etcd members are gone for good.

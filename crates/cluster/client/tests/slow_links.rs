@@ -66,7 +66,7 @@ async fn downloads_that_crowd_each_other_out_all_arrive() {
 async fn an_upload_may_take_longer_than_the_patience() {
     let (run, requests) = behind_a_link(Duration::ZERO).await;
     let scenario = Scenario { text: " ".repeat(100_000).into(), ..Scenario::default() };
-    run.submit(&scenario, &Default::default(), Lineage::UNKNOWN).await.unwrap();
+    run.submit(&scenario, &Default::default(), false, Lineage::UNKNOWN).await.unwrap();
     assert_eq!(requests.load(Ordering::Relaxed), 1);
 }
 

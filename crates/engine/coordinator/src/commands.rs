@@ -15,6 +15,9 @@ use crate::{Census, Effect, NoAnswer};
 /// A run's entry keeps eight bytes for each, and must fit in the record.
 const MOST_COMMANDS: usize = 10_000;
 
+/// A power cut that kills one disk in a hundred costs so many machines some results about one time in fifty: see `journal/groups.md`.
+const MOST_MACHINES_FOR_TWO_COPIES: usize = 200;
+
 enum Accepted {
     /// It is done once the disks show what the record says.
     AwaitsDisks(Kind),
@@ -34,7 +37,10 @@ impl Coordinator {
                     Err(Refusal::NotYet(NoAnswer::CensusUnderWay.to_string())),
                 ));
             }
-            Command::Submit { history, scenario, settings, first_tried_under, after } => {
+            Command::Submit { history, scenario, mut settings, leaves_copies, first_tried_under, after } => {
+                if leaves_copies && self.roster.known().count() > MOST_MACHINES_FOR_TWO_COPIES {
+                    settings.copies = settings.copies.max(3);
+                }
                 let is_first_life = match first_tried_under {
                     Some(lineage) => lineage == self.record.lineage(),
                     // It may be a repeat too, of a run that only an unheard host has.

@@ -157,3 +157,67 @@ impl<'a> Keepers<'a> {
         chosen.into_iter().collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tidewarp_fixtures::{config, heartbeat};
+    use tidewarp_messages::{AgentHeartbeat, Draining};
+    use tidewarp_model::hash::mix;
+
+    use super::*;
+
+    fn hear(roster: &mut Roster, machine: &Address, can_keep: bool) {
+        let draining = (!can_keep).then(Draining::default);
+        roster.hear(Duration::ZERO, machine, AgentHeartbeat { draining, ..heartbeat() }, None);
+    }
+
+    /// Moves the pieces of every group to where they belong, until none moves.
+    fn settle(kept: &mut BTreeMap<Group, u64>, copies: usize, roster: &mut Roster) {
+        for _ in 0..10 {
+            let mut heaviest =
+                Vec::from_iter(kept.iter().filter(|it| !it.0.iter().any(|it| roster.is_draining(it))));
+            heaviest.sort_by_key(|it| Reverse(it.1));
+            let mut groups = Groups::from_iter(heaviest.into_iter().map(|it| it.0.clone()));
+            let (keepers, old) = (Keepers::of(roster, copies).unwrap(), std::mem::take(kept));
+            for (group, runs) in &old {
+                let new = keepers.regroup(group, group, &groups);
+                groups.add(&new);
+                *kept.entry(new).or_default() += runs;
+            }
+            roster.groups = groups;
+            if *kept == old {
+                return;
+            }
+        }
+        panic!("pieces keep moving");
+    }
+
+    #[test]
+    fn no_machine_is_in_more_than_three_groups_whichever_run_together_and_whichever_are_lost() {
+        let machines = Vec::from_iter((0..60).map(|it| Address::from(format!("m{it}"))));
+        for copies in [2, 3] {
+            let (mut roster, mut kept) = (Roster::new(Duration::ZERO, &config(), None), BTreeMap::new());
+            machines.iter().for_each(|it| hear(&mut roster, it, true));
+            for turn in 0..300 {
+                let draw = |nth: u64| &machines[(mix(100 * turn + nth) % 60) as usize];
+                let members = BTreeSet::from_iter(
+                    (0..4 + turn % 40).map(draw).chain(&machines[turn as usize % 57..][..3]),
+                );
+                let members = Vec::from_iter(members.into_iter().cloned());
+                for ranks in &*roster.groups.among(&members, copies, &roster) {
+                    let group = BTreeSet::from_iter(ranks.iter().map(|&it| members[it as usize].clone()));
+                    *kept.entry(Group::from_iter(group)).or_default() += 1;
+                }
+                hear(&mut roster, draw(99), false);
+                settle(&mut kept, copies, &mut roster);
+                assert!(kept.keys().all(|it| it.len() == copies && !it.contains(draw(99))));
+                hear(&mut roster, draw(99), true);
+                let most =
+                    machines.iter().map(|it| kept.keys().filter(|group| group.contains(it)).count()).max();
+                assert!(most <= Some(3), "{most:?} groups of {copies} in turn {turn}");
+            }
+        }
+    }
+}

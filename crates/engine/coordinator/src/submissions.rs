@@ -75,7 +75,14 @@ mod tests {
     fn submit(coordinator: &mut Coordinator, now: Duration, run: u64) {
         let (scenario, settings) = (Scenario::default(), Settings::default());
         let history = HistoryId::of(RunId(run), &scenario);
-        let command = Command::Submit { history, scenario, settings, first_tried_under: None, after: None };
+        let command = Command::Submit {
+            history,
+            scenario,
+            settings,
+            leaves_copies: false,
+            first_tried_under: None,
+            after: None,
+        };
         coordinator.command(now, run, command, &mut Recorder::new("a".into()));
     }
 

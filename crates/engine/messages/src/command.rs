@@ -13,6 +13,8 @@ pub enum Command {
         history: HistoryId,
         scenario: Scenario,
         settings: Settings,
+        /// Whether the client has left the number of copies to the cluster.
+        leaves_copies: bool,
         /// The record's lineage before the client first sent this. If it has changed, an earlier try may have started
         /// the run, and clients may have been told how far it had got. Without it, the run is taken
         /// for new only if every host has been heard.

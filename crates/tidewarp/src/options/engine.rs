@@ -45,7 +45,7 @@ pub struct EngineOptions {
     /// Each worker's budget, such as 256MiB [default: 512MiB, or more for a local run with few workers]
     #[arg(long, value_name = "SIZE")]
     memory: Option<bytesize::ByteSize>,
-    /// Machines that hold each checkpoint, 2 or more [default: 2]
+    /// Machines that hold each checkpoint, 2 or more [default: 2, or 3 on a cluster of over 200]
     #[arg(long, value_name = "N")]
     pub copies: Option<u32>,
     /// From one checkpoint to the next [default: 1s, or longer if they are costly]

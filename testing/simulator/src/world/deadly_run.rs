@@ -61,7 +61,14 @@ impl World<'_> {
             (self.plan.subject.scenario.clone(), settings_of(&self.plan, DEADLY_RUN));
         scenario.overrides.push(POISON.into());
         let history = HistoryId::of(DEADLY_RUN, &scenario);
-        let command = Command::Submit { history, scenario, settings, first_tried_under: None, after: None };
+        let command = Command::Submit {
+            history,
+            scenario,
+            settings,
+            leaves_copies: false,
+            first_tried_under: None,
+            after: None,
+        };
         if let Some(life) = self.find_coordinator() {
             self.tell(Duration::ZERO, life, AgentInput::Command { request: DEADLY_REQUEST, command });
         }

@@ -104,6 +104,7 @@ pub fn submission(plan: &Plan, run: RunId) -> Command {
         history: HistoryId::of(run, &scenario),
         scenario,
         settings,
+        leaves_copies: false,
         first_tried_under: None,
         after: None,
     }
@@ -160,7 +161,14 @@ impl World<'_> {
         let (mut scenario, settings) = (self.plan.subject.scenario.clone(), self.plan.settings.clone());
         scenario.overrides.push("seed=1".into());
         let history = HistoryId::of(RUN, &scenario);
-        let command = Command::Submit { history, scenario, settings, first_tried_under: None, after: None };
+        let command = Command::Submit {
+            history,
+            scenario,
+            settings,
+            leaves_copies: false,
+            first_tried_under: None,
+            after: None,
+        };
         self.input(life, AgentInput::Command { request: REUSED_ID_REQUEST, command });
     }
 

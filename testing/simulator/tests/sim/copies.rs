@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use tidewarp_phold::Phold;
-use tidewarp_simulator::{Aim, Fault, Mark, Plan, PlannedFault, Script, Subject, Unscripted};
+use tidewarp_simulator::{Aim, Fault, Mark, Plan, PlannedFault, Script, Story, Subject, Unscripted};
 
-use crate::wire::{finish, finish_after, needed_an_operator, quiet_plan};
+use crate::wire::{Blow, finish, finish_after, needed_an_operator, quiet_plan};
 
 /// The victim and the length in seconds of each fault in turn.
 struct Aims(std::vec::IntoIter<(usize, u64)>);
@@ -166,5 +166,31 @@ fn while_some_pieces_are_out_of_reach_the_others_are_copied_again() {
             (plan.settings.patience, plan.settings.workers) = (Duration::from_secs(60), Some(6));
         });
         assert!(!needed_an_operator(&story), "{story:?}");
+    }
+}
+
+/// A machine is away for long enough to be replaced, and returns with its disk. Then comes this blow, if any.
+fn after_a_return(seed: u64, blow: Option<Blow>) -> Story {
+    let away = (Fault::PowerCut, 1, 90_000, 6000);
+    let end = (Fault::StolenTime, 0, 60_000, 1);
+    finish_after(seed, 6, &Vec::from_iter([away].into_iter().chain(blow).chain([end])), |plan| {
+        plan.settings.workers = Some(6)
+    })
+}
+
+#[test]
+fn a_finished_run_gets_other_holders_with_no_epoch_and_the_old_ones_free_their_copies() {
+    for seed in 1..=4 {
+        let marks = after_a_return(seed, None).marks;
+        assert!(marks.contains_key(&Mark::Restated) && marks.contains_key(&Mark::SurplusFreed), "{marks:?}");
+        assert_eq!(marks[&Mark::Enrolment], 1, "seed {seed}");
+    }
+}
+
+/// The blow falls between the return and the freeing, on a holder of the same pieces, and no scrub finds it in time.
+#[test]
+fn no_copy_is_freed_for_one_that_has_just_vanished_or_decayed() {
+    for (seed, fault) in (1..=16).zip([Fault::VanishedFiles, Fault::BitRot].into_iter().cycle()) {
+        after_a_return(seed, Some((fault, 4, 9000, 1)));
     }
 }

@@ -1,12 +1,13 @@
 //! Submitting, cancelling, resuming and deleting. Whichever agent is asked has the coordinator do it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::extract::{Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use tidewarp_api::{Cancellation, Resumption, SettingsPatch, Submission};
 use tidewarp_catalog::Heads;
 use tidewarp_checkpoint::{HistoryId, RunId, Settings};
@@ -28,6 +29,15 @@ const LONGEST_QUOTED_STRING: usize = 64 << 10;
 #[derive(Deserialize)]
 pub(super) struct FirstTry {
     lineage: Option<String>,
+    /// For the binary format, which has every setting.
+    #[serde(default)]
+    default_copies: bool,
+}
+
+#[derive(Deserialize)]
+struct StatedCopies {
+    #[serde(default)]
+    settings: BTreeMap<String, IgnoredAny>,
 }
 
 /// A patch may take many times its size once it is decoded, so it is first held to the keys and types of the settings.
@@ -60,10 +70,17 @@ pub(super) async fn submit(
         let _turn = turn;
         let Submission { scenario, settings } =
             if is_json { json(&body)? } else { SUBMISSION.decode(&body).map_err(Failure::bad_input)? };
+        let leaves_copies = first_try.default_copies
+            || (is_json
+                && serde_json::from_slice(&body)
+                    .is_ok_and(|it: StatedCopies| !it.settings.contains_key("copies")));
         requests.check_names(scenario.unshared_bytes())?;
         let (room, history) =
             (requests.take_more(body.len(), scenario.bytes())?, HistoryId::of(run, &scenario));
-        Ok::<_, Failure>((Command::Submit { history, scenario, settings, first_tried_under, after }, room))
+        Ok::<_, Failure>((
+            Command::Submit { history, scenario, settings, leaves_copies, first_tried_under, after },
+            room,
+        ))
     };
     let (command, _room) = tokio::task::spawn_blocking(decode).await.map_err(Failure::unsure)??;
     if is_large {

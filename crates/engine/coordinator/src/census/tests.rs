@@ -421,7 +421,14 @@ fn a_cancel_calls_off_a_submission_and_stops_its_run_if_that_turns_up_on_a_disk(
         let (mut coordinator, mut outbox) =
             (census(&[(None, None), (None, None)]), Recorder::new("a".into()));
         let (scenario, settings) = Default::default();
-        let submit = Command::Submit { history: HISTORY, scenario, settings, first_tried_under, after: None };
+        let submit = Command::Submit {
+            history: HISTORY,
+            scenario,
+            settings,
+            leaves_copies: false,
+            first_tried_under,
+            after: None,
+        };
         let after = Ticket::new(Decisions::default().heads(), 1);
         coordinator.command(Duration::ZERO, 1, submit, &mut outbox);
         coordinator.command(

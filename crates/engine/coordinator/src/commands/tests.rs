@@ -32,7 +32,14 @@ fn ticket(coordinator: &Coordinator, random: u32) -> Ticket {
 
 fn submission(after: Option<Ticket>) -> Command {
     let (scenario, settings) = Default::default();
-    Command::Submit { history: HISTORY, scenario, settings, first_tried_under: None, after }
+    Command::Submit {
+        history: HISTORY,
+        scenario,
+        settings,
+        leaves_copies: false,
+        first_tried_under: None,
+        after,
+    }
 }
 
 /// As the saving of its job's first manifest would.
@@ -86,6 +93,32 @@ fn a_deletion_is_adopted_only_if_it_had_seen_the_submission_and_every_command() 
 }
 
 #[test]
+fn a_large_cluster_keeps_a_third_copy_unless_it_is_told_how_many() {
+    let has_three = |(machines, leaves_copies): (usize, bool)| {
+        let (mut coordinator, (scenario, settings)) = (in_office(record_with(&[])), Default::default());
+        coordinator.roster.expect(&(HOSTS.len()..machines).map(|it| it.to_string().into()).collect());
+        refusal(
+            &mut coordinator,
+            Command::Submit {
+                history: HISTORY,
+                scenario,
+                settings,
+                leaves_copies,
+                first_tried_under: None,
+                after: None,
+            },
+        );
+        let settings = Settings { copies: 3, ..Settings::default() };
+        coordinator.jobs[&HISTORY.run].is_doing(&Intent::Submit {
+            scenario: Default::default(),
+            settings,
+            standing: Standing::Current,
+        })
+    };
+    assert_eq!([(200, true), (201, true), (201, false)].map(has_three), [false, true, false]);
+}
+
+#[test]
 fn a_resumption_is_refused_if_a_cancel_has_come_since_its_client_looked() {
     let (mut coordinator, run) = (coordinator(Outcome::Running), HISTORY.run);
     let resume = |after| resumption(None, None, after);
@@ -132,6 +165,7 @@ fn submissions_get_their_epochs_in_the_order_of_their_coming() {
             history: HistoryId { run, ..HISTORY },
             scenario,
             settings,
+            leaves_copies: false,
             first_tried_under: None,
             after: None,
         };

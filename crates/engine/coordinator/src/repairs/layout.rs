@@ -36,10 +36,22 @@ pub struct Plan {
     pub keepers: BTreeSet<Address>,
 }
 
+/// Whether a machine that is up has one that an epoch might take up.
+pub fn has_further_checkpoint(entry: &Entry, present: Lineage, roster: &Roster) -> bool {
+    let held = roster.holdings(entry.run()).filter_map(|(.., held)| held).flat_map(|it| &it.manifests);
+    let is_further = |it: &&ManifestSummary| it.history == entry.history && it.gvt > entry.gvt;
+    held.map(|it| &it.summary)
+        .filter(is_further)
+        .any(|it| !is_left_unpublished(entry, it.id, it.gvt, present, it.id.sequence > 0))
+}
+
 impl Layout {
     /// `None` if an epoch may find a better checkpoint for the run.
     pub fn of(entry: &Entry, present: Lineage, roster: &Roster) -> Option<Self> {
         if entry.manifest != entry.saved || entry.standing == Standing::Recomputing || entry.is_at_work() {
+            return None;
+        }
+        if has_further_checkpoint(entry, present, roster) {
             return None;
         }
         let mut layout = Self::default();
@@ -47,12 +59,6 @@ impl Layout {
             let Some(held) = held else { continue };
             let manifests =
                 || held.manifests.iter().map(|it| &it.summary).filter(|it| it.history == entry.history);
-            let is_further = |it: &ManifestSummary| it.gvt > entry.gvt;
-            if manifests().any(|it| {
-                is_further(it) && !is_left_unpublished(entry, it.id, it.gvt, present, it.id.sequence > 0)
-            }) {
-                return None;
-            }
             if let Some(own) = whole(held, entry) {
                 own.groups
                     .iter()

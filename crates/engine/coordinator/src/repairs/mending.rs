@@ -13,7 +13,7 @@ use tidewarp_messages::repair::{Order, Restatement, Step};
 use tidewarp_messages::timing;
 use tidewarp_model::hash::mix;
 
-use super::layout::{Layout, Plan};
+use super::layout::{Layout, Plan, has_further_checkpoint};
 use super::orders::Urgency;
 use crate::breach::whole;
 use crate::outbox::Outbox;
@@ -136,6 +136,9 @@ impl Coordinator {
                     .all(|it| roster.held_by(it, run).and_then(|held| whole(held, &new)).is_some())
                 {
                     ended.extend((now > *deadline).then_some((run, Ending::Failed)));
+                } else if has_further_checkpoint(old, record.lineage(), roster) {
+                    // A machine may have been chosen before it had said what it holds.
+                    ended.push((run, Ending::Overtaken));
                 } else if has_room && record.recent.len() < MOST_CHANGES_IN_THE_RECORD {
                     record.enter(new);
                     ended.push((run, Ending::Done));
@@ -172,6 +175,10 @@ impl Coordinator {
     }
 
     fn begin_freeing(&mut self, entry: Entry, layout: &Layout) {
+        // A manifest replaces nothing until the register holds it.
+        if self.replication.copy.entry(entry.run()).is_none_or(|it| it.saved != entry.saved) {
+            return;
+        }
         let (urgency, mut keepers) = (Urgency::Untidy, layout.keepers.clone());
         keepers.retain(|it| !self.roster.is_draining(it));
         keepers.truncate(entry.demand.copies as usize + SPARE_COPIES);

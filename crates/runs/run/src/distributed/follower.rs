@@ -143,7 +143,10 @@ impl RunFollower<'_> {
         self.note_cluster();
         let present = run.agents.lineage().await?;
         let first = Request::note_try(self.home, present).map_err(local)?;
-        if let Err(failure) = run.submit(scenario, settings, if is_new { present } else { first }).await {
+        let leaves_copies = matches!(&self.engine, Engine::Cluster { job, .. } if !job.asks_for_copies);
+        if let Err(failure) =
+            run.submit(scenario, settings, leaves_copies, if is_new { present } else { first }).await
+        {
             // One agent may refuse what another has accepted, whose answer was lost.
             let is_taken = matches!(failure, Error::Refused(_))
                 && matches!(self.last_question(run.manifest()).await, Some(Ok(it)) if it.history() == history);
