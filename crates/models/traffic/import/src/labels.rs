@@ -106,6 +106,11 @@ impl Labels {
         self.tables_with(&[], (0..self.links.len() as u32).map(|link| self.link_row(link)))
     }
 
+    /// What kind of road the files called each link, by its number. There are none if they named no kinds.
+    pub fn facility_types(&self) -> Result<Vec<String>, &'static str> {
+        self.file.facility_types()
+    }
+
     /// A link as it was imported.
     pub fn link_row(&self, link: u32) -> LinkRow {
         let (label, record) = (&self.links[link as usize], self.file.link(link));
@@ -144,6 +149,12 @@ impl Labels {
         let tables = tables.into_iter().map(Some).chain([persons, classes]);
         Self::TABLES.into_iter().zip(tables).filter_map(|(name, table)| Some((name, table?))).collect()
     }
+}
+
+/// A spreadsheet would run a cell that begins like a formula. One apostrophe can always be taken off again.
+pub fn as_text(text: &str) -> String {
+    let is_risky = text.trim_start_matches(' ').starts_with(['=', '+', '-', '@', '\t', '\r', '\n', '\'']);
+    format!("{}{text}", if is_risky { "'" } else { "" })
 }
 
 pub fn csv_table(headings: &str, mut rows: impl Iterator<Item = impl Serialize>) -> Vec<u8> {

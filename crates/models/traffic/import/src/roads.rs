@@ -34,6 +34,8 @@ pub struct Link {
     pub id: String,
     /// The name of its street, or nothing.
     pub street: String,
+    /// What kind of road the files call it, in lower case, or nothing.
+    pub facility_type: String,
     pub from: usize,
     pub to: usize,
     pub length_m: f64,

@@ -50,7 +50,7 @@ enum Section {
     /// For each distinct route, by origin, its destination as a varint; then each exit plus one, and a
     /// zero, in [`step_bits`] each.
     Routes,
-    /// The user's link ids, compressed. Workers read them only to find the links of incidents.
+    /// The user's link ids, and then their facility types if any has one, compressed. Workers read them only to find the links of incidents.
     LinkIds,
     /// The user's other ids and coordinates, the zoning, and from version 10 the trips' zones, compressed. Workers never read them.
     Labels,

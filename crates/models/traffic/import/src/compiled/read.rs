@@ -238,6 +238,15 @@ impl Compiled {
         ids.ok().filter(|ids| ids.len() == self.links() as usize).ok_or(DAMAGED)
     }
 
+    /// By link, or none at all.
+    pub fn facility_types(&self) -> Result<Vec<String>, &'static str> {
+        let plain = self.decompress(Section::LinkIds).ok_or(DAMAGED)?;
+        match postcard::take_from_bytes::<Vec<&str>>(&plain).or(Err(DAMAGED))? {
+            (_, []) => Ok(Vec::new()),
+            (_, rest) => postcard::from_bytes(rest).or(Err(DAMAGED)),
+        }
+    }
+
     pub fn labels(&self) -> Result<(StoredLabels, Zoning), &'static str> {
         let plain = self.decompress(Section::Labels).ok_or(DAMAGED)?;
         let (mut labels, rest) = postcard::take_from_bytes::<StoredLabels>(&plain).or(Err(DAMAGED))?;

@@ -49,6 +49,7 @@ impl Compiled {
             Link {
                 id,
                 street: String::new(),
+                facility_type: String::new(),
                 from: link.from as usize,
                 to: link.to as usize,
                 length_m: link.length_m.into(),

@@ -72,6 +72,9 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
 
     let in_order = || graph.link_order.iter().map(|&link| &roads.links[link]);
     let link_ids: Vec<&str> = in_order().map(|link| link.id.as_str()).collect();
+    let types = Vec::from_iter(in_order().map(|link| link.facility_type.as_str()));
+    let has_types = types.iter().any(|name| !name.is_empty());
+    let link_ids = if has_types { compress(&(link_ids, types)) } else { compress(&link_ids) };
     let label = |&node: &usize| IntersectionLabel {
         id: roads.nodes[node].id.clone(),
         position: roads.nodes[node].position,
@@ -96,7 +99,7 @@ pub fn compile(roads: &Roads, demand: &Demand) -> Result<Vec<u8>, String> {
         cast_slice(&tile_members),
         &streams.departures,
         &streams.routes,
-        &compress(&link_ids),
+        &link_ids,
         &labels_section(&labels, &demand.zoning.renumbered(&graph.lps, &trips)),
     ];
     let rules = rules_section(&rules);

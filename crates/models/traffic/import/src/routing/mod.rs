@@ -263,7 +263,20 @@ mod tests {
             let (id, street, shape, free_flow_s) =
                 (String::new(), String::new(), Vec::new(), 1.0 + seconds as f64);
             let (length_m, capacity, lanes, curve) = (100.0, 1800.0, 1.0, Curve::USUAL);
-            Link { id, street, from, to, length_m, free_flow_s, capacity, lanes, curve, shape, signal: None }
+            Link {
+                id,
+                street,
+                facility_type: String::new(),
+                from,
+                to,
+                length_m,
+                free_flow_s,
+                capacity,
+                lanes,
+                curve,
+                shape,
+                signal: None,
+            }
         };
         (roads.nodes, roads.links) = ((0..nodes).map(node).collect(), (0..links).map(link).collect());
         roads

@@ -121,6 +121,7 @@ fn link(
         |name, limit| if xml.get(name) == Some("Infinity") { Ok(limit) } else { xml.required_amount(name) };
     Ok(Link {
         street: String::new(),
+        facility_type: String::new(),
         signal: None,
         id: xml.required("id")?.into(),
         from: roads.link_end(xml.required("from")?, xml)?,

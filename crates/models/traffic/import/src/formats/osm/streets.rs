@@ -86,6 +86,7 @@ pub fn add<'a>(
         let link = Link {
             id: stretch.id.clone(),
             street: way.road.street.clone(),
+            facility_type: way.road.highway.clone(),
             from: from?,
             to: to?,
             length_m: *length_m,

@@ -66,6 +66,7 @@ impl Drivers<'_> {
 pub struct Road {
     /// Its name or else its number, or nothing.
     pub street: String,
+    pub highway: String,
     pub is_motorway: bool,
     pub lane_capacity: f64,
     /// Along the way's nodes, and against them. `None` where nobody may ever go.
@@ -159,6 +160,7 @@ impl Road {
             if directions == [None, None] { Vec::new() } else { unused::of_tags(&timetable, drivers) };
         unused.extend(doubts.into_iter().filter(|&(holds, _)| holds).map(|(_, what)| what.into()));
         Some(Self {
+            highway: tag("highway").unwrap_or_default().to_lowercase(),
             street: tag("name").or(tag("ref")).unwrap_or_default().into(),
             is_motorway: class == "motorway",
             lane_capacity,

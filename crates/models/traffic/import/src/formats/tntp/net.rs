@@ -264,6 +264,7 @@ impl Net {
                 let (capacity, lanes) = row.capacity_and_lanes(capacity_per, capacity_scale, notes);
                 let link = Link {
                     street: String::new(),
+                    facility_type: String::new(),
                     signal: None,
                     // Links have no ids of their own here, so they are named after their ends.
                     id: if count == 1 { format!("{tail}-{head}") } else { format!("{tail}-{head}-{count}") },

@@ -279,6 +279,7 @@ impl LinkRow {
         Ok(Link {
             id,
             street: self.street.clone(),
+            facility_type: self.types.iter().find(|it| !it.is_empty()).cloned().unwrap_or_default(),
             signal: None,
             from,
             to,
