@@ -30,7 +30,7 @@ pub fn rank(options: &Options, models: &Models) -> anyhow::Result<()> {
     let projects = read_projects(options, &scenario).map_err(Exit::BadInput.mark())?;
     let by = if options.per_cost { Measure::HoursPerCost } else { Measure::Hours };
     let launcher = options.launcher.for_parts((1 + projects.len()) * terms.first_seeds());
-    let purpose = Purpose::Ranking(Box::new(Ranking { projects, by, terms }));
+    let purpose = Purpose::Ranking(Box::new(Ranking { projects, by, terms, sums_travel: true }));
     let outputs = Needs { names: purpose.outputs(), ..Needs::default() };
     let chain = launcher.start_chain(scenario, &purpose, &options.out, outputs, models)?;
     options.unattended.see_through::<super::TrafficCommand>(chain)

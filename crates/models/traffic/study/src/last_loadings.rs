@@ -21,6 +21,13 @@ use crate::verdict::{PROJECT, Verdict};
 /// A loading with more traversals records the speeds of only a share of them, drawn at random.
 const MOST_SPEEDS: u64 = 8_000_000;
 
+/// What a loading that is driven again records besides its links' volumes.
+#[derive(Clone, Copy)]
+pub struct Sums {
+    pub trips: bool,
+    pub most_speeds: Option<u64>,
+}
+
 pub fn drive(
     runner: &mut ChainRunner,
     cases: &Cases,
@@ -45,6 +52,7 @@ pub fn drive(
         loadings.push((name, branch, loading));
     }
     let trips = asked.sums_trips.then(|| trips_table(cases.classes.len()));
+    let sums = Sums { trips: asked.sums_trips, most_speeds: asked.sums_speeds.then_some(MOST_SPEEDS) };
     let with_folders = [PROJECT, BASE].into_iter().zip(&loadings);
     // The whole base stands for the trips beyond a region in both cases.
     let to_count = loadings.iter().skip(wholes.len() / 2).map(|it| (None, it));
@@ -52,7 +60,7 @@ pub fn drive(
     let counted =
         runner.side_by_side(&mut all, |runner, (folder, (name, branch, loading))| match folder {
             Some(case) => runner.run_into(case, loading.clone(), &last(branch)?.plans).map(|()| None),
-            None => count(runner, name, branch, loading.clone(), asked).map(Some),
+            None => count(runner, name, branch, loading.clone(), sums).map(Some),
         })?;
     for (case, (_, branch, loading)) in with_folders {
         write_case(&mut runner.chain, case, loading, last(branch)?, asked.skim_period_ms)?;
@@ -86,25 +94,24 @@ pub fn drive(
     Ok(())
 }
 
-fn last(branch: &Equilibrium) -> Result<&Iteration> {
+pub fn last(branch: &Equilibrium) -> Result<&Iteration> {
     branch.own_iterations().last().context("there is no iteration to drive")
 }
 
 /// Drives a loading again with one bin for the whole run.
-fn count(
+pub fn count(
     runner: &mut SideRunner,
     name: &str,
     branch: &Equilibrium,
     loading: Scenario,
-    asked: &Comparison,
+    sums: Sums,
 ) -> Result<EarlierRun> {
     let mut loading = branch.in_overtime(loading);
-    let tables =
-        if asked.sums_trips { "output.tables=[link_stats,trips]" } else { "output.tables=[link_stats]" };
+    let tables = if sums.trips { "output.tables=[link_stats,trips]" } else { "output.tables=[link_stats]" };
     loading.overrides.extend([tables, "output.bin=24000h"].map(String::from));
-    if asked.sums_speeds {
+    if let Some(most) = sums.most_speeds {
         // With powers of two, the smaller of two cases' draws is a part of the larger.
-        let weight = last(branch)?.loading.total("traversals")?.div_ceil(MOST_SPEEDS).next_power_of_two();
+        let weight = last(branch)?.loading.total("traversals")?.div_ceil(most).next_power_of_two();
         loading.overrides.push(format!("output.aside_speeds={weight}"));
     }
     let run = branch.run(runner, name, loading, &[&last(branch)?.plans])?;
@@ -112,17 +119,17 @@ fn count(
 }
 
 /// The tables of such a run.
-struct Counted<'a> {
-    run: EarlierRun,
-    trips: Option<&'a Table>,
-    has_speeds: bool,
-    zones: &'a TripZones,
+pub struct Counted<'a> {
+    pub run: EarlierRun,
+    pub trips: Option<&'a Table>,
+    pub has_speeds: bool,
+    pub zones: &'a TripZones,
 }
 
 type Groups = (Vec<TripGroup>, Vec<SpeedGroup>);
 
 impl Counted<'_> {
-    fn volumes(&self) -> Vec<u32> {
+    pub fn volumes(&self) -> Vec<u32> {
         let mut volumes = Vec::new();
         self.run.read(&link_stats_table(), EarlierRun::ALL_ROWS, |row| {
             let &[_, _, link, volume, ..] = row else { unreachable!() };
@@ -137,7 +144,7 @@ impl Counted<'_> {
         self.trips.inspect(|table| self.run.read(table, EarlierRun::ALL_ROWS, |row| visit(row[2], row)));
     }
 
-    fn groups(&self, left_out: &HashSet<u64>) -> Groups {
+    pub fn groups(&self, left_out: &HashSet<u64>) -> Groups {
         let (mut trips, mut speeds, mut starts) = (BTreeMap::new(), HashMap::new(), HashMap::new());
         self.each_trip(|number, row| {
             if !left_out.contains(&number) {
@@ -150,7 +157,7 @@ impl Counted<'_> {
             self.run.read(&aside_speeds_table(), EarlierRun::ALL_ROWS, |row| {
                 let &[_, _, trip, distance_dm, travel_ms] = row else { unreachable!() };
                 let Some(&start): Option<&Start> = starts.get(&trip) else { return };
-                let kph = 360 * distance_dm / travel_ms.max(1);
+                let kph = SpeedGroup::whole_kph([distance_dm, travel_ms]);
                 add(
                     speeds.entry((start, kph)).or_insert(Group { start, sums: [0; _] }),
                     [distance_dm, travel_ms],

@@ -105,7 +105,10 @@ impl Purpose {
                     .concat()
             }
             Self::Calibration(_) => calibration::OUTPUTS.into(),
-            Self::Ranking(_) => ranking::OUTPUTS.into(),
+            Self::Ranking(asked) => {
+                let of_travel = outputs::OF_RANKED_TRAVEL.into_iter().filter(|_| asked.sums_travel);
+                ranking::OUTPUTS.into_iter().chain(of_travel).collect()
+            }
         };
         names.into_iter().map(String::from).collect()
     }

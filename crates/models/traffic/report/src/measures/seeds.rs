@@ -62,6 +62,11 @@ impl TripGroup {
 
 impl SpeedGroup {
     pub const SUMS: [&str; 2] = ["distance_dm", "travel_ms"];
+
+    /// The band that such sums belong to.
+    pub fn whole_kph([distance_dm, travel_ms]: [u64; 2]) -> u64 {
+        360 * distance_dm / travel_ms.max(1)
+    }
 }
 
 impl Seeds {

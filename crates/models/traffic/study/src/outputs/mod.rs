@@ -5,6 +5,7 @@ mod last_loading;
 mod link_volumes;
 mod omx;
 mod parquet_file;
+mod ranked_travel;
 mod routes;
 mod skims;
 mod trip_sums;
@@ -13,6 +14,7 @@ mod zones;
 pub use iterations::write_iterations;
 pub use last_loading::{GAP_SAMPLE, prepare_last_iteration, write_case};
 pub use link_volumes::write_link_volumes;
+pub use ranked_travel::{OF_RANKED_TRAVEL, RankedSeed, Travel, write_ranked_travel};
 use tidewarp_report::measures::LINK_VOLUMES;
 pub use trip_sums::{write_speed_sums, write_trip_sums};
 

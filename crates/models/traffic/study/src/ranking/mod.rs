@@ -2,6 +2,7 @@
 
 mod order;
 mod outputs;
+mod travel;
 
 use anyhow::Result;
 pub use order::Measure;
@@ -25,6 +26,9 @@ pub struct Ranking {
     pub projects: Vec<Project>,
     pub by: Measure,
     pub terms: Terms,
+    /// Whether it keeps how far each case drove.
+    #[serde(default)]
+    pub sums_travel: bool,
 }
 
 impl Ranking {
@@ -50,6 +54,9 @@ impl Ranking {
         })?;
         while self.double(&mut runner, &mut cases)? {
             cases.advance(&mut runner, |runner, _, state| outputs::note_state(&runner.chain, state))?;
+        }
+        if self.sums_travel {
+            travel::record(self, &mut runner, &cases)?;
         }
         cases.discard(&mut runner, &[])?;
         outputs::save(self, &mut runner, &cases, State::Finished)?.finish(runner.chain)

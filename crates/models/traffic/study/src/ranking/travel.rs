@@ -1,0 +1,54 @@
+//! How a ranking ends: each case's last loadings are driven again, for the distances that an appraisal needs.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use tidewarp_import::TripZones;
+use tidewarp_traffic::trips_table;
+
+use super::Ranking;
+use crate::cases::{BASE, Cases};
+use crate::last_loadings::{Counted, Sums, count, last};
+use crate::names::roads_of;
+use crate::outputs::{RankedSeed, Travel, write_ranked_travel};
+use crate::runner::ChainRunner;
+
+/// Fewer than a comparison records, since a ranking keeps such a run for every project and seed.
+const MOST_SPEEDS: u64 = 1_000_000;
+
+pub fn record(asked: &Ranking, runner: &mut ChainRunner, cases: &Cases) -> Result<()> {
+    let (mut branches, mut pairs) = (BTreeMap::new(), Vec::new());
+    for (index, project) in asked.projects.iter().enumerate() {
+        let effort = cases.effort(index).context("a project has had no iteration")?;
+        let own = format!("project-{}", index + 1);
+        let has_own_base = cases.trials[index].areas[effort.area].region.is_some();
+        let base = if has_own_base { format!("{BASE}-of-{own}") } else { BASE.into() };
+        let [bases, projects] = cases.pair(index, effort.area);
+        for (seed, both) in (1..).zip(bases.iter().zip(projects).take(effort.seeds)) {
+            let names = [&base, &own].map(|case| format!("seed-{seed}-{case}-volumes"));
+            branches.extend(names.clone().into_iter().zip([&both.0.equilibrium, &both.1.equilibrium]));
+            pairs.push((project, seed, names));
+        }
+    }
+    let mut loadings = Vec::new();
+    for (name, &branch) in &branches {
+        loadings.push((name, branch, runner.as_driven(branch, last(branch)?, name)?));
+    }
+
+    // A generated city has too many trips to list.
+    let is_imported = roads_of(runner.chain.scenario())?.is_imported();
+    let sums = Sums { trips: is_imported, most_speeds: is_imported.then_some(MOST_SPEEDS) };
+    let (trips, zones) = (is_imported.then(|| trips_table(cases.classes.len())), TripZones::default());
+    let travels = runner.side_by_side(&mut loadings, |runner, (name, branch, loading)| {
+        let run = count(runner, name, branch, loading.clone(), sums)?;
+        let counted = Counted { run, trips: trips.as_ref(), has_speeds: is_imported, zones: &zones };
+        Ok(Travel::new(counted.volumes(), cases.expansion, counted.groups(&Default::default())))
+    })?;
+    let travels = BTreeMap::from_iter(branches.keys().zip(&travels));
+    let seeds = pairs.iter().map(|(project, seed, names)| RankedSeed {
+        project,
+        seed: *seed,
+        cases: names.each_ref().map(|name| travels[name]),
+    });
+    write_ranked_travel(runner.chain.folder(), &Vec::from_iter(seeds))
+}
