@@ -9,6 +9,7 @@ Each function runs the `tidewarp` program that is installed with this package, a
 
 from importlib.metadata import version
 
+from .appraisal import Appraisal, appraise
 from .clusters import adopt, delete, drain, runs, salvage
 from .commands import assign, calibrate, cancel, compare, example, import_network, rank, report, resume, run, status, verify
 from .errors import BadInput, Different, Interrupted, ResultWarning, Stopped, TidewarpError, Unsettled
@@ -19,6 +20,7 @@ from .ranking import Ranking
 
 __version__ = version("tidewarp")
 __all__ = [
+    "Appraisal",
     "BadInput",
     "Calibration",
     "Comparison",
@@ -35,6 +37,7 @@ __all__ = [
     "TidewarpError",
     "Unsettled",
     "adopt",
+    "appraise",
     "assign",
     "calibrate",
     "cancel",

@@ -91,6 +91,11 @@ class Example(Network):
     def project(self) -> Path:
         return self.path / "project.toml"
 
+    @property
+    def appraisal(self) -> Path:
+        """It needs a ranking of the project in the town's folder `board`."""
+        return self.path / "appraisal.toml"
+
 
 class Results:
     """A folder of Parquet tables, with a record of how the work went."""

@@ -6,7 +6,7 @@ use clap::Parser;
 use tidewarp::{Exit, Folder, say};
 
 /// Where each file goes, and what is in it.
-const FILES: [(&str, &str); 7] = [
+const FILES: [(&str, &str); 13] = [
     ("network/config.csv", include_str!("../../example/config.csv")),
     ("network/node.csv", include_str!("../../example/node.csv")),
     ("network/link.csv", include_str!("../../example/link.csv")),
@@ -14,6 +14,12 @@ const FILES: [(&str, &str); 7] = [
     ("network/demand.toml", include_str!("../../example/demand.toml")),
     ("counts.csv", include_str!("../../example/counts.csv")),
     ("project.toml", include_str!("../../example/project.toml")),
+    ("appraisal.toml", include_str!("../../example/appraisal.toml")),
+    ("runs.csv", include_str!("../../example/runs.csv")),
+    ("values.csv", include_str!("../../example/values.csv")),
+    ("costs.csv", include_str!("../../example/costs.csv")),
+    ("crashes.csv", include_str!("../../example/crashes.csv")),
+    ("rates.csv", include_str!("../../example/rates.csv")),
 ];
 
 #[derive(clap::Args)]
@@ -37,7 +43,9 @@ pub fn example(Options { dir }: &Options) -> anyhow::Result<()> {
     say(format_args!(
         "Wrote Brackwater, a made-up town of {} links and {} trips, whose two bridges jam. Next:\n  \
          tidewarp assign {name}/scenario.toml --counts {name}/counts.csv --out {name}/study --sequential\n  \
-         tidewarp compare {name}/study --project {name}/project.toml --out {name}/bridge --sequential",
+         tidewarp compare {name}/study --project {name}/project.toml --out {name}/bridge --sequential\n  \
+         tidewarp rank {name}/study {name}/project.toml --out {name}/board --sequential\n  \
+         tidewarp appraise {name}/appraisal.toml --out {name}/appraised",
         summary.links, summary.trips
     ))
 }

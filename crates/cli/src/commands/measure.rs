@@ -1,10 +1,11 @@
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use tidewarp::{Chain, Exit, Folder, Models, note, say};
+use tidewarp::{Chain, Exit, Folder, Models};
 use tidewarp_report::measures::{Case, Seeds, Wishes};
 use tidewarp_study::{ComparisonRecord, Purpose, StudyRecord};
+
+use super::new_folder::NewFolder;
 
 const ONE_DRAW: &str = "These are the last loadings under the comparison's first seed, so a small change may be chance. \
                         The comparison's own report has the verdict, with its interval.";
@@ -25,8 +26,8 @@ pub struct Options {
 }
 
 pub fn measure(Options { dir, out, against, wishes }: &Options, models: &Models) -> Result<()> {
+    let out = NewFolder::at(out)?;
     let find = || {
-        ensure!(Folder::at(out).list("")?.is_empty(), "{} is not empty; give another --out", out.display());
         let mut warnings = Vec::new();
         let mut cases = cases_in(dir, models, &mut warnings)?;
         cases.extend(
@@ -45,14 +46,7 @@ pub fn measure(Options { dir, out, against, wishes }: &Options, models: &Models)
         tidewarp_report::measures::measure(&name, &cases[0], cases.get(1), wishes, warnings)
     };
     let measures = find().map_err(Exit::BadInput.mark())?;
-    let write = |(name, bytes): &(&str, Vec<u8>)| {
-        std::io::Write::write_all(&mut fs::File::create_new(out.join(name))?, bytes)
-    };
-    let written = fs::create_dir_all(out).and_then(|()| measures.files.iter().try_for_each(write));
-    written.with_context(|| format!("{}: cannot write the measures", out.display()))?;
-    say(format_args!("{}\n  report   {}", measures.closing_report, out.join(Folder::REPORT).display()))?;
-    measures.warnings.iter().for_each(|warning| note(format_args!("warning: {warning}")));
-    Ok(())
+    out.fill(&measures.files, &measures.closing_report, &measures.warnings)
 }
 
 /// A comparison's project, and then its base; or else the one that the folder has.

@@ -1,5 +1,6 @@
 //! The subcommands that only road traffic has. Each has a file of its own.
 
+mod appraise;
 mod assign;
 mod calibrate;
 mod compare;
@@ -7,6 +8,7 @@ mod day;
 mod example;
 mod import;
 mod measure;
+mod new_folder;
 mod rank;
 mod terms;
 
@@ -29,6 +31,8 @@ pub enum TrafficCommand {
     Compare(Box<compare::Options>),
     /// Judges many projects against one study, and puts them in order
     Rank(Box<rank::Options>),
+    /// Sets benefits against costs over the years, from finished rankings or comparisons and your own values
+    Appraise(appraise::Options),
     /// Sums distance, hours, emissions and access by class, zone and district, and finds the links that cause queues
     Measure(measure::Options),
 }
@@ -42,6 +46,7 @@ impl Commands for TrafficCommand {
             Self::Calibrate(options) => calibrate::calibrate(&options, models),
             Self::Measure(options) => measure::measure(&options, models),
             Self::Compare(options) => compare::compare(&options, models),
+            Self::Appraise(options) => appraise::appraise(&options),
             Self::Rank(options) => rank::rank(&options, models),
         }
     }

@@ -1,6 +1,8 @@
 //! A data folder and a results folder from each version, all of one run. `regenerate.sh` makes them. `first-edition` is a
 //! run on two workers in which `bd93a2d` was interrupted. So is `first-edition-sample`, which has lost a part for good.
 //! Each archive holds one of everything that a release stores, as `record_release.py` had it do.
+//! But `211d5a8e-verdicts` has only the top files of that release's ranking and comparison of the example town's bridge,
+//! with `--seeds 2 --iterations 8`, since those in its general archive have no verdict.
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -19,7 +19,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use areas::{Areas, Districts, ZoneData};
 use link_sums::LinkSums;
-use rates::Rates;
+pub use rates::Rates;
 pub use seeds::{Group, LINK_VOLUMES, SPEED_SUMS, Seeds, SpeedGroup, Start, TRIP_SUMS, TripGroup};
 use serde_json::json;
 use tidewarp_results::Folder;

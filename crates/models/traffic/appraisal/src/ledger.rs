@@ -1,0 +1,157 @@
+//! A project's gains and losses in each year. A gain is positive, so a cost is negative.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+
+use crate::inputs::{Cost, RunRow, Settings};
+use crate::savings::Savings;
+use crate::series::{Series, Year};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Item {
+    Time,
+    Running,
+    Crashes,
+    Emissions,
+    /// What drivers pay, which cancels the revenue.
+    Tolls,
+    Revenue,
+    Residual,
+    Maintenance,
+    Capital,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    pub amounts: BTreeMap<(Year, Item), f64>,
+    /// What the savings' amounts are made of, by the class, the kind of crash or the pollutant.
+    pub quantities: BTreeMap<(Year, Item, String), Quantity>,
+    /// The present value of how far the benefits may lie below and above their sum.
+    pub margins: [f64; 2],
+}
+
+pub struct Quantity {
+    pub saved: f64,
+    pub unit: String,
+    pub price: f64,
+}
+
+impl Item {
+    pub const ALL: [Self; 9] = [
+        Self::Time,
+        Self::Running,
+        Self::Crashes,
+        Self::Emissions,
+        Self::Tolls,
+        Self::Revenue,
+        Self::Residual,
+        Self::Maintenance,
+        Self::Capital,
+    ];
+
+    pub fn title(self) -> &'static str {
+        match self {
+            Self::Time => "Travel time",
+            Self::Running => "Running costs",
+            Self::Crashes => "Crashes",
+            Self::Emissions => "Emissions",
+            Self::Tolls => "Tolls paid",
+            Self::Revenue => "Toll revenue",
+            Self::Residual => "Residual value",
+            Self::Maintenance => "Maintenance",
+            Self::Capital => "Capital",
+        }
+    }
+}
+
+impl Ledger {
+    fn add(&mut self, year: Year, item: Item, amount: f64) {
+        if amount != 0.0 {
+            *self.amounts.entry((year, item)).or_default() += amount;
+        }
+    }
+
+    pub fn present_value(&self, item: Item, settings: &Settings) -> f64 {
+        let own = self.amounts.iter().filter(|(key, _)| key.1 == item);
+        own.fold(0.0, |sum, (&(year, _), amount)| sum + amount * settings.discount_factor(year))
+    }
+
+    /// `periods` has every period of every modelled year.
+    pub fn add_savings(
+        &mut self,
+        periods: &[(&RunRow, &Savings)],
+        settings: &Settings,
+        left_out: &BTreeSet<Item>,
+    ) {
+        for &(row, savings) in periods {
+            // What this modelled year counts for in each year, as it gives way to those beside it.
+            let weight =
+                Series(periods.iter().map(|it| (it.0.year, f64::from(it.0.year == row.year))).collect());
+            for year in settings.years() {
+                let times = row.times_a_year * weight.in_year(year);
+                for saving in savings.all.iter().filter(|it| !left_out.contains(&it.item)) {
+                    let (saved, price) = (times * saving.quantity(), saving.price.in_year(year));
+                    self.add(year, saving.item, saved * price);
+                    let entry = self.quantities.entry((year, saving.item, saving.of.clone()));
+                    entry
+                        .or_insert_with(|| Quantity { saved: 0.0, unit: saving.unit.clone(), price })
+                        .saved += saved;
+                }
+                self.add(year, Item::Tolls, -times * savings.revenue);
+                self.add(year, Item::Revenue, times * savings.revenue);
+                // Added in full, since the runs of one network may all err the same way.
+                for (sum, margin) in self.margins.iter_mut().zip(savings.margins(year, left_out)) {
+                    *sum += times * margin * settings.discount_factor(year);
+                }
+            }
+        }
+    }
+
+    /// Gives what the user should hear of these costs.
+    pub fn add_costs(&mut self, costs: &[Cost], settings: &Settings) -> Vec<String> {
+        let &Settings { opening_year, last_year, .. } = settings;
+        let (mut upkeep, mut remarks, mut lives) = (BTreeMap::<Year, f64>::new(), Vec::new(), Vec::new());
+        for &Cost { year, capital, maintenance, life_years, .. } in
+            costs.iter().filter(|it| it.year <= last_year)
+        {
+            self.add(year, Item::Capital, -capital);
+            if let Some(life) = life_years.filter(|_| capital > 0.0) {
+                let years_left = life - f64::from(last_year + 1 - year.max(opening_year));
+                self.add(last_year, Item::Residual, capital * years_left.max(0.0) / life);
+                lives.push(years_left);
+            }
+            if let Some(yearly) = maintenance {
+                *upkeep.entry(year).or_default() += yearly;
+            }
+        }
+        for year in settings.years() {
+            self.add(
+                year,
+                Item::Maintenance,
+                upkeep.range(..=year).next_back().map_or(0.0, |(_, yearly)| -yearly),
+            );
+        }
+
+        if costs.iter().any(|it| it.year > last_year) {
+            remarks.push(format!(
+                "Its costs after {last_year}, the last year of the appraisal, are not counted."
+            ));
+        }
+        if !lives.is_empty() && lives.iter().all(|&years_left| years_left < 0.0) {
+            remarks.push(format!(
+                "Its life ends before {last_year}, and benefits are counted until then with no renewal."
+            ));
+        }
+        let is_lone =
+            |year: Year| year > opening_year && year < last_year && !upkeep.contains_key(&(year + 1));
+        if let Some((year, _)) = upkeep.iter().find(|&(&year, &yearly)| yearly != 0.0 && is_lone(year)) {
+            remarks.push(format!(
+                "The maintenance that is given for {year} is paid every year from then, until a later row gives another. \
+                 A sum that is paid once belongs under capital."
+            ));
+        }
+        remarks
+    }
+}
