@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use tidewarp::{EarlierRun, Scenario};
-use tidewarp_assign::{Equilibrium, Iteration};
+use tidewarp_assign::{Equilibrium, FinishedRun, Iteration};
 use tidewarp_import::{Labels, TripZones};
 use tidewarp_model::Table;
 use tidewarp_report::measures::{Group, SpeedGroup, Start, TripGroup};
@@ -60,7 +60,10 @@ pub fn drive(
     let counted =
         runner.side_by_side(&mut all, |runner, (folder, (name, branch, loading))| match folder {
             Some(case) => runner.run_into(case, loading.clone(), &last(branch)?.plans).map(|()| None),
-            None => count(runner, name, branch, loading.clone(), sums).map(Some),
+            None => {
+                let run = count(runner, name, branch, loading.clone(), sums)?;
+                runner.side.chain().fetch(&run.id).map(Some)
+            }
         })?;
     for (case, (_, branch, loading)) in with_folders {
         write_case(&mut runner.chain, case, loading, last(branch)?, asked.skim_period_ms)?;
@@ -105,7 +108,7 @@ pub fn count(
     branch: &Equilibrium,
     loading: Scenario,
     sums: Sums,
-) -> Result<EarlierRun> {
+) -> Result<FinishedRun> {
     let mut loading = branch.in_overtime(loading);
     let tables = if sums.trips { "output.tables=[link_stats,trips]" } else { "output.tables=[link_stats]" };
     loading.overrides.extend([tables, "output.bin=24000h"].map(String::from));
@@ -114,8 +117,7 @@ pub fn count(
         let weight = last(branch)?.loading.total("traversals")?.div_ceil(most).next_power_of_two();
         loading.overrides.push(format!("output.aside_speeds={weight}"));
     }
-    let run = branch.run(runner, name, loading, &[&last(branch)?.plans])?;
-    runner.side.chain().fetch(&run.id)
+    branch.run(runner, name, loading, &[&last(branch)?.plans])
 }
 
 /// The tables of such a run.

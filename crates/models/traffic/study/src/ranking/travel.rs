@@ -40,9 +40,11 @@ pub fn record(asked: &Ranking, runner: &mut ChainRunner, cases: &Cases) -> Resul
     let sums = Sums { trips: is_imported, most_speeds: is_imported.then_some(MOST_SPEEDS) };
     let (trips, zones) = (is_imported.then(|| trips_table(cases.classes.len())), TripZones::default());
     let travels = runner.side_by_side(&mut loadings, |runner, (name, branch, loading)| {
-        let run = count(runner, name, branch, loading.clone(), sums)?;
+        let id = count(runner, name, branch, loading.clone(), sums)?.id;
+        let run = runner.side.chain().fetch(&id)?;
         let counted = Counted { run, trips: trips.as_ref(), has_speeds: is_imported, zones: &zones };
-        Ok(Travel::new(counted.volumes(), cases.expansion, counted.groups(&Default::default())))
+        let travel = Travel::new(counted.volumes(), cases.expansion, counted.groups(&Default::default()));
+        runner.side.chain().keep_only_here(&id).map(|()| travel)
     })?;
     let travels = BTreeMap::from_iter(branches.keys().zip(&travels));
     let seeds = pairs.iter().map(|(project, seed, names)| RankedSeed {
