@@ -39,3 +39,8 @@ A lone figure after the opening may have been meant once, and gets a warning.
 
 `python/tests/appraisal_oracle.py` was written first, and shares no code with the command. It values each seed of each run in each year from the stored tables. The test draws years, periods, values, costs, lives, stepped rates, units and rules,
 over two rankings and three comparisons with cars, trucks, a toll and an added link. A ranking's distances and emissions are also held to those that `measure` finds in a comparison.
+It agreed on its 25 kept draws at the first try, and on 150 fresh ones, to one part in 100,000.
+
+Roanoke was not simulated again, which takes over half an hour of a core. With the town's bridge valued at Roanoke's 13,036 a morning, and Roanoke's cost and terms, the command gives 0.406.
+
+The first build left a ranking's last runs on the cluster, which an existing test caught. They are now kept only in its folder.
