@@ -5,6 +5,8 @@
 //! That holds whatever the orders say, and however late they come.
 
 mod serving;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

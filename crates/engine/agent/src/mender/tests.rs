@@ -1,0 +1,90 @@
+//! Machine "a" has a part that the manifest gives to "b" and "c", and is told to free it.
+
+use tidewarp_checkpoint::{PieceStore, Storage};
+use tidewarp_fixtures::{FINAL, Files, HISTORY, config, epoch, manifest};
+use tidewarp_kernel::Catalog;
+use tidewarp_messages::LeaderHeartbeat;
+
+use super::*;
+use crate::{AgentInput, Saved};
+
+const NOW: Duration = Duration::ZERO;
+
+struct Machine {
+    agent: Agent,
+    disk: Files,
+    part: PieceId,
+    /// That of its request for proof.
+    number: u64,
+}
+
+impl Machine {
+    fn told_to_free() -> Self {
+        let (disk, mut manifest) = (Files::default(), manifest(1, FINAL));
+        manifest.pieces_mut().for_each(|it| it.holders = vec!["b".into(), "c".into()]);
+        manifest.pieces().for_each(|piece| PieceStore(&disk).keep_piece(piece.id, b"").unwrap());
+        PieceStore(&disk).keep_manifest(&manifest).unwrap();
+        let agent = Agent::new(config(), Saved::read(&disk, &"a".into()).unwrap(), NOW);
+        let mut machine = Self { agent, disk, part: manifest.parts[0][0].piece.id, number: 0 };
+        let heartbeat = LeaderHeartbeat {
+            term: 1,
+            incarnation: 1,
+            latest_epoch: epoch(1),
+            live_epochs: Vec::new(),
+            holdings: None,
+            patience: None,
+            interval: Default::default(),
+            drain: None,
+            catalog: Default::default(),
+        };
+        machine.hear("b", Message::LeaderHeartbeat(heartbeat));
+        let step = Step::Free { keepers: Vec::new() };
+        let order = Order { number: 1, run: HISTORY.run, manifest: manifest.id, source: "b".into(), step };
+        machine.hear("b", Message::Repair(Repair::Order(order)));
+        machine
+    }
+
+    fn hear(&mut self, from: &str, message: Message) {
+        let catalog: Catalog = Arc::new(|_| unreachable!("no run has work"));
+        self.agent.handle(NOW, AgentInput::Message { from: from.into(), message });
+        while let Some(output) = self.agent.poll_output() {
+            match output {
+                AgentOutput::BlockingTask(task) => {
+                    self.agent.handle(NOW, AgentInput::TaskDone(task.run(&self.disk, &catalog)))
+                }
+                AgentOutput::Send { message: Message::Repair(Repair::Ask { number, .. }), .. } => {
+                    self.number = number
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn keeps_it_after(mut self, answers: &[(&str, Gift)]) -> bool {
+        for (from, gift) in answers.iter().cloned() {
+            self.hear(from, Message::Repair(Repair::Give { run: HISTORY.run, number: self.number, gift }));
+        }
+        self.disk.get(&self.part.to_string()).is_ok()
+    }
+}
+
+const BOTH: [(&str, Gift); 2] = [("b", Gift::Proof), ("c", Gift::Proof)];
+
+#[test]
+fn a_piece_goes_only_once_each_of_its_holders_has_proved_it_for_this_errand() {
+    assert!(!Machine::told_to_free().keeps_it_after(&BOTH));
+    assert!(Machine::told_to_free().keeps_it_after(&[("b", Gift::Proof), ("b", Gift::Proof)]));
+    assert!(Machine::told_to_free().keeps_it_after(&[("b", Gift::Refusal), ("c", Gift::Proof)]));
+    assert!(Machine { number: 7, ..Machine::told_to_free() }.keeps_it_after(&BOTH));
+}
+
+#[test]
+fn a_piece_stays_if_another_machine_or_an_epoch_has_come_to_count_on_it() {
+    let part = Machine::told_to_free().part;
+    let ask = Message::Repair(Repair::Ask { run: HISTORY.run, number: 9, want: Want::Proof(vec![part]) });
+    for message in [ask, Message::Enrol { epoch: epoch(2), history: HISTORY }] {
+        let mut machine = Machine::told_to_free();
+        machine.hear("b", message);
+        assert!(machine.keeps_it_after(&BOTH));
+    }
+}
