@@ -57,6 +57,8 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [part-boundaries](part-boundaries.md) | Where does a part end, so that it is the same in every history? |
 | [copies](copies.md) | Which machines keep a piece? |
 | [one-account](one-account.md) | What must a run keep, and when can a machine go? |
+| [groups](groups.md) | How do a year's runs stay in few groups, and how many copies does a large cluster need? |
+| [mending](mending.md) | How are kept runs repaired without an epoch each, and when may a copy be freed? |
 | [repair](repair.md) | How do two copies stay two, and in two zones? |
 | [late-news](late-news.md) | How is a deletion kept safe from a heartbeat or a write that comes late? |
 | [client](client.md) | How does a client get every row once, and soon? |

@@ -38,6 +38,8 @@ missed too. The coordinator never reads a manifest to do this.
 
 ## Who makes the copies
 
+This has since been replaced for most repairs: see [mending](mending.md).
+
 Copying outside any epoch looked simpler, since a holder could be told to send a piece at any time. But readers find a piece
 through the holders that its manifest names, so the manifest must be written again afterwards, and that takes an epoch.
 The opening of an epoch already takes an inventory, makes the missing copies and writes a manifest. So that is the only way

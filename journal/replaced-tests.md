@@ -1097,3 +1097,13 @@ its called-off submissions quoted no lineage, and so rightly named no GVT (30000
 | `clones_should_keep_a_rush_that_begins_just_after_the_first_trips`, which was expected to fail | No. The mean of its five seeds is still low | **Looser** in the import: three seeds of five must keep the rush. `drawn/clones.rs` demands that the verdict on that rush holds the truth or is withheld |
 | The reproducer `small-sample-understates-a-blocking-queue` | No. The simulated vehicles' own total is still low | The same roads, in `drawn/samples.rs` and the pages' tests. A range must stand in the figure's place, and hold the truth |
 | `test_a_sample_is_scaled_up_and_streets_are_named` read one figure of delay | That figure is now a range | As strict, of the range's middle |
+
+## Repairs with no epoch
+
+[A mending](mending.md) enrols nobody, several runs may share a manifest's id, and surplus copies are freed.
+
+| test | it demanded | it demands |
+|---|---|---|
+| The case `old-disk-restores-decay-1` | That its path end in an `Enrolment` | That it end in a `Repair`, which is a piece being copied. Its faults are the same |
+| The simulator's check of removals | That no part or listed piece is ever removed, unless its run is deleted | That such a piece has `copies` intact copies on other disks, by the ledger in `world/surplus.rs`. Manifests are now told apart by their run as well as their id |
+| `check_nothing_further`, for a restated manifest | Nothing further is whole among an epoch's members | The same among the machines that the manifest names |

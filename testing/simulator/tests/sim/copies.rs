@@ -171,7 +171,7 @@ fn while_some_pieces_are_out_of_reach_the_others_are_copied_again() {
 
 /// A machine is away for long enough to be replaced, and returns with its disk. Then comes this blow, if any.
 fn after_a_return(seed: u64, blow: Option<Blow>) -> Story {
-    let away = (Fault::PowerCut, 1, 90_000, 6000);
+    let away = (Fault::PowerCut, 1, 90_000, 20_000);
     let end = (Fault::StolenTime, 0, 60_000, 1);
     finish_after(seed, 6, &Vec::from_iter([away].into_iter().chain(blow).chain([end])), |plan| {
         plan.settings.workers = Some(6)
@@ -191,6 +191,6 @@ fn a_finished_run_gets_other_holders_with_no_epoch_and_the_old_ones_free_their_c
 #[test]
 fn no_copy_is_freed_for_one_that_has_just_vanished_or_decayed() {
     for (seed, fault) in (1..=16).zip([Fault::VanishedFiles, Fault::BitRot].into_iter().cycle()) {
-        after_a_return(seed, Some((fault, 4, 9000, 1)));
+        after_a_return(seed, Some((fault, 4, 23_000, 1)));
     }
 }
