@@ -240,6 +240,7 @@ impl Agent {
         self.epoch = self.epoch.max(gained.epoch);
         self.catalog.gain(now, catalog).into_iter().for_each(|run| self.forget_deleted(run));
         let runs = Vec::from_iter(gained.shares.iter().map(|share| share.manifest.history.run));
+        self.mender.linked.extend(&gained.with_pieces);
         self.holdings.take_in(gained);
         self.holdings_adopted = self.holdings.version();
         for run in runs {
@@ -323,6 +324,7 @@ impl Agent {
                 None => outbox.push(AgentOutput::Answer { request, result: Err(Refusal::NotCoordinator) }),
             },
             AgentInput::Provenance(provenance) => {
+                self.mender.linked.extend(&provenance.unadopted);
                 self.provenance = provenance;
                 self.heartbeat.bring_forward(now);
             }

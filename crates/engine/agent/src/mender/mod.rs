@@ -29,6 +29,8 @@ pub struct Mender {
     begun: u64,
     /// The highest that it knows the disk to have.
     epoch_kept: EpochId,
+    /// The runs that another cluster's folder on this disk has too. To free their links would gain no room, and undo their adoption.
+    pub linked: BTreeSet<RunId>,
     serving: Serving,
 }
 
@@ -297,6 +299,7 @@ impl Agent {
             if others.len() >= manifest.settings.copies as usize
                 && !others.contains(here)
                 && !(is_scenario && is_witness)
+                && !self.mender.linked.contains(&manifest.run())
             {
                 surplus.push(piece.id);
                 others.into_iter().for_each(|other| proofs.entry(other.clone()).or_default().push(piece.id));

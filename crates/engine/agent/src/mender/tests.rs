@@ -20,12 +20,17 @@ struct Machine {
 
 impl Machine {
     fn told_to_free() -> Self {
+        Self::told_to_free_after(None)
+    }
+
+    fn told_to_free_after(input: Option<AgentInput>) -> Self {
         let (disk, mut manifest) = (Files::default(), manifest(1, FINAL));
         manifest.pieces_mut().for_each(|it| it.holders = vec!["b".into(), "c".into()]);
         manifest.pieces().for_each(|piece| PieceStore(&disk).keep_piece(piece.id, b"").unwrap());
         PieceStore(&disk).keep_manifest(&manifest).unwrap();
         let agent = Agent::new(config(), Saved::read(&disk, &"a".into()).unwrap(), NOW);
         let mut machine = Self { agent, disk, part: manifest.parts[0][0].piece.id, number: 0 };
+        input.into_iter().for_each(|input| machine.agent.handle(NOW, input));
         let heartbeat = LeaderHeartbeat {
             term: 1,
             incarnation: 1,
@@ -76,6 +81,12 @@ fn a_piece_goes_only_once_each_of_its_holders_has_proved_it_for_this_errand() {
     assert!(Machine::told_to_free().keeps_it_after(&[("b", Gift::Proof), ("b", Gift::Proof)]));
     assert!(Machine::told_to_free().keeps_it_after(&[("b", Gift::Refusal), ("c", Gift::Proof)]));
     assert!(Machine { number: 7, ..Machine::told_to_free() }.keeps_it_after(&BOTH));
+}
+
+#[test]
+fn a_piece_stays_while_another_clusters_folder_here_has_its_run() {
+    let provenance = tidewarp_messages::Provenance { unadopted: vec![HISTORY.run], ..Default::default() };
+    assert!(Machine::told_to_free_after(Some(AgentInput::Provenance(provenance))).keeps_it_after(&BOTH));
 }
 
 #[test]
