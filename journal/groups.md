@@ -38,7 +38,7 @@ and one power cut a year kills one disk in a hundred. A repair takes 250 s, whic
 | 3 | 3 | 1e-10 | 0.060% | 0.050% |
 | 3 | 1 | 4e-11 | 0.020% | 0.020% |
 
-The formula is a little high where groups overlap, since it takes them to fail independently. YEAR0
+The formula is a little high where groups overlap, since it takes them to fail independently. Single deaths are too rare to draw at those rates. With 20 times as many and no power cut, the formula gives 15.7%, 5.6% and 1.9% for two copies, and 4,000 drawn years gave 15.1%, 5.4% and 2.1%.
 
 We had expected the time of a repair to matter most. It hardly does: disks that die together cause over 99% of the losses, and only fewer groups or more copies help against those.
 With two copies and two groups on a machine the chance is 1% for each hundred machines. So a cluster of over 200 gets three copies by default. That line is a judgement, and leaves the main job's hundred machines with two.

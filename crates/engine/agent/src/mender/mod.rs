@@ -296,11 +296,10 @@ impl Agent {
         {
             let is_scenario = piece.id == manifest.scenario.id;
             let others = BTreeSet::from_iter(if is_scenario { keepers } else { &piece.holders });
-            if others.len() >= manifest.settings.copies as usize
-                && !others.contains(here)
-                && !(is_scenario && is_witness)
-                && !self.mender.linked.contains(&manifest.run())
-            {
+            let stays = (is_scenario && is_witness)
+                || others.contains(here)
+                || self.mender.linked.contains(&manifest.run());
+            if !stays && others.len() >= manifest.settings.copies as usize {
                 surplus.push(piece.id);
                 others.into_iter().for_each(|other| proofs.entry(other.clone()).or_default().push(piece.id));
             }
