@@ -16,6 +16,7 @@ from .folders import Calibration, Comparison, Example, Network, Run, Study
 from .measures import Measures, measure
 from .opening import open
 from .ranking import Ranking
+from .validation import Validation, validate
 
 __version__ = version("tidewarp")
 __all__ = [
@@ -34,6 +35,7 @@ __all__ = [
     "Study",
     "TidewarpError",
     "Unsettled",
+    "Validation",
     "adopt",
     "assign",
     "calibrate",
@@ -52,5 +54,6 @@ __all__ = [
     "runs",
     "salvage",
     "status",
+    "validate",
     "verify",
 ]

@@ -22,6 +22,7 @@ import pyarrow.fs
 from . import parts, program
 from .errors import ResultWarning, TidewarpError
 from .options import StrPath
+from .validation import Validation
 
 # Ids are text, however much they look like numbers.
 TEXT_COLUMNS = dict.fromkeys(["link_id", "node_id", "from_node_id", "to_node_id", "street"], str)
@@ -86,6 +87,10 @@ class Example(Network):
     @property
     def counts(self) -> Path:
         return self.path / "counts.csv"
+
+    @property
+    def journeys(self) -> Path:
+        return self.path / "journeys.csv"
 
     @property
     def project(self) -> Path:
@@ -394,6 +399,11 @@ class Study(Chain):
     def final(self) -> Run:
         """The last loading."""
         return chained_run(self.path, "final")
+
+    @property
+    def validation(self) -> Validation:
+        """The last loading against the `counts` and `journeys` that `assign` was given."""
+        return Validation(self.path)
 
     def links(self) -> pd.DataFrame:
         return self.final.links()

@@ -50,6 +50,7 @@ class AssignOptions(UnattendedOptions, total=False):
     from_: StrPath
     project: StrPath
     counts: StrPath
+    journeys: StrPath
     skim_minutes: int
     keep_iterations: bool
 

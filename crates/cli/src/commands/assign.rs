@@ -5,7 +5,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tidewarp::{Exit, Models, Needs, RunOptions, Time, Unattended};
 use tidewarp_assign::Rule;
 use tidewarp_import::AllTrips;
-use tidewarp_study::{Counts, CountsFile, Lender, Project, Purpose, Study, roads_of};
+use tidewarp_study::{Counts, Lender, Project, Purpose, Study, Validation, roads_of};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -28,10 +28,8 @@ pub struct Options {
     /// Keeps the plans and delays of every iteration in DIR/runs, and not only those of the last
     #[arg(long)]
     keep_iterations: bool,
-    /// Counts for the report to check against: a CSV file with link_id and count, and perhaps from and to; or a
-    /// TOML file that names one and states its meaning
-    #[arg(long, value_name = "FILE")]
-    counts: Option<PathBuf>,
+    #[command(flatten)]
+    observed: super::validate::Files,
     /// The minutes in each period of the skims; 0 writes none
     #[arg(long, value_name = "N", default_value_t = 30)]
     skim_minutes: u32,
@@ -45,11 +43,9 @@ pub fn assign(options: &Options, models: &Models) -> anyhow::Result<()> {
     let scenario = options.run.load_scenario()?;
     roads_of(&scenario).map_err(Exit::BadInput.mark())?;
     tidewarp_import::check_for_route_choice(&scenario).map_err(Exit::BadInput.mark())?;
-    let read_counts = |path: &PathBuf| {
-        let file = CountsFile::open(path)?;
-        Counts::read(&file, &scenario).inspect(tell_of_counts).and(Ok(file))
-    };
-    let counts = options.counts.as_ref().map(read_counts).transpose().map_err(Exit::BadInput.mark())?;
+    let surveys = options.observed.open().map_err(Exit::BadInput.mark())?;
+    let observed = surveys.read(&scenario).map_err(Exit::BadInput.mark())?;
+    observed.notes().for_each(|note| tidewarp::note(format_args!("{note}")));
     let project = options.project.as_ref().map(|path| Project::read(path, &scenario));
     let project = project.transpose().map_err(Exit::BadInput.mark())?;
     let purpose = Purpose::Study(Study {
@@ -69,9 +65,11 @@ pub fn assign(options: &Options, models: &Models) -> anyhow::Result<()> {
         asked_iterations: None,
     });
     let all_trips = AllTrips::load(&scenario).map_err(Exit::BadInput.mark())?;
-    let files = counts.into_iter().flat_map(CountsFile::into_files).chain([(AllTrips::FILE, all_trips)]);
+    let mut names = purpose.outputs();
+    names.extend(Validation::FILES.into_iter().filter(|_| surveys.are_given()).map(String::from));
+    let files = surveys.into_files().chain([(AllTrips::FILE, all_trips)]);
     let files = files.filter_map(|(name, bytes)| Some((name.into(), bytes?))).collect();
-    let outputs = Needs { names: purpose.outputs(), files, ..Needs::default() };
+    let outputs = Needs { names, files, ..Needs::default() };
     let chain = options.run.launcher.start_chain(scenario, &purpose, &options.run.out, outputs, models)?;
     options.unattended.see_through::<super::TrafficCommand>(chain)
 }

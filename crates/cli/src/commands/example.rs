@@ -6,13 +6,14 @@ use clap::Parser;
 use tidewarp::{Exit, Folder, say};
 
 /// Where each file goes, and what is in it.
-const FILES: [(&str, &str); 7] = [
+const FILES: [(&str, &str); 8] = [
     ("network/config.csv", include_str!("../../example/config.csv")),
     ("network/node.csv", include_str!("../../example/node.csv")),
     ("network/link.csv", include_str!("../../example/link.csv")),
     ("network/trips.csv", include_str!("../../example/trips.csv")),
     ("network/demand.toml", include_str!("../../example/demand.toml")),
     ("counts.csv", include_str!("../../example/counts.csv")),
+    ("journeys.csv", include_str!("../../example/journeys.csv")),
     ("project.toml", include_str!("../../example/project.toml")),
 ];
 

@@ -9,6 +9,7 @@ mod import;
 mod measure;
 mod rank;
 mod terms;
+mod validate;
 
 use std::path::PathBuf;
 
@@ -23,6 +24,8 @@ pub enum TrafficCommand {
     Import(Box<import::Options>),
     /// Lets drivers choose their routes, until hardly any could arrive sooner by another
     Assign(Box<assign::Options>),
+    /// Sets a study against counts and observed journey times, and says which of the usual criteria it meets
+    Validate(validate::Options),
     /// Adjusts a study's demand to traffic counts, and reports the fit before and after
     Calibrate(Box<calibrate::Options>),
     /// Shows what a road project changes, against a study that `assign` made
@@ -39,6 +42,7 @@ impl Commands for TrafficCommand {
             Self::Example(options) => example::example(&options),
             Self::Import(options) => import::import(&options),
             Self::Assign(options) => assign::assign(&options, models),
+            Self::Validate(options) => validate::validate(&options, models),
             Self::Calibrate(options) => calibrate::calibrate(&options, models),
             Self::Measure(options) => measure::measure(&options, models),
             Self::Compare(options) => compare::compare(&options, models),

@@ -67,6 +67,7 @@ mod toll_roads;
 mod unfinished_folders;
 mod unproved_files;
 mod users_files;
+mod validating;
 mod verdicts;
 mod verifying;
 mod whole_answers;

@@ -35,6 +35,8 @@ use tidewarp_traffic::Link;
 use tidewarp_web::report::{ModelReport, Options, Run, Section, replace};
 
 pub const LAYER: &str = "links.fgb";
+/// For a page that draws its own figures on the links.
+pub const PLAIN_MAP: &str = include_str!("../assets/plain-map.js");
 pub const SCRIPTS: [&str; 5] = [
     include_str!("../assets/units.js"),
     include_str!("../assets/marks.js"),

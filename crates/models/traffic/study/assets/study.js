@@ -18,7 +18,7 @@ function byIteration(title, note, options, lines) {
 
 const aroundValues = (_, low, high) => [low - 0.08 * (high - low) - 0.1, high + 0.08 * (high - low) + 0.1];
 
-function showStudy({ name, study, driven_gaps, gap_by_period, counts }) {
+function showStudy({ name, study, driven_gaps, gap_by_period, validation }) {
   const { history, converged, gap, goal, trips, unfinished } = study;
   const isFinished = study.state === "finished";
   const stopped = isFinished ? [] : ["The study is not finished, so it has no traffic to show yet. If it has stopped, `tidewarp resume` carries it on."];
@@ -54,7 +54,7 @@ function showStudy({ name, study, driven_gaps, gap_by_period, counts }) {
   chart(card(byId("study"), "The last gap", "By quarter hour of departure"), { x: AXES.clock, xRange, y: AXES.share, series, bars: true }).setData(
     [0, 1].map((column) => gap_by_period.map((period) => period[column])),
   );
-  if (counts) showCounts(counts);
+  if (validation) showValidation(report);
 }
 
 /** A figure of hours saved, without a sign. */

@@ -36,6 +36,7 @@ mod study;
 mod study_words;
 mod terms;
 mod time_left;
+mod validation;
 mod verdict;
 mod verdict_words;
 mod winding_up;
@@ -57,6 +58,7 @@ use tidewarp::{Chain, Exit, Folder, ModelSet};
 use tidewarp_assign::seed_draws_only_departures;
 use tidewarp_report::interval;
 use tidewarp_report::measures::{SPEED_SUMS, TRIP_SUMS};
+pub use validation::{JourneysFile, Surveys, Validation};
 use verdict::PROJECT;
 
 /// The results folders that a study or a comparison holds.

@@ -14,14 +14,18 @@ use tidewarp_report::{Summed, batches, numbers};
 use crate::cases::BASE;
 use crate::changed_links::ChangedLink;
 use crate::comparison::ComparisonRecord;
-use crate::counts::{Counts, CountsFile};
 use crate::interval::Confidence;
 use crate::outputs::{GAP_SAMPLE, ORIGIN_WAITS};
 use crate::runner::check_own;
 use crate::study::{FINAL, State, StudyRecord};
+use crate::validation::Validation;
 use crate::verdict::PROJECT;
 
-const BODY: &str = include_str!("../assets/study.html");
+const BODY: &str = concat!(
+    include_str!("../assets/study.html"),
+    include_str!("../assets/validation.html"),
+    "<h2 id=\"loading-title\"></h2>"
+);
 const SCRIPT: &str = include_str!("../assets/study.js");
 const GAP_PERIOD_MS: i64 = 900_000;
 
@@ -34,14 +38,9 @@ pub fn write_study(folder: &Folder, models: &ModelSet) -> Result<PathBuf> {
         return write(folder, BODY, &[SCRIPT], json!({ "study": record, "driven_gaps": driven_gaps }));
     }
     let last = models.open_run(&folder.within(FINAL))?;
-    let file = CountsFile::in_study(folder).map_err(Exit::BadInput.mark())?;
-    let counts = file.map(|file| Counts::read(&file, &last.scenario));
-    let counts = counts
-        .transpose()
-        .map_err(Exit::BadInput.mark())?
-        .map(|counts| counts.fit(&last.folder))
-        .transpose()?;
-    let data = json!({ "study": record, "driven_gaps": driven_gaps, "gap_by_period": gap_by_period(folder)?, "counts": counts });
+    let mut data =
+        json!({ "study": record, "driven_gaps": driven_gaps, "gap_by_period": gap_by_period(folder)? });
+    Validation::of_own_files(folder, &record, &last)?.inspect(|validation| validation.add_to(&mut data));
     write_with_traffic(
         folder,
         &Summed::read(&last, None)?.with_origin_waits(&origin_waits(folder)?),
@@ -90,10 +89,22 @@ pub fn write_empty(folder: &Folder) -> Result<PathBuf> {
 /// Its own scripts come after those of every page of traffic, and find the folder's `name` in the data.
 pub fn write(folder: &Folder, body: &str, own: &[&str], mut data: Value) -> Result<PathBuf> {
     data["name"] = folder.place("").canonicalize()?.file_name().unwrap_or_default().to_string_lossy().into();
-    let shared = [include_str!("../assets/counts.js"), include_str!("../assets/changes.js")];
-    let scripts = [&tidewarp_report::SCRIPTS[..], &shared, own].concat();
-    let html = tidewarp_web::report_page(body, &data.to_string(), &scripts);
+    let html = html(body, own, &data);
     replace(folder, Folder::REPORT, |out| Ok(out.write_all(html.as_bytes())?))
+}
+
+pub fn html(body: &str, own: &[&str], data: &Value) -> String {
+    let shared = [
+        tidewarp_report::PLAIN_MAP,
+        include_str!("../assets/counts.js"),
+        include_str!("../assets/validation.js"),
+        include_str!("../assets/changes.js"),
+    ];
+    tidewarp_web::report_page(
+        body,
+        &data.to_string(),
+        &[&tidewarp_report::SCRIPTS[..], &shared, own].concat(),
+    )
 }
 
 /// The middle of each period, and the gap of the sampled trips that left in it.

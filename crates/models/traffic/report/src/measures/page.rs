@@ -51,10 +51,6 @@ pub fn html(
     data["zones"] = of_all.map(|(zone, (_, at))| json!([at, zone])).collect();
     data["classes"] = records(classes).into();
     data["districts"] = records(districts).into();
-    let scripts = [
-        &SCRIPTS[..],
-        &[include_str!("../../assets/plain-map.js"), include_str!("../../assets/measures.js")],
-    ]
-    .concat();
+    let scripts = [&SCRIPTS[..], &[crate::PLAIN_MAP, include_str!("../../assets/measures.js")]].concat();
     tidewarp_web::report_page(include_str!("../../assets/measures.html"), &data.to_string(), &scripts)
 }

@@ -10,7 +10,7 @@ use tidewarp_import::{Column, InputError, Modes, Table, parse_span};
 use super::other_columns::{has_word, is_a_date, names_time};
 use super::source::CountsFile;
 
-pub const KEYS: [&str; 15] = [
+pub const KEYS: [&str; 16] = [
     "count",
     "link_id",
     "from_node_id",
@@ -24,6 +24,7 @@ pub const KEYS: [&str; 15] = [
     "station",
     "date",
     "screenline",
+    "group",
     "weight",
     "held_out",
 ];
@@ -40,9 +41,10 @@ pub struct Columns {
     pub span: Column,
     pub lane: Column,
     pub screenline: Column,
+    pub group: Column,
     pub weight: Column,
     pub held_out: Column,
-    /// Those that are not read, and the stations and dates.
+    /// Those that are not read, and the stations, dates and groups.
     pub others: Vec<usize>,
 }
 
@@ -83,13 +85,13 @@ impl Columns {
         let like =
             ["lane", "channel"].iter().find_map(|part| table.headings().position(|it| names_lanes(it, part)));
         let lane = key(table, "lane", like);
-        let [link, direction, class, screenline, weight, held_out] =
-            ["link_id", "direction", "class", "screenline", "weight", "held_out"]
+        let [link, direction, class, screenline, group, weight, held_out] =
+            ["link_id", "direction", "class", "screenline", "group", "weight", "held_out"]
                 .map(|name| key(table, name, None));
         let counts = counts(table, reading, file)?;
 
         let is_other = |&at: &usize| match &reading.columns[at].role {
-            Role::Key(key) => ["station", "date"].contains(&key.as_str()),
+            Role::Key(key) => ["station", "date", "group"].contains(&key.as_str()),
             Role::Ignored => !reading.columns[at].is_stated && reading.columns[at].doubt.is_none(),
             _ => false,
         };
@@ -105,6 +107,7 @@ impl Columns {
             span,
             lane,
             screenline,
+            group,
             weight,
             held_out,
             others,

@@ -27,6 +27,7 @@ pub struct Row {
     /// `None` for all vehicles.
     pub class: Option<String>,
     pub screenline: Option<String>,
+    pub group: Option<String>,
     pub weight: f64,
     pub is_held_out: Option<bool>,
     /// What the columns hold that were not read.
@@ -34,6 +35,27 @@ pub struct Row {
 }
 
 impl Row {
+    /// One that only says where it is.
+    pub fn at(place: Place, link_id: Option<String>, ends: [Option<String>; 2]) -> Self {
+        let (direction, lane, period, vehicles, class, screenline, group, is_held_out, others) =
+            Default::default();
+        Self {
+            place,
+            link_id,
+            ends,
+            direction,
+            lane,
+            period,
+            vehicles,
+            class,
+            screenline,
+            group,
+            weight: 1.0,
+            is_held_out,
+            others,
+        }
+    }
+
     /// Where, when and which vehicles were counted, apart from the lane.
     pub fn subject(&self) -> impl Eq + Hash + use<> {
         let Self { link_id, ends, direction, period, class, screenline, .. } = self.clone();
@@ -140,6 +162,7 @@ pub fn read(file: &CountsFile, model: &Model, errors: &mut Errors) -> Result<Rea
                 vehicles: vehicles.map(|vehicles| vehicles * times.unwrap_or(1.0) / persons),
                 class,
                 screenline: id(columns.screenline),
+                group: id(columns.group),
                 weight: row.amount_in(columns.weight)?.unwrap_or(1.0),
                 is_held_out: row.flag_in(columns.held_out)?,
                 others: columns.others.iter().map(|&at| id(Some(at)).unwrap_or_default()).collect(),

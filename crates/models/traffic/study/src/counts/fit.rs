@@ -9,7 +9,7 @@ use super::{Count, Counts};
 use crate::interval::mean;
 
 /// The usual standard is that 85% of counts have a GEH under this.
-const GOOD_GEH: f64 = 5.0;
+pub const GOOD_GEH: f64 = 5.0;
 
 #[derive(Serialize, Deserialize)]
 pub struct Fit {
@@ -26,9 +26,11 @@ pub struct Fit {
 impl Fit {
     /// `modelled` has a figure for each count.
     pub fn of(counts: &Counts, modelled: &[f64], is_meant: fn(&Count) -> bool) -> Self {
-        let pairs = Vec::from_iter(
-            counts.all.iter().zip(modelled.iter().copied()).filter(|(count, _)| is_meant(count)),
-        );
+        let pairs = counts.all.iter().zip(modelled.iter().copied()).filter(|(count, _)| is_meant(count));
+        Self::of_pairs(&Vec::from_iter(pairs))
+    }
+
+    pub fn of_pairs(pairs: &[(&Count, f64)]) -> Self {
         let mean = |figure: &dyn Fn(&Count, f64) -> f64| {
             mean(pairs.iter().map(|&(count, modelled)| figure(count, modelled)))
         };

@@ -12,22 +12,23 @@ mod source;
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::path::Path;
 
 use anyhow::{Result, ensure};
 use file::{Model, Read, Row};
-pub use fit::{Fit, Volumes};
+pub use fit::{Fit, GOOD_GEH, Volumes};
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
 use sites::Sites;
+pub use sites::links_at;
 pub use source::CountsFile;
 use tidewarp::hash::mix;
-use tidewarp::{Folder, Scenario, Time};
+use tidewarp::{Scenario, Time};
 use tidewarp_import::reading::{is_told_from_cars, lists};
 use tidewarp_import::{Errors, InputError, TripCounts};
 use tidewarp_model::format_clock;
 use tidewarp_report::Roads;
+use tidewarp_traffic::Link;
 use tidewarp_traffic::rules::{Class, Classes, VehicleKind};
-use tidewarp_traffic::{Link, link_stats_table};
 
 use crate::names::roads_of;
 
@@ -49,6 +50,8 @@ pub struct Count {
     /// Empty for a whole screenline.
     pub link_id: String,
     pub screenline: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<String>,
     pub links: Vec<u32>,
     /// `None` for the whole run.
     pub period: Option<Range<Time>>,
@@ -84,10 +87,14 @@ impl Count {
         self.period.is_none() || self.periods().any(|period| period.contains(&time))
     }
 
+    /// One for the whole run is taken as one hour's.
+    pub fn hours(&self) -> f64 {
+        self.period.as_ref().map_or(1.0, |period| (period.end - period.start) as f64 / HOUR_MS)
+    }
+
     /// It is taken on vehicles an hour.
     pub fn geh(&self, modelled: f64) -> f64 {
-        let hours = self.period.as_ref().map_or(1.0, |period| (period.end - period.start) as f64 / HOUR_MS);
-        geh(modelled / hours, self.vehicles / hours)
+        geh(modelled / self.hours(), self.vehicles / self.hours())
     }
 }
 
@@ -98,15 +105,8 @@ impl Counts {
 
     /// For a study's report.
     pub fn read(source: &CountsFile, scenario: &Scenario) -> Result<Self> {
-        let file = source.path.display();
-        let tables = scenario.root()?.get("output").get("tables").or("[link_stats]").list()?;
-        ensure!(
-            tables.iter().any(|table| table.text().is_ok_and(|name| name == "link_stats")),
-            "{file}: counts need `link_stats` among output.tables"
-        );
-        let (mut counts, _) = Self::of(source, scenario, &roads_of(scenario)?, false)?;
-        counts.add_sums();
-        Ok(counts)
+        check_for_link_stats(&source.path, scenario)?;
+        Ok(Self::of(source, scenario, &roads_of(scenario)?, false)?.0)
     }
 
     /// These may be of single classes. Unless the file says which are held out, this share of the roads is.
@@ -145,16 +145,12 @@ impl Counts {
     ) -> Result<(Self, bool)> {
         let mut errors = Errors::default();
         let lasts_a_day = (roads.span.end - roads.span.start) as f64 >= 16.0 * HOUR_MS;
-        let departures = LazyCell::new(|| {
-            let times = TripCounts::of(scenario).and_then(|trips| trips.departures);
-            times.map_or(roads.span.clone(), |[first, last]| {
-                first - (first - roads.span.start) % roads.bin_ms..roads.end_of_bin(last)
-            })
-        });
+        let departures = LazyCell::new(|| departures(scenario, roads));
         let knows_class = |name: &str| classes_named(name, &BTreeSet::new(), roads) != Classes::NONE;
         let model =
             Model { has_classes, knows_class: &knows_class, lasts_a_day, departures: &|| departures.clone() };
-        let Read { rows, reading, warnings } = file::read(source, &model, &mut errors)?;
+        let Read { mut rows, reading, mut warnings } = file::read(source, &model, &mut errors)?;
+        warnings.extend(leave_out_other_hours(&mut rows, roads, &model));
         let read = reading.in_words(&source.name()).into_iter().map(|line| format!("read: {line}"));
         let notes = read.chain(warnings.iter().map(|warning| format!("warning: {warning}"))).collect();
         let sites = Sites::of(&rows, roads);
@@ -196,12 +192,13 @@ impl Counts {
                 .filter(|(_, on)| links.iter().all(|link| on.contains(link)));
             let counted = &BTreeSet::from_iter(apart.map(|(class, _)| class.clone()));
             let wraps = check_period(row, roads, &model)?;
-            let Row { screenline, period, class, weight, is_held_out, .. } = row.clone();
+            let Row { screenline, group, period, class, weight, is_held_out, .. } = row.clone();
             let (classes, is_held_out) =
                 (classes_of(row, counted, roads)?, is_held_out == Some(true) || weight == 0.0);
             Ok(Count {
                 link_id,
                 screenline,
+                group,
                 links,
                 period,
                 wraps,
@@ -216,7 +213,12 @@ impl Counts {
         let all =
             Vec::from_iter(placed.filter_map(|(row, site)| errors.keep(count(row, site, row.vehicles?))));
         errors.finish()?;
-        ensure!(!all.is_empty(), "{}: there are no counts in it", source.path.display());
+        let [start, end] = [roads.span.start, roads.span.end].map(format_clock);
+        ensure!(
+            !all.is_empty(),
+            "{}: there are no counts in it for the run, {start}-{end}",
+            source.path.display()
+        );
         Ok((
             Self { all, expansion: roads.expansion(), notes },
             rows.iter().any(|row| row.is_held_out.is_some()),
@@ -246,41 +248,52 @@ impl Counts {
         }
         self.all.extend(sums.into_values());
     }
+}
 
-    /// Against the `link_stats` of a results folder, for its page.
-    pub(crate) fn fit(self, loading: &Folder) -> Result<Value> {
-        let (table, mut volumes) = (link_stats_table(), Volumes::new(&self));
-        for part in loading.file_names(&table.name)? {
-            let words = tidewarp_rows::read_words(&table, std::fs::read(loading.place(part))?.into())?;
-            words.chunks(table.width()).for_each(|row| volumes.add(row));
+pub fn check_for_link_stats(file: &Path, scenario: &Scenario) -> Result<()> {
+    let tables = scenario.root()?.get("output").get("tables").or("[link_stats]").list()?;
+    ensure!(
+        tables.iter().any(|table| table.text().is_ok_and(|name| name == "link_stats")),
+        "{}: counts and journeys need `link_stats` among output.tables",
+        file.display()
+    );
+    Ok(())
+}
+
+/// The whole bins in which trips leave.
+pub fn departures(scenario: &Scenario, roads: &Roads) -> Range<Time> {
+    let times = TripCounts::of(scenario).and_then(|trips| trips.departures);
+    times.map_or(roads.span.clone(), |[first, last]| {
+        first - (first - roads.span.start) % roads.bin_ms..roads.end_of_bin(last)
+    })
+}
+
+/// A day's counts may be given for a morning's run. Their rows may still say which links a screenline crosses.
+/// Gives the warnings.
+fn leave_out_other_hours(rows: &mut Vec<Row>, roads: &Roads, model: &Model) -> Vec<String> {
+    let is_beyond = |row: &Row, span: &Range<Time>| {
+        let is_apart = |it: &Range<Time>| !it.is_empty() && (it.end <= span.start || it.start >= span.end);
+        row.vehicles.is_some()
+            && row.period.as_ref().is_some_and(is_apart)
+            && !check_period(row, roads, model).unwrap_or(false)
+    };
+    let mut outside = 0;
+    rows.retain_mut(|row| {
+        if !is_beyond(row, &roads.span) {
+            return true;
         }
-        let modelled = volumes.by_count();
-        let compare = |(count, &modelled): (&Count, &f64)| {
-            let name =
-                count.screenline.as_ref().filter(|_| count.link_id.is_empty()).unwrap_or(&count.link_id);
-            json!({ "link_id": name, "period": count.period, "counted": count.vehicles, "modelled": modelled, "held_out": count.is_held_out, "geh": count.geh(modelled) })
-        };
-        let has_both = self.all.iter().any(Count::is_fitted) && self.all.iter().any(Count::is_a_test);
-        let Fit { share_of_good_geh, rmse, .. } =
-            Fit::of(&self, &modelled, if has_both { Count::is_fitted } else { |count| !count.is_a_sum });
-        let held_out = has_both.then(|| Fit::of(&self, &modelled, Count::is_a_test));
-        let [counts, screenlines] =
-            [(|count| !count.is_a_sum) as fn(&Count) -> bool, |count| count.link_id.is_empty()].map(
-                |is_meant| {
-                    Vec::from_iter(
-                        self.all.iter().zip(&modelled).filter(|(count, _)| is_meant(count)).map(compare),
-                    )
-                },
-            );
-        Ok(json!({
-            "share_of_good_geh": share_of_good_geh,
-            "rmse": rmse,
-            "held_out": held_out,
-            "expansion": self.expansion,
-            "counts": counts,
-            "screenlines": screenlines,
-        }))
-    }
+        (row.vehicles, outside) = (None, outside + 1);
+        row.screenline.is_some() && row.has_site()
+    });
+    let has_periods = rows.iter().any(|row| row.period.is_some());
+    let departures = if has_periods { (model.departures)() } else { roads.span.clone() };
+    let idle = rows.iter().filter(|row| is_beyond(row, &departures)).count();
+    let [run, leaving] = [&roads.span, &departures].map(|it| [it.start, it.end].map(format_clock).join("-"));
+    let warnings = [
+        (outside > 0).then(|| format!("not used: counts outside the run, {run}: {outside}")),
+        (idle > 0).then(|| format!("trips leave only in {leaving}, so the model may have too few for the counts at other times: {idle}")),
+    ];
+    warnings.into_iter().flatten().collect()
 }
 
 /// All classes of that kind which are not `counted` apart on the same links, or else the class of that name.
@@ -342,6 +355,6 @@ fn check_period(row: &Row, roads: &Roads, model: &Model) -> Result<bool, InputEr
 }
 
 /// Of two flows in vehicles an hour.
-fn geh(modelled: f64, counted: f64) -> f64 {
+pub fn geh(modelled: f64, counted: f64) -> f64 {
     (2.0 * (modelled - counted).powi(2) / (modelled + counted).max(f64::MIN_POSITIVE)).sqrt()
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use tidewarp_import::{BadName, InputError};
+use tidewarp_import::{BadName, InputError, Place};
 use tidewarp_report::Roads;
 use tidewarp_traffic::Link;
 
@@ -37,6 +37,16 @@ pub struct Sites<'a> {
 }
 
 type Ends = [Option<String>; 2];
+
+/// The links that each of these names: by an id, by their nodes, or by both.
+pub fn links_at(
+    sites: impl Iterator<Item = (Place, Option<String>, Ends)>,
+    roads: &Roads,
+) -> Vec<Result<Vec<Link>, InputError>> {
+    let rows = Vec::from_iter(sites.map(|(place, id, ends)| Row::at(place, id, ends)));
+    let sites = Sites::of(&rows, roads);
+    rows.iter().map(|row| Ok(sites.find(row)?.1)).collect()
+}
 
 impl<'a> Sites<'a> {
     pub fn of(rows: &[Row], roads: &'a Roads) -> Self {

@@ -1,0 +1,134 @@
+//! A study against counts and journey times. `python/tests/test_validation.py` recomputes the sums and the criteria.
+
+use serde_json::Value;
+
+use crate::rig::Rig;
+
+/// Nodes 1 to 4 in a row, a minute apart on the two-way links `a`, `b` and `c`. The last lets 600 an hour through.
+fn corridor(trips: u32, more: &[(&str, &str)]) -> Rig {
+    let rig = Rig::new();
+    std::fs::create_dir(rig.path("files")).unwrap();
+    rig.write("files/config.csv", "long_length,speed\nmeter,kph\n");
+    rig.write("files/node.csv", "node_id,x_coord,y_coord\n1,0,0\n2,1000,0\n3,2000,0\n4,3000,0\n");
+    rig.write(
+        "files/link.csv",
+        "link_id,name,from_node_id,to_node_id,directed,length,free_speed,capacity,lanes,facility_type\n\
+         a,=cmd(),1,2,false,1000,60,1800,3,freeway\nb,,2,3,false,1000,60,1800,3,freeway\n\
+         c,,3,4,false,1000,60,600,1,collector\n",
+    );
+    rig.write("files/demand.csv", &format!("origin,destination,trips\n1,4,{trips}\n"));
+    more.iter().for_each(|(name, text)| rig.write(&format!("files/{name}"), text));
+    rig.import("--period 07:00-08:00");
+    rig.assign("", "study");
+    rig
+}
+
+fn validated(rig: &Rig, name: &str, table: &str) -> Value {
+    rig.write(&format!("study/{name}"), table);
+    rig.ok("report study");
+    rig.json("study/validation.json")
+}
+
+fn figures(rows: &Value, key: &str) -> Vec<f64> {
+    rows.as_array().unwrap().iter().map(|row| row[key].as_f64().unwrap()).collect()
+}
+
+#[test]
+fn a_journey_meets_the_queue_of_its_own_time() {
+    let rig = corridor(900, &[]);
+    let journeys = "route,link_id,period,observed_seconds\nearly,a,07:15-07:25,\n,b,,\n,c,,700\n\
+                    late,a,07:30-07:40,\n,b,,\n,c,,700\nback,c,07:30-07:40,\n,b,,\n,a,,200\nnight,a,22:00-23:00,\n,b,,99\n";
+    let record = validated(&rig, "journeys.csv", journeys);
+    // Half as many again arrive as can leave, so whoever sets out after t waits for t / 2.
+    let expected = [180.0 + 600.0, 180.0 + 1050.0, 180.0];
+    let modelled = figures(&record["journey_times"], "modelled");
+    assert!(
+        modelled.len() == 3
+            && modelled.iter().zip(expected).all(|(it, truth)| (it / truth - 1.0).abs() < 0.04),
+        "{modelled:?}"
+    );
+    let passes = Vec::from_iter((0..3).map(|at| record["journey_times"][at]["passes"] == true));
+    assert_eq!(passes, [true, false, true]);
+    let warnings = record["warnings"].to_string();
+    assert!(
+        warnings.contains("journeys outside the run") && warnings.contains("(such as `back`)"),
+        "{warnings}"
+    );
+}
+
+#[test]
+fn a_journey_pays_the_penalties_of_its_turns() {
+    let turns = "mvmt_id,node_id,ib_link_id,ob_link_id,penalty\n1,2,a,b,45\n2,2,b,a,0\n";
+    let rig = corridor(100, &[("movement.csv", turns)]);
+    let record = validated(&rig, "journeys.csv", "route,link_id,cumulative_minutes\nr,a,1\nr,b,2.5\n");
+    assert!((figures(&record["journey_times"], "modelled")[0] - 165.0).abs() < 1.0, "{record}");
+    assert_eq!(figures(&record["journey_times"], "observed"), [150.0]);
+}
+
+#[test]
+fn journeys_that_may_mean_something_else_are_refused() {
+    let rig = corridor(100, &[]);
+    for (rows, says) in [
+        ("observed_seconds\nr,1,a,60\nr,2,c,50", "journeys.csv:3: the route `r` breaks off"),
+        ("observed_seconds\nr,1,a,60\nr,2,x,50", "journeys.csv:3: no link has the id"),
+        ("observed_seconds\nr,1,a,60", "may run either way"),
+        ("observed_seconds\nr,1,a,60\nr,1,b,50", "has this sequence twice"),
+        ("observed_seconds\nr,1,a,60\nr,2,b,", "has no time for its last link"),
+        ("observed_seconds\nr,1,a,65\nr,2,b,130\nr,3,c,200", "may be for single links, or from its start"),
+        ("observed_seconds\nr,1,a,200\nr,2,b,200\nr,3,c,200", "may be for single links, or from its start"),
+        ("cumulative_seconds\nr,1,a,200\nr,2,b,200", "has one time in every row"),
+        ("cumulative_seconds\nr,1,a,70\nr,2,b,60", "cumulative time that falls"),
+        ("observed_seconds\nr,1,a,1.25\nr,2,b,1.1", "whether the times are minutes"),
+        ("observed_seconds\nr,1,a,-4\nr,2,b,70", "write 0 or more"),
+        ("tt\nr,1,a,60", "there is no column observed_seconds"),
+        ("observed_seconds", "it has no journeys"),
+        ("from,observed_seconds\nr,1,a,07:00,60", "make no period"),
+        ("from,to,observed_seconds\nr,1,a,06:00,08:00,70\nr,2,b,,,60", "partly outside the run"),
+    ] {
+        rig.write("journeys.csv", &format!("route,sequence,link_id,{rows}\n"));
+        rig.refuses("validate study --journeys journeys.csv --out out", says);
+        assert!(!rig.path("out").exists());
+    }
+    rig.refuses("assign roads/scenario.toml --journeys journeys.csv --out out", "partly outside the run");
+    rig.refuses("validate files --journeys journeys.csv --out out", "holds no study");
+    rig.refuses("validate study --journeys journeys.csv --out files", "is not empty");
+}
+
+#[test]
+fn counts_are_summed_by_their_roads_types_and_other_hours_are_passed_over() {
+    let rig = corridor(100, &[]);
+    let counts = "link_id,period,count\na,07:00-09:00,104\nb,07:00-09:00,96\nc,07:00-09:00,200\na,05:00-06:00,7\na,22:00-23:00,7\n";
+    let record = validated(&rig, "counts.csv", counts);
+    let criterion =
+        |key: &str| record["criteria"].as_array().unwrap().iter().find(|it| it["key"] == key).unwrap();
+    assert!(
+        criterion("fhwa_freeways")["value"] == 0.0 && criterion("fhwa_freeways")["met"] == true,
+        "{record}"
+    );
+    assert!(criterion("fhwa_collectors")["value"] == -0.5 && criterion("fhwa_collectors")["met"] == false);
+    assert!(criterion("tag_journeys")["met"].is_null());
+    assert!(record["warnings"][0].as_str().unwrap().ends_with(": 2"), "{record}");
+    let table = std::fs::read_to_string(rig.path("study/validation.csv")).unwrap();
+    assert!(table.contains("\na,'=cmd(),freeway,07:00,09:00,104.0,100.0,"), "{table}");
+    rig.write("study/counts.csv", "link_id,period,count\na,22:00-23:00,7\n");
+    rig.refuses("report study", "no counts in it for the run");
+}
+
+#[test]
+fn a_studys_tables_neither_replace_the_users_nor_outlast_their_counts() {
+    let rig = corridor(100, &[]);
+    rig.write("study/summary.csv", "mine");
+    rig.write("study/counts.csv", "link_id,count\na,100\n");
+    rig.refuses("report study", "summary.csv");
+    assert_eq!(std::fs::read_to_string(rig.path("study/summary.csv")).unwrap(), "mine");
+    std::fs::remove_file(rig.path("study/summary.csv")).unwrap();
+    rig.ok("report study");
+    rig.ok("verify study");
+    rig.ok("resume study --gap 0 --iterations 12 --no-report");
+    assert!(!rig.path("study/validation.csv").exists());
+    rig.ok("report study");
+    assert_eq!(figures(&rig.json("study/validation.json")["counts"], "modelled"), [100.0]);
+    std::fs::remove_file(rig.path("study/counts.csv")).unwrap();
+    rig.ok("report study");
+    assert!(figures(&rig.json("study/validation.json")["counts"], "modelled").is_empty());
+}
