@@ -124,6 +124,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [study-commands](study-commands.md) | How is a study cancelled, and verified? |
 | [import-remainders](import-remainders.md) | How is input that is half understood kept from counting as understood? |
 | [import-precedence](import-precedence.md) | Which of several statements about a road or a class holds? |
+| [validation](validation.md) | Where do a validation's journey times come from, and which criteria does it state? |
 | [stated-readings](stated-readings.md) | How is a table's meaning settled, without guessing from lists of words? |
 | [import-speed](import-speed.md) | How does a region import in seconds? |
 | [python-and-own-data](python-and-own-data.md) | How does a planner get in, with Python, OMX and OpenStreetMap? |

@@ -5,7 +5,6 @@ import random
 
 import pandas as pd
 import pytest
-
 import tidewarp
 
 HOUR = 3_600_000

@@ -72,6 +72,7 @@ class VerdictOptions(UnattendedOptions, total=False):
 
 
 class CompareOptions(VerdictOptions, total=False):
+    capacities: float | str
     maps: bool
     skim_minutes: int
 

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use tidewarp::{Chain, Exit, Folder, Launcher, Models, Needs, Unattended};
-use tidewarp_study::{Comparison, Project, Purpose, roads_of};
+use tidewarp_study::{Comparison, Project, Purpose, roads_of, scale_capacities};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -21,6 +21,9 @@ pub struct Options {
     /// `measure`. Skims imply it
     #[arg(long)]
     maps: bool,
+    /// Repeats the verdict with every link's capacity multiplied by this, such as 90% or 110%, to see how much it hangs on them
+    #[arg(long, value_name = "SHARE", value_parser = factor)]
+    capacities: Option<f64>,
     #[command(flatten)]
     unattended: Unattended,
     #[command(flatten)]
@@ -28,7 +31,9 @@ pub struct Options {
 }
 
 pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
-    let (terms, scenario) = options.terms.terms()?;
+    let (terms, mut scenario) = options.terms.terms()?;
+    let scaled = options.capacities.map(|factor| scale_capacities(&mut scenario, factor, &terms));
+    scaled.transpose().map_err(Exit::BadInput.mark())?;
     let skim_period_ms = match (options.skim_minutes, Chain::purpose_in(&Folder::at(&terms.study_folder))?) {
         (None, Purpose::Study(study)) => study.skim_period_ms,
         (minutes, _) => minutes.filter(|&minutes| minutes > 0).map(|minutes| u64::from(minutes) * 60_000),
@@ -43,9 +48,15 @@ pub fn compare(options: &Options, models: &Models) -> anyhow::Result<()> {
         sums_trips,
         sums_speeds: sums_trips,
         has_no_maps,
+        capacities: options.capacities,
         terms,
     }));
     let outputs = Needs { names: purpose.outputs(), ..Needs::default() };
     let chain = launcher.start_chain(scenario, &purpose, &options.out, outputs, models)?;
     options.unattended.see_through::<super::TrafficCommand>(chain)
+}
+
+fn factor(text: &str) -> Result<f64, &'static str> {
+    let factor = super::fraction(text).filter(|factor| (0.5..=2.0).contains(factor));
+    factor.ok_or("expected from 50% to 200% of the capacities, such as 90% or 1.1")
 }

@@ -84,10 +84,13 @@ impl Commands for TrafficCommand {
     }
 }
 
-fn share(text: &str) -> Result<f64, &'static str> {
+fn fraction(text: &str) -> Option<f64> {
     let (number, whole) = text.strip_suffix('%').map_or((text, 1.0), |percent| (percent, 100.0));
-    let share = number.trim().parse::<f64>().ok().map(|number| number / whole);
-    share
+    number.trim().parse::<f64>().ok().map(|number| number / whole)
+}
+
+fn share(text: &str) -> Result<f64, &'static str> {
+    fraction(text)
         .filter(|share| (0.0..=1.0).contains(share))
         .ok_or("expected a share of up to 100%, such as 30% or 0.3")
 }

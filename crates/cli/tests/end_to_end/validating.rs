@@ -132,3 +132,22 @@ fn a_studys_tables_neither_replace_the_users_nor_outlast_their_counts() {
     rig.ok("report study");
     assert!(figures(&rig.json("study/validation.json")["counts"], "modelled").is_empty());
 }
+
+#[test]
+fn a_verdict_is_repeated_with_other_capacities() {
+    let rig = corridor(900, &[]);
+    rig.write("wider.toml", "[[widen]]\nlanes = 1\nlinks = ['c']\n");
+    let compare = "compare study --project wider.toml --seeds 2 --iterations 2 --sequential";
+    for (share, capacity) in [("90%", 540.0), ("1.1", 660.0)] {
+        rig.ok(&format!("{compare} --capacities {share} --out {capacity}"));
+        let record = rig.json(&format!("{capacity}/comparison.json"));
+        // The wait rises evenly, until the last of the 900 has left.
+        let (saved, queued) =
+            (record["vehicle_hours_saved"]["mean"].as_f64().unwrap(), 450.0 * (900.0 / capacity - 1.0));
+        assert!((saved / queued - 1.0).abs() < 0.02, "{saved} for {queued}");
+        assert!(record["warnings"][0].as_str().unwrap().contains("test of sensitivity"));
+    }
+    rig.ok("verify 540");
+    rig.refuses(&format!("{compare} --capacities 10% --out out"), "from 50% to 200%");
+    rig.refuses(&format!("{compare} --capacities 90% --region 5 --out out"), "--region 0");
+}

@@ -32,7 +32,7 @@ function showCriteria(criteria) {
   const judged = criteria.filter(({ outcome }) => outcome !== "no data");
   const met = judged.filter(({ outcome }) => outcome === "met");
   byId("count-figures").append(figure("Criteria met", `${met.length} of ${judged.length}`, "of those that could be judged"));
-  const note = "Guidelines, not a licence: the agency that reviews a model sets its own";
+  const note = "These are guidelines, and the agency that reviews a model sets its own";
   table(card(byId("criteria"), "The usual criteria", note), criteria, [
     ["Criterion", ({ what, source }) => element("div", what, element("small", source))],
     ["Target", ({ target }) => target],
@@ -50,13 +50,14 @@ function showErrors(lines, counts, journeys) {
   const parent = card(byId("criteria"), "Where the model is wrong", note.filter(Boolean).join(". "));
   return new PlainMap(parent, lines, legend, (map) => {
     const { context } = map;
+    const size = clamp((40 * map.zoom) / Math.sqrt(placed.length), 1.5, 3.5);
     map.drawLines(() => [[214, 220, 228], 0.8]);
     for (const { steps, passes } of journeys.toSorted((one, other) => other.passes - one.passes)) {
       Object.assign(context, { strokeStyle: passes ? COLOURS.green : COLOURS.orange, lineWidth: 2.5 });
       context.stroke(new Path2D(steps.map(({ line }) => `M${map.place(line)} L${map.place(line.slice(2))}`).join(" ")));
     }
     for (const count of placed) {
-      const [[x, y, toX, toY], radius] = [count.line, 2.5 + 3 * strength(count)];
+      const [[x, y, toX, toY], radius] = [count.line, size * (1 + strength(count))];
       const [aside, [east, north]] = [radius / map.scale / (Math.hypot(toX - x, toY - y) || 1), middleOf(count.line)];
       const dot = map.circle([east + (toY - y) * aside, north - (toX - x) * aside], radius);
       context.fillStyle = `rgb(${ERRORS.at(0.5 + (Math.sign(count.modelled - count.counted) * strength(count)) / 2)})`;
@@ -99,7 +100,7 @@ function showSums(summary, screenlines) {
     ["Counts", (row) => format.count(row.n)],
     ["Counted", (row) => format.count(row.counted)],
     ["Modelled", (row) => format.count(row.modelled)],
-    ["Ratio", (row) => element("b", ratioText(row.ratio))],
+    ["Error", (row) => element("b", errorText(row.ratio == null ? null : 100 * (row.ratio - 1)))],
   ];
   const spread = [
     ["%RMSE", (row) => row.rmse_percent?.toFixed(0) ?? ""],

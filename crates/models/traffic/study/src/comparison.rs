@@ -29,6 +29,9 @@ pub struct Comparison {
     /// Whether it leaves out the results folders and the links' volumes, for which all trips must be driven.
     #[serde(default)]
     pub has_no_maps: bool,
+    /// What its scenario's capacities are, over the study's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub capacities: Option<f64>,
     #[serde(flatten)]
     pub terms: Terms,
 }
@@ -127,6 +130,7 @@ impl Comparison {
 
     fn save(&self, runner: &mut ChainRunner, verdict: Verdict, state: State) -> Result<ComparisonRecord> {
         let warnings = self.project.warnings(runner.chain.scenario()).into_iter().chain(verdict.warnings());
+        let warnings = self.capacities.map(crate::capacities::warning).into_iter().chain(warnings);
         let record = ComparisonRecord {
             state,
             settled: state == State::Finished && verdict.is_final(),

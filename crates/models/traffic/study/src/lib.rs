@@ -7,6 +7,7 @@
 mod appraisal;
 mod branch;
 mod calibration;
+mod capacities;
 mod cases;
 mod changed_links;
 mod changed_rules;
@@ -45,6 +46,7 @@ mod winding_up;
 
 use anyhow::Result;
 pub use calibration::Calibration;
+pub use capacities::scale_capacities;
 use cases::BASE;
 pub use comparison::{Comparison, ComparisonRecord};
 pub use counts::{Counts, CountsFile};

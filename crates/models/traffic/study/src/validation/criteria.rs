@@ -67,7 +67,8 @@ impl Criterion {
             (Some(value), Target::ShareOver(_) | Target::All) => format!("{:.1}%", 100.0 * value),
             (Some(value), Target::ShareUnder(_)) => format!("{:.2}%", 100.0 * value),
             (Some(value), Target::Within(_)) => format!("{:+.1}%", 100.0 * value),
-            (Some(value), Target::Over(_) | Target::Under(_)) => format!("{value:.2}"),
+            (Some(value), Target::Over(_)) => format!("{value:.3}"),
+            (Some(value), Target::Under(_)) => format!("{value:.2}"),
         }
     }
 

@@ -114,7 +114,11 @@ impl Validation {
 }
 
 fn clocks(period: Option<&Range<Time>>) -> (Option<String>, Option<String>) {
-    period.map(|it| (format_clock(it.start), format_clock(it.end))).unzip()
+    let clock = |time| {
+        let whole = format_clock(time);
+        whole.strip_suffix(":00").unwrap_or(&whole).to_owned()
+    };
+    period.map(|it| (clock(it.start), clock(it.end))).unzip()
 }
 
 fn percent(modelled: f64, observed: f64) -> Option<f64> {

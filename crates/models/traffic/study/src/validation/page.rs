@@ -20,6 +20,7 @@ impl Validation {
     pub fn page(&self, name: &str, warnings: &[String]) -> String {
         let script = "const report = JSON.parse(byId('data').textContent);
             showHeader(report.name, 'A study against what was observed', report.warnings);
+            offerOtherUnits();
             showValidation(report);";
         let mut data = json!({ "name": name, "warnings": warnings });
         self.add_to(&mut data);
