@@ -71,7 +71,7 @@ Reading is slower, since figures are held until their roles are settled. These a
 | what went wrong | the rule now | what else was weighed |
 |---|---|---|
 | Only the heading `trip_mode` said that rows are persons, so under `mode` 20 who shared rides got 20 cars | ActivitySim's own labels say so too. Walkers or a `person_id` beside `HOV2` raise a doubt | To divide every car pool under `mode` would halve tables of `SOV`, `HOV2` and trucks, which count vehicles |
-| `sample_rate` was only listed as not used, so 10 rows at 0.25 made 10 trips for 40 | It is a key, and divides its row. Beside a volume, a weight or a scale it is asked about | To make the scenario a sample would need one rate for all rows, and ActivitySim's differ by household |
+| `sample_rate` was only listed as not used, so 10 rows at 0.25 made 10 trips for 40 | It is a key, and divides its row. The first mend stopped there, and a verdict took the copies for independent trips. It now has the margins of clones, for a `weight` too. Beside a volume, a weight or a scale it is asked about | To make the scenario a sample would need one rate for all rows, and ActivitySim's differ by household |
 | A `Total` row was never looked at | It must agree with some run of rows between totals, or with the rows that have its labels | Running sums would cost every table something, so only one that has a total is read twice |
 | `count` won over `volume` | Columns with different figures are asked about, unless one says that it was observed | `count` may be the number of days behind a mean `volume` |
 | A sample of 2% had none of the 24 trips in 999 that lack a route | The rule is applied to the whole table, which is routed anyway for verdicts | A table of over 50 million trips is not read whole, and is judged by its sample |

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use tidewarp::{Chain, Exit, Folder, Scenario};
-use tidewarp_import::AllTrips;
+use tidewarp_import::{AllTrips, Provenance};
 use tidewarp_study::{Purpose, StudyRecord, Terms};
 
 #[derive(clap::Args)]
@@ -63,6 +63,7 @@ impl Options {
             keeps_iterations: self.keep_iterations,
             has_clones,
             is_thinned,
+            copies: Some(Provenance::of(&scenario)?.copies).filter(|&copies| copies > 1.0),
             study_folder: folder.path().into(),
             study,
         };

@@ -151,3 +151,15 @@ fn a_verdict_is_repeated_with_other_capacities() {
     rig.refuses(&format!("{compare} --capacities 10% --out out"), "from 50% to 200%");
     rig.refuses(&format!("{compare} --capacities 90% --region 5 --out out"), "--region 0");
 }
+
+#[test]
+fn a_verdict_on_an_expanded_list_allows_for_the_chance_of_who_was_sampled() {
+    // Of 800 real trips, a sample of 2% may well have 13. They queue for 27 hours, where the truth is 133.
+    let list = format!("origin,destination,depart,sample_rate\n{}", "1,4,7,0.02\n".repeat(13));
+    let rig = corridor(0, &[("demand.csv", &list)]);
+    rig.write("wider.toml", "[[widen]]\nlanes = 1\nlinks = ['c']\n");
+    rig.ok("compare study --project wider.toml --seeds 2 --iterations 2 --sequential --out out");
+    let record = rig.json("out/comparison.json");
+    assert!(record["effect"] == "unknown" && record["doubts"][0]["cause"] == "few_sampled", "{record}");
+    assert!(record["vehicle_hours_saved"]["high"].as_f64() > Some(133.0), "{record}");
+}

@@ -85,11 +85,16 @@ fn carry_out(options: &Options, progress: &Progress) -> Result<Summary> {
     let (intersections, links, trips) = (roads.nodes.len(), roads.links.len(), demand.trips.len());
     let start =
         demand.trips.iter().map(|trip| Time::from(trip.period.start)).min().unwrap_or(0) / HOUR * HOUR;
-    let Readings { lines: reading, statement } = std::mem::take(&mut notes.reading);
+    let Readings { lines: reading, statement, copies } = std::mem::take(&mut notes.reading);
     let (mut notes, caveats) = notes.finish();
     let (sample, made_up) = (factors.flow.min(1.0), options.gravity.is_some());
-    let provenance =
-        Provenance { sample, made_up, currency: roads.currency.clone(), caveats: caveats.clone() };
+    let provenance = Provenance {
+        sample,
+        copies: (10.0 * copies).round().max(10.0) / 10.0,
+        made_up,
+        currency: roads.currency.clone(),
+        caveats: caveats.clone(),
+    };
     let example = roads.unique_name(load.worst_link());
     let settings = |end, has_all| scenario_settings([start, end], factors, &provenance, has_all, &example);
     // The trial needs the memory more.

@@ -38,6 +38,8 @@ pub struct Readings {
     pub lines: Vec<String>,
     /// The same as a list of tables would state it.
     pub statement: String,
+    /// The most trips that any table made of each sampled one.
+    pub copies: f64,
 }
 
 #[derive(Debug)]

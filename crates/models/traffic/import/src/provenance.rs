@@ -8,6 +8,8 @@ use crate::caveats::Caveats;
 pub struct Provenance {
     /// The share of the real trips that is simulated.
     pub sample: f64,
+    /// If a list of sampled trips was expanded, how many trips each of its own became. Otherwise 1.
+    pub copies: f64,
     /// Whether a gravity model invented the trips.
     pub made_up: bool,
     /// That of tolls, if the files named it.
@@ -17,7 +19,7 @@ pub struct Provenance {
 
 impl Default for Provenance {
     fn default() -> Self {
-        Self { sample: 1.0, made_up: false, currency: None, caveats: Caveats::default() }
+        Self { sample: 1.0, copies: 1.0, made_up: false, currency: None, caveats: Caveats::default() }
     }
 }
 
@@ -30,6 +32,7 @@ impl Provenance {
         let network = root.get("network");
         Ok(Self {
             sample: network.get("sample").or(1.0).number(0.0001..=1.0)?,
+            copies: network.get("copies").or(1.0).number(1.0..=f64::MAX)?,
             made_up: network.get("made_up_demand").or(false).flag()?,
             currency: network.get("currency").optional().map(|name| name.text()).transpose()?,
             caveats: Caveats::read(root)?,
@@ -49,10 +52,16 @@ impl Provenance {
             "The trips are a {percent}% sample, so reports, maps and the results of studies are scaled up by {factor}. \
              A run's own tables and summary count simulated vehicles."
         );
+        let copied = format!(
+            "The trips are copies of a sample, {} of each, so they come in clumps. A verdict's interval is wider for the chance \
+             of which were sampled.",
+            self.copies
+        );
         self.made_up
             .then(|| made_up.into())
             .into_iter()
             .chain((self.sample < 1.0).then_some(sampled))
+            .chain((self.copies > 1.0).then_some(copied))
             .chain(self.caveats.warnings())
             .collect()
     }
@@ -69,7 +78,15 @@ impl Provenance {
             "sample = {:?}  # the model allows for it, and reports divide their totals by it\n",
             self.sample
         );
-        let lines = [(self.sample < 1.0, sample.as_str()), (self.made_up, "made_up_demand = true\n")];
+        let copies = format!(
+            "copies = {:?}  # of each sampled trip, which widens a verdict's interval\n",
+            self.copies
+        );
+        let lines = [
+            (self.sample < 1.0, sample.as_str()),
+            (self.copies > 1.0, copies.as_str()),
+            (self.made_up, "made_up_demand = true\n"),
+        ];
         let currency = self.currency.as_ref().map(|name| format!("currency = {}\n", serde_json::json!(name)));
         lines
             .into_iter()

@@ -41,6 +41,9 @@ pub struct Terms {
     /// Whether that sample is known to be an evenly thinned table.
     #[serde(default)]
     pub is_thinned: bool,
+    /// If the import expanded a sampled list, how many trips it made of each.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copies: Option<f64>,
     pub study_folder: PathBuf,
     pub study: StudyRecord,
 }
@@ -57,7 +60,13 @@ pub struct Effort {
 impl Terms {
     /// If the trips are clones of some that chance may have chosen, how many each of those has become.
     pub(crate) fn clones_by_chance(&self) -> Option<f64> {
-        (self.has_clones && !self.is_thinned).then_some(self.study.expansion)
+        if self.is_thinned { self.copies } else { self.clones() }
+    }
+
+    /// The same, however they were chosen.
+    pub(crate) fn clones(&self) -> Option<f64> {
+        let of_study = self.has_clones.then_some(self.study.expansion);
+        of_study.into_iter().chain(self.copies).reduce(|one, other| one * other)
     }
 
     pub fn first_seeds(&self) -> usize {

@@ -172,9 +172,8 @@ impl Verdict {
         let hidden = findings.first().map_or(0.0, |[base, project]| (base.hidden - project.hidden).abs());
         // Those who leave together after a red are in both.
         margins.sample += f64::max(hidden, sample_doubt::of_queues(&seeds, expansion));
-        if cases.terms.has_clones {
-            margins.sample +=
-                sample_doubt::of_clones(seeds.len(), estimate.margins(study.expansion, trip_hours));
+        if let Some(clones) = cases.terms.clones() {
+            margins.sample += sample_doubt::of_clones(seeds.len(), estimate.margins(clones, trip_hours));
         }
         let clones = cases.terms.clones_by_chance();
         if let Some((clones, [base, project])) = clones.zip(findings.first()) {

@@ -45,6 +45,13 @@ fn each_row_is_divided_by_its_sample_rate() {
         let saved = files.import(&[]).text("reading.toml");
         assert_eq!(files.with("demand.toml", saved).import(&[]).summary.trips, 80);
     }
+    let copies = |demand: &str| {
+        let text = town().with("demand.csv", demand).import(&[]).text("scenario.toml");
+        text.lines().find_map(|line| line.strip_prefix("copies = ")?.split(' ').next()?.parse::<f64>().ok())
+    };
+    assert_eq!(copies("o,d,depart,sample_rate\nA,D,7,0.5\nA,D,7,0.125\n"), Some(6.8));
+    assert_eq!(copies("o,d,depart,weight\nA,D,7,30\n"), Some(30.0));
+    assert_eq!(copies("o,d,depart,trips\nA,D,7,30\n"), None);
     let uneven = "o,d,depart,sample_rate\nA,D,7,0.5\nA,D,7,0.1\nA,D,8,1\n";
     assert_eq!(town().with("demand.csv", uneven).import(&[]).summary.trips, 13);
     assert_eq!(list("trip_mode,weight,sample_rate", ACTIVITY_SIM, ",3,1").import(&[]).summary.trips, 60);

@@ -12,6 +12,8 @@ pub struct Expansion {
     /// Something else multiplies the rows too, and may already make up for the rate.
     has_a_rival: bool,
     is_a_sample: bool,
+    /// Over the rows: their trips, and those times their copies.
+    sums: [f64; 2],
 }
 
 impl Expansion {
@@ -23,6 +25,7 @@ impl Expansion {
             weight: weight.filter(|_| volume.is_none()),
             has_a_rival: is_multiplied || volume.is_some(),
             is_a_sample: false,
+            sums: [0.0; 2],
         }
     }
 
@@ -42,6 +45,16 @@ impl Expansion {
         }
         self.is_a_sample |= rate < 1.0;
         Ok(figure(self.weight)? / rate)
+    }
+
+    /// A row that stands for so many trips, in copies of so many each.
+    pub fn count(&mut self, trips: f64, copies: f64) {
+        self.sums = [self.sums[0] + trips, self.sums[1] + trips * copies];
+    }
+
+    /// The mean over the trips, and not over the rows, since that is what the variance of a count grows by.
+    pub fn copies(&self) -> f64 {
+        self.sums[1] / self.sums[0].max(f64::MIN_POSITIVE)
     }
 
     pub fn doubt(&self, columns: &mut [Entry]) {

@@ -184,6 +184,9 @@ impl<'a> Survey<'a> {
             if !own.is_empty() {
                 let factor = self.expansion.of(row)?;
                 volume *= factor;
+                // In a list of trips, a weight is a survey's.
+                self.expansion
+                    .count(volume, if self.lists_trips && self.weight.is_some() { volume } else { factor });
                 own.iter_mut().for_each(|(_, figure)| *figure *= factor);
             }
             others.look_at(row, volume);
@@ -204,6 +207,7 @@ impl<'a> Survey<'a> {
             Ok(())
         })?;
         table.check_total_rows(&Vec::from_iter(sure.iter().map(|volume| volume.at)))?;
+        notes.reading.copies = notes.reading.copies.max(self.expansion.copies());
         for volume in self.volumes.iter().filter(|volume| volume.is_tentative && leads[volume.at] < 0) {
             let entry = &mut self.columns[volume.at];
             (entry.role, entry.doubt) = (Role::Ignored, None);
