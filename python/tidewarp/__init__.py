@@ -9,6 +9,7 @@ Each function runs the `tidewarp` program that is installed with this package, a
 
 from importlib.metadata import version
 
+from .appraisal import Appraisal, appraise
 from .clusters import adopt, delete, drain, runs, salvage
 from .commands import assign, calibrate, cancel, compare, example, import_network, rank, report, resume, run, status, verify
 from .errors import BadInput, Different, Interrupted, ResultWarning, Stopped, TidewarpError, Unsettled
@@ -20,6 +21,7 @@ from .validation import Validation, validate
 
 __version__ = version("tidewarp")
 __all__ = [
+    "Appraisal",
     "BadInput",
     "Calibration",
     "Comparison",
@@ -37,6 +39,7 @@ __all__ = [
     "Unsettled",
     "Validation",
     "adopt",
+    "appraise",
     "assign",
     "calibrate",
     "cancel",
