@@ -1,13 +1,16 @@
 //! The city's tiles: rectangles of whole quads, so that every short link lies inside a tile.
 //!
-//! Quads start at odd coordinates, and so do tiles. The first column and row of tiles are one block wide.
+//! Quads start at odd coordinates, and so do tiles. A straggler costs most where it rolls back a busy intersection, so the first
+//! column and row of tiles are cut short, to keep every border off the arterials and as far from the freeways as can be.
 
 use std::ops::Range;
 
 use tidewarp_model::{Border, LpId, TileGeometry, TileId, Tiling};
 
+use super::district;
 use super::lattice::{Lattice, Point};
 use super::streets::{is_freeway, least_delay_between_quads_ms};
+use crate::Edition;
 
 /// Tiles of 16 by 16 blocks are nearly as fast as any, and still leave a hundred machines enough to share out.
 const MOST_TILE_BITS: u32 = 8;
@@ -19,14 +22,20 @@ pub struct CityTiles {
     lattice: Lattice,
     /// A whole tile is `2^side_bits` blocks long on each axis.
     side_bits: [u32; 2],
+    /// The blocks across the first column of tiles, and the first row.
+    first: [u32; 2],
     /// The first tile of each row of tiles, and then the number of tiles. The last rows may be short.
     row_starts: Vec<TileId>,
 }
 
 impl CityTiles {
-    pub fn new(lattice: Lattice) -> Self {
+    pub fn new(lattice: Lattice, edition: Edition) -> Self {
         let bits = (lattice.count / FEWEST_TILES).max(4).ilog2().min(MOST_TILE_BITS);
-        let mut tiles = Self { lattice, side_bits: [bits.div_ceil(2), bits / 2], row_starts: vec![0] };
+        let side_bits = [bits.div_ceil(2), bits / 2];
+        // A saved run goes on in the tiles that it began with.
+        let first =
+            side_bits.map(|bits| if edition >= Edition::Refinements { quietest_start(1 << bits) } else { 1 });
+        let mut tiles = Self { lattice, side_bits, first, row_starts: vec![0] };
         // With any point, the lattice holds all those to its south and west.
         let exists = |tiles: &Self, at| lattice.contains(tiles.extent(at).map(|blocks| blocks.start));
         for row in 0.. {
@@ -56,7 +65,7 @@ impl CityTiles {
     /// The columns and rows of blocks that the tile at a place covers, though the city may end sooner.
     fn extent(&self, place: Point) -> [Range<u32>; 2] {
         [0, 1].map(|axis| {
-            let end = (place[axis] << self.side_bits[axis]) + 1;
+            let end = (place[axis] << self.side_bits[axis]) + self.first[axis];
             end.saturating_sub(1 << self.side_bits[axis])..end
         })
     }
@@ -84,11 +93,20 @@ impl CityTiles {
     }
 }
 
+/// Arterials lie at multiples of a district's side, and freeways at multiples of a tile's. So the quietest border is the one
+/// inside a district that is nearest the middle, if tiles are large enough to have a choice.
+fn quietest_start(side: u32) -> u32 {
+    let starts = (1..side).step_by(2);
+    starts.min_by_key(|start| ((start - 1) % district::SIDE == 0, start.abs_diff(side / 2))).unwrap_or(1)
+}
+
 impl Tiling for CityTiles {
     #[inline(always)]
     fn tile_of(&self, lp: LpId) -> TileId {
         let point = self.lattice.point(lp);
-        let along = |axis: usize| (point[axis] + (1 << self.side_bits[axis]) - 1) >> self.side_bits[axis];
+        let along = |axis: usize| {
+            (point[axis] + (1 << self.side_bits[axis]) - self.first[axis]) >> self.side_bits[axis]
+        };
         self.row_starts[along(1) as usize] + along(0)
     }
 

@@ -185,6 +185,21 @@ fn tiles_lie_in_rows_and_columns_and_no_short_link_leaves_one() {
 }
 
 #[test]
+fn no_side_street_crosses_a_border_into_an_arterial_but_earlier_runs_keep_their_tiles() {
+    let crossings = |edition: &str| {
+        let model = plain_city(&["city.intersections=70000", edition]);
+        let (spec, links) = (model.spec(), Vec::from_iter(model.network.all_links()));
+        let (side_streets, main_roads): (Vec<&Link>, Vec<&Link>) =
+            links.iter().partition(|link| link.class == RoadClass::Local);
+        let busy = std::collections::HashSet::<_>::from_iter(main_roads.iter().map(|link| link.to));
+        let crosses = |link: &&&Link| spec.tile_of(&model, link.from) != spec.tile_of(&model, link.to);
+        side_streets.iter().filter(crosses).filter(|link| busy.contains(&link.to)).count()
+    };
+    assert_eq!(crossings("queues.edition=6"), 0);
+    assert!(crossings("queues.edition=5") > 1000);
+}
+
+#[test]
 fn the_aspect_is_the_width_over_the_height() {
     let [width, height] = plain_city(&["city.aspect=2"]).network.size_m();
     assert_near(width / height, 2.0, 0.1);
