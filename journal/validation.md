@@ -27,6 +27,14 @@ A delayed journey takes a quarter longer than on empty roads, or more.
 
 The bias over an hour goes with shorter periods. So it is likely to be one of weighting: a survey's runs are spread evenly over the period, while more vehicles enter when the queue is long.
 
+Lima, Ohio, has signal plans, and there the mean over a link's turns shows. For 15 links and an hour the median error was 1.4%, and the 95th percentile 10.8%. For 8 links and half an hour they were 1.0% and 14.2%,
+and the 135 delayed journeys among those had a bias of -3.9% and a 95th percentile of 19.4%. A table of times by turn would mend that, and has not been built.
+
+## Counts at other hours
+
+At first only counts outside the run were passed over. But Roanoke's import sets `end` to 27:00 for trips that leave by 09:00, so of a whole day's 850,000 counts by quarter hour, 531,000 were set against empty roads.
+The limit is now the hours in which trips leave.
+
 ## What an observed time means
 
 Surveys give times for each link, between timing points, from the route's start, or for the whole route in every row. One heading cannot tell them apart, and to add up cumulative times would fail every route in silence.

@@ -51,7 +51,7 @@ fn a_journey_meets_the_queue_of_its_own_time() {
     assert_eq!(passes, [true, false, true]);
     let warnings = record["warnings"].to_string();
     assert!(
-        warnings.contains("journeys outside the run") && warnings.contains("(such as `back`)"),
+        warnings.contains("journeys outside the modelled hours") && warnings.contains("(such as `back`)"),
         "{warnings}"
     );
 }
@@ -97,7 +97,7 @@ fn journeys_that_may_mean_something_else_are_refused() {
 #[test]
 fn counts_are_summed_by_their_roads_types_and_other_hours_are_passed_over() {
     let rig = corridor(100, &[]);
-    let counts = "link_id,period,count\na,07:00-09:00,104\nb,07:00-09:00,96\nc,07:00-09:00,200\na,05:00-06:00,7\na,22:00-23:00,7\n";
+    let counts = "link_id,period,count\na,07:00-09:00,104\nb,07:00-09:00,96\nc,07:00-09:00,200\na,05:00-06:00,7\na,08:00-08:15,7\na,22:00-23:00,7\n";
     let record = validated(&rig, "counts.csv", counts);
     let criterion =
         |key: &str| record["criteria"].as_array().unwrap().iter().find(|it| it["key"] == key).unwrap();
@@ -107,11 +107,11 @@ fn counts_are_summed_by_their_roads_types_and_other_hours_are_passed_over() {
     );
     assert!(criterion("fhwa_collectors")["value"] == -0.5 && criterion("fhwa_collectors")["met"] == false);
     assert!(criterion("tag_journeys")["met"].is_null());
-    assert!(record["warnings"][0].as_str().unwrap().ends_with(": 2"), "{record}");
+    assert!(record["warnings"][0].as_str().unwrap().ends_with(": 3"), "{record}");
     let table = std::fs::read_to_string(rig.path("study/validation.csv")).unwrap();
     assert!(table.contains("\na,'=cmd(),freeway,07:00,09:00,104.0,100.0,"), "{table}");
     rig.write("study/counts.csv", "link_id,period,count\na,22:00-23:00,7\n");
-    rig.refuses("report study", "no counts in it for the run");
+    rig.refuses("report study", "no counts in it for the modelled hours");
 }
 
 #[test]

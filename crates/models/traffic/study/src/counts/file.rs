@@ -7,6 +7,7 @@ use std::ops::Range;
 use tidewarp::Time;
 use tidewarp_import::reading::{Entry, Meaning, Name, Reading, Role, Vehicles, lists, names};
 use tidewarp_import::{Column, Errors, InputError, Located, Place, Table, parse_span};
+use tidewarp_report::Roads;
 
 use super::columns::{Columns, KEYS};
 use super::source::{CountsFile, Times};
@@ -76,6 +77,16 @@ pub struct Model<'a> {
     pub lasts_a_day: bool,
     /// The whole bins in which its trips leave.
     pub departures: &'a dyn Fn() -> Range<Time>,
+}
+
+impl Model<'_> {
+    /// A run goes on long after its last trip has left, while the real traffic then is of trips that it lacks.
+    /// A calibration, which alone takes classes, may be given the draining of a queue.
+    pub fn hours(&self, roads: &Roads) -> Range<Time> {
+        let Range { start, end } = roads.span;
+        let leaving = if self.has_classes { start..end } else { (self.departures)() };
+        leaving.start.max(start)..leaving.end.min(end)
+    }
 }
 
 pub struct Read {

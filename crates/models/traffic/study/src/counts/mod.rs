@@ -213,10 +213,10 @@ impl Counts {
         let all =
             Vec::from_iter(placed.filter_map(|(row, site)| errors.keep(count(row, site, row.vehicles?))));
         errors.finish()?;
-        let [start, end] = [roads.span.start, roads.span.end].map(format_clock);
+        let [start, end] = [model.hours(roads).start, model.hours(roads).end].map(format_clock);
         ensure!(
             !all.is_empty(),
-            "{}: there are no counts in it for the run, {start}-{end}",
+            "{}: there are no counts in it for the modelled hours, {start}-{end}",
             source.path.display()
         );
         Ok((
@@ -268,32 +268,23 @@ pub fn departures(scenario: &Scenario, roads: &Roads) -> Range<Time> {
     })
 }
 
-/// A day's counts may be given for a morning's run. Their rows may still say which links a screenline crosses.
-/// Gives the warnings.
-fn leave_out_other_hours(rows: &mut Vec<Row>, roads: &Roads, model: &Model) -> Vec<String> {
-    let is_beyond = |row: &Row, span: &Range<Time>| {
-        let is_apart = |it: &Range<Time>| !it.is_empty() && (it.end <= span.start || it.start >= span.end);
-        row.vehicles.is_some()
-            && row.period.as_ref().is_some_and(is_apart)
-            && !check_period(row, roads, model).unwrap_or(false)
-    };
-    let mut outside = 0;
+/// A day's counts may be given for a morning's trips. Those that are left out may still say which links a screenline
+/// crosses. Gives a warning.
+fn leave_out_other_hours(rows: &mut Vec<Row>, roads: &Roads, model: &Model) -> Option<String> {
+    rows.iter().find(|row| row.period.is_some())?;
+    let (Range { start, end }, mut outside) = (model.hours(roads), 0);
     rows.retain_mut(|row| {
-        if !is_beyond(row, &roads.span) {
-            return true;
+        let is_apart = |it: &Range<Time>| !it.is_empty() && (it.end <= start || it.start >= end);
+        let is_beyond = row.vehicles.is_some()
+            && row.period.as_ref().is_some_and(is_apart)
+            && !check_period(row, roads, model).unwrap_or(false);
+        if is_beyond {
+            (row.vehicles, outside) = (None, outside + 1);
         }
-        (row.vehicles, outside) = (None, outside + 1);
-        row.screenline.is_some() && row.has_site()
+        !is_beyond || (row.screenline.is_some() && row.has_site())
     });
-    let has_periods = rows.iter().any(|row| row.period.is_some());
-    let departures = if has_periods { (model.departures)() } else { roads.span.clone() };
-    let idle = rows.iter().filter(|row| is_beyond(row, &departures)).count();
-    let [run, leaving] = [&roads.span, &departures].map(|it| [it.start, it.end].map(format_clock).join("-"));
-    let warnings = [
-        (outside > 0).then(|| format!("not used: counts outside the run, {run}: {outside}")),
-        (idle > 0).then(|| format!("trips leave only in {leaving}, so the model may have too few for the counts at other times: {idle}")),
-    ];
-    warnings.into_iter().flatten().collect()
+    let [start, end] = [start, end].map(format_clock);
+    (outside > 0).then(|| format!("not used: counts outside the modelled hours, {start}-{end}: {outside}"))
 }
 
 /// All classes of that kind which are not `counted` apart on the same links, or else the class of that name.

@@ -52,7 +52,7 @@ impl Validation {
         let mut record = Value::from_iter(sheets.iter().map(|sheet| (sheet.key, sheet.records())));
         record["warnings"] = json!(self.warnings);
         let contents =
-            sheets.map(|sheet| sheet.csv()).into_iter().chain([format!("{record:#}\n").into_bytes()]);
+            sheets.map(|sheet| sheet.csv()).into_iter().chain([format!("{record}\n").into_bytes()]);
         Self::FILES.into_iter().zip(contents)
     }
 

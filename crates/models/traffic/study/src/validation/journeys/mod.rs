@@ -48,9 +48,10 @@ impl Journeys {
         let (span, mut errors, mut all, mut outside) = (&roads.span, Errors::default(), Vec::new(), 0);
         let [start, end] = [span.start, span.end].map(format_clock);
         let usual = departures(scenario, &roads);
+        let usual = usual.start.max(span.start)..usual.end.min(span.end);
         for (first, steps) in routes::of(&rows, timing, &roads)? {
             let period = first.period.clone().unwrap_or(usual.clone());
-            if period.end <= span.start || period.start >= span.end {
+            if period.end <= usual.start || period.start >= usual.end {
                 outside += 1;
             } else if period.start < span.start || period.end > span.end {
                 let problem = format!("the journeys on `{}` are partly outside the run", first.route);
@@ -63,11 +64,11 @@ impl Journeys {
             }
         }
         errors.finish()?;
+        let [start, end] = [usual.start, usual.end].map(format_clock);
         ensure!(!all.is_empty(), "{}: it has no journeys between {start} and {end}", source.path.display());
-        notes.extend(
-            (outside > 0)
-                .then(|| format!("warning: not used: journeys outside the run, {start}-{end}: {outside}")),
-        );
+        notes.extend((outside > 0).then(|| {
+            format!("warning: not used: journeys outside the modelled hours, {start}-{end}: {outside}")
+        }));
         Ok(Self { all, notes })
     }
 }
