@@ -17,6 +17,7 @@ from .folders import Calibration, Comparison, Example, Network, Run, Study
 from .measures import Measures, measure
 from .opening import open
 from .ranking import Ranking
+from .validation import Validation, validate
 
 __version__ = version("tidewarp")
 __all__ = [
@@ -36,6 +37,7 @@ __all__ = [
     "Study",
     "TidewarpError",
     "Unsettled",
+    "Validation",
     "adopt",
     "appraise",
     "assign",
@@ -55,5 +57,6 @@ __all__ = [
     "runs",
     "salvage",
     "status",
+    "validate",
     "verify",
 ]
