@@ -60,3 +60,29 @@ impl Search {
         self.has_seen(machine, run, roster) && self.looks[machine].is_exhaustive
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tidewarp_fixtures::{HISTORY, HOSTS, config, heartbeat};
+    use tidewarp_messages::AgentHeartbeat;
+
+    use super::*;
+
+    #[test]
+    fn a_search_outlasts_the_restart_of_any_machine_but_one_that_its_copies_need() {
+        let stands_after = |restarted: &str| {
+            let mut roster = Roster::new(Duration::ZERO, &config(), None);
+            let incarnation = heartbeat().incarnation;
+            HOSTS.into_iter().for_each(|host| roster.hear(Duration::ZERO, &host.into(), heartbeat(), None));
+            let looks =
+                HOSTS.map(|host| (host.into(), Look { incarnation, losses: 0, is_exhaustive: true })).into();
+            let search = Search { looks, copysets: [vec!["a".into(), "b".into()]].into(), copies: 2 };
+            let anew = AgentHeartbeat { incarnation: incarnation + 1, ..heartbeat() };
+            roster.hear(Duration::ZERO, &restarted.into(), anew, None);
+            search.stands(HISTORY.run, &roster)
+        };
+        assert_eq!(["c", "b"].map(stands_after), [true, false]);
+    }
+}

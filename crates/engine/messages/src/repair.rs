@@ -42,9 +42,9 @@ pub struct Order {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Step {
-    /// Get every piece that the new manifest will name the machine for.
+    /// Get the pieces that the machine gains by the new manifest, as far as they come from this order's source.
     Fill(Arc<Restatement>),
-    /// The same, and then keep that manifest.
+    /// Get whatever else that manifest names it for, and then keep the manifest.
     Write(Arc<Restatement>),
     /// Remove what the manifest replaces, and whatever its holders prove that they have. These keep the scenario.
     Free { keepers: Vec<Address> },

@@ -25,7 +25,8 @@ const MOST_PIECES_AT_ONCE: usize = 4;
 
 #[derive(Default)]
 pub struct Mender {
-    errands: BTreeMap<RunId, Errand>,
+    /// By number.
+    errands: BTreeMap<u64, Errand>,
     begun: u64,
     /// The highest that it knows the disk to have.
     epoch_kept: EpochId,
@@ -37,9 +38,9 @@ pub struct Mender {
 /// Whom a task is for.
 #[derive(Clone)]
 pub enum Purpose {
-    Errand(RunId, u64),
+    Errand(u64),
     Request { asker: Address, run: RunId, number: u64, piece: Option<PieceId> },
-    Removal(RunId),
+    Removal(RunId, u64),
 }
 
 struct Errand {
@@ -83,7 +84,7 @@ enum Progress {
 impl Mender {
     /// An epoch's inventory vouches for all of the run's files.
     pub fn abandon(&mut self, run: RunId) {
-        self.errands.remove(&run);
+        self.errands.retain(|_, it| it.order.run != run);
     }
 
     /// `None` stands for any machine.
@@ -111,9 +112,9 @@ impl Agent {
                 }
             }
             Repair::Ask { run, number, want } => self.serve(from, run, number, want),
-            Repair::Give { run, number, gift } => {
+            Repair::Give { number, gift, .. } => {
                 self.mender.hear(now, Some(from));
-                self.advance_errand(run, number, |agent, errand| {
+                self.advance_errand(number, |agent, errand| {
                     errand.awaited.swap_remove(errand.awaited.iter().position(|it| it == from)?);
                     agent.take_gift(errand, gift)
                 });
@@ -126,22 +127,20 @@ impl Agent {
         let is_late = |it: &Errand| !it.awaited.is_empty() && now > it.heard_at + timing::ERRAND_SILENCE;
         let mut errands = Vec::from_iter(self.mender.errands.values());
         errands.retain(|it| broken_link.map_or_else(|| is_late(it), |peer| it.awaited.contains(peer)));
-        for (run, number) in Vec::from_iter(errands.iter().map(|it| (it.order.run, it.number))) {
-            self.advance_errand(run, number, |_, _| None);
+        for number in Vec::from_iter(errands.iter().map(|it| it.number)) {
+            self.advance_errand(number, |_, _| None);
         }
     }
 
     pub(super) fn take_mended(&mut self, now: Duration, purpose: Purpose, output: TaskOutput) {
         match purpose {
-            Purpose::Errand(run, number) => {
-                self.advance_errand(run, number, |agent, errand| agent.take_output(now, errand, output))
+            Purpose::Errand(number) => {
+                self.advance_errand(number, |agent, errand| agent.take_output(now, errand, output))
             }
             Purpose::Request { asker, run, number, piece } => self.answer(&asker, run, number, piece, output),
-            Purpose::Removal(run) => {
+            Purpose::Removal(run, number) => {
                 self.mender.serving.note_removed(run);
-                if let Some(number) = self.mender.errands.get(&run).map(|it| it.number) {
-                    self.advance_errand(run, number, |_, _| Some(Progress::Done));
-                }
+                self.advance_errand(number, |_, _| Some(Progress::Done));
             }
         }
     }
@@ -149,16 +148,23 @@ impl Agent {
     /// One that must wait is dropped, since it will be repeated.
     fn take_order(&mut self, now: Duration, from: &Address, order: Order) {
         let (run, is_free) = (order.run, matches!(order.step, Step::Free { .. }));
-        let is_busy =
-            self.mender.errands.get(&run).is_some_and(|it| is_free || it.order.number == order.number)
-                || self.members.get(&run).is_some_and(|it| !it.has_left())
-                || self.tidying.contains(&run);
+        let is_busy = self
+            .mender
+            .errands
+            .values()
+            .any(|it| it.order.run == run && (is_free || it.order.number == order.number))
+            || self.members.get(&run).is_some_and(|it| !it.has_left())
+            || self.tidying.contains(&run);
         if is_busy || self.coordinator() != Some(from) || self.catalog.is_deleted(run) {
             return;
         }
         if let Step::Write(restatement) = &order.step {
             self.epoch = self.epoch.max(restatement.id.epoch);
         }
+        // This one may vouch for any piece.
+        self.mender
+            .errands
+            .retain(|_, it| it.order.run != run || !matches!(it.order.step, Step::Free { .. }));
         self.mender.begun += 1;
         let errand = Errand {
             coordinator: from.clone(),
@@ -170,14 +176,13 @@ impl Agent {
             order,
         };
         self.start(&errand, Task::ReadManifest { run, id: errand.order.manifest });
-        self.mender.errands.insert(run, errand);
+        self.mender.errands.insert(errand.number, errand);
     }
 
-    fn advance_errand(&mut self, run: RunId, number: u64, step: impl FnOnce(&mut Self, &mut Errand) -> Next) {
-        let is_it = |_: &RunId, it: &mut Errand| it.number == number;
-        let Some((_, mut errand)) = self.mender.errands.extract_if(run..=run, is_it).next() else { return };
+    fn advance_errand(&mut self, number: u64, step: impl FnOnce(&mut Self, &mut Errand) -> Next) {
+        let Some(mut errand) = self.mender.errands.remove(&number) else { return };
         match step(self, &mut errand) {
-            Some(Progress::GoesOn) => _ = self.mender.errands.insert(run, errand),
+            Some(Progress::GoesOn) => _ = self.mender.errands.insert(number, errand),
             end => {
                 let done = Repair::Done { number: errand.order.number, has_succeeded: end.is_some() };
                 self.outbox.send(&errand.coordinator, Message::Repair(done));
@@ -187,7 +192,7 @@ impl Agent {
 
     fn start(&mut self, errand: &Errand, task: Task) {
         let epoch = if let Stage::Writing(manifest) = &errand.stage { manifest.id.epoch } else { self.epoch };
-        self.outbox.push(task.for_repair(epoch, Purpose::Errand(errand.order.run, errand.number)));
+        self.outbox.push(task.for_repair(epoch, Purpose::Errand(errand.number)));
     }
 
     fn take_gift(&mut self, errand: &mut Errand, gift: Gift) -> Next {
@@ -244,9 +249,13 @@ impl Agent {
                 validation::check_manifest(&manifest).ok()?;
                 let pieces = old.kept_pieces().zip(manifest.kept_pieces());
                 let own = pieces.filter(|(_, new)| new.holders.contains(&self.config.address));
-                let lacking = BTreeMap::from_iter(own.map(|(old, _)| {
+                let lacking = BTreeMap::from_iter(own.filter_map(|(old, _)| {
                     let moved = old.group().and_then(|group| restatement.move_of(&group));
-                    (old.id, moved.map_or(source, |it| &it.source).clone())
+                    let from = moved.map_or(source, |it| &it.source);
+                    let is_gained = moved.is_some_and(|it| it.from == it.to)
+                        || !old.holders.contains(&self.config.address);
+                    let is_due = matches!(step, Step::Write(_)) || (is_gained && from == source);
+                    is_due.then(|| (old.id, from.clone()))
                 }));
                 let task = Task::Vouch { pieces: lacking.keys().copied().collect(), is_thorough: false };
                 (task, Stage::Filling { manifest, lacking, under_way: 0 })
@@ -325,7 +334,9 @@ impl Agent {
         self.mender.serving.note_removal(run, &surplus);
         self.holdings.note_freed(run, &surplus);
         self.outbox.push(AgentOutput::Published(manifest.clone()));
-        self.outbox.push(Task::Free { manifest, surplus }.for_repair(self.epoch, Purpose::Removal(run)));
+        self.outbox.push(
+            Task::Free { manifest, surplus }.for_repair(self.epoch, Purpose::Removal(run, errand.number)),
+        );
         Some(Progress::GoesOn)
     }
 

@@ -15,8 +15,8 @@ use crate::task::{Task, TaskOutput};
 #[derive(Default)]
 pub struct Serving {
     copier: Copier,
-    /// The number of each request that the copier has.
-    queued: BTreeMap<(PieceId, Address), u64>,
+    /// The requests that the copier has, each with its number.
+    queued: Vec<(PieceId, Address, u64)>,
     /// How many answers each machine is owed, and when they are next told to wait.
     owed: BTreeMap<Address, usize>,
     next_news: Duration,
@@ -40,11 +40,9 @@ impl Agent {
         let task = match want {
             Want::Manifest(id) => Task::ReadManifest { run, id },
             Want::Piece(piece) => {
-                if serving.queued.insert((piece, asker.clone()), number).is_none() {
-                    *serving.owed.entry(asker.clone()).or_default() += 1;
-                    serving.copier.order(piece, asker.clone());
-                }
-                return;
+                serving.queued.push((piece, asker.clone(), number));
+                *serving.owed.entry(asker.clone()).or_default() += 1;
+                return serving.copier.order(piece, asker.clone());
             }
             Want::Proof(pieces) => {
                 let is_going = |piece| serving.going.get(&run).is_some_and(|it| it.contains(piece));
@@ -53,7 +51,8 @@ impl Agent {
                         .outbox
                         .send(asker, Message::Repair(Repair::Give { run, number, gift: Gift::Refusal }));
                 }
-                self.mender.errands.entry(run).and_modify(|errand| errand.vouched_for.extend(&pieces));
+                let errands = self.mender.errands.values_mut().filter(|it| it.order.run == run);
+                errands.for_each(|errand| errand.vouched_for.extend(&pieces));
                 Task::Vouch { pieces, is_thorough: true }
             }
         };
@@ -95,7 +94,8 @@ impl Agent {
     pub(crate) fn send_what_is_asked(&mut self, now: Duration, has_workers: bool, copying: usize) {
         let serving = &mut self.mender.serving;
         while let Some(Task::ReadPiece { piece, to }) = serving.copier.next(now, has_workers, copying + 1) {
-            let number = serving.queued.remove(&(piece, to.clone())).expect("each order is queued");
+            let at = serving.queued.iter().position(|it| (it.0, &it.1) == (piece, &to));
+            let (.., number) = serving.queued.remove(at.expect("each order is queued"));
             let purpose =
                 Purpose::Request { asker: to.clone(), run: piece.history.run, number, piece: Some(piece) };
             self.outbox.push(Task::ReadPiece { piece, to }.for_repair(self.epoch, purpose));

@@ -30,8 +30,8 @@ pub struct Layout {
 
 pub struct Plan {
     pub restatement: Restatement,
-    /// The machines that lack files, each with one that has some of those.
-    pub gainers: BTreeMap<Address, Address>,
+    /// The machines that lack files, once with each machine that is to give them some.
+    pub gainers: BTreeSet<(Address, Address)>,
     /// All that the new manifest names.
     pub keepers: BTreeSet<Address>,
 }
@@ -103,7 +103,7 @@ impl Layout {
         groups: &mut Groups,
     ) -> Option<Plan> {
         let able = Keepers::of(roster, entry.demand.copies as usize)?;
-        let (mut moves, mut gainers, mut keepers) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
+        let (mut moves, mut gainers, mut keepers) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         let turn = mix(entry.run().0) as usize;
         for (group, holders) in &self.groups {
             let to = able.regroup(group, holders, groups);
@@ -120,7 +120,7 @@ impl Layout {
         }
         let spares = self.spares(&able, turn, &mut keepers);
         for spare in spares.iter().filter(|it| !self.with_spares.contains(*it)) {
-            gainers.insert(spare.clone(), self.keepers[turn % self.keepers.len()].clone());
+            gainers.insert((spare.clone(), self.keepers[turn % self.keepers.len()].clone()));
         }
         let restatement = Restatement {
             id,

@@ -161,7 +161,12 @@ impl Coordinator {
         };
         let staying = layout.keepers.iter().find(|it| keepers.contains(*it));
         let source = staying.unwrap_or(&layout.keepers[0]).clone();
-        let sources = restatement.moves.iter().map(|it| &it.source).chain(gainers.values()).chain([&source]);
+        let sources = restatement
+            .moves
+            .iter()
+            .map(|it| &it.source)
+            .chain(gainers.iter().map(|it| &it.1))
+            .chain([&source]);
         let machines =
             self.processes(sources.map(|it| (it, false)).chain(keepers.iter().map(|it| (it, true))));
         let restatement = Arc::new(restatement);

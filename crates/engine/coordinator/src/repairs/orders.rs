@@ -97,3 +97,47 @@ impl Orders {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewarp_checkpoint::Outcome;
+    use tidewarp_fixtures::config;
+    use tidewarp_messages::repair::Restatement;
+
+    use super::*;
+    use crate::fixtures::Recorder;
+
+    #[test]
+    fn a_source_that_never_answers_holds_up_no_other() {
+        let (mut orders, mut outbox) = (Orders::default(), Recorder::new("a".into()));
+        let roster = Roster::new(Duration::ZERO, &config(), None);
+        let (id, moves, spares) = Default::default();
+        let restatement = Restatement {
+            id,
+            moves,
+            spares,
+            outcome: Outcome::Finished,
+            copies: 2,
+            is_held: false,
+            is_catching_up: false,
+            submitted: 1,
+        };
+        let step = Step::Fill(restatement.into());
+        for (run, source) in (0..100).map(RunId).flat_map(|run| [(run, "slow"), (run, "fast")]) {
+            orders.give(
+                &"b".into(),
+                Urgency::Short,
+                Order { number: 0, run, manifest: id, source: source.into(), step: step.clone() },
+            );
+        }
+        orders.send(Duration::ZERO, &roster, &mut outbox);
+        let mut sent = BTreeMap::<Address, usize>::new();
+        while let Some((_, Message::Repair(Repair::Order(order)))) = outbox.sent.pop() {
+            if &*order.source == "fast" {
+                orders.take_answer(Duration::ZERO, order.number, &roster, &mut outbox);
+            }
+            *sent.entry(order.source).or_default() += 1;
+        }
+        assert_eq!(sent, [("fast".into(), 100), ("slow".into(), MOST_IN_A_LINE)].into());
+    }
+}
