@@ -56,7 +56,7 @@ class Site:
         self.client.ask("PUT", f"/runs/{run:016x}", {"scenario": scenario, "settings": settings})
 
     def finish(self, run: int) -> None:
-        self.submit(run, SCENARIO, machines=2)
+        self.submit(run, SCENARIO, machines=2 + run % 3, runs_at_once=8)
         while b'"finished"' not in self.client.ask("GET", f"/runs/{run:016x}"):
             time.sleep(0.02)
         self.finished.add(f"{run:016x}")

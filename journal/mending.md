@@ -1,0 +1,54 @@
+# How are kept runs repaired without an epoch each, and when may a copy be freed?
+
+## The problem
+
+[A repair was a job with no workers](repair.md). For each kept run it claimed an epoch in etcd, had some five machines sync that epoch and take an inventory, fetched the manifest, and only then copied. Eight went on at once.
+
+- With 3,000 kept runs on 8 agents, `211d5a8e` took 44 s to drain a machine, and left parts on one copy for 20 s beside a run.
+- An inventory waits for every disk in it, so one slow disk held up all eight.
+- A machine that returned kept its copies for good. One reboot of each of ten machines took a part from 2 copies to 4.
+- A drain beside 30 lost runs never ended while another machine restarted every ten seconds, since any change forgot every search.
+
+## The options
+
+These were weighed by reading.
+
+| option | why not |
+|---|---|
+| Copy, and leave the manifests alone | Readers, `salvage` and the scrub all find a piece by its manifest |
+| Let the catalog say which machine has replaced which | No manifest would be written, which is the only design that is free of the number of runs. But every reader and every checker would need the table |
+| The coordinator fetches each manifest, and sends out the new one | A year of nights on 600 machines is 219,000 copies of a manifest through one link |
+| **Send only the change, and let each holder restate its own copy** | Built |
+
+## The choice
+
+Heartbeats already say who has each group's pieces, so no inventory is needed while every group has a holder. The new holders fetch the pieces, then all holders write the restated manifest, and then the record takes it.
+All runs that are due share one claim of an epoch's number. Each pair of machines has its own line of orders. Whatever is not so plain, or has failed, gets a *survey*, which is the old epoch among all machines.
+A survey's finding now stands for as long as its copies do, and surveys are not spaced out during a drain.
+
+**Freeing does not trust the coordinator.** Its order only names the manifest. The machine asks each holder to read the pieces from the device, and removes its own only if it has vouched for them to nobody since it began.
+Of any machines that free one piece, the one that began last therefore has witnesses that keep theirs. A heartbeat would not do as proof: it may be late, and knows nothing of decay.
+
+## What went wrong
+
+- **The first form freed by the coordinator's wish for the record, before the register held it.** The simulator's check of removals found that in seed 74. It is now the planted bug `free-by-an-unrecorded-manifest`.
+- **A machine could be chosen before it had said what it holds,** and its further checkpoint was passed over (seed 758). That is now checked again before the record is changed.
+- **One errand fetched all of a run's pieces,** so a slow source still held up a fast one: 297 of 414 parts had one copy after 15 s. Each source now has its own.
+- **To free an adopted run's links would have made `adopt` and `drain` ask for them again.** That was found by reading. They stay while the old folder does.
+- The first test of decay before a freeing passed with the proof taken out, because the copies had gone before the blow fell. The planted bugs showed that.
+
+## Whether the checks can fail
+
+`world/surplus.rs` judges each removal by the simulated disks. About a third of all seeds free something.
+
+| planted bug | caught by |
+|---|---|
+| `free-without-proof`, `prove-without-reading` | `no_copy_is_freed_for_one_that_has_just_vanished_or_decayed` |
+| `free-by-an-unrecorded-manifest` | seed 74 |
+| `name-a-holder-without-its-pieces` | seed 18 |
+| `free-what-was-vouched-for` | The agent's own test. The simulator was not tried on it |
+
+## What it costs
+
+The engine grew by about 1,950 lines with its tests, where it should have shrunk. Surveys still need all of the epoch's code, and only the narrow repair went.
+Each run that had files on a lost machine still gets a new manifest, so the time until the cluster is in order grows with the runs, though the copies come first. [The figures](../docs/evidence/performance.md#kept-runs) are with the other measurements.
