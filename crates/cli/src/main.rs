@@ -6,7 +6,7 @@ mod traffic;
 use std::process::ExitCode;
 
 use tidewarp_assign::{
-    Admission, ChoosingLoading, Cordon, DayLoading, FirstPlans, Loading, Replanning, Strain,
+    Admission, ChoosingLoading, Contraction, Cordon, DayLoading, FirstPlans, Loading, Replanning, Strain,
 };
 use tidewarp_import::Imported;
 use tidewarp_traffic::City;
@@ -18,6 +18,8 @@ fn main() -> ExitCode {
         // The runs of a study come first, since the plain models would take their scenarios too.
         .with::<FirstPlans<City>>()
         .with_hooks::<FirstPlans<Imported>>(&EarlierRules)
+        .with::<Contraction<City>>()
+        .with::<Contraction<Imported>>()
         .with::<Cordon<City>>()
         .with::<Cordon<Imported>>()
         .with::<Strain<City>>()

@@ -195,7 +195,7 @@ impl<N: BaseNetwork> Admission<N> {
     }
 
     /// Trips that meet a stop line come in the order of their departures, since each depends mostly on those before it.
-    /// The others draw their rounds, and within one they stay in the order of their origins, which keeps to the cache.
+    /// The others draw their rounds, and within one they stay in the order of their makers, which keeps to the cache.
     fn order_of_hearing(&self, graph: &Graph, proposals: &Proposals) -> Vec<Proposal> {
         let meets_a_line = |it: &&Proposal| {
             proposals.routes(it).into_iter().flatten().any(|&arc| graph.turn_queues.has_lines(arc))
@@ -204,10 +204,10 @@ impl<N: BaseNetwork> Admission<N> {
         timed.sort_by_key(|it| it.depart);
         let in_turn = timed.iter().enumerate().map(|(place, &it)| (place * ROUNDS / timed.len(), 0, it));
         let drawn = |it: Proposal| {
-            ((mix(self.switching.roll(it.trip).into()) % ROUNDS as u64) as usize, it.origin, it)
+            ((mix(self.switching.roll(it.trip).into()) % ROUNDS as u64) as usize, it.maker, it)
         };
         let mut all = Vec::from_iter(in_turn.chain(others.into_iter().map(drawn)));
-        all.sort_by_key(|&(round, origin, _)| (round, origin));
+        all.sort_by_key(|&(round, maker, _)| (round, maker));
         all.into_iter().map(|(.., it)| it).collect()
     }
 

@@ -1,4 +1,4 @@
-//! Which desk hears an origin's trips. Districts are compact, so that few desks share a link, and each has about as many proposals.
+//! Which desk hears the proposals that an intersection makes. Districts are compact, so that few desks share a link, and each has about as many proposals.
 
 use std::ops::Range;
 
@@ -36,7 +36,7 @@ impl Districts {
             });
             let mut tiles = Vec::from_iter(tiles);
             for witness in Filed::read_witnesses(replanning).list {
-                tiles[(witness.origin >> bits) as usize].witnesses += 1;
+                tiles[(witness.maker >> bits) as usize].witnesses += 1;
             }
             divide(&mut tiles, 0..count, &mut desks);
             desks.into()

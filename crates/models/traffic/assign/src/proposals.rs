@@ -8,21 +8,36 @@ use crate::router::{ArcId, Graph, Walks};
 
 /// A proposal has a row for each word of the longer of its two routes' codes. `other` is all zeros for a trip that found none.
 /// `witnesses` repeats a sample of them, for all desks to read.
-pub fn proposal_tables() -> [Table; 2] {
-    ["proposals", "witnesses"]
-        .map(|name| Table::new(name, &[("trip", U32), ("depart", U64), ("own", U64), ("other", U64)]))
+/// Those that destinations make have a pair of their own.
+pub fn proposal_tables(are_by_destination: bool) -> [Table; 2] {
+    let columns = [("trip", U32), ("depart", U64), ("own", U64), ("other", U64), ("origin", U32)];
+    match are_by_destination {
+        false => ["proposals", "witnesses"].map(|name| Table::new(name, &columns[..4])),
+        true => {
+            ["proposals_by_destination", "witnesses_by_destination"].map(|name| Table::new(name, &columns))
+        }
+    }
 }
 
-pub fn emit_proposal<M: Model>(
-    origin: &mut Context<M>,
-    table: usize,
-    trip: u32,
-    depart: Time,
-    routes: &[Encoded; 2],
-) {
-    for index in 0..routes[0].words().len().max(routes[1].words().len()) {
-        let [own, other] = routes.each_ref().map(|code| code.words().get(index).copied().unwrap_or(0));
-        origin.emit(table, &[trip.into(), depart, own, other]);
+/// A proposal as it is made.
+pub struct Offer {
+    pub trip: u32,
+    pub origin: LpId,
+    pub depart: Time,
+    /// The trip's own route, and any other.
+    pub codes: [Encoded; 2],
+}
+
+impl Offer {
+    /// The model has the origins' pair of tables in this place, and then any of the destinations.
+    pub fn emit<M: Model>(&self, lp: &mut Context<M>, tables: usize, is_witness: bool) {
+        let (first, width) = if lp.id() == self.origin { (tables, 4) } else { (tables + 2, 5) };
+        for index in 0..self.codes[0].words().len().max(self.codes[1].words().len()) {
+            let [own, other] =
+                self.codes.each_ref().map(|code| code.words().get(index).copied().unwrap_or(0));
+            let row = [self.trip.into(), self.depart, own, other, self.origin.into()];
+            (first..=first + usize::from(is_witness)).for_each(|table| lp.emit(table, &row[..width]));
+        }
     }
 }
 
@@ -30,6 +45,8 @@ pub fn emit_proposal<M: Model>(
 pub struct Proposal {
     pub trip: u32,
     pub origin: LpId,
+    /// Its origin or its destination.
+    pub maker: LpId,
     pub depart: Time,
     /// Its place in the table's order.
     number: u32,
@@ -59,27 +76,26 @@ pub struct Filed {
 }
 
 impl Filed {
-    pub fn read(replanning: &EarlierRun, origins: &LpSet) -> Self {
-        Self::of(|visit| replanning.read_of(&proposal_tables()[0], origins, visit))
+    /// Those that these intersections made.
+    pub fn read(replanning: &EarlierRun, makers: &LpSet) -> Self {
+        Self::of(replanning, 0, |table, visit| replanning.read_of(table, makers, visit))
     }
 
-    /// An earlier build wrote none.
     pub fn read_witnesses(replanning: &EarlierRun) -> Self {
-        let [_, table] = proposal_tables();
-        match replanning.has(&table) {
-            true => Self::of(|visit| replanning.read(&table, EarlierRun::ALL_ROWS, visit)),
-            false => Self::default(),
-        }
+        Self::of(replanning, 1, |table, visit| replanning.read(table, EarlierRun::ALL_ROWS, visit))
     }
 
-    fn of(read: impl FnOnce(&mut dyn FnMut(&[u64]))) -> Self {
+    /// Reads this table of each pair, as far as the run has them.
+    fn of(replanning: &EarlierRun, which: usize, read: impl Fn(&Table, &mut dyn FnMut(&[u64]))) -> Self {
         let Self { mut list, mut codes } = Self::default();
-        read(&mut |row| {
-            let &[_, origin, trip, depart, own, other] = row else { unreachable!() };
-            let (trip, origin, first_word) = (trip as u32, origin as LpId, codes.len() as u32);
+        let mut add = |row: &[u64]| {
+            let &[_, maker, trip, depart, own, other, ref origin @ ..] = row else { unreachable!() };
+            let origin = *origin.first().unwrap_or(&maker) as LpId;
+            let (trip, maker, first_word) = (trip as u32, maker as LpId, codes.len() as u32);
             let mut proposal = list.pop_if(|last| last.trip == trip).unwrap_or(Proposal {
                 trip,
                 origin,
+                maker,
                 depart,
                 number: list.len() as u32,
                 first_word,
@@ -95,7 +111,12 @@ impl Filed {
                 proposal.words[1] += 1;
             }
             list.push(proposal);
-        });
+        };
+        let pairs = [false, true].map(proposal_tables);
+        pairs
+            .iter()
+            .filter(|pair| replanning.has(&pair[which]))
+            .for_each(|pair| read(&pair[which], &mut add));
         list.shrink_to_fit();
         codes.shrink_to_fit();
         Self { list, codes }

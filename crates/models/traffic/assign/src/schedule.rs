@@ -89,8 +89,8 @@ pub fn annealing_step(done: usize, last: &Iteration) -> u32 {
 }
 
 /// The share of the trips that search with no delay to avoid. It is the larger, the more of the gap lay beyond the delays.
-pub fn exploring(earlier: &[Iteration]) -> u32 {
-    let Some(last) = earlier.last() else { return WHOLE_STEP };
+pub fn exploring(earlier: &[Iteration], began_on_fastest: bool) -> u32 {
+    let Some(last) = earlier.last() else { return if began_on_fastest { 0 } else { WHOLE_STEP } };
     let [unforeseen_ms, own_ms, best_ms] =
         ["unforeseen_ms", "own_ms", "best_ms"].map(|name| last.replanning.total(name).unwrap_or(0));
     let by_gap = unforeseen_ms * u64::from(WHOLE_STEP) / (own_ms - best_ms).max(1);

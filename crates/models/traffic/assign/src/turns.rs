@@ -1,5 +1,6 @@
 //! The turns that drivers took at forks in a loading, which make their plans into the routes that they drove.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::ops::Range;
 
@@ -41,13 +42,16 @@ impl Turns {
             .sum()
     }
 
-    /// Says whether the trip took any.
-    pub fn apply(&self, graph: &Graph, trip: u32, route: &mut Vec<ArcId>) -> bool {
-        let Some(turns) = self.0.get(&trip) else { return false };
-        for &Taken { first, skipped, detour } in turns {
+    pub fn has(&self, trip: u32) -> bool {
+        self.0.contains_key(&trip)
+    }
+
+    /// It leaves the route borrowed if the trip took none.
+    pub fn apply(&self, graph: &Graph, trip: u32, route: &mut Cow<[ArcId]>) {
+        for &Taken { first, skipped, detour } in self.0.get(&trip).into_iter().flatten() {
+            let route = route.to_mut();
             let (fork, mut detour) = (graph.arc(route[first - 1]).to, Detour::new(detour));
             route.splice(first..first + skipped, graph.walk(fork, |_, straight| detour.next_exit(straight)));
         }
-        true
     }
 }

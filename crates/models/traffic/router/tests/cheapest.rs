@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 
 use tidewarp_model::hash::mix;
-use tidewarp_router::{Arc, Journey, Landmarks, NEVER, Road, Roadmap, Search, Start};
+use tidewarp_router::{Arc, Journey, Landmarks, NEVER, Road, Roadmap, Search, Start, Tariff, Tree, Window};
 use tidewarp_traffic::rules::{Ban, Class, Classes, Hours, Penalty, Rulebook, Rules, Toll};
 
 const INTERSECTIONS: u32 = 12;
@@ -178,4 +178,81 @@ fn a_dearer_way_is_found_if_it_wins_later() {
         }
     }
     assert!(misses[0] > 0 && misses[1] == 0, "{misses:?}");
+}
+
+fn tree_routes(
+    map: &Roadmap,
+    class: u8,
+    clock: impl Fn(u32, u32) -> u32 + Copy,
+    mut check: impl FnMut(Journey, Option<u32>),
+) {
+    let (window, mut tree) = (Window { class, first: 0, bin_ms: 5000 }, Tree::default());
+    let tariff = Tariff::of(window, Tariff::arrays(map, window, clock));
+    for goal in 0..INTERSECTIONS {
+        tree.grow(map, &tariff, goal);
+        for origin in (0..INTERSECTIONS).filter(|&origin| origin != goal) {
+            let start = Start::new(origin, class, 0);
+            let cost_ms = tree.route(map, &tariff, start, NEVER, &clock).map(|route| {
+                let onward = |at, &arc: &u32| (map.tail(arc) == at).then(|| map.arc(arc).to);
+                assert_eq!(route.iter().try_fold(origin, onward), Some(goal));
+                assert!(route.iter().skip(1).all(|&arc| map.tail(arc) != 0));
+                map.cost_of(start, route, clock).unwrap().cost_ms
+            });
+            assert_eq!(tree.route(map, &tariff, start, cost_ms.unwrap_or(NEVER), &clock), None);
+            check(Journey { start, goal, last: None }, cost_ms);
+        }
+    }
+}
+
+#[test]
+fn a_tree_gives_the_cheapest_lawful_routes_while_times_stay_the_same() {
+    let mut counts = [0; 2];
+    for (seed, class) in (100..200).flat_map(|seed| [(seed, 0), (seed, 1)]) {
+        let (roads, rules) = tangle(seed);
+        let map = Roadmap::new(INTERSECTIONS, &roads, Some(&Rulebook::new(rules.clone()).into()));
+        let all = Vec::from_iter((0..INTERSECTIONS).map(|origin| endings(&roads, &rules, origin, class)));
+        tree_routes(
+            &map,
+            class,
+            |arc, ms| ms + map.arc(arc).empty_ms,
+            |Journey { start, goal, .. }, cost_ms| {
+                let arrives =
+                    |way: &[u32]| way.last().is_some_and(|&link| roads[link as usize].arc.to == goal);
+                let costs = all[start.origin as usize].iter().filter(|(way, _)| arrives(way));
+                assert_eq!(cost_ms, costs.map(|(_, &cost)| cost).min(), "{seed} {start:?} {goal}");
+                counts[usize::from(cost_ms.is_some())] += 1;
+            },
+        );
+    }
+    assert!(counts.iter().all(|&count| count > 3000), "{counts:?}");
+}
+
+#[test]
+fn a_tree_finds_nearly_all_that_tolls_and_passing_queues_leave_to_save() {
+    let (mut search, mut sums_ms) = (Search::default(), [0_u64; 3]);
+    for seed in 200..300 {
+        let (roads, rules) = tangle(seed);
+        let rules = Rules { bans: Vec::new(), penalties: Vec::new(), ..rules };
+        let map = Roadmap::new(INTERSECTIONS, &roads, Some(&Rulebook::new(rules).into()));
+        // Every other link has a queue that grows to 15 s and is gone again.
+        let queue_ms = |arc: u32, ms: u32| 15_000_u32.saturating_sub(ms.abs_diff(arc % 7 * 5000)) * (arc % 2);
+        let clock = |arc, ms| ms + map.arc(arc).empty_ms + queue_ms(arc, ms);
+        tree_routes(&map, 0, clock, |journey, cost_ms| {
+            let best_ms = by_trying_all(&map, journey, &mut Vec::new(), &clock);
+            assert_eq!(cost_ms.is_some(), best_ms.is_some());
+            let blind = map.cheapest(&mut search, &Landmarks::none(), journey, NEVER, |arc, ms| {
+                ms + map.arc(arc).empty_ms
+            });
+            let blind_ms =
+                blind.map(|_| map.cost_of(journey.start, journey.route(&search), clock).unwrap().cost_ms);
+            (0..3).for_each(|place| {
+                sums_ms[place] += u64::from([best_ms, cost_ms, blind_ms][place].unwrap_or(0))
+            });
+        });
+    }
+    let [best_ms, found_ms, blind_ms] = sums_ms;
+    assert!(
+        blind_ms > best_ms + best_ms / 50 && found_ms < best_ms + (blind_ms - best_ms) / 50,
+        "{sums_ms:?}"
+    );
 }

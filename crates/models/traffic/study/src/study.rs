@@ -204,9 +204,10 @@ impl Study {
         };
         if let Some(project) = &self.project {
             note(format_args!("The project changes {}", listing(&project.changed_links)));
-            let undiverted = equilibrium.plans().clone();
+            let undiverted =
+                Vec::from_iter(equilibrium.hierarchy().into_iter().chain([equilibrium.plans()]).cloned());
             equilibrium = equilibrium.on_changed_roads(runner, &project.changes)?;
-            runner.discard([&undiverted])?;
+            runner.discard(&undiverted)?;
         }
         let (mut pace, mut limit) = (Pace::start(), self.most_iterations);
         while let Some(left) = limit.checked_sub(history.len() + 1) {
@@ -244,6 +245,8 @@ impl Study {
             last.tipped_ms = Some([shorter.total("travel_ms")?, longer.total("travel_ms")?]);
             runner.discard([shorter, longer])?;
         }
+        // A finished study can be taken further.
+        equilibrium.hierarchy().map(|run| runner.chain.keep(&run.id)).transpose()?;
         let loading = runner.as_driven(&equilibrium, last, FINAL)?;
         let outputs =
             outputs::prepare_last_iteration(&mut runner.chain, loading.clone(), last, self.skim_period_ms)?;

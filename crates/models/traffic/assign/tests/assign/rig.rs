@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewarp_assign::{Admission, ChoosingLoading, FinishedRun, FirstPlans, Loading, Replanning, Runner};
+use tidewarp_assign::{
+    Admission, ChoosingLoading, Contraction, FinishedRun, FirstPlans, Loading, Replanning, Runner,
+};
 use tidewarp_model::{EarlierRuns, Model, Scenario};
 use tidewarp_rows::{AttachedRuns, attachment_key, encode_part, read_words};
 use tidewarp_traffic::{City, choice_tables};
@@ -64,6 +66,7 @@ impl Runner for Memory {
 
     fn run(&mut self, name: &str, scenario: Scenario, _: &[&FinishedRun]) -> anyhow::Result<FinishedRun> {
         let run = self.run_as::<FirstPlans<City>>(name, &scenario);
+        let run = run.or_else(|| self.run_as::<Contraction<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<Admission<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<ChoosingLoading<City>>(name, &scenario));
         let run = run.or_else(|| self.run_as::<Loading<City>>(name, &scenario));

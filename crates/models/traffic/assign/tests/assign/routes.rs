@@ -4,10 +4,11 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use tidewarp_assign::{
-    Equilibrium, Graph, Journey, Landmarks, Loading, Plans, Router, Rule, Search, Start, TravelTimes, Walks,
+    Equilibrium, Graph, Journey, Landmarks, Loading, Plans, Router, Rule, Runner, Search, Start, TravelTimes,
+    Walks, judged_loading,
 };
 use tidewarp_model::{LpId, Time};
-use tidewarp_router::{Fan, Wish};
+use tidewarp_router::{Atlas, Entrances, Fan, Wish};
 use tidewarp_traffic::City;
 
 use crate::rig::{Memory, town};
@@ -111,7 +112,8 @@ fn nobody_gains_by_entering_later_and_no_link_is_faster_than_when_empty() {
 #[test]
 fn a_fan_finds_nearly_all_the_savings_whatever_it_was_asked_before() {
     let (router, plans) = jammed_town();
-    let (graph, entrances) = (&router.graph, router.graph.entrances());
+    let graph = &router.graph;
+    let atlas = Atlas { entrances: Entrances::new(graph), hierarchy: graph.contract(2) };
     let (mut fan, mut possible_ms, mut found_ms) = (Fan::default(), 0, 0);
     for origin in 0..graph.intersections() {
         let walks = Walks::of_plans(graph, plans.from(origin).iter().map(|plan| (origin, plan)), &plans);
@@ -122,9 +124,7 @@ fn a_fan_finds_nearly_all_the_savings_whatever_it_was_asked_before() {
             let cost_ms = |route: &[u32]| router.reach(start, route.iter().copied()).unwrap().cost_ms;
             let (limit_ms, empty_ms) = (cost_ms(own), own.iter().map(|&arc| graph.arc(arc).empty_ms).sum());
             let wish = Wish { origin, goal, empty_ms, delay_ms: limit_ms - empty_ms, limit_ms };
-            let ask = |fan: &mut Fan| {
-                fan.candidate(graph, &entrances, wish, |arc, ms| router.after(arc, plan.time, ms))
-            };
+            let ask = |fan: &mut Fan| fan.candidate(&atlas, wish, |arc, ms| router.after(arc, plan.time, ms));
             let other = ask(&mut fan);
             assert!(plan.trip % 8 > 0 || other == ask(&mut Fan::default()), "trip {}", plan.trip);
             if let Some(other) = other {
@@ -136,4 +136,47 @@ fn a_fan_finds_nearly_all_the_savings_whatever_it_was_asked_before() {
         }
     }
     assert!(possible_ms > 100_000_000 && 10 * found_ms > 9 * possible_ms, "{found_ms} of {possible_ms}");
+}
+
+/// It takes two million trips for a study to ask for these runs by itself.
+#[test]
+fn a_hierarchy_that_is_read_from_its_table_gives_the_fastest_first_plans_and_nearly_all_proposals() {
+    let mut memory = Memory::default();
+    memory.run("hops", town(&["hierarchy={}"]), &[]).unwrap();
+    memory.run("first", town(&["first_plans={hierarchy='hops'}"]), &[]).unwrap();
+    let scenario =
+        judged_loading(&town(&[]), &memory.run("own", town(&["first_plans={}"]), &[]).unwrap(), 100);
+    let graph = Graph::new(&memory.model::<Loading<City>>(&scenario).network.roads);
+    let [plans, own] =
+        ["first", "own"].map(|name| Plans::read(&memory.runs().named(name), 0..graph.intersections()));
+    let router = Router { times: TravelTimes::read(&memory.runs().named("own"), &graph), graph };
+    let (mut sums_ms, graph) = ([0; 3], &router.graph);
+    for origin in 0..graph.intersections() {
+        assert_eq!(plans.from(origin).len(), own.from(origin).len());
+        for (plan, other) in plans.from(origin).iter().zip(own.from(origin)) {
+            let goal = other.route.destination;
+            assert_eq!((plan.trip, plan.time, plan.route.destination), (other.trip, other.time, goal));
+            assert_eq!(graph.follow(origin, plan, &plans).last().map(|arc| graph.arc(arc).to), Some(goal));
+            let empty_ms =
+                |route: Vec<u32>| route.iter().map(|&arc| u64::from(graph.arc(arc).empty_ms)).sum::<u64>();
+            sums_ms[0] += empty_ms(dijkstra(&router, [origin, goal], 0).1);
+            sums_ms[1] += empty_ms(graph.follow(origin, plan, &plans).collect());
+            sums_ms[2] += empty_ms(graph.follow(origin, other, &own).collect());
+        }
+    }
+    let [best_ms, first_ms, own_ms] = sums_ms;
+    assert!(first_ms < best_ms + best_ms / 10_000 && own_ms > best_ms + best_ms / 50, "{sums_ms:?}");
+
+    memory.run("loading", scenario, &[]).unwrap();
+    let keys =
+        "plans='own',loading='loading',rule='saving',step=5120,draw=0,desks=1,settles=false,hears_all=false";
+    let [alone, by_fans] = ["", ",hierarchy='hops'"].map(|more| {
+        let scenario = town(&[&format!("replanning={{{keys},sample_one_in=9{more}}}")]);
+        memory.run("replanning", scenario, &[]).unwrap().totals
+    });
+    assert!(["own_ms", "best_ms", "expected_ms"].iter().all(|&name| alone[name] == by_fans[name]));
+    assert!(
+        (alone["proposed"] * 9 / 10..alone["proposed"]).contains(&by_fans["proposed"]),
+        "{alone:?} {by_fans:?}"
+    );
 }

@@ -2,6 +2,8 @@
 //! come at a better time of day. Where tolls make that likely, it can keep several.
 
 mod fronts;
+mod tariff;
+mod tree;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -9,6 +11,8 @@ use std::collections::BinaryHeap;
 use tidewarp_model::{LpId, Time};
 use tidewarp_traffic::rules::ClassId;
 
+pub use self::tariff::{Tariff, Window};
+pub use self::tree::Tree;
 use crate::histories::Vertex;
 use crate::landmarks::Landmarks;
 use crate::roadmap::{ArcId, NEVER, Roadmap, Ruled};
@@ -96,6 +100,7 @@ pub struct Search {
     elapsed_ms: Vec<u32>,
     /// By intersection, its cheapest vertex.
     arrivals: Vec<Vertex>,
+    fronts: fronts::Fronts,
 }
 
 #[derive(Clone, Copy)]

@@ -155,6 +155,7 @@ impl Calibration {
                 break;
             }
         }
+        runner.0.discard(equilibrium.hierarchy())?;
         let has_settled = self.asked.ending(&equilibrium.iterations).is_some();
         Ok((equilibrium.iterations.pop().context("a study needs one iteration at least")?, has_settled))
     }
