@@ -16,3 +16,47 @@ And on empty roads the city's own routes already had a gap of 14.5%, which took 
 - **A search's bounds are inflated** by a sixteenth, and by half the trip's own share of delay, up to a half in all.
 
 The gap is still found by exact searches with landmarks. Where any rule bears on routes there is no hierarchy, as there were no fans.
+
+## What each change gains
+
+These are core-seconds on the city of `--set city.intersections=130000 --set demand.trips=2600000`, once each. The prototype had one worker on a shared machine, where the same work varied by 15%.
+
+| prototype | first plans | replanning 1 | admission 1 | replanning 2 | admission 2 | gaps, % |
+|---|---|---|---|---|---|---|
+| Sweeps | 5 | 134 | 51 | 70 | 15 | 17.9, 1.02 |
+| The hierarchy, with the same digests | 6 | 115 | 57 | 41 | 14 | 17.9, 1.02 |
+| And one pass, with the same digests | 6 | 99 | 53 | 33 | 14 | 17.9, 1.02 |
+| And the fastest first routes, with a floor (below) | 20 | 47 | 11 | 27 | 8 | 7.8, 0.49 |
+
+The inflation was tried alone in a router by itself, after the first loading at full size. A search took 54 µs with a sixteenth, and 30 µs with half of the delay added, which kept 99% of the saving.
+An eighth or a quarter for all gave 50 and 42 µs. A quarter or the whole of the delay gave 37 and 26, and the last lost 2% of the saving.
+
+The real thing was timed by each run's `cpu_s`, on a machine with four to eight times as many busy threads as cores, where the same work varied by 30%. Later runs' figures include up to 10 core-seconds of the agents'.
+
+| | hierarchy | first plans | replannings 1 to 4 | admissions 1 to 4 | gaps, % | vehicle-hours |
+|---|---|---|---|---|---|---|
+| Before | | 7 | 180, 79, 61, 56 | 44, 15, 13, 15 | 17.9, 1.02, 0.50, 0.32 | 445,388 |
+| Now | 3 | 26 | 45, 31, 36, 40 | 14, 13, 13, 16 | 7.9, 0.60, 0.28, 0.18 | 444,956 |
+@OWN@
+
+So finding routes costs half of what it did, and each gap comes an iteration sooner. The full city was not run again.
+@SHAPE@
+
+On a third city, of 40,000 intersections with short trips, one worker and three gave one digest, and `check-gap.py` found the same times for all of 3,354 trips.
+
+## What failed, or was not built
+
+| idea | result |
+|---|---|
+| The crate `fast_paths` | It took 7.5 core-seconds for the small city's 803,000 hops, where a prototype of ours took 4.6 for 840,000. It has one thread, and answers only its own queries |
+| A hierarchy on each machine | It would add about 10,000 core-seconds on 100 machines. Now one machine takes the 100 while the others wait, which on two cores is about 50 s |
+| A hierarchy for each case of a comparison | Not built. A region of 42,000 trips was replanned in 16 and 12 core-seconds by landmarks alone, and in 22 and 13 by sweeps |
+| 32 or 16 lanes, to stay in the cache | The fastest routes took 9.8 to 11.5 µs and 12.7 µs each, for 9.2. For a tenth of the trips there was no difference beyond the noise |
+| AVX-512; trips sorted by direction | 8.6 and 8.8 µs a trip, for 9.8. It is probably bound by memory |
+| A floor: no search for a trip that is delayed by under 1% | Those are 66% of the trips and hold 4% of the gap, but their searches are the cheap ones. It was left out |
+| First routes found origin by origin | 85 core-seconds for 20, since tiles take turns and the fan is lost. A tile's first event now finds them for all of it |
+
+## What is left
+
+In the third replanning, 23% goes to the lanes' times, 19% to the searches, 21% to following and timing routes, and 7% to the gap. A third of the trips then search by chance, since so much of the gap is in detours that no longer pay.
+Only a trip that has left its fastest route can gain so. If a plan said whether it has, the rest would need no lanes at all.

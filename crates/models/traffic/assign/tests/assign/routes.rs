@@ -7,7 +7,8 @@ use tidewarp_assign::{
     Equilibrium, Graph, Journey, Landmarks, Loading, Plans, Router, Rule, Runner, Search, Start, TravelTimes,
     Walks, judged_loading,
 };
-use tidewarp_model::{LpId, Time};
+use tidewarp_model::ColumnKind::{U32, U64};
+use tidewarp_model::{EarlierRun, LpId, Table, Time};
 use tidewarp_router::{Atlas, Entrances, Fan, Wish};
 use tidewarp_traffic::City;
 
@@ -179,4 +180,46 @@ fn a_hierarchy_that_is_read_from_its_table_gives_the_fastest_first_plans_and_nea
         (alone["proposed"] * 9 / 10..alone["proposed"]).contains(&by_fans["proposed"]),
         "{alone:?} {by_fans:?}"
     );
+}
+
+/// A study asks for trees only in a large import.
+#[test]
+fn what_destinations_propose_is_heard_as_if_origins_had() {
+    let mut memory = Memory::default();
+    let mut study = Equilibrium::start(&mut memory, &town(&[]), Rule::Saving).unwrap();
+    study.iterate(&mut memory, study.damping(2)).unwrap();
+    assert!(study.iterate(&mut memory, study.damping(1)).unwrap().turns() > 0);
+    let keys = "loading='002-loading',rule='saving',step=5120,draw=0,desks=3,settles=false,hears_all=false";
+    let [alone, by_trees] = [false, true].map(|has_trees| {
+        let own =
+            format!("replanning={{{keys},plans='001-admission',sample_one_in=9,has_trees={has_trees}}}");
+        let name = format!("trees-{has_trees}");
+        let mut totals = memory.run(&name, town(&[&own]), &[]).unwrap().totals;
+        let admission = town(&[&format!("admission={{{keys},plans='{name}'}}")]);
+        totals.extend(memory.run("admission", admission, &[]).unwrap().totals);
+        totals
+    });
+    assert!(["own_ms", "best_ms", "expected_ms"].iter().all(|&name| alone[name] == by_trees[name]));
+    for name in ["proposed", "switched"] {
+        assert!(10 * alone[name].abs_diff(by_trees[name]) < alone[name], "{alone:?} {by_trees:?}");
+    }
+
+    // Each has the route that its trip drove, and another to the same place.
+    let columns = [("trip", U32), ("depart", U64), ("own", U64), ("other", U64), ("origin", U32)];
+    let [run, admitted] = ["trees-true", "admission"].map(|name| memory.runs().named(name));
+    let graph =
+        Graph::new(&memory.model::<Loading<City>>(&study.full_loading(&study.iterations[0])).network.roads);
+    let ([driven, next], mut heard) =
+        ([&run, &admitted].map(|run| Plans::read(run, 0..graph.intersections())), [0; 2]);
+    run.read(&Table::new("proposals_by_destination", &columns), EarlierRun::ALL_ROWS, |row| {
+        let &[_, destination, trip, _, own, _, origin] = row else { unreachable!() };
+        let [old, new] = [&driven, &next].map(|plans| {
+            let plan = plans.from(origin as LpId).iter().find(|plan| u64::from(plan.trip) == trip).unwrap();
+            Vec::from_iter(graph.follow(origin as LpId, plan, plans))
+        });
+        assert!(own == 0 || graph.encode(origin as LpId, old.clone()).words().contains(&own), "trip {trip}");
+        assert_eq!(u64::from(graph.arc(new[new.len() - 1]).to), destination, "trip {trip}");
+        heard[usize::from(old != new)] += 1;
+    });
+    assert!(heard.iter().all(|&count| count > 20), "{heard:?}");
 }
