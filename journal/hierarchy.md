@@ -37,10 +37,12 @@ The real thing was timed by each run's `cpu_s`, on a machine with four to eight 
 |---|---|---|---|---|---|---|
 | Before | | 7 | 180, 79, 61, 56 | 44, 15, 13, 15 | 17.9, 1.02, 0.50, 0.32 | 445,388 |
 | Now | 3 | 26 | 45, 31, 36, 40 | 14, 13, 13, 16 | 7.9, 0.60, 0.28, 0.18 | 444,956 |
-@OWN@
+| Now, but from the city's own routes | 7 | 6 | 133 | 71 | 17.9 | |
 
 So finding routes costs half of what it did, and each gap comes an iteration sooner. The full city was not run again.
-@SHAPE@
+
+**A city that nothing was tuned on** had 70,000 intersections, four times as long as wide, with three rivers, the seed 11, and 2.1 million trips of 25 links. Its replannings took 6 and 13 core-seconds, where they had taken 29, 27, 24 and 24.
+Its gaps were 0.19% and 0.12%, where they had been 11.9%, 0.46%, 0.32% and 0.24%. It converged after two iterations at 199,891 vehicle-hours, where it had taken four to end at 200,080.
 
 On a third city, of 40,000 intersections with short trips, one worker and three gave one digest, and `check-gap.py` found the same times for all of 3,354 trips.
 

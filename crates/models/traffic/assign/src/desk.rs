@@ -17,6 +17,9 @@ use crate::switching::{Rule, Switching};
 
 /// Its searches may look at so many links for each that its trips drive. That keeps a desk about as dear as a loading of them.
 const LOOKS_FOR_A_LINK: i64 = 4;
+/// A tree has shown each of its trips the best route by the loading's times, so only one that would switch searches, and less.
+/// `journal/trees.md` has the trials.
+const LOOKS_FOR_TWO_LINKS_OF_A_TREE: i64 = 3;
 /// Behind a stop line the best route changes from one cycle to the next, so those trips search more.
 const LOOKS_FOR_A_LINE: i64 = 8;
 /// An open case is heard so many more times, spread over its trip. `journal/real-lines.md` has the trials.
@@ -99,7 +102,7 @@ impl Desk {
             let has_proposed = !other.arcs.is_empty();
             let switches = match brief.switching.rule {
                 Rule::Msa => has_proposed,
-                Rule::Saving => self.decide(brief, proposal.trip, start, &mut own, &mut other),
+                Rule::Saving => self.decide(brief, proposal, start, &mut own, &mut other),
             };
             // One who stays reaches the same links at other times, which tells links in a row of each other's queues.
             let chosen = if switches { &other } else { &own };
@@ -131,8 +134,7 @@ impl Desk {
             *rehearings += 1;
             own.set(drive.arcs.iter().copied());
             other.set([]);
-            let switches =
-                self.decide(brief, proposal.trip, (brief.start_of)(proposal), &mut own, &mut other);
+            let switches = self.decide(brief, proposal, (brief.start_of)(proposal), &mut own, &mut other);
             let chosen = if switches { &mut other } else { &mut own };
             self.foresee(brief.loaded, proposal.trip, drive, chosen);
             std::mem::swap(drive, chosen);
@@ -162,8 +164,15 @@ impl Desk {
     }
 
     /// Whether a trip switches to `other`, which a search may have replaced.
-    fn decide(&mut self, brief: &Brief, trip: u32, start: Start, own: &mut Drive, other: &mut Drive) -> bool {
-        let (loaded, graph) = (brief.loaded, &brief.loaded.router.graph);
+    fn decide(
+        &mut self,
+        brief: &Brief,
+        proposal: &Proposal,
+        start: Start,
+        own: &mut Drive,
+        other: &mut Drive,
+    ) -> bool {
+        let (loaded, graph, trip) = (brief.loaded, &brief.loaded.router.graph, proposal.trip);
         let clock = |arc, elapsed_ms| self.forecast.after(loaded, arc, start.depart, elapsed_ms);
         let roadmap = self.lines.as_ref().map_or(&**graph, |lines| &lines.roadmap);
         let (own_ms, other_ms) = (
@@ -175,8 +184,13 @@ impl Desk {
             (brief.switching.to_beat_ms(trip, own_ms, 0), other_ms.filter(|&ms| ms > 0).unwrap_or(NEVER));
 
         let goal = own.arcs.last().map_or(start.origin, |&last| graph.arc(last).to);
-        self.looks += LOOKS_FOR_A_LINK * own.arcs.len() as i64 + LOOKS_FOR_A_LINE * own.turns.len() as i64;
-        if brief.switching.hears_all && self.looks > 0 && goal != start.origin {
+        let (links, had_tree) = (own.arcs.len() as i64, proposal.maker != proposal.origin);
+        self.looks += match had_tree {
+            true => LOOKS_FOR_TWO_LINKS_OF_A_TREE * links / 2,
+            false => LOOKS_FOR_A_LINK * links + LOOKS_FOR_A_LINE * own.turns.len() as i64,
+        };
+        let wants_to_search = brief.switching.hears_all && !(had_tree && other.arcs.is_empty());
+        if wants_to_search && self.looks > 0 && goal != start.origin {
             let (journey, looks) = (Journey { start, goal, last: None }, Cell::from_mut(&mut self.looks));
             let counting = |arc, elapsed_ms| {
                 looks.set(looks.get() - 1);

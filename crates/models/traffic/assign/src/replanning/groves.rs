@@ -3,7 +3,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bytemuck::{Pod, Zeroable};
 use tidewarp_model::{Array, LpId, Time};
@@ -21,8 +21,8 @@ use crate::router::{BIN_MS, Graph, Journey, Walks};
 /// A tree costs about as much as so many searches, or as one for each so many links.
 const LEAST_TRIPS: usize = 32;
 const LINKS_FOR_A_TRIP: usize = 1000;
-/// A tree takes 170 bytes for each.
-const MOST_INTERSECTIONS: u32 = 250_000;
+/// With fewer, a search costs no more than following a tree. A tree takes 170 bytes for each.
+const INTERSECTIONS: RangeInclusive<u32> = 500..=250_000;
 const WINDOW_MS: Time = Window::DEPARTURE_BINS * BIN_MS;
 
 /// A class, and the number of a window.
@@ -69,7 +69,7 @@ impl<N: BaseNetwork> Replanning<N> {
     pub(super) fn read_groves(&self) -> Option<Groves> {
         let router = &self.router().0.router;
         let graph = &router.graph;
-        if !self.has_trees || graph.has_lights() || graph.intersections() > MOST_INTERSECTIONS {
+        if !self.has_trees || graph.has_lights() || !INTERSECTIONS.contains(&graph.intersections()) {
             return None;
         }
         let (starts, groves, trips, words) =
