@@ -150,6 +150,7 @@ impl World<'_> {
     pub(super) fn post(&mut self, pid: Pid, bytes: &[u8]) {
         let (id, now) = (self.workers[pid].relay, self.now);
         let RelayThread { agent, epoch, .. } = self.relays[id];
+        let mut is_urgent = false;
         Packet::split(bytes, &mut |packet| {
             if self.machines[agent.machine].workers.contains_key(&(epoch, packet.to)) {
                 return self.put_in_inbox(agent.machine, epoch, packet);
@@ -158,17 +159,18 @@ impl World<'_> {
             let batch = self.relays[id].batch.get_or_insert_with(begin);
             packet.append_to(&mut batch.bytes);
             batch.posters.insert(pid);
+            is_urgent |= packet.origin.is_urgent;
         });
-        self.wake_relay_if_ready(id);
+        self.wake_relay_if_ready(id, is_urgent);
     }
 
-    fn wake_relay_if_ready(&mut self, id: RelayId) {
+    fn wake_relay_if_ready(&mut self, id: RelayId, is_urgent: bool) {
         let RelayThread { batch: Some(batch), agent, epoch, is_crowded, .. } = &mut self.relays[id] else {
             return;
         };
         let workers = self.machines[agent.machine].workers.range((*epoch, 0)..=(*epoch, u32::MAX));
         let have_posted = workers.map(|(_, pid)| batch.posters.contains(pid));
-        batch.is_ready |= is_batch_ready(*is_crowded, have_posted);
+        batch.is_ready |= is_batch_ready(*is_crowded, is_urgent, have_posted);
         let due = if batch.is_ready { self.now } else { batch.began + OVERDUE_BATCH };
         self.wake_relay(id, due);
     }

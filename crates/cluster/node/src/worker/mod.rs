@@ -200,17 +200,19 @@ impl Process {
 
     /// Sends all that the worker has to say.
     fn dispatch(&mut self) -> io::Result<()> {
+        let mut is_urgent_for_relay = false;
         while let Some(output) = self.worker.poll_output() {
             match output {
                 WorkerOutput::Notice(notice) => self.host.agent.queue(notice)?,
                 WorkerOutput::Frame { to, bytes, is_urgent } => {
+                    is_urgent_for_relay |= is_urgent && !self.local_workers.contains(&to);
                     let packet = Packet { origin: Origin { from: self.id, is_urgent }, to, frame: &bytes };
                     self.endpoint.queue(self.segment.layout.endpoint_of(to), packet);
                 }
             }
         }
         if self.endpoint.flush() {
-            Batching(&self.segment).note_posted(self.slot);
+            Batching(&self.segment).note_posted(self.slot, is_urgent_for_relay);
         }
         self.host.agent.flush()
     }

@@ -13,7 +13,7 @@ pub struct Packet<'a> {
     pub frame: &'a [u8],
 }
 
-/// All that decides whether a frame wakes its receiver.
+/// All that decides whether a frame wakes its receiver, or the relay.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Origin {
     pub from: WorkerId,

@@ -62,3 +62,11 @@ fn a_link_that_brings_nonsense_is_broken() {
         assert!(matches!(result, Err(RelayFailure::ChannelBroke(peer)) if &*peer == "3"));
     }
 }
+
+#[test]
+fn on_crowded_cores_only_an_urgent_frame_leaves_before_every_worker_has_posted() {
+    let is_ready =
+        |is_urgent, have_posted: [bool; 2]| is_batch_ready(true, is_urgent, have_posted.into_iter());
+    assert!(!is_ready(false, [true, false]));
+    assert!(is_ready(true, [true, false]) && is_ready(false, [true, true]));
+}

@@ -12,13 +12,13 @@ use crate::transport::shared::{Segment, Signal};
 pub(crate) struct Batching<'a>(pub &'a Segment);
 
 impl Batching<'_> {
-    pub(crate) fn note_posted(self, worker: usize) {
+    pub(crate) fn note_posted(self, worker: usize, is_urgent: bool) {
         self.0.has_posted(worker).store(1, SeqCst);
         self.0.unrelayed_since().compare_exchange(0, machine_time().as_nanos() as u64, SeqCst, SeqCst).ok();
         let Self(segment) = self;
         let have_posted =
             (0..segment.layout.workers).map(|worker| segment.has_posted(worker).load(SeqCst) != 0);
-        if is_batch_ready(segment.layout.is_crowded, have_posted) {
+        if is_batch_ready(segment.layout.is_crowded, is_urgent, have_posted) {
             segment.signal(segment.layout.relay(), Signal::Frames);
         }
     }
