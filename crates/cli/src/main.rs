@@ -26,6 +26,7 @@ fn main() -> ExitCode {
         .with::<Replanning<Imported>>()
         .with::<Admission<City>>()
         .with::<Admission<Imported>>()
+        .with_hooks::<tidewarp_assign::BareLoading>(&TrafficHooks)
         .with_hooks::<ChoosingLoading<City>>(&TrafficHooks)
         .with_hooks::<ChoosingLoading<Imported>>(&TrafficHooks)
         .with_hooks::<DayLoading<City>>(&TrafficHooks)

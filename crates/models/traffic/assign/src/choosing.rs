@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use tidewarp_model::{EarlierRun, LpId, LpSet, Prefetcher, Scenario, ScenarioError, Setting, Tiling, Time};
 use tidewarp_traffic::rules::{ClassId, Rulebook};
-use tidewarp_traffic::{Departure, Incident, Link, Network, Sample, Settings, Sight, Traffic, Turn, WayLink};
+use tidewarp_traffic::{City, Departure, Incident, Link, Network, Sample, Settings, Sight, Traffic, Turn, WayLink};
 
 use crate::forks::{Forks, Habits};
 use crate::loading::{Guide, Routed, as_routed, is_study_run};
@@ -15,7 +15,11 @@ use crate::route::OpenRoute;
 /// The model for a traffic scenario that has `choice` beside `loading`.
 pub type ChoosingLoading<N> = Traffic<Choosing<N>>;
 
-pub struct Choosing<N> {
+/// The same for the synthetic city with neither a project nor a region. It gives the same rows sooner, since the compiler leaves
+/// out all rules: see `journal/cheap-loadings.md`.
+pub type BareLoading = Traffic<Choosing<City, true>>;
+
+pub struct Choosing<N, const IS_BARE: bool = false> {
     pub routed: Routed<N>,
     /// The loading before, which names the forks and has the times that drivers remember.
     yesterday: Option<EarlierRun>,
@@ -23,7 +27,7 @@ pub struct Choosing<N> {
     forks: OnceLock<Option<Forks>>,
 }
 
-impl<N: BaseNetwork> Choosing<N> {
+impl<N: BaseNetwork, const IS_BARE: bool> Choosing<N, IS_BARE> {
     fn forks(&self) -> Option<&Forks> {
         self.forks
             .get_or_init(|| Forks::read(&self.routed.roads, self.yesterday.as_ref()?, self.habits))
@@ -31,14 +35,15 @@ impl<N: BaseNetwork> Choosing<N> {
     }
 }
 
-impl<N: BaseNetwork> Network for Choosing<N> {
+impl<N: BaseNetwork, const IS_BARE: bool> Network for Choosing<N, IS_BARE> {
     type Guide = Guide;
     type Route = OpenRoute;
 
     const PARKS_ON_LAST_LINK: bool = N::PARKS_ON_LAST_LINK;
     const CHOOSES: bool = true;
+    const IS_GRID: bool = IS_BARE && N::IS_GRID;
 
-    as_routed!();
+    as_routed!(IS_BARE);
 
     #[inline(always)]
     fn is_in_totals(trip: u32) -> bool {
@@ -46,7 +51,8 @@ impl<N: BaseNetwork> Network for Choosing<N> {
     }
 
     fn accepts(scenario: &Scenario) -> bool {
-        is_study_run::<N>(scenario, "choice")
+        let has = |table| is_study_run::<N>(scenario, table);
+        has("choice") && !(IS_BARE && (has("project") || has("region")))
     }
 
     fn read(root: &Setting, settings: &Settings) -> Result<Self, ScenarioError> {
@@ -69,11 +75,11 @@ impl<N: BaseNetwork> Network for Choosing<N> {
     }
 
     fn links_along(&self, entered: &WayLink, route: OpenRoute) -> u16 {
-        self.forks().map_or(0, |forks| forks.links_along(entered, route, self.routed.long_routes()))
+        self.forks().map_or(0, |forks| forks.ways.links_along(entered, route, self.routed.long_routes()))
     }
 
     fn turn(&self, sight: &Sight, route: OpenRoute) -> Option<Turn<OpenRoute>> {
-        self.forks()?.turn(sight, self.class_of(sight.trip), route, self.routed.long_routes())
+        self.forks()?.turn(&self.routed.roads, sight, route, self.routed.long_routes())
     }
 
     fn departure(&self, guide: &Guide, origin: LpId, index: u32) -> Option<Departure<OpenRoute>> {
@@ -102,7 +108,7 @@ impl<N: BaseNetwork> Network for Choosing<N> {
 
     #[inline(always)]
     fn replayed_delay_ms(&self, from: LpId, exit: u16, entered: Time, sets_out: bool) -> u32 {
-        self.routed.replayed_delay_ms(from, exit, entered, sets_out)
+        if IS_BARE { 0 } else { self.routed.replayed_delay_ms(from, exit, entered, sets_out) }
     }
 
     fn incidents(&self, link: &Link) -> Vec<Incident> {

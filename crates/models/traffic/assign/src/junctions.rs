@@ -2,7 +2,7 @@
 
 use std::iter::successors;
 
-use tidewarp_model::{EarlierRun, LpId};
+use tidewarp_model::{Array, EarlierRun, LpId};
 
 use crate::loaded::Volumes;
 use crate::router::{ArcId, Graph};
@@ -18,12 +18,16 @@ const MAJOR_PART: u64 = 50;
 /// An arc, with the intersection that it leaves.
 type Exit = (LpId, ArcId);
 
-/// The vehicles of a loading's busy bins.
 pub struct Junctions<'a> {
-    graph: &'a Graph,
-    on_arcs: Vec<u32>,
+    pub graph: &'a Graph,
+    pub crossings: &'a Crossings,
+}
+
+/// The vehicles of a loading's busy bins.
+pub struct Crossings {
+    on_arcs: Array<u32>,
     /// By intersection.
-    entering: Vec<u32>,
+    entering: Array<u32>,
     all: u64,
 }
 
@@ -39,26 +43,32 @@ struct Stretch {
     before: Option<usize>,
 }
 
-impl<'a> Junctions<'a> {
-    pub fn read(graph: &'a Graph, loading: &EarlierRun) -> Self {
-        let (volumes, arcs) = (Volumes::read(loading, graph), 0..graph.arcs() as ArcId);
-        let on_arcs = Vec::from_iter(arcs.clone().map(|arc| volumes.of(arc).total()));
-        let mut entering = vec![0; graph.intersections() as usize];
-        for (arc, &vehicles) in arcs.zip(&on_arcs).filter(|(_, vehicles)| **vehicles > 0) {
-            entering[graph.arc(arc).to as usize] += vehicles;
-        }
-        Self { graph, all: entering.iter().copied().map(u64::from).sum(), on_arcs, entering }
+impl Crossings {
+    pub fn read(graph: &Graph, loading: &EarlierRun) -> Self {
+        let (on_arcs, entering, all): (_, _, Array<u64>) = graph.shelf.get("crossings", &[loading], || {
+            let (volumes, arcs) = (Volumes::read(loading, graph), 0..graph.arcs() as ArcId);
+            let on_arcs = Vec::from_iter(arcs.clone().map(|arc| volumes.of(arc).total()));
+            let mut entering = vec![0; graph.intersections() as usize];
+            for (arc, &vehicles) in arcs.zip(&on_arcs).filter(|(_, vehicles)| **vehicles > 0) {
+                entering[graph.arc(arc).to as usize] += vehicles;
+            }
+            let all = vec![entering.iter().copied().map(u64::from).sum()];
+            (on_arcs.into(), entering.into(), all.into())
+        });
+        Self { on_arcs, entering, all: all[0] }
     }
+}
 
+impl Junctions<'_> {
     /// Whether an intersection has so much of the traffic that it can decide a study's hours.
     pub fn is_major(&self, fork: LpId) -> bool {
-        MAJOR_PART * u64::from(self.entering[fork as usize]) > self.all
+        MAJOR_PART * u64::from(self.crossings.entering[fork as usize]) > self.crossings.all
     }
 
     /// Whether the later of two links in a row has much traffic from elsewhere. A fork's clock for it is then partly a guess.
     pub fn many_join(&self, arc: ArcId, onward: ArcId) -> bool {
-        let [coming, going] = [arc, onward].map(|arc| self.on_arcs[arc as usize]);
-        let others = self.entering[self.graph.arc(arc).to as usize] - coming;
+        let [coming, going] = [arc, onward].map(|arc| self.crossings.on_arcs[arc as usize]);
+        let others = self.crossings.entering[self.graph.arc(arc).to as usize] - coming;
         others.min(going.abs_diff(coming)) > coming / FEW_PART
     }
 

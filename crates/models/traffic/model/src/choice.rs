@@ -12,6 +12,10 @@ pub struct WayLink {
     pub position: u16,
     /// The exit with which its way begins.
     pub way: u16,
+    /// The network's own number for it, for [`crate::Network::links_along`].
+    pub number: u32,
+    /// Whether its way ends with it.
+    pub is_last: bool,
     pub link: Link,
     /// The id of the link before it, if there is a junction between them, where vehicles can join the way and leave it.
     pub junction_after: Option<u32>,

@@ -69,7 +69,7 @@ impl<N: BaseNetwork> Network for Day<N> {
 
     const PARKS_ON_LAST_LINK: bool = N::PARKS_ON_LAST_LINK;
 
-    as_routed!();
+    as_routed!(false);
 
     fn accepts(scenario: &Scenario) -> bool {
         is_study_run::<N>(scenario, "day")
