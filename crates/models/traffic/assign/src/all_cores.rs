@@ -10,7 +10,8 @@ pub fn on_all_cores<T: Send>(items: usize, fewest: usize, work: impl Fn(Range<us
     let share = items.div_ceil(cores).max(fewest);
     let from = |first: usize| work(first..items.min(first + share));
     scope(|scope| {
-        let others = Vec::from_iter((share..items).step_by(share).map(|first| scope.spawn(move || from(first))));
+        let others =
+            Vec::from_iter((share..items).step_by(share).map(|first| scope.spawn(move || from(first))));
         let others = others.into_iter().map(|it| it.join().unwrap_or_else(|panic| resume_unwind(panic)));
         std::iter::once(from(0)).chain(others).collect()
     })

@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 
 use tidewarp_model::{EarlierRun, LpId, LpSet, Prefetcher, Scenario, ScenarioError, Setting, Tiling, Time};
 use tidewarp_traffic::rules::{ClassId, Rulebook};
-use tidewarp_traffic::{City, Departure, Incident, Link, Network, Sample, Settings, Sight, Traffic, Turn, WayLink};
+use tidewarp_traffic::{
+    City, Departure, Incident, Link, Network, Sample, Settings, Sight, Traffic, Turn, WayLink,
+};
 
 use crate::forks::{Forks, Habits};
 use crate::loading::{Guide, Routed, as_routed, is_study_run};

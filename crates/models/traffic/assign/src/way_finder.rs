@@ -75,12 +75,18 @@ impl WayFinder {
     }
 
     /// Whether two routes differ only in their ways out of one fork.
-    pub fn part_in_sight<N: BaseNetwork>(&self, roads: &Roads<N>, graph: &Graph, [one, other]: [&[ArcId]; 2]) -> bool {
+    pub fn part_in_sight<N: BaseNetwork>(
+        &self,
+        roads: &Roads<N>,
+        graph: &Graph,
+        [one, other]: [&[ArcId]; 2],
+    ) -> bool {
         let before = one.iter().zip(other).take_while(|(one, other)| one == other).count();
         let Some(fork) = one[..before].last().map(|&arc| graph.arc(arc).to) else { return false };
         let steps = if self.is_fork(fork) { self.steps(roads, graph, fork) } else { Vec::new() };
-        let is_seen =
-            |arc: &ArcId| steps.iter().any(|step| step.arc == *arc && step.is_guessed == 0 && step.is_blind == 0);
+        let is_seen = |arc: &ArcId| {
+            steps.iter().any(|step| step.arc == *arc && step.is_guessed == 0 && step.is_blind == 0)
+        };
         let [one, other] = [one, other].map(|route| route[before..].iter().copied().skip_while(is_seen));
         one.eq(other)
     }
@@ -89,7 +95,8 @@ impl WayFinder {
     pub fn steps<N: BaseNetwork>(&self, roads: &Roads<N>, graph: &Graph, fork: LpId) -> Vec<Step> {
         let junctions = Junctions { graph, crossings: &self.crossings };
         let rulebook = roads.rulebook().filter(|_| roads.edition >= Edition::Corrections);
-        let next = |&link: &_| next_of_way(graph, &self.follows_merge, link).filter(|&(at, _)| !self.is_fork(at));
+        let next =
+            |&link: &_| next_of_way(graph, &self.follows_merge, link).filter(|&(at, _)| !self.is_fork(at));
         let is_lit = |link: u32| {
             let mut groups = rulebook.into_iter().flat_map(|it| it.lane_groups(link));
             groups.any(|group| group.lights.act_within(roads.span.clone()))
@@ -101,8 +108,9 @@ impl WayFinder {
             let way = (stretches[0].1 - graph.arc_id(fork, 0)) as u16;
             let arcs = stretches.iter().flat_map(|&first| std::iter::successors(Some(first), next));
             let whole = Vec::from_iter(arcs.take(longest));
-            let is_joined =
-                |pair: &[(LpId, ArcId)]| stretches.contains(&pair[1]) && junctions.many_join(pair[0].1, pair[1].1);
+            let is_joined = |pair: &[(LpId, ArcId)]| {
+                stretches.contains(&pair[1]) && junctions.many_join(pair[0].1, pair[1].1)
+            };
             if !whole.windows(2).any(is_joined) {
                 quiet_ends.extend(whole.last().map(|&(_, arc)| graph.arc(arc).to));
             }

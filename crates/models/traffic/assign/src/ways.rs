@@ -91,7 +91,8 @@ impl Ways {
     /// As [`tidewarp_traffic::Network::links_along`].
     pub fn links_along(&self, entered: &WayLink, mut route: OpenRoute, long_routes: &[u64]) -> u16 {
         let driven = self.steps[entered.number as usize..].windows(2).take_while(|pair| {
-            pair[0].goes_on_to(&pair[1]) && route.next_exit(pair[0].straight_on, long_routes) == Some(pair[1].exit)
+            pair[0].goes_on_to(&pair[1])
+                && route.next_exit(pair[0].straight_on, long_routes) == Some(pair[1].exit)
         });
         1 + driven.count() as u16
     }
