@@ -122,7 +122,7 @@ see a bug. Each was to be confirmed and fixed, or shown to be no bug. A lead's f
 | A run of `bd93a2d` with early trips and an incident [cannot be mended](bugs/mended-run-mixes-editions.md) | Not brought about. Such a run of the town lost parts in 15 ways, and its summary too in 10. Each was resumed to its own digests, and verified. With no part and no summary left, it gets a later edition |
 | An unfinished comparison starts again after an upgrade | A true limit. Its cases must be treated alike, and the methods that chose its steps have since been corrected. Going on would either mix two methods in one interval, or keep the wrong one. Nothing is lost but time |
 | A run that `ca1633c` left going needs `resume`, and is computed again | A true limit. Its state has no version, so only its own build can load it. Only manifests showed a cancel then, so a disk cannot prove that it was not cancelled |
-| A deadline is missed while skims are written | [Confirmed](bugs/deadline-is-missed-while-skims-are-written.md), and a known issue |
+| A deadline is missed while skims are written | [Confirmed](bugs/deadline-is-missed-while-skims-are-written.md), and mended |
 | `resume` changes `project/links.csv` of a comparison of `ca1633c` | No loss. The file is a label of the report, and is made again since it has no checksum. It gains the two rows of an added road that the release left out. No other row changes, and the old file is set aside |
 | Trips that only a project connects get no verdict | Confirmed, and among the known issues. A network has no way yet to drive trips that its import skipped |
 

@@ -64,3 +64,17 @@ fn a_deadline_before_any_figures_is_a_stop_and_one_that_has_passed_is_refused() 
         rig.ok(&format!("resume {out}"));
     }
 }
+
+/// A deadline stops a command as `cancel` does. These skims would take minutes.
+#[test]
+fn a_study_stops_while_it_writes_its_skims() {
+    let rig = Rig::new();
+    let city = "small.toml --set city.intersections=40000 --set demand.trips=2000";
+    let mut study = rig.start(&format!(
+        "assign {city} --iterations 1 --skim-minutes 1 --sequential --no-report --out study"
+    ));
+    study.wait_until("it writes skims", || rig.path("study/.draft-tidewarp-skims").exists().then_some(()));
+    rig.ok("cancel study");
+    study.exits_with(3);
+    assert!(rig.status("study")["state"] == "stopped" && !rig.path("study/skims.parquet").exists());
+}

@@ -14,11 +14,14 @@ use tidewarp_results::{Folder, Writer};
 use tidewarp_run::FOLDER_INTERVAL;
 use tidewarp_run::distributed::block_on;
 use tidewarp_run::exit::{Exit, from_client};
-use tidewarp_run::interrupt::Interrupt;
+use tidewarp_run::interrupt::{Interrupt, REASON};
 use tidewarp_run::request::Engine;
 
 use crate::Chain;
 use crate::record::Record;
+
+/// See [`Chain::stop_check`].
+type StopCheck = Box<dyn Fn() -> anyhow::Result<()> + Send + Sync>;
 
 /// As a draft, it is cleared away by the next command that takes the folder.
 fn request_name() -> String {
@@ -57,6 +60,12 @@ impl Chain<'_> {
                 raise();
             }
         });
+    }
+
+    /// For the command's own long work to call often. It fails once Ctrl-C, `cancel` or a deadline has asked for a stop.
+    pub fn stop_check(&self) -> StopCheck {
+        let interrupt = self.interrupt.clone();
+        Box::new(move || if interrupt.is_raised() { Err(Exit::Stopped.because(REASON)) } else { Ok(()) })
     }
 
     /// Until a deadline stops it, if it has one.

@@ -12,12 +12,14 @@ use tidewarp_traffic::{Edition, Incident, Link};
 use crate::compiled::Compiled;
 use crate::crs::is_in_degrees;
 use crate::labels::Labels;
-use crate::link_names::find_links;
+use crate::link_names::{LinkNames, NamedLinks};
 use crate::network::file_error;
 use crate::roads::{Point, bounds, metres_per_degree};
 
 pub struct Incidents {
-    all: Vec<(Incident, Extent)>,
+    /// Each imported link that has any, with each of its own in the scenario's order.
+    on_links: Vec<(u32, Incident)>,
+    circles: Vec<(Circle, Incident)>,
     /// By intersection. They are unpacked only for a link that a project adds.
     positions: OnceLock<Vec<Option<Point>>>,
 }
@@ -37,18 +39,24 @@ struct Circle {
 
 impl Incidents {
     pub fn read(root: &Setting, file: &Compiled, edition: Edition) -> Result<Self, ScenarioError> {
-        Ok(Self { all: read(root, file, edition)?, positions: OnceLock::new() })
+        let (mut on_links, mut circles) = (Vec::new(), Vec::new());
+        for (incident, Extent { links, circle }) in read(root, file, edition)? {
+            on_links.extend(links.into_iter().map(|link| (link, incident)));
+            circles.extend(circle.map(|circle| (circle, incident)));
+        }
+        on_links.sort_by_key(|&(link, _)| link);
+        Ok(Self { on_links, circles, positions: OnceLock::new() })
     }
 
     /// `new_ends` has the positions of those of its ends that a project adds.
     pub fn on(&self, link: &Link, new_ends: [Option<Point>; 2], file: &Compiled) -> Vec<Incident> {
-        let affects = |extent: &Extent| match &extent.circle {
-            Some(circle) if link.id >= file.links() => {
-                self.line(link, new_ends, file).is_some_and(|line| circle.touches(&line))
-            }
-            _ => extent.links.contains(&link.id),
-        };
-        self.all.iter().filter(|(_, extent)| affects(extent)).map(|(incident, _)| *incident).collect()
+        if link.id >= file.links() {
+            let is_in =
+                |circle: &Circle| self.line(link, new_ends, file).is_some_and(|line| circle.touches(&line));
+            return self.circles.iter().filter(|(circle, _)| is_in(circle)).map(|it| it.1).collect();
+        }
+        let later = self.on_links[self.on_links.partition_point(|it| it.0 < link.id)..].iter();
+        later.take_while(|it| it.0 == link.id).map(|it| it.1).collect()
     }
 
     /// A link that a project adds runs straight.
@@ -76,6 +84,27 @@ impl Circle {
     }
 }
 
+struct Named<'a, F> {
+    file: &'a Compiled,
+    ids: Vec<String>,
+    node_id: F,
+}
+
+impl<F: Fn(LpId) -> String> NamedLinks for Named<'_, F> {
+    fn count(&self) -> usize {
+        self.ids.len()
+    }
+
+    fn id_and_ends(&self, place: usize) -> (String, [LpId; 2]) {
+        let link = self.file.link(place as u32);
+        (self.ids[place].clone(), [link.from, link.to])
+    }
+
+    fn node_id(&self, node: LpId) -> String {
+        (self.node_id)(node)
+    }
+}
+
 fn read(root: &Setting, file: &Compiled, edition: Edition) -> Result<Vec<(Incident, Extent)>, ScenarioError> {
     let tables = root.get("incident").list()?;
     let is_circle =
@@ -87,6 +116,8 @@ fn read(root: &Setting, file: &Compiled, edition: Edition) -> Result<Vec<(Incide
     let node_id = |lp: LpId| {
         labels.as_ref().map_or_else(|_| lp.to_string(), |labels| labels.intersections[lp as usize].id.clone())
     };
+    let named = Named { file, ids, node_id };
+    let index = LinkNames::of(&named);
     let links = |table: &Setting| {
         if is_circle(table)
             && edition == Edition::Original
@@ -100,16 +131,14 @@ fn read(root: &Setting, file: &Compiled, edition: Edition) -> Result<Vec<(Incide
         if let Some(radius) = table.get("radius").optional() {
             return Err(radius.error("expected either `links`, or x, y and radius, and not both"));
         }
-        Ok(Extent { links: links_named(&table.get("links"), file, &ids, node_id, edition)?, circle: None })
+        Ok(Extent { links: links_named(&table.get("links"), (&index, &named), edition)?, circle: None })
     };
     tables.iter().map(|table| Ok((Incident::read(table)?, links(table)?))).collect()
 }
 
 fn links_named(
     list: &Setting,
-    file: &Compiled,
-    ids: &[String],
-    node_id: impl Fn(LpId) -> String,
+    (index, links): (&LinkNames, &impl NamedLinks),
     edition: Edition,
 ) -> Result<BTreeSet<u32>, ScenarioError> {
     let items = list.list()?;
@@ -118,12 +147,10 @@ fn links_named(
         number.flatten().map_or_else(|| item.identifier(), |number| Ok(number.to_string()))
     };
     let names = items.iter().map(name).collect::<Result<Vec<_>, _>>()?;
-    let links = (0..)
-        .zip(ids)
-        .map(|(number, id)| (number, id.clone(), [file.link(number).from, file.link(number).to]));
-    let (found, mut numbers) = (find_links(names.clone(), links, node_id), BTreeSet::new());
+    let mut numbers = BTreeSet::new();
     for (item, name) in items.iter().zip(&names) {
-        numbers.extend(found[name].as_ref().map_err(|bad| item.error(bad))?);
+        numbers
+            .extend(index.find(name, links).map_err(|bad| item.error(bad))?.into_iter().map(|it| it as u32));
     }
     if numbers.is_empty() {
         return Err(list.error("expected a list of link ids, or else x, y and radius"));

@@ -52,7 +52,7 @@ pub use editions::earlier_rules;
 pub use formats::modes::Modes;
 pub use formats::table::{Column, Table, parse_span, parse_time_of_day, same_name};
 pub use labels::{IntersectionLabel, Labels, LinkLabel, LinkRow, as_text, csv_table};
-pub use link_names::{BadName, find_links};
+pub use link_names::{BadName, LinkNames, NamedLinks};
 pub use money::weigh_tolls;
 pub use network::{Imported, ImportedTraffic, check_for_route_choice};
 pub use options::Options;

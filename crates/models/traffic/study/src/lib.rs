@@ -61,6 +61,9 @@ use tidewarp_report::interval;
 use tidewarp_report::measures::{SPEED_SUMS, TRIP_SUMS};
 use verdict::PROJECT;
 
+/// See [`Chain::stop_check`].
+type StopCheck<'a> = &'a (dyn Fn() -> Result<()> + Sync);
+
 /// The results folders that a study or a comparison holds.
 const LOADINGS: [&str; 3] = [study::FINAL, BASE, PROJECT];
 

@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result};
-use tidewarp::Scenario;
-use tidewarp_import::{BadName, find_links};
+use tidewarp::{LpId, Scenario};
+use tidewarp_import::{BadName, LinkNames, NamedLinks};
 use tidewarp_report::Roads;
 use tidewarp_traffic::Link;
 
@@ -17,8 +17,33 @@ pub fn links_named(
     roads: &Roads,
     names: impl IntoIterator<Item = String>,
 ) -> HashMap<String, Result<Vec<Link>, BadName>> {
-    let links = roads.links().map(|link| (link, roads.link_id(link.id), [link.from, link.to]));
-    find_links(names, links, |lp| roads.intersection_name(lp))
+    let named = Named { roads, links: roads.links().collect() };
+    let index = LinkNames::of(&named);
+    let find = |name: String| {
+        let places = index.find(&name, &named);
+        (name, places.map(|places| places.into_iter().map(|place| named.links[place]).collect()))
+    };
+    names.into_iter().map(find).collect()
+}
+
+struct Named<'a> {
+    roads: &'a Roads,
+    links: Vec<Link>,
+}
+
+impl NamedLinks for Named<'_> {
+    fn count(&self) -> usize {
+        self.links.len()
+    }
+
+    fn id_and_ends(&self, place: usize) -> (String, [LpId; 2]) {
+        let link = &self.links[place];
+        (self.roads.link_id(link.id), [link.from, link.to])
+    }
+
+    fn node_id(&self, node: LpId) -> String {
+        self.roads.intersection_name(node)
+    }
 }
 
 /// What a network's capacities and storage are multiplied by, because its trips are a sample.

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use tidewarp_assign::{Admission, Equilibrium, Graph, LinkChange, Loading, Plans, Rule, Runner};
+use tidewarp_assign::{
+    Admission, BareLoading, ChoosingLoading, Equilibrium, Graph, LinkChange, Loading, Plans, Rule, Runner,
+};
 use tidewarp_model::{EarlierRun, Model};
 use tidewarp_sequential::{Oracle, Sequential};
 use tidewarp_traffic::{City, Link, Network, SyntheticTraffic};
@@ -183,4 +185,23 @@ fn desks_take_turns_and_every_plan_is_written_once() {
         oracle.outcome().events - before
     });
     assert!(by_tick.iter().all(|sittings| (7 * 32..=8 * 64).contains(sittings)), "{by_tick:?}");
+}
+
+#[test]
+fn a_bare_loading_has_the_rows_of_the_general_one_and_leaves_projects_to_that() {
+    let mut memory = Memory::default();
+    let mut study = Equilibrium::start(&mut memory, &town(&[]), Rule::Saving).unwrap();
+    let first = study.iterate(&mut memory, study.damping(0)).unwrap().clone();
+    for is_sparing in [false, true] {
+        let mut scenario = study.judged_loading(&first.plans, 100);
+        scenario.overrides.push(format!("choice={{yesterday='{}',sparing={is_sparing}}}", first.loading.id));
+        assert!(BareLoading::accepts(&scenario));
+        let (outcome, rows) = tidewarp_sequential::run(&memory.model::<BareLoading>(&scenario)).unwrap();
+        let general = tidewarp_sequential::run(&memory.model::<ChoosingLoading<City>>(&scenario)).unwrap();
+        assert!(outcome.totals == general.0.totals && rows == general.1);
+        let turns = &rows[4];
+        assert!(!turns.is_empty());
+        scenario.overrides.push("project='{}'".into());
+        assert!(!BareLoading::accepts(&scenario));
+    }
 }

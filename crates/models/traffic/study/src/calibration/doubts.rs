@@ -3,9 +3,11 @@
 //! If only the origins are wrong, a fit that also moves destinations and pairs meets its counts for the wrong reasons, and
 //! spoils the other roads. So the doubts are those under which the counts' misses are most likely, by MacKay's updates.
 
+use anyhow::Result;
 use rayon::prelude::*;
 
 use super::solver::{CAUSES, Problem, add, dot};
+use crate::StopCheck;
 
 /// The work grows with the cube of the counts, so it looks at an even spread of so many.
 const MOST_COUNTS: usize = 1000;
@@ -20,7 +22,7 @@ type Matrix = Vec<Vec<f64>>;
 
 impl Problem {
     /// Gives the say that each target is left with: 1, or less for a count that nothing explains.
-    pub fn learn_doubts(&mut self) -> Vec<f64> {
+    pub fn learn_doubts(&mut self, check_stop: StopCheck) -> Result<Vec<f64>> {
         let numbers = self.sample();
         let (misses, terms) = self.misses_and_terms(&numbers);
         let covariances = Vec::from_par_iter(
@@ -34,6 +36,7 @@ impl Problem {
         let (mut variances, mut scatter, mut oddities) =
             (first, typical.max(1.0), vec![1.0_f64; numbers.len()]);
         for _ in 0..UPDATES {
+            check_stop()?;
             let mut precision = vec![vec![0.0; misses.len()]; misses.len()];
             for (place, row) in precision.iter_mut().enumerate() {
                 row[place] = scatter * oddities[place];
@@ -66,7 +69,7 @@ impl Problem {
         }
         self.doubts = variances.map(f64::sqrt);
         self.targets.iter_mut().filter(|it| it.may_be_wrong).for_each(|it| it.per_unit /= scatter.sqrt());
-        says
+        Ok(says)
     }
 
     /// The numbers of some targets that are fitted counts.
@@ -162,10 +165,14 @@ mod tests {
             most_change: 0.5,
         };
         let error = |problem: &Problem| {
-            (0..).zip(problem.solve()).map(|(cell, it)| (it - truth(cell)).abs()).sum::<f64>() / 1600.0
+            (0..)
+                .zip(problem.solve(&|| Ok(())).unwrap())
+                .map(|(cell, it)| (it - truth(cell)).abs())
+                .sum::<f64>()
+                / 1600.0
         };
         let before = error(&problem);
-        problem.learn_doubts();
+        problem.learn_doubts(&|| Ok(())).unwrap();
         let after = error(&problem);
         assert!(before > 0.1 && after < 0.03, "{before} to {after}");
     }

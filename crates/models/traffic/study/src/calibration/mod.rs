@@ -100,7 +100,7 @@ impl Calibration {
         for run in [&last.plans, &last.loading] {
             runner.chain.adopt(&Folder::at(&self.study_folder), &run.id)?;
         }
-        let counts = &self.counts;
+        let (counts, check_stop) = (&self.counts, runner.chain.stop_check());
         let (trips, [flow_factor, _]) = (ImportedTrips::of(&scenario)?, sample_factors(&scenario)?);
         let mut passes = vec![Box::default(); trips.all.len()];
         let judged = |number: usize, scenario, factors, (last, has_settled), modelled: Vec<f64>| {
@@ -122,8 +122,8 @@ impl Calibration {
             let (latest, runner) = (&rounds[number - 1], &mut InRound(&mut runner, number));
             let mut problem =
                 cells.problem(counts, &passes, &latest.modelled, &latest.factors, self.most_change);
-            let says = problem.learn_doubts();
-            let factors = problem.solve();
+            let says = problem.learn_doubts(&*check_stop)?;
+            let factors = problem.solve(&*check_stop)?;
             let demand =
                 trips.reweighted(&cells.by_trip(&factors), flow_factor).map_err(anyhow::Error::msg)?;
             let found = self.equilibrium(runner, &demand.0)?;

@@ -4,6 +4,10 @@
 
 use std::collections::VecDeque;
 
+use anyhow::Result;
+
+use crate::StopCheck;
+
 use tidewarp::hash::mix;
 
 /// Of each cell's change.
@@ -41,10 +45,10 @@ pub struct Problem {
 
 impl Problem {
     /// Gives each cell's factor.
-    pub fn solve(&self) -> Vec<f64> {
+    pub fn solve(&self, check_stop: StopCheck) -> Result<Vec<f64>> {
         let mut causes = vec![0.0; self.kinds.len()];
-        minimise(&mut causes, &self.scales(), |causes| self.cost(causes));
-        self.factors(&causes).into_iter().map(|[factor, _]| factor).collect()
+        minimise(&mut causes, &self.scales(), |causes| self.cost(causes), check_stop)?;
+        Ok(self.factors(&causes).into_iter().map(|[factor, _]| factor).collect())
     }
 
     /// Each with its slope. They come ever nearer to their bounds, and never reach them.
@@ -125,13 +129,19 @@ pub fn add(to: &mut [f64], times: f64, other: &[f64]) {
 }
 
 /// By limited-memory BFGS, halving each step until it gains.
-fn minimise(point: &mut Vec<f64>, scales: &[f64], cost_at: impl Fn(&[f64]) -> (f64, Vec<f64>)) {
+fn minimise(
+    point: &mut Vec<f64>,
+    scales: &[f64],
+    cost_at: impl Fn(&[f64]) -> (f64, Vec<f64>),
+    check_stop: StopCheck,
+) -> Result<()> {
     let ((mut cost, mut gradient), mut costs) = (cost_at(point), Vec::new());
     // Each step, the change that it made in the gradient, and their product.
     let mut history = VecDeque::<(Vec<f64>, Vec<f64>, f64)>::new();
     while costs.len() < MOST_STEPS
         && costs.iter().rev().nth(9).is_none_or(|before| before - cost > LEAST_GAIN * cost)
     {
+        check_stop()?;
         let mut uphill = gradient.clone();
         let along = Vec::from_iter(history.iter().rev().map(|(step, change, product)| {
             let along = dot(step, &uphill) / product;
@@ -152,7 +162,7 @@ fn minimise(point: &mut Vec<f64>, scales: &[f64], cost_at: impl Fn(&[f64]) -> (f
             let found = cost_at(&next);
             (found.0 < cost - 1e-4 * length * dot(&gradient, &uphill)).then_some((next, found))
         };
-        let Some((next, (next_cost, next_gradient))) = (0..20).find_map(attempt) else { return };
+        let Some((next, (next_cost, next_gradient))) = (0..20).find_map(attempt) else { break };
         let (mut step, mut change) = (next.clone(), next_gradient.clone());
         add(&mut step, -1.0, point);
         add(&mut change, -1.0, &gradient);
@@ -162,4 +172,5 @@ fn minimise(point: &mut Vec<f64>, scales: &[f64], cost_at: impl Fn(&[f64]) -> (f
         costs.push(cost);
         (*point, cost, gradient) = (next, next_cost, next_gradient);
     }
+    Ok(())
 }

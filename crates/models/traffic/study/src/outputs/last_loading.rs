@@ -12,6 +12,7 @@ use tidewarp_traffic::{City, Link};
 use super::parquet_file::{column, write, write_batches};
 use super::routes::{Census, write_routes};
 use super::skims::write_skims;
+use crate::StopCheck;
 use crate::names::roads_of;
 
 pub const GAP_SAMPLE: &str = "gap_sample.parquet";
@@ -35,11 +36,11 @@ pub fn prepare_last_iteration(
     skim_period_ms: Option<Time>,
 ) -> Result<impl FnOnce(&Writer) -> Result<()> + Send + use<>> {
     let (plans, replanning) = (chain.fetch(&last.plans.id)?, chain.fetch(&last.replanning.id)?);
-    let delays = chain.fetch(&last.loading.id)?;
+    let (delays, check_stop) = (chain.fetch(&last.loading.id)?, chain.stop_check());
     Ok(move |folder: &Writer| {
         let last_loading = LastLoading::read(&loading, &delays)?;
         write_gap_sample(folder, &replanning)?;
-        last_loading.write(folder, &plans, skim_period_ms)
+        last_loading.write(folder, &plans, skim_period_ms, &*check_stop)
     })
 }
 
@@ -62,7 +63,7 @@ pub fn write_case(
     folder.reserve(&[], &Needs::default())?;
     // The empty name stands for the whole folder.
     folder.spare(Vec::from_iter(chain.had_finished().then(String::new)));
-    last_loading.write(&folder, &plans, skim_period_ms)
+    last_loading.write(&folder, &plans, skim_period_ms, &*chain.stop_check())
 }
 
 impl LastLoading {
@@ -99,10 +100,18 @@ impl LastLoading {
         self.router.graph.arc_id(link.from, link.exit)
     }
 
-    fn write(&self, folder: &Writer, plans: &EarlierRun, skim_period_ms: Option<Time>) -> Result<()> {
+    fn write(
+        &self,
+        folder: &Writer,
+        plans: &EarlierRun,
+        skim_period_ms: Option<Time>,
+        check_stop: StopCheck,
+    ) -> Result<()> {
         let of_trips = || {
             let census = Census::of(plans, self.roads.intersections, self.roads.span.start);
-            let skims = || skim_period_ms.map_or(Ok(()), |ms| write_skims(folder, self, ms, &census.minutes));
+            let skims = || {
+                skim_period_ms.map_or(Ok(()), |ms| write_skims(folder, self, ms, &census.minutes, check_stop))
+            };
             let (skims, routes) =
                 rayon::join(skims, || write_routes(folder, &self.router.graph, plans, &census));
             routes.and(skims)

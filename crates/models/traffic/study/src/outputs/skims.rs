@@ -14,6 +14,7 @@ use super::last_loading::LastLoading;
 use super::omx::{Matrix, OmxFile};
 use super::parquet_file::{LargeFile, column, write};
 use super::zones::{Zone, zones};
+use crate::StopCheck;
 
 /// Only so many are held at once, since a table between nodes has billions.
 const CELLS_IN_A_BLOCK: usize = 1 << 17;
@@ -31,6 +32,7 @@ pub fn write_skims(
     loading: &LastLoading,
     period_ms: Time,
     minutes: &BTreeSet<Time>,
+    check_stop: StopCheck,
 ) -> Result<()> {
     let (zones, start) = (zones(loading), loading.roads.span.start);
     let mut periods =
@@ -95,7 +97,7 @@ pub fn write_skims(
         let tasks =
             Vec::from_iter(wave.iter().map(|&(&(period, class, _), (origins, _))| (period, class, origins)));
         let encoded = tasks.into_par_iter().map(move |(period, class, origins)| {
-            let rows = skim(loading, origins, zones, class, period + period_ms / 2);
+            let rows = skim(loading, origins, zones, class, period + period_ms / 2, check_stop)?;
             let packed = rows.iter().flat_map(|row| {
                 (0..measures.len())
                     .map(|it| Matrix::pack_row(row.iter().map(|cell| cell.map_or(f32::NAN, |cell| cell[it]))))
@@ -131,13 +133,15 @@ fn skim(
     zones: &[Zone],
     class: ClassId,
     depart: Time,
-) -> Vec<Vec<Cell>> {
+    check_stop: StopCheck,
+) -> Result<Vec<Vec<Cell>>> {
     let row = |search: &mut Search, origin: &Zone| {
         let mut sums = vec![([0.0; MEASURES.len()], 0_u32); zones.len()];
         let mut metres = Vec::new();
         let starts =
             |&from: &LpId| loading.router.graph.at_each_phase(Start::new(from, class, depart), u32::MAX);
         for start @ Start { origin: from, .. } in origin.intersections.iter().flat_map(starts) {
+            check_stop()?;
             metres.clear();
             loading.router.cheapest_to_all(search, start);
             for (zone, (sums, ways)) in zones.iter().zip(&mut sums) {
@@ -162,7 +166,7 @@ fn skim(
         let mean = |(sums, ways): ([f64; MEASURES.len()], u32)| {
             (ways > 0).then(|| sums.map(|sum| (sum / f64::from(ways)) as f32))
         };
-        sums.into_iter().map(mean).collect::<Vec<_>>()
+        Ok(sums.into_iter().map(mean).collect::<Vec<_>>())
     };
     origins.par_iter().map_init(Search::default, row).collect()
 }

@@ -1,10 +1,11 @@
 //! A network while a project is applied to it, and the reading of the names in a project.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeSet, HashSet};
 
 use tidewarp::{LpId, ScenarioError, Setting};
 use tidewarp_assign::{AddedNode, Changes, LinkChange};
-use tidewarp_import::find_links;
+use tidewarp_import::{LinkNames, NamedLinks};
 use tidewarp_report::Roads;
 use tidewarp_traffic::Link;
 use tidewarp_traffic::rules::{Classes, Movement, Rulebook, Rules, SignalPlan};
@@ -21,11 +22,27 @@ pub struct Editor<'a> {
     pub storage_factor: f64,
     /// The network's and then the project's, before any change.
     pub links: Vec<Link>,
+    names: OnceCell<LinkNames>,
     pub added_nodes: Vec<AddedNode>,
     pub changes: Changes,
     /// All the network's, and the links whose own may have been changed.
     rules: Rules,
     ruled: BTreeSet<u32>,
+}
+
+impl NamedLinks for Editor<'_> {
+    fn count(&self) -> usize {
+        self.links.len()
+    }
+
+    fn id_and_ends(&self, place: usize) -> (String, [LpId; 2]) {
+        let link = &self.links[place];
+        (self.link_id(link), [link.from, link.to])
+    }
+
+    fn node_id(&self, node: LpId) -> String {
+        self.node_id(node)
+    }
 }
 
 impl<'a> Editor<'a> {
@@ -44,6 +61,7 @@ impl<'a> Editor<'a> {
             flow_factor,
             storage_factor,
             links,
+            names: OnceCell::new(),
             added_nodes,
             changes,
             rules,
@@ -184,13 +202,12 @@ impl<'a> Editor<'a> {
 
     fn each_road(&self, items: &[Setting]) -> Result<Vec<Vec<Link>>, ScenarioError> {
         let names = items.iter().map(Setting::identifier).collect::<Result<Vec<_>, _>>()?;
-        let links = self.links.iter().map(|link| (*link, self.link_id(link), [link.from, link.to]));
-        let found = find_links(names.clone(), links, |lp| self.node_id(lp));
-        items
-            .iter()
-            .zip(names)
-            .map(|(item, name)| found[&name].clone().map_err(|bad| item.error(bad)))
-            .collect()
+        let index = self.names.get_or_init(|| LinkNames::of(self));
+        let find = |(item, name): (&Setting, String)| {
+            let places = index.find(&name, self).map_err(|bad| item.error(bad))?;
+            Ok(places.into_iter().map(|place| self.links[place]).collect())
+        };
+        items.iter().zip(names).map(find).collect()
     }
 
     /// A table's `links`, each once.
