@@ -7,6 +7,7 @@
 mod appraisal;
 mod branch;
 mod calibration;
+mod capacities;
 mod cases;
 mod changed_links;
 mod changed_rules;
@@ -38,12 +39,14 @@ mod study;
 mod study_words;
 mod terms;
 mod time_left;
+mod validation;
 mod verdict;
 mod verdict_words;
 mod winding_up;
 
 use anyhow::Result;
 pub use calibration::Calibration;
+pub use capacities::scale_capacities;
 use cases::BASE;
 pub use comparison::{Comparison, ComparisonRecord};
 pub use counts::{Counts, CountsFile};
@@ -59,6 +62,7 @@ use tidewarp::{Chain, Exit, Folder, ModelSet};
 use tidewarp_assign::seed_draws_only_departures;
 use tidewarp_report::interval;
 use tidewarp_report::measures::{SPEED_SUMS, TRIP_SUMS};
+pub use validation::{JourneysFile, Surveys, Validation};
 use verdict::PROJECT;
 
 /// See [`Chain::stop_check`].
