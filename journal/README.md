@@ -144,6 +144,7 @@ The open ones are listed under the [known issues](../README.md#known-issues). [l
 | [sight-through-junctions](sight-through-junctions.md) | How are the hours found when the way round crosses a junction, and what is said of a near tie? |
 | [fans](fans.md) | How do forty million trips search in a minute? |
 | [sparing-choice](sparing-choice.md) | Why did the city lock up, and what keeps it moving? |
+| [cheap-loadings](cheap-loadings.md) | Why did a study's loading cost 3.6 plain runs, and start so late? |
 | [annealing](annealing.md) | How does a project's effect settle in ten iterations, and not in hundreds? |
 | [regions](regions.md) | How is one project judged in a network of millions of trips? |
 | [desks](desks.md) | How are the switches of forty million trips found and admitted? |

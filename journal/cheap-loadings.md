@@ -1,0 +1,61 @@
+# Why did a study's loading cost 3.6 plain runs?
+
+## The problem
+
+A study of the main job's city took 43,000 core-seconds, and half of that was its loadings. On 100 machines a third of its 912 s passed before each run's first event.
+A trial at `211d5a8e` took a loading apart:
+
+| core-seconds | 130,000 intersections | full size |
+|---|---|---|
+| Plain run | 32 | 541 |
+| With five-minute bins and delay tables | 33 | |
+| A study's loading, with no forks | 44 to 49 | 911 to 984 |
+| With a seventh to a fifth of the forks | 70 | 1,068 to 1,384 |
+| With all the forks | 93 | 1,941 to 2,112 |
+
+In the second loading at full size, 325,058 forks wound their clocks for 15,898 turns, and only 158 ever had a full exit. Before each loading and each replanning, one core of every machine spent 8 to 10 s on link times and the forks' ways.
+
+## Fewer forks
+
+[Sparing choice](sparing-choice.md) went to every intersection with an exit that was delayed by 10 s, which is mostly luck at a signal. The trial scored other rules at full size, by how much of the next loading's time before full exits they foresaw.
+
+| a delay of | 10 s once | 30 s once | 60 s once | 5 s in 2 bins running | in 3 |
+|---|---|---|---|---|---|
+| Forks | 401,184 | 51,070 | 2,399 | 114,164 | 28,823 |
+| Foreseen | 97% | 58% | 41% | 93% | 83% |
+
+**The rule is now 5 s at four marks in a row, which is about three bins, or 45 s once.** With it the trial had 41,000 to 68,000 forks. It also took a short ladder of storage (800, 200, 150, 110, 100%), and locked at the last step with 9,274 forced releases.
+It could not tell which change was to blame. So the ladder stays as it was, and the rule was tried on all of it.
+
+PROOF
+
+## The loading itself
+
+GAINS
+
+| change | why it pays |
+|---|---|
+| **Fork code is called aside** | A handler whose context reaches no other function keeps it in registers. Four calls for forks spoilt that for every vehicle |
+| **`BareLoading`** | A project may bring rules to the synthetic city, so a loading asked at run time, a dozen times for each link, whether it had any. Without a project or a region it is now compiled apart, as a grid. It costs one more copy of the model to compile |
+| **A way's links have their numbers** | `links_along` bisected all ways for each vehicle at each fork, and took 10% of a study's samples. Now a way of one link does not ask |
+| **Posts are sparse, and small** | A tile with one fork had 80 bytes for each intersection, which every vehicle read. A way's link took two cache lines, and now takes one |
+
+## The start of a run
+
+We had blamed the link times. A profile of one iteration of the jammed city showed about 450 samples in the ways, besides those of generating their links, and about 25 in the times.
+
+- **A replanning walks no ways.** It needs one fork's only for a sampled trip that waits in a hidden queue, and finds them then.
+- **A loading's are walked on all the machine's cores, in the graph alone.** Each step used to generate its link's whole intersection, to learn two figures that only a driver who chooses needs.
+- With fewer forks, the ways now have about 20 samples. Scaled to the main job's city, that is a few tenths of a second, and the link times take about half a second. Neither was measured at that size.
+
+To let each tile find its own ways, it would have to know which far forks reach it, and nothing bounds that well. To make link times on their owners would need a further run, or a table that is larger than the rows.
+
+## Not built
+
+| idea | why not |
+|---|---|
+| Begin a large study at 800% | Its first gap is then 9.6% at full size, so it stays there for a second iteration, and has no fewer than now. A large city that does not lock would have eight iterations for four. The gain is one dear replanning |
+| Write only changed routes | About 150 core-seconds in each iteration at full size, by the trial's estimate. Every reader of plans would need two runs, and every chain would have to keep both |
+| Let the last loading serve as `final` | It is not known to be the last until its gap is. `final` has other bins and tables, and must be verified without choice |
+| Leave out the last admission | About 1% of a study, and `resume --iterations` goes on from its plans |
+| Events of 32 bytes | A vehicle's route and detour alone take 24, and the other messages borrow its other fields |
