@@ -27,11 +27,26 @@ In the second loading at full size, 325,058 forks wound their clocks for 15,898 
 **The rule is now 5 s at four marks in a row, which is about three bins, or 45 s once.** With it the trial had 41,000 to 68,000 forks. It also took a short ladder of storage (800, 200, 150, 110, 100%), and locked at the last step with 9,274 forced releases.
 It could not tell which change was to blame. So the ladder stays as it was, and the rule was tried on all of it.
 
-PROOF
+The **jammed city** is `benchmarks/study/jam.toml`. Its first loading has 270,475 forced releases, so it comes down the whole ladder. Both studies began from the city's own routes, and converged in 13 iterations.
+
+| iteration | 2 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | 13 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Storage, % | 800 | 300 | 170 | 130 | 112 | 105 | 102 | 100 | 100 | 100 |
+| Forks at `8b6ebace` | 12,339 | 15,509 | 15,616 | 15,690 | 15,742 | 15,772 | 15,796 | 15,821 | 15,840 | 15,857 |
+| Now | 5,070 | 5,827 | 5,890 | 5,949 | 6,032 | 6,067 | 6,083 | 6,097 | 6,106 | 6,118 |
+| Forced releases then | 0 | 0 | 0 | 0 | 0 | 8 | 9 | 61 | 0 | 6 |
+| Now | 0 | 0 | 0 | 0 | 11 | 0 | 7 | 0 | 9 | 18 |
+| Gap then, % | 55.8 | 1.77 | 1.21 | 0.96 | 0.79 | 0.68 | 0.55 | 0.61 | 0.53 | 0.46 |
+| Now | 55.8 | 1.77 | 1.21 | 0.96 | 0.81 | 0.64 | 0.56 | 0.50 | 0.47 | 0.42 |
+
+They end at 202,702 and 202,697 vehicle-hours. Down to 300% their traffic was the very same.
+With 15% of the trips bound downtown in place of 22%, no loading after the first had a forced release, which proves little. With 28%, `8b6ebace` itself locked again at 112%.
 
 ## The loading itself
 
-GAINS
+None of these changes a row: under the old rule for forks, the loadings and replannings that we compared had the digests of `8b6ebace`.
+In a milder jam they took a loading with no forks from 25 core-seconds to 15, and one with 11,056 forks from 54 to 29. In the jammed city, with fewer forks too, the later loadings went from a median of 90 to 46.
+Those are single runs on a crowded machine, by `cpu_s`, and the changes were timed only together.
 
 | change | why it pays |
 |---|---|

@@ -8,4 +8,5 @@
 
 **The test.** `a_name_is_found_by_a_few_looks_even_if_its_link_came_later`, in `crates/models/traffic/import/src/link_names.rs`, which counts looks and not seconds.
 
-**What is left.** Each circle, `[[add]]`, `[[signal]]` and table that names a node still goes through the network once.
+**What is left.** The 2,000 incidents take 3.2 s against 0.5, in an unoptimised build, since the scenario's text is parsed many times. The project takes 2.0 against 1.7.
+Each circle, `[[add]]`, `[[signal]]` and table that names a node still goes through the network once.
