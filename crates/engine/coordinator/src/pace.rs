@@ -106,13 +106,21 @@ impl PaceController {
         let (Headroom { steps_per_round, widening, .. }, slack) =
             (self.headroom, self.headroom.slack.steps());
         let spare = (widening * (SPARE_STEPS + WINDOW_ROUNDS * steps_per_round)).min(WIDEST_WINDOW);
+        let spare = if tidewarp_messages::trial::get('N') > 0 { f64::from(tidewarp_messages::trial::get('N')) } else { spare };
+        if tidewarp_messages::trial::get('S') > 0 {
+            let lead = f64::from(tidewarp_messages::trial::or('L', self.lead as u32));
+            return Pace { step: (100 * tidewarp_messages::trial::get('S')).into(), window: (lead + spare) as u32, slack: 0 };
+        }
         let window =
-            self.lead + if self.recent_waste > RUNAWAY_WASTE { 0.0 } else { spare + f64::from(slack) };
+            f64::from(tidewarp_messages::trial::or('L', self.lead as u32)) + if self.recent_waste > RUNAWAY_WASTE { 0.0 } else { spare + f64::from(slack) };
         self.throttle.limit(Pace { step: self.step as Time, window: window as u32, slack })
     }
 
     /// Takes what a round reported, how far GVT advanced in it, and how far past GVT any worker had run.
     pub fn observe(&mut self, now: Duration, counters: Counters, span: Time, ahead: Time) {
+        if tidewarp_messages::trial::get('S') > 0 {
+            self.step = f64::from(100 * tidewarp_messages::trial::get('S'));
+        }
         self.throttle.observe(counters.events_executed, counters.events_undone, span, ahead);
         let steps = (span as f64 / self.step).min(WIDEST_WINDOW);
         self.headroom.steps_per_round += (steps - self.headroom.steps_per_round) / 8.0;
@@ -136,7 +144,8 @@ impl PaceController {
         let waste = self.trial.events_undone as f64 / executed;
         let sparseness = SPARSE_EVENTS * self.workers * steps / executed;
         let frame_share = self.trial.frames as f64 * FRAME_COST / executed;
-        let allowed = (LEAST_WASTE + frame_share / 2.0).min(GREATEST_WASTE * sparseness.clamp(1.0, 8.0));
+        let allowed = (LEAST_WASTE + frame_share / 2.0).min(f64::from(tidewarp_messages::trial::or('W', (100.0 * GREATEST_WASTE) as u32)) / 100.0 * sparseness.clamp(1.0, 8.0));
+        let allowed = if tidewarp_messages::trial::get('W') > 0 { allowed.max(f64::from(tidewarp_messages::trial::get('W')) / 100.0) } else { allowed };
         let allowed = allowed.min(sparseness + WASTE_FOR_A_TILE * self.tiles * steps / executed);
         let factor: f64 = match waste / allowed {
             excess if excess > 8.0 => 0.5,

@@ -241,9 +241,9 @@ impl Rounds {
         self.furthest = report.furthest;
         context.telemetry.note_round(context.now - self.polled_at, self.gvt(), pace.step, report.counters);
 
-        let interval = (LEAST_INTERVAL + INTERVAL_PER_WORKER * self.workers)
+        let interval = if tidewarp_messages::trial::get('I') > 0 { Duration::from_millis(tidewarp_messages::trial::get('I').into()) } else { (LEAST_INTERVAL + INTERVAL_PER_WORKER * self.workers)
             .max(INTERVAL_PER_MACHINE * self.machines as u32)
-            .min(GREATEST_INTERVAL);
+            .min(GREATEST_INTERVAL) };
         let is_awaited =
             (!report.busy && self.still_rounds < 4) || span / pace.step > (pace.window / 4).into();
         self.next_poll =

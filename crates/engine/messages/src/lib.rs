@@ -20,6 +20,7 @@ mod rating;
 mod round;
 pub mod timing;
 mod tree;
+pub mod trial;
 pub mod validation;
 
 pub use audience::Audience;

@@ -170,7 +170,7 @@ impl FrameLedger {
         let mut batches = batches.into_iter().peekable();
         while let Some(batch) = batches.next() {
             // Such events are links in a chain of corrections, and GVT waits for each.
-            let is_urgent = batch.earliest_sent < sweep.steps_back(URGENT_STEPS);
+            let is_urgent = batch.earliest_sent < sweep.steps_back(tidewarp_messages::trial::or('U', URGENT_STEPS as u32).into());
             self.account.earliest_sent = self.account.earliest_sent.min(batch.earliest_sent);
             let channel = &mut self.channels[batch.to as usize];
             channel.quiet_flushes = 0;

@@ -64,6 +64,7 @@ impl Worker {
     pub fn new(assignment: Assignment, catalog: &Catalog, host: &mut impl Host) -> Result<Self, String> {
         let workers_here = assignment.local_workers().len();
         let Assignment { worker: id, scenario, settings, gvt, owners, saved_tiles, .. } = assignment;
+        tidewarp_messages::trial::set(&scenario.overrides);
         let simulation = catalog(&scenario).map_err(|error| error.to_string())?;
         let spec = simulation.spec();
         let own: Vec<_> =
@@ -316,7 +317,7 @@ impl Worker {
         let (sample, (rss_bytes, peak_rss_bytes)) = (host.sample(), host.resident_bytes());
         let machine = self.machine_of_worker.get(self.id as usize);
         let workers_here = self.machine_of_worker.iter().filter(|&other| Some(other) == machine).count();
-        self.is_watchful = workers_here <= sample.cores as usize;
+        self.is_watchful = workers_here <= sample.cores as usize || tidewarp_messages::trial::get('C') == 1;
         self.counters.worker_cpu_ns += sample.cpu_ns;
         self.counters.peak_worker_rss_bytes = peak_rss_bytes;
         let (spans, worked) =

@@ -49,7 +49,7 @@ impl Pacer {
     pub fn new(settings: &Settings, machines: usize, gvt: Time, end: Time) -> Self {
         Self {
             pacing: settings.pacing,
-            lead: if settings.pacing == Pacing::LockStep { 1 } else { settings.lead_on(machines).into() },
+            lead: if settings.pacing == Pacing::LockStep { 1 } else { tidewarp_messages::trial::or('L', settings.lead_on(machines)).into() },
             end,
             pace: Pace { step: 1, window: 1, slack: 0 },
             gvt,
@@ -100,7 +100,7 @@ impl Pacer {
         if next >= self.frontier && unsent == Time::MAX && !ledger.owes_clock(next, step) {
             return Decision::Wait { hold, until: None };
         }
-        let patience = (LEAST_PATIENCE + PATIENCE_SWEEPS * self.usual_sweep_time).min(GREATEST_PATIENCE);
+        let patience = (LEAST_PATIENCE + (tidewarp_messages::trial::or('A', PATIENCE_SWEEPS + 1) - 1) * self.usual_sweep_time).min(GREATEST_PATIENCE);
         let until = *self.held_since.get_or_insert(now) + patience;
         let is_urgent =
             next.min(unsent) <= self.gvt || self.steps_after(next.min(unsent), OVERDUE_STEPS) < self.frontier;
@@ -127,7 +127,7 @@ impl Pacer {
     /// Whether an event is older than a neighbour's ordinary step could have sent. It is then a link in a chain of
     /// corrections, which would gain only one link a sweep if it waited its turn.
     pub fn is_correction(&self, time: Time, sweep: Sweep) -> bool {
-        time < sweep.steps_back(self.lead.max(2))
+        time < sweep.steps_back(tidewarp_messages::trial::or('Q', self.lead.max(2) as u32).into())
     }
 
     /// Every limit lies past GVT, so the earliest event anywhere can always run.

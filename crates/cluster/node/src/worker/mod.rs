@@ -163,6 +163,7 @@ impl Process {
     /// Returns when the epoch is over.
     fn serve(mut self) -> io::Result<()> {
         let mut buffer = vec![0; READ_BYTES];
+        tidewarp_messages::trial::policy(&[["-o", "-i", "-b"][tidewarp_messages::trial::get('P') as usize], "-p", "0"]);
         loop {
             let signals = self.segment.bell(self.slot).take();
             if signals.has(Signal::Stop) {
@@ -200,17 +201,19 @@ impl Process {
 
     /// Sends all that the worker has to say.
     fn dispatch(&mut self) -> io::Result<()> {
+        let mut has_urgent = false;
         while let Some(output) = self.worker.poll_output() {
             match output {
                 WorkerOutput::Notice(notice) => self.host.agent.queue(notice)?,
                 WorkerOutput::Frame { to, bytes, is_urgent } => {
+                    has_urgent |= is_urgent && !self.local_workers.contains(&to);
                     let packet = Packet { origin: Origin { from: self.id, is_urgent }, to, frame: &bytes };
                     self.endpoint.queue(self.segment.layout.endpoint_of(to), packet);
                 }
             }
         }
         if self.endpoint.flush() {
-            Batching(&self.segment).note_posted(self.slot);
+            Batching(&self.segment).note_posted(self.slot, has_urgent);
         }
         self.host.agent.flush()
     }

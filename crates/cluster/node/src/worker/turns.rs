@@ -35,7 +35,7 @@ impl Turns {
         let used: f64 =
             self.siblings().map(|slot| f64::from(segment.millicores_used(slot).load(Relaxed))).sum();
         let are_few = (1..segment.layout.workers).contains(&cores);
-        self.cores = (are_few && !is_contended(sample, used / MILLICORES)).then_some(cores);
+        self.cores = (are_few && tidewarp_messages::trial::get('G') == 0 && !is_contended(sample, used / MILLICORES)).then_some(cores);
     }
 
     /// Tells the others where this worker is, and says whether it may run.

@@ -86,6 +86,7 @@ struct Backlog {
 impl Relay {
     /// Takes the assignment of any of its workers. It stops taking in more of whatever has `most_bytes` waiting.
     pub fn new(assignment: &Assignment, most_bytes: usize) -> Self {
+        tidewarp_messages::trial::set(&assignment.scenario.overrides);
         let (addresses, counts): (Vec<Address>, Vec<u32>) = assignment.machines.iter().cloned().unzip();
         let machine_of_worker: Vec<Rank> =
             (0..).zip(&counts).flat_map(|(rank, &count)| vec![rank; count as usize]).collect();

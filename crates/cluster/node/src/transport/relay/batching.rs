@@ -12,20 +12,23 @@ use crate::transport::shared::{Segment, Signal};
 pub(crate) struct Batching<'a>(pub &'a Segment);
 
 impl Batching<'_> {
-    pub(crate) fn note_posted(self, worker: usize) {
+    pub(crate) fn note_posted(self, worker: usize, is_urgent: bool) {
         self.0.has_posted(worker).store(1, SeqCst);
         self.0.unrelayed_since().compare_exchange(0, machine_time().as_nanos() as u64, SeqCst, SeqCst).ok();
         let Self(segment) = self;
         let have_posted =
             (0..segment.layout.workers).map(|worker| segment.has_posted(worker).load(SeqCst) != 0);
-        if is_batch_ready(segment.layout.is_crowded, have_posted) {
+        if (tidewarp_messages::trial::get('X') == 1 && is_urgent) || tidewarp_messages::trial::get('X') == 2 || is_batch_ready(segment.layout.is_crowded, have_posted) {
             segment.signal(segment.layout.relay(), Signal::Frames);
         }
     }
 
     /// How long it is until the batch is overdue. One that has not begun has all its time.
     pub(super) fn time_left(self) -> Duration {
-        OVERDUE_BATCH.saturating_sub(self.age().unwrap_or_default())
+        match self.age() {
+            Some(age) => Duration::from_millis(tidewarp_messages::trial::or('B', 4).into()).saturating_sub(age),
+            None => OVERDUE_BATCH.min(Duration::from_millis(tidewarp_messages::trial::or('B', 4).into())),
+        }
     }
 
     /// The relay calls this before it empties its inbox, so that a frame which comes too late starts another batch.
@@ -34,7 +37,7 @@ impl Batching<'_> {
         self.0.unrelayed_since().store(0, SeqCst);
     }
 
-    fn age(self) -> Option<Duration> {
+    pub(super) fn age(self) -> Option<Duration> {
         let since = Some(self.0.unrelayed_since().load(SeqCst)).filter(|&since| since != 0)?;
         Some(machine_time().saturating_sub(Duration::from_nanos(since)))
     }

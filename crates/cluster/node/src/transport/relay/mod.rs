@@ -80,9 +80,24 @@ impl RelayThread {
         let (bell, batching) = (segment.bell(segment.layout.relay()), Batching(&segment));
         let (mut events, mut buffer) = (Events::with_capacity(256), vec![0; READ_BYTES]);
         let mut is_batch_ready = false;
+        let alive = Arc::new(());
+        for _ in 0..tidewarp_messages::trial::get('K') {
+            let alive = Arc::downgrade(&alive);
+            std::thread::spawn(move || {
+                tidewarp_messages::trial::policy(&["-i", "-p", "0"]);
+                while alive.strong_count() > 0 {
+                    std::thread::yield_now();
+                }
+            });
+        }
+        if tidewarp_messages::trial::get('R') == 1 {
+            tidewarp_messages::trial::policy(&["-f", "-p", "1"]);
+        }
+        let mut ages = [0u32; 7];
         loop {
             let signals = bell.take();
             if signals.has(Signal::Stop) {
+                eprintln!("TRIAL batch ages under 0.5,1,2,4,6,12,more ms: {ages:?}");
                 return Ok(());
             }
             if signals.has(Signal::Orders) {
@@ -95,6 +110,9 @@ impl RelayThread {
             is_batch_ready |= signals.has(Signal::Frames) || batching.time_left().is_zero();
             if is_batch_ready && self.relay.takes_from_workers() {
                 is_batch_ready = false;
+                if let Some(age) = batching.age() {
+                    ages[[500, 1000, 2000, 4000, 6000, 12000].partition_point(|&it| it <= age.as_micros())] += 1;
+                }
                 batching.begin_next();
                 self.take_batch()?;
             }

@@ -19,14 +19,16 @@ pub struct CityTiles {
     lattice: Lattice,
     /// A whole tile is `2^side_bits` blocks long on each axis.
     side_bits: [u32; 2],
+    first: u32,
     /// The first tile of each row of tiles, and then the number of tiles. The last rows may be short.
     row_starts: Vec<TileId>,
 }
 
 impl CityTiles {
-    pub fn new(lattice: Lattice) -> Self {
+    pub fn new(lattice: Lattice, first: u32) -> Self {
         let bits = (lattice.count / FEWEST_TILES).max(4).ilog2().min(MOST_TILE_BITS);
-        let mut tiles = Self { lattice, side_bits: [bits.div_ceil(2), bits / 2], row_starts: vec![0] };
+        let first = first % (1 << (bits / 2));
+        let mut tiles = Self { lattice, first, side_bits: [bits.div_ceil(2), bits / 2], row_starts: vec![0] };
         // With any point, the lattice holds all those to its south and west.
         let exists = |tiles: &Self, at| lattice.contains(tiles.extent(at).map(|blocks| blocks.start));
         for row in 0.. {
@@ -56,7 +58,7 @@ impl CityTiles {
     /// The columns and rows of blocks that the tile at a place covers, though the city may end sooner.
     fn extent(&self, place: Point) -> [Range<u32>; 2] {
         [0, 1].map(|axis| {
-            let end = (place[axis] << self.side_bits[axis]) + 1;
+            let end = (place[axis] << self.side_bits[axis]) + self.first;
             end.saturating_sub(1 << self.side_bits[axis])..end
         })
     }
@@ -88,7 +90,7 @@ impl Tiling for CityTiles {
     #[inline(always)]
     fn tile_of(&self, lp: LpId) -> TileId {
         let point = self.lattice.point(lp);
-        let along = |axis: usize| (point[axis] + (1 << self.side_bits[axis]) - 1) >> self.side_bits[axis];
+        let along = |axis: usize| (point[axis] + (1 << self.side_bits[axis]) - self.first) >> self.side_bits[axis];
         self.row_starts[along(1) as usize] + along(0)
     }
 
