@@ -76,3 +76,15 @@ The same script on all 40M trips, after one iteration of a study, at `b9162d4e` 
 | Ratio | **1.34x** | **1.96x** |
 
 The ratio of seconds flatters it, since the first day kept only 14 cores busy. We have not found why. Both days have the closures, and a day without them was not timed.
+
+## Against a sequential run
+
+The digests of those days had never been set against a sequential run's. We took a study of one iteration, shut its 20 busiest links from 07:30 to 08:30, and informed half the drivers.
+
+| intersections | trips | diversions | `verify` | with `--pacing lock-step` |
+|---|---|---|---|---|
+| 32,000 | 640,000 | 8,235 | All 2.1M rows are equal | |
+| 250,000 | 5M | 29,232 | All 16.6M rows are equal | The same digests |
+
+**The whole city is still unchecked.** The second `verify` took 27 minutes on a crowded machine, so the city's would take hours. Its day was begun on twelve workers of that machine, and stopped at 06:45 after twelve minutes.
+Twice a worker "does not answer, and is hardly running". The load was about five for each core, and that study ends in gridlock, so we do not know which was to blame.
