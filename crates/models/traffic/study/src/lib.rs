@@ -65,6 +65,9 @@ use tidewarp_report::measures::{SPEED_SUMS, TRIP_SUMS};
 pub use validation::{JourneysFile, Surveys, Validation};
 use verdict::PROJECT;
 
+/// See [`Chain::stop_check`].
+type StopCheck<'a> = &'a (dyn Fn() -> Result<()> + Sync);
+
 /// The results folders that a study or a comparison holds.
 const LOADINGS: [&str; 3] = [study::FINAL, BASE, PROJECT];
 
