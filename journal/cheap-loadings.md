@@ -42,18 +42,23 @@ The **jammed city** is `benchmarks/study/jam.toml`. Its first loading has 270,47
 They end at 202,702 and 202,697 vehicle-hours. Down to 300% their traffic was the very same.
 With 15% of the trips bound downtown in place of 22%, no loading after the first had a forced release, which proves little. With 28%, `8b6ebace` itself locked again at 112%.
 
+Of the cases that `benchmarks/verdicts/settling.py` draws, the first eight of each family have the digests that they had. None of them has sparing choice, so they test the faster code and not the rule.
+
+**The rule is still unproven** on a locking city of another shape, from the fastest first routes, and at full size. Two cities of another shape did not lock, and the trial of a third was not finished.
+
 ## The loading itself
 
 None of these changes a row: under the old rule for forks, the loadings and replannings that we compared had the digests of `8b6ebace`.
 In a milder jam they took a loading with no forks from 25 core-seconds to 15, and one with 11,056 forks from 54 to 29. In the jammed city, with fewer forks too, the later loadings went from a median of 90 to 46.
-Those are single runs on a crowded machine, by `cpu_s`, and the changes were timed only together.
+Those are single runs on a crowded machine, by `cpu_s`, and the changes were timed only together. No plain run was timed beside them.
+The jammed city has forks at a tenth of its intersections, where the main job's should have them at 2 to 3%.
 
 | change | why it pays |
 |---|---|
 | **Fork code is called aside** | A handler whose context reaches no other function keeps it in registers. Four calls for forks spoilt that for every vehicle |
 | **`BareLoading`** | A project may bring rules to the synthetic city, so a loading asked at run time, a dozen times for each link, whether it had any. Without a project or a region it is now compiled apart, as a grid. It costs one more copy of the model to compile |
 | **A way's links have their numbers** | `links_along` bisected all ways for each vehicle at each fork, and took 10% of a study's samples. Now a way of one link does not ask |
-| **Posts are sparse, and small** | A tile with one fork had 80 bytes for each intersection, which every vehicle read. A way's link took two cache lines, and now takes one |
+| **Posts are sparse** | A tile with one fork had 80 bytes for each intersection, which every vehicle read. |
 
 ## The start of a run
 
@@ -73,4 +78,5 @@ To let each tile find its own ways, it would have to know which far forks reach 
 | Write only changed routes | About 150 core-seconds in each iteration at full size, by the trial's estimate. Every reader of plans would need two runs, and every chain would have to keep both |
 | Let the last loading serve as `final` | It is not known to be the last until its gap is. `final` has other bins and tables, and must be verified without choice |
 | Leave out the last admission | About 1% of a study, and `resume --iterations` goes on from its plans |
+| Put a way's link into one cache line, and measure a queue only when there is news | Fork code is still about a fifth of the jammed city's loading, so this is the next thing to try |
 | Events of 32 bytes | A vehicle's route and detour alone take 24, and the other messages borrow its other fields |
