@@ -1107,3 +1107,4 @@ its called-off submissions quoted no lineage, and so rightly named no GVT (30000
 | The case `old-disk-restores-decay-1` | That its path end in an `Enrolment` | That it end in a `Repair`, which is a piece being copied. Its faults are the same |
 | The simulator's check of removals | That no part or listed piece is ever removed, unless its run is deleted | That such a piece has `copies` intact copies on other disks, by the ledger in `world/surplus.rs`. Manifests are now told apart by their run as well as their id |
 | `check_nothing_further`, for a restated manifest | Nothing further is whole among an epoch's members | The same among the machines that the manifest names |
+| The crowd's search of the disks for an acknowledged deletion | The bytes of a bare tombstone | Those of a deletion [with its grounds](adopted-deletions.md), which is what a command now writes |

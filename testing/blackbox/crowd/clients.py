@@ -174,7 +174,7 @@ class Client:
         run = run or self.pick(*self.random.choice([(), ("finished", "stopped"), ("finished",)]))
         if runs[run]["is_hot"] and states.get(run) != "finished":
             return
-        if self.order("delete", f"/runs/{run}", "DELETE", None, run, b"\1" + varint(int(run, 16))).status == 204:
+        if self.order("delete", f"/runs/{run}", "DELETE", None, run, b"\4" + varint(int(run, 16))).status == 204:
             gone[run] = True
 
     def list(self, at=None):
