@@ -32,7 +32,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     (0..tiles).for_each(|tile| giver.create(tile, &mut Duration::default));
     run(&mut *giver, simulation.spec().start, end);
 
-    println!("for a tile: lag in steps, plain kB, sent kB, us to encode, to decode, to build it new, to copy it");
+    println!(
+        "for a tile: lag in steps, plain kB, sent kB, us to encode, to decode, to build it new, to copy it"
+    );
     for (first, lag) in (0..).zip(LAGS) {
         let chosen: Vec<TileId> = (first..tiles).step_by(SHARES).collect();
         giver.commit(end - lag * STEP);
@@ -46,7 +48,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             timed(|| chosen.iter().for_each(|&tile| fresh.create(tile, &mut Duration::default)));
         let plain = released.iter().map(|tile| decompress(&tile.bytes)).collect::<Result<Vec<_>, _>>()?;
         let ((), copying) = timed(|| plain.iter().for_each(|bytes| _ = black_box(bytes.clone())));
-        let bytes = [plain.iter().map(Vec::len).sum(), released.iter().map(|it| it.bytes.len()).sum::<usize>()];
+        let bytes =
+            [plain.iter().map(Vec::len).sum(), released.iter().map(|it| it.bytes.len()).sum::<usize>()];
         let [plain, sent] = bytes.map(|bytes| bytes / 1000 / chosen.len());
         let times = [encoding, decoding, building, copying].map(|it| it.as_micros() / chosen.len() as u128);
         println!("{lag:3} {plain:5} {sent:5} {times:5?}");

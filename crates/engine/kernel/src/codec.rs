@@ -2,7 +2,7 @@
 
 use bytemuck::Pod;
 
-use crate::compression::{Compressor, decompress};
+use crate::compression::{Compressor, decompress_into};
 
 /// The buffers that a larger tile needed are given back.
 const KEPT_BYTES: usize = 1 << 20;
@@ -49,31 +49,41 @@ impl Writer {
     }
 }
 
-pub struct Reader {
-    bytes: Vec<u8>,
-    position: usize,
+pub struct Reader<'a> {
+    rest: &'a [u8],
 }
 
-impl Reader {
-    pub fn open(compressed: &[u8]) -> Result<Self, Garbled> {
-        Ok(Self { bytes: decompress(compressed)?, position: 0 })
+impl<'a> Reader<'a> {
+    pub fn open(compressed: &[u8], buffer: &'a mut Vec<u32>) -> Result<Self, Garbled> {
+        Ok(Self { rest: decompress_into(compressed, buffer)? })
     }
 
+    #[inline]
+    fn take(&mut self, bytes: usize) -> Result<&'a [u8], Garbled> {
+        self.rest.split_off(..bytes).ok_or(Garbled)
+    }
+
+    #[inline]
     pub fn value<T: Pod>(&mut self) -> Result<T, Garbled> {
-        let bytes = self.bytes.get(self.position..self.position + size_of::<T>()).ok_or(Garbled)?;
-        self.position += size_of::<T>();
-        Ok(bytemuck::pod_read_unaligned(bytes))
+        self.take(size_of::<T>()).map(bytemuck::pod_read_unaligned)
     }
 
     pub fn count(&mut self) -> Result<u32, Garbled> {
         self.value()
     }
 
-    pub fn fill<T: Pod>(&mut self, values: &mut [T]) -> Result<(), Garbled> {
-        values.iter_mut().try_for_each(|value| self.value().map(|read| *value = read))
+    /// A count, if there could be that many words left. So a garbled one reserves little memory.
+    pub fn most_of(&self, count: u32) -> usize {
+        (count as usize).min(self.rest.len() / size_of::<u32>())
     }
 
-    pub fn list<T: Pod, List: FromIterator<T>>(&mut self) -> Result<List, Garbled> {
-        (0..self.count()?).map(|_| self.value()).collect()
+    pub fn fill<T: Pod>(&mut self, values: &mut [T]) -> Result<(), Garbled> {
+        let bytes: &mut [u8] = bytemuck::cast_slice_mut(values);
+        self.take(bytes.len()).map(|read| bytes.copy_from_slice(read))
+    }
+
+    pub fn list<T: Pod>(&mut self) -> Result<Vec<T>, Garbled> {
+        let count = self.count()? as usize;
+        self.take(count * size_of::<T>()).map(bytemuck::pod_collect_to_vec)
     }
 }

@@ -90,7 +90,7 @@ pub trait Kernel: Send {
     fn adopt(&mut self, tile: &[u8], clock: &mut dyn Clock) -> Result<(), Garbled>;
     /// Records a tile's new owner, to whom its events go from now on unless the tile is still here.
     fn assign(&mut self, tile: TileId, owner: WorkerId);
-    /// Takes out every tile that belongs elsewhere, with all its history, unless [`Kernel::run_for_good`] is in the midst of it.
+    /// Takes out every tile that belongs elsewhere, with its history from GVT on, unless [`Kernel::run_for_good`] is in the midst of it.
     fn release(&mut self) -> Vec<Released>;
     /// The tiles that have stayed for that reason.
     fn late_tiles(&self) -> Vec<TileId>;

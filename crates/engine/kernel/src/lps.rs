@@ -124,10 +124,6 @@ impl<M: Model> Lps<M> {
         &mut self.records[index].chain
     }
 
-    pub fn chains(&self) -> impl Iterator<Item = Chain> {
-        self.records.iter().map(|record| record.chain)
-    }
-
     #[inline(always)]
     pub fn memory<'a>(&'a mut self, id: LpId, constants: &'a M::TileConstants) -> Memory<'a, M> {
         let index = self.index(id);

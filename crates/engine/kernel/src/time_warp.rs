@@ -297,14 +297,21 @@ impl<M: Model> Kernel for TimeWarp<M> {
     }
 
     fn release(&mut self) -> Vec<Released> {
-        let mut released = Vec::new();
+        let (mut leaving, mut released) = (Vec::new(), Vec::new());
         for slot in (0..self.tiles.len()).rev() {
             if let Some(to) = self.outboxes.foreign_owner(self.tiles[slot].id)
                 && !self.is_half_run(slot)
             {
-                let tile = self.remove(slot);
+                leaving.push((to, self.remove(slot)));
+            }
+        }
+        if !leaving.is_empty() {
+            let Scratch { history, writer, .. } = &mut self.scratch;
+            let (late, efforts) = history.release(self.gvt, |tile| self.slots[tile as usize] == ABSENT);
+            for (to, tile) in leaving {
                 let (lps, next_time) = (tile.lp_count(), tile.pending.earliest());
-                released.push(Released { to, lps, next_time, bytes: tile.encode(&mut self.scratch) });
+                let effort = efforts.get(&tile.id).copied().unwrap_or_default();
+                released.push(Released { to, lps, next_time, bytes: tile.encode(&late, effort, writer) });
             }
         }
         // Events held for a tile that never came must follow it too.

@@ -10,8 +10,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use log::Log;
-pub use log::{Entry, Position};
+pub use log::{Done, Entry, Position};
 use tidewarp_model::{Changes, Envelope, Journal, Model, TileId, Time, prefetch};
+pub use transfer::Effort;
 
 /// The head of an LP's chain.
 #[derive(Clone, Copy, Default)]
@@ -170,19 +171,16 @@ impl<M: Model> History<M> {
         entry.into_iter().flat_map(|entry| [0, 64, 128].map(|offset| entry.wrapping_add(offset)))
     }
 
-    /// An LP's events at or after a time, the newest first.
-    pub fn since(&self, chain: Chain, time: Time) -> impl Iterator<Item = (&Entry<M>, Changes<'_, M>)> {
-        let get = |position| (position >= self.first).then(|| self.log.get(position));
-        std::iter::successors(get(chain.newest), move |(done, _)| get(done.previous))
-            .take_while(move |(done, _)| done.event.time >= time)
-    }
-
     /// Finds all the work at or after a time.
     pub fn work_from(&self, time: Time) -> LateWork<'_, M> {
+        LateWork { log: &self.log, time, visits: self.visits_from(time) }
+    }
+
+    fn visits_from(&self, time: Time) -> Vec<(TileId, Range<Position>)> {
         let mut visits =
             Vec::from_iter((0..self.visits.len()).rev().filter_map(|it| self.visit_reaching(it, time)));
         visits.sort_by_key(|&(tile, _)| tile);
-        LateWork { log: &self.log, time, visits }
+        visits
     }
 
     pub fn end_visit(&mut self, tile: TileId, latest: Time, ns_per_event: f32) {
@@ -224,9 +222,9 @@ pub struct LateWork<'a, M: Model> {
     visits: Vec<(TileId, Range<Position>)>,
 }
 
-impl<M: Model> LateWork<'_, M> {
+impl<'a, M: Model> LateWork<'a, M> {
     /// Gives a tile's events, each LP's newest first. They have gone cold, so it reads them as they lie, and not by their chains.
-    pub fn walk_back(&self, tile: TileId, mut take: impl FnMut(&Entry<M>, Changes<M>)) {
+    pub fn walk_back(&self, tile: TileId, mut take: impl FnMut(&'a Entry<M>, Changes<'a, M>)) {
         let visits = &self.visits[self.visits.partition_point(|visit| visit.0 < tile)..];
         for position in
             visits.iter().take_while(|visit| visit.0 == tile).flat_map(|visit| visit.1.clone().rev())

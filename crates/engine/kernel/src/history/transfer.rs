@@ -1,26 +1,56 @@
 //! Moving history: to another worker with its tile, or to the end of the log, to close the gaps in it.
 
-use tidewarp_model::{Changes, Journal, Model, QueueChange, TileId, Time};
+use std::collections::BTreeMap;
+use std::mem::take;
 
-use super::{Chain, Entry, History};
+use tidewarp_model::{Changes, Journal, JournalMark, Model, QueueChange, TileId, Time};
+
+use super::{Chain, Entry, History, LateWork};
 use crate::codec::{Garbled, Reader, Writer};
 use crate::lps::Lps;
 
+/// Some executed events, and the time that they took.
+#[derive(Clone, Copy, Default)]
+pub struct Effort {
+    pub events: u64,
+    ns: f32,
+}
+
+impl Effort {
+    pub fn ns_per_event(self) -> f32 {
+        self.ns / self.events.max(1) as f32
+    }
+}
+
 impl<M: Model> History<M> {
-    /// Writes out the events of a tile's LPs, which then no longer count here.
-    pub fn release(&mut self, lps: &mut Lps<M>, writer: &mut Writer) {
-        let mut entries: Vec<_> = lps.chains().flat_map(|chain| self.since(chain, 0)).collect();
-        writer.count(entries.len());
-        while let Some((done, changes)) = entries.pop() {
-            writer.value(done);
-            encode_changes(changes, writer);
+    /// Gives the work of tiles that are leaving, which then no longer counts here: all that is at or after GVT, and how
+    /// much each tile has in all.
+    pub fn release(
+        &mut self,
+        gvt: Time,
+        is_leaving: impl Fn(TileId) -> bool,
+    ) -> (LateWork<'_, M>, BTreeMap<TileId, Effort>) {
+        let (mut visits, mut efforts) = (self.visits_from(gvt), BTreeMap::<_, Effort>::new());
+        visits.retain(|&(tile, _)| is_leaving(tile));
+        for visit in self.visits.iter_mut().filter(|visit| is_leaving(visit.tile)) {
+            let (effort, events) = (efforts.entry(visit.tile).or_default(), take(&mut visit.survivors));
+            effort.events += u64::from(events);
+            effort.ns += events as f32 * visit.ns_per_event;
         }
-        for index in 0..lps.ids.len() {
-            while self.pop_newest(lps.chain(index)).is_some() {}
+        (LateWork { log: &self.log, time: gvt, visits }, efforts)
+    }
+
+    /// Writes out executed events whole, the oldest first.
+    pub fn encode(entries: &[(&Entry<M>, Changes<M>)], writer: &mut Writer) {
+        writer.count(entries.len());
+        for (done, changes) in entries {
+            // These mean nothing in another log, and zeros take no room.
+            writer.value(&Entry::<M> { previous: 0, changes_from: JournalMark::default(), ..**done });
+            encode_changes(changes, writer);
         }
     }
 
-    /// Reads what [`History::release`] wrote, as one visit.
+    /// Reads what [`History::encode`] wrote, as one visit.
     pub fn adopt(
         &mut self,
         tile: TileId,
@@ -79,7 +109,7 @@ impl<M: Model> History<M> {
     }
 }
 
-fn encode_changes<M: Model>(changes: Changes<M>, writer: &mut Writer) {
+fn encode_changes<M: Model>(changes: &Changes<M>, writer: &mut Writer) {
     writer.count(changes.cells.len());
     for (cell, before) in changes.cells {
         writer.value(cell);

@@ -243,7 +243,7 @@ impl Sums {
     /// The inner loop. Gives the number of events that it ran. Its arguments are apart so that the compiler knows them not to overlap.
     #[inline(never)]
     #[expect(clippy::too_many_arguments)]
-    fn run_plain<M: Model>(
+    pub(super) fn run_plain<M: Model>(
         &mut self,
         model: &M,
         constants: &M::TileConstants,

@@ -4,6 +4,7 @@ mod closing;
 mod execution;
 mod faults;
 mod for_good;
+mod replay;
 mod revoked_rows;
 mod rollback;
 mod size;

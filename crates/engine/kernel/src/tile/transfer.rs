@@ -3,16 +3,19 @@
 use tidewarp_model::hash::mix;
 use tidewarp_model::{Envelope, Model, ModelSpec, TileId, Time};
 
+use super::replay::{Line, encode_script};
 use super::{Scratch, Sums, Tile};
 use crate::Clock;
 use crate::codec::{Garbled, Reader, Writer};
 use crate::cut::{Cut, CutSums, Fault};
-use crate::history::LateWork;
+use crate::history::{Effort, History, LateWork};
 use crate::lps::Snapshot;
 use crate::pending::annihilate;
 
 const SAVED: u8 = 0;
 const LIVE: u8 = 1;
+/// Events that take longer than this cost more to run again than their history costs to send. See `journal/migration.md`.
+const DEAREST_REPLAY_NS: f32 = 1000.0;
 
 /// A tile as a sequential run would have it at one time.
 struct Past<'a, M: Model> {
@@ -110,13 +113,34 @@ impl<M: Model> Tile<M> {
         past
     }
 
-    /// Everything but the constants, which the new owner builds for itself.
-    pub fn encode(mut self, Scratch { writer, history, .. }: &mut Scratch<M>) -> Vec<u8> {
-        encode_core(self.id, &self.sums, self.lps.snapshot(), &self.pending.take_all(), writer);
-        writer.value(&LIVE);
+    /// Everything but the constants, which the new owner builds for itself, and the history before GVT.
+    pub fn encode(mut self, late: &LateWork<M>, effort: Effort, writer: &mut Writer) -> Vec<u8> {
+        let (ns_per_event, pending) = (effort.ns_per_event(), self.pending.take_all());
+        let (mut copied, mut script) = (Vec::new(), Vec::new());
+        late.walk_back(self.id, |done, changes| {
+            if ns_per_event > DEAREST_REPLAY_NS {
+                return copied.push((done, changes));
+            }
+            let line = Line::of(done);
+            self.lps.restore(done.event.lp, done.state_before, changes);
+            self.sums.take_back(line.fingerprint, done.sent_sum);
+            script.push(line);
+        });
+        copied.reverse();
+        script.reverse();
+        let committed = effort.events - (copied.len() + script.len()) as u64;
+        self.meter.committed_events += committed;
+        self.meter.committed_ns += (committed as f32 * ns_per_event) as u64;
+
+        encode_core(self.id, &self.sums, self.lps.snapshot(), &[], writer);
+        // Compression goes by words, so the tag is made a whole one.
+        writer.value(&[LIVE, 0, 0, 0]);
+        writer.value(&ns_per_event);
+        History::encode(&copied, writer);
+        encode_script(&script, &pending, writer);
+        drop(pending);
         writer.list(&self.orphans);
         writer.value(&self.meter);
-        history.release(&mut self.lps, writer);
         self.rows.iter().for_each(|rows| writer.list(rows));
         writer.count(self.faults.iter().count());
         for fault in self.faults.iter() {
@@ -130,23 +154,21 @@ impl<M: Model> Tile<M> {
 
     /// Reads a tile that was saved at a cut, or encoded whole.
     pub fn decode(bytes: &[u8], scratch: &mut Scratch<M>, clock: &mut dyn Clock) -> Result<Self, Garbled> {
-        let reader = &mut Reader::open(bytes)?;
+        let mut buffer = Vec::new();
+        let reader = &mut Reader::open(bytes, &mut buffer)?;
         let id = reader.value().ok().filter(|&id| id < scratch.spec.tiles()).ok_or(Garbled)?;
         let mut tile = Self::blank(id, scratch, clock);
         tile.sums = reader.value()?;
         tile.lps.decode(reader)?;
         for _ in 0..reader.count()? {
-            let event: Envelope<M::Event> = reader.value()?;
-            if !tile.lps.ids.contains(event.lp) {
-                return Err(Garbled);
-            }
-            tile.pending.push(&event);
+            tile.take_pending(&reader.value()?)?;
         }
         if reader.value::<u8>()? == LIVE {
+            let (_, ns_per_event): ([u8; 3], f32) = (reader.value()?, reader.value()?);
+            scratch.history.adopt(id, &mut tile.lps, ns_per_event, reader)?;
+            tile.replay(ns_per_event, reader, scratch)?;
             tile.orphans = reader.list()?;
             tile.meter = reader.value()?;
-            let ns_per_event = tile.meter.usual_ns_per_event as f32;
-            scratch.history.adopt(id, &mut tile.lps, ns_per_event, reader)?;
             for rows in &mut tile.rows {
                 *rows = reader.list()?;
             }
@@ -160,6 +182,10 @@ impl<M: Model> Tile<M> {
             }
         }
         Ok(tile)
+    }
+
+    pub(super) fn take_pending(&mut self, event: &Envelope<M::Event>) -> Result<(), Garbled> {
+        self.lps.ids.contains(event.lp).then(|| _ = self.pending.push(event)).ok_or(Garbled)
     }
 }
 

@@ -69,12 +69,18 @@ impl Rig {
             2 => Allowance { sent_bytes: self.draw(2000), ..Allowance::UNLIMITED },
             _ => Allowance::UNLIMITED,
         };
+        // Where events seem slow, a tile's history is sent whole. Elsewhere the tile's new owner makes it again.
+        let tick = Duration::from_micros(if worker == 0 { 100 } else { 0 });
         match self.draw(100) {
             0..30 => {
                 let limit = self.spec.end.min(ahead + self.draw(2 * step as usize) as Time);
                 let (kernel, sweep) = (&mut self.kernels[worker], Sweep { horizon: ahead, step, limit });
                 let before = kernel.latest();
-                let has_finished = kernel.sweep(sweep, allowance, &mut Duration::default);
+                let mut now = Duration::ZERO;
+                let has_finished = kernel.sweep(sweep, allowance, &mut || {
+                    now += tick;
+                    now
+                });
                 assert!(!has_finished || kernel.next_time() >= ahead, "the sweep left work behind");
                 assert!(kernel.latest() <= before.max(limit), "the sweep ran too far");
             }
