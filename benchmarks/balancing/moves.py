@@ -3,7 +3,7 @@
 
     benchmarks/balancing/moves.py --agents 8 --workers 24 0 0.02 0.1 1
 
-Each number is a share of the tiles, which is moved about once a second during the main job's peak. A share of 0 moves
+Each number is a share of the tiles, which is moved about once a second during the main job's rush. A share of 0 moves
 nothing, and shows what the same figures are by chance. With --cluster it uses agents that are already running.
 
 The run's progress is the clock of its slowest worker, which GVT follows. For the 0.4 s after a move begins:
@@ -26,13 +26,13 @@ from pathlib import Path
 from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
-PEAK = ['start="06:40"', 'end="08:20"']
+RUSH = ['start="06:00"', 'end="10:00"']
 # For each intersection, in that time.
-TRIPS = 7
+TRIPS = 17
 WINDOW_MS = 400
 INTERVAL_MS = 1000
 # The roads are still filling until then.
-WARM_MS = 1400
+WARM_MS = 800
 PORTS_OF_AN_AGENT = 4
 STARTING_S = 8
 
@@ -129,7 +129,7 @@ def main() -> None:
     parser.add_argument("--flags", default="", help="more flags for every run, as in --flags='--lead 4'")
     options = parser.parse_args()
     size = [f"city.intersections={options.intersections}", f"demand.trips={TRIPS * options.intersections}"]
-    flags = [word for setting in PEAK + size for word in ("--set", setting)] + shlex.split(options.flags)
+    flags = [word for setting in RUSH + size for word in ("--set", setting)] + shlex.split(options.flags)
     flags += ["--workers", options.workers, "--balancer", "none", "--churn-interval", f"{INTERVAL_MS}ms"]
     digests = set()
     with tempfile.TemporaryDirectory() as scratch, agents(options, Path(scratch)) as cluster:

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewarp_balance::{Host, Move};
-use tidewarp_checkpoint::{EpochId, Pacing, Settings, Statistics};
+use tidewarp_checkpoint::{EpochId, Settings, Statistics};
 use tidewarp_messages::validation::{Verdict, require};
 use tidewarp_messages::{Measurement, Poll, Report, Tally, Work};
 use tidewarp_model::hash::mix;
@@ -11,7 +11,6 @@ use tidewarp_model::{ModelSpec, TileGeometry, Time, WorkerId};
 
 use super::context::{EpochEnd, JobContext};
 use super::gvt::Gvt;
-use super::moving::{LONGEST_DRAINING, Moving};
 use super::outlook::Outlook;
 use super::pace::PaceController;
 use super::planning::{Plan, PlanRequest, Planner, Planning};
@@ -34,8 +33,8 @@ const RESPITE_FACTOR: u32 = 4;
 const LONGEST_RESPITE: Duration = Duration::from_secs(2);
 /// An epoch that is to end waits no longer than this for GVT to catch up with the furthest worker.
 const LONGEST_WINDING_DOWN: Duration = Duration::from_secs(2);
-/// If more of the tiles than this are to move, it pays to let their history go first.
-const SHARE_WORTH_DRAINING: f64 = 0.03;
+/// A measurement waits no longer than this for tiles to land.
+const LONGEST_LANDING: Duration = Duration::from_secs(1);
 
 pub struct Rounds {
     round: u64,
@@ -65,7 +64,8 @@ pub struct Rounds {
     owners: Vec<WorkerId>,
     planning: Planning,
     ratings: Ratings,
-    moving: Moving,
+    /// They go with the next poll that may carry any.
+    moves: Vec<Move>,
     /// The greatest horizon of any worker, as of the last round.
     furthest: Time,
     measured_at: Duration,
@@ -104,7 +104,7 @@ impl Rounds {
                 has_inputs: false,
             }),
             ratings: Ratings::default(),
-            moving: Moving::Idle,
+            moves: Vec::new(),
             furthest: work.gvt,
             measured_at: now,
             respite_until: now,
@@ -186,11 +186,11 @@ impl Rounds {
         );
         let may_move = may_move && !self.ends_at(gvt);
         let pace = self.pace.pace();
-        let moves = if may_move && gvt <= self.end { self.moving.take_if_due(now, gvt) } else { Vec::new() };
+        let moves = if may_move && gvt <= self.end { std::mem::take(&mut self.moves) } else { Vec::new() };
         // Moves blur a measurement, so it waits for them. But they may be held up, and memory must not go unwatched.
-        let is_settled = self.moving.is_idle() && self.is_everyone_home;
+        let is_settled = self.moves.is_empty() && self.is_everyone_home;
         let due = self.respite_until.max(self.measured_at + interval)
-            + if is_settled { Duration::ZERO } else { 2 * LONGEST_DRAINING };
+            + if is_settled { Duration::ZERO } else { LONGEST_LANDING };
         let measure =
             self.is_closed || (now >= due && moves.is_empty() && matches!(self.planning, Planning::Idle(_)));
         if measure {
@@ -198,14 +198,13 @@ impl Rounds {
         }
         self.has_orders = cut.is_some() || !moves.is_empty() || !self.is_everyone_home;
         moves.iter().for_each(|shift| self.owners[shift.tile as usize] = shift.to);
-        let (pace, was_tick_clear) = (self.moving.hold(gvt, pace), self.is_tick_clear);
         Poll {
             round: self.round,
             gvt,
             cut,
             moves,
             measure,
-            was_tick_clear,
+            was_tick_clear: self.is_tick_clear,
             pace,
             stop: self.stop,
             sent_us: 0,
@@ -224,7 +223,7 @@ impl Rounds {
 
     /// Ends the round, if everyone has reported.
     pub fn conclude(&mut self, epoch: EpochId, context: &mut JobContext) -> Result<(), EpochEnd> {
-        self.adopt_plan(context.now)?;
+        self.adopt_plan()?;
         let Some(mut report) = Tally::take_if_complete(&mut self.tally) else { return Ok(()) };
         report.measurements.sort_unstable_by_key(|measurement| measurement.load.worker);
         self.check(&report.measurements).map_err(|rule| EpochEnd::Failure(rule.into()))?;
@@ -235,9 +234,6 @@ impl Rounds {
         self.adapt_pace(&report, span, report.furthest.saturating_sub(before), context);
         (self.wants_cut, self.is_tick_clear) = (report.wants_cut, report.is_tick_clear);
         self.is_everyone_home = report.tiles_at_home as usize == self.owners.len();
-        if self.is_everyone_home {
-            self.moving.note_everyone_home();
-        }
         self.furthest = report.furthest;
         context.telemetry.note_round(context.now - self.polled_at, self.gvt(), pace.step, report.counters);
 
@@ -302,7 +298,7 @@ impl Rounds {
         }
     }
 
-    fn adopt_plan(&mut self, now: Duration) -> Result<(), EpochEnd> {
+    fn adopt_plan(&mut self) -> Result<(), EpochEnd> {
         let moves;
         (self.planning, moves) = match std::mem::replace(&mut self.planning, Planning::Busy) {
             Planning::Done(Plan { planner, moves }) => (Planning::Idle(planner), Some(moves)),
@@ -314,22 +310,11 @@ impl Rounds {
         match moves.filter(|_| !self.is_closed) {
             None => {}
             // Moves that are waiting now are churn, or have been held up. Either takes the place of a rebalance.
-            Some(Ok(moves)) if moves.is_empty() || !self.moving.is_idle() => {}
-            Some(Ok(moves)) if self.is_worth_draining(&moves) => {
-                self.moving =
-                    Moving::Draining { moves, until: self.furthest, deadline: now + LONGEST_DRAINING }
-            }
-            Some(Ok(moves)) => self.moving = Moving::Due(moves),
+            Some(Ok(_)) if !self.moves.is_empty() => {}
+            Some(Ok(moves)) => self.moves = moves,
             Some(Err(why)) => return Err(EpochEnd::no_room(why.to_string())),
         }
         Ok(())
-    }
-
-    fn is_worth_draining(&self, moves: &[Move]) -> bool {
-        let share = moves.len() as f64 / self.owners.len() as f64;
-        // A spare takes all of a machine's tiles, over one link.
-        let is_for_a_spare = moves.first().is_some_and(|shift| !self.owners.contains(&shift.to));
-        (share > SHARE_WORTH_DRAINING || is_for_a_spare) && self.settings.pacing != Pacing::Off
     }
 
     /// Moves a run of tiles, chosen at random, each to a worker some way along from its owner.
@@ -339,6 +324,6 @@ impl Rounds {
         let chosen = (0..(tiles as f64 * self.settings.churn).ceil() as u64)
             .map(|offset| (draw % tiles + offset) % tiles);
         let to = |tile: u64| (self.owners[tile as usize] + shift) % self.workers;
-        self.moving = Moving::Due(chosen.map(|tile| Move { tile: tile as u32, to: to(tile) }).collect());
+        self.moves = chosen.map(|tile| Move { tile: tile as u32, to: to(tile) }).collect();
     }
 }
