@@ -115,6 +115,7 @@ pub fn run_agent(options: AgentOptions, catalog: Catalog) -> anyhow::Result<()> 
         cores: options.cores.unwrap_or(cores as u32),
         zone: options.zone.as_deref().map(Into::into),
         chassis: chassis(),
+        core_set: crate::os::host_sample::core_set(chassis()),
         machine_timeout: options.machine_timeout(),
 
         is_voter: coordination.is_one_of_few_voters,

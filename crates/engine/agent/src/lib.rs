@@ -471,6 +471,7 @@ impl Agent {
             cores: self.config.cores,
             zone: self.config.zone.clone(),
             chassis: self.config.chassis,
+            core_set: self.config.core_set,
             memory_bytes: self.config.memory_bytes,
             highest_epoch: self.epoch,
             epochs: self.members.values_mut().filter_map(Member::report).collect(),

@@ -8,9 +8,8 @@ use std::time::Duration;
 use tidewarp_checkpoint::{Address, EpochId, Parcel, PieceId};
 use tidewarp_messages::timing::{TIMEOUTS_FOR_LOADING, WORKER_SILENCE};
 use tidewarp_messages::validation::{Verdict, require};
-use tidewarp_messages::{Blocks, Measurement, Poll, Post, Runs, ToAgent, Tree, Work};
+use tidewarp_messages::{Blocks, Poll, Post, Runs, ToAgent, Tree, Work};
 use tidewarp_model::{LpId, Scenario, TileId, WorkerId};
-use tidewarp_telemetry::share_within_cores;
 use tidewarp_worker::{Assignment, WorkerCut};
 
 use super::vigil::{Excuses, Finding, Usage, Vigil};
@@ -23,6 +22,7 @@ pub struct LocalWorkers {
     work: Arc<Work>,
     machines: Vec<(Address, u32)>,
     workers: Range<WorkerId>,
+    workers_beside: u32,
     scenario: ScenarioStep,
     /// The saved tiles that have come so far. The workers start when they all have, and the scenario too.
     tiles: BTreeMap<TileId, Parcel>,
@@ -88,6 +88,7 @@ impl LocalWorkers {
             epoch,
             machines: tree.members.iter().cloned().zip(work.workers_per_machine.iter().copied()).collect(),
             scenario: if workers.is_empty() { ScenarioStep::HandedOver } else { ScenarioStep::NotOnDisk },
+            workers_beside: work.workers_beside.get(rank).copied().unwrap_or(0),
             work,
             workers,
             tiles: BTreeMap::new(),
@@ -163,6 +164,7 @@ impl LocalWorkers {
                 settings: settings.clone(),
                 gvt: *gvt,
                 machines: self.machines.clone(),
+                workers_beside: self.workers_beside,
                 owners: owners.clone(),
                 saved_tiles: (!sources.is_empty()).then_some(tiles),
                 is_wary: self.work.is_wary,
@@ -282,15 +284,6 @@ impl LocalWorkers {
         self.take_rows(worker, std::mem::take(&mut cut.rows));
         let runs = self.early_rows.remove(&worker).unwrap_or_default();
         self.cuts.as_mut().map(|cuts| cuts.insert(worker, (cut, runs)));
-    }
-
-    /// Workers that queue for cores have each counted that time as busy, though the machine could work no harder.
-    pub fn share_busy_time(&self, measurements: &mut [Measurement]) {
-        let mut own: Vec<_> =
-            measurements.iter_mut().filter(|it| self.workers.contains(&it.load.worker)).collect();
-        let Some(cores) = own.first().map(|measurement| measurement.load.host.cores) else { return };
-        let share = share_within_cores(own.iter().map(|measurement| &measurement.spans), cores);
-        own.iter_mut().for_each(|it| it.load.host.busy_ns = (it.load.host.busy_ns as f64 * share) as u64);
     }
 
     /// True just once, when the last worker is ready.

@@ -392,7 +392,6 @@ impl Member {
         let cut = cuts.map(|(cuts, parts)| ToCoordinator::Cut(parts.take_cuts(cuts, outbox)));
         let mut report = Tally::take_if_complete(&mut self.tally);
         if let Some(report) = &mut report {
-            local_workers.share_busy_time(&mut report.measurements);
             report.counters.agent_cpu_ns += std::mem::take(&mut self.cpu_ns);
             report.laggard = self.arrivals.take_laggard();
         }

@@ -44,6 +44,7 @@ fn complaint_beside(
         workers_per_machine: vec![1],
         owners: vec![0],
         sources: Vec::new(),
+        workers_beside: Vec::new(),
         is_wary: true,
         most_bundles: 1,
     };

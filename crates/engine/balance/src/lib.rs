@@ -12,6 +12,7 @@ mod planner;
 
 pub use balancer::Balancer;
 pub use measure::load::{HostSample, WorkerLoad};
+pub use measure::sharing::CoreSet;
 pub use measure::speeds::{Host, Speed};
 pub use placement::{deal, inherit, place};
 use serde::{Deserialize, Serialize};

@@ -433,6 +433,7 @@ mod tests {
             workers_per_machine: vec![1],
             owners: vec![0],
             sources: Vec::new(),
+            workers_beside: Vec::new(),
             is_wary: false,
             most_bundles: 1,
         };

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use tidewarp_balance::{Host, Speed};
 use tidewarp_checkpoint::{Address, EpochId};
-use tidewarp_messages::{Ailment, Rating, ToAgent, Tree};
+use tidewarp_messages::{Ailment, Measurement, Rating, ToAgent, Tree};
+use tidewarp_telemetry::share_within_cores;
 
 use super::context::JobContext;
 use super::roster::Roster;
@@ -42,16 +43,46 @@ impl Ratings {
         let host = |(machine, &workers): (&Address, &u32)| {
             let (cores, speed) =
                 roster.heartbeat(machine).map_or((0, Speed::default()), |it| (it.cores, it.fitness.speed));
-            Host { workers, cores, speed, zone: zones.range(..roster.zone_of(machine)).count() }
+            let core_set = roster.heartbeat(machine).and_then(|it| it.core_set);
+            Host { workers, cores, speed, core_set, zone: zones.range(..roster.zone_of(machine)).count() }
         };
         let hosts = machines.iter().zip(workers).map(host).collect();
         Self { machines, hosts, must_fetch_inputs: false, began: now, told_at: now }
     }
 
-    /// Takes those of the machines that have workers.
-    pub fn note(&mut self, speeds: impl Iterator<Item = Speed>) {
-        let working = self.hosts.iter_mut().filter(|host| host.workers > 0);
-        working.zip(speeds).for_each(|(host, speed)| host.speed = speed);
+    /// Takes those of the machines that have workers. Agents that share a machine get the same.
+    pub fn note(&mut self, mut speeds: impl Iterator<Item = Speed>) {
+        let sizes = Vec::from_iter(Host::by_machine(&self.hosts).map(<[_]>::len));
+        let mut rest = &mut self.hosts[..];
+        for agents in sizes.into_iter().filter_map(|size| rest.split_off_mut(..size)) {
+            if agents.iter().any(|it| it.workers > 0)
+                && let Some(speed) = speeds.next()
+            {
+                agents.iter_mut().for_each(|it| it.speed = speed);
+            }
+        }
+    }
+
+    /// See [`tidewarp_messages::Work::workers_beside`].
+    pub fn workers_beside(&self) -> Vec<u32> {
+        let beside = Host::by_machine(&self.hosts).flat_map(|agents| {
+            let all: u32 = agents.iter().map(|it| it.workers).sum();
+            agents.iter().map(move |it| all - it.workers)
+        });
+        beside.collect()
+    }
+
+    /// Workers that queue for cores have each counted that time as busy, though their machine could work no harder.
+    /// There is a measurement from every worker, in order.
+    pub fn share_busy_time(&self, mut measurements: &mut [Measurement]) {
+        for Host { workers, .. } in Host::machines(&self.hosts) {
+            let own = measurements.split_off_mut(..workers as usize).unwrap_or_default();
+            if let Some(cores) = own.first().map(|it| it.load.host.cores).filter(|&cores| cores < workers) {
+                let share = share_within_cores(own.iter().map(|it| &it.spans), cores);
+                own.iter_mut()
+                    .for_each(|it| it.load.host.busy_ns = (it.load.host.busy_ns as f64 * share) as u64);
+            }
+        }
     }
 
     /// That of each one's core, over the mean.

@@ -117,6 +117,7 @@ impl Rounds {
         if let Planning::Idle(Planner::Unbuilt { hosts, has_inputs, .. }) = &mut self.planning {
             *has_inputs = ratings.must_fetch_inputs;
             hosts.iter_mut().zip(&ratings.hosts).for_each(|(host, known)| *host = *known);
+            *hosts = Host::machines(hosts);
         }
         self.pace.carry_on(statistics, outlook.headroom);
         Self { ratings, ..self }
@@ -249,6 +250,7 @@ impl Rounds {
             let took = context.now - self.polled_at;
             self.respite_until = context.now + (RESPITE_FACTOR * took).min(LONGEST_RESPITE);
             tracing::debug!(%epoch, gvt = self.gvt(), ?pace, "progress");
+            self.ratings.share_busy_time(&mut report.measurements);
             context.telemetry.note_measurements(context.now, &report.measurements, &self.owners);
             context.telemetry.note_work(&report.measurements, self.ratings.speeds_of_workers());
             self.ask_for_plan(report.measurements, epoch, context);

@@ -42,6 +42,7 @@ impl Rig {
             workers_per_machine: vec![2],
             owners: vec![0, 1],
             sources: Vec::new(),
+            workers_beside: Vec::new(),
             is_wary: false,
             most_bundles: 1,
         };

@@ -392,6 +392,7 @@ mod tests {
             workers_per_machine: vec![1],
             owners: Vec::new(),
             sources: Vec::new(),
+            workers_beside: Vec::new(),
             is_wary: false,
             most_bundles: 1,
         };

@@ -63,7 +63,7 @@ fn run(kernel: &mut dyn Kernel, start: Time, end: Time) {
         let sweep = Sweep { horizon: (from + STEP).min(end), step: STEP, limit: end };
         kernel.sweep(sweep, Allowance::UNLIMITED, &mut Duration::default);
         let gvt = from.saturating_sub(LAGS[0] * STEP);
-        if gvt > start && (end - gvt) / STEP % STEPS_SINCE_A_CUT == 0 {
+        if gvt > start && ((end - gvt) / STEP).is_multiple_of(STEPS_SINCE_A_CUT) {
             kernel.cut(gvt, &mut Duration::default);
         }
         kernel.commit(gvt);

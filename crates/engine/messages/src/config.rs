@@ -26,6 +26,7 @@ pub struct AgentConfig {
     pub zone: Option<Arc<str>>,
     /// Agents that can see that they are on one computer have the same.
     pub chassis: u128,
+    pub core_set: Option<tidewarp_balance::CoreSet>,
     /// The least silence for which it takes a machine in an epoch for lost, when it coordinates.
     pub machine_timeout: Duration,
     /// Whether it runs a member of etcd. If it also coordinated, losing it could take two elections, one after the other.

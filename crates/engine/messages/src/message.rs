@@ -90,6 +90,7 @@ pub struct AgentHeartbeat {
     pub zone: Option<Arc<str>>,
     /// See [`crate::AgentConfig::chassis`].
     pub chassis: u128,
+    pub core_set: Option<tidewarp_balance::CoreSet>,
     pub memory_bytes: u64,
     pub highest_epoch: EpochId,
     /// The epochs that it is in, each with the reason why it cannot go on there, if it has one. Heartbeats repeat this,
@@ -296,6 +297,8 @@ pub struct Work {
     pub settings: Settings,
     pub gvt: Time,
     pub workers_per_machine: Vec<u32>,
+    /// For each member, the workers that other agents run on the same cores.
+    pub workers_beside: Vec<u32>,
     pub owners: Vec<WorkerId>,
     /// Empty at the start of a run.
     pub sources: Vec<Source>,

@@ -23,6 +23,8 @@ pub struct Assignment {
     pub gvt: Time,
     /// Each machine and its number of workers.
     pub machines: Vec<(Address, u32)>,
+    /// The workers that other agents run on the same cores.
+    pub workers_beside: u32,
     pub owners: Vec<WorkerId>,
     /// `None` at the start of a run.
     pub saved_tiles: Option<Vec<Parcel>>,

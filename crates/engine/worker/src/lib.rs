@@ -22,7 +22,7 @@ pub use relay::{
     OVERDUE_BATCH, Origin, Packet, Rank, Relay, RelayFailure, RelayGreeting, Transmit, is_batch_ready,
 };
 use tidewarp_balance::{HostSample, WorkerLoad};
-use tidewarp_checkpoint::{Address, Counters};
+use tidewarp_checkpoint::Counters;
 use tidewarp_kernel::{Catalog, Clock, Kernel, Sweep};
 use tidewarp_messages::{Measurement, Poll, nanoseconds};
 use tidewarp_model::{ModelSpec, TileId, Time, WorkerId};
@@ -41,7 +41,8 @@ pub struct Worker {
     ledger: FrameLedger,
     pacer: Pacer,
     budget: Budget,
-    machine_of_worker: Vec<Address>,
+    /// Those that share its cores, itself among them.
+    workers_here: usize,
     /// The sweep under way.
     sweep: Option<Sweep>,
     /// The tiles that are to leave once they have finished a tick that is run for good.
@@ -62,7 +63,7 @@ pub struct Worker {
 impl Worker {
     /// Loads the worker's tiles.
     pub fn new(assignment: Assignment, catalog: &Catalog, host: &mut impl Host) -> Result<Self, String> {
-        let workers_here = assignment.local_workers().len();
+        let workers_here = assignment.local_workers().len() + assignment.workers_beside as usize;
         let Assignment { worker: id, scenario, settings, gvt, owners, saved_tiles, .. } = assignment;
         let simulation = catalog(&scenario).map_err(|error| error.to_string())?;
         let spec = simulation.spec();
@@ -98,7 +99,7 @@ impl Worker {
             budget,
             recorder: Recorder::new(machine_of_worker.len()),
             spec,
-            machine_of_worker,
+            workers_here,
             sweep: None,
             late_tiles: Vec::new(),
             is_watchful: false,
@@ -314,9 +315,7 @@ impl Worker {
     fn measure(&mut self, gvt: Time, host: &mut impl Host) -> Measurement {
         self.count_activity();
         let (sample, (rss_bytes, peak_rss_bytes)) = (host.sample(), host.resident_bytes());
-        let machine = self.machine_of_worker.get(self.id as usize);
-        let workers_here = self.machine_of_worker.iter().filter(|&other| Some(other) == machine).count();
-        self.is_watchful = workers_here <= sample.cores as usize;
+        self.is_watchful = self.workers_here <= sample.cores as usize;
         self.counters.worker_cpu_ns += sample.cpu_ns;
         self.counters.peak_worker_rss_bytes = peak_rss_bytes;
         let (spans, worked) =

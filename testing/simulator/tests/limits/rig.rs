@@ -114,6 +114,7 @@ impl Trial {
             machines: vec![("here".into(), workers)],
             owners: (0..tiles).map(|tile| tile * workers / tiles).collect(),
             saved_tiles: None,
+            workers_beside: 0,
             is_wary: self.is_wary,
         };
         (heap.charge(|| Worker::new(assignment(), &catalog, &mut Clock).unwrap()), heap)

@@ -139,6 +139,7 @@ fn a_state_that_outgrows_the_budget_in_one_tick_is_measured_in_time() {
             machines: vec![("here".into(), 1)],
             owners: vec![0; Model::spec(&model).tiles() as usize],
             saved_tiles: None,
+            workers_beside: 0,
             is_wary: false,
         };
         let (catalog, mut heap): (Catalog, _) = (Arc::new(move |_| Ok(Arc::new(model))), Account::default());

@@ -1,12 +1,13 @@
 //! What Linux gave this worker's thread, from which the balancer works out capacity.
 
 use std::fs;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use rustix::thread::{CpuSet, sched_getaffinity};
 use tidewarp_agent::Usage;
-use tidewarp_balance::HostSample;
+use tidewarp_balance::{CoreSet, HostSample};
 use tidewarp_model::hash::mix;
 
 use super::clocks::thread_cpu_time;
@@ -75,6 +76,14 @@ impl ForeignLoad {
         let before = std::mem::replace(&mut self.times_ns, now);
         (now[0] - before[0]) / (now[1] - before[1]).max(1.0)
     }
+}
+
+/// Those of this process, on the computer with this id. A container may have a quota of its own, so it counts as another computer.
+pub(crate) fn core_set(chassis: u128) -> Option<CoreSet> {
+    let cores = sched_getaffinity(None).ok().filter(|_| chassis != 0)?;
+    let container = (read("/proc/self/cgroup"), fs::read_link("/proc/self/ns/net").ok()?);
+    let id = BuildHasherDefault::<DefaultHasher>::new().hash_one((chassis, cores, container));
+    Some(CoreSet { id, count: std::thread::available_parallelism().ok()?.get() as u32 })
 }
 
 /// Of another process.

@@ -6,6 +6,7 @@ pub mod load;
 pub mod median;
 pub mod noise;
 mod ratio;
+pub mod sharing;
 pub mod speeds;
 
 /// The weight that timings keep from one period to the next. They are noisy, and what they measure changes slowly.

@@ -4,6 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::CoreSet;
 use crate::measure::median::median;
 
 /// A speed that was measured for this long is half believed.
@@ -44,6 +45,7 @@ pub struct Host {
     pub cores: u32,
     pub speed: Speed,
     pub zone: usize,
+    pub core_set: Option<CoreSet>,
 }
 
 impl Host {

@@ -34,7 +34,14 @@ pub fn owners(
             tiles.iter().for_each(|&tile| previous[tile as usize] = Some(worker));
         }
     }
-    tidewarp_balance::deal(map, foretold, hosts, settings, &previous, likely_length(manifest))
+    tidewarp_balance::deal(
+        map,
+        foretold,
+        &Host::machines(hosts),
+        settings,
+        &previous,
+        likely_length(manifest),
+    )
 }
 
 /// Until the run ends or fails again, if it goes on as it has. Its first failure does not show that there will be more.

@@ -302,6 +302,7 @@ fn share_out(
         settings,
         gvt: manifest.gvt,
         workers_per_machine,
+        workers_beside: ratings.workers_beside(),
         owners,
         sources,
         is_wary: slow_failures > 1,

@@ -18,6 +18,7 @@ fn relay() -> Relay {
         machines: (0..25).map(|machine| (machine.to_string().into(), 1)).collect(),
         owners: Vec::new(),
         saved_tiles: None,
+        workers_beside: 0,
         is_wary: false,
     };
     Relay::new(&assignment, LIMIT)

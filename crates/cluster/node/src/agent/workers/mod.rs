@@ -159,9 +159,10 @@ impl Workers {
         }
     }
 
-    fn layout_for(&self, workers: Range<WorkerId>) -> io::Result<Layout> {
+    fn layout_for(&self, workers: Range<WorkerId>, beside: u32) -> io::Result<Layout> {
         let has_other_runs = !self.groups.is_empty();
-        let is_crowded = has_other_runs || workers.len() > std::thread::available_parallelism()?.get();
+        let is_crowded =
+            has_other_runs || workers.len() + beside as usize > std::thread::available_parallelism()?.get();
         Ok(Layout { first_worker: workers.start, workers: workers.len(), is_crowded })
     }
 
@@ -170,13 +171,15 @@ impl Workers {
         let (segment, rendezvous) = match &self.site.reach {
             Reach::Local(folder) => {
                 let layout =
-                    self.layout_for(0..assignment.machines.iter().map(|&(_, workers)| workers).sum())?;
+                    self.layout_for(0..assignment.machines.iter().map(|&(_, workers)| workers).sum(), 0)?;
                 let name = format!("frames-{}-{}", assignment.epoch.number, assignment.epoch.lineage);
                 let (rendezvous, segment) = Rendezvous::meet(folder, &name, layout)?;
                 (Arc::new(segment), Some(rendezvous))
             }
             Reach::Relay(doors, links) => {
-                let segment = Arc::new(Segment::create(self.layout_for(assignment.local_workers())?)?);
+                let segment = Arc::new(Segment::create(
+                    self.layout_for(assignment.local_workers(), assignment.workers_beside)?,
+                )?);
                 self.start_relay(assignment, segment.clone(), doors, links.clone(), go.clone())?;
                 (segment, None)
             }

@@ -170,6 +170,7 @@ mod tests {
             machines: vec![("here".into(), 1), ("there".into(), 1)],
             owners: Vec::new(),
             saved_tiles: None,
+            workers_beside: 0,
             is_wary: false,
         };
         let layout = Layout { first_worker: 0, workers: 1, is_crowded: false };
