@@ -208,6 +208,6 @@ fn diffuse(draft: &mut Draft, links: &mut Links, noises: [f64; 2], time_each_ns:
     if machines.any(|(time, &is_saturated)| time > limit && is_saturated) {
         diffusion::spread(draft, links, for_machines, diffusion::LINKING_OVERLOAD);
     }
-    let least = if draft.graph.knowledge == Knowledge::Lattice { LEAST_TOLERANCE_ON_A_LATTICE } else { 0.0 };
+    let least = if draft.graph.knowledge == Knowledge::Lattice { std::env::var("TRIAL_TOLERANCE").map_or(LEAST_TOLERANCE_ON_A_LATTICE, |it| it.parse().unwrap()) } else { 0.0 };
     workers::even_out(draft, for_workers.max(least));
 }

@@ -18,7 +18,6 @@ use super::ratings::Ratings;
 use crate::Effect;
 
 /// A round wakes every worker and costs every machine some packets, so the more there are, the less often it comes.
-const LEAST_INTERVAL: Duration = Duration::from_millis(3);
 const INTERVAL_PER_WORKER: Duration = Duration::from_micros(10);
 const INTERVAL_PER_MACHINE: Duration = Duration::from_micros(360);
 const GREATEST_INTERVAL: Duration = Duration::from_millis(40);
@@ -71,6 +70,10 @@ pub struct Rounds {
     measured_at: Duration,
     respite_until: Duration,
     churned_at: Duration,
+}
+
+fn trial(name: &str, usual: u64) -> u64 {
+    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
 }
 
 impl Rounds {
@@ -187,7 +190,7 @@ impl Rounds {
         );
         let may_move = may_move && !self.ends_at(gvt);
         let pace = self.pace.pace();
-        let moves = if may_move && gvt <= self.end { std::mem::take(&mut self.moves) } else { Vec::new() };
+        let moves = if may_move && gvt <= self.end { self.take_wave() } else { Vec::new() };
         // Moves blur a measurement, so it waits for them. But they may be held up, and memory must not go unwatched.
         let is_settled = self.moves.is_empty() && self.is_everyone_home;
         let due = self.respite_until.max(self.measured_at + interval)
@@ -238,7 +241,7 @@ impl Rounds {
         self.furthest = report.furthest;
         context.telemetry.note_round(context.now - self.polled_at, self.gvt(), pace.step, report.counters);
 
-        let interval = (LEAST_INTERVAL + INTERVAL_PER_WORKER * self.workers)
+        let interval = (Duration::from_millis(trial("TRIAL_ROUND_MS", 3)) + INTERVAL_PER_WORKER * self.workers)
             .max(INTERVAL_PER_MACHINE * self.machines as u32)
             .min(GREATEST_INTERVAL);
         let is_awaited =
@@ -257,7 +260,7 @@ impl Rounds {
             self.ratings.tell_if_due(epoch, self.is_closed, context);
         }
         // An event that is forwarded after a tile holds GVT back. If the tile kept moving, it would never arrive.
-        let may_churn = self.settings.churn > 0.0 && self.still_rounds < 2;
+        let may_churn = self.settings.churn > 0.0 && self.still_rounds < 2 && self.moves.is_empty();
         if may_churn && context.now >= self.churned_at + self.settings.churn_interval {
             self.churned_at = context.now;
             self.churn();
@@ -317,6 +320,23 @@ impl Rounds {
             Some(Err(why)) => return Err(EpochEnd::no_room(why.to_string())),
         }
         Ok(())
+    }
+
+    /// Each worker gives and takes only a few tiles in a round, and a wave waits for the last to land.
+    fn take_wave(&mut self) -> Vec<Move> {
+        let most = (self.owners.len() as u64 / u64::from(self.workers) / trial("TRIAL_WAVES", 0).max(1)).max(1);
+        if trial("TRIAL_WAVES", 0) == 0 {
+            return std::mem::take(&mut self.moves);
+        }
+        let mut counts = vec![[0; 2]; self.workers as usize];
+        let has_room = |shift: &mut Move| {
+            let (from, to) = (self.owners[shift.tile as usize] as usize, shift.to as usize);
+            let has_room = self.is_everyone_home && counts[from][0] < most && counts[to][1] < most;
+            counts[from][0] += u64::from(has_room);
+            counts[to][1] += u64::from(has_room);
+            has_room
+        };
+        self.moves.extract_if(.., has_room).collect()
     }
 
     /// Moves a run of tiles, chosen at random, each to a worker some way along from its owner.
